@@ -1,0 +1,59 @@
+package api
+
+import (
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// Procedures that agents serve.
+const (
+	// Handoff hands a resource from the called agent, which must be its primary, to the other site.
+	// It returns within 45 s. A call during a running handoff waits for that handoff's result. The
+	// handoff continues if the caller disconnects.
+	Handoff Unary[HandoffRequest, ownership.HandoffResult] = "/siteshift.v1.Agent/Handoff"
+	// ListReplicas reports the replicas on the called agent.
+	ListReplicas Unary[Empty, ReplicaList] = "/siteshift.v1.Agent/ListReplicas"
+	// ExportRecord returns the called agent's signed record, with its open release or latest verdict.
+	ExportRecord Unary[ExportRecordRequest, SignedRecord] = "/siteshift.v1.Agent/ExportRecord"
+	// ImportRecord delivers a record that an agent of the other site exported.
+	ImportRecord Unary[SignedRecord, Empty] = "/siteshift.v1.Agent/ImportRecord"
+)
+
+// HandoffRequest is the request of Handoff.
+type HandoffRequest struct {
+	Resource string                 `json:"resource"`
+	Order    ownership.HandoffOrder `json:"order"`
+}
+
+// ReplicaList is the response of ListReplicas.
+type ReplicaList struct {
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus describes one replica.
+type ReplicaStatus struct {
+	Resource string      `json:"resource"`
+	Agent    string      `json:"agent"`
+	Site     domain.Site `json:"site"`
+	// PID is the server's process id, or 0 if it is not running.
+	PID int `json:"pid"`
+	// Writable is set on the one replica whose gate is open.
+	Writable bool `json:"writable"`
+	// Healthy is set on a writable replica, and on one that has caught up and is streaming.
+	Healthy  bool            `json:"healthy"`
+	Position domain.Position `json:"position"`
+	// Blocker says what the replica is waiting for.
+	Blocker string `json:"blocker,omitempty"`
+}
+
+// ExportRecordRequest is the request of ExportRecord.
+type ExportRecordRequest struct {
+	Resource string `json:"resource"`
+}
+
+// SignedRecord is a site's record of a resource in the form of a status datagram.
+type SignedRecord struct {
+	Resource string      `json:"resource"`
+	Site     domain.Site `json:"site"`
+	Datagram []byte      `json:"datagram"`
+}

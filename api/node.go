@@ -1,0 +1,84 @@
+package api
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// Procedures that control nodes serve to the agents and proxies of their own site.
+const (
+	// UpdateRecord applies a transition to the site's record of a resource, linearizably. A record
+	// that is absent from the store counts as ownership.NewRecord.
+	UpdateRecord Unary[UpdateRecordRequest, UpdateRecordResponse] = "/siteshift.v1.Control/UpdateRecord"
+	// WatchSnapshot sends a full snapshot, then a delta for each change, and an empty delta at least
+	// every SnapshotHeartbeatInterval. A control node that has lost its quorum ends the stream.
+	WatchSnapshot Stream[WatchSnapshotRequest, Snapshot] = "/siteshift.v1.Control/WatchSnapshot"
+	// ReportProxy acknowledges a routing version and reports traffic. A proxy calls it at once when
+	// its RoutingVersion changes, and every SnapshotHeartbeatInterval.
+	ReportProxy Unary[ProxyReport, Empty] = "/siteshift.v1.Control/ReportProxy"
+)
+
+// SnapshotHeartbeatInterval is the longest silence on a healthy WatchSnapshot stream.
+const SnapshotHeartbeatInterval = 500 * time.Millisecond
+
+// UpdateRecordRequest is the request of UpdateRecord.
+type UpdateRecordRequest struct {
+	Resource   string               `json:"resource"`
+	Transition ownership.Transition `json:"transition"`
+}
+
+// UpdateRecordResponse holds the current record, whether or not the transition was rejected.
+type UpdateRecordResponse struct {
+	Record    ownership.Record `json:"record"`
+	Rejection string           `json:"rejection,omitempty"`
+}
+
+// WatchSnapshotRequest is the request of WatchSnapshot.
+type WatchSnapshotRequest struct {
+	// Node is the proxy or agent that watches. A proxy receives everything except Records, and an
+	// agent receives only the Records of its resources.
+	Node string `json:"node"`
+}
+
+// Snapshot is the dynamic state that proxies and agents need. In a delta, absent entries are
+// unchanged. A delta that carries a Plan also carries every weight.
+type Snapshot struct {
+	// RoutingVersion increases at this site whenever Plan or Weights change. It is 0 in a delta that
+	// changes neither.
+	RoutingVersion uint64       `json:"routing_version,omitempty"`
+	Plan           *domain.Plan `json:"plan,omitempty"`
+	// Weights maps a batch name to its requested weight.
+	Weights map[string]domain.Weight `json:"weights,omitempty"`
+	// Routes maps a resource name to the newest route that the site knows.
+	Routes map[string]domain.Route `json:"routes,omitempty"`
+	// Records maps a resource name to this site's record.
+	Records map[string]ownership.Record `json:"records,omitempty"`
+}
+
+// ProxyReport is the request of ReportProxy.
+type ProxyReport struct {
+	Proxy          string `json:"proxy"`
+	RoutingVersion uint64 `json:"routing_version"`
+	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
+	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
+}
+
+// BatchTraffic counts the calls that entered a batch, by the site that served them.
+type BatchTraffic struct {
+	Source CohortTraffic `json:"source"`
+	Target CohortTraffic `json:"target"`
+	// PinnedCount is the number of calls that owner affinity sent to another site than their bucket.
+	PinnedCount uint64 `json:"pinned_count"`
+	// SpilloverCount is the number of calls that went to the other site for lack of an instance.
+	SpilloverCount uint64 `json:"spillover_count"`
+}
+
+// CohortTraffic counts the completed calls of one cohort.
+type CohortTraffic struct {
+	RequestCount uint64 `json:"request_count"`
+	// ErrorCount is the number of transport failures and 5xx responses.
+	ErrorCount   uint64        `json:"error_count"`
+	TotalLatency time.Duration `json:"total_latency"`
+}

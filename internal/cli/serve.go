@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+)
+
+// nodeRunner runs the node called name until ctx ends, and then shuts it down gracefully.
+type nodeRunner func(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error
+
+func newServeCommand(output *printer) *cobra.Command {
+	return newCommandGroup("serve", "Run one node of the inventory")
+}
+
+func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunner) *cobra.Command {
+	var inventoryPath, name string
+	command := &cobra.Command{
+		Use:   role + " --inventory FILE --name NAME",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
+			inv, secret, err := inventory.LoadDeployment(inventoryPath)
+			if err != nil {
+				return nil, err
+			}
+			slog.SetDefault(slog.New(slog.NewTextHandler(output.stderr, nil)))
+			return nil, runNode(ctx, inv, secret, name)
+		}),
+	}
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "inventory file")
+	command.Flags().StringVar(&name, "name", "", "name of this node in the inventory")
+	cobra.CheckErr(command.MarkFlagRequired("inventory"))
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	return command
+}

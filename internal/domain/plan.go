@@ -1,0 +1,31 @@
+package domain
+
+// PlanFormatVersion is the version of the plan file that this build writes. A plan without a
+// version, such as one written by hand, is read as version 1.
+const PlanFormatVersion = 1
+
+// Plan lists the batches in migration order, and the operations that follow a resource's owner.
+type Plan struct {
+	FormatVersion int            `json:"format_version"`
+	Batches       []Batch        `json:"batches"`
+	Affinity      []AffinityRule `json:"affinity,omitempty"`
+}
+
+// Batch is a set of call graph nodes that move together. A member that the inventory lists as a
+// resource, or as one of a resource's nodes, is handed over; a member that it lists as a service
+// is routed by weight.
+type Batch struct {
+	Name    string   `json:"name"`
+	Members []string `json:"members"`
+}
+
+// AffinityRule runs one operation of a service at the site that owns a store, because the
+// operation's sequential round trips to that store exceed its latency budget.
+type AffinityRule struct {
+	Service string `json:"service"`
+	// Operation is an HTTP method and a route template, such as "POST /orders/{id}". A segment in
+	// braces matches any one segment. An empty operation matches every request.
+	Operation string `json:"operation,omitempty"`
+	// Store is the call graph node of the database or cache.
+	Store string `json:"store"`
+}

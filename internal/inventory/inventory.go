@@ -1,0 +1,193 @@
+// Package inventory reads the YAML file that describes a deployment: its two sites, the siteshift
+// nodes, the services and the resources. Every node reads the same file.
+package inventory
+
+import (
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// FormatVersion is the inventory format that this build reads.
+const FormatVersion = 1
+
+// Inventory describes a deployment.
+type Inventory struct {
+	FormatVersion int `yaml:"format_version"`
+	// SourceSite owns every resource at the start, and TargetSite at the end.
+	SourceSite domain.Site `yaml:"source_site"`
+	TargetSite domain.Site `yaml:"target_site"`
+	// SecretFile holds the cluster secret. A relative path starts at the inventory's directory.
+	SecretFile string     `yaml:"secret_file"`
+	Controls   []Control  `yaml:"controls"`
+	Agents     []Agent    `yaml:"agents"`
+	Proxies    []Proxy    `yaml:"proxies"`
+	Services   []Service  `yaml:"services"`
+	Resources  []Resource `yaml:"resources"`
+	Ingress    Ingress    `yaml:"ingress,omitempty"`
+}
+
+// Endpoint is a listener that both sites may connect to.
+type Endpoint struct {
+	// Address is the host:port that the node listens on and that its own site connects to.
+	Address string `yaml:"address"`
+	// RemoteAddresses are the host:port pairs that the other site connects to, one for each path
+	// between the sites, preferred path first. The default is Address.
+	RemoteAddresses []string `yaml:"remote_addresses,omitempty"`
+}
+
+// GetAddresses returns the addresses, preferred first, at which a node at clientSite reaches an
+// endpoint at serverSite.
+func (e Endpoint) GetAddresses(clientSite, serverSite domain.Site) []string {
+	if clientSite == serverSite || len(e.RemoteAddresses) == 0 {
+		return []string{e.Address}
+	}
+	return e.RemoteAddresses
+}
+
+// Node holds the fields that every siteshift process has.
+type Node struct {
+	Name string      `yaml:"name"`
+	Site domain.Site `yaml:"site"`
+	// StateDirectory holds the node's own files.
+	StateDirectory string `yaml:"state_directory"`
+}
+
+// Control is a control node.
+type Control struct {
+	Node `yaml:",inline"`
+	API  Endpoint `yaml:"api"`
+	// PeerAddress carries etcd's consensus traffic within the site.
+	PeerAddress string `yaml:"peer_address"`
+}
+
+// Agent is the agent of one data host.
+type Agent struct {
+	Node `yaml:",inline"`
+	// API serves calls over TCP and status datagrams over UDP, on the same port.
+	API         Endpoint `yaml:"api"`
+	Gate        Endpoint `yaml:"gate"`
+	Replication Endpoint `yaml:"replication"`
+	// SocketDirectory holds Unix sockets, whose paths are limited to 107 bytes. The default is
+	// StateDirectory.
+	SocketDirectory string `yaml:"socket_directory,omitempty"`
+	// PostgresBinDirectory holds postgres, pg_basebackup and pg_rewind. The default is PATH.
+	PostgresBinDirectory string `yaml:"postgres_bin_directory,omitempty"`
+	// RedisServerPath is redis-server or valkey-server. The default is redis-server on PATH.
+	RedisServerPath string `yaml:"redis_server_path,omitempty"`
+}
+
+// Proxy is a proxy.
+type Proxy struct {
+	Node `yaml:",inline"`
+	// IngressAddress accepts HTTP requests from outside clients. It is optional.
+	IngressAddress string `yaml:"ingress_address,omitempty"`
+	// EgressAddress accepts HTTP requests from services. The Host header names the called service.
+	EgressAddress string `yaml:"egress_address"`
+	// Peer accepts HTTP requests that the other site's proxies forward.
+	Peer Endpoint `yaml:"peer"`
+	// ResourceAddresses maps a resource name to the address of its pgwire or RESP listener.
+	ResourceAddresses map[string]string `yaml:"resource_addresses,omitempty"`
+}
+
+// Ingress routes outside requests to services.
+type Ingress struct {
+	// SessionHeader names the request header that holds the session key. The default is X-Session-Id.
+	SessionHeader string `yaml:"session_header,omitempty"`
+	// Routes maps a path prefix to a service name. The longest prefix wins.
+	Routes map[string]string `yaml:"routes,omitempty"`
+}
+
+// Service is an HTTP service.
+type Service struct {
+	Name string `yaml:"name"`
+	// Instances lists the host:port pairs at each site.
+	Instances map[domain.Site][]string `yaml:"instances,omitempty"`
+	// RunsAtBothSites keeps the service out of every batch. Calls to it stay at the caller's site.
+	RunsAtBothSites bool `yaml:"runs_at_both_sites,omitempty"`
+}
+
+// Resource is a PostgreSQL instance or a Redis, with replicas at both sites and one writing site.
+type Resource struct {
+	Name string              `yaml:"name"`
+	Kind domain.ResourceKind `yaml:"kind"`
+	// GraphNodes are the names under which the resource's databases appear in the call graph. The
+	// resource's own name always counts as one.
+	GraphNodes []string `yaml:"graph_nodes,omitempty"`
+	// Cache declares that a Redis may be emptied after an unplanned restart or promotion.
+	Cache bool `yaml:"cache,omitempty"`
+	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
+	// default is postgres.
+	AdminUser string `yaml:"admin_user,omitempty"`
+	// Settings are server settings that every replica starts with.
+	Settings map[string]string `yaml:"settings,omitempty"`
+	Replicas []Replica         `yaml:"replicas,omitempty"`
+}
+
+// Replica is one server process of a resource.
+type Replica struct {
+	Agent string `yaml:"agent"`
+	// Address is the host:port that PostgreSQL or Redis listens on.
+	Address       string `yaml:"address"`
+	DataDirectory string `yaml:"data_directory"`
+}
+
+// GetOtherSite returns the site that is not site.
+func (inv *Inventory) GetOtherSite(site domain.Site) domain.Site {
+	if site == inv.SourceSite {
+		return inv.TargetSite
+	}
+	return inv.SourceSite
+}
+
+// FindControl returns the control node called name.
+func (inv *Inventory) FindControl(name string) (Control, bool) {
+	return findFirst(inv.Controls, func(control Control) bool { return control.Name == name })
+}
+
+// FindAgent returns the agent called name.
+func (inv *Inventory) FindAgent(name string) (Agent, bool) {
+	return findFirst(inv.Agents, func(agent Agent) bool { return agent.Name == name })
+}
+
+// FindProxy returns the proxy called name.
+func (inv *Inventory) FindProxy(name string) (Proxy, bool) {
+	return findFirst(inv.Proxies, func(proxy Proxy) bool { return proxy.Name == name })
+}
+
+// FindResource returns the resource that is called name or that holds the call graph node name.
+func (inv *Inventory) FindResource(name string) (Resource, bool) {
+	return findFirst(inv.Resources, func(resource Resource) bool {
+		return resource.Name == name || slices.Contains(resource.GraphNodes, name)
+	})
+}
+
+// ListControlAddresses returns the API addresses, on every path, at which a node at clientSite
+// reaches the control nodes of serverSite.
+func (inv *Inventory) ListControlAddresses(clientSite, serverSite domain.Site) []string {
+	var addresses []string
+	for _, control := range inv.Controls {
+		if control.Site == serverSite {
+			addresses = append(addresses, control.API.GetAddresses(clientSite, serverSite)...)
+		}
+	}
+	return addresses
+}
+
+// ListReplicaAgents returns the agents at site that hold a replica of resource.
+func (inv *Inventory) ListReplicaAgents(resource Resource, site domain.Site) []Agent {
+	var agents []Agent
+	for _, replica := range resource.Replicas {
+		if agent, found := inv.FindAgent(replica.Agent); found && agent.Site == site {
+			agents = append(agents, agent)
+		}
+	}
+	return agents
+}
+
+func findFirst[T any](items []T, matches func(T) bool) (item T, found bool) {
+	if index := slices.IndexFunc(items, matches); index >= 0 {
+		return items[index], true
+	}
+	return item, false
+}

@@ -1,0 +1,54 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout      = time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Dial opens a TCP connection to the first of addresses that accepts one.
+func Dial(ctx context.Context, addresses []string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	failures := []error{errors.New("no address accepted the connection")}
+	for _, address := range addresses {
+		connection, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			return connection, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+// ServeConnections calls handle in a new goroutine for each connection, and closes the connection
+// when handle returns or ctx ends. It returns once the listener is closed, which the end of ctx
+// also causes, and every handler has returned.
+func ServeConnections(ctx context.Context, listener net.Listener, handle func(context.Context, net.Conn)) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	for {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		handlers.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+			handle(ctx, connection)
+		})
+	}
+}

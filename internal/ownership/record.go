@@ -1,0 +1,99 @@
+package ownership
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// RecordFormatVersion is the version of the stored Record.
+const RecordFormatVersion = 1
+
+// firstEpoch is the epoch of a resource's first election. Timeline 1 belongs to initdb.
+const firstEpoch domain.Epoch = 2
+
+// Role is a site's relation to a resource.
+type Role string
+
+// The roles.
+const (
+	// RoleOwner accepts writes, or is electing the primary that will.
+	RoleOwner Role = "owner"
+	// RoleReleased has offered the resource to the other site and awaits its verdict.
+	RoleReleased Role = "released"
+	// RoleFollower replicates from the other site.
+	RoleFollower Role = "follower"
+)
+
+// Incarnation identifies one uninterrupted run of a replica. It changes whenever the agent or the
+// server restarts unexpectedly, because the disk may have been replaced in between.
+type Incarnation uint64
+
+// Record is one site's stored state of one resource. It changes only through Apply.
+type Record struct {
+	FormatVersion int `json:"format_version"`
+	// Version counts the changes to this site's record.
+	Version uint64       `json:"version"`
+	Epoch   domain.Epoch `json:"epoch"`
+	Role    Role         `json:"role"`
+	// Primary is the agent that accepts writes or, at a follower, takes the stream from the other
+	// site. It is empty during an election.
+	Primary     string      `json:"primary,omitempty"`
+	Incarnation Incarnation `json:"incarnation,omitempty"`
+	// MinPosition is the position that the site had when it last accepted the resource. No replica
+	// behind it may be promoted.
+	MinPosition domain.Position   `json:"min_position,omitzero"`
+	Generation  domain.Generation `json:"generation,omitempty"`
+	// BurnedEpoch is the highest epoch that a handoff has armed, aborted or decided here.
+	BurnedEpoch domain.Epoch `json:"burned_epoch,omitempty"`
+	Arm         Arm          `json:"arm,omitzero"`
+	Release     Release      `json:"release,omitzero"`
+	// Verdict is this site's latest decision on a release.
+	Verdict Verdict `json:"verdict,omitzero"`
+	// Unverified marks a record that was restored from a backup and may be out of date. It admits
+	// no change until the agents have verified it.
+	Unverified bool `json:"unverified,omitempty"`
+}
+
+// Arm is a follower's undertaking to decide on the release of one epoch within a timeout.
+type Arm struct {
+	AttemptID   uint64        `json:"attempt_id"`
+	Epoch       domain.Epoch  `json:"epoch"`
+	Incarnation Incarnation   `json:"incarnation"`
+	Timeout     time.Duration `json:"timeout"`
+}
+
+// Release is an owner's offer of a resource, whose log ends at Position, under a new epoch.
+type Release struct {
+	Epoch    domain.Epoch    `json:"epoch"`
+	Position domain.Position `json:"position"`
+}
+
+// Verdict is a follower's final answer to the release of one epoch.
+type Verdict struct {
+	Epoch    domain.Epoch `json:"epoch"`
+	Accepted bool         `json:"accepted"`
+}
+
+// NewRecord returns the record of a resource that the site store has never seen.
+func NewRecord(isSourceSite bool) Record {
+	if isSourceSite {
+		return Record{FormatVersion: RecordFormatVersion, Version: 1, Epoch: firstEpoch, Role: RoleOwner}
+	}
+	return Record{FormatVersion: RecordFormatVersion, Version: 1, Role: RoleFollower}
+}
+
+// GetRoute returns the route that the record of site implies, or the zero route if site is a
+// follower. A released site stays the route until the verdict, since its gate holds the sessions.
+func (r Record) GetRoute(site domain.Site) domain.Route {
+	if r.Role != RoleOwner && r.Role != RoleReleased {
+		return domain.Route{}
+	}
+	return domain.Route{Epoch: r.Epoch, Site: site, Agent: r.Primary}
+}
+
+// IsElecting reports whether the site owns the resource and has no primary.
+func (r Record) IsElecting() bool { return r.Role == RoleOwner && r.Primary == "" }
+
+// getNextEpoch returns the lowest epoch above every epoch that the site has used or burned.
+func (r Record) getNextEpoch() domain.Epoch { return max(r.Epoch, r.BurnedEpoch) + 1 }

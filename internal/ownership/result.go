@@ -1,0 +1,60 @@
+package ownership
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// StallLimit is the longest time that one cutover, with its retries and its undo, may hold a
+// resource's writes.
+const StallLimit = 5 * time.Second
+
+// HandoffOrder asks the primary to hand its resource to the other site.
+type HandoffOrder struct {
+	Generation domain.Generation `json:"generation"`
+	// StallBudget limits the total time that all attempts hold writes. Zero means half of StallLimit.
+	StallBudget time.Duration `json:"stall_budget,omitempty"`
+	// TerminateStragglers lets the last attempt close the connections whose transactions do not end.
+	TerminateStragglers bool `json:"terminate_stragglers,omitempty"`
+	// DryRun stops after the preparation, before writes are held.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Outcome is the result of a HandoffOrder.
+type Outcome string
+
+// The outcomes.
+const (
+	// OutcomeMoved means that the other site owns the resource.
+	OutcomeMoved Outcome = "moved"
+	// OutcomeReady means that a dry run found nothing that blocks the handoff.
+	OutcomeReady Outcome = "ready"
+	// OutcomeDeclined means that nothing changed and no write was held.
+	OutcomeDeclined Outcome = "declined"
+	// OutcomeAborted means that writes were held, and that the site still owns the resource.
+	OutcomeAborted Outcome = "aborted"
+	// OutcomeUnsettled means that the release was requested and that its fate is not known yet. The
+	// agents keep settling it, and the records of the two sites show the result.
+	OutcomeUnsettled Outcome = "unsettled"
+)
+
+// HandoffResult reports how a HandoffOrder ended.
+type HandoffResult struct {
+	Outcome Outcome `json:"outcome"`
+	Reason  string  `json:"reason,omitempty"`
+	// Route is the owner at the end, as far as the reporting agent knows it.
+	Route domain.Route `json:"route"`
+	// Position is the end of the log that was handed over.
+	Position domain.Position `json:"position,omitzero"`
+	// HoldDuration is the total time for which writes were held, over all attempts.
+	HoldDuration time.Duration `json:"hold_duration"`
+	// Phases lists the duration of each phase, in order, over all attempts.
+	Phases []PhaseDuration `json:"phases,omitempty"`
+}
+
+// PhaseDuration is the time that a handoff spent in one phase.
+type PhaseDuration struct {
+	Phase    string        `json:"phase"`
+	Duration time.Duration `json:"duration"`
+}

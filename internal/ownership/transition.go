@@ -1,0 +1,207 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// TransitionKind selects the change that a Transition requests.
+type TransitionKind string
+
+// The transition kinds. Control nodes request RaiseGeneration; agents request the others.
+const (
+	// Read changes nothing, and returns the current record.
+	Read TransitionKind = "read"
+	// RaiseGeneration stops handoffs that were ordered under a lower generation from releasing.
+	RaiseGeneration TransitionKind = "raise_generation"
+	// StartElection removes the owner's primary and takes a new epoch of at least Epoch.
+	StartElection TransitionKind = "start_election"
+	// Appoint ends an election, or replaces the primary of a follower.
+	Appoint TransitionKind = "appoint"
+	// ArmEpoch reserves an epoch of at least Arm.Epoch at a follower.
+	ArmEpoch TransitionKind = "arm"
+	// ReleaseOwnership is the owner's commit point of a handoff.
+	ReleaseOwnership TransitionKind = "release"
+	// AbortRelease competes with ReleaseOwnership for the record, and burns Epoch.
+	AbortRelease TransitionKind = "abort"
+	// AcceptRelease makes the armed follower the owner.
+	AcceptRelease TransitionKind = "accept"
+	// RefuseRelease competes with AcceptRelease for the record, and burns Epoch.
+	RefuseRelease TransitionKind = "refuse"
+	// SettleRelease applies the other site's verdict to a released record.
+	SettleRelease TransitionKind = "settle"
+	// Verify replaces an unverified record with Basis.
+	Verify TransitionKind = "verify"
+)
+
+// Transition is a requested change to a Record. Each kind reads only the fields that it needs.
+type Transition struct {
+	Kind TransitionKind `json:"kind"`
+	// Basis is the record that the requester acted on.
+	Basis       Record            `json:"basis,omitzero"`
+	Epoch       domain.Epoch      `json:"epoch,omitempty"`
+	Agent       string            `json:"agent,omitempty"`
+	Incarnation Incarnation       `json:"incarnation,omitempty"`
+	Generation  domain.Generation `json:"generation,omitempty"`
+	Arm         Arm               `json:"arm,omitzero"`
+	Release     Release           `json:"release,omitzero"`
+	Verdict     Verdict           `json:"verdict,omitzero"`
+}
+
+// Apply returns the record after transition. If the transition is rejected, it returns the record
+// unchanged and the reason. The caller stores the result by compare-and-swap if it differs from
+// the record that was read, and evaluates Apply again if the swap fails.
+func (r Record) Apply(transition Transition) (Record, error) {
+	if transition.Kind == Read {
+		return r, nil
+	}
+	apply, known := transitionFunctions[transition.Kind]
+	if !known {
+		return r, fmt.Errorf("unknown transition kind %q", transition.Kind)
+	}
+	if r.Unverified && transition.Kind != Verify {
+		return r, errors.New("the record was restored from a backup, and the agents have not verified it yet")
+	}
+	next := r
+	if err := apply(&next, transition); err != nil {
+		return r, fmt.Errorf("%s rejected: %w", transition.Kind, err)
+	}
+	if next != r {
+		next.Version = max(r.Version, next.Version) + 1
+	}
+	return next, nil
+}
+
+var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
+	RaiseGeneration:  (*Record).raiseGeneration,
+	StartElection:    (*Record).startElection,
+	Appoint:          (*Record).appointPrimary,
+	ArmEpoch:         (*Record).armEpoch,
+	ReleaseOwnership: (*Record).releaseOwnership,
+	AbortRelease:     (*Record).abortRelease,
+	AcceptRelease:    (*Record).acceptRelease,
+	RefuseRelease:    (*Record).refuseRelease,
+	SettleRelease:    (*Record).settleRelease,
+	Verify:           (*Record).verifyRecord,
+}
+
+// checkBasis requires role, and the same epoch and primary as the requester saw.
+func (r *Record) checkBasis(role Role, basis Record) error {
+	if r.Role != role {
+		return fmt.Errorf("role is %s, expected %s", r.Role, role)
+	}
+	if r.Epoch != basis.Epoch || r.Primary != basis.Primary || r.Incarnation != basis.Incarnation {
+		return fmt.Errorf("epoch is %d with primary %q, expected epoch %d with primary %q", r.Epoch, r.Primary, basis.Epoch, basis.Primary)
+	}
+	return nil
+}
+
+func (r *Record) raiseGeneration(t Transition) error {
+	r.Generation = max(r.Generation, t.Generation)
+	return nil
+}
+
+func (r *Record) startElection(t Transition) error {
+	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
+		return err
+	}
+	r.Epoch, r.Primary, r.Incarnation = max(r.getNextEpoch(), t.Epoch), "", 0
+	return nil
+}
+
+func (r *Record) appointPrimary(t Transition) error {
+	if t.Basis.Role != RoleFollower && !t.Basis.IsElecting() {
+		return fmt.Errorf("epoch %d already has primary %q", t.Basis.Epoch, t.Basis.Primary)
+	}
+	if err := r.checkBasis(t.Basis.Role, t.Basis); err != nil {
+		return err
+	}
+	r.Primary, r.Incarnation = t.Agent, t.Incarnation
+	return nil
+}
+
+func (r *Record) armEpoch(t Transition) error {
+	if err := r.checkBasis(RoleFollower, t.Basis); err != nil {
+		return err
+	}
+	if r.Arm.AttemptID == t.Arm.AttemptID {
+		return nil
+	}
+	if r.Arm != (Arm{}) {
+		r.Verdict = Verdict{Epoch: r.Arm.Epoch}
+	}
+	r.Arm = t.Arm
+	r.Arm.Epoch = max(r.getNextEpoch(), t.Arm.Epoch)
+	r.BurnedEpoch = r.Arm.Epoch
+	return nil
+}
+
+func (r *Record) releaseOwnership(t Transition) error {
+	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
+		return err
+	}
+	if t.Generation < r.Generation {
+		return fmt.Errorf("the handoff was ordered in generation %d, but the generation is now %d", t.Generation, r.Generation)
+	}
+	if t.Release.Epoch < r.getNextEpoch() {
+		return fmt.Errorf("epoch %d is used or burned, expected at least %d", t.Release.Epoch, r.getNextEpoch())
+	}
+	r.Role, r.Release, r.BurnedEpoch = RoleReleased, t.Release, t.Release.Epoch
+	return nil
+}
+
+func (r *Record) abortRelease(t Transition) error {
+	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
+		return err
+	}
+	r.BurnedEpoch = max(r.BurnedEpoch, t.Epoch)
+	return nil
+}
+
+func (r *Record) acceptRelease(t Transition) error {
+	if err := r.checkBasis(RoleFollower, t.Basis); err != nil {
+		return err
+	}
+	if r.Arm.Epoch != t.Release.Epoch || r.Arm.Incarnation != t.Incarnation {
+		return fmt.Errorf("epoch %d is not armed by this incarnation of %q", t.Release.Epoch, r.Primary)
+	}
+	r.Role, r.Epoch, r.Incarnation, r.MinPosition = RoleOwner, t.Release.Epoch, t.Incarnation, t.Release.Position
+	r.Arm, r.Verdict = Arm{}, Verdict{Epoch: r.Epoch, Accepted: true}
+	return nil
+}
+
+func (r *Record) refuseRelease(t Transition) error {
+	if r.Role != RoleFollower || t.Epoch <= r.Verdict.Epoch {
+		return fmt.Errorf("epoch %d is already decided", t.Epoch)
+	}
+	if r.Arm.Epoch <= t.Epoch {
+		r.Arm = Arm{}
+	}
+	r.Verdict, r.BurnedEpoch = Verdict{Epoch: t.Epoch}, max(r.BurnedEpoch, t.Epoch)
+	return nil
+}
+
+func (r *Record) settleRelease(t Transition) error {
+	if r.Role != RoleReleased || r.Release.Epoch != t.Verdict.Epoch {
+		return fmt.Errorf("epoch %d is not released", t.Verdict.Epoch)
+	}
+	r.Release = Release{}
+	if t.Verdict.Accepted {
+		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
+	} else {
+		r.Role, r.Epoch, r.Primary, r.Incarnation = RoleOwner, r.getNextEpoch(), "", 0
+	}
+	return nil
+}
+
+func (r *Record) verifyRecord(t Transition) error {
+	if !r.Unverified && r.Version >= t.Basis.Version {
+		return fmt.Errorf("the record is verified at version %d", r.Version)
+	}
+	generation := max(r.Generation, t.Basis.Generation)
+	*r = t.Basis
+	r.Generation, r.Unverified = generation, false
+	return nil
+}
