@@ -1,0 +1,95 @@
+// Package routing holds what a proxy knows about where traffic goes: the route of each resource,
+// and the site that serves each HTTP call. It performs no I/O, and its read paths take no lock.
+package routing
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+// Table holds the newest known route of each resource. It is safe for concurrent use. Callers must
+// not modify the slices that it returns.
+type Table struct {
+	// The maps are read-only after NewTable.
+	resources     map[string]*resourceEntry
+	gateAddresses map[string][]string
+}
+
+type resourceEntry struct {
+	agents  []string
+	current atomic.Pointer[routeVersion]
+}
+
+// routeVersion is one route and the channel that is closed when a newer one replaces it.
+type routeVersion struct {
+	route   domain.Route
+	changed chan struct{}
+}
+
+// NewTable returns the table of a proxy at site. Every route starts as the zero route.
+func NewTable(inv *inventory.Inventory, site domain.Site) *Table {
+	table := &Table{resources: map[string]*resourceEntry{}, gateAddresses: map[string][]string{}}
+	for _, agent := range inv.Agents {
+		table.gateAddresses[agent.Name] = agent.Gate.GetAddresses(site, agent.Site)
+	}
+	for _, resource := range inv.Resources {
+		entry := &resourceEntry{}
+		for _, agent := range slices.Concat(inv.ListReplicaAgents(resource, site), inv.ListReplicaAgents(resource, inv.GetOtherSite(site))) {
+			entry.agents = append(entry.agents, agent.Name)
+		}
+		entry.current.Store(&routeVersion{changed: make(chan struct{})})
+		table.resources[resource.Name] = entry
+	}
+	return table
+}
+
+// Update observes every route of snapshot, so a stale snapshot never takes a route back.
+func (t *Table) Update(snapshot api.Snapshot) {
+	for resource, route := range snapshot.Routes {
+		t.ObserveRoute(resource, route)
+	}
+}
+
+// GetRoute returns the route of resource, and a channel that is closed when the route changes. The
+// route is zero until one is known. For a resource that the inventory lacks, the channel is nil.
+func (t *Table) GetRoute(resource string) (route domain.Route, changed <-chan struct{}) {
+	entry, found := t.resources[resource]
+	if !found {
+		return domain.Route{}, nil
+	}
+	current := entry.current.Load()
+	return current.route, current.changed
+}
+
+// ObserveRoute keeps route, such as a gate's redirect, if it supersedes the known route of resource.
+func (t *Table) ObserveRoute(resource string, route domain.Route) {
+	entry, found := t.resources[resource]
+	if !found {
+		return
+	}
+	for {
+		current := entry.current.Load()
+		if !route.Supersedes(current.route) {
+			return
+		}
+		if entry.current.CompareAndSwap(current, &routeVersion{route: route, changed: make(chan struct{})}) {
+			close(current.changed)
+			return
+		}
+	}
+}
+
+// GetGateAddresses returns the addresses, preferred first, at which this site reaches agent's gate.
+func (t *Table) GetGateAddresses(agent string) []string { return t.gateAddresses[agent] }
+
+// ListAgents returns the agents that hold a replica of resource, those of this site first.
+func (t *Table) ListAgents(resource string) []string {
+	if entry, found := t.resources[resource]; found {
+		return entry.agents
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+// Package snapshot distributes a site's dynamic state: control nodes turn successive snapshots into
+// deltas with Diff, and proxies and agents reassemble them with Watch. Snapshots are immutable and
+// may share their maps and plan, so no caller may modify one.
+package snapshot
+
+import (
+	"maps"
+	"reflect"
+
+	"siteshift.example/siteshift/api"
+)
+
+// Diff returns the delta that Merge applies to previous to obtain next. A delta cannot remove the
+// plan, a route or a record, nor a weight while there is no plan.
+func Diff(previous, next api.Snapshot) api.Snapshot {
+	delta := api.Snapshot{
+		Weights: diffEntries(previous.Weights, next.Weights),
+		Routes:  diffEntries(previous.Routes, next.Routes),
+		Records: diffEntries(previous.Records, next.Records),
+	}
+	if !reflect.DeepEqual(previous.Plan, next.Plan) || hasRemovedKey(previous.Weights, next.Weights) {
+		delta.Plan, delta.Weights = next.Plan, next.Weights
+	}
+	if next.RoutingVersion != previous.RoutingVersion || delta.Plan != nil || len(delta.Weights) > 0 {
+		delta.RoutingVersion = next.RoutingVersion
+	}
+	return delta
+}
+
+// Merge returns base with delta applied. It modifies neither argument.
+func Merge(base, delta api.Snapshot) api.Snapshot {
+	if delta.RoutingVersion != 0 {
+		base.RoutingVersion = delta.RoutingVersion
+	}
+	if delta.Plan != nil {
+		base.Plan, base.Weights = delta.Plan, nil
+	}
+	base.Weights = mergeEntries(base.Weights, delta.Weights)
+	base.Routes = mergeEntries(base.Routes, delta.Routes)
+	base.Records = mergeEntries(base.Records, delta.Records)
+	return base
+}
+
+// IsEmpty reports whether delta changes nothing, as a heartbeat does.
+func IsEmpty(delta api.Snapshot) bool {
+	return delta.RoutingVersion == 0 && delta.Plan == nil && len(delta.Weights)+len(delta.Routes)+len(delta.Records) == 0
+}
+
+func diffEntries[Value comparable](previous, next map[string]Value) map[string]Value {
+	var changed map[string]Value
+	for key, value := range next {
+		if previousValue, found := previous[key]; found && previousValue == value {
+			continue
+		}
+		if changed == nil {
+			changed = map[string]Value{}
+		}
+		changed[key] = value
+	}
+	return changed
+}
+
+func hasRemovedKey[Value any](previous, next map[string]Value) bool {
+	for key := range previous {
+		if _, found := next[key]; !found {
+			return true
+		}
+	}
+	return false
+}
+
+func mergeEntries[Value any](base, changed map[string]Value) map[string]Value {
+	if len(changed) == 0 {
+		return base
+	}
+	merged := make(map[string]Value, max(len(base), len(changed)))
+	maps.Copy(merged, base)
+	maps.Copy(merged, changed)
+	return merged
+}
