@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/internal/lab/estate"
+)
+
+func newLabServiceCommand(output *printer) *cobra.Command {
+	return &cobra.Command{
+		Use:    "service",
+		Short:  "Run one service of the sample estate, configured by environment variables",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
+			slog.SetDefault(slog.New(slog.NewTextHandler(output.stderr, nil)))
+			return nil, estate.Run(ctx, estate.ReadEnvironment())
+		}),
+	}
+}
