@@ -53,6 +53,9 @@ type Record struct {
 	// Unverified marks a record that was restored from a backup and may be out of date. It admits
 	// no change until the agents have verified it.
 	Unverified bool `json:"unverified,omitempty"`
+	// Initialized is set by the first verification. Agents do not act on a record without it, since
+	// a new record may stand in a store that has lost its disks.
+	Initialized bool `json:"initialized,omitempty"`
 }
 
 // Arm is a follower's undertaking to decide on the release of one epoch within a timeout.
@@ -97,3 +100,20 @@ func (r Record) IsElecting() bool { return r.Role == RoleOwner && r.Primary == "
 
 // getNextEpoch returns the lowest epoch above every epoch that the site has used or burned.
 func (r Record) getNextEpoch() domain.Epoch { return max(r.Epoch, r.BurnedEpoch) + 1 }
+
+// isVerified reports whether agents may act on the record.
+func (r Record) isVerified() bool { return r.Initialized && !r.Unverified }
+
+// findVerdict returns the verdict that r, a record of the other site, implies for the release of
+// epoch.
+func (r Record) findVerdict(epoch domain.Epoch) (verdict Verdict, decided bool) {
+	if r.Role != RoleFollower && r.Epoch >= epoch {
+		return Verdict{Epoch: epoch, Accepted: true}, true
+	}
+	return Verdict{Epoch: epoch}, r.Role == RoleFollower && r.Verdict.Epoch >= epoch
+}
+
+// hasSamePrimary reports whether both records name the same primary in the same epoch.
+func (r Record) hasSamePrimary(other Record) bool {
+	return r.Epoch == other.Epoch && r.Primary == other.Primary && r.Incarnation == other.Incarnation
+}

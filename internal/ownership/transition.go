@@ -32,7 +32,7 @@ const (
 	RefuseRelease TransitionKind = "refuse"
 	// SettleRelease applies the other site's verdict to a released record.
 	SettleRelease TransitionKind = "settle"
-	// Verify replaces an unverified record with Basis.
+	// Verify replaces a new or restored record with Basis.
 	Verify TransitionKind = "verify"
 )
 
@@ -92,7 +92,7 @@ func (r *Record) checkBasis(role Role, basis Record) error {
 	if r.Role != role {
 		return fmt.Errorf("role is %s, expected %s", r.Role, role)
 	}
-	if r.Epoch != basis.Epoch || r.Primary != basis.Primary || r.Incarnation != basis.Incarnation {
+	if !r.hasSamePrimary(basis) {
 		return fmt.Errorf("epoch is %d with primary %q, expected epoch %d with primary %q", r.Epoch, r.Primary, basis.Epoch, basis.Primary)
 	}
 	return nil
@@ -197,11 +197,11 @@ func (r *Record) settleRelease(t Transition) error {
 }
 
 func (r *Record) verifyRecord(t Transition) error {
-	if !r.Unverified && r.Version >= t.Basis.Version {
+	if r.isVerified() {
 		return fmt.Errorf("the record is verified at version %d", r.Version)
 	}
 	generation := max(r.Generation, t.Basis.Generation)
 	*r = t.Basis
-	r.Generation, r.Unverified = generation, false
+	r.Generation, r.Unverified, r.Initialized = generation, false, true
 	return nil
 }

@@ -1,0 +1,111 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// hasPrimaryFailed reports whether the owner needs an election.
+func (n *Node) hasPrimaryFailed() bool {
+	if n.record.Primary == n.config.Agent {
+		return n.record.Incarnation != n.replica.Incarnation
+	}
+	return n.isPrimarySuspected()
+}
+
+func (n *Node) listPromises(epoch domain.Epoch) []Status {
+	return filterStatuses(n.listLocalStatuses(), func(status Status) bool {
+		return status.Promise.Given && status.Promise.Epoch == epoch
+	})
+}
+
+// chooseElectionResult appoints the winner, once the promises prove that it holds every saved write.
+func (n *Node) chooseElectionResult() *Transition {
+	winner, blocker := n.findElectionWinner()
+	if blocker != "" {
+		return nil
+	}
+	if timeline := domain.Epoch(winner.Promise.Position.Timeline); timeline >= n.record.Epoch {
+		return &Transition{Kind: StartElection, Epoch: timeline + 1}
+	}
+	return &Transition{Kind: Appoint, Agent: winner.Agent, Incarnation: winner.Incarnation}
+}
+
+// findElectionWinner returns the most advanced replica of a set that intersects every majority that
+// may have saved a write: a majority that has caught up since its last restart, or all replicas.
+func (n *Node) findElectionWinner() (winner Status, blocker string) {
+	promises := n.listPromises(n.record.Epoch)
+	voters := filterStatuses(promises, func(status Status) bool { return status.Promise.CaughtUp })
+	if len(voters) < n.getMajorityCount() {
+		if len(promises) < n.getReplicaCount() {
+			return winner, fmt.Sprintf("the election of epoch %d needs a promise from %v", n.record.Epoch, n.listMissingAgents(promises))
+		}
+		voters = promises
+	}
+	voters = filterStatuses(voters, func(status Status) bool { return !status.Promise.Empty })
+	// Before the first promotion no write has been saved, and one replica holds the data.
+	isFirstElection := len(voters) == 1 && voters[0].Promise.Position == n.record.MinPosition && n.record.Verdict == Verdict{}
+	if len(voters) < n.getMajorityCount() && !isFirstElection {
+		return winner, fmt.Sprintf("the election of epoch %d needs the data of %v", n.record.Epoch, n.listMissingAgents(voters))
+	}
+	winner = slices.MaxFunc(voters, func(a, b Status) int {
+		return cmp.Or(a.Promise.Position.Compare(b.Promise.Position), compareBools(!a.Leaving, !b.Leaving), cmp.Compare(b.Agent, a.Agent))
+	})
+	return winner, ""
+}
+
+func (n *Node) listMissingAgents(present []Status) []string {
+	return slices.DeleteFunc(append([]string{n.config.Agent}, n.config.LocalPeers...), func(agent string) bool {
+		return slices.ContainsFunc(present, func(status Status) bool { return status.Agent == agent })
+	})
+}
+
+// chooseFollowerPrimary replaces the replica that takes the stream from the other site. Every
+// replica of a follower holds a prefix of the saved log, so the choice does not affect safety.
+func (n *Node) chooseFollowerPrimary() *Transition {
+	statuses := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Record.hasSamePrimary(n.record) })
+	primaryIndex := slices.IndexFunc(statuses, func(status Status) bool { return status.Agent == n.record.Primary })
+	if !n.isPrimarySuspected() && (primaryIndex < 0 || !statuses[primaryIndex].Leaving) {
+		return nil
+	}
+	best := slices.MaxFunc(statuses, func(a, b Status) int {
+		return cmp.Or(compareBools(!a.Leaving, !b.Leaving), compareBools(a.Ready, b.Ready), cmp.Compare(a.Position.LSN, b.Position.LSN), cmp.Compare(b.Agent, a.Agent))
+	})
+	if best.Agent == n.record.Primary || best.Leaving || primaryIndex >= 0 && !best.Ready {
+		return nil
+	}
+	return &Transition{Kind: Appoint, Agent: best.Agent, Incarnation: best.Incarnation}
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// GetBlocker says what keeps the resource from having a writable primary, as far as this node knows.
+func (n *Node) GetBlocker() string {
+	switch {
+	case n.unverified != Record{}:
+		_, blocker := n.reconstructRecord()
+		return blocker
+	case !n.record.isVerified():
+		return "the site store has not answered"
+	case n.record.IsElecting():
+		_, blocker := n.findElectionWinner()
+		return blocker
+	case n.record.Role == RoleReleased:
+		return fmt.Sprintf("epoch %d is released, and site %s has not sent its verdict", n.record.Release.Epoch, n.config.RemoteSite)
+	case n.isOwnerPrimary() && !n.hasLease():
+		return fmt.Sprintf("the primary needs a lease from one of %v", n.config.LocalPeers)
+	}
+	return ""
+}

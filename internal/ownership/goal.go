@@ -1,0 +1,78 @@
+package ownership
+
+import "siteshift.example/siteshift/internal/domain"
+
+func (n *Node) updateGoal() {
+	goal := n.chooseGoal()
+	goal.ID, goal.Incarnation = n.goal.ID, n.replica.Incarnation
+	if goal != n.goal {
+		goal.ID++
+		n.goal = goal
+	}
+}
+
+func (n *Node) chooseGoal() Goal {
+	record := n.record
+	switch {
+	case n.needsSurvey():
+		return Goal{Mode: ModeFreeze}
+	case !record.isVerified():
+		return Goal{Mode: ModeIdle}
+	case record.IsElecting():
+		return Goal{Mode: ModeFreeze, Epoch: record.Epoch}
+	case record.Primary != n.config.Agent:
+		return Goal{Mode: ModeFollow, Upstream: record.Primary}
+	case record.Role == RoleFollower:
+		return Goal{Mode: ModeFollow, Upstream: n.remoteRecord.GetRoute(n.config.RemoteSite).Agent}
+	case !n.isOwnerPrimary():
+		// The primary has restarted, perhaps on an old disk, and waits for an election or a verdict.
+		return Goal{Mode: ModeFreeze}
+	case n.isSealed():
+		return Goal{Mode: ModeSeal, Epoch: record.Epoch}
+	default:
+		lossless := record.Verdict == Verdict{Epoch: record.Epoch, Accepted: true}
+		return Goal{Mode: ModeLead, Epoch: record.Epoch, Lossless: lossless, MinPosition: record.MinPosition}
+	}
+}
+
+// isSealed reports whether the primary's log must have ended.
+func (n *Node) isSealed() bool {
+	return n.record.Role == RoleReleased || n.stepDown.drained || n.handoff != nil && n.handoff.isSealed()
+}
+
+func (n *Node) chooseGateGoal() GateGoal {
+	route := n.getBestRoute()
+	if !n.isOwnerPrimary() || route.Site != n.config.Site {
+		if route.Agent == n.config.Agent {
+			route.Agent = ""
+		}
+		return GateGoal{Mode: GateRedirect, Route: route}
+	}
+	goal := GateGoal{Mode: GateHold, Route: route, Detach: n.isSealed()}
+	switch {
+	case goal.Detach:
+	case n.stepDown.drainID != 0:
+		goal.DrainID, goal.Terminate = n.stepDown.drainID, n.stepDown.terminate
+	case n.handoff != nil && n.handoff.phase == phaseHold:
+		goal.DrainID, goal.Terminate = n.handoff.attemptID, n.handoff.terminate
+	case n.hasReached(ModeLead):
+		goal.Mode = GateOpen
+	}
+	return goal
+}
+
+func (n *Node) getBestRoute() domain.Route {
+	route := n.record.GetRoute(n.config.Site)
+	if remoteRoute := n.remoteRecord.GetRoute(n.config.RemoteSite); remoteRoute.Supersedes(route) {
+		return remoteRoute
+	}
+	return route
+}
+
+func (n *Node) chooseTunnelPolicy() TunnelPolicy {
+	policy := TunnelPolicy{DialEpoch: n.record.Epoch}
+	if n.record.Primary == n.config.Agent {
+		policy = TunnelPolicy{DialEpoch: n.remoteRecord.Epoch, Accepts: true, AcceptEpoch: n.record.Epoch}
+	}
+	return policy
+}

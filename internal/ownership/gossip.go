@@ -1,0 +1,104 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	localHeartbeatInterval  = 100 * time.Millisecond
+	remoteHeartbeatInterval = time.Second
+	// verdictRepeatDuration is how long every node repeats a new verdict unasked. Afterwards the
+	// primary's heartbeat carries it.
+	verdictRepeatDuration = time.Second
+	// requestMaxAge is how long a handoff request counts without being repeated.
+	requestMaxAge = 500 * time.Millisecond
+)
+
+type gossipState struct {
+	sequence      uint64
+	local, remote sentAnnouncement
+	urgentUntil   time.Duration
+}
+
+type sentAnnouncement struct {
+	Announcement
+	sentAt time.Duration
+}
+
+// markIfDue reports whether announcement has changed or interval has passed, and if so records it
+// as sent.
+func (s *sentAnnouncement) markIfDue(announcement Announcement, now, interval time.Duration) bool {
+	if announcement == s.Announcement && now-s.sentAt < interval {
+		return false
+	}
+	*s = sentAnnouncement{Announcement: announcement, sentAt: now}
+	return true
+}
+
+// buildLocalAnnouncement returns the fields that depend on no survey of the peers.
+func (n *Node) buildLocalAnnouncement() Announcement {
+	return Announcement{
+		Incarnation: n.replica.Incarnation,
+		Record:      n.record,
+		Leased:      n.hasLease(),
+		Ready:       n.hasReached(n.goal.Mode),
+		Writable:    n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
+		Suspects:    n.suspectsPrimary(),
+		Leaving:     n.leaving,
+		Promise:     n.buildPromise(),
+		Recovery:    Recovery{Active: n.unverified != Record{}},
+	}
+}
+
+func (n *Node) buildAnnouncement() Announcement {
+	announcement := n.buildLocalAnnouncement()
+	if announcement.Recovery.Active {
+		announcement.Recovery = n.buildRecovery()
+	}
+	if n.handoff != nil {
+		announcement.Request = n.handoff.request
+	}
+	if position := n.findRemoteRequest().Position; n.canConfirm(position) {
+		announcement.Confirmed = position
+	}
+	return announcement
+}
+
+// collectMessages returns the statuses that are due. In a steady state only the two primaries send
+// across the link.
+func (n *Node) collectMessages() []Message {
+	status := n.GetStatus()
+	localInterval, remoteInterval := localHeartbeatInterval, remoteHeartbeatInterval
+	if n.record.IsElecting() {
+		localInterval = TickInterval
+	}
+	isUrgent := n.isRemoteWaiting()
+	if isUrgent {
+		remoteInterval = TickInterval
+	}
+	var recipients []string
+	if n.gossip.local.markIfDue(status.Announcement, n.now, localInterval) {
+		recipients = append(recipients, n.config.LocalPeers...)
+	} else if n.lease.grantUnsent {
+		recipients = append(recipients, n.lease.grantee)
+	}
+	n.lease.grantUnsent = false
+	if (isUrgent || n.record.Primary == n.config.Agent) && n.gossip.remote.markIfDue(status.Announcement, n.now, remoteInterval) {
+		recipients = append(recipients, n.config.RemotePeers...)
+	}
+	messages := make([]Message, len(recipients))
+	for index, recipient := range recipients {
+		messages[index] = Message{To: recipient, Status: status}
+	}
+	return messages
+}
+
+// isRemoteWaiting reports whether the other site may be waiting for this node's status.
+func (n *Node) isRemoteWaiting() bool {
+	return n.handoff != nil || n.record.Role == RoleReleased || n.unverified != Record{} || n.now < n.gossip.urgentUntil ||
+		n.findRemoteRequest() != HandoffRequest{} ||
+		slices.ContainsFunc(n.listRecentStatuses(n.config.RemotePeers, requestMaxAge), func(status Status) bool {
+			return status.Record.Role == RoleReleased || status.Recovery.Active
+		})
+}

@@ -1,0 +1,220 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// preflightTimeout covers the checks and the checkpoint.
+	preflightTimeout = 20 * time.Second
+	// catchUpTimeout is how long an attempt waits, with writes flowing, for the target's lag to fall.
+	catchUpTimeout = 5 * time.Second
+	// maxLag is the longest time that the target may take to confirm a sample for writes to be held.
+	maxLag = 250 * time.Millisecond
+	// responseTimeout is how long the preparation waits for the other site or for a site store.
+	responseTimeout = 2 * time.Second
+	// orderTimeout is the age after which an order starts no further attempt.
+	orderTimeout = 25 * time.Second
+
+	// firstDrainTimeout doubles with each attempt.
+	firstDrainTimeout = 150 * time.Millisecond
+	maxAttemptCount   = 3
+	minRetryDelay     = 200 * time.Millisecond
+	// reopenAllowance is the part of the stall budget that is kept for restarting a sealed primary.
+	reopenAllowance = 500 * time.Millisecond
+	// releaseAllowance is the part of an arm's timeout that is kept for delivering the release.
+	releaseAllowance = 250 * time.Millisecond
+	minArmTimeout    = 2 * releaseAllowance
+	maxArmTimeout    = 2500 * time.Millisecond
+)
+
+type phase string
+
+// The phases, in order. Writes flow before phaseHold, and in phaseBackOff.
+const (
+	phasePreflight phase = "preflight"
+	phaseCatchUp   phase = "catch_up"
+	phaseArm       phase = "arm"
+	phaseHold      phase = "hold"
+	phaseBackOff   phase = "back_off"
+	phaseSeal      phase = "seal"
+	phaseConfirm   phase = "confirm"
+	phaseRelease   phase = "release"
+	// phaseRevoke competes with a requested release for the record.
+	phaseRevoke  phase = "revoke"
+	phaseVerdict phase = "verdict"
+	phasePromote phase = "promote"
+	phaseReopen  phase = "reopen"
+)
+
+// handoff is the source primary's progress on one order.
+type handoff struct {
+	order     HandoffOrder
+	basis     Record
+	startedAt time.Duration
+	phase     phase
+	phaseAt   time.Duration
+	result    HandoffResult
+
+	attemptCount  int
+	attemptID     uint64
+	sampleRequest SampleRequest
+	sample        Sample
+	sampledAt     time.Duration
+	request       HandoffRequest
+	arm           Arm
+	heldAt        time.Duration
+	drained       bool
+	terminate     bool
+	retryAt       time.Duration
+}
+
+func (h *handoff) isSealed() bool {
+	return slices.Contains([]phase{phaseSeal, phaseConfirm, phaseRelease, phaseRevoke, phaseVerdict, phasePromote}, h.phase)
+}
+
+func (h *handoff) isHoldingWrites() bool {
+	return h.phase == phaseHold || h.phase == phaseReopen || h.isSealed()
+}
+
+// getArmTimeout returns how long the next attempt may hold writes before the target refuses.
+func (h *handoff) getArmTimeout() time.Duration {
+	return min(h.order.StallBudget-h.result.HoldDuration-reopenAllowance, maxArmTimeout)
+}
+
+// StartHandoff begins to carry out order, unless a handoff is running already. A later Output has
+// the Result.
+func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
+	n.now = now
+	if n.handoff != nil {
+		return
+	}
+	if order.StallBudget <= 0 {
+		order.StallBudget = StallLimit / 2
+	}
+	order.StallBudget = min(order.StallBudget, StallLimit)
+	n.handoff = &handoff{order: order, basis: n.record, startedAt: now, phase: phasePreflight, phaseAt: now}
+	switch {
+	case n.record.Role == RoleReleased:
+		n.finishHandoff(OutcomeUnsettled, n.GetBlocker())
+	case n.chooseGateGoal().Mode != GateOpen || n.leaving:
+		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("agent %s is not the writable primary", n.config.Agent))
+	case n.handoff.getArmTimeout() < minArmTimeout:
+		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, minArmTimeout+reopenAllowance))
+	default:
+		n.startAttempt()
+	}
+}
+
+// ObserveSample passes the answer to Output.Sample.
+func (n *Node) ObserveSample(now time.Duration, sample Sample) {
+	if h := n.handoff; h != nil && sample.ID == h.sampleRequest.ID && h.sample.ID != sample.ID {
+		h.sample, h.sampledAt, h.request.Position = sample, now, sample.Position
+	}
+}
+
+// ObserveDrained reports that the gate, holding under drainID, has no open transaction.
+func (n *Node) ObserveDrained(drainID uint64) {
+	if h := n.handoff; h != nil && h.attemptID == drainID {
+		h.drained = true
+	}
+	if n.stepDown.drainID == drainID {
+		n.stepDown.drained = true
+	}
+}
+
+func (n *Node) startAttempt() {
+	h := n.handoff
+	h.attemptCount++
+	h.attemptID, h.drained, h.terminate = n.generateID(), false, false
+	h.request = HandoffRequest{AttemptID: h.attemptID}
+	h.sampleRequest = SampleRequest{ID: n.generateID(), Preflight: h.attemptCount == 1}
+}
+
+func (n *Node) generateID() uint64 { return n.random.Uint64() | 1 }
+
+func (n *Node) enterPhase(next phase) {
+	h := n.handoff
+	elapsed := n.now - h.phaseAt
+	if h.isHoldingWrites() {
+		h.result.HoldDuration += elapsed
+	}
+	h.result.Phases = append(h.result.Phases, PhaseDuration{Phase: string(h.phase), Duration: elapsed})
+	h.phase, h.phaseAt = next, n.now
+}
+
+func (n *Node) finishHandoff(outcome Outcome, reason string) {
+	n.enterPhase("")
+	result := n.handoff.result
+	if outcome == OutcomeDeclined && result.HoldDuration > 0 {
+		outcome = OutcomeAborted
+	}
+	result.Outcome, result.Reason, result.Route = outcome, reason, n.getBestRoute()
+	n.handoff, n.result = nil, &result
+}
+
+// abortHandoff ends an attempt that is known not to have released the resource.
+func (n *Node) abortHandoff(reason string) {
+	if !n.handoff.isHoldingWrites() {
+		n.finishHandoff(OutcomeDeclined, reason)
+		return
+	}
+	n.handoff.result.Reason, n.handoff.request = reason, HandoffRequest{}
+	n.enterPhase(phaseReopen)
+}
+
+// advanceHandoff runs the phases until one has to wait.
+func (n *Node) advanceHandoff() {
+	for previous := phase(""); n.handoff != nil && n.handoff.phase != previous; {
+		previous = n.handoff.phase
+		// The goal must reflect the phase before the phase asks whether the goal is reached.
+		n.updateGoal()
+		if reason := n.findAbortReason(); reason != "" {
+			n.abortHandoff(reason)
+		} else {
+			phaseFunctions[previous](n, n.handoff)
+		}
+	}
+}
+
+// findAbortReason applies until the release is requested. From then on only the records decide.
+func (n *Node) findAbortReason() string {
+	h := n.handoff
+	switch {
+	case slices.Contains([]phase{phaseRelease, phaseRevoke, phaseVerdict, phasePromote, phaseReopen}, h.phase):
+		return ""
+	case !n.isOwnerPrimary() || !n.record.hasSamePrimary(h.basis) || n.leaving:
+		return fmt.Sprintf("agent %s is no longer the primary of epoch %d", n.config.Agent, h.basis.Epoch)
+	case h.order.Generation < n.record.Generation:
+		return fmt.Sprintf("the handoff was ordered in generation %d, but the generation is now %d", h.order.Generation, n.record.Generation)
+	case h.isHoldingWrites() && n.isReleaseOverdue():
+		return fmt.Sprintf("phase %s did not finish within the stall budget", h.phase)
+	}
+	return ""
+}
+
+func (n *Node) isReleaseOverdue() bool {
+	h := n.handoff
+	return n.now-h.heldAt >= h.arm.Timeout-releaseAllowance || n.remoteRecord.Verdict.Epoch >= h.arm.Epoch
+}
+
+// isConfirmed reports whether the other site's primary has confirmed position.
+func (n *Node) isConfirmed(position domain.Position) bool {
+	return position != domain.Position{} && n.peers[n.remoteRecord.Primary].Confirmed == position
+}
+
+func (n *Node) chooseHandoffTransition() *Transition {
+	switch h := n.handoff; {
+	case h.phase == phaseArm && n.storeAnsweredAt < h.phaseAt:
+		return &Transition{Kind: Read}
+	case h.phase == phaseRelease:
+		return &Transition{Kind: ReleaseOwnership, Generation: h.order.Generation, Release: Release{Epoch: h.arm.Epoch, Position: h.result.Position}}
+	case h.phase == phaseRevoke:
+		return &Transition{Kind: AbortRelease, Epoch: h.arm.Epoch}
+	}
+	return nil
+}

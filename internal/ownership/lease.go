@@ -1,0 +1,85 @@
+package ownership
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// LeaseDuration is how long a grant keeps its giver from promising, and how long a silent primary
+	// goes unsuspected.
+	LeaseDuration = time.Second
+	// leaseMargin is the part of a lease that its holder leaves unused, for clocks that run at
+	// different rates.
+	leaseMargin = LeaseDuration / 10
+)
+
+type leaseState struct {
+	// expiry ends this node's own lease. With three replicas, one grant makes a majority.
+	expiry time.Duration
+
+	grant       Grant
+	grantee     string
+	grantExpiry time.Duration
+	grantUnsent bool
+
+	primarySeenAt time.Duration
+}
+
+// updateLease handles the status of a local peer.
+func (n *Node) updateLease(status Status) {
+	lease := &n.lease
+	if n.record.Primary == n.config.Agent && status.Grant.Epoch == n.record.Epoch && status.Grant.Incarnation == n.replica.Incarnation {
+		lease.expiry = max(lease.expiry, status.Grant.SentAt+LeaseDuration-leaseMargin)
+	}
+	if status.Agent == lease.grantee && status.Record.Epoch > lease.grant.Epoch {
+		// The holder has seen a later epoch, and so has stopped using the lease.
+		lease.grantExpiry = 0
+	}
+	if status.Agent != n.record.Primary || !status.Record.hasSamePrimary(n.record) || n.needsSurvey() {
+		return
+	}
+	if n.record.Role != RoleFollower && status.Incarnation != n.record.Incarnation {
+		return
+	}
+	lease.grant = Grant{Epoch: n.record.Epoch, Incarnation: status.Incarnation, SentAt: status.SentAt}
+	lease.grantee, lease.grantExpiry, lease.grantUnsent = status.Agent, n.now+LeaseDuration, true
+	if status.Leased && (status.Ready || n.record.Role != RoleFollower) {
+		lease.primarySeenAt = n.now
+	}
+}
+
+func (n *Node) hasLease() bool { return n.now < n.lease.expiry }
+
+// suspectsPrimary reports whether the primary has given no sign of health for a lease period.
+func (n *Node) suspectsPrimary() bool {
+	if !n.record.isVerified() || n.record.Primary == n.config.Agent {
+		return false
+	}
+	return n.record.Primary == "" || n.now-n.lease.primarySeenAt >= LeaseDuration
+}
+
+// isPrimarySuspected reports whether a majority suspects the primary. One node that is cut off
+// therefore cannot depose a healthy primary.
+func (n *Node) isPrimarySuspected() bool {
+	suspecting := filterStatuses(n.listLocalStatuses(), func(status Status) bool {
+		return status.Suspects && status.Record.hasSamePrimary(n.record)
+	})
+	return n.suspectsPrimary() && len(suspecting) >= n.getMajorityCount()
+}
+
+// buildPromise returns this node's promise for the running election or survey, if it can give one.
+func (n *Node) buildPromise() Promise {
+	var epoch domain.Epoch
+	if !n.needsSurvey() {
+		if !n.record.IsElecting() {
+			return Promise{}
+		}
+		epoch = n.record.Epoch
+	}
+	if !n.hasReached(ModeFreeze) || n.goal.Epoch != epoch || n.now < n.lease.grantExpiry {
+		return Promise{}
+	}
+	return Promise{Given: true, Epoch: epoch, Position: n.replica.Position, CaughtUp: n.replica.CaughtUp, Empty: n.replica.Empty}
+}

@@ -1,0 +1,255 @@
+package ownership
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// TickInterval is the longest time between two calls of Step.
+	TickInterval = 20 * time.Millisecond
+
+	transitionRetryDelay = 20 * time.Millisecond
+	// leaveTimeout bounds the time that a node that is leaving waits for a successor.
+	leaveTimeout = 4 * time.Second
+)
+
+// Config identifies a node and its peers, which are the agents with a replica of the same resource.
+type Config struct {
+	Agent            string
+	Site, RemoteSite domain.Site
+	// IsSourceSite breaks the tie when neither site has a record or any data.
+	IsSourceSite bool
+	// LocalPeers are the other agents of this site, and RemotePeers the agents of the other site.
+	LocalPeers, RemotePeers []string
+	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.
+	Seed uint64
+}
+
+type receivedStatus struct {
+	Status
+	receivedAt time.Duration
+}
+
+// Node is the state machine of one replica. Times are readings of one monotonic clock. A Node is
+// not safe for concurrent use.
+type Node struct {
+	config Config
+	random *rand.Rand
+	now    time.Duration
+
+	// record is zero until a verified record has been read from the store in this run. The store thus
+	// keeps the node's promises across restarts, and no local file has to.
+	record       Record
+	remoteRecord Record
+	// unverified is the store's record while that is new or restored.
+	unverified Record
+	needsRead  bool
+	// storeAnsweredAt is when the latest transition that the store answered was submitted.
+	storeAnsweredAt time.Duration
+
+	transitionInFlight  bool
+	transitionAt        time.Duration
+	transitionAllowedAt time.Duration
+	replica             ReplicaState
+	goal                Goal
+	peers               map[string]receivedStatus
+	lease               leaseState
+	gossip              gossipState
+	armedAt             time.Duration
+	lastArmedAttemptID  uint64
+	handoff             *handoff
+	result              *HandoffResult
+	leaving             bool
+	leavingAt           time.Duration
+	stepDown            stepDown
+}
+
+// NewNode returns the node of a replica whose agent starts at now.
+func NewNode(config Config, now time.Duration) *Node {
+	return &Node{
+		config:    config,
+		random:    rand.New(rand.NewPCG(config.Seed, 0)),
+		now:       now,
+		needsRead: true,
+		peers:     map[string]receivedStatus{},
+		// The previous run of the agent may have granted a lease just before it ended.
+		lease: leaseState{grantExpiry: now + LeaseDuration},
+	}
+}
+
+// ObserveReplica passes the supervisor's latest report.
+func (n *Node) ObserveReplica(state ReplicaState) { n.replica = state }
+
+// ObserveRecord passes a record from a watch of the site store, which may lag.
+func (n *Node) ObserveRecord(now time.Duration, record Record) {
+	n.now = now
+	if !record.isVerified() || n.unverified != (Record{}) {
+		n.needsRead = true
+	}
+	n.mergeRecord(record)
+}
+
+// ObserveTransition passes the store's answer to Output.Transition, accepted or not. The record is
+// zero if the call failed.
+func (n *Node) ObserveTransition(now time.Duration, record Record) {
+	n.now, n.transitionInFlight = now, false
+	if record.Version <= n.record.Version || !record.isVerified() {
+		n.transitionAllowedAt = now + transitionRetryDelay
+	}
+	if record == (Record{}) {
+		return
+	}
+	n.needsRead, n.storeAnsweredAt, n.unverified = false, n.transitionAt, Record{}
+	if !record.isVerified() {
+		n.unverified = record
+	} else if record.Version > n.record.Version {
+		n.adoptRecord(record)
+	}
+}
+
+// ObserveStatus passes a message from a peer.
+func (n *Node) ObserveStatus(now time.Duration, status Status) {
+	n.now = now
+	isLocal := slices.Contains(n.config.LocalPeers, status.Agent)
+	if !isLocal && !slices.Contains(n.config.RemotePeers, status.Agent) {
+		return
+	}
+	if last, found := n.peers[status.Agent]; found && last.Incarnation == status.Incarnation && last.Sequence >= status.Sequence {
+		return
+	}
+	n.peers[status.Agent] = receivedStatus{Status: status, receivedAt: now}
+	if isLocal {
+		n.mergeRecord(status.Record)
+		n.updateLease(status)
+		if n.unverified != (Record{}) && !status.Recovery.Active || n.unverified == (Record{}) && status.Recovery.Active {
+			n.needsRead = true
+		}
+	} else if status.Record.Version > n.remoteRecord.Version {
+		n.remoteRecord = status.Record
+	}
+}
+
+// mergeRecord adopts a newer record that did not come from a linearizable read.
+func (n *Node) mergeRecord(record Record) {
+	if n.record.isVerified() && record.isVerified() && record.Version > n.record.Version {
+		n.adoptRecord(record)
+	}
+}
+
+func (n *Node) adoptRecord(record Record) {
+	if !record.hasSamePrimary(n.record) {
+		n.lease.expiry, n.lease.primarySeenAt = 0, n.now
+	}
+	if record.Arm != n.record.Arm {
+		n.armedAt = n.now
+	}
+	if record.Verdict != n.record.Verdict || record.Role != n.record.Role {
+		n.gossip.urgentUntil = n.now + verdictRepeatDuration
+	}
+	n.record = record
+}
+
+// Step advances the node to now and returns what the caller must do.
+func (n *Node) Step(now time.Duration) Output {
+	n.now = now
+	n.advanceHandoff()
+	n.advanceStepDown()
+	n.updateGoal()
+	output := Output{
+		Gate:          n.chooseGateGoal(),
+		Goal:          n.goal,
+		Tunnel:        n.chooseTunnelPolicy(),
+		TrackPosition: n.findRemoteRequest() != HandoffRequest{},
+		Result:        n.result,
+		CanExit:       n.canExit(),
+	}
+	n.result = nil
+	if n.isOwnerPrimary() {
+		output.Lease = Lease{Epoch: n.record.Epoch, Expiry: n.lease.expiry}
+	}
+	if n.handoff != nil {
+		output.Sample = n.handoff.sampleRequest
+	}
+	if !n.transitionInFlight && now >= n.transitionAllowedAt {
+		output.Transition = n.chooseTransition()
+		n.transitionInFlight, n.transitionAt = output.Transition != nil, now
+	}
+	output.Messages = n.collectMessages()
+	return output
+}
+
+// GetStatus returns the node's current status, as it would be sent.
+func (n *Node) GetStatus() Status {
+	n.gossip.sequence++
+	return Status{
+		Agent: n.config.Agent, Sequence: n.gossip.sequence, SentAt: n.now, Position: n.replica.Position,
+		Grant: n.lease.grant, Announcement: n.buildAnnouncement(),
+	}
+}
+
+func (n *Node) chooseTransition() *Transition {
+	var transition *Transition
+	switch {
+	case n.needsRead:
+		return &Transition{Kind: Read}
+	case n.unverified != Record{}:
+		return n.chooseVerification()
+	case n.record.Role == RoleReleased:
+		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release.Epoch); decided {
+			transition = &Transition{Kind: SettleRelease, Verdict: verdict}
+		}
+	case n.record.Role == RoleFollower:
+		if transition = n.chooseTargetTransition(); transition == nil {
+			transition = n.chooseFollowerPrimary()
+		}
+	case n.record.IsElecting():
+		transition = n.chooseElectionResult()
+	case n.hasPrimaryFailed() || n.stepDown.sealed && n.isOwnerPrimary():
+		transition = &Transition{Kind: StartElection}
+	case n.handoff != nil:
+		transition = n.chooseHandoffTransition()
+	}
+	if transition != nil {
+		transition.Basis = n.record
+	}
+	return transition
+}
+
+// isOwnerPrimary reports whether the record names this incarnation as the primary that writes, or
+// that has written last before a release.
+func (n *Node) isOwnerPrimary() bool {
+	return n.record.Role != RoleFollower && n.record.Primary == n.config.Agent &&
+		n.record.Incarnation == n.replica.Incarnation && !n.needsSurvey()
+}
+
+func (n *Node) hasReached(mode Mode) bool {
+	return n.goal.Mode == mode && n.replica.ReachedGoalID == n.goal.ID && n.replica.Incarnation == n.goal.Incarnation
+}
+
+// listLocalStatuses returns this node's state and that of each local peer that was heard recently.
+func (n *Node) listLocalStatuses() []Status {
+	own := Status{Agent: n.config.Agent, Position: n.replica.Position, Announcement: n.buildLocalAnnouncement()}
+	return append([]Status{own}, n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)...)
+}
+
+func (n *Node) listRecentStatuses(agents []string, maxAge time.Duration) []Status {
+	var statuses []Status
+	for _, agent := range agents {
+		if peer, found := n.peers[agent]; found && n.now-peer.receivedAt < maxAge {
+			statuses = append(statuses, peer.Status)
+		}
+	}
+	return statuses
+}
+
+func (n *Node) getReplicaCount() int { return len(n.config.LocalPeers) + 1 }
+
+func (n *Node) getMajorityCount() int { return n.getReplicaCount()/2 + 1 }
+
+func filterStatuses(statuses []Status, keep func(Status) bool) []Status {
+	return slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return !keep(status) })
+}

@@ -1,0 +1,129 @@
+package ownership
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Output is the result of one Step. Lease, Gate, Goal, Sample and Tunnel describe a desired state,
+// and are repeated until they change.
+type Output struct {
+	Lease  Lease
+	Gate   GateGoal
+	Goal   Goal
+	Sample SampleRequest
+	Tunnel TunnelPolicy
+	// TrackPosition asks for ReplicaState.Position to be refreshed as often as possible.
+	TrackPosition bool
+	Messages      []Message
+	// Transition is to be submitted to the site store and answered through ObserveTransition.
+	Transition *Transition
+	// Result ends the handoff that StartHandoff began.
+	Result *HandoffResult
+	// CanExit is set once a node that is leaving has passed on its duties.
+	CanExit bool
+}
+
+// Lease allows the gate to reply in Epoch until the node's monotonic clock reaches Expiry. Epoch is
+// 0 unless the node is the owner's primary.
+type Lease struct {
+	Epoch  domain.Epoch
+	Expiry time.Duration
+}
+
+// GateMode says what the gate does with new transactions.
+type GateMode int
+
+// The gate modes.
+const (
+	GateRedirect GateMode = iota
+	GateHold
+	GateOpen
+)
+
+// GateGoal is the desired state of the gate.
+type GateGoal struct {
+	Mode GateMode
+	// Route is the destination of a redirect. In the other modes it names this node.
+	Route domain.Route
+	// DrainID, unless 0, asks for a call of ObserveDrained once no transaction is open.
+	DrainID uint64
+	// Terminate closes the sessions whose transactions are open.
+	Terminate bool
+	// Detach announces that the server's connections are about to end.
+	Detach bool
+}
+
+// Mode is what a replica's server does.
+type Mode int
+
+// The modes.
+const (
+	// ModeIdle leaves the server stopped.
+	ModeIdle Mode = iota
+	// ModeFollow runs a standby that replicates from Upstream, if there is one.
+	ModeFollow
+	// ModeFreeze ends replication in both directions and all writes, then measures the log.
+	ModeFreeze
+	// ModeLead makes the server the primary of Epoch. It is reached when the epoch marker is on a
+	// majority.
+	ModeLead
+	// ModeSeal ends the primary's log and measures it, while replication continues.
+	ModeSeal
+)
+
+// Goal is the desired state of the server. A supervisor ignores a goal for another incarnation.
+type Goal struct {
+	// ID changes with every other field.
+	ID          uint64
+	Incarnation Incarnation
+	Mode        Mode
+	// Epoch is 0 in ModeFollow, so that a stream outlives a handoff.
+	Epoch    domain.Epoch
+	Upstream string
+	// Lossless is set when a handoff began Epoch, so that a cache may keep its contents.
+	Lossless bool
+	// MinPosition must be part of the log after a promotion.
+	MinPosition domain.Position
+}
+
+// SampleRequest asks a primary for a position that is not yet at the other site.
+type SampleRequest struct {
+	ID uint64
+	// Preflight asks for the checks and the checkpoint that precede a handoff.
+	Preflight bool
+}
+
+// Sample answers a SampleRequest.
+type Sample struct {
+	ID       uint64
+	Position domain.Position
+	// Blocker, if set, is the reason that the resource cannot be handed over.
+	Blocker string
+}
+
+// TunnelPolicy holds the epochs that replication connections must carry.
+type TunnelPolicy struct {
+	// DialEpoch is presented to the upstream.
+	DialEpoch domain.Epoch
+	// Accepts is set if this node is an upstream, for connections that present AcceptEpoch.
+	Accepts     bool
+	AcceptEpoch domain.Epoch
+}
+
+// ReplicaState is the supervisor's report on the server.
+type ReplicaState struct {
+	Incarnation Incarnation
+	// ReachedGoalID is the ID of the goal that the server has reached, or 0.
+	ReachedGoalID uint64
+	// Position is the end of the log in ModeFreeze and ModeSeal, and the replay position in ModeFollow.
+	Position domain.Position
+	// MajorityLSN is the highest LSN that a standby of this site has acknowledged to this server.
+	MajorityLSN domain.LSN
+	// CaughtUp is set once this incarnation has reached a position that its upstream sampled after
+	// the incarnation began, or has been promoted.
+	CaughtUp bool
+	// Empty is set while the replica holds no usable data.
+	Empty bool
+}

@@ -1,0 +1,166 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// phaseFunctions holds one function for each phase of a handoff at the source. Each either returns
+// to wait, or moves the handoff on.
+var phaseFunctions = map[phase]func(*Node, *handoff){
+	phasePreflight: (*Node).runPreflight,
+	phaseCatchUp:   (*Node).runCatchUp,
+	phaseArm:       (*Node).runArm,
+	phaseHold:      (*Node).runHold,
+	phaseBackOff:   (*Node).runBackOff,
+	phaseSeal:      (*Node).runSeal,
+	phaseConfirm:   (*Node).runConfirm,
+	phaseRelease:   (*Node).runRelease,
+	phaseRevoke:    (*Node).runRelease,
+	phaseVerdict:   (*Node).runVerdict,
+	phasePromote:   (*Node).runPromote,
+	phaseReopen:    (*Node).runReopen,
+}
+
+// runPreflight comes first because its checkpoint shortens the seal, and raises the lag that the
+// next phase waits out.
+func (n *Node) runPreflight(h *handoff) {
+	if h.sample.ID == h.sampleRequest.ID {
+		n.enterPhase(phaseCatchUp)
+	} else if n.now-h.phaseAt >= preflightTimeout {
+		n.abortHandoff(fmt.Sprintf("the preflight checks and the checkpoint did not finish within %s", preflightTimeout))
+	}
+}
+
+// runCatchUp predicts the stall: it samples positions until the target confirms one within maxLag.
+func (n *Node) runCatchUp(h *handoff) {
+	isSampled := h.sample.ID == h.sampleRequest.ID
+	switch {
+	case isSampled && h.sample.Blocker != "":
+		n.abortHandoff(h.sample.Blocker)
+	case isSampled && n.isConfirmed(h.sample.Position) && n.now-h.sampledAt > maxLag:
+		h.sampleRequest = SampleRequest{ID: n.generateID()}
+	case isSampled && n.isConfirmed(h.sample.Position) && h.order.DryRun:
+		n.finishHandoff(OutcomeReady, "")
+	case isSampled && n.isConfirmed(h.sample.Position):
+		h.request.ArmEpoch, h.request.ArmTimeout = n.record.getNextEpoch(), h.getArmTimeout()
+		n.enterPhase(phaseArm)
+	case n.now-h.phaseAt >= responseTimeout && len(n.listRecentStatuses(n.config.RemotePeers, responseTimeout)) == 0:
+		n.abortHandoff(fmt.Sprintf("site %s has not answered for %s", n.config.RemoteSite, responseTimeout))
+	case n.now-h.phaseAt >= catchUpTimeout:
+		n.abortHandoff(fmt.Sprintf("site %s lags by more than %s: its primary %q is at %s, and a majority must reach %s",
+			n.config.RemoteSite, maxLag, n.remoteRecord.Primary, n.peers[n.remoteRecord.Primary].Position, h.sample.Position))
+	}
+}
+
+// runArm precedes the hold so that both site stores have just answered when writes stop, and so
+// that the target refuses by itself if the release never arrives.
+func (n *Node) runArm(h *handoff) {
+	switch {
+	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.storeAnsweredAt >= h.phaseAt && n.hasLease():
+		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Arm, n.now, 0
+		n.enterPhase(phaseHold)
+	case n.now-h.phaseAt < responseTimeout:
+	case n.storeAnsweredAt < h.phaseAt:
+		n.abortHandoff(fmt.Sprintf("the site store of %s has not answered for %s", n.config.Site, responseTimeout))
+	default:
+		n.abortHandoff(fmt.Sprintf("site %s has not armed an epoch within %s", n.config.RemoteSite, responseTimeout))
+	}
+}
+
+// runHold waits for open transactions. Releasing a slow drain also breaks a wait between the
+// transactions of two databases that are both being held.
+func (n *Node) runHold(h *handoff) {
+	drainTimeout := min(firstDrainTimeout<<(h.attemptCount-1), (h.arm.Timeout-releaseAllowance)/2)
+	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
+	switch {
+	case h.drained:
+		n.enterPhase(phaseSeal)
+	case n.now-h.phaseAt < drainTimeout:
+	case !isLastAttempt:
+		h.retryAt = n.now + minRetryDelay + time.Duration(n.random.Int64N(int64(minRetryDelay)))
+		n.enterPhase(phaseBackOff)
+	case h.order.TerminateStragglers:
+		h.terminate = true
+	default:
+		n.abortHandoff(fmt.Sprintf("a transaction stayed open through %d attempts, the last of which waited %s", h.attemptCount, drainTimeout))
+	}
+}
+
+func (n *Node) runBackOff(h *handoff) {
+	if n.now >= h.retryAt {
+		n.startAttempt()
+		n.enterPhase(phaseCatchUp)
+	}
+}
+
+// runSeal reads the final position only after the log has ended, so no write can follow it.
+func (n *Node) runSeal(h *handoff) {
+	if n.hasReached(ModeSeal) {
+		h.result.Position, h.request.Position = n.replica.Position, n.replica.Position
+		n.enterPhase(phaseConfirm)
+	}
+}
+
+// runConfirm is the last phase that the source can abort by itself.
+func (n *Node) runConfirm(h *handoff) {
+	if n.isConfirmed(h.result.Position) {
+		n.enterPhase(phaseRelease)
+	}
+}
+
+// runRelease waits for the record to show whether the release or its revocation won. A timeout
+// only switches from requesting the one to requesting the other.
+func (n *Node) runRelease(h *handoff) {
+	_, decided := n.remoteRecord.findVerdict(h.arm.Epoch)
+	switch {
+	case n.record.Role != RoleOwner:
+		n.enterPhase(phaseVerdict)
+	case n.record.Epoch != h.basis.Epoch || n.record.BurnedEpoch >= h.arm.Epoch:
+		n.abortHandoff(fmt.Sprintf("the release of epoch %d was revoked in generation %d", h.arm.Epoch, n.record.Generation))
+	case h.phase == phaseRelease && (decided || n.isReleaseOverdue() || h.order.Generation < n.record.Generation):
+		n.enterPhase(phaseRevoke)
+	default:
+		n.reportIfUnsettled(h, fmt.Sprintf("the site store of %s has not answered the release of epoch %d", n.config.Site, h.arm.Epoch))
+	}
+}
+
+func (n *Node) runVerdict(h *handoff) {
+	verdict, decided := n.remoteRecord.findVerdict(h.arm.Epoch)
+	switch {
+	case n.record.Role == RoleFollower || decided && verdict.Accepted:
+		n.enterPhase(phasePromote)
+	case n.record.Role == RoleOwner:
+		n.abortHandoff(fmt.Sprintf("site %s refused epoch %d", n.config.RemoteSite, h.arm.Epoch))
+	default:
+		n.reportIfUnsettled(h, n.GetBlocker())
+	}
+}
+
+// reportIfUnsettled answers the order once the stall limit has passed. The handoff itself goes on,
+// with the primary sealed, until the records settle it.
+func (n *Node) reportIfUnsettled(h *handoff, reason string) {
+	if n.now-h.heldAt >= StallLimit {
+		result := h.result
+		result.Outcome, result.Reason, result.Route = OutcomeUnsettled, reason, n.getBestRoute()
+		result.HoldDuration += n.now - h.phaseAt
+		n.result = &result
+	}
+}
+
+// runPromote only measures the stall: it waits for the new owner's gate to open.
+func (n *Node) runPromote(h *handoff) {
+	isWritable := slices.ContainsFunc(n.listRecentStatuses(n.config.RemotePeers, LeaseDuration), func(status Status) bool {
+		return status.Writable && status.Record.Epoch >= h.arm.Epoch
+	})
+	if isWritable && n.record.Role == RoleFollower || n.now-h.phaseAt >= StallLimit {
+		n.finishHandoff(OutcomeMoved, "")
+	}
+}
+
+func (n *Node) runReopen(h *handoff) {
+	if slices.ContainsFunc(n.listLocalStatuses(), func(status Status) bool { return status.Writable }) || n.now-h.phaseAt >= StallLimit {
+		n.finishHandoff(OutcomeAborted, h.result.Reason)
+	}
+}

@@ -1,0 +1,94 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// recoveredVersionGap lifts a reconstructed record above every version that the lost store may
+// have issued.
+const recoveredVersionGap = 1 << 32
+
+// needsSurvey reports whether the store's record is unverified and some agent of the site has
+// restarted since the last verified one. That agent may have been the only one to see the last
+// change, so the record must be derived from the replicas' data and from the other site.
+func (n *Node) needsSurvey() bool {
+	if n.unverified == (Record{}) {
+		return false
+	}
+	return !n.record.isVerified() || slices.ContainsFunc(n.config.LocalPeers, func(agent string) bool {
+		peer, found := n.peers[agent]
+		return found && peer.Recovery.Active && !peer.Record.isVerified()
+	})
+}
+
+func (n *Node) buildRecovery() Recovery {
+	recovery := Recovery{Active: n.unverified != Record{}}
+	if promises := n.listPromises(0); n.needsSurvey() && len(promises) == n.getReplicaCount() {
+		recovery.Surveyed = true
+		recovery.Position = slices.MaxFunc(promises, func(a, b Status) int { return a.Promise.Position.Compare(b.Promise.Position) }).Promise.Position
+	}
+	return recovery
+}
+
+func (n *Node) chooseVerification() *Transition {
+	if record, blocker := n.reconstructRecord(); blocker == "" {
+		return &Transition{Kind: Verify, Basis: record}
+	}
+	return nil
+}
+
+// reconstructRecord returns the record that replaces a new or restored one.
+func (n *Node) reconstructRecord() (record Record, blocker string) {
+	recovering := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Recovery.Active })
+	if len(recovering) < n.getReplicaCount() {
+		return record, fmt.Sprintf("the site store's record is new or restored, and needs a report from %v", n.listMissingAgents(recovering))
+	}
+	if !n.needsSurvey() {
+		return n.record, ""
+	}
+	survey := n.buildRecovery()
+	if !survey.Surveyed {
+		return record, fmt.Sprintf("the site store's record is new or restored, and needs a promise from %v", n.listMissingAgents(n.listPromises(0)))
+	}
+	known := slices.MaxFunc(recovering, func(a, b Status) int { return cmp.Compare(a.Record.Version, b.Record.Version) }).Record
+	record = Record{
+		FormatVersion: RecordFormatVersion,
+		Version:       max(known.Version, n.unverified.Version) + recoveredVersionGap,
+		Generation:    known.Generation,
+		Role:          RoleFollower,
+	}
+	ownEpoch := max(domain.Epoch(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
+	isOwner, blocker := n.decideOwnership(survey.Position, ownEpoch)
+	if isOwner {
+		record.Role, record.MinPosition = RoleOwner, survey.Position
+		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch())
+	} else {
+		record.Epoch = n.remoteRecord.Epoch
+	}
+	return record, blocker
+}
+
+// decideOwnership reports whether this site, whose log ends at position and which has written in
+// no epoch above ownEpoch, is the owner.
+func (n *Node) decideOwnership(position domain.Position, ownEpoch domain.Epoch) (isOwner bool, blocker string) {
+	for _, status := range n.listRecentStatuses(n.config.RemotePeers, LeaseDuration) {
+		remote := status.Record
+		switch {
+		case status.Recovery.Surveyed:
+			// Neither site has a record. The one with the longer log goes first, and the other then follows.
+			if order := position.Compare(status.Recovery.Position); order > 0 || order == 0 && n.config.IsSourceSite {
+				return true, ""
+			}
+		case status.Recovery.Active || !remote.isVerified() || remote != n.remoteRecord || remote.Arm != Arm{}:
+		case remote.Role == RoleReleased:
+			return ownEpoch >= remote.Release.Epoch, ""
+		default:
+			return remote.Role == RoleFollower, ""
+		}
+	}
+	return false, fmt.Sprintf("the site store's record is new or restored, and needs the record of site %s", n.config.RemoteSite)
+}

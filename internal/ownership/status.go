@@ -1,0 +1,84 @@
+package ownership
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Status is the only message between nodes. It carries the sender's whole state, so a lost message
+// is replaced by the next one, and each field that safety depends on names the epoch or the
+// position that it speaks of.
+type Status struct {
+	Agent    string `json:"agent"`
+	Sequence uint64 `json:"sequence"`
+	// SentAt is a reading of the sender's monotonic clock. Only the sender interprets it.
+	SentAt   time.Duration   `json:"sent_at"`
+	Position domain.Position `json:"position,omitzero"`
+	Grant    Grant           `json:"grant,omitzero"`
+	Announcement
+}
+
+// Announcement is the part of a Status whose change is sent at once.
+type Announcement struct {
+	Incarnation Incarnation `json:"incarnation"`
+	// Record is zero until the sender has read a verified record from its site store.
+	Record Record `json:"record,omitzero"`
+	// Leased is set while the sender holds a lease.
+	Leased bool `json:"leased,omitempty"`
+	// Ready is set while the sender's server has reached its goal.
+	Ready    bool `json:"ready,omitempty"`
+	Writable bool `json:"writable,omitempty"`
+	// Suspects is set while the sender considers the primary of Record to have failed.
+	Suspects bool `json:"suspects,omitempty"`
+	// Leaving is set while the sender's agent shuts down.
+	Leaving bool           `json:"leaving,omitempty"`
+	Promise Promise        `json:"promise,omitzero"`
+	Request HandoffRequest `json:"request,omitzero"`
+	// Confirmed echoes the Position of the other site's Request, once the sender has replayed it and a
+	// majority of its site has flushed it.
+	Confirmed domain.Position `json:"confirmed,omitzero"`
+	Recovery  Recovery        `json:"recovery,omitzero"`
+}
+
+// Grant extends the lease of the primary that sent a status at SentAt.
+type Grant struct {
+	Epoch       domain.Epoch  `json:"epoch"`
+	Incarnation Incarnation   `json:"incarnation"`
+	SentAt      time.Duration `json:"sent_at"`
+}
+
+// Promise states that the sender no longer acknowledges the log, and that no lease that it granted
+// is still valid, for any epoch below Epoch.
+type Promise struct {
+	Given    bool            `json:"given"`
+	Epoch    domain.Epoch    `json:"epoch"`
+	Position domain.Position `json:"position"`
+	// CaughtUp is set if the sender still holds everything that it has ever acknowledged.
+	CaughtUp bool `json:"caught_up,omitempty"`
+	Empty    bool `json:"empty,omitempty"`
+}
+
+// HandoffRequest is what a primary asks of the other site during a handoff.
+type HandoffRequest struct {
+	AttemptID uint64 `json:"attempt_id"`
+	// Position is to be confirmed.
+	Position domain.Position `json:"position,omitzero"`
+	// ArmEpoch is the lowest epoch to arm, or 0 if none is to be armed now.
+	ArmEpoch   domain.Epoch  `json:"arm_epoch,omitempty"`
+	ArmTimeout time.Duration `json:"arm_timeout,omitempty"`
+}
+
+// Recovery describes a site whose store holds a new or restored record.
+type Recovery struct {
+	Active bool `json:"active"`
+	// Surveyed is set once every replica of the site has promised. Position is then the highest.
+	Surveyed bool            `json:"surveyed,omitempty"`
+	Position domain.Position `json:"position,omitzero"`
+}
+
+// Message is a Status addressed to one agent.
+type Message struct {
+	To     string
+	Status Status
+}

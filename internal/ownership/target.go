@@ -1,0 +1,48 @@
+package ownership
+
+import "siteshift.example/siteshift/internal/domain"
+
+// findRemoteRequest returns the running handoff request of the other site's primary, if this node
+// is the follower's primary.
+func (n *Node) findRemoteRequest() HandoffRequest {
+	peer, found := n.peers[n.remoteRecord.Primary]
+	if !found || n.now-peer.receivedAt >= requestMaxAge || n.record.Role != RoleFollower || n.record.Primary != n.config.Agent {
+		return HandoffRequest{}
+	}
+	return peer.Request
+}
+
+// canConfirm reports whether this replica has replayed position and a majority of its site has
+// flushed it.
+func (n *Node) canConfirm(position domain.Position) bool {
+	return position != domain.Position{} && n.hasReached(ModeFollow) && n.replica.Position.Covers(position) && n.replica.MajorityLSN >= position.LSN
+}
+
+// chooseTargetTransition arms, accepts or refuses at the follower. Any node may refuse, so that a
+// verdict does not depend on the primary being alive.
+func (n *Node) chooseTargetTransition() *Transition {
+	record, release := n.record, n.remoteRecord.Release
+	isPrimary := record.Primary == n.config.Agent
+	isArmedHere := isPrimary && record.Arm.Incarnation == n.replica.Incarnation
+	if release.Epoch > max(record.Verdict.Epoch, record.Epoch) {
+		if isArmedHere && record.Arm.Epoch == release.Epoch && n.canConfirm(release.Position) && !n.leaving {
+			return &Transition{Kind: AcceptRelease, Release: release, Incarnation: n.replica.Incarnation}
+		}
+		if isPrimary && (!isArmedHere || record.Arm.Epoch != release.Epoch) {
+			return &Transition{Kind: RefuseRelease, Epoch: release.Epoch}
+		}
+	}
+	if record.Arm != (Arm{}) && n.now-n.armedAt >= record.Arm.Timeout {
+		return &Transition{Kind: RefuseRelease, Epoch: record.Arm.Epoch}
+	}
+	request := n.findRemoteRequest()
+	if request.AttemptID == record.Arm.AttemptID {
+		n.lastArmedAttemptID = request.AttemptID
+	}
+	if request.ArmEpoch != 0 && request.AttemptID != n.lastArmedAttemptID && n.canConfirm(request.Position) && !n.leaving {
+		return &Transition{Kind: ArmEpoch, Arm: Arm{
+			AttemptID: request.AttemptID, Epoch: request.ArmEpoch, Incarnation: n.replica.Incarnation, Timeout: request.ArmTimeout,
+		}}
+	}
+	return nil
+}
