@@ -4,6 +4,7 @@ package inventory
 
 import (
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/internal/domain"
 )
@@ -25,6 +26,15 @@ type Inventory struct {
 	Services   []Service  `yaml:"services"`
 	Resources  []Resource `yaml:"resources"`
 	Ingress    Ingress    `yaml:"ingress,omitempty"`
+	Analysis   Analysis   `yaml:"analysis,omitempty"`
+}
+
+// Analysis configures the traffic analysis that follows each weight change.
+type Analysis struct {
+	// Soak is the shortest time for which a stage is observed. The default is 1 minute.
+	Soak time.Duration `yaml:"soak,omitempty"`
+	// MinRequestCount is the number of shifted calls that a verdict needs. The default is 20.
+	MinRequestCount uint64 `yaml:"min_request_count,omitempty"`
 }
 
 // Endpoint is a listener that both sites may connect to.

@@ -1,0 +1,226 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// Procedures that control nodes serve to operators. A node outside the home site of the migration
+// state forwards them while the link is up.
+const (
+	// SubmitCommand stores a command and returns its progress. It is idempotent by Command.ID.
+	SubmitCommand Unary[SubmitCommandRequest, Progress] = "/siteshift.v1.Operator/SubmitCommand"
+	// GetProgress returns the progress of a submitted command.
+	GetProgress Unary[GetProgressRequest, Progress] = "/siteshift.v1.Operator/GetProgress"
+	// GetStatus returns the state of every batch and resource.
+	GetStatus Unary[GetStatusRequest, Status] = "/siteshift.v1.Operator/GetStatus"
+)
+
+// CommandKind selects what a Command does.
+type CommandKind string
+
+// The command kinds.
+const (
+	CommandApply       CommandKind = "apply"
+	CommandAdvance     CommandKind = "advance"
+	CommandRollback    CommandKind = "rollback"
+	CommandHandoff     CommandKind = "handoff"
+	CommandMoveControl CommandKind = "move_control"
+)
+
+// Command is an operator's order. Each kind reads only the fields that it needs.
+type Command struct {
+	// ID identifies the command across retries. The client package generates it.
+	ID       string       `json:"id"`
+	Kind     CommandKind  `json:"kind"`
+	Plan     *domain.Plan `json:"plan,omitempty"`
+	Batch    string       `json:"batch,omitempty"`
+	Resource string       `json:"resource,omitempty"`
+	// Weight is the final weight. If nil, it is the next stage for an advance and 0 for a rollback.
+	Weight *domain.Weight `json:"weight,omitempty"`
+	// Site is the destination of a resource or of the migration state.
+	Site         domain.Site `json:"site,omitempty"`
+	DryRun       bool        `json:"dry_run,omitempty"`
+	SkipAnalysis bool        `json:"skip_analysis,omitempty"`
+	// Force lets Site take the migration state without a release from an unreachable home site.
+	Force bool `json:"force,omitempty"`
+}
+
+// SubmitCommandRequest is the request of SubmitCommand.
+type SubmitCommandRequest struct {
+	Command Command `json:"command"`
+	// IsForwarded is set by the other site, and prevents a second forwarding.
+	IsForwarded bool `json:"is_forwarded,omitempty"`
+}
+
+// GetProgressRequest is the request of GetProgress.
+type GetProgressRequest struct {
+	CommandID string `json:"command_id"`
+	// AfterSequence omits the events that the caller has already received.
+	AfterSequence uint64 `json:"after_sequence,omitempty"`
+	IsForwarded   bool   `json:"is_forwarded,omitempty"`
+}
+
+// Progress is one site's knowledge of a command.
+type Progress struct {
+	// Result has an empty Outcome while the command runs.
+	Result CommandResult `json:"result"`
+	Events []Event       `json:"events,omitempty"`
+	// Blocker says what a running command is waiting for.
+	Blocker string `json:"blocker,omitempty"`
+	// IsReturning is set during a rollback or an undo, which retries without a timeout.
+	IsReturning bool `json:"is_returning,omitempty"`
+	IsLinkUp    bool `json:"is_link_up"`
+	// IsHome is set if the answering site writes the migration state.
+	IsHome bool `json:"is_home"`
+}
+
+// CommandOutcome says how a command ended.
+type CommandOutcome string
+
+// The command outcomes.
+const (
+	CommandDone CommandOutcome = "done"
+	// CommandDeclined means that nothing changed.
+	CommandDeclined CommandOutcome = "declined"
+	// CommandAborted means that the command's changes were rolled back.
+	CommandAborted CommandOutcome = "aborted"
+	// CommandIncomplete means that the command stopped at a blocker.
+	CommandIncomplete CommandOutcome = "incomplete"
+)
+
+// CommandResult reports what a command did. Durations are encoded in nanoseconds.
+type CommandResult struct {
+	Kind       CommandKind    `json:"kind"`
+	Batch      string         `json:"batch,omitempty"`
+	Resource   string         `json:"resource,omitempty"`
+	DryRun     bool           `json:"dry_run,omitempty"`
+	Outcome    CommandOutcome `json:"outcome,omitempty"`
+	Reason     string         `json:"reason,omitempty"`
+	NextAction string         `json:"next_action,omitempty"`
+	// Weight is the batch's weight after the command.
+	Weight   *domain.Weight  `json:"weight,omitempty"`
+	Handoffs []HandoffReport `json:"handoffs,omitempty"`
+	Analyses []Analysis      `json:"analyses,omitempty"`
+	// RoutedSites are the sites whose reachable proxies have acknowledged the last weight change.
+	RoutedSites []domain.Site `json:"routed_sites,omitempty"`
+	// RoutingDuration is the time from the last weight change to its acknowledgement.
+	RoutingDuration time.Duration `json:"routing_duration,omitempty"`
+	// OwnershipDuration is the time from the start of the last cutover, rollback or undo until every
+	// resource was at its destination.
+	OwnershipDuration time.Duration `json:"ownership_duration,omitempty"`
+	Warnings          []string      `json:"warnings,omitempty"`
+}
+
+// GetError returns nil if the command is done, and otherwise its outcome, reason and next action.
+func (r CommandResult) GetError() error {
+	switch {
+	case r.Outcome == CommandDone:
+		return nil
+	case r.NextAction == "":
+		return fmt.Errorf("%s %s: %s", r.Kind, r.Outcome, r.Reason)
+	default:
+		return fmt.Errorf("%s %s: %s; next action: %s", r.Kind, r.Outcome, r.Reason, r.NextAction)
+	}
+}
+
+// HandoffReport is the result of one order to an agent.
+type HandoffReport struct {
+	Resource    string      `json:"resource"`
+	Destination domain.Site `json:"destination"`
+	ownership.HandoffResult
+}
+
+// Verdict is the conclusion of an analysis.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictPass             Verdict = "pass"
+	VerdictFail             Verdict = "fail"
+	VerdictInsufficientData Verdict = "insufficient_data"
+)
+
+// Analysis compares the cohorts of one stage.
+type Analysis struct {
+	Weight  domain.Weight `json:"weight"`
+	Verdict Verdict       `json:"verdict"`
+	// Basis says which calls the verdict is based on.
+	Basis   string       `json:"basis"`
+	Traffic BatchTraffic `json:"traffic"`
+}
+
+// Event is an entry of the audit log.
+type Event struct {
+	Sequence    uint64         `json:"sequence"`
+	Time        time.Time      `json:"time"`
+	OperationID string         `json:"operation_id,omitempty"`
+	Message     string         `json:"message"`
+	Handoff     *HandoffReport `json:"handoff,omitempty"`
+	Analysis    *Analysis      `json:"analysis,omitempty"`
+}
+
+// GetStatusRequest is the request of GetStatus.
+type GetStatusRequest struct {
+	IncludeAuditLog bool `json:"include_audit_log,omitempty"`
+	IsForwarded     bool `json:"is_forwarded,omitempty"`
+}
+
+// Status is the state of the migration.
+type Status struct {
+	// Batches are in plan order, and Resources in inventory order.
+	Batches   []BatchStatus    `json:"batches"`
+	Resources []ResourceStatus `json:"resources"`
+	// Site is the site that answered, and HomeSite the one that writes the migration state.
+	Site     domain.Site `json:"site"`
+	HomeSite domain.Site `json:"home_site"`
+	IsLinkUp bool        `json:"link_up"`
+	// Blocker says why no site can write the migration state.
+	Blocker  string  `json:"blocker,omitempty"`
+	AuditLog []Event `json:"audit_log,omitempty"`
+}
+
+// BatchState summarizes a batch's weight, ownership and running operation.
+type BatchState string
+
+// The batch states.
+const (
+	BatchPending     BatchState = "pending"
+	BatchShifting    BatchState = "shifting"
+	BatchCuttingOver BatchState = "cutting_over"
+	BatchMoved       BatchState = "moved"
+	BatchRollingBack BatchState = "rolling_back"
+	// BatchSplit means that a resource is not at the site that the batch's weight implies.
+	BatchSplit BatchState = "split"
+)
+
+// BatchStatus describes one batch.
+type BatchStatus struct {
+	Name   string        `json:"name"`
+	Weight domain.Weight `json:"weight"`
+	State  BatchState    `json:"state"`
+	// EffectiveWeight is the percentage of calls that the target site served since the last routing
+	// change. It is nil if there was no call.
+	EffectiveWeight       *float64 `json:"effective_weight,omitempty"`
+	EffectiveWeightReason string   `json:"effective_weight_reason,omitempty"`
+	Resources             []string `json:"resources,omitempty"`
+	Blocker               string   `json:"blocker,omitempty"`
+	NextAction            string   `json:"next_action,omitempty"`
+}
+
+// ResourceStatus describes one resource.
+type ResourceStatus struct {
+	Name  string              `json:"name"`
+	Kind  domain.ResourceKind `json:"kind"`
+	Owner domain.Site         `json:"owner"`
+	Epoch domain.Epoch        `json:"epoch"`
+	// Primary is the agent that accepts writes. It is empty during an election.
+	Primary             string          `json:"primary"`
+	ReplicaCount        int             `json:"replica_count"`
+	HealthyReplicaCount int             `json:"healthy_replica_count"`
+	Replicas            []ReplicaStatus `json:"replicas,omitempty"`
+	Blockers            []string        `json:"blockers,omitempty"`
+}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// leaderPollInterval is the period of the leadership check.
+const leaderPollInterval = 25 * time.Millisecond
+
+// leader is one term of a node as the leader of its site.
+type leader struct {
+	*node
+	startedAt   time.Time
+	peer        atomic.Pointer[peerSite]
+	peerChanged signal
+	tasks       sync.WaitGroup
+}
+
+// runWhileLeader runs the leader's tasks whenever the node is the leader, until ctx ends.
+func (n *node) runWhileLeader(ctx context.Context) error {
+	for waitForChange(ctx, leaderPollInterval, nil, nil) {
+		if n.store.IsLeader() {
+			n.runTerm(ctx)
+		}
+	}
+	return nil
+}
+
+func (n *node) runTerm(ctx context.Context) {
+	slog.Info("leading the site")
+	l := &leader{node: n, startedAt: time.Now()}
+	defer l.tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords} {
+		l.tasks.Go(func() { task(ctx) })
+	}
+	for n.store.IsLeader() {
+		if !waitForChange(ctx, leaderPollInterval, nil, nil) {
+			return
+		}
+	}
+}

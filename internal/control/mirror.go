@@ -1,0 +1,172 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+const (
+	mirrorHeartbeatInterval = 250 * time.Millisecond
+	// mirrorSilenceTimeout is the time without a message after which the leader tries the next path.
+	mirrorSilenceTimeout = time.Second
+	mirrorRetryDelay     = 50 * time.Millisecond
+	// maxWritesPerTransaction is below etcd's limit of 128.
+	maxWritesPerTransaction = 100
+)
+
+// watchSiteProcedure streams a site's state to the leader of the other site: everything in the
+// first message, then the changes.
+const watchSiteProcedure api.Stream[api.Empty, siteDelta] = "/siteshift.v1.Control/WatchSite"
+
+// siteDelta is one message of watchSiteProcedure.
+type siteDelta struct {
+	FormatVersion int `json:"format_version"`
+	// Migration is nil if it is unchanged. If IsPartial is set, its audit log holds only the new
+	// events, and a nil plan is unchanged.
+	Migration *rollout.State `json:"migration,omitempty"`
+	IsPartial bool           `json:"is_partial,omitempty"`
+	// Records holds the changed records.
+	Records        map[string]ownership.Record `json:"records,omitempty"`
+	LocalRollbacks []api.Command               `json:"local_rollbacks,omitempty"`
+	Report         rollout.SiteReport          `json:"report"`
+}
+
+// peerSite is the other site as the leader last heard it. It is immutable.
+type peerSite struct {
+	state   rollout.PeerState
+	records map[string]ownership.Record
+}
+
+// streamSite serves watchSiteProcedure.
+func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelta) error) error {
+	var sentMigration *rollout.State
+	var sentRecords map[string]ownership.Record
+	var sent siteDelta
+	return n.streamChanges(ctx, mirrorHeartbeatInterval, &n.reports.acknowledged, func(current *view, isHeartbeatDue bool) (bool, error) {
+		delta := siteDelta{
+			FormatVersion:  rollout.FormatVersion,
+			Records:        selectChangedRecords(sentRecords, current.records[n.self.Site]),
+			LocalRollbacks: current.state.LocalRollbacks,
+			Report:         n.reports.summarizeSite(current.state),
+		}
+		switch migration := &current.state.Migration; {
+		case sentMigration == nil || sentMigration.Version.Epoch != migration.Version.Epoch:
+			delta.Migration, sentMigration = migration, migration
+		case sentMigration.Version != migration.Version && n.machine.GetHomeSite(*migration) == n.self.Site:
+			delta.Migration, delta.IsPartial, sentMigration = new(rollout.DiffState(*sentMigration, *migration)), true, migration
+		}
+		isAcknowledged := len(delta.Report.PendingProxies) == 0 && (len(sent.Report.PendingProxies) > 0 || sent.Report.Version != delta.Report.Version)
+		if !isHeartbeatDue && !isAcknowledged && delta.Migration == nil && len(delta.Records) == 0 && reflect.DeepEqual(delta.LocalRollbacks, sent.LocalRollbacks) {
+			return false, nil
+		}
+		sent, sentRecords = delta, current.records[n.self.Site]
+		return true, send(&delta)
+	})
+}
+
+func selectChangedRecords(previous, next map[string]ownership.Record) map[string]ownership.Record {
+	changed := maps.Clone(next)
+	maps.DeleteFunc(changed, func(resource string, record ownership.Record) bool { return previous[resource] == record })
+	return changed
+}
+
+// followPeer keeps one stream from the other site open until ctx ends. It tries each control node on
+// each path in turn.
+func (l *leader) followPeer(ctx context.Context) {
+	isOutageLogged := false
+	for {
+		for _, address := range l.inv.ListControlAddresses(l.self.Site, l.otherSite) {
+			isConnected, err := l.readPeerStream(ctx, address)
+			if ctx.Err() == nil && (isConnected || !isOutageLogged) {
+				slog.Warn("the stream from the other site ended", "address", address, "error", err)
+				isOutageLogged = true
+			}
+		}
+		if !waitForChange(ctx, mirrorRetryDelay, nil, nil) {
+			return
+		}
+	}
+}
+
+func (l *leader) readPeerStream(ctx context.Context, address string) (isConnected bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silenceTimer := time.AfterFunc(mirrorSilenceTimeout, func() { cancel(errors.New("no heartbeat within " + mirrorSilenceTimeout.String())) })
+	defer silenceTimer.Stop()
+	var peer peerSite
+	err = watchSiteProcedure.Call(ctx, l.client, address, &api.Empty{}, func(delta *siteDelta) error {
+		silenceTimer.Reset(mirrorSilenceTimeout)
+		if err := checkFormatVersion(delta.FormatVersion); err != nil {
+			return err
+		}
+		peer, isConnected = peer.applyDelta(delta), true
+		l.peer.Store(new(peer))
+		defer l.peerChanged.notifyAll()
+		return l.reports.storeReports(sharedReports{Peer: &delta.Report}, l.reports.siblings)
+	})
+	return isConnected, errors.Join(err, context.Cause(ctx))
+}
+
+func (p peerSite) applyDelta(delta *siteDelta) peerSite {
+	p.state.LocalRollbacks = delta.LocalRollbacks
+	switch {
+	case delta.IsPartial:
+		p.state.Migration = rollout.MergeState(p.state.Migration, *delta.Migration)
+	case delta.Migration != nil:
+		p.state.Migration = *delta.Migration
+	}
+	if len(delta.Records) > 0 {
+		records := map[string]ownership.Record{}
+		maps.Copy(records, p.records)
+		maps.Copy(records, delta.Records)
+		p.records = records
+	}
+	return p
+}
+
+// storePeerRecords copies the other site's records to the store until ctx ends. It compares with
+// the store each time, so it also repairs a late write of a former leader.
+func (l *leader) storePeerRecords(ctx context.Context) {
+	for {
+		changed := l.peerChanged.getChannel()
+		if peer := l.peer.Load(); peer != nil {
+			if err := l.writePeerRecords(ctx, selectChangedRecords(l.views.latest.Load().records[l.otherSite], peer.records)); err != nil && ctx.Err() == nil {
+				slog.Warn("storing the other site's records failed", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (l *leader) writePeerRecords(ctx context.Context, records map[string]ownership.Record) error {
+	var writes []clientv3.Op
+	for resource, record := range records {
+		encoded, err := json.Marshal(record)
+		if err != nil {
+			return err
+		}
+		writes = append(writes, clientv3.OpPut(peerRecordPrefix+resource, string(encoded)))
+	}
+	for chunk := range slices.Chunk(writes, maxWritesPerTransaction) {
+		if _, err := l.views.commitWrites(ctx, nil, chunk...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

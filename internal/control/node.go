@@ -1,0 +1,131 @@
+// Package control is the control node. Every node serves the operator API, distributes snapshots to
+// its site's proxies and agents, and collects their reports. The leader of the site store also
+// mirrors the other site's state and records, and drives the rollout state machine. Leadership only
+// avoids duplicate work: every write is a compare-and-swap, and every order carries a generation.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/rollout"
+	"siteshift.example/siteshift/internal/store"
+)
+
+var errStoreStopped = errors.New("the site store member stopped")
+
+// node is one run of a control node, from the opening of its store member to the closing.
+type node struct {
+	inv       *inventory.Inventory
+	self      inventory.Control
+	otherSite domain.Site
+	machine   rollout.Machine
+	store     *store.Store
+	client    *api.Client
+	views     *viewCache
+	reports   *reportTable
+	// hasQuorum is set while the node's view is confirmed to be current.
+	hasQuorum atomic.Bool
+}
+
+// Run runs the control node called name until ctx ends.
+func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+	self, found := inv.FindControl(name)
+	if !found {
+		return fmt.Errorf("control node %q is not in the inventory", name)
+	}
+	for {
+		err := runMember(ctx, inv, secret, self)
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The error is the shutdown that the caller requested.
+		}
+		if !errors.Is(err, errStoreStopped) {
+			return err
+		}
+		slog.Warn("reopening the site store", "error", err)
+	}
+}
+
+func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret, self inventory.Control) error {
+	member, err := store.Open(ctx, inv, secret, self.Name)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	n := &node{
+		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member,
+		machine: rollout.Machine{Inventory: inv, Site: self.Site},
+		client:  api.NewClient(secret), reports: newReportTable(inv, self),
+	}
+	defer n.client.Close()
+	if n.views, err = loadViewCache(ctx, member.Client(), n.machine); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", self.API.Address)
+	if err != nil {
+		return err
+	}
+	slog.Info("control node is serving", "name", self.Name, "address", self.API.Address)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return api.Serve(ctx, listener, secret, n.buildHandler()) })
+	group.Go(func() error { return n.views.followStore(ctx) })
+	group.Go(func() error { return n.monitorQuorum(ctx) })
+	group.Go(func() error { return n.runWhileLeader(ctx) })
+	for _, sibling := range n.reports.siblings {
+		group.Go(func() error { return n.shareReports(ctx, sibling) })
+	}
+	err = group.Wait()
+	select {
+	case <-member.Done():
+		return errStoreStopped
+	default:
+		return err
+	}
+}
+
+func (n *node) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	n.store.RegisterProcedures(mux)
+	api.WatchSnapshot.Register(mux, n.streamSnapshots)
+	api.ReportProxy.Register(mux, n.receiveProxyReport)
+	shareReportsProcedure.Register(mux, n.receiveSharedReports)
+	watchSiteProcedure.Register(mux, n.streamSite)
+	return mux
+}
+
+// monitorQuorum keeps hasQuorum current, until ctx ends or the store member stops.
+func (n *node) monitorQuorum(ctx context.Context) error {
+	for {
+		_, err := n.views.readCurrent(ctx)
+		n.hasQuorum.Store(err == nil)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.store.Done():
+			return errStoreStopped
+		case <-time.After(api.SnapshotHeartbeatInterval / 2):
+		}
+	}
+}
+
+// buildObservation returns the part of an observation that every node has.
+func (n *node) buildObservation(current *view) rollout.Observation {
+	reports := map[domain.Site]rollout.SiteReport{n.self.Site: n.reports.summarizeSite(current.state)}
+	if peer, isLinkUp := n.reports.getPeerReport(); isLinkUp {
+		reports[n.otherSite] = peer
+	}
+	return rollout.Observation{Now: time.Now(), RestoreID: current.restoreID, Records: current.records, Reports: reports}
+}

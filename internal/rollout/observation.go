@@ -1,0 +1,121 @@
+package rollout
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// Machine is the state machine of one site.
+type Machine struct {
+	Inventory *inventory.Inventory
+	Site      domain.Site
+}
+
+// Observation holds the events and facts that a decision may use. All but Now may be out of date.
+type Observation struct {
+	Now time.Time
+	// LeaderSince is when the caller became the leader. Timeouts restart from it.
+	LeaderSince time.Time
+	// RestoreID identifies the last restore of the site store from a backup.
+	RestoreID string
+	Records   SiteRecords
+	// Reports has an entry for this site, and one for the other site while the link is up.
+	Reports map[domain.Site]SiteReport
+	// Peer is the other site's state. Only the leader has it, and only while the link is up.
+	Peer *PeerState
+	// Calls has an entry for each order that the caller has sent. It is nil until the call ends.
+	Calls map[OrderID]*CallResult
+}
+
+// SiteRecords maps a site and a resource name to that site's record.
+type SiteRecords map[domain.Site]map[string]ownership.Record
+
+// PeerState is the part of a SiteState that is mirrored to the other site.
+type PeerState struct {
+	Migration      State
+	LocalRollbacks []api.Command
+}
+
+// SiteReport summarizes the proxies of one site.
+type SiteReport struct {
+	// Version is the migration state that the site's routing derives from.
+	Version Version `json:"version"`
+	// PendingProxies are reachable and have not acknowledged the site's routing version.
+	PendingProxies []string `json:"pending_proxies,omitempty"`
+	// SilentProxies have stopped reporting.
+	SilentProxies []string `json:"silent_proxies,omitempty"`
+	// Traffic maps a batch name to its calls under the site's routing version.
+	Traffic map[string]api.BatchTraffic `json:"traffic,omitempty"`
+}
+
+// OrderID identifies one attempt to hand a resource over.
+type OrderID struct {
+	Resource   string            `json:"resource"`
+	Generation domain.Generation `json:"generation"`
+	Attempt    int               `json:"attempt"`
+}
+
+// Order is a call of api.Handoff that the caller must make.
+type Order struct {
+	ID        OrderID                `json:"id"`
+	Agent     string                 `json:"agent"`
+	Handoff   ownership.HandoffOrder `json:"handoff"`
+	OrderedAt time.Time              `json:"ordered_at"`
+}
+
+// CallResult is the end of an Order. Error is set if the agent's result did not arrive.
+type CallResult struct {
+	Result ownership.HandoffResult
+	Error  string
+}
+
+// GetHomeSite returns the site that writes state.
+func (m Machine) GetHomeSite(state State) domain.Site {
+	if state.Version.Epoch > 0 && state.Version.Epoch%2 == 0 {
+		return m.Inventory.TargetSite
+	}
+	return m.Inventory.SourceSite
+}
+
+// IsVerified reports whether the site has heard the other site since its store was created or restored.
+func (s SiteState) IsVerified(restoreID string) bool {
+	return s.HasHeardPeer && s.RestoreID == restoreID
+}
+
+// GetRoute returns the newest route of resource that the records of the two sites imply.
+func (m Machine) GetRoute(records SiteRecords, resource string) domain.Route {
+	var newest domain.Route
+	for _, site := range m.listSites() {
+		record := records[site][resource]
+		route := record.GetRoute(site)
+		if record.Role == ownership.RoleFollower {
+			// A follower's epoch is the one in which the other site accepted the resource.
+			route = domain.Route{Epoch: record.Epoch, Site: m.Inventory.GetOtherSite(site)}
+		}
+		if newest.Site == "" || route.Supersedes(newest) {
+			newest = route
+		}
+	}
+	return newest
+}
+
+func (m Machine) listSites() []domain.Site {
+	return []domain.Site{m.Inventory.SourceSite, m.Inventory.TargetSite}
+}
+
+// AddTraffic returns the sum of two counts.
+func AddTraffic(first, second api.BatchTraffic) api.BatchTraffic {
+	addCohorts := func(a, b api.CohortTraffic) api.CohortTraffic {
+		return api.CohortTraffic{RequestCount: a.RequestCount + b.RequestCount, ErrorCount: a.ErrorCount + b.ErrorCount, TotalLatency: a.TotalLatency + b.TotalLatency}
+	}
+	return api.BatchTraffic{
+		Source:         addCohorts(first.Source, second.Source),
+		Target:         addCohorts(first.Target, second.Target),
+		PinnedCount:    first.PinnedCount + second.PinnedCount,
+		SpilloverCount: first.SpilloverCount + second.SpilloverCount,
+	}
+}

@@ -1,0 +1,192 @@
+// Package rollout is the batch state machine: stages, analysis, cutover, undo, rollback, and the
+// rules by which two sites share one migration state. It performs no I/O and reads no clock. Its
+// caller repeats these steps in order: observe the site; call Machine.Step or Machine.Submit; store
+// the returned SiteState by compare-and-swap; only then send the returned orders to the agents; and
+// raise the site's records to SiteState.ListFences. The caller may crash between any two steps.
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// FormatVersion is the version of the stored and mirrored state.
+const FormatVersion = 1
+
+// Version orders migration states. Epoch increases when the writer changes; it is odd while the
+// source site is the home and even while the target site is, so two sites never share one.
+type Version struct {
+	Epoch   uint64 `json:"epoch"`
+	Counter uint64 `json:"counter"`
+}
+
+// Compare orders versions by epoch, then by counter.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Counter, other.Counter))
+}
+
+// SiteState is what one site stores. The zero value is the state of an empty store.
+type SiteState struct {
+	FormatVersion int   `json:"format_version"`
+	Migration     State `json:"migration"`
+	// HasHeardPeer is set once the site has compared Migration with the other site's copy. Until then
+	// the store may be empty or restored, and the site writes nothing to Migration.
+	HasHeardPeer bool `json:"has_heard_peer"`
+	// RestoreID identifies the last restore from a backup that HasHeardPeer accounts for.
+	RestoreID string `json:"restore_id,omitempty"`
+	// RoutingVersion increases whenever the plan or a result of GetWeights changes.
+	RoutingVersion uint64 `json:"routing_version"`
+	// LocalRollbacks are the rollback commands that this site accepted and that Migration does not
+	// contain yet. They limit this site's weights.
+	LocalRollbacks []api.Command `json:"local_rollbacks,omitempty"`
+}
+
+// State is the migration state, which the home site writes and the other site mirrors.
+type State struct {
+	Version Version      `json:"version"`
+	Plan    *domain.Plan `json:"plan,omitempty"`
+	// Batches has an entry for each batch of Plan.
+	Batches    map[string]Batch  `json:"batches,omitempty"`
+	Generation domain.Generation `json:"generation"`
+	// Operations holds the running operations and the most recently finished ones, oldest first.
+	Operations []Operation `json:"operations,omitempty"`
+	AuditLog   []api.Event `json:"audit_log,omitempty"`
+}
+
+// Batch is the stage of one batch.
+type Batch struct {
+	Weight domain.Weight `json:"weight"`
+	// NeedsAnalysis is set while the analysis of Weight has neither passed nor been skipped.
+	NeedsAnalysis bool `json:"needs_analysis,omitempty"`
+	// Baseline is the source cohort of the last analysis. The stage at 100 has none of its own.
+	Baseline api.CohortTraffic `json:"baseline,omitzero"`
+	// Blocker and NextAction come from the last operation, if that ended incomplete.
+	Blocker    string `json:"blocker,omitempty"`
+	NextAction string `json:"next_action,omitempty"`
+}
+
+// Phase is the step that an operation is in.
+type Phase string
+
+// The phases.
+const (
+	// PhasePreflight waits for the other site, before anything changes.
+	PhasePreflight Phase = "preflight"
+	// PhaseRouting waits for the proxies to acknowledge a plan or a weight.
+	PhaseRouting Phase = "routing"
+	// PhaseAnalysis observes the traffic at one stage.
+	PhaseAnalysis Phase = "analysis"
+	// PhaseCutover hands resources over, with a limited number of attempts.
+	PhaseCutover Phase = "cutover"
+	// PhaseReturn restores routing and ownership, and retries until both are back.
+	PhaseReturn Phase = "return"
+	// PhaseReleased waits for the new home site to accept the migration state.
+	PhaseReleased Phase = "released"
+	// PhaseFinished is final.
+	PhaseFinished Phase = "finished"
+)
+
+// Operation is the execution of one command.
+type Operation struct {
+	// Command has no Plan, and its Weight is resolved.
+	Command api.Command `json:"command"`
+	// AttachedIDs are the later commands that share this operation's result.
+	AttachedIDs    []string  `json:"attached_ids,omitempty"`
+	Phase          Phase     `json:"phase"`
+	PhaseStartedAt time.Time `json:"phase_started_at"`
+	// Resources are the resources that the operation may hand over.
+	Resources []string `json:"resources,omitempty"`
+	// Initial is the batch before the operation. An undo restores it.
+	Initial Batch `json:"initial,omitzero"`
+	// HasEffect is set once the operation has changed a weight or may have held a write.
+	HasEffect bool `json:"has_effect,omitempty"`
+	// RoutedVersion is the state that holds the operation's last routing change, made at RoutedAt.
+	RoutedVersion Version           `json:"routed_version,omitzero"`
+	RoutedAt      time.Time         `json:"routed_at,omitzero"`
+	Generation    domain.Generation `json:"generation,omitempty"`
+	Transfers     []Transfer        `json:"transfers,omitempty"`
+	// TerminatesStragglers is set in a rollback, and not in an undo.
+	TerminatesStragglers bool `json:"terminates_stragglers,omitempty"`
+	// Result omits the handoffs and analyses, which are in the audit log.
+	Result api.CommandResult `json:"result"`
+}
+
+// Transfer is the move of one resource to Destination within one phase.
+type Transfer struct {
+	Resource    string      `json:"resource"`
+	Destination domain.Site `json:"destination"`
+	// Pending is the order whose result is not known yet. It is stored before it is sent.
+	Pending      Order     `json:"pending,omitzero"`
+	AttemptCount int       `json:"attempt_count,omitempty"`
+	AbortCount   int       `json:"abort_count,omitempty"`
+	RetryAt      time.Time `json:"retry_at,omitzero"`
+	// ReportedHold is the sum of the holds that agents reported, and AssumedHold an upper bound on
+	// those whose results were lost. An undo inherits both.
+	ReportedHold time.Duration `json:"reported_hold,omitempty"`
+	AssumedHold  time.Duration `json:"assumed_hold,omitempty"`
+	// IsReady is set when a dry run has succeeded.
+	IsReady     bool   `json:"is_ready,omitempty"`
+	LastFailure string `json:"last_failure,omitempty"`
+}
+
+// GetWeights returns the weight of each batch at this site.
+func (s SiteState) GetWeights() map[string]domain.Weight {
+	weights := make(map[string]domain.Weight, len(s.Migration.Batches))
+	for name, batch := range s.Migration.Batches {
+		weights[name] = batch.Weight
+	}
+	for _, command := range s.LocalRollbacks {
+		if weight, found := weights[command.Batch]; found {
+			weights[command.Batch] = min(weight, *command.Weight)
+		}
+	}
+	return weights
+}
+
+// ListFences returns the generation to which each resource's record at this site must be raised.
+func (s SiteState) ListFences() map[string]domain.Generation {
+	fences := map[string]domain.Generation{}
+	for _, operation := range s.Migration.Operations {
+		for _, transfer := range operation.Transfers {
+			fences[transfer.Resource] = max(fences[transfer.Resource], operation.Generation)
+		}
+	}
+	return fences
+}
+
+// clone returns a copy that a change may modify. The plan and the logged events are immutable.
+func (s State) clone() State {
+	s.Batches, s.AuditLog, s.Operations = maps.Clone(s.Batches), slices.Clip(s.AuditLog), slices.Clone(s.Operations)
+	for index := range s.Operations {
+		operation := &s.Operations[index]
+		operation.Transfers, operation.AttachedIDs = slices.Clone(operation.Transfers), slices.Clip(operation.AttachedIDs)
+		operation.Result.Warnings, operation.Result.RoutedSites = slices.Clip(operation.Result.Warnings), slices.Clip(operation.Result.RoutedSites)
+	}
+	return s
+}
+
+// findOperation returns the operation that executes commandID, or nil.
+func (s State) findOperation(commandID string) *Operation {
+	for index, operation := range s.Operations {
+		if operation.Command.ID == commandID || slices.Contains(operation.AttachedIDs, commandID) {
+			return &s.Operations[index]
+		}
+	}
+	return nil
+}
+
+// listRunning returns the operations that have not finished.
+func (s State) listRunning() []*Operation {
+	var running []*Operation
+	for index, operation := range s.Operations {
+		if operation.Phase != PhaseFinished {
+			running = append(running, &s.Operations[index])
+		}
+	}
+	return running
+}
