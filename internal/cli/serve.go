@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
 )
@@ -14,7 +15,9 @@ import (
 type nodeRunner func(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error
 
 func newServeCommand(output *printer) *cobra.Command {
-	return newCommandGroup("serve", "Run one node of the inventory")
+	return newCommandGroup("serve", "Run one node of the inventory",
+		newServeRoleCommand(output, "control", "Run a control node", control.Run),
+	)
 }
 
 func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunner) *cobra.Command {
