@@ -27,6 +27,8 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 func newRootCommand(output *printer) *cobra.Command {
 	root := newCommandGroup("siteshift", "Move a running business from one data center to another, batch by batch",
 		newServeCommand(output),
+		newGraphCommand(output),
+		newPlanCommand(output),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")

@@ -26,6 +26,7 @@ type Inventory struct {
 	Services   []Service  `yaml:"services"`
 	Resources  []Resource `yaml:"resources"`
 	Ingress    Ingress    `yaml:"ingress,omitempty"`
+	Planning   Planning   `yaml:"planning,omitempty"`
 	Analysis   Analysis   `yaml:"analysis,omitempty"`
 }
 

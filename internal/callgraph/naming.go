@@ -1,0 +1,173 @@
+package callgraph
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+)
+
+func (e endpoint) getAddress() string {
+	if e.port == "" || e.host == "" {
+		return e.host
+	}
+	return net.JoinHostPort(e.host, e.port)
+}
+
+// getQualifiedName returns "system:address/namespace", without the parts that are missing.
+func (e endpoint) getQualifiedName() string {
+	name := cmp.Or(e.system, string(e.kind))
+	if location := cmp.Or(e.getAddress(), e.name); location != "" && location != name {
+		name += ":" + location
+	}
+	if e.namespace != "" {
+		name += "/" + e.namespace
+	}
+	return name
+}
+
+// getShortName returns the name that a store has if no other node claims it. A Redis database
+// number identifies nothing.
+func (e endpoint) getShortName() string {
+	switch {
+	case countDigits(e.namespace) < len(e.namespace):
+		return e.namespace
+	case e.host == "" && e.name != "":
+		return e.name
+	}
+	return e.getQualifiedName()
+}
+
+// nameEndpoints returns the node of each endpoint in use. The node of an unknown host has no name.
+func (b *Builder) nameEndpoints(knownServices []string) map[int32]Node {
+	nodes := map[int32]Node{}
+	for index := range b.services {
+		nodes[index] = Node{}
+	}
+	for pair := range b.edges {
+		nodes[pair[0]], nodes[pair[1]] = Node{}, Node{}
+	}
+	// claims maps a short name to the qualified names that have it, and to "" if a service has it.
+	claims, services := map[string]map[string]bool{}, map[string]string{}
+	addClaim := func(name, claimant string) {
+		if claims[name] == nil {
+			claims[name] = map[string]bool{}
+		}
+		claims[name][claimant] = true
+	}
+	addService := func(name string) {
+		addClaim(name, "")
+		services[strings.ToLower(name)] = max(name, services[strings.ToLower(name)])
+	}
+	for _, name := range knownServices {
+		addService(name)
+	}
+	for index := range nodes {
+		if value := b.endpoints.values[index]; value.kind != KindService {
+			addClaim(value.getShortName(), value.getQualifiedName())
+		} else if value.name != "" {
+			addService(value.name)
+		}
+	}
+	for index := range nodes {
+		value := b.endpoints.values[index]
+		node := Node{Kind: value.kind, Name: value.getShortName()}
+		if value.kind == KindService {
+			label, _, _ := strings.Cut(value.host, ".")
+			node.Name = cmp.Or(value.name, services[value.host], services[label])
+		} else if len(claims[node.Name]) > 1 {
+			if node.Name = value.getQualifiedName(); claims[node.Name][""] {
+				node.Name = string(value.kind) + ":" + node.Name
+			}
+		}
+		if value.kind != KindService && value.host != "" {
+			node.Instance = endpoint{kind: value.kind, system: value.system, host: value.host, port: value.port}.getQualifiedName()
+		}
+		nodes[index] = node
+	}
+	return nodes
+}
+
+func (b *Builder) buildGraph(knownServices []string) *Graph {
+	graph := &Graph{
+		SpanCount: b.spanCount, TraceCount: b.traceCount, Edges: []Edge{}, Anomalies: maps.Clone(b.anomalies),
+		Operations: append([]string{""}, b.operations.values[min(1, len(b.operations.values)):]...), DurationSeconds: float64(b.lastEnd-b.firstStart) / 1e9,
+	}
+	nodes := b.nameEndpoints(knownServices)
+	graph.Nodes = slices.SortedFunc(maps.Values(nodes), func(x, y Node) int { return cmp.Or(cmp.Compare(x.Name, y.Name), cmp.Compare(x.Kind, y.Kind)) })
+	graph.Nodes = slices.CompactFunc(graph.Nodes, func(x, y Node) bool { return x.Name == y.Name })
+	graph.Nodes = slices.DeleteFunc(graph.Nodes, func(node Node) bool { return node.Name == "" })
+	nodeIndexes := slices.Repeat([]int32{-1}, len(b.endpoints.values))
+	for endpointIndex, node := range nodes {
+		if index, found := slices.BinarySearchFunc(graph.Nodes, node.Name, func(node Node, name string) int { return cmp.Compare(node.Name, name) }); found {
+			nodeIndexes[endpointIndex] = int32(index)
+		}
+	}
+	edges := map[[2]string]Edge{}
+	for pair, counts := range b.edges {
+		from, to := nodes[pair[0]].Name, nodes[pair[1]].Name
+		if to == "" {
+			graph.Anomalies["calls to the untraced host "+cmp.Or(b.endpoints.values[pair[1]].host, "of unknown name")+" (skipped)"] += counts.CallCount
+		} else if sum := edges[[2]string{from, to}]; from != to {
+			edges[[2]string{from, to}] = Edge{from, to, sum.CallCount + counts.CallCount, sum.SequentialCallCount + counts.SequentialCallCount}
+		}
+	}
+	graph.Edges = slices.AppendSeq(graph.Edges, maps.Values(edges))
+	slices.SortFunc(graph.Edges, func(x, y Edge) int { return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To)) })
+	for key, sample := range b.sampler.routes {
+		graph.Routes = append(graph.Routes, Route{
+			Service: nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.isBackground,
+			RequestCount: sample.requestCount, Trees: mergeTrees(sample.trees, nodeIndexes),
+		})
+	}
+	slices.SortFunc(graph.Routes, func(x, y Route) int {
+		if x.Service == y.Service && x.Operation == y.Operation && x.Background != y.Background {
+			return map[bool]int{false: -1, true: 1}[x.Background]
+		}
+		return cmp.Or(cmp.Compare(x.Service, y.Service), cmp.Compare(x.Operation, y.Operation))
+	})
+	return graph
+}
+
+// mergeTrees renumbers the nodes of the sampled trees, and merges the trees that differ only in
+// byte counts. A call to an unknown host becomes a call to the caller itself, which costs nothing.
+func mergeTrees(sample []sampledTree, nodeIndexes []int32) []Tree {
+	var total float64
+	for _, tree := range sample {
+		total += float64(tree.adjustedCount)
+	}
+	var trees []Tree
+	var key []byte
+	indexes := map[string]int{}
+	for _, tree := range sample {
+		calls, share := slices.Clone(tree.calls), float64(tree.adjustedCount)/total
+		key = key[:0]
+		for index := range calls {
+			call := &calls[index]
+			call.Node = nodeIndexes[call.Node]
+			for child := index + 1; child < index+int(call.Size); child += int(calls[child].Size) {
+				if nodeIndexes[calls[child].Node] < 0 {
+					calls[child].Node = tree.calls[index].Node
+				}
+			}
+			for _, field := range []int32{call.Node, call.Operation, call.Size, call.PredecessorCount} {
+				key = binary.AppendUvarint(key, uint64(field))
+			}
+			key, _ = binary.Append(key, binary.LittleEndian, call.Asynchronous)
+		}
+		index, found := indexes[string(key)]
+		if !found {
+			index = len(trees)
+			trees, indexes[string(key)] = append(trees, Tree{Calls: calls}), index
+		}
+		merged := &trees[index]
+		merged.Share += share
+		for position := range calls {
+			mean := &merged.Calls[position].ByteCount
+			*mean += int32(float64(calls[position].ByteCount-*mean) * share / merged.Share)
+		}
+	}
+	return trees
+}

@@ -1,0 +1,77 @@
+package callgraph
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxSampleSize is the number of trees kept for a route while memory allows.
+	maxSampleSize = 512
+	// maxSampledCallCount limits the calls in all kept trees.
+	maxSampledCallCount = 1 << 20
+	// maxRouteCount limits the routes. Later ones are merged into one route for each service.
+	maxRouteCount = 20_000
+)
+
+type routeKey struct {
+	service, operation int32
+	isBackground       bool
+}
+
+type sampledTree struct {
+	priority      uint64
+	adjustedCount float32
+	calls         []Call
+}
+
+type routeSample struct {
+	requestCount float64
+	// trees is sorted by priority.
+	trees []sampledTree
+}
+
+// sampler keeps, for each route, the trees with the lowest priorities. A priority is a hash of the
+// trace id, so the sample is uniform, and a rare route keeps all its requests.
+type sampler struct {
+	routes                map[routeKey]*routeSample
+	sampleSize, callCount int
+}
+
+func newSampler() sampler {
+	return sampler{routes: map[routeKey]*routeSample{}, sampleSize: maxSampleSize}
+}
+
+func (s *sampler) addTree(key routeKey, priority uint64, adjustedCount float32, calls []Call) {
+	if s.routes[key] == nil && len(s.routes) >= maxRouteCount {
+		key.operation = 0
+	}
+	route := s.routes[key]
+	if route == nil {
+		route = &routeSample{}
+		s.routes[key] = route
+	}
+	route.requestCount += float64(adjustedCount)
+	index, _ := slices.BinarySearchFunc(route.trees, priority, func(tree sampledTree, priority uint64) int { return cmp.Compare(tree.priority, priority) })
+	if index >= s.sampleSize {
+		return
+	}
+	route.trees = slices.Insert(route.trees, index, sampledTree{priority, adjustedCount, slices.Clone(calls)})
+	s.callCount += len(calls)
+	s.truncateSample(route)
+	for s.callCount > maxSampledCallCount && s.sampleSize > 1 {
+		s.sampleSize = s.sampleSize * 7 / 8
+		for _, route := range s.routes {
+			s.truncateSample(route)
+		}
+	}
+}
+
+func (s *sampler) truncateSample(route *routeSample) {
+	if len(route.trees) > s.sampleSize {
+		for _, tree := range route.trees[s.sampleSize:] {
+			s.callCount -= len(tree.calls)
+		}
+		route.trees = slices.Delete(route.trees, s.sampleSize, len(route.trees))
+	}
+}

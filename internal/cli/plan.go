@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/internal/planner"
+)
+
+// modelFlags are the flags of every command that replays traces.
+type modelFlags struct {
+	inventoryPath string
+	roundTripTime time.Duration
+}
+
+func addModelFlags(command *cobra.Command, flags *modelFlags) {
+	command.Flags().StringVar(&flags.inventoryPath, "inventory", "", "inventory file with services, resources and planning constraints")
+	command.Flags().DurationVar(&flags.roundTripTime, "rtt", 9*time.Millisecond, "round-trip time between the sites")
+}
+
+func (f *modelFlags) loadModel(ctx context.Context, output *printer, paths []string) (*planner.Model, error) {
+	if f.roundTripTime <= 0 {
+		return nil, withExitCode(exitUsage, fmt.Errorf("--rtt is %v, expected a positive duration", f.roundTripTime))
+	}
+	graph, inv, err := importTraces(ctx, output, paths, f.inventoryPath)
+	if err != nil {
+		return nil, err
+	}
+	output.printProgress("imported %d spans: %d nodes, %d edges, %d routes", graph.SpanCount, len(graph.Nodes), len(graph.Edges), len(graph.Routes))
+	return planner.NewModel(graph, inv, f.roundTripTime)
+}
+
+func newPlanCommand(output *printer) *cobra.Command {
+	var flags modelFlags
+	var options planner.Options
+	var outputPath string
+	command := &cobra.Command{
+		Use:   "plan FILE... --output plan.json",
+		Short: "Choose the batches and their order from trace files or directories",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	command.RunE = output.bindAction(func(ctx context.Context, paths []string) (report, error) {
+		if command.Flags().Changed("max-batch-size") && options.MaxBatchSize < 1 {
+			return nil, withExitCode(exitUsage, fmt.Errorf("--max-batch-size is %d, expected 1 or more", options.MaxBatchSize))
+		}
+		model, err := flags.loadModel(ctx, output, paths)
+		if err != nil {
+			return nil, err
+		}
+		plan, err := model.CreatePlan(options)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		content, err := json.MarshalIndent(plan, "", "  ")
+		if err != nil {
+			return nil, err
+		}
+		if err := renameio.WriteFile(outputPath, append(content, '\n'), 0o644); err != nil {
+			return nil, fmt.Errorf("writing %s: %w", outputPath, err)
+		}
+		return planReport{plan}, nil
+	})
+	addModelFlags(command, &flags)
+	command.Flags().IntVar(&options.MaxBatchSize, "max-batch-size", 0, "most members in a batch (default: a size that splits no tight group)")
+	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the search")
+	command.Flags().StringVar(&outputPath, "output", "", "plan file to write")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	return command
+}
+
+type planReport struct{ *planner.Plan }
+
+func (r planReport) writeText(writer io.Writer) {
+	for index, batch := range r.Batches {
+		fmt.Fprintf(writer, "%d. %s: %s\n", index+1, batch.Name, strings.Join(batch.Members, " "))
+	}
+	fmt.Fprintln(writer)
+	writeStates(writer, r.States...)
+	var rules, dependencies, seeding []string
+	for _, rule := range r.Affinity {
+		rules = append(rules, strings.TrimSpace(rule.Service+" "+rule.Operation)+" runs at the owner of "+rule.Store)
+	}
+	for _, cut := range r.CutDependencies {
+		dependencies = append(dependencies, fmt.Sprintf("%s -> %s adds %g ms to %s", cut.From, cut.To, cut.P99Milliseconds, cut.Route))
+	}
+	for _, step := range r.Seeding {
+		seeding = append(seeding, fmt.Sprintf("%s: %.1f GB from hour %.1f to hour %.1f", step.Batch, float64(step.ByteCount)/1e9, step.StartHours, step.EndHours))
+	}
+	fmt.Fprintf(writer, "\nAt worst, the mean rises by %g ms and one route's mean by %g ms.\n", r.WorstMeanMilliseconds, r.WorstRouteMilliseconds)
+	writeList(writer, "Owner affinity", rules)
+	writeList(writer, "Seeding", seeding)
+	writeList(writer, "Tight dependencies that are cut", dependencies)
+	writeList(writer, "Violations", r.Violations)
+	writeList(writer, "Warnings", r.Warnings)
+}
+
+func writeStates(writer io.Writer, states ...planner.State) {
+	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "STATE\tMEAN\tWORST ROUTE\tLINK\tCOSTLIEST CROSSINGS")
+	for _, state := range states {
+		var crossings []string
+		for _, crossing := range state.Crossings {
+			crossings = append(crossings, crossing.From+" -> "+crossing.To)
+		}
+		fmt.Fprintf(table, "%s\t+%.1f ms\t+%.1f ms %s\t%.2f Mbit/s\t%s\n", state.Name, state.MeanMilliseconds,
+			state.WorstRouteMilliseconds, state.WorstRoute, state.LinkBytesPerSecond*8/1e6, strings.Join(crossings, ", "))
+	}
+	_ = table.Flush()
+}

@@ -1,0 +1,148 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"siteshift.example/siteshift/internal/callgraph"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// findReplicatedAffinity returns, for each operation, the store that it follows in every plan, or
+// noNode. An operation of a service at both sites follows the store that it calls most often in
+// sequence, if those calls exceed the budget of a route.
+func (m *Model) findReplicatedAffinity() []int32 {
+	storeOf, longest := slices.Repeat([]int32{noNode}, len(m.operations)), make([]int32, len(m.operations))
+	for _, current := range m.routes {
+		for _, tree := range current.trees {
+			for position, call := range tree.Calls {
+				if !m.nodes[call.Node].runsAtBothSites || !m.operations[call.Operation].isRouted {
+					continue
+				}
+				for _, callee := range listCallees(tree.Calls[position:]) {
+					if m.nodes[callee.node].hasOwner && callee.chainLength > max(1, longest[call.Operation], int32(current.budget)) {
+						storeOf[call.Operation], longest[call.Operation] = callee.node, callee.chainLength
+					}
+				}
+			}
+		}
+	}
+	return storeOf
+}
+
+// listAffinityRules returns the rules of storeOf. A rule for any operation of a service replaces
+// the service's other rules.
+func (m *Model) listAffinityRules(storeOf []int32) (rules []domain.AffinityRule) {
+	for index, store := range storeOf {
+		if store != noNode {
+			rules = append(rules, domain.AffinityRule{Service: m.nodes[m.operations[index].node].Name, Operation: m.operations[index].name, Store: m.nodes[store].Name})
+		}
+	}
+	slices.SortFunc(rules, func(x, y domain.AffinityRule) int {
+		return cmp.Or(cmp.Compare(x.Service, y.Service), cmp.Compare(x.Operation, y.Operation), cmp.Compare(x.Store, y.Store))
+	})
+	var kept []domain.AffinityRule
+	for _, rule := range rules {
+		if last := len(kept) - 1; last < 0 || kept[last].Service != rule.Service || kept[last].Operation != "" {
+			kept = append(kept, rule)
+		}
+	}
+	return kept
+}
+
+// ChooseAffinity returns the affinity rules for batches. While a batch shifts, they keep each route
+// within its budget or, if that is more, within its cost before or after the batch.
+func (m *Model) ChooseAffinity(batches []domain.Batch) ([]domain.AffinityRule, error) {
+	r, err := m.newReplayer(domain.Plan{Batches: batches, Affinity: m.listAffinityRules(m.findReplicatedAffinity())})
+	if err != nil {
+		return nil, err
+	}
+	for batch := range batches {
+		limits := map[int32]float64{}
+		for _, r.weights[batch] = range []domain.Weight{0, fullWeight} {
+			for _, index := range r.batchRoutes[batch] {
+				limits[index] = max(limits[index], m.routes[index].budget, r.replayFirstBucket(&m.routes[index]))
+			}
+		}
+		r.weights[batch] = stageWeights[0]
+		// A rule for one route can add crossings to another. Rules are only added, so this ends.
+		for isChanged := true; isChanged; {
+			isChanged = false
+			for _, index := range r.batchRoutes[batch] {
+				isChanged = r.pinOperations(&m.routes[index], int32(batch), limits[index]) || isChanged
+			}
+		}
+		r.weights[batch] = fullWeight
+	}
+	return m.listAffinityRules(r.storeOf), nil
+}
+
+// replayFirstBucket returns the p99 of the sessions that shift first.
+func (r *replayer) replayFirstBucket(current *route) float64 {
+	var costs distribution
+	r.replayCohort(current, 0, 1, &costs)
+	return costs.getP99()
+}
+
+// pinOperations pins every operation of the route in batch, and then unpins those that limit does
+// not need, the largest subtree first. It reports whether any stays pinned.
+func (r *replayer) pinOperations(current *route, batch int32, limit float64) (isChanged bool) {
+	if r.replayFirstBucket(current) <= limit {
+		return false
+	}
+	sizes := map[int32]int32{}
+	for _, tree := range current.trees {
+		for _, call := range tree.Calls {
+			if r.batchOf[call.Node] == batch && r.operations[call.Operation].isRouted && r.storeOf[call.Operation] == noNode {
+				sizes[call.Operation] = max(sizes[call.Operation], call.Size)
+			}
+		}
+	}
+	candidates := slices.SortedFunc(maps.Keys(sizes), func(x, y int32) int { return cmp.Or(cmp.Compare(sizes[y], sizes[x]), cmp.Compare(x, y)) })
+	for _, candidate := range candidates {
+		r.storeOf[candidate] = r.findMainStore(current.trees, candidate, batch)
+	}
+	limit = max(limit, r.replayFirstBucket(current))
+	for _, candidate := range candidates {
+		store := r.storeOf[candidate]
+		if r.storeOf[candidate] = noNode; store != noNode && r.replayFirstBucket(current) > limit {
+			r.pinOperation(candidate, store)
+			isChanged = true
+		}
+	}
+	return isChanged
+}
+
+// pinOperation makes an operation follow store. The rule of an operation without a name matches
+// every operation of its service.
+func (r *replayer) pinOperation(pinned, store int32) {
+	r.storeOf[pinned] = store
+	for index, other := range r.operations {
+		if other.node == r.operations[pinned].node && other.isRouted && matchOperation(r.operations[pinned].name, other.name) {
+			r.storeOf[index] = store
+		}
+	}
+}
+
+// findMainStore returns the store of batch that is called most often below operation target. Without
+// one it returns any store of batch, since they all change owner in one step, or noNode.
+func (r *replayer) findMainStore(trees []callgraph.Tree, target, batch int32) int32 {
+	counts := map[int32]int{}
+	for _, tree := range trees {
+		for position, call := range tree.Calls {
+			if call.Operation == target {
+				for _, descendant := range tree.Calls[position : position+int(call.Size)] {
+					counts[descendant.Node]++
+				}
+			}
+		}
+	}
+	best := int32(noNode)
+	for index := range int32(len(r.nodes)) {
+		if r.batchOf[index] == batch && r.nodes[index].hasOwner && (best == noNode || counts[index] > counts[best]) {
+			best = index
+		}
+	}
+	return best
+}

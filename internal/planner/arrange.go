@@ -1,0 +1,131 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// strengthFunc gives the strength of the tie to a neighbor.
+type strengthFunc func(neighbor) float64
+
+// arrangeUnits returns the free units in an order that keeps strong ties short. Every unit starts as
+// a sequence of its own, and each round joins pairs of sequences, the densest ties first.
+func (p *problem) arrangeUnits(getStrength strengthFunc, random *rand.Rand) []int32 {
+	sequences, sizes := make([][]int32, len(p.units)), make([]float64, len(p.units))
+	sequenceOf, offsets := make([]int32, len(p.units)), make([]int, len(p.units))
+	for index := int32(firstFreeUnit); int(index) < len(p.units); index++ {
+		sequences[index], sequenceOf[index], sizes[index] = []int32{index}, index, float64(p.units[index].memberCount)
+	}
+	// orientSequence reverses a sequence if its ties to the other one are nearer to the wrong end.
+	orientSequence := func(own, other int32, sign float64) {
+		var moment float64
+		for _, index := range sequences[own] {
+			for _, adjacent := range p.units[index].neighbors {
+				if sequenceOf[adjacent.unit] == other {
+					moment += getStrength(adjacent) * float64(2*offsets[index]+1-len(sequences[own]))
+				}
+			}
+		}
+		if moment*sign < 0 {
+			slices.Reverse(sequences[own])
+		}
+	}
+	for {
+		densities := map[[2]int32]float64{}
+		for index := firstFreeUnit; index < len(p.units); index++ {
+			for _, adjacent := range p.units[index].neighbors {
+				if own, other := sequenceOf[index], sequenceOf[adjacent.unit]; own < other {
+					densities[[2]int32{own, other}] += getStrength(adjacent) / (sizes[own] * sizes[other])
+				}
+			}
+		}
+		pairs := sortPairs(densities)
+		if len(pairs) == 0 {
+			return slices.Concat(sequences...)
+		}
+		for _, pair := range pairs {
+			densities[pair] *= 1 + random.Float64()/4
+		}
+		slices.SortStableFunc(pairs, func(x, y [2]int32) int { return cmp.Compare(densities[y], densities[x]) })
+		// A sequence joins only a partner whose tie is nearly its densest.
+		densest := make([]float64, len(p.units))
+		for _, pair := range pairs {
+			own, other := sequenceOf[pair[0]], sequenceOf[pair[1]]
+			densest[own], densest[other] = max(densest[own], densities[pair]), max(densest[other], densities[pair])
+			if own == other || densities[pair] < max(densest[own], densest[other])/2 {
+				continue
+			}
+			if random.IntN(2) == 0 {
+				own, other = other, own
+			}
+			orientSequence(own, other, 1)
+			orientSequence(other, own, -1)
+			sequences[own], sequences[other], sizes[own] = append(sequences[own], sequences[other]...), nil, sizes[own]+sizes[other]
+			for offset, index := range sequences[own] {
+				sequenceOf[index], offsets[index] = own, offset
+			}
+		}
+	}
+}
+
+// sortPredecessorsFirst moves each unit's predecessors in front of it.
+func (p *problem) sortPredecessorsFirst(order []int32) (sorted []int32) {
+	isPlaced := make([]bool, len(p.units))
+	var placeUnit func(index int32)
+	placeUnit = func(index int32) {
+		if !isPlaced[index] {
+			isPlaced[index] = true
+			for _, predecessor := range p.units[index].predecessors {
+				placeUnit(predecessor)
+			}
+			sorted = append(sorted, index)
+		}
+	}
+	for _, index := range order {
+		placeUnit(index)
+	}
+	return sorted
+}
+
+// cutIntoBatches splits order into the feasible batches whose boundaries cut the weakest ties, by
+// dynamic programming. It returns the batch of each unit, with spareCount empty batches at the end.
+func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, spareCount int32) []int32 {
+	positions := make([]int, len(p.units))
+	for position, index := range order {
+		positions[index] = position
+	}
+	positions[keptUnit], positions[pinnedUnit] = -1, len(order)
+	costs, starts := make([]float64, len(order)+1), make([]int, len(order)+1)
+	var cut float64
+	for end := 1; end <= len(order); end++ {
+		for _, adjacent := range p.units[order[end-1]].neighbors {
+			cut += getStrength(adjacent) * float64(cmp.Compare(positions[adjacent.unit], end-1))
+		}
+		costs[end] = math.Inf(1)
+		var size load
+		for start := end - 1; start >= 0; start-- {
+			added := &p.units[order[start]]
+			if size = size.add(added.load, 1); !size.fitsIn(p.limit) || slices.ContainsFunc(added.successors, func(other int32) bool { return positions[other] < end }) {
+				break
+			}
+			if cost := costs[start] + cut*math.Abs(cut) + 1e-9; cost <= costs[end] {
+				costs[end], starts[end] = cost, start
+			}
+		}
+	}
+	var batchCount int32
+	for end := len(order); end > 0; end = starts[end] {
+		batchCount++
+	}
+	batchOf := make([]int32, len(p.units))
+	batchOf[keptUnit], batchOf[pinnedUnit] = -1, batchCount+spareCount
+	for end := len(order); end > 0; end = starts[end] {
+		batchCount--
+		for _, index := range order[starts[end]:end] {
+			batchOf[index] = batchCount
+		}
+	}
+	return batchOf
+}

@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"siteshift.example/siteshift/internal/callgraph"
+)
+
+// callee summarizes the awaited calls that one call makes to one node.
+type callee struct {
+	node                   int32
+	callCount, chainLength int32
+	// chainEnd is the number of siblings up to the last call of the chain.
+	chainEnd int32
+}
+
+// listCallees returns the nodes that calls[0] waits for, each with its longest chain of
+// non-overlapping calls.
+func listCallees(calls []callgraph.Call) (callees []callee) {
+	var siblingCount int32
+	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
+		call := &calls[child]
+		if siblingCount++; call.Asynchronous {
+			continue
+		}
+		index, found := findCallee(callees, call.Node)
+		if !found {
+			callees = slices.Insert(callees, index, callee{node: call.Node})
+		}
+		if callees[index].callCount++; call.PredecessorCount >= callees[index].chainEnd {
+			callees[index].chainLength++
+			callees[index].chainEnd = siblingCount
+		}
+	}
+	return callees
+}
+
+func findCallee(callees []callee, node int32) (index int, found bool) {
+	return slices.BinarySearchFunc(callees, node, func(c callee, node int32) int { return cmp.Compare(c.node, node) })
+}
+
+// visitEdges calls visit for each edge of a tree with the round trips that the edge would add if it
+// alone crossed the link, and with an estimate of its part where parallel edges cross too.
+func visitEdges(calls []callgraph.Call, alone, shared float64, visit func(from, to int32, alone, shared float64)) {
+	if calls[0].Size == 1 {
+		return
+	}
+	callees := listCallees(calls)
+	var chains chainStack
+	var chainLengthSum int32
+	chains.openLevel()
+	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
+		chains.addSibling(0, &calls[child], 1)
+	}
+	for _, called := range callees {
+		chainLengthSum += called.chainLength
+	}
+	shared *= discountOverlap(float64(chains.closeLevel(0)) / float64(max(1, chainLengthSum)))
+	for _, called := range callees {
+		if called.node != calls[0].Node {
+			visit(calls[0].Node, called.node, alone*float64(called.chainLength), shared*float64(called.chainLength))
+		}
+	}
+	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
+		if index, found := findCallee(callees, calls[child].Node); found {
+			fraction := float64(callees[index].chainLength) / float64(callees[index].callCount)
+			visitEdges(calls[child:], alone*fraction, shared*fraction, visit)
+		}
+	}
+}
+
+// relabelTree returns a copy of calls in which each node is replaced by its label. A call whose
+// label is noNode runs where its caller does, and takes the caller's label.
+func relabelTree(calls []callgraph.Call, getLabel func(*callgraph.Call) int32) []callgraph.Call {
+	relabeled := slices.Clone(calls)
+	relabeled[0].Node = getLabel(&calls[0])
+	for parent := range int32(len(calls)) {
+		for child := parent + 1; child < parent+calls[parent].Size; child += calls[child].Size {
+			if relabeled[child].Node = getLabel(&calls[child]); relabeled[child].Node == noNode {
+				relabeled[child].Node = relabeled[parent].Node
+			}
+		}
+	}
+	return relabeled
+}
+
+// findAnchor returns the node whose batch decides where call runs once that batch has moved, or
+// noNode if the call runs at its caller's site.
+func (m *Model) findAnchor(call *callgraph.Call, storeOf []int32) int32 {
+	if m.nodes[call.Node].runsAtBothSites {
+		return storeOf[call.Operation]
+	}
+	return call.Node
+}
+
+// Dependency is a tight dependency: an edge whose calls cannot cross the link within a route's
+// budget.
+type Dependency struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Route string `json:"route"`
+	// P99Milliseconds is the latency that the edge adds to Route when it crosses the link.
+	P99Milliseconds float64 `json:"p99_ms"`
+	from, to        int32
+	isCritical      bool
+}
+
+// findTightDependencies returns the tight dependencies, each with the route that it costs most.
+func (m *Model) findTightDependencies() []Dependency {
+	storeOf := m.findReplicatedAffinity()
+	tight := map[[2]int32]Dependency{}
+	for _, current := range m.routes {
+		costs := map[[2]int32]distribution{}
+		for _, tree := range current.trees {
+			sums := map[[2]int32]float64{}
+			calls := relabelTree(tree.Calls, func(call *callgraph.Call) int32 { return m.findAnchor(call, storeOf) })
+			visitEdges(calls, 1, 1, func(from, to int32, alone, _ float64) { sums[[2]int32{from, to}] += alone })
+			for edge, sum := range sums {
+				edgeCosts := costs[edge]
+				edgeCosts.addShare(int32(sum+0.5), tree.Share)
+				costs[edge] = edgeCosts
+			}
+		}
+		for edge, edgeCosts := range costs {
+			if roundTrips := edgeCosts.getP99(); edge[0] != noNode && roundTrips > current.budget {
+				found := Dependency{m.nodes[edge[0]].Name, m.nodes[edge[1]].Name, current.name, m.convertToMilliseconds(roundTrips), edge[0], edge[1], current.isCritical}
+				if known, isKnown := tight[edge]; !isKnown || compareDependencies(found, known) < 0 {
+					tight[edge] = found
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(tight), compareDependencies)
+}
+
+// compareDependencies orders critical dependencies first, and then the costliest.
+func compareDependencies(x, y Dependency) int {
+	if x.isCritical != y.isCritical {
+		return convertToInteger(y.isCritical) - convertToInteger(x.isCritical)
+	}
+	return cmp.Or(cmp.Compare(y.P99Milliseconds, x.P99Milliseconds), cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To))
+}
+
+func convertToInteger(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,247 @@
+// Package planner chooses the batches of a migration and their order, and predicts what each state
+// costs. The cost of a state is found by replaying call trees with one round trip added to each call
+// that crosses the link. The package performs no I/O, and its results depend only on its arguments.
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/internal/callgraph"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+const (
+	defaultBudgetRoundTrips = 2
+	// defaultCallBytes is the assumed size of a request and its response where spans give none.
+	defaultCallBytes = 1024
+	// tailShare is the share of requests above the 99th percentile.
+	tailShare = 0.01
+	noNode    = -1
+)
+
+// Model is a call graph joined with an inventory and a round-trip time.
+type Model struct {
+	inventory     *inventory.Inventory
+	roundTripTime time.Duration
+	nodes         []node
+	// nodeIndexes also maps a resource's untraced names to the node that stands for the resource.
+	nodeIndexes map[string]int32
+	operations  []operation
+	routes      []route
+	edges       []callgraph.Edge
+	warnings    []string
+}
+
+type node struct {
+	callgraph.Node
+	isPinned, runsAtBothSites bool
+	// hasOwner marks a store that is handed over, and that an affinity rule can therefore name.
+	hasOwner  bool
+	byteCount int64
+}
+
+// operation is what one affinity rule can match. Call.Operation indexes Model.operations.
+type operation struct {
+	node int32
+	name string
+	// isRouted is false for stores and queue consumers, which move at the step to 100%.
+	isRouted bool
+}
+
+type route struct {
+	name  string
+	trees []callgraph.Tree
+	// share is the fraction of client requests, and rate the requests a second.
+	share, rate float64
+	// budget is in round trips.
+	budget                   float64
+	isCritical, isBackground bool
+	// hasIngress is true if a request may arrive at either site, wherever the root runs.
+	hasIngress bool
+}
+
+// NewModel joins graph with inv, which may be nil. A constraint that names an unknown node or route
+// is an error.
+func NewModel(graph *callgraph.Graph, inv *inventory.Inventory, roundTripTime time.Duration) (*Model, error) {
+	if roundTripTime <= 0 {
+		return nil, fmt.Errorf("the round-trip time is %v, expected a positive duration", roundTripTime)
+	}
+	m := &Model{inventory: cmp.Or(inv, &inventory.Inventory{}), roundTripTime: roundTripTime, nodeIndexes: map[string]int32{}, edges: graph.Edges}
+	m.addNodes(graph)
+	if err := m.applyNodeConstraints(); err != nil {
+		return nil, err
+	}
+	m.addRoutes(graph)
+	return m, m.applyBudgets(graph)
+}
+
+func (m *Model) addNode(added callgraph.Node) int32 {
+	index, found := m.nodeIndexes[added.Name]
+	if !found {
+		index = int32(len(m.nodes))
+		isStore := added.Kind == callgraph.KindDatabase || added.Kind == callgraph.KindCache
+		m.nodes, m.nodeIndexes[added.Name] = append(m.nodes, node{Node: added, hasOwner: isStore && len(m.inventory.Resources) == 0}), index
+	}
+	return index
+}
+
+func (m *Model) addNodes(graph *callgraph.Graph) {
+	for _, traced := range graph.Nodes {
+		m.addNode(traced)
+	}
+	for _, service := range m.inventory.Services {
+		m.nodes[m.addNode(callgraph.Node{Name: service.Name, Kind: callgraph.KindService})].runsAtBothSites = service.RunsAtBothSites
+	}
+	for _, resource := range m.inventory.Resources {
+		names := append([]string{resource.Name}, resource.GraphNodes...)
+		first := max(0, slices.IndexFunc(names, func(name string) bool { _, found := m.nodeIndexes[name]; return found }))
+		representative := m.addNode(callgraph.Node{Name: names[first], Kind: callgraph.KindDatabase})
+		for _, name := range names {
+			if _, found := m.nodeIndexes[name]; !found {
+				m.nodeIndexes[name] = representative
+			}
+			m.nodes[m.nodeIndexes[name]].hasOwner = true
+		}
+	}
+	for index, current := range m.nodes {
+		switch {
+		case index >= len(graph.Nodes):
+			m.addWarning("%s is in no trace, so its dependencies are unknown", current.Name)
+		case current.Kind == callgraph.KindQueue:
+			m.addWarning("%s is a queue, which the operator moves with its batch", current.Name)
+		case current.Kind != callgraph.KindService && !current.hasOwner:
+			m.addWarning("%s is not a resource of the inventory, so the operator moves it with its batch", current.Name)
+		}
+	}
+}
+
+func (m *Model) addWarning(format string, values ...any) {
+	m.warnings = append(m.warnings, fmt.Sprintf(format, values...))
+}
+
+func (m *Model) findNodes(context string, names ...string) ([]int32, error) {
+	indexes := make([]int32, len(names))
+	for position, name := range names {
+		var found bool
+		if indexes[position], found = m.nodeIndexes[name]; !found {
+			return nil, fmt.Errorf("%s names %q, which is in neither the traces nor the inventory", context, name)
+		}
+	}
+	return indexes, nil
+}
+
+func (m *Model) applyNodeConstraints() error {
+	pinned, err := m.findNodes("planning.pinned", m.inventory.Planning.Pinned...)
+	if err != nil {
+		return err
+	}
+	for _, index := range pinned {
+		if m.nodes[index].isPinned = true; m.nodes[index].runsAtBothSites {
+			return fmt.Errorf("conflict: %s is pinned and runs at both sites", m.nodes[index].Name)
+		}
+	}
+	for name, size := range m.inventory.Planning.DataSizes {
+		sized, err := m.findNodes("planning.data_sizes", name)
+		if err != nil {
+			return err
+		}
+		m.nodes[sized[0]].byteCount += int64(size)
+	}
+	return nil
+}
+
+// matchablePattern matches the operations that an affinity rule can express.
+var matchablePattern = regexp.MustCompile(`^[A-Z]+ (/(\{\w+\}|[^/{}* ]*))+$`)
+
+func (m *Model) addRoutes(graph *callgraph.Graph) {
+	isMatchable := make([]bool, len(graph.Operations))
+	for index, name := range graph.Operations {
+		isMatchable[index] = matchablePattern.MatchString(name)
+	}
+	var clientRequestCount float64
+	for _, traced := range graph.Routes {
+		if !traced.Background {
+			clientRequestCount += traced.RequestCount
+		}
+	}
+	clientRequestCount = max(1, clientRequestCount)
+	rate := cmp.Or(m.inventory.Planning.RequestRate, clientRequestCount/max(1, graph.DurationSeconds))
+	operationIndexes := map[operation]int32{}
+	for _, traced := range graph.Routes {
+		added := route{name: traced.GetName(), isBackground: traced.Background, rate: rate * traced.RequestCount / clientRequestCount}
+		root := m.nodes[m.nodeIndexes[traced.Service]]
+		added.hasIngress = root.runsAtBothSites || !traced.Background && len(m.inventory.Ingress.Routes) > 0
+		if !traced.Background {
+			added.share = traced.RequestCount / clientRequestCount
+		}
+		for _, tree := range traced.Trees {
+			tree.Calls = slices.Clone(tree.Calls)
+			for position := range tree.Calls {
+				call := &tree.Calls[position]
+				key := operation{node: call.Node, isRouted: m.nodes[call.Node].Kind == callgraph.KindService}
+				if isMatchable[call.Operation] {
+					key.name = graph.Operations[call.Operation]
+				} else if position == 0 && traced.Background {
+					key.isRouted = false
+				}
+				if _, found := operationIndexes[key]; !found {
+					m.operations, operationIndexes[key] = append(m.operations, key), int32(len(m.operations))
+				}
+				call.Operation, call.ByteCount = operationIndexes[key], cmp.Or(call.ByteCount, defaultCallBytes)
+			}
+			added.trees = append(added.trees, tree)
+		}
+		m.routes = append(m.routes, added)
+	}
+}
+
+func (m *Model) applyBudgets(graph *callgraph.Graph) error {
+	planning := m.inventory.Planning
+	for index := range m.routes {
+		m.routes[index].budget = defaultBudgetRoundTrips
+	}
+	for _, entry := range append([]inventory.RouteBudget{{Budget: planning.DefaultBudget}}, planning.Routes...) {
+		if entry.Budget != nil && *entry.Budget < 0 {
+			return fmt.Errorf("planning: a budget is %v, expected 0 or more", *entry.Budget)
+		}
+		isMatched := false
+		for index, traced := range graph.Routes {
+			if (entry.Service == "" || entry.Service == traced.Service) && matchOperation(entry.Operation, traced.Operation) {
+				isMatched = true
+				m.routes[index].isCritical = m.routes[index].isCritical || entry.Critical
+				if entry.Budget != nil {
+					m.routes[index].budget = float64(*entry.Budget) / float64(m.roundTripTime)
+				}
+			}
+		}
+		if !isMatched {
+			return fmt.Errorf("planning.routes: no traced route has service %q and operation %q; `siteshift graph` lists the routes", entry.Service, entry.Operation)
+		}
+	}
+	return nil
+}
+
+// matchOperation reports whether name fits template, as domain.AffinityRule.Operation defines it.
+func matchOperation(template, name string) bool {
+	return template == "" || slices.EqualFunc(strings.Split(template, "/"), strings.Split(name, "/"), func(expected, actual string) bool {
+		return expected == actual || strings.HasPrefix(expected, "{")
+	})
+}
+
+func (m *Model) convertToMilliseconds(roundTrips float64) float64 {
+	return roundToThousandths(roundTrips * float64(m.roundTripTime) / float64(time.Millisecond))
+}
+
+func (m *Model) listNames(indexes []int32) []string {
+	names := make([]string, len(indexes))
+	for position, index := range indexes {
+		names[position] = m.nodes[index].Name
+	}
+	slices.Sort(names)
+	return names
+}

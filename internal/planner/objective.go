@@ -1,0 +1,365 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"siteshift.example/siteshift/internal/callgraph"
+)
+
+// The objective is a sum of logarithms, so a gain of 1% counts the same in any estate. The worst
+// state and the worst route are approximated by p-norms, which also reward a gain near the worst.
+var (
+	// averageWeight weighs all states and routes, which matter where no plan can improve the worst.
+	averageWeight = 0.1
+	routeWeight   = 1.0
+)
+
+const (
+	// budgetWeight is the most that the budgets of ordinary routes add.
+	budgetWeight = 0.5
+	// criticalWeight makes the smallest excess of a critical route outweigh every other term.
+	criticalWeight = 100
+	// linkWeight breaks ties in favor of fewer bytes on the link.
+	linkWeight = 0.01
+	// meanFloor and routeFloor are the costs, in round trips, below which a gain stops counting.
+	meanFloor  = 1e-3
+	routeFloor = 0.05
+)
+
+// cell is the cost of one row in one state, in round trips for each request.
+type cell struct {
+	cost float64
+	// excess is the mean of the round trips above the budget. Only an exact layout tracks it.
+	excess float64
+}
+
+// totals are the sums over all cells from which the objective follows.
+type totals struct {
+	meanPower, meanSquare, routePower, routeSquare float64
+	excess, criticalExcess, linkLoad               float64
+}
+
+// assignment puts a unit in a batch.
+type assignment struct{ unit, batch int32 }
+
+// layout assigns units to ordered batches and keeps the costs of every state. In state s, the
+// batches below s have moved. A change is proposed, which prices it, and then accepted or rejected.
+type layout struct {
+	*problem
+	batchOf    []int32
+	loads      []load
+	stateCount int
+	// isExact selects the replay of trees instead of the linear estimate.
+	isExact bool
+	// squaringCount sets the exponent of the p-norms to 2 to its power.
+	squaringCount int
+
+	cells  []cell
+	means  []float64
+	totals totals
+	// peak holds the largest powers since the last recomputeTotals.
+	peak  totals
+	score float64
+	// work counts the elementary steps so far. It stands in for a clock, which would not be
+	// deterministic.
+	work int
+
+	// The fields below describe the proposed change, which affects the states from first to last.
+	undo           []assignment
+	first, last    int32
+	deltas         []cell
+	meanDeltas     []float64
+	touchedRows    []int32
+	isRowTouched   []bool
+	touchedTrees   []int32
+	isTreeTouched  []bool
+	proposedTotals totals
+	chains         chainStack
+}
+
+func (p *problem) newLayout(batchOf []int32, isExact bool, squaringCount int) *layout {
+	stateCount, rowCount := int(batchOf[pinnedUnit])+1, len(p.routes)+1
+	l := &layout{
+		problem: p, batchOf: slices.Clone(batchOf), loads: make([]load, stateCount-1), stateCount: stateCount, isExact: isExact, squaringCount: squaringCount,
+		cells: make([]cell, rowCount*stateCount), means: make([]float64, stateCount), last: int32(stateCount - 1),
+		deltas: make([]cell, rowCount*stateCount), meanDeltas: make([]float64, stateCount),
+		isRowTouched: make([]bool, rowCount), isTreeTouched: make([]bool, len(p.trees)),
+	}
+	for index := range int32(len(p.units)) {
+		if index >= firstFreeUnit {
+			l.loads[batchOf[index]] = l.loads[batchOf[index]].add(p.units[index].load, 1)
+		}
+		for _, current := range l.listTerms(index) {
+			for state := batchOf[index] + 1; state <= batchOf[current.other]; state++ {
+				l.touchRow(current.row)[state].cost += current.weight
+			}
+		}
+	}
+	for index := range p.trees {
+		if isExact {
+			l.addTreeCosts(&p.trees[index], 1)
+		}
+	}
+	l.priceDeltas()
+	l.acceptChange()
+	l.recomputeTotals()
+	return l
+}
+
+// listTerms returns the terms of a unit that are in use. An exact layout uses only the link's.
+func (l *layout) listTerms(index int32) []term {
+	terms := l.units[index].terms
+	if !l.isExact {
+		return terms
+	}
+	first, _ := slices.BinarySearchFunc(terms, len(l.routes), func(t term, row int) int { return int(t.row) - row })
+	return terms[first:]
+}
+
+func (l *layout) touchRow(row int32) []cell {
+	if !l.isRowTouched[row] {
+		l.isRowTouched[row], l.touchedRows = true, append(l.touchedRows, row)
+	}
+	return l.deltas[int(row)*l.stateCount:][:l.stateCount]
+}
+
+func (l *layout) raisePower(value float64) float64 {
+	for range l.squaringCount {
+		value *= value
+	}
+	return value
+}
+
+// addCell adds sign times the part of one cell to sums.
+func (l *layout) addCell(sums *totals, row int32, value cell, sign float64) {
+	if value.cost < 1e-9 {
+		return
+	}
+	if int(row) == len(l.routes) {
+		if sums.linkLoad += sign * value.cost; l.hasLinkLimit && value.cost > 1 {
+			sums.criticalExcess += sign * (value.cost - 0.9)
+		}
+		return
+	}
+	current := &l.routes[row]
+	scaled := value.cost * current.getScale()
+	sums.routePower += sign * l.raisePower(min(scaled, maxScaledCost))
+	sums.routeSquare += sign * scaled * scaled
+	if !l.isExact && current.isCritical {
+		value.excess = value.cost + float64(convertToInteger(current.hasIngress)) - current.budget
+	}
+	// The penalty rises steeply until the share of requests over the budget reaches the p99.
+	if value.excess > 1e-9 {
+		if penalty := sign * (value.excess + value.excess/(value.excess+tailShare)); current.isCritical {
+			sums.criticalExcess += penalty
+		} else {
+			sums.excess += penalty
+		}
+	}
+}
+
+// maxScaledCost keeps the powers finite.
+const maxScaledCost = 5e4
+
+func (l *layout) addMean(sums *totals, mean, sign float64) {
+	sums.meanPower += sign * l.raisePower(min(mean+meanFloor, maxScaledCost))
+	sums.meanSquare += sign * mean * mean
+}
+
+func (l *layout) computeScore(sums totals) float64 {
+	exponent := float64(int(1) << l.squaringCount)
+	// A sum that falls by many orders of magnitude in one step has lost its precision.
+	meanPower, routePower := max(sums.meanPower, l.totals.meanPower*1e-9), max(sums.routePower, l.totals.routePower*1e-9)
+	return (math.Log(meanPower)+routeWeight*math.Log(routePower+l.raisePower(routeFloor)))/exponent +
+		averageWeight/2*math.Log((max(0, sums.meanSquare)+meanFloor*meanFloor)*(max(0, sums.routeSquare)+routeFloor*routeFloor)) +
+		budgetWeight*sums.excess/(1+sums.excess) + criticalWeight*sums.criticalExcess + linkWeight*math.Log(max(0, sums.linkLoad)+1e-3)
+}
+
+// recomputeTotals removes the rounding errors that the incremental updates accumulate.
+func (l *layout) recomputeTotals() {
+	l.totals = totals{}
+	for index, value := range l.cells {
+		l.addCell(&l.totals, int32(index/l.stateCount), value, 1)
+	}
+	for _, mean := range l.means {
+		l.addMean(&l.totals, mean, 1)
+	}
+	l.score, l.peak = l.computeScore(l.totals), l.totals
+	l.work += len(l.cells)
+}
+
+// proposeChange applies change and returns the new score, which is infinite if a limit or a
+// precedence is broken. No unit may be in change twice.
+func (l *layout) proposeChange(change []assignment) float64 {
+	l.undo, l.first, l.last = l.undo[:0], int32(l.stateCount), 0
+	l.work += 20 + len(change)
+	for _, next := range change {
+		previous := l.batchOf[next.unit]
+		l.undo = append(l.undo, assignment{next.unit, previous})
+		l.first, l.last = min(l.first, previous+1, next.batch+1), max(l.last, previous, next.batch)
+	}
+	l.assignUnits(change)
+	isFeasible := !slices.ContainsFunc(change, l.breaksConstraint)
+	if l.assignUnits(l.undo); !isFeasible {
+		return math.Inf(1)
+	}
+	if l.isExact {
+		l.touchTrees(change)
+	}
+	for _, index := range l.touchedTrees {
+		l.addTreeCosts(&l.trees[index], -1)
+	}
+	for index, next := range change {
+		l.addTermDeltas(next)
+		l.assignUnits(change[index : index+1])
+	}
+	for _, index := range l.touchedTrees {
+		l.addTreeCosts(&l.trees[index], 1)
+		l.isTreeTouched[index] = false
+	}
+	l.touchedTrees = l.touchedTrees[:0]
+	return l.priceDeltas()
+}
+
+func (l *layout) assignUnits(change []assignment) {
+	for _, next := range change {
+		previous, size := l.batchOf[next.unit], l.units[next.unit].load
+		l.loads[previous] = l.loads[previous].add(size, -1)
+		l.loads[next.batch], l.batchOf[next.unit] = l.loads[next.batch].add(size, 1), next.batch
+	}
+}
+
+func (l *layout) breaksConstraint(placed assignment) bool {
+	return !l.loads[placed.batch].fitsIn(l.limit) ||
+		slices.ContainsFunc(l.units[placed.unit].predecessors, func(other int32) bool { return l.batchOf[other] >= placed.batch }) ||
+		slices.ContainsFunc(l.units[placed.unit].successors, func(other int32) bool { return l.batchOf[other] <= placed.batch })
+}
+
+func (l *layout) touchTrees(change []assignment) {
+	for _, next := range change {
+		for _, index := range l.units[next.unit].trees {
+			if !l.isTreeTouched[index] {
+				l.isTreeTouched[index], l.touchedTrees = true, append(l.touchedTrees, index)
+			}
+		}
+	}
+}
+
+// addTermDeltas prices the move of one unit. It changes sides in the states between its two batches.
+func (l *layout) addTermDeltas(next assignment) {
+	low, high, sign := l.batchOf[next.unit], next.batch, 1.0
+	if low > high {
+		low, high, sign = high, low, -1
+	}
+	terms := l.listTerms(next.unit)
+	for _, current := range terms {
+		deltas, other, weight := l.touchRow(current.row), l.batchOf[current.other], sign*current.weight
+		for state := low + 1; state <= high; state++ {
+			if other < state {
+				deltas[state].cost += weight
+			} else {
+				deltas[state].cost -= weight
+			}
+		}
+	}
+	l.work += len(terms) * int(4+high-low) / 2
+}
+
+// addTreeCosts adds sign times the costs of tree to the deltas of the affected states.
+func (l *layout) addTreeCosts(tree *unitTree, sign float64) {
+	current, deltas := &l.routes[tree.row], l.touchRow(tree.row)
+	for state := l.first; state <= l.last; {
+		// The cost stays the same until the next batch that the tree calls has moved.
+		end := l.last
+		for index := range tree.Calls {
+			if node := tree.Calls[index].Node; node != noNode && l.batchOf[node] >= state {
+				end = min(end, l.batchOf[node])
+			}
+		}
+		var sum cell
+		share := sign * tree.Share / float64(1+convertToInteger(current.hasIngress))
+		for _, isAtTarget := range [2]bool{false, true} {
+			if current.hasIngress || isAtTarget == (l.batchOf[tree.Calls[0].Node] < state) {
+				cost := float64(l.replayUnits(tree.Calls, state, isAtTarget))
+				sum.cost, sum.excess = sum.cost+share*cost, sum.excess+share*max(0, cost-current.budget)
+				l.work += 2 * len(tree.Calls)
+			}
+		}
+		for ; state <= end; state++ {
+			deltas[state].cost, deltas[state].excess = deltas[state].cost+sum.cost, deltas[state].excess+sum.excess
+		}
+	}
+}
+
+// replayUnits is replayer.replayCall for the states in which no batch is shifting.
+func (l *layout) replayUnits(calls []callgraph.Call, state int32, isCallerAtTarget bool) int32 {
+	isAtTarget := isCallerAtTarget
+	if calls[0].Node != noNode {
+		isAtTarget = l.batchOf[calls[0].Node] < state
+	}
+	cost := int32(convertToInteger(isAtTarget != isCallerAtTarget))
+	if calls[0].Size == 1 {
+		return cost
+	}
+	base := l.chains.openLevel()
+	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
+		l.chains.addSibling(base, &calls[child], l.replayUnits(calls[child:], state, isAtTarget))
+	}
+	return cost + l.chains.closeLevel(base)
+}
+
+func (l *layout) priceDeltas() float64 {
+	l.proposedTotals = l.totals
+	for _, row := range l.touchedRows {
+		offset := int(row) * l.stateCount
+		for state := int(l.first); state <= int(l.last); state++ {
+			if old, delta := l.cells[offset+state], l.deltas[offset+state]; delta != (cell{}) {
+				l.addCell(&l.proposedTotals, row, old, -1)
+				l.addCell(&l.proposedTotals, row, cell{old.cost + delta.cost, old.excess + delta.excess}, 1)
+				if int(row) < len(l.routes) {
+					l.meanDeltas[state] += delta.cost * l.routes[row].share
+				}
+			}
+		}
+	}
+	for state := l.first; state <= l.last; state++ {
+		l.addMean(&l.proposedTotals, l.means[state], -1)
+		l.addMean(&l.proposedTotals, l.means[state]+l.meanDeltas[state], 1)
+	}
+	l.work += 3 * (1 + len(l.touchedRows)) * int(max(0, l.last-l.first+1))
+	return l.computeScore(l.proposedTotals)
+}
+
+func (l *layout) acceptChange() {
+	for _, row := range l.touchedRows {
+		for index := int(row)*l.stateCount + int(l.first); index <= int(row)*l.stateCount+int(l.last); index++ {
+			l.cells[index] = cell{l.cells[index].cost + l.deltas[index].cost, l.cells[index].excess + l.deltas[index].excess}
+		}
+	}
+	for state := l.first; state <= l.last; state++ {
+		l.means[state] += l.meanDeltas[state]
+	}
+	l.clearDeltas()
+	l.totals = l.proposedTotals
+	l.score = l.computeScore(l.totals)
+	l.peak.meanPower, l.peak.routePower = max(l.peak.meanPower, l.totals.meanPower), max(l.peak.routePower, l.totals.routePower)
+	if l.totals.meanPower < l.peak.meanPower*1e-6 || l.totals.routePower < l.peak.routePower*1e-6 {
+		l.recomputeTotals()
+	}
+}
+
+func (l *layout) rejectChange() {
+	l.assignUnits(l.undo)
+	l.clearDeltas()
+}
+
+func (l *layout) clearDeltas() {
+	end := max(l.first, l.last+1)
+	for _, row := range l.touchedRows {
+		clear(l.touchRow(row)[l.first:end])
+		l.isRowTouched[row] = false
+	}
+	clear(l.meanDeltas[l.first:end])
+	l.touchedRows = l.touchedRows[:0]
+}

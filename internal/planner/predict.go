@@ -1,0 +1,269 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	reportedCrossingCount   = 3
+	defaultSeedingBandwidth = 500e6
+	ingressName             = "(ingress)"
+)
+
+var stageWeights = []domain.Weight{5, 20, fullWeight}
+
+// Prediction is what a plan costs. Every latency is in addition to that of a request that crosses
+// no link.
+type Prediction struct {
+	RoundTripMilliseconds float64 `json:"rtt_ms"`
+	// WorstMeanMilliseconds is the mean over client requests in the worst state, and
+	// WorstRouteMilliseconds the highest mean of a client route in any state.
+	WorstMeanMilliseconds  float64 `json:"worst_mean_ms"`
+	WorstRouteMilliseconds float64 `json:"worst_route_ms"`
+	// Violations lists the budgets, limits and constraints that the plan breaks.
+	Violations      []string     `json:"violations,omitempty"`
+	Warnings        []string     `json:"warnings,omitempty"`
+	CutDependencies []Dependency `json:"cut_dependencies,omitempty"`
+	// Routes holds each route's highest mean and p99 over all states.
+	Routes  []RouteCost   `json:"routes"`
+	States  []State       `json:"states"`
+	Seeding []SeedingStep `json:"seeding,omitempty"`
+}
+
+// State is the cost of one assignment of weights.
+type State struct {
+	// Name is "start", or a batch and its weight, such as "checkout@20".
+	Name                   string     `json:"name"`
+	MeanMilliseconds       float64    `json:"mean_ms"`
+	WorstRoute             string     `json:"worst_route,omitempty"`
+	WorstRouteMilliseconds float64    `json:"worst_route_ms"`
+	LinkBytesPerSecond     float64    `json:"link_bytes_per_second"`
+	Crossings              []Crossing `json:"costliest_crossings,omitempty"`
+	// Routes is left out of plan files, where it would have one entry for each route and state.
+	Routes []RouteCost `json:"-"`
+}
+
+// RouteCost is the added latency of one route.
+type RouteCost struct {
+	Route              string  `json:"route"`
+	MeanMilliseconds   float64 `json:"mean_ms"`
+	P99Milliseconds    float64 `json:"p99_ms"`
+	BudgetMilliseconds float64 `json:"budget_ms"`
+	Critical           bool    `json:"critical,omitempty"`
+	// State is the first state with this p99. Only Prediction.Routes sets it.
+	State string `json:"state,omitempty"`
+}
+
+// ExceedsBudget reports whether the p99 is above the budget.
+func (c RouteCost) ExceedsBudget() bool { return c.P99Milliseconds > c.BudgetMilliseconds }
+
+// Crossing is an edge whose calls cross the link.
+type Crossing struct {
+	From           string  `json:"from"`
+	To             string  `json:"to"`
+	CallsPerSecond float64 `json:"calls_per_second"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+}
+
+// SeedingStep is the copy of one batch's data. Copies run one at a time, in plan order.
+type SeedingStep struct {
+	Batch      string  `json:"batch"`
+	ByteCount  int64   `json:"byte_count"`
+	StartHours float64 `json:"start_hours"`
+	EndHours   float64 `json:"end_hours"`
+}
+
+func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
+
+// routeResult is the replay of one route in one state.
+type routeResult struct {
+	costs     distribution
+	crossings map[[2]int32]crossing
+}
+
+func (r *replayer) measureRoute(index int32) routeResult {
+	r.crossings = map[[2]int32]crossing{}
+	return routeResult{r.replayRoute(&r.routes[index]), r.crossings}
+}
+
+func (r *replayer) measureRoutes() []routeResult {
+	results := make([]routeResult, len(r.routes))
+	for index := range results {
+		results[index] = r.measureRoute(int32(index))
+	}
+	return results
+}
+
+// PredictState returns the cost of plan under weights, which maps batch names to weights. A batch
+// that is left out has weight 0. Any combination is allowed, such as that after a rollback.
+func (m *Model) PredictState(plan domain.Plan, weights map[string]domain.Weight) (State, error) {
+	r, err := m.newReplayer(plan)
+	if err != nil {
+		return State{}, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(weights)) {
+		index := slices.IndexFunc(plan.Batches, func(batch domain.Batch) bool { return batch.Name == name })
+		if index < 0 {
+			return State{}, fmt.Errorf("the plan has no batch %q", name)
+		}
+		if r.weights[index] = weights[name]; weights[name] < 0 || weights[name] > fullWeight {
+			return State{}, fmt.Errorf("the weight of %s is %d, expected 0 to 100", name, weights[name])
+		}
+	}
+	return m.summarizeState("what-if", r.measureRoutes()), nil
+}
+
+// PredictPlan returns the cost of every state of plan, which may have been edited by hand.
+func (m *Model) PredictPlan(plan domain.Plan) (Prediction, error) {
+	r, err := m.newReplayer(plan)
+	if err != nil {
+		return Prediction{}, err
+	}
+	results := r.measureRoutes()
+	prediction := Prediction{RoundTripMilliseconds: m.convertToMilliseconds(1), Warnings: m.warnings, States: []State{m.summarizeState("start", results)}}
+	for batchIndex, batch := range plan.Batches {
+		for _, r.weights[batchIndex] = range stageWeights {
+			for _, index := range r.batchRoutes[batchIndex] {
+				results[index] = r.measureRoute(index)
+			}
+			prediction.States = append(prediction.States, m.summarizeState(fmt.Sprintf("%s@%d", batch.Name, r.weights[batchIndex]), results))
+		}
+	}
+	for _, dependency := range m.findTightDependencies() {
+		if r.batchOf[dependency.from] != r.batchOf[dependency.to] {
+			prediction.CutDependencies = append(prediction.CutDependencies, dependency)
+		}
+	}
+	m.summarizeStates(&prediction)
+	loads := r.sumLoads()
+	prediction.Seeding = m.scheduleSeeding(plan, loads)
+	violations, err := r.listBrokenConstraints(plan, loads)
+	prediction.Violations = append(violations, prediction.Violations...)
+	return prediction, err
+}
+
+func (m *Model) summarizeState(name string, results []routeResult) State {
+	state := State{Name: name, Routes: make([]RouteCost, len(results))}
+	sums := map[[2]int32]crossing{}
+	var mean float64
+	for index, result := range results {
+		current, routeMean := &m.routes[index], result.costs.getMean()
+		mean += routeMean * current.share
+		state.Routes[index] = RouteCost{
+			Route: current.name, MeanMilliseconds: m.convertToMilliseconds(routeMean), P99Milliseconds: m.convertToMilliseconds(result.costs.getP99()),
+			BudgetMilliseconds: m.convertToMilliseconds(current.budget), Critical: current.isCritical,
+		}
+		if !current.isBackground && state.Routes[index].MeanMilliseconds > state.WorstRouteMilliseconds {
+			state.WorstRoute, state.WorstRouteMilliseconds = current.name, state.Routes[index].MeanMilliseconds
+		}
+		for edge, added := range result.crossings {
+			sum := sums[edge]
+			sums[edge] = crossing{sum.callCount + added.callCount*current.rate, sum.awaitedCount + added.awaitedCount*current.share, sum.byteCount + added.byteCount*current.rate}
+		}
+	}
+	edges := sortPairs(sums)
+	slices.SortStableFunc(edges, func(x, y [2]int32) int { return cmp.Compare(sums[y].awaitedCount, sums[x].awaitedCount) })
+	for rank, edge := range edges {
+		if state.LinkBytesPerSecond += sums[edge].byteCount; rank < reportedCrossingCount {
+			from := ingressName
+			if edge[0] != noNode {
+				from = m.nodes[edge[0]].Name
+			}
+			state.Crossings = append(state.Crossings, Crossing{from, m.nodes[edge[1]].Name, roundToThousandths(sums[edge].callCount), math.Round(sums[edge].byteCount)})
+		}
+	}
+	state.MeanMilliseconds, state.LinkBytesPerSecond = m.convertToMilliseconds(mean), math.Round(state.LinkBytesPerSecond)
+	return state
+}
+
+// summarizeStates sets the worst costs of prediction, and lists the budgets that they exceed.
+func (m *Model) summarizeStates(prediction *Prediction) {
+	prediction.Routes = slices.Clone(prediction.States[0].Routes)
+	for _, state := range prediction.States {
+		prediction.WorstMeanMilliseconds = max(prediction.WorstMeanMilliseconds, state.MeanMilliseconds)
+		prediction.WorstRouteMilliseconds = max(prediction.WorstRouteMilliseconds, state.WorstRouteMilliseconds)
+		for index, cost := range state.Routes {
+			worst := &prediction.Routes[index]
+			if worst.MeanMilliseconds = max(worst.MeanMilliseconds, cost.MeanMilliseconds); worst.State == "" || cost.P99Milliseconds > worst.P99Milliseconds {
+				worst.P99Milliseconds, worst.State = cost.P99Milliseconds, state.Name
+			}
+		}
+		if limit := float64(m.inventory.Planning.MaxLinkLoad); limit > 0 && state.LinkBytesPerSecond*8 > limit {
+			prediction.Violations = append(prediction.Violations, fmt.Sprintf("state %s sends %.0f bit/s, but planning.max_link_load is %.0f", state.Name, state.LinkBytesPerSecond*8, limit))
+		}
+	}
+	slices.SortStableFunc(prediction.Routes, func(x, y RouteCost) int {
+		return cmp.Or(convertToInteger(y.Critical)-convertToInteger(x.Critical), cmp.Compare(y.P99Milliseconds, x.P99Milliseconds))
+	})
+	for _, worst := range prediction.Routes {
+		if worst.ExceedsBudget() {
+			prediction.Violations = append(prediction.Violations, fmt.Sprintf("route %s adds %g ms at p99 in state %s, but its budget is %g ms", worst.Route, worst.P99Milliseconds, worst.State, worst.BudgetMilliseconds))
+		}
+	}
+}
+
+func (r *replayer) sumLoads() []load {
+	loads := make([]load, len(r.weights))
+	for index, batch := range r.batchOf {
+		if batch != noBatch {
+			loads[batch] = loads[batch].add(load{1, r.nodes[index].byteCount}, 1)
+		}
+	}
+	return loads
+}
+
+func (m *Model) scheduleSeeding(plan domain.Plan, loads []load) (steps []SeedingStep) {
+	bytesPerHour := cmp.Or(float64(m.inventory.Planning.SeedingBandwidth), defaultSeedingBandwidth) / 8 * 3600
+	var copied float64
+	for index, size := range loads {
+		if size.byteCount > 0 {
+			steps = append(steps, SeedingStep{plan.Batches[index].Name, size.byteCount, roundToThousandths(copied / bytesPerHour), roundToThousandths((copied + float64(size.byteCount)) / bytesPerHour)})
+			copied += float64(size.byteCount)
+		}
+	}
+	return steps
+}
+
+// listBrokenConstraints checks plan against the inventory.
+func (r *replayer) listBrokenConstraints(plan domain.Plan, loads []load) (violations []string, err error) {
+	addViolation := func(isBroken bool, format string, values ...any) {
+		if isBroken {
+			violations = append(violations, fmt.Sprintf(format, values...))
+		}
+	}
+	bonds, err := r.listBonds()
+	if err != nil {
+		return nil, err
+	}
+	groups, err := r.groupByConstraints(nil, load{math.MaxInt, math.MaxInt64})
+	if err != nil {
+		return nil, err
+	}
+	for _, joined := range bonds {
+		addViolation(r.batchOf[joined.from] != r.batchOf[joined.to], "%s and %s are in different batches, but %s", r.nodes[joined.from].Name, r.nodes[joined.to].Name, joined.reason)
+	}
+	for index, current := range r.nodes {
+		addViolation(r.batchOf[index] == noBatch && groups.positions[groups.findRoot(int32(index))] == positionFree, "%s is in no batch, so it stays at the source site", current.Name)
+		addViolation(r.batchOf[index] != noBatch && current.isPinned, "%s is in a batch, but is pinned", current.Name)
+	}
+	for _, pair := range groups.precedences {
+		addViolation(r.batchOf[pair[0]] >= r.batchOf[pair[1]], "%s does not move before %s", r.nodes[pair[0]].Name, r.nodes[pair[1]].Name)
+	}
+	for index, size := range loads {
+		limit := int64(r.inventory.Planning.MaxBatchBytes)
+		addViolation(limit > 0 && size.byteCount > limit, "batch %s holds %d bytes, but planning.max_batch_bytes is %d", plan.Batches[index].Name, size.byteCount, limit)
+	}
+	for _, batch := range plan.Batches {
+		for _, name := range batch.Members {
+			_, found := r.nodeIndexes[name]
+			addViolation(!found, "batch %s has the member %s, which is in neither the traces nor the inventory", batch.Name, name)
+		}
+	}
+	return violations, nil
+}
