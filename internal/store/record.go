@@ -2,10 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
@@ -14,22 +15,46 @@ import (
 // RecordPrefix starts the key of each resource's JSON ownership.Record. The resource name follows it.
 const RecordPrefix = "/records/"
 
-// maxConcurrentCreations limits the records that are created in parallel.
-const maxConcurrentCreations = 32
+var (
+	errRecordFormat  = errors.New("unsupported record format")
+	errLeaderChanged = errors.New("the site store's leader changed")
+)
 
 // UpdateRecord applies transition to the record of resource, linearizably. A rejected transition is
 // not an error: the response holds the reason and the current record.
+//
+// A request that was in flight when the leader changed is sent again at once, where etcd would wait
+// for 6 s. If the first request was committed, the second has the effect of a repeated call.
 func (s *Store) UpdateRecord(ctx context.Context, resource string, transition ownership.Transition) (api.UpdateRecordResponse, error) {
 	if !s.resources[resource] {
 		return api.UpdateRecordResponse{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("resource %q is not in the inventory", resource))
 	}
+	for {
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		leaderChanged := s.member.server.LeaderChangedNotify()
+		go func() {
+			select {
+			case <-leaderChanged:
+				cancel(errLeaderChanged)
+			case <-attemptContext.Done():
+			}
+		}()
+		response, err := s.applyTransition(attemptContext, resource, transition)
+		cancel(nil)
+		if err == nil || !errors.Is(context.Cause(attemptContext), errLeaderChanged) && !errors.Is(err, rpctypes.ErrLeaderChanged) {
+			return response, err
+		}
+	}
+}
+
+func (s *Store) applyTransition(ctx context.Context, resource string, transition ownership.Transition) (api.UpdateRecordResponse, error) {
 	var rejection error
-	record, err := UpdateJSON(ctx, s.client, RecordPrefix+resource, func(record *ownership.Record) error {
+	record, err := UpdateJSON(ctx, s.Client(), RecordPrefix+resource, func(record *ownership.Record) error {
 		if *record == (ownership.Record{}) {
 			*record = ownership.NewRecord(s.isSourceSite)
 		}
-		if record.FormatVersion != ownership.RecordFormatVersion {
-			return fmt.Errorf("the record of %q has format_version %d, but this build reads version %d", resource, record.FormatVersion, ownership.RecordFormatVersion)
+		if err := checkRecordFormat(resource, *record); err != nil {
+			return err
 		}
 		*record, rejection = record.Apply(transition)
 		return nil
@@ -44,15 +69,9 @@ func (s *Store) UpdateRecord(ctx context.Context, resource string, transition ow
 	return response, nil
 }
 
-// createRecords stores the initial record of each resource that has none.
-func (s *Store) createRecords(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentCreations)
-	for resource := range s.resources {
-		group.Go(func() error {
-			_, err := s.UpdateRecord(ctx, resource, ownership.Transition{Kind: ownership.Read})
-			return err
-		})
+func checkRecordFormat(resource string, record ownership.Record) error {
+	if record.FormatVersion != ownership.RecordFormatVersion {
+		return fmt.Errorf("%w: the record of %q has format_version %d, but this build reads version %d", errRecordFormat, resource, record.FormatVersion, ownership.RecordFormatVersion)
 	}
-	return group.Wait()
+	return nil
 }

@@ -1,20 +1,20 @@
 // Package store is the site store: one etcd cluster for each site, embedded in the site's control
 // nodes. It holds the ownership record of each resource, which changes only by compare-and-swap,
-// and the state of the control package.
+// and the state of the control package. A starting node never trusts its disk. It joins a running
+// quorum as a new member (admission.go), or, if there is none, waits until the coordinator has
+// compared the disks of all nodes and selects it (coordinator.go, recovery.go).
 package store
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"net/http"
-	"net/url"
-	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/inventory"
@@ -23,77 +23,119 @@ import (
 
 // Store is one control node's member of the site store. It is safe for concurrent use.
 type Store struct {
-	etcd         *embed.Etcd
-	client       *clientv3.Client
+	self inventory.Control
+	// nodes lists the site's control nodes by name. The first is the coordinator.
+	nodes        []inventory.Control
 	resources    map[string]bool
 	isSourceSite bool
+	disk         disk
+	credentials  peerCredentials
+	peerClient   *api.Client
+
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+	// startOrders carries the coordinator's accepted order to Open.
+	startOrders chan startOrder
+	// admissionMutex serializes the membership changes that this node proposes.
+	admissionMutex sync.Mutex
+
+	mutex  sync.Mutex
+	phase  phase
+	runID  string
+	ticket string
+	// member is nil in phaseWaiting. It does not change once Open has returned.
+	member *member
 }
 
-// Open starts the member of the control node called name. It returns once the site has a quorum and
-// every resource has a record.
-func Open(ctx context.Context, inv *inventory.Inventory, _ link.Secret, name string) (*Store, error) {
-	self, found := inv.FindControl(name)
-	if !found {
-		return nil, fmt.Errorf("control node %q is not in the inventory", name)
-	}
-	var members []string
-	for _, control := range inv.Controls {
-		if control.Site == self.Site {
-			members = append(members, control.Name+"=http://"+control.PeerAddress)
-		}
-	}
-	config := embed.NewConfig()
-	config.Name, config.Dir = name, filepath.Join(self.StateDirectory, "etcd")
-	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: self.PeerAddress}}
-	config.AdvertisePeerUrls = config.ListenPeerUrls
-	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil
-	config.InitialCluster, config.InitialClusterToken = strings.Join(members, ","), string(self.Site)
-	config.TickMs, config.ElectionMs, config.PreVote = 50, 500, true
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
-	config.LogLevel = "error"
-	etcd, err := embed.StartEtcd(config)
+// Open starts the member of the control node called name. It returns once the member is a voter of
+// a quorum, has caught up, and every resource has a record. Until then it logs what it waits for.
+func Open(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) (*Store, error) {
+	s, err := newStore(inv, secret, name)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{etcd: etcd, client: v3client.New(etcd.Server), resources: map[string]bool{}, isSourceSite: self.Site == inv.SourceSite}
-	for _, resource := range inv.Resources {
-		s.resources[resource.Name] = true
+	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.stopBackground = cancel
+	if err := s.startPeerServer(background); err != nil {
+		s.Close()
+		return nil, err
 	}
-	select {
-	case <-etcd.Server.ReadyNotify():
-		err = s.createRecords(ctx)
-	case <-s.Done():
-		err = errors.New("the site store stopped while starting")
-	case <-ctx.Done():
-		err = ctx.Err()
+	if s.nodes[0].Name == name {
+		s.background.Go(func() { s.runCoordinator(background) })
 	}
-	if err != nil {
+	if err := s.runStartup(ctx); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
+func newStore(inv *inventory.Inventory, secret link.Secret, name string) (*Store, error) {
+	self, found := inv.FindControl(name)
+	if !found {
+		return nil, fmt.Errorf("control node %q is not in the inventory", name)
+	}
+	s := &Store{
+		self:         self,
+		resources:    map[string]bool{},
+		isSourceSite: self.Site == inv.SourceSite,
+		disk:         disk{stateDirectory: self.StateDirectory},
+		startOrders:  make(chan startOrder, 1),
+		phase:        phaseWaiting,
+		runID:        rand.Text(),
+	}
+	s.nodes = slices.DeleteFunc(slices.Clone(inv.Controls), func(control inventory.Control) bool { return control.Site != self.Site })
+	slices.SortFunc(s.nodes, func(a, b inventory.Control) int { return strings.Compare(a.Name, b.Name) })
+	for _, resource := range inv.Resources {
+		s.resources[resource.Name] = true
+	}
+	var err error
+	if s.credentials, err = derivePeerCredentials(secret, self.Site); err != nil {
+		return nil, err
+	}
+	s.peerClient = api.NewTLSClient(s.credentials.config)
+	return s, nil
+}
+
 // Client returns the in-process etcd client. It is valid until Done is closed.
-func (s *Store) Client() *clientv3.Client { return s.client }
+func (s *Store) Client() *clientv3.Client { return s.member.client }
 
 // IsLeader reports whether this member believes that it is the leader. Two members can believe so
 // for up to an election timeout, so the result must not replace compare-and-swap.
-func (s *Store) IsLeader() bool { return s.etcd.Server.Leader() == s.etcd.Server.MemberID() }
+func (s *Store) IsLeader() bool { return s.member.isLeader() }
 
 // Done is closed when the member has stopped. The caller then calls Close, and may call Open again.
-func (s *Store) Done() <-chan struct{} { return s.etcd.Server.StopNotify() }
+func (s *Store) Done() <-chan struct{} { return s.member.server.StopNotify() }
 
-// Close stops the member.
+// Close stops the member and releases the peer address.
 func (s *Store) Close() {
-	_ = s.client.Close() // An in-process client reports only its own cancellation.
-	s.etcd.Close()
+	if running := s.getMember(); running != nil {
+		running.stop()
+	}
+	s.stopBackground()
+	s.background.Wait()
+	s.peerClient.Close()
 }
 
-// RegisterProcedures serves the store's procedures on the control node's API.
+// RegisterProcedures serves api.UpdateRecord and api.BackupStore on the control node's API.
 func (s *Store) RegisterProcedures(mux *http.ServeMux) {
 	api.UpdateRecord.Register(mux, func(ctx context.Context, request *api.UpdateRecordRequest) (*api.UpdateRecordResponse, error) {
 		response, err := s.UpdateRecord(ctx, request.Resource, request.Transition)
 		return &response, err
 	})
+	api.BackupStore.Register(mux, s.createBackup)
+}
+
+func (s *Store) getMember() *member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.member
+}
+
+func (s *Store) listPeerAddresses() []string {
+	var addresses []string
+	for _, node := range s.nodes {
+		addresses = append(addresses, node.PeerAddress)
+	}
+	return addresses
 }
