@@ -73,6 +73,8 @@ type BatchTraffic struct {
 	PinnedCount uint64 `json:"pinned_count"`
 	// SpilloverCount is the number of calls that went to the other site for lack of an instance.
 	SpilloverCount uint64 `json:"spillover_count"`
+	// MissingBaggageCount is the number of calls that carried neither a bucket nor a session key.
+	MissingBaggageCount uint64 `json:"missing_baggage_count,omitempty"`
 }
 
 // CohortTraffic counts the completed calls of one cohort.

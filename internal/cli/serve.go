@@ -9,6 +9,7 @@ import (
 	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy"
 )
 
 // nodeRunner runs the node called name until ctx ends, and then shuts it down gracefully.
@@ -17,6 +18,7 @@ type nodeRunner func(ctx context.Context, inv *inventory.Inventory, secret link.
 func newServeCommand(output *printer) *cobra.Command {
 	return newCommandGroup("serve", "Run one node of the inventory",
 		newServeRoleCommand(output, "control", "Run a control node", control.Run),
+		newServeRoleCommand(output, "proxy", "Run a proxy", proxy.Run),
 	)
 }
 

@@ -105,6 +105,8 @@ type Proxy struct {
 type Ingress struct {
 	// SessionHeader names the request header that holds the session key. The default is X-Session-Id.
 	SessionHeader string `yaml:"session_header,omitempty"`
+	// SessionCookie names a cookie that holds the session key of a request without SessionHeader.
+	SessionCookie string `yaml:"session_cookie,omitempty"`
 	// Routes maps a path prefix to a service name. The longest prefix wins.
 	Routes map[string]string `yaml:"routes,omitempty"`
 }
@@ -114,6 +116,8 @@ type Service struct {
 	Name string `yaml:"name"`
 	// Instances lists the host:port pairs at each site.
 	Instances map[domain.Site][]string `yaml:"instances,omitempty"`
+	// HealthPath is a path that a healthy instance answers with status 2xx. It is optional.
+	HealthPath string `yaml:"health_path,omitempty"`
 	// RunsAtBothSites keeps the service out of every batch. Calls to it stay at the caller's site.
 	RunsAtBothSites bool `yaml:"runs_at_both_sites,omitempty"`
 }

@@ -1,0 +1,121 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/httpproxy"
+	"siteshift.example/siteshift/internal/proxy/routing"
+	"siteshift.example/siteshift/internal/snapshot"
+)
+
+const reportTimeout = time.Second
+
+// follower applies, saves and acknowledges the snapshots of the proxy's site.
+type follower struct {
+	name             string
+	snapshotPath     string
+	controlAddresses []string
+	client           *api.Client
+	table            *routing.Table
+	httpProxy        *httpproxy.Proxy
+
+	// applied is the snapshot in effect. Only applySnapshot's caller may use it.
+	applied api.Snapshot
+	// hasSnapshot is closed once a saved or received snapshot is in effect.
+	hasSnapshot   chan struct{}
+	firstSnapshot sync.Once
+	latest        atomic.Pointer[receivedSnapshot]
+	// latestChanged wakes acknowledgeSnapshots, so that a slow disk never delays a route.
+	latestChanged chan struct{}
+}
+
+type receivedSnapshot struct {
+	snapshot       api.Snapshot
+	controlAddress string
+}
+
+// newFollower returns a follower that has applied the saved snapshot, if there is a readable one.
+func newFollower(inv *inventory.Inventory, node inventory.Proxy, secret link.Secret, table *routing.Table, httpProxy *httpproxy.Proxy) *follower {
+	f := &follower{
+		name:             node.Name,
+		snapshotPath:     filepath.Join(node.StateDirectory, snapshotFileName),
+		controlAddresses: inv.ListControlAddresses(node.Site, node.Site),
+		client:           api.NewClient(secret),
+		table:            table,
+		httpProxy:        httpProxy,
+		hasSnapshot:      make(chan struct{}),
+		latestChanged:    make(chan struct{}, 1),
+	}
+	saved, err := loadSnapshot(f.snapshotPath)
+	if err == nil {
+		f.applySnapshot(saved)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ignoring the saved snapshot", "error", err)
+	}
+	return f
+}
+
+func (f *follower) applySnapshot(current api.Snapshot) {
+	f.table.Update(current)
+	if current.RoutingVersion == 0 {
+		// The site does not know the plan and weights, as after the loss of its store.
+		current = snapshot.Merge(f.applied, current)
+	}
+	f.applied = current
+	f.httpProxy.Update(current)
+	f.firstSnapshot.Do(func() { close(f.hasSnapshot) })
+}
+
+func (f *follower) watchSnapshots(ctx context.Context) {
+	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, func(controlAddress string, current api.Snapshot) {
+		f.applySnapshot(current)
+		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
+		select {
+		case f.latestChanged <- struct{}{}:
+		default:
+		}
+	})
+}
+
+// acknowledgeSnapshots saves each snapshot and reports to the watched control node, until ctx ends.
+// Saving comes first, so that a restart cannot undo an acknowledged rollback.
+func (f *follower) acknowledgeSnapshots(ctx context.Context) {
+	ticker := time.NewTicker(api.SnapshotHeartbeatInterval)
+	defer ticker.Stop()
+	var saved *receivedSnapshot
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-f.latestChanged:
+		}
+		report, latest := f.httpProxy.BuildReport(), f.latest.Load()
+		if latest == nil || latest.snapshot.RoutingVersion != report.RoutingVersion {
+			// A newer snapshot is being applied, and will signal latestChanged.
+			continue
+		}
+		if latest != saved {
+			if err := saveSnapshot(f.snapshotPath, latest.snapshot); err != nil {
+				slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
+			} else {
+				saved = latest
+			}
+		}
+		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+		if _, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err != nil {
+			slog.Debug("report failed", "address", latest.controlAddress, "error", err)
+		}
+		cancel()
+	}
+}

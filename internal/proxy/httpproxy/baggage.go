@@ -1,0 +1,83 @@
+package httpproxy
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+const (
+	baggageHeader = "Baggage"
+	baggagePrefix = "siteshift."
+	bucketKey     = baggagePrefix + "bucket"
+	batchKey      = baggagePrefix + "batch"
+
+	// W3C Baggage lets a propagator drop whatever exceeds these limits, and some then drop all of it.
+	maxBaggageSize        = 8192
+	maxBaggageMemberCount = 64
+)
+
+// baggage is a request's W3C baggage.
+type baggage struct {
+	bucket routing.Bucket
+	batch  string
+	// foreignMembers are the members that do not belong to siteshift, verbatim.
+	foreignMembers []string
+}
+
+func parseBaggage(header http.Header) baggage {
+	parsed := baggage{bucket: routing.NoBucket}
+	for _, line := range header[baggageHeader] {
+		for member := range strings.SplitSeq(line, ",") {
+			key, value, isPair := strings.Cut(member, "=")
+			if !isPair {
+				continue
+			}
+			// Some propagators decode keys, so an encoded key must not pass as a foreign one.
+			key = strings.ToLower(decodeBaggageText(key))
+			value, _, _ = strings.Cut(value, ";")
+			switch {
+			case key == bucketKey:
+				if bucket, err := strconv.Atoi(decodeBaggageText(value)); err == nil && bucket >= 0 && bucket < routing.BucketCount {
+					parsed.bucket = routing.Bucket(bucket)
+				}
+			case key == batchKey:
+				parsed.batch = decodeBaggageText(value)
+			case !strings.HasPrefix(key, baggagePrefix):
+				parsed.foreignMembers = append(parsed.foreignMembers, strings.TrimSpace(member))
+			}
+		}
+	}
+	return parsed
+}
+
+func decodeBaggageText(text string) string {
+	if decoded, err := url.PathUnescape(text); err == nil {
+		text = decoded
+	}
+	return strings.TrimSpace(text)
+}
+
+// writeHeader replaces the baggage in header. Foreign members that exceed the limits are dropped.
+func (b baggage) writeHeader(header http.Header) {
+	var members []string
+	if b.bucket != routing.NoBucket {
+		members = append(members, bucketKey+"="+strconv.Itoa(int(b.bucket)))
+	}
+	if b.batch != "" {
+		members = append(members, batchKey+"="+url.PathEscape(b.batch))
+	}
+	size := len(strings.Join(members, ","))
+	for _, member := range b.foreignMembers {
+		if nextSize := size + len(",") + len(member); nextSize <= maxBaggageSize && len(members) < maxBaggageMemberCount {
+			members, size = append(members, member), nextSize
+		}
+	}
+	header.Del(baggageHeader)
+	if len(members) > 0 {
+		header.Set(baggageHeader, strings.Join(members, ","))
+	}
+}

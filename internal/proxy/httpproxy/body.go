@@ -1,0 +1,83 @@
+package httpproxy
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxBufferedBodySize is the largest request body that is read before it is forwarded, so that
+	// it can be sent elsewhere after a refusal. Larger bodies and those of unknown length stream.
+	maxBufferedBodySize = 64 << 10
+	copyBufferSize      = 32 << 10
+)
+
+// requestBody is the body of a call, across its attempts.
+type requestBody struct {
+	buffered []byte
+	stream   *streamedBody
+}
+
+func readRequestBody(request *http.Request) (requestBody, error) {
+	length := request.ContentLength
+	if length < 0 || length > maxBufferedBodySize {
+		return requestBody{stream: &streamedBody{source: request.Body}}, nil
+	}
+	buffered := make([]byte, length)
+	_, err := io.ReadFull(request.Body, buffered)
+	return requestBody{buffered: buffered}, err
+}
+
+// attachTo makes the complete body the body of request. It requires isIntact.
+func (b requestBody) attachTo(request *http.Request) {
+	switch {
+	case b.stream != nil:
+		request.Body = b.stream
+	case len(b.buffered) > 0:
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(b.buffered)), nil }
+		request.Body, _ = request.GetBody()
+	}
+}
+
+// isIntact reports whether another attempt would send the complete body.
+func (b requestBody) isIntact() bool { return b.stream == nil || !b.stream.isStarted.Load() }
+
+// streamedBody records how far a request body has been read, and survives a failed attempt's Close.
+type streamedBody struct {
+	source                io.Reader
+	isStarted, isFinished atomic.Bool
+}
+
+func (b *streamedBody) Read(buffer []byte) (int, error) {
+	b.isStarted.Store(true)
+	count, err := b.source.Read(buffer)
+	if err == io.EOF {
+		b.isFinished.Store(true)
+	}
+	return count, err
+}
+
+func (b *streamedBody) Close() error { return nil }
+
+// responseBody replaces the Close of a response body.
+type responseBody struct {
+	io.Reader
+	closeBody func() error
+}
+
+func (b responseBody) Close() error { return b.closeBody() }
+
+// bufferPool implements httputil.BufferPool.
+type bufferPool struct{ pool sync.Pool }
+
+func (p *bufferPool) Get() []byte {
+	if buffer, found := p.pool.Get().(*[copyBufferSize]byte); found {
+		return buffer[:]
+	}
+	return make([]byte, copyBufferSize)
+}
+
+func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*[copyBufferSize]byte)(buffer)) }

@@ -1,0 +1,181 @@
+package httpproxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+// callOrigin is the listener that received a call.
+type callOrigin int
+
+const (
+	originIngress callOrigin = iota
+	originEgress
+	originPeer
+)
+
+// call is the state of one request in the proxy.
+type call struct {
+	origin  callOrigin
+	baggage baggage
+	// callerHasFallback is set if the peer that forwarded the call has somewhere else to send it.
+	callerHasFallback bool
+
+	service  *service
+	body     requestBody
+	decision routing.Decision
+	writer   http.ResponseWriter
+	// cancel ends the outbound request.
+	cancel context.CancelFunc
+
+	// servingSite is the site that received the call, or decision.Site if none did.
+	servingSite domain.Site
+	response    *http.Response
+	// responseTime is when the response headers arrived or the call failed.
+	responseTime time.Time
+}
+
+type callContextKey struct{}
+
+func getCall(request *http.Request) *call { return request.Context().Value(callContextKey{}).(*call) }
+
+// serveCall steers, forwards and counts one call.
+func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, serviceName string, c *call) {
+	if request.Method == http.MethodConnect {
+		writeError(writer, http.StatusMethodNotAllowed, "method CONNECT is not supported; connect to the proxy's address directly")
+		return
+	}
+	if c.service = p.services[strings.ToLower(serviceName)]; c.service == nil {
+		writeError(writer, http.StatusBadGateway, "service %q is not in the inventory", serviceName)
+		return
+	}
+	var err error
+	if c.body, err = readRequestBody(request); err != nil {
+		writeError(writer, http.StatusBadRequest, "read request body: %v", err)
+		return
+	}
+	if c.body.stream != nil {
+		// Without this, an early response makes the HTTP/1 server discard the rest of the upload.
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+	}
+
+	isComplete := false
+	c.decision = routing.Decision{Site: p.node.Site}
+	if c.origin != originPeer {
+		state := p.state.Load()
+		c.decision = state.steering.SteerCall(routing.Call{
+			Service: c.service.name, Method: request.Method, Path: request.URL.EscapedPath(),
+			Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch,
+		})
+		c.baggage.batch = c.decision.Batch
+		if counters := state.traffic[c.decision.Batch]; counters != nil {
+			startTime := time.Now()
+			// The deferred call also counts a response that ReverseProxy aborts with a panic.
+			defer func() {
+				isTruncated := !isComplete && request.Context().Err() == nil
+				counters.recordCall(c, c.servingSite == p.inv.TargetSite, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
+			}()
+		}
+	}
+
+	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), callContextKey{}, c))
+	defer cancel()
+	c.writer, c.cancel, c.servingSite = writer, cancel, c.decision.Site
+	p.reverseProxy.ServeHTTP(writer, request.WithContext(ctx))
+	isComplete = true
+}
+
+func newReverseProxy(proxy *Proxy) *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{
+		Rewrite:        rewriteRequest,
+		Transport:      roundTripFunc(proxy.dispatchRequest),
+		ModifyResponse: prepareResponse,
+		ErrorHandler:   writeDispatchError,
+		BufferPool:     &bufferPool{},
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+}
+
+func rewriteRequest(request *httputil.ProxyRequest) {
+	c, header := getCall(request.In), request.Out.Header
+	// ReverseProxy drops unparsable query parameters and the forwarding headers. Services must see
+	// what they saw without the proxy.
+	request.Out.URL.RawQuery = request.In.URL.RawQuery
+	for _, name := range [...]string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+		if values, found := request.In.Header[name]; found {
+			header[name] = values
+		}
+	}
+	if c.origin == originIngress {
+		header.Set("X-Forwarded-For", strings.Join(append(header.Values("X-Forwarded-For"), stripPort(request.In.RemoteAddr)), ", "))
+	}
+	if c.origin != originPeer {
+		c.baggage.writeHeader(header)
+	}
+	// The server fills the inbound trailers when the body ends, which the cloned map would miss.
+	request.Out.Trailer = request.In.Trailer
+	// An h2c upgrade would tunnel the connection's later requests past the routing.
+	if strings.EqualFold(header.Get("Upgrade"), "h2c") {
+		header.Del("Upgrade")
+		header.Del("Connection")
+	}
+	// The proxy's server answers "Expect: 100-continue" when the body is first read.
+	header.Del("Expect")
+	deletePeerHeaders(header)
+}
+
+func prepareResponse(response *http.Response) error {
+	c := getCall(response.Request)
+	c.response, c.responseTime = response, time.Now()
+	response.Header.Del(notSentHeader)
+	if _, found := response.Header["Content-Type"]; !found {
+		// A nil entry stops the server from guessing a type.
+		c.writer.Header()["Content-Type"] = nil
+	}
+	if c.body.stream == nil || response.StatusCode == http.StatusSwitchingProtocols {
+		return nil
+	}
+	c.closeIfUploading(response.Request)
+	// Closing an HTTP/2 response waits for the upload, which the client may never end.
+	body := response.Body
+	response.Body = responseBody{Reader: body, closeBody: func() error {
+		c.cancel()
+		return body.Close()
+	}}
+	return nil
+}
+
+// closeIfUploading stops the reuse of an HTTP/1 client connection whose request body is unfinished.
+func (c *call) closeIfUploading(request *http.Request) {
+	if request.ProtoMajor == 1 && c.body.stream != nil && !c.body.stream.isFinished.Load() {
+		c.writer.Header().Set("Connection", "close")
+	}
+}
+
+func writeDispatchError(writer http.ResponseWriter, request *http.Request, err error) {
+	c := getCall(request)
+	c.responseTime = time.Now()
+	c.closeIfUploading(request)
+	// The error holds internal addresses, so it goes to the log and not to the client.
+	slog.Debug("call failed", "service", c.service.name, "error", err)
+	if !errors.Is(err, errNotSent) {
+		writeError(writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.name)
+		return
+	}
+	if c.origin == originPeer {
+		writer.Header().Set(notSentHeader, "true")
+	}
+	writeError(writer, http.StatusServiceUnavailable, "no instance of service %q is available; the request was not sent", c.service.name)
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }

@@ -1,0 +1,69 @@
+package httpproxy
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+// maxLastResortCount is the number of upstreams that a call tries without regard to their health.
+const maxLastResortCount = 2
+
+// upstreamGroup holds interchangeable upstreams in tiers, the preferred tier first.
+type upstreamGroup [][]*upstream
+
+func newInstanceGroup(service inventory.Service, site domain.Site) upstreamGroup {
+	var instances []*upstream
+	for _, address := range service.Instances[site] {
+		instance := newUpstream(address, false)
+		if service.HealthPath != "" {
+			instance.probeRequest = func(ctx context.Context) (*http.Request, error) {
+				return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+service.HealthPath, nil)
+			}
+		}
+		instances = append(instances, instance)
+	}
+	return upstreamGroup{instances}
+}
+
+// iterateUpstreams yields the upstreams to try, by health and then by tier, from a random index
+// within each tier. A last resort yields at most maxLastResortCount, ejected ones included.
+func (g upstreamGroup) iterateUpstreams(isLastResort bool) iter.Seq[*upstream] {
+	return func(yield func(*upstream) bool) {
+		offset, yieldedCount := int(rand.Int32()), 0
+		for _, health := range [...]upstreamHealth{healthy, outlier, ejected} {
+			if health == ejected && !isLastResort {
+				return
+			}
+			for _, tier := range g {
+				for index := range tier {
+					candidate := tier[(offset+index)%len(tier)]
+					if candidate.getHealth() != health {
+						continue
+					}
+					if yieldedCount++; !yield(candidate) || isLastResort && yieldedCount == maxLastResortCount {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (g upstreamGroup) hasUsableUpstream() bool {
+	return slices.ContainsFunc(g, func(tier []*upstream) bool {
+		return slices.ContainsFunc(tier, func(candidate *upstream) bool { return candidate.getHealth() != ejected })
+	})
+}
+
+func (g upstreamGroup) closeIdleConnections() {
+	for _, upstream := range slices.Concat(g...) {
+		upstream.http1.closeIdleConnections(0)
+		upstream.http2.CloseIdleConnections()
+	}
+}

@@ -1,0 +1,109 @@
+package httpproxy
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+// The headers between proxies. No service or client receives them.
+const (
+	tokenHeader = "Siteshift-Token"
+	// serviceHeader names the called service. A request without it is a health probe.
+	serviceHeader = "Siteshift-Service"
+	// fallbackHeader says that the sender has another site to try.
+	fallbackHeader = "Siteshift-Fallback"
+	// notSentHeader marks the response to a call that reached no instance.
+	notSentHeader = "Siteshift-Not-Sent"
+)
+
+// preferredPeerCount is the number of the other site's proxies that one proxy keeps connections to
+// and probes, so that their number grows linearly with the number of proxies.
+const preferredPeerCount = 4
+
+// newPeerGroup returns one tier for each path to the preferred peers, then one of all other peers.
+func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, token string) upstreamGroup {
+	var peers []inventory.Proxy
+	var ownIndex int
+	for index, proxy := range inv.Proxies {
+		if proxy.Site != node.Site {
+			peers = append(peers, proxy)
+		} else if proxy.Name == node.Name {
+			ownIndex = index - len(peers)
+		}
+	}
+	var group upstreamGroup
+	var otherPeers []*upstream
+	for rank := range peers {
+		peer := peers[(ownIndex*preferredPeerCount+rank)%len(peers)]
+		for pathIndex, address := range peer.Peer.GetAddresses(node.Site, peer.Site) {
+			path := newUpstream(address, true)
+			path.probeRequest = func(ctx context.Context) (*http.Request, error) {
+				request := &http.Request{URL: &url.URL{Scheme: "http", Host: address, Path: "/"}, Header: http.Header{tokenHeader: {token}}}
+				return request.WithContext(ctx), nil
+			}
+			if rank >= preferredPeerCount {
+				otherPeers = append(otherPeers, path)
+				continue
+			}
+			if pathIndex == len(group) {
+				group = append(group, nil)
+			}
+			group[pathIndex] = append(group[pathIndex], path)
+		}
+	}
+	return append(group, otherPeers)
+}
+
+// MonitorPeers probes every path to the preferred peers until ctx ends. This keeps their connections
+// open, and finds a cut path before a call does.
+func (p *Proxy) MonitorPeers(ctx context.Context) {
+	paths := slices.Concat(p.peers[:len(p.peers)-1]...)
+	ticker := time.NewTicker(ejectedProbeInterval)
+	defer ticker.Stop()
+	for {
+		for _, path := range paths {
+			path.getHealth()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// ServePeer delivers a call that a proxy of the other site has steered here. It never sends the call
+// back: if no instance takes it, the sender decides on spill-over and counts it.
+func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
+	if subtle.ConstantTimeCompare([]byte(request.Header.Get(tokenHeader)), []byte(p.token)) != 1 {
+		writer.Header().Set(notSentHeader, "true")
+		writeError(writer, http.StatusUnauthorized, "header %s does not match the cluster secret", tokenHeader)
+		return
+	}
+	serviceName := request.Header.Get(serviceHeader)
+	if serviceName == "" {
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	p.serveCall(writer, request, serviceName, &call{origin: originPeer, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
+}
+
+func setPeerHeaders(header http.Header, token, serviceName string, hasFallback bool) {
+	header.Set(tokenHeader, token)
+	header.Set(serviceHeader, serviceName)
+	if hasFallback {
+		header.Set(fallbackHeader, "true")
+	}
+}
+
+func deletePeerHeaders(header http.Header) {
+	delete(header, tokenHeader)
+	delete(header, serviceHeader)
+	delete(header, fallbackHeader)
+}

@@ -1,0 +1,130 @@
+// Package httpproxy routes HTTP/1.1, HTTP/2, gRPC and WebSocket calls to a service instance at the
+// site that routing.Steering selects. The ingress handler serves outside clients, the egress handler
+// serves services, and the peer handler delivers the calls that the other site's proxies forward.
+// A request is tried elsewhere only if no instance can have received it.
+package httpproxy
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+// Proxy is the HTTP part of one proxy node. It is safe for concurrent use.
+type Proxy struct {
+	inv     *inventory.Inventory
+	node    inventory.Proxy
+	table   *routing.Table
+	token   string
+	ingress ingressRouter
+	// services is keyed by the lowercase name, since host names ignore case.
+	services     map[string]*service
+	peers        upstreamGroup
+	reverseProxy *httputil.ReverseProxy
+	state        atomic.Pointer[routingState]
+}
+
+type service struct {
+	name string
+	// instances are those of the proxy's own site.
+	instances         upstreamGroup
+	hasRemoteInstance bool
+	// spilloverCount is the number of spilled calls that await their response headers.
+	spilloverCount atomic.Int32
+}
+
+// routingState is everything that changes with the routing version.
+type routingState struct {
+	version  uint64
+	steering *routing.Steering
+	traffic  map[string]*batchCounters
+}
+
+// New returns the HTTP proxy of node. Until the first Update it knows no plan.
+func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, secret link.Secret) *Proxy {
+	proxy := &Proxy{
+		inv: inv, node: node, table: table, token: secret.DeriveToken(),
+		ingress:  newIngressRouter(inv.Ingress),
+		services: map[string]*service{},
+	}
+	for _, definition := range inv.Services {
+		proxy.services[strings.ToLower(definition.Name)] = &service{
+			name:              definition.Name,
+			instances:         newInstanceGroup(definition, node.Site),
+			hasRemoteInstance: len(definition.Instances[inv.GetOtherSite(node.Site)]) > 0,
+		}
+	}
+	proxy.peers = newPeerGroup(inv, node, proxy.token)
+	proxy.reverseProxy = newReverseProxy(proxy)
+	proxy.Update(api.Snapshot{})
+	return proxy
+}
+
+// Update applies the plan and weights of snapshot. A new routing version resets the traffic
+// counters. Calls of Update must be sequential.
+func (p *Proxy) Update(snapshot api.Snapshot) {
+	next := &routingState{
+		version:  snapshot.RoutingVersion,
+		steering: routing.NewSteering(p.inv, p.node.Site, p.table, snapshot),
+		traffic:  map[string]*batchCounters{},
+	}
+	if snapshot.Plan != nil {
+		previous := p.state.Load()
+		for _, batch := range snapshot.Plan.Batches {
+			counters := previous.traffic[batch.Name]
+			if counters == nil || previous.version != next.version {
+				counters = &batchCounters{}
+			}
+			next.traffic[batch.Name] = counters
+		}
+	}
+	p.state.Store(next)
+}
+
+// Close closes the idle connections to instances and peers.
+func (p *Proxy) Close() {
+	p.peers.closeIdleConnections()
+	for _, service := range p.services {
+		service.instances.closeIdleConnections()
+	}
+}
+
+// ServeIngress serves a request from an outside client, whose siteshift baggage is not trusted.
+func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) {
+	serviceName, found := p.ingress.findService(request.URL.Path)
+	if !found {
+		writeError(writer, http.StatusNotFound, "no ingress route matches path %q", request.URL.Path)
+		return
+	}
+	sessionKey := p.ingress.getSessionKey(request)
+	if sessionKey == "" {
+		sessionKey = getClientAddress(request)
+	}
+	carried := parseBaggage(request.Header)
+	carried.bucket, carried.batch = routing.HashSessionKey(sessionKey), ""
+	p.serveCall(writer, request, serviceName, &call{origin: originIngress, baggage: carried})
+}
+
+// ServeEgress serves a request from a service to the service that its Host header names.
+func (p *Proxy) ServeEgress(writer http.ResponseWriter, request *http.Request) {
+	carried := parseBaggage(request.Header)
+	if carried.bucket == routing.NoBucket {
+		if sessionKey := p.ingress.getSessionKey(request); sessionKey != "" {
+			carried.bucket = routing.HashSessionKey(sessionKey)
+		}
+	}
+	host := strings.TrimSuffix(stripPort(request.Host), ".")
+	p.serveCall(writer, request, host, &call{origin: originEgress, baggage: carried})
+}
+
+// writeError writes a response of the proxy itself.
+func writeError(writer http.ResponseWriter, status int, format string, values ...any) {
+	http.Error(writer, "siteshift proxy: "+fmt.Sprintf(format, values...), status)
+}

@@ -1,0 +1,77 @@
+package httpproxy
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+// grpcServerErrors are the gRPC status codes that correspond to a 5xx status.
+var grpcServerErrors = []codes.Code{codes.Unknown, codes.DeadlineExceeded, codes.Unimplemented, codes.Internal, codes.Unavailable, codes.DataLoss}
+
+// batchCounters accumulates the traffic of one batch under one routing version.
+type batchCounters struct {
+	mutex   sync.Mutex
+	traffic api.BatchTraffic
+}
+
+func (b *batchCounters) recordCall(c *call, isAtTarget, isError bool, latency time.Duration) {
+	isSpillover := c.servingSite != c.decision.Site
+	if !c.decision.EntersBatch && !isSpillover {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isSpillover {
+		b.traffic.SpilloverCount++
+	}
+	if !c.decision.EntersBatch {
+		return
+	}
+	cohort := &b.traffic.Source
+	if isAtTarget {
+		cohort = &b.traffic.Target
+	}
+	cohort.RequestCount++
+	cohort.TotalLatency += latency
+	if isError {
+		cohort.ErrorCount++
+	}
+	if c.decision.IsPinned {
+		b.traffic.PinnedCount++
+	}
+	if c.baggage.bucket == routing.NoBucket {
+		b.traffic.MissingBaggageCount++
+	}
+}
+
+// isServerError reports whether response is missing, or has a 5xx status or its gRPC equivalent.
+func isServerError(response *http.Response) bool {
+	if response == nil || response.StatusCode >= http.StatusInternalServerError {
+		return true
+	}
+	code, err := strconv.ParseUint(cmp.Or(response.Trailer.Get("Grpc-Status"), response.Header.Get("Grpc-Status"), "0"), 10, 32)
+	return err == nil && slices.Contains(grpcServerErrors, codes.Code(code))
+}
+
+// BuildReport returns the routing version in effect and the traffic that has been counted under it.
+func (p *Proxy) BuildReport() api.ProxyReport {
+	state := p.state.Load()
+	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Traffic: map[string]api.BatchTraffic{}}
+	for batch, counters := range state.traffic {
+		counters.mutex.Lock()
+		if counters.traffic != (api.BatchTraffic{}) {
+			report.Traffic[batch] = counters.traffic
+		}
+		counters.mutex.Unlock()
+	}
+	return report
+}

@@ -1,0 +1,107 @@
+package routing_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+func newSteering(site domain.Site, weight domain.Weight) (*routing.Steering, *routing.Table) {
+	inv := newInventory()
+	inv.Services = []inventory.Service{{Name: "orders"}, {Name: "legacy"}, {Name: "auth", RunsAtBothSites: true}}
+	table := routing.NewTable(inv, site)
+	return routing.NewSteering(inv, site, table, api.Snapshot{
+		Plan: &domain.Plan{
+			Batches:  []domain.Batch{{Name: "checkout", Members: []string{"orders", "orders-db"}}},
+			Affinity: []domain.AffinityRule{{Service: "orders", Operation: "POST /orders/{id}/pay", Store: "orders_schema"}},
+		},
+		Weights: map[string]domain.Weight{"checkout": weight},
+	}), table
+}
+
+func TestCohortsAreNestedAndWithinOnePointOfWeight(t *testing.T) {
+	const sessionCount = 50000
+	wasShifted := make([]bool, sessionCount)
+	for _, weight := range []domain.Weight{0, 5, 20, 100} {
+		north, _ := newSteering("north", weight)
+		ridge, _ := newSteering("ridge", weight)
+		shiftedCount := 0
+		for index := range sessionCount {
+			call := routing.Call{Service: "orders", Bucket: routing.HashSessionKey(fmt.Sprint("session-", index))}
+			isShifted := north.SteerCall(call).Site == "ridge"
+			require.True(t, isShifted == (ridge.SteerCall(call).Site == "ridge"), "the sites disagree on session %d", index)
+			require.True(t, isShifted || !wasShifted[index], "session %d left the cohort at weight %d", index, weight)
+			if wasShifted[index] = isShifted; isShifted {
+				shiftedCount++
+			}
+		}
+		tolerance := 1.0
+		if weight == 0 || weight == 100 {
+			tolerance = 0
+		}
+		require.InDelta(t, float64(weight), 100*float64(shiftedCount)/sessionCount, tolerance)
+	}
+}
+
+func TestSessionHashIsStableAcrossVersions(t *testing.T) {
+	// XXH64 of "a" is 0xd24ec4f1a98c6e5b.
+	require.EqualValues(t, uint64(0xd24ec4f1a98c6e5b)%100, routing.HashSessionKey("a"))
+}
+
+func TestSiteSelection(t *testing.T) {
+	for name, test := range map[string]struct {
+		site     domain.Site
+		weight   domain.Weight
+		call     routing.Call
+		expected domain.Site
+	}{
+		"bucket below weight goes to target":      {"north", 5, routing.Call{Service: "orders", Bucket: 4}, "ridge"},
+		"bucket at weight stays at source":        {"ridge", 5, routing.Call{Service: "orders", Bucket: 5}, "north"},
+		"call inside batch stays at source":       {"north", 100, routing.Call{Service: "orders", CallerBatch: "checkout"}, "north"},
+		"call inside batch stays at target":       {"ridge", 5, routing.Call{Service: "orders", Bucket: 99, CallerBatch: "checkout"}, "ridge"},
+		"service at both sites stays with caller": {"ridge", 0, routing.Call{Service: "auth"}, "ridge"},
+		"service in no batch stays at source":     {"ridge", 100, routing.Call{Service: "legacy"}, "north"},
+		"call without baggage stays with caller":  {"ridge", 5, routing.Call{Service: "orders", Bucket: routing.NoBucket}, "ridge"},
+		"call without baggage obeys weight 0":     {"ridge", 0, routing.Call{Service: "orders", Bucket: routing.NoBucket}, "north"},
+		"call without baggage obeys weight 100":   {"north", 100, routing.Call{Service: "orders", Bucket: routing.NoBucket}, "ridge"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			steering, _ := newSteering(test.site, test.weight)
+			require.Equal(t, test.expected, steering.SteerCall(test.call).Site)
+		})
+	}
+}
+
+func TestAffinityFollowsOwnerWhateverBucketOrBatch(t *testing.T) {
+	steering, table := newSteering("ridge", 20)
+	for _, route := range []domain.Route{{}, {Epoch: 3, Site: "ridge"}, {Epoch: 4, Site: "north"}} {
+		table.ObserveRoute("orders-db", route)
+		for _, call := range []routing.Call{{Bucket: 0}, {Bucket: 99}, {CallerBatch: "checkout"}} {
+			call.Service, call.Method, call.Path = "orders", "POST", "/orders/7/pay"
+			require.Equal(t, route.Site == "ridge", steering.SteerCall(call).Site == "ridge")
+		}
+	}
+}
+
+func TestAffinityMatchesMethodAndWholeSegments(t *testing.T) {
+	steering, _ := newSteering("north", 100)
+	for _, test := range []struct {
+		method, path string
+		isPinned     bool
+	}{
+		{"POST", "/orders/7/pay/", true},
+		{"POST", "/orders/a%2Fb/p%61y", true},
+		{"GET", "/orders/7/pay", false},
+		{"POST", "/orders//pay", false},
+		{"POST", "/orders/7/payment", false},
+		{"POST", "/orders/7/pay/now", false},
+	} {
+		require.Equal(t, test.isPinned, steering.SteerCall(routing.Call{Service: "orders", Method: test.method, Path: test.path}).IsPinned, test)
+	}
+}

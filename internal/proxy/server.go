@@ -1,0 +1,141 @@
+// Package proxy runs a proxy node: the HTTP listeners of httpproxy and one pgwire or RESP listener
+// for each resource. It follows its site's snapshots, serves from the last one while no control node
+// is reachable, and shares its listening sockets with a successor for a graceful restart.
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/httpproxy"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+const (
+	// firstSnapshotTimeout limits how long a proxy with no saved snapshot delays accepting connections.
+	firstSnapshotTimeout = 2 * time.Second
+	// stageDrainTimeout limits the drain of each stage.
+	stageDrainTimeout = 10 * time.Second
+)
+
+// The drain stages, in order. A request from outside makes calls to services, and those make
+// transactions, so each stage stays open until the one before it has finished.
+const (
+	stageInbound = iota
+	stageEgress
+	stageResources
+	stageCount
+)
+
+// endpoint is one listener of the proxy.
+type endpoint struct {
+	address string
+	stage   int
+	// serve drains when its listener is closed, and aborts when ctx ends.
+	serve func(ctx context.Context, listener net.Listener) error
+}
+
+// Run runs the proxy called name until ctx ends, and then drains it.
+func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+	node, found := inv.FindProxy(name)
+	if !found {
+		return fmt.Errorf("the inventory has no proxy called %q", name)
+	}
+	if err := os.MkdirAll(node.StateDirectory, 0o700); err != nil {
+		return fmt.Errorf("create state_directory: %w", err)
+	}
+	table := routing.NewTable(inv, node.Site)
+	httpProxy := httpproxy.New(inv, node, table, secret)
+	defer httpProxy.Close()
+	endpoints := listEndpoints(node, httpProxy)
+	listeners, err := openListeners(node.StateDirectory, endpoints)
+	if err != nil {
+		return err
+	}
+	defer listeners.closeListeners()
+
+	// The watch and the handover continue during the drain. Reports and saving pass to the successor.
+	var background sync.WaitGroup
+	defer background.Wait()
+	watchCtx, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatching()
+	ctx, stopServing := context.WithCancel(ctx)
+	defer stopServing()
+	follower := newFollower(inv, node, secret, table, httpProxy)
+	defer follower.client.Close()
+	background.Go(func() { follower.watchSnapshots(watchCtx) })
+	background.Go(func() { httpProxy.MonitorPeers(watchCtx) })
+	background.Go(func() { follower.acknowledgeSnapshots(ctx) })
+	background.Go(func() { listeners.serveHandover(watchCtx) })
+
+	select {
+	case <-follower.hasSnapshot:
+	case <-ctx.Done():
+	case <-time.After(firstSnapshotTimeout):
+		slog.Warn("no snapshot is saved and no control node has sent one; routing to the source site")
+	}
+	slog.Info("proxy is serving", "name", name, "site", node.Site)
+	return serveEndpoints(ctx, endpoints, listeners)
+}
+
+func listEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy) []endpoint {
+	var endpoints []endpoint
+	addHTTPEndpoint := func(address string, stage int, handler http.HandlerFunc) {
+		if address != "" {
+			endpoints = append(endpoints, endpoint{address, stage, func(ctx context.Context, listener net.Listener) error {
+				return httpproxy.Serve(ctx, listener, handler)
+			}})
+		}
+	}
+	addHTTPEndpoint(node.IngressAddress, stageInbound, httpProxy.ServeIngress)
+	addHTTPEndpoint(node.Peer.Address, stageInbound, httpProxy.ServePeer)
+	addHTTPEndpoint(node.EgressAddress, stageEgress, httpProxy.ServeEgress)
+	return endpoints
+}
+
+// serveEndpoints serves until ctx ends or an endpoint fails, and then drains stage by stage.
+func serveEndpoints(ctx context.Context, endpoints []endpoint, listeners *listenerSet) error {
+	servers, servingCtx := errgroup.WithContext(ctx)
+	var drainFunctions []func()
+	for stage := range stageCount {
+		stageCtx, abortStage := context.WithCancel(context.WithoutCancel(ctx))
+		var running sync.WaitGroup
+		var stageListeners []net.Listener
+		for _, endpoint := range endpoints {
+			if endpoint.stage != stage {
+				continue
+			}
+			listener := listeners.byAddress[endpoint.address]
+			stageListeners = append(stageListeners, listener)
+			running.Add(1)
+			servers.Go(func() error {
+				defer running.Done()
+				return endpoint.serve(stageCtx, listener)
+			})
+		}
+		drainFunctions = append(drainFunctions, func() {
+			defer abortStage()
+			defer time.AfterFunc(stageDrainTimeout, abortStage).Stop()
+			for _, listener := range stageListeners {
+				_ = listener.Close()
+			}
+			running.Wait()
+		})
+	}
+	<-servingCtx.Done()
+	slog.Info("proxy is draining")
+	for _, drainStage := range drainFunctions {
+		drainStage()
+	}
+	return servers.Wait()
+}
