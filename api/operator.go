@@ -9,7 +9,7 @@ import (
 )
 
 // Procedures that control nodes serve to operators. A node outside the home site of the migration
-// state forwards them while the link is up.
+// state forwards commands and status requests while the link is up.
 const (
 	// SubmitCommand stores a command and returns its progress. It is idempotent by Command.ID.
 	SubmitCommand Unary[SubmitCommandRequest, Progress] = "/siteshift.v1.Operator/SubmitCommand"
@@ -61,7 +61,6 @@ type GetProgressRequest struct {
 	CommandID string `json:"command_id"`
 	// AfterSequence omits the events that the caller has already received.
 	AfterSequence uint64 `json:"after_sequence,omitempty"`
-	IsForwarded   bool   `json:"is_forwarded,omitempty"`
 }
 
 // Progress is one site's knowledge of a command.
@@ -71,9 +70,9 @@ type Progress struct {
 	Events []Event       `json:"events,omitempty"`
 	// Blocker says what a running command is waiting for.
 	Blocker string `json:"blocker,omitempty"`
-	// IsReturning is set during a rollback or an undo, which retries without a timeout.
-	IsReturning bool `json:"is_returning,omitempty"`
-	IsLinkUp    bool `json:"is_link_up"`
+	// IsStalled is set while a rollback or an undo cannot proceed. It retries without a timeout.
+	IsStalled bool `json:"is_stalled,omitempty"`
+	IsLinkUp  bool `json:"is_link_up"`
 	// IsHome is set if the answering site writes the migration state.
 	IsHome bool `json:"is_home"`
 }
@@ -105,8 +104,8 @@ type CommandResult struct {
 	Weight   *domain.Weight  `json:"weight,omitempty"`
 	Handoffs []HandoffReport `json:"handoffs,omitempty"`
 	Analyses []Analysis      `json:"analyses,omitempty"`
-	// RoutedSites are the sites whose reachable proxies have acknowledged the last weight change.
-	RoutedSites []domain.Site `json:"routed_sites,omitempty"`
+	// UnroutedSites are the sites that have not acknowledged the last weight change.
+	UnroutedSites []domain.Site `json:"unrouted_sites,omitempty"`
 	// RoutingDuration is the time from the last weight change to its acknowledgement.
 	RoutingDuration time.Duration `json:"routing_duration,omitempty"`
 	// OwnershipDuration is the time from the start of the last cutover, rollback or undo until every

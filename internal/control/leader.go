@@ -17,12 +17,14 @@ type leader struct {
 	startedAt   time.Time
 	peer        atomic.Pointer[peerSite]
 	peerChanged signal
+	calls       *callTable
+	callEnded   signal
 	tasks       sync.WaitGroup
 }
 
 // runWhileLeader runs the leader's tasks whenever the node is the leader, until ctx ends.
 func (n *node) runWhileLeader(ctx context.Context) error {
-	for waitForChange(ctx, leaderPollInterval, nil, nil) {
+	for waitForChange(ctx, leaderPollInterval) {
 		if n.store.IsLeader() {
 			n.runTerm(ctx)
 		}
@@ -32,15 +34,15 @@ func (n *node) runWhileLeader(ctx context.Context) error {
 
 func (n *node) runTerm(ctx context.Context) {
 	slog.Info("leading the site")
-	l := &leader{node: n, startedAt: time.Now()}
+	l := &leader{node: n, startedAt: time.Now(), calls: newCallTable()}
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords} {
+	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences} {
 		l.tasks.Go(func() { task(ctx) })
 	}
 	for n.store.IsLeader() {
-		if !waitForChange(ctx, leaderPollInterval, nil, nil) {
+		if !waitForChange(ctx, leaderPollInterval) {
 			return
 		}
 	}

@@ -94,7 +94,7 @@ func (l *leader) followPeer(ctx context.Context) {
 				isOutageLogged = true
 			}
 		}
-		if !waitForChange(ctx, mirrorRetryDelay, nil, nil) {
+		if !waitForChange(ctx, mirrorRetryDelay) {
 			return
 		}
 	}

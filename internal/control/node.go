@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
@@ -34,8 +35,10 @@ type node struct {
 	machine   rollout.Machine
 	store     *store.Store
 	client    *api.Client
-	views     *viewCache
-	reports   *reportTable
+	// peerControls are the other site's control nodes, on every path.
+	peerControls *client.AddressGroup
+	views        *viewCache
+	reports      *reportTable
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 }
@@ -70,6 +73,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret
 		client:  api.NewClient(secret), reports: newReportTable(inv, self),
 	}
 	defer n.client.Close()
+	n.peerControls = client.NewAddressGroup(n.client, inv.ListControlAddresses(self.Site, n.otherSite))
 	if n.views, err = loadViewCache(ctx, member.Client(), n.machine); err != nil {
 		return err
 	}
@@ -101,6 +105,9 @@ func (n *node) buildHandler() http.Handler {
 	n.store.RegisterProcedures(mux)
 	api.WatchSnapshot.Register(mux, n.streamSnapshots)
 	api.ReportProxy.Register(mux, n.receiveProxyReport)
+	api.SubmitCommand.Register(mux, n.submitCommand)
+	api.GetProgress.Register(mux, n.getProgress)
+	api.GetStatus.Register(mux, n.getStatus)
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
 	return mux

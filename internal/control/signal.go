@@ -31,13 +31,17 @@ func (s *signal) notifyAll() {
 	}
 }
 
-// waitForChange waits until first or second is closed, or timeout passes. Either channel may be nil.
-// It returns false if ctx has ended.
-func waitForChange(ctx context.Context, timeout time.Duration, first, second <-chan struct{}) bool {
+// waitForChange waits until one of at most four channels is closed, or timeout passes. It returns
+// false if ctx has ended.
+func waitForChange(ctx context.Context, timeout time.Duration, changes ...<-chan struct{}) bool {
+	var channels [4]<-chan struct{}
+	copy(channels[:], changes)
 	select {
 	case <-ctx.Done():
-	case <-first:
-	case <-second:
+	case <-channels[0]:
+	case <-channels[1]:
+	case <-channels[2]:
+	case <-channels[3]:
 	case <-time.After(timeout):
 	}
 	return ctx.Err() == nil

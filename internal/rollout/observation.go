@@ -71,6 +71,8 @@ type Order struct {
 type CallResult struct {
 	Result ownership.HandoffResult
 	Error  string
+	// IsUndelivered is set with Error if the agent cannot have received the order.
+	IsUndelivered bool
 }
 
 // GetHomeSite returns the site that writes state.

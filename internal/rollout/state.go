@@ -112,6 +112,8 @@ type Operation struct {
 	Transfers     []Transfer        `json:"transfers,omitempty"`
 	// TerminatesStragglers is set in a rollback, and not in an undo.
 	TerminatesStragglers bool `json:"terminates_stragglers,omitempty"`
+	// PreemptedBy is the rollback that ended this operation.
+	PreemptedBy string `json:"preempted_by,omitempty"`
 	// Result omits the handoffs and analyses, which are in the audit log.
 	Result api.CommandResult `json:"result"`
 }
@@ -129,9 +131,9 @@ type Transfer struct {
 	// those whose results were lost. An undo inherits both.
 	ReportedHold time.Duration `json:"reported_hold,omitempty"`
 	AssumedHold  time.Duration `json:"assumed_hold,omitempty"`
-	// IsReady is set when a dry run has succeeded.
-	IsReady     bool   `json:"is_ready,omitempty"`
-	LastFailure string `json:"last_failure,omitempty"`
+	// ArrivedAt is when the resource was seen at Destination, or when its dry run succeeded.
+	ArrivedAt   time.Time `json:"arrived_at,omitzero"`
+	LastFailure string    `json:"last_failure,omitempty"`
 }
 
 // GetWeights returns the weight of each batch at this site.
@@ -165,7 +167,7 @@ func (s State) clone() State {
 	for index := range s.Operations {
 		operation := &s.Operations[index]
 		operation.Transfers, operation.AttachedIDs = slices.Clone(operation.Transfers), slices.Clip(operation.AttachedIDs)
-		operation.Result.Warnings, operation.Result.RoutedSites = slices.Clip(operation.Result.Warnings), slices.Clip(operation.Result.RoutedSites)
+		operation.Result.Warnings, operation.Result.UnroutedSites = slices.Clip(operation.Result.Warnings), slices.Clone(operation.Result.UnroutedSites)
 	}
 	return s
 }

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+)
+
+const (
+	// callTimeout limits one call, with its failover.
+	callTimeout = 4 * time.Second
+	// connectTimeout is the time for which a request is repeated while no control node answers it.
+	connectTimeout = 10 * time.Second
+	retryDelay     = 100 * time.Millisecond
+	// secondSiteTimeout limits the wait for a second site's status while the link is down.
+	secondSiteTimeout = time.Second
+)
+
+// GetStatus returns the state of the migration. While the link is down, it combines what the two
+// sites know.
+func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
+	return c.QueryStatus(ctx, api.GetStatusRequest{})
+}
+
+// QueryStatus is GetStatus with options.
+func (c *Client) QueryStatus(ctx context.Context, request api.GetStatusRequest) (*api.Status, error) {
+	status, err := callWithTimeout(ctx, callTimeout, c.allNodes, api.GetStatus, &request)
+	for deadline := time.Now().Add(connectTimeout); err != nil; {
+		if isPermanent(err) || time.Now().After(deadline) || !sleepContext(ctx, retryDelay) {
+			return nil, describeCallError(err)
+		}
+		status, err = callWithTimeout(ctx, callTimeout, c.allNodes, api.GetStatus, &request)
+	}
+	if status.IsLinkUp && status.Site == status.HomeSite {
+		return status, nil
+	}
+	request.IsForwarded = true
+	for site, group := range c.siteNodes {
+		if site == status.Site {
+			continue
+		}
+		if other, err := callWithTimeout(ctx, secondSiteTimeout, group, api.GetStatus, &request); err == nil {
+			return mergeStatuses(status, other), nil
+		}
+	}
+	return status, nil
+}
+
+// mergeStatuses combines the answers of two sites that cannot reach each other. Batches come from
+// the home site, unless the other site has rolled one back locally. A resource comes from the site
+// that knows its highest epoch, and otherwise from its owner.
+func mergeStatuses(home, other *api.Status) *api.Status {
+	if other.Site == other.HomeSite && home.Site != home.HomeSite {
+		home, other = other, home
+	}
+	for index, batch := range home.Batches {
+		for _, local := range other.Batches {
+			if local.Name == batch.Name && local.Weight < batch.Weight && (local.State == api.BatchRollingBack || local.State == api.BatchSplit) {
+				home.Batches[index] = local
+			}
+		}
+	}
+	for index, resource := range home.Resources {
+		otherIndex := slices.IndexFunc(other.Resources, func(candidate api.ResourceStatus) bool { return candidate.Name == resource.Name })
+		if otherIndex < 0 {
+			continue
+		}
+		if candidate := other.Resources[otherIndex]; candidate.Epoch > resource.Epoch || candidate.Epoch == resource.Epoch && candidate.Owner == other.Site {
+			home.Resources[index] = candidate
+		}
+	}
+	return home
+}
+
+func callWithTimeout[Request, Response any](ctx context.Context, timeout time.Duration, group *AddressGroup, procedure api.Unary[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return CallFirst(ctx, group, procedure, request)
+}
+
+// sleepContext returns false if ctx ends before duration has passed.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

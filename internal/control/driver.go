@@ -1,0 +1,182 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"reflect"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+const (
+	// stepInterval is the resolution of the state machine's timeouts.
+	stepInterval = 50 * time.Millisecond
+	// handoffTimeout exceeds the time within which api.Handoff returns.
+	handoffTimeout = 50 * time.Second
+)
+
+// callTable holds the leader's calls to agents.
+type callTable struct {
+	mutex   sync.Mutex
+	results map[rollout.OrderID]*rollout.CallResult
+	cancels map[rollout.OrderID]context.CancelFunc
+}
+
+// updateState stores the result of modify by compare-and-swap, starting from the latest view. It
+// calls modify again after a conflict.
+func (n *node) updateState(ctx context.Context, modify func(*view) (rollout.SiteState, error)) error {
+	for {
+		current := n.views.latest.Load()
+		next, err := modify(current)
+		if err != nil || reflect.DeepEqual(next, current.state) {
+			return err
+		}
+		encoded, err := json.Marshal(next)
+		if err != nil {
+			return err
+		}
+		isUnchanged := clientv3.Compare(clientv3.ModRevision(stateKey), "=", current.stateRevision)
+		isCommitted, err := n.views.commitWrites(ctx, []clientv3.Cmp{isUnchanged}, clientv3.OpPut(stateKey, string(encoded)))
+		if err != nil || isCommitted {
+			return err
+		}
+	}
+}
+
+// driveRollout steps the state machine after every event, until ctx ends.
+func (l *leader) driveRollout(ctx context.Context) {
+	for {
+		changes := []<-chan struct{}{l.views.latest.Load().superseded, l.peerChanged.getChannel(), l.reports.acknowledged.getChannel(), l.callEnded.getChannel()}
+		if err := l.stepRollout(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("storing the migration state failed", "error", err)
+		}
+		if !waitForChange(ctx, stepInterval, changes...) {
+			return
+		}
+	}
+}
+
+func (l *leader) stepRollout(ctx context.Context) error {
+	var previous, next rollout.SiteState
+	var orders []rollout.Order
+	err := l.updateState(ctx, func(current *view) (rollout.SiteState, error) {
+		observation := l.buildObservation(current)
+		observation.LeaderSince, observation.Calls = l.startedAt, l.calls.copyResults()
+		// The peer's state is loaded after its report, so it is at least as new.
+		if peer := l.peer.Load(); peer != nil && len(observation.Reports) > 1 {
+			observation.Peer = &peer.state
+		}
+		previous = current.state
+		next, orders = l.machine.Step(previous, observation)
+		return next, nil
+	})
+	if err != nil {
+		return err
+	}
+	if next.Migration.Version != previous.Migration.Version {
+		for _, event := range rollout.DiffState(previous.Migration, next.Migration).AuditLog {
+			slog.Info(event.Message, "operation", event.OperationID)
+		}
+	}
+	l.calls.retainCalls(next.Migration.ListPendingOrders())
+	for _, order := range orders {
+		callContext, cancel := context.WithTimeout(ctx, handoffTimeout)
+		l.calls.addCall(order.ID, cancel)
+		l.tasks.Go(func() {
+			l.calls.storeResult(order.ID, l.sendOrder(callContext, order))
+			l.callEnded.notifyAll()
+		})
+	}
+	return nil
+}
+
+// sendOrder uses the next path only if the order was not delivered, because a repeated order could
+// hold writes a second time.
+func (l *leader) sendOrder(ctx context.Context, order rollout.Order) *rollout.CallResult {
+	agent, _ := l.inv.FindAgent(order.Agent)
+	addresses := agent.API.GetAddresses(l.self.Site, agent.Site)
+	var failure rollout.CallResult
+	for offset := range addresses {
+		address := addresses[(order.ID.Attempt-1+offset)%len(addresses)]
+		result, err := api.Handoff.Call(ctx, l.client, address, &api.HandoffRequest{Resource: order.ID.Resource, Order: order.Handoff})
+		if err == nil {
+			return &rollout.CallResult{Result: *result}
+		}
+		networkError, found := errors.AsType[*net.OpError](err)
+		if failure = (rollout.CallResult{Error: err.Error(), IsUndelivered: found && networkError.Op == "dial"}); !failure.IsUndelivered {
+			break
+		}
+	}
+	return &failure
+}
+
+// raiseFences keeps this site's records at the generations of the running operations, until ctx ends.
+func (l *leader) raiseFences(ctx context.Context) {
+	for {
+		current := l.views.latest.Load()
+		var updates sync.WaitGroup
+		for resource, generation := range current.state.ListFences() {
+			if record := current.records[l.self.Site][resource]; record.Generation >= generation || record.Unverified {
+				continue
+			}
+			updates.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+				defer cancel()
+				if _, err := l.store.UpdateRecord(ctx, resource, ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation}); err != nil {
+					slog.Warn("raising the generation failed", "resource", resource, "error", err)
+				}
+			})
+		}
+		updates.Wait()
+		if !waitForChange(ctx, stepInterval, current.superseded) {
+			return
+		}
+	}
+}
+
+func newCallTable() *callTable {
+	return &callTable{results: map[rollout.OrderID]*rollout.CallResult{}, cancels: map[rollout.OrderID]context.CancelFunc{}}
+}
+
+func (t *callTable) addCall(id rollout.OrderID, cancel context.CancelFunc) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.results[id], t.cancels[id] = nil, cancel
+}
+
+func (t *callTable) storeResult(id rollout.OrderID, result *rollout.CallResult) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, found := t.results[id]; found {
+		t.results[id] = result
+	}
+}
+
+func (t *callTable) copyResults() map[rollout.OrderID]*rollout.CallResult {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.results)
+}
+
+// retainCalls cancels and removes every call that is not pending.
+func (t *callTable) retainCalls(pending map[rollout.OrderID]bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, cancel := range t.cancels {
+		if !pending[id] {
+			cancel()
+			delete(t.cancels, id)
+			delete(t.results, id)
+		}
+	}
+}

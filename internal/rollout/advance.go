@@ -1,0 +1,155 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// preflightTimeout covers the election of a leader at the other site.
+	preflightTimeout = 4 * time.Second
+	// acknowledgementTimeout limits the wait for a site, or for a proxy that reports an old version.
+	acknowledgementTimeout = 8 * time.Second
+)
+
+// stepPreflight waits until the other site has mirrored the operation, which proves that the link
+// works in both directions, and that every earlier local rollback has been executed.
+func (c *change) stepPreflight(operation *Operation) {
+	switch {
+	case c.Peer == nil || c.Reports[c.getOtherSite()].Version.Compare(operation.RoutedVersion) < 0:
+		if c.measureSince(operation.PhaseStartedAt) >= preflightTimeout {
+			operation.Result.NextAction = "restore the link and repeat the command"
+			c.finishOperation(operation, api.CommandDeclined, c.describeUnreachableSite())
+		}
+	case operation.Command.Kind == api.CommandMoveControl:
+		c.releaseState(operation)
+	case operation.Command.Kind == api.CommandHandoff:
+		c.startCutover(operation, operation.Command.Site)
+	case !operation.Command.DryRun:
+		c.warnAboutPlanOrder(operation)
+		c.startNextStage(operation)
+	case *operation.Command.Weight == fullWeight:
+		c.startCutover(operation, c.Inventory.TargetSite)
+	default:
+		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+	}
+}
+
+func (c *change) warnAboutPlanOrder(operation *Operation) {
+	for _, batch := range c.state.Plan.Batches {
+		if batch.Name == operation.Command.Batch {
+			return
+		}
+		if c.state.Batches[batch.Name].Weight < fullWeight {
+			addWarning(operation, fmt.Sprintf("batch %s comes earlier in the plan and has not moved", batch.Name))
+			return
+		}
+	}
+}
+
+// startNextStage chooses what an advance does once its current weight is acknowledged.
+func (c *change) startNextStage(operation *Operation) {
+	command := operation.Command
+	batch := c.state.Batches[command.Batch]
+	batch.NeedsAnalysis, batch.Blocker, batch.NextAction = batch.NeedsAnalysis && !command.SkipAnalysis, "", ""
+	c.state.Batches[command.Batch] = batch
+	isCutoverDue := *command.Weight == fullWeight && (batch.Weight < fullWeight || operation.Generation == 0)
+	switch next := getNextStage(batch.Weight); {
+	case batch.NeedsAnalysis:
+		c.enterPhase(operation, PhaseAnalysis)
+		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak())
+	case batch.Weight < *command.Weight && next < fullWeight:
+		c.raiseWeight(operation, next)
+		c.enterPhase(operation, PhaseRouting)
+	case isCutoverDue:
+		c.startCutover(operation, c.Inventory.TargetSite)
+	default:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d", command.Batch, batch.Weight))
+	}
+}
+
+func (c *change) raiseWeight(operation *Operation, weight domain.Weight) {
+	name := operation.Command.Batch
+	c.setBatch(operation, Batch{Weight: weight, NeedsAnalysis: !operation.Command.SkipAnalysis && c.hasRoutedService(name), Baseline: c.state.Batches[name].Baseline})
+}
+
+// setBatch replaces the operation's batch, and starts the wait for acknowledgements.
+func (c *change) setBatch(operation *Operation, batch Batch) {
+	name := operation.Command.Batch
+	if previous := c.state.Batches[name].Weight; previous != batch.Weight {
+		operation.HasEffect = true
+		c.logEvent(operation, "changed the weight of batch %s from %d to %d", name, previous, batch.Weight)
+	}
+	c.state.Batches[name] = batch
+	c.markRoutingChange(operation)
+}
+
+func (c *change) markRoutingChange(operation *Operation) {
+	operation.RoutedVersion, operation.RoutedAt = c.getNextVersion(), c.Now
+	operation.Result.UnroutedSites, operation.Result.RoutingDuration = c.listSites(), 0
+}
+
+// getNextVersion returns the version under which this change will be stored.
+func (c *change) getNextVersion() Version {
+	return Version{Epoch: c.state.Version.Epoch, Counter: c.state.Version.Counter + 1}
+}
+
+// collectAcknowledgements updates the operation's unrouted sites, and reports whether further
+// waiting is useless.
+func (c *change) collectAcknowledgements(operation *Operation) (isSettled bool) {
+	result := &operation.Result
+	result.UnroutedSites = slices.DeleteFunc(result.UnroutedSites, func(site domain.Site) bool {
+		report, found := c.Reports[site]
+		if !found || report.Version.Compare(operation.RoutedVersion) < 0 || len(report.PendingProxies) > 0 {
+			return false
+		}
+		result.RoutingDuration = c.Now.Sub(operation.RoutedAt)
+		c.logEvent(operation, "site %s acknowledged the routing after %s", site, result.RoutingDuration.Round(time.Millisecond))
+		if len(report.SilentProxies) > 0 {
+			addWarning(operation, "unreachable proxies receive the routing when they reconnect: "+joinNames(report.SilentProxies))
+		}
+		return true
+	})
+	return len(result.UnroutedSites) == 0 || c.measureSince(operation.RoutedAt) >= acknowledgementTimeout ||
+		c.isLinkDown() && !slices.Contains(result.UnroutedSites, c.Site)
+}
+
+// describeUnroutedSites says why the operation's last routing change is not acknowledged.
+func (c *change) describeUnroutedSites(operation *Operation) string {
+	for _, site := range operation.Result.UnroutedSites {
+		if pending := c.Reports[site].PendingProxies; len(pending) > 0 {
+			return "proxies have not acknowledged the routing: " + joinNames(pending)
+		}
+	}
+	return fmt.Sprintf("sites %v have not acknowledged the routing", operation.Result.UnroutedSites)
+}
+
+func (c *change) stepRouting(operation *Operation) {
+	if !c.collectAcknowledgements(operation) {
+		return
+	}
+	isAdvance := operation.Command.Kind == api.CommandAdvance
+	if len(operation.Result.UnroutedSites) > 0 {
+		// After a cutover, going forward is the state that the unrouted site converges to soonest.
+		if isAdvance && c.state.Batches[operation.Command.Batch].Weight < fullWeight {
+			c.startUndo(operation, c.describeUnroutedSites(operation))
+			return
+		}
+		addWarning(operation, c.describeUnroutedSites(operation))
+	}
+	if isAdvance {
+		c.startNextStage(operation)
+		return
+	}
+	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("applied a plan of %d batches", len(c.state.Plan.Batches)))
+}
+
+func addWarning(operation *Operation, warning string) {
+	if !slices.Contains(operation.Result.Warnings, warning) {
+		operation.Result.Warnings = append(operation.Result.Warnings, warning)
+	}
+}

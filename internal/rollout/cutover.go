@@ -1,0 +1,166 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// A cutover orders a resource at most maxForwardAttempts times, of which at most maxForwardAborts
+	// may hold writes, and starts no attempt after forwardTimeout. That covers an election.
+	maxForwardAttempts = 5
+	maxForwardAborts   = 2
+	forwardTimeout     = 15 * time.Second
+)
+
+func (c *change) startCutover(operation *Operation, destination domain.Site) {
+	operation.Transfers = nil
+	for _, resource := range operation.Resources {
+		operation.Transfers = append(operation.Transfers, Transfer{Resource: resource, Destination: destination})
+	}
+	c.raiseGeneration(operation)
+	c.enterPhase(operation, PhaseCutover)
+	if len(operation.Resources) > 0 && !operation.Command.DryRun {
+		c.logEvent(operation, "handing %s to site %s", joinNames(operation.Resources), destination)
+	}
+}
+
+func (c *change) stepCutover(operation *Operation) {
+	command := operation.Command
+	arrivedCount, isComplete := c.observeTransfers(operation)
+	for index := range operation.Transfers {
+		if failure := c.findForwardFailure(operation, &operation.Transfers[index]); failure != "" {
+			if command.DryRun {
+				c.finishOperation(operation, api.CommandDeclined, failure)
+			} else {
+				c.startUndo(operation, failure)
+			}
+			return
+		}
+	}
+	for index := range operation.Transfers {
+		if transfer := &operation.Transfers[index]; c.hasForwardAttemptLeft(operation, transfer) {
+			c.orderHandoff(operation, transfer)
+		}
+	}
+	isShifting := command.Kind == api.CommandAdvance && !command.DryRun
+	if isShifting {
+		// Fewest calls cross the link if the services follow the majority of their resources.
+		if c.state.Batches[command.Batch].Weight < fullWeight && (isComplete || 2*arrivedCount > len(operation.Transfers)) {
+			c.raiseWeight(operation, fullWeight)
+		}
+		c.collectAcknowledgements(operation)
+	}
+	switch {
+	case !isComplete:
+	case isShifting:
+		c.enterPhase(operation, PhaseRouting)
+	case command.DryRun:
+		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+	default:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s owns %s", command.Site, command.Resource))
+	}
+}
+
+func (c *change) hasForwardAttemptLeft(operation *Operation, transfer *Transfer) bool {
+	return transfer.AttemptCount < maxForwardAttempts && transfer.AbortCount < maxForwardAborts &&
+		computeStallBudget(operation, transfer) >= minStallBudget && c.measureSince(operation.PhaseStartedAt) < forwardTimeout && !c.isLinkDown()
+}
+
+// findForwardFailure returns why transfer has failed for good, or "".
+func (c *change) findForwardFailure(operation *Operation, transfer *Transfer) string {
+	if !transfer.ArrivedAt.IsZero() || transfer.isPending() || c.hasForwardAttemptLeft(operation, transfer) {
+		return ""
+	}
+	if transfer.LastFailure == "" && c.Now.Before(transfer.RetryAt) {
+		return "" // The agent reported a move, and the records have not shown it yet.
+	}
+	return c.describeTransferBlocker(operation, transfer)
+}
+
+// startUndo restores the batch's initial weight, and brings back every resource that was ordered.
+func (c *change) startUndo(operation *Operation, reason string) {
+	operation.Result.Reason = reason
+	c.logEvent(operation, "undoing the step: %s", reason)
+	operation.Transfers = slices.DeleteFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.AttemptCount == 0 })
+	for index, transfer := range operation.Transfers {
+		operation.Transfers[index] = transfer.redirectTo(c.Inventory.GetOtherSite(transfer.Destination))
+	}
+	if operation.Command.Kind == api.CommandAdvance {
+		c.setBatch(operation, operation.Initial)
+	}
+	c.startReturn(operation)
+}
+
+// startRollback lowers the weight at once, and brings every resource of the batch to the source site.
+func (c *change) startRollback(operation *Operation, weight domain.Weight) {
+	previous := operation.Transfers
+	operation.Transfers, operation.TerminatesStragglers = nil, true
+	for _, resource := range operation.Resources {
+		transfer := Transfer{Resource: resource}
+		if index := slices.IndexFunc(previous, func(other Transfer) bool { return other.Resource == resource }); index >= 0 {
+			transfer = previous[index]
+		}
+		operation.Transfers = append(operation.Transfers, transfer.redirectTo(c.Inventory.SourceSite))
+	}
+	batch := c.state.Batches[operation.Command.Batch]
+	c.setBatch(operation, Batch{Weight: weight, NeedsAnalysis: batch.NeedsAnalysis && batch.Weight == weight})
+	c.startReturn(operation)
+}
+
+// startReturn takes a new generation, which stops every earlier order from releasing.
+func (c *change) startReturn(operation *Operation) {
+	operation.Result.OwnershipDuration = 0
+	c.raiseGeneration(operation)
+	c.enterPhase(operation, PhaseReturn)
+}
+
+func (c *change) stepReturn(operation *Operation) {
+	isRouted := c.collectAcknowledgements(operation)
+	_, isComplete := c.observeTransfers(operation)
+	var exhausted []string
+	isWaiting := false
+	for index := range operation.Transfers {
+		switch transfer := &operation.Transfers[index]; {
+		case c.isOrderable(operation, transfer) && computeStallBudget(operation, transfer) < minStallBudget:
+			exhausted = append(exhausted, c.describeTransferBlocker(operation, transfer))
+		case transfer.ArrivedAt.IsZero():
+			isWaiting = true
+			c.orderHandoff(operation, transfer)
+		}
+	}
+	switch {
+	case !isRouted || isWaiting:
+	case len(exhausted) > 0:
+		operation.Result.NextAction = "remove the cause, then run " + describeCommand(c.buildReturnCommand(operation))
+		c.finishOperation(operation, api.CommandIncomplete, "the stall limit allows no further attempt: "+joinNames(exhausted))
+	case !isComplete:
+	case operation.Command.Kind == api.CommandRollback:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d, and site %s owns its resources", operation.Command.Batch, *operation.Command.Weight, c.Inventory.SourceSite))
+	case operation.HasEffect:
+		c.finishOperation(operation, api.CommandAborted, operation.Result.Reason)
+	default:
+		c.finishOperation(operation, api.CommandDeclined, operation.Result.Reason)
+	}
+}
+
+// buildReturnCommand returns the command that completes the operation's PhaseReturn.
+func (c *change) buildReturnCommand(operation *Operation) api.Command {
+	command := operation.Command
+	if command.Kind == api.CommandHandoff {
+		return api.Command{Kind: api.CommandHandoff, Resource: command.Resource, Site: c.Inventory.GetOtherSite(command.Site)}
+	}
+	return buildSettlingCommand(command.Batch, c.state.Batches[command.Batch].Weight)
+}
+
+// buildSettlingCommand returns the command that brings a batch's resources to where weight implies.
+func buildSettlingCommand(batchName string, weight domain.Weight) api.Command {
+	if weight == fullWeight {
+		return api.Command{Kind: api.CommandAdvance, Batch: batchName, Weight: &weight}
+	}
+	return api.Command{Kind: api.CommandRollback, Batch: batchName, Weight: &weight}
+}

@@ -1,0 +1,82 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// maxLocalRollbackRepeats is the number of equal local rollbacks whose progress remains available.
+const maxLocalRollbackRepeats = 8
+
+// adoptPeerState takes the other site's migration state if that is newer. A home site that had lost
+// state continues in a new epoch, so that it never reuses a version.
+func (c *change) adoptPeerState() {
+	hasLostState := !c.site.IsVerified(c.RestoreID)
+	if peer := c.Peer.Migration; peer.Version.Compare(c.state.Version) > 0 {
+		hasLostState = hasLostState || c.GetHomeSite(*c.state) == c.Site
+		c.base, *c.state = peer, peer.clone()
+	}
+	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	if hasLostState && c.isWriter() {
+		c.startEpoch(c.Site)
+	}
+}
+
+// startEpoch makes home the writer.
+func (c *change) startEpoch(home domain.Site) {
+	c.state.Version = Version{Epoch: c.state.Version.Epoch + 1}
+	if c.GetHomeSite(*c.state) != home {
+		c.state.Version.Epoch++
+	}
+	c.logEvent(nil, "site %s writes the migration state from epoch %d", home, c.state.Version.Epoch)
+}
+
+// releaseState is the commit point of a move. This site's last write names the other site as the
+// writer, and the other site accepts when the mirror delivers it. No timeout takes a release back.
+func (c *change) releaseState(operation *Operation) {
+	c.logEvent(operation, "site %s has released the migration state", c.Site)
+	c.enterPhase(operation, PhaseReleased)
+	c.startEpoch(operation.Command.Site)
+}
+
+// takeStateByForce makes this site the writer of its own copy. The other site adopts that copy, and
+// discards its later changes, when it next hears this site.
+func (c *change) takeStateByForce(command api.Command) {
+	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	c.startEpoch(c.Site)
+	c.finishOperation(c.createOperation(command), api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))
+}
+
+// storeLocalRollback lowers this site's weight until the home site has the command.
+func (c *change) storeLocalRollback(command api.Command) {
+	var repeatIndexes []int
+	for index, stored := range c.site.LocalRollbacks {
+		if stored.ID == command.ID {
+			return
+		}
+		if stored.Batch == command.Batch && *stored.Weight == *command.Weight {
+			repeatIndexes = append(repeatIndexes, index)
+		}
+	}
+	if len(repeatIndexes) >= maxLocalRollbackRepeats {
+		c.site.LocalRollbacks = slices.Delete(c.site.LocalRollbacks, repeatIndexes[0], repeatIndexes[0]+1)
+	}
+	c.site.LocalRollbacks = append(c.site.LocalRollbacks, command)
+}
+
+// submitLocalRollbacks executes the rollbacks that either site accepted while it was not the writer.
+// A rollback never raises a weight, so the lower weight wins.
+func (c *change) submitLocalRollbacks() {
+	commands := c.site.LocalRollbacks
+	if c.Peer != nil {
+		commands = slices.Concat(commands, c.Peer.LocalRollbacks)
+	}
+	for _, command := range commands {
+		if c.state.findOperation(command.ID) == nil {
+			c.submitRollback(command)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package rollout
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// maxFinishedOperations is the number of results that remain available to repeated requests.
+	maxFinishedOperations = 64
+	// linkGracePeriod is the time that a new leader has to connect to the other site.
+	linkGracePeriod = 2 * time.Second
+)
+
+// change is one transition of a SiteState in the making.
+type change struct {
+	Machine
+	Observation
+	previous SiteState
+	site     SiteState
+	// state points to site.Migration, and base is its value before this site's own writes.
+	state  *State
+	base   State
+	orders []Order
+}
+
+// Step advances every running operation as far as observation allows. The caller sends the orders
+// after it has stored the state. Only the leader of a site calls Step.
+func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Order) {
+	c := m.beginChange(site, observation)
+	if c.Peer != nil {
+		c.adoptPeerState()
+	}
+	if c.isWriter() {
+		c.submitLocalRollbacks()
+		for _, operation := range c.state.listRunning() {
+			c.stepOperation(operation)
+		}
+	}
+	return c.finishChange(), c.orders
+}
+
+func (m Machine) beginChange(site SiteState, observation Observation) *change {
+	c := &change{Machine: m, Observation: observation, previous: site, site: site, base: site.Migration}
+	c.site.Migration, c.site.LocalRollbacks = site.Migration.clone(), slices.Clone(site.LocalRollbacks)
+	c.state = &c.site.Migration
+	return c
+}
+
+// finishChange applies the size limits and raises the versions.
+func (c *change) finishChange() SiteState {
+	c.site.LocalRollbacks = slices.DeleteFunc(c.site.LocalRollbacks, func(command api.Command) bool { return c.state.findOperation(command.ID) != nil })
+	if !reflect.DeepEqual(c.base, *c.state) {
+		excessCount := len(c.state.Operations) - len(c.state.listRunning()) - maxFinishedOperations
+		c.state.Operations = slices.DeleteFunc(c.state.Operations, func(operation Operation) bool {
+			if operation.Phase != PhaseFinished {
+				return false
+			}
+			excessCount--
+			return excessCount >= 0
+		})
+		c.state.AuditLog = keepLast(c.state.AuditLog, maxAuditLogLength)
+		c.state.Version.Counter++
+	}
+	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) ||
+		!reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) || !maps.Equal(c.site.GetWeights(), c.previous.GetWeights()) {
+		// The clock keeps the version from repeating after a restore from a backup.
+		c.site.RoutingVersion = max(c.site.RoutingVersion+1, uint64(c.Now.UnixMilli()))
+	}
+	if !reflect.DeepEqual(c.previous, c.site) {
+		c.site.FormatVersion = FormatVersion
+	}
+	return c.site
+}
+
+// stepOperation runs the phases of operation until one has to wait.
+func (c *change) stepOperation(operation *Operation) {
+	for previous := Phase(""); operation.Phase != previous && c.isWriter(); {
+		previous = operation.Phase
+		switch operation.Phase {
+		case PhasePreflight:
+			c.stepPreflight(operation)
+		case PhaseRouting:
+			c.stepRouting(operation)
+		case PhaseAnalysis:
+			c.stepAnalysis(operation)
+		case PhaseCutover:
+			c.stepCutover(operation)
+		case PhaseReturn:
+			c.stepReturn(operation)
+		case PhaseReleased:
+			c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has accepted the migration state", c.Site))
+		case PhaseFinished:
+		}
+	}
+}
+
+func (c *change) enterPhase(operation *Operation, phase Phase) {
+	operation.Phase, operation.PhaseStartedAt = phase, c.Now
+}
+
+func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcome, reason string) {
+	c.enterPhase(operation, PhaseFinished)
+	operation.Result.Outcome, operation.Result.Reason = outcome, reason
+	operation.Resources, operation.Transfers = nil, nil
+	if batch, found := c.state.Batches[operation.Command.Batch]; found {
+		operation.Result.Weight = &batch.Weight
+		if outcome == api.CommandIncomplete {
+			batch.Blocker, batch.NextAction = reason, operation.Result.NextAction
+			c.state.Batches[operation.Command.Batch] = batch
+		}
+	}
+	c.logEvent(operation, "%s: %s", outcome, reason)
+}
+
+// logEvent appends to the audit log, and returns the new event.
+func (c *change) logEvent(operation *Operation, format string, values ...any) *api.Event {
+	event := api.Event{Sequence: c.state.getLastSequence() + 1, Time: c.Now, Message: fmt.Sprintf(format, values...)}
+	if operation != nil {
+		event.OperationID = operation.Command.ID
+	}
+	c.state.AuditLog = append(c.state.AuditLog, event)
+	return &c.state.AuditLog[len(c.state.AuditLog)-1]
+}
+
+// measureSince returns the time for which the current leader has waited since start.
+func (c *change) measureSince(start time.Time) time.Duration {
+	return min(c.Now.Sub(start), c.Now.Sub(c.LeaderSince))
+}
+
+func (c *change) isWriter() bool {
+	return c.site.IsVerified(c.RestoreID) && c.GetHomeSite(*c.state) == c.Site
+}
+
+func (c *change) getOtherSite() domain.Site { return c.Inventory.GetOtherSite(c.Site) }
+
+func (c *change) isLinkUp() bool {
+	_, found := c.Reports[c.getOtherSite()]
+	return found
+}
+
+// isLinkDown is not the negation of isLinkUp while a new leader is still connecting.
+func (c *change) isLinkDown() bool {
+	return !c.isLinkUp() && c.Now.Sub(c.LeaderSince) >= linkGracePeriod
+}
+
+func (c *change) describeUnreachableSite() string {
+	return fmt.Sprintf("site %s cannot reach the control nodes of site %s", c.Site, c.getOtherSite())
+}

@@ -1,0 +1,164 @@
+package rollout
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+const (
+	// maxPlanSize is the largest plan in bytes of compact JSON. The state must fit one store write.
+	maxPlanSize        = 512 << 10
+	maxBatchCount      = 500
+	maxBatchNameLength = 128
+	// maxListedNames is the number of names that a message spells out.
+	maxListedNames = 8
+)
+
+// checkPlan validates plan against the inventory. The warnings name what the plan will not move.
+func (m Machine) checkPlan(plan domain.Plan) (warnings []string, err error) {
+	batchOf, err := indexPlanMembers(plan)
+	if err != nil {
+		return nil, err
+	}
+	known := map[string]bool{}
+	var unplanned, pinned, unknown []string
+	for _, resource := range m.Inventory.Resources {
+		first := ""
+		for _, name := range slices.Concat([]string{resource.Name}, resource.GraphNodes) {
+			known[name] = true
+			switch {
+			case batchOf[name] == "":
+			case first == "":
+				first = name
+			case batchOf[name] != batchOf[first]:
+				return nil, fmt.Errorf("%q is in batch %q and %q in batch %q, but both belong to resource %q, which moves as a whole", first, batchOf[first], name, batchOf[name], resource.Name)
+			}
+		}
+		if first == "" {
+			unplanned = append(unplanned, resource.Name)
+		}
+	}
+	for _, service := range m.Inventory.Services {
+		known[service.Name] = true
+		switch isPlanned := batchOf[service.Name] != ""; {
+		case isPlanned && service.RunsAtBothSites:
+			pinned = append(pinned, service.Name)
+		case !isPlanned && !service.RunsAtBothSites:
+			unplanned = append(unplanned, service.Name)
+		}
+	}
+	for member := range batchOf {
+		if !known[member] {
+			unknown = append(unknown, member)
+		}
+	}
+	slices.Sort(unknown)
+	if len(unknown) == len(batchOf) {
+		return nil, fmt.Errorf("no member of the plan is a service or resource of the inventory: %s", joinNames(unknown))
+	}
+	var unknownStores []string
+	for _, rule := range plan.Affinity {
+		if _, found := m.Inventory.FindResource(rule.Store); !found && !slices.Contains(unknownStores, rule.Store) {
+			unknownStores = append(unknownStores, rule.Store)
+		}
+	}
+	addWarning := func(message string, names []string) {
+		if len(names) > 0 {
+			warnings = append(warnings, message+": "+joinNames(names))
+		}
+	}
+	addWarning("members that are not in the inventory, and that siteshift will not move", unknown)
+	addWarning("services and resources that are in no batch, and stay where they are", unplanned)
+	addWarning("members that run at both sites, and that weights do not affect", pinned)
+	addWarning("stores of affinity rules that are not in the inventory", unknownStores)
+	return warnings, nil
+}
+
+// indexPlanMembers validates the structure of plan, and maps each member to its batch.
+func indexPlanMembers(plan domain.Plan) (map[string]string, error) {
+	if plan.FormatVersion != domain.PlanFormatVersion {
+		return nil, fmt.Errorf("the plan has format_version %d, but this build reads version %d", plan.FormatVersion, domain.PlanFormatVersion)
+	}
+	if len(plan.Batches) == 0 || len(plan.Batches) > maxBatchCount {
+		return nil, fmt.Errorf("the plan has %d batches, expected 1 to %d", len(plan.Batches), maxBatchCount)
+	}
+	if encoded, err := json.Marshal(plan); err != nil || len(encoded) > maxPlanSize {
+		return nil, errors.Join(err, fmt.Errorf("the plan has %d bytes, expected at most %d", len(encoded), maxPlanSize))
+	}
+	batchOf, names := map[string]string{}, map[string]bool{}
+	for index, batch := range plan.Batches {
+		switch {
+		case batch.Name == "" || len(batch.Name) > maxBatchNameLength || strings.ContainsFunc(batch.Name, unicode.IsControl):
+			return nil, fmt.Errorf("batch %d is called %.40q, expected 1 to %d bytes and no control character", index+1, batch.Name, maxBatchNameLength)
+		case names[batch.Name]:
+			return nil, fmt.Errorf("two batches are called %q", batch.Name)
+		case len(batch.Members) == 0:
+			return nil, fmt.Errorf("batch %q has no members", batch.Name)
+		}
+		names[batch.Name] = true
+		for _, member := range batch.Members {
+			if other := batchOf[member]; other != "" {
+				return nil, fmt.Errorf("member %q is listed twice, in batch %q and in batch %q", member, other, batch.Name)
+			}
+			batchOf[member] = batch.Name
+		}
+	}
+	return batchOf, nil
+}
+
+// checkBegunBatches requires plan to keep the members of every batch whose weight is above 0.
+func (c *change) checkBegunBatches(plan domain.Plan) error {
+	if c.state.Plan == nil {
+		return nil
+	}
+	for _, batch := range c.state.Plan.Batches {
+		weight := c.state.Batches[batch.Name].Weight
+		if weight > 0 && !slices.Equal(slices.Sorted(slices.Values(batch.Members)), slices.Sorted(slices.Values(listMembers(&plan, batch.Name)))) {
+			return fmt.Errorf("the plan changes or removes batch %q, which is at weight %d; roll that batch back first", batch.Name, weight)
+		}
+	}
+	return nil
+}
+
+func listMembers(plan *domain.Plan, batchName string) []string {
+	if plan != nil {
+		for _, batch := range plan.Batches {
+			if batch.Name == batchName {
+				return batch.Members
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) listBatchResources(batchName string) []string {
+	var names []string
+	for _, member := range listMembers(c.state.Plan, batchName) {
+		if resource, found := c.Inventory.FindResource(member); found && !slices.Contains(names, resource.Name) {
+			names = append(names, resource.Name)
+		}
+	}
+	return names
+}
+
+// hasRoutedService reports whether the batch's weight steers any service.
+func (c *change) hasRoutedService(batchName string) bool {
+	members := listMembers(c.state.Plan, batchName)
+	return slices.ContainsFunc(c.Inventory.Services, func(service inventory.Service) bool {
+		return !service.RunsAtBothSites && slices.Contains(members, service.Name)
+	})
+}
+
+func joinNames(names []string) string {
+	if len(names) > maxListedNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,125 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// GetProgress returns this site's knowledge of a command, with the events after afterSequence.
+func (m Machine) GetProgress(site SiteState, commandID string, afterSequence uint64, observation Observation) (progress api.Progress, found bool) {
+	c := m.beginChange(site, observation)
+	progress = api.Progress{IsLinkUp: c.isLinkUp(), IsHome: c.isWriter()}
+	operation := c.state.findOperation(commandID)
+	localIndex := slices.IndexFunc(site.LocalRollbacks, func(command api.Command) bool { return command.ID == commandID })
+	switch {
+	case operation != nil:
+		c.describeOperation(operation, afterSequence, &progress)
+	case localIndex >= 0:
+		progress.Result = api.CommandResult{Kind: api.CommandRollback, Batch: site.LocalRollbacks[localIndex].Batch, UnroutedSites: m.listSites()}
+	default:
+		return progress, false
+	}
+	result := &progress.Result
+	if weight, found := site.GetWeights()[result.Batch]; found && result.Outcome == "" {
+		result.Weight = &weight
+	}
+	// This site's routing includes the command, whether or not the home site has heard of that.
+	if len(c.Reports[m.Site].PendingProxies) == 0 {
+		result.UnroutedSites = slices.DeleteFunc(result.UnroutedSites, func(unrouted domain.Site) bool { return unrouted == m.Site })
+	}
+	if result.Outcome == "" && !progress.IsHome && (operation == nil || !progress.IsLinkUp) {
+		progress.IsStalled, progress.Blocker, result.NextAction = true, c.describeWriter(), restoreLinkAction
+	}
+	return progress, true
+}
+
+const (
+	restoreLinkAction   = "restore the link and the control nodes; the step then completes by itself"
+	removeBlockerAction = "remove the blocker; the step then completes by itself"
+)
+
+// describeOperation fills in progress. A preempted operation runs until its rollback has finished.
+func (c *change) describeOperation(operation *Operation, afterSequence uint64, progress *api.Progress) {
+	last, operationIDs := operation, []string{operation.Command.ID}
+	for successor := c.state.findOperation(last.PreemptedBy); successor != nil; successor = c.state.findOperation(last.PreemptedBy) {
+		last, operationIDs = successor, append(operationIDs, successor.Command.ID)
+	}
+	result := last.Result
+	result.Kind, result.Batch, result.Resource, result.DryRun = operation.Result.Kind, operation.Result.Batch, operation.Result.Resource, operation.Result.DryRun
+	if last != operation && result.Outcome == api.CommandDone && result.Kind != api.CommandRollback {
+		result.Outcome, result.Reason = operation.Result.Outcome, operation.Result.Reason
+	}
+	for _, event := range c.state.AuditLog {
+		if !slices.Contains(operationIDs, event.OperationID) {
+			continue
+		}
+		if event.Handoff != nil {
+			result.Handoffs = append(result.Handoffs, *event.Handoff)
+		}
+		if event.Analysis != nil {
+			result.Analyses = append(result.Analyses, *event.Analysis)
+		}
+		if event.Sequence > afterSequence {
+			progress.Events = append(progress.Events, event)
+		}
+	}
+	if last.Phase != PhaseFinished {
+		progress.Blocker, progress.IsStalled = c.findBlocker(last), c.isStalled(last)
+		if progress.IsStalled {
+			result.NextAction = c.describeStallAction()
+		}
+	}
+	progress.Result = result
+}
+
+// isStalled reports whether a resource that must return is not in its first attempt.
+func (c *change) isStalled(operation *Operation) bool {
+	return operation.Phase == PhaseReturn && slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool {
+		return transfer.ArrivedAt.IsZero() && (!transfer.isPending() || transfer.LastFailure != "")
+	})
+}
+
+func (c *change) describeStallAction() string {
+	if c.isLinkUp() {
+		return removeBlockerAction
+	}
+	return restoreLinkAction
+}
+
+// findBlocker says what a running operation is waiting for.
+func (c *change) findBlocker(operation *Operation) string {
+	var blockers []string
+	for index, transfer := range operation.Transfers {
+		if transfer.ArrivedAt.IsZero() {
+			blockers = append(blockers, c.describeTransferBlocker(operation, &operation.Transfers[index]))
+		}
+	}
+	switch {
+	case len(blockers) > 0:
+		return joinNames(blockers)
+	case operation.Phase == PhaseAnalysis:
+		analysis := c.analyzeBatch(operation.Command.Batch)
+		return fmt.Sprintf("the analysis at weight %d is running (%s)", analysis.Weight, analysis.Basis)
+	case len(operation.Result.UnroutedSites) > 0:
+		return c.describeUnroutedSites(operation)
+	case operation.Phase == PhasePreflight || operation.Phase == PhaseReleased:
+		return "the other site has not confirmed the command"
+	default:
+		return ""
+	}
+}
+
+// describeWriter says why this site is not the writer.
+func (c *change) describeWriter() string {
+	switch home := c.GetHomeSite(*c.state); {
+	case !c.site.IsVerified(c.RestoreID):
+		return fmt.Sprintf("the store of site %s is new or restored, and has not been compared with site %s yet", c.Site, c.getOtherSite())
+	case !c.isLinkUp():
+		return c.describeUnreachableSite() + ", which writes the migration state"
+	default:
+		return fmt.Sprintf("site %s writes the migration state", home)
+	}
+}

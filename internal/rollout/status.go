@@ -1,0 +1,108 @@
+package rollout
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// splitDelay is the time after which a stalled rollback or undo shows its batch as split.
+const splitDelay = 3 * time.Second
+
+// GetStatus returns this site's knowledge of the migration, without the replicas' health.
+func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
+	c := m.beginChange(site, observation)
+	status := api.Status{Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp()}
+	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
+		status.Blocker = c.describeWriter()
+	}
+	if c.state.Plan != nil {
+		weights := site.GetWeights()
+		for _, batch := range c.state.Plan.Batches {
+			status.Batches = append(status.Batches, c.describeBatch(batch.Name, weights[batch.Name]))
+		}
+	}
+	for _, resource := range m.Inventory.Resources {
+		route := m.GetRoute(c.Records, resource.Name)
+		entry := api.ResourceStatus{Name: resource.Name, Kind: resource.Kind, Owner: route.Site, Epoch: route.Epoch, Primary: route.Agent, ReplicaCount: len(resource.Replicas)}
+		if record := c.Records[route.Site][resource.Name]; record.Role != ownership.RoleFollower {
+			if blocker := findRecordBlocker(record, 0); blocker != "" {
+				entry.Blockers = append(entry.Blockers, fmt.Sprintf("site %s %s", route.Site, blocker))
+			}
+		}
+		status.Resources = append(status.Resources, entry)
+	}
+	return status
+}
+
+func (c *change) describeBatch(name string, weight domain.Weight) api.BatchStatus {
+	batch := c.state.Batches[name]
+	status := api.BatchStatus{Name: name, Weight: weight, State: api.BatchShifting, Resources: c.listBatchResources(name), Blocker: batch.Blocker, NextAction: batch.NextAction}
+	status.EffectiveWeight, status.EffectiveWeightReason = describeEffectiveWeight(c.sumTraffic(name))
+	expectedOwner := c.Inventory.SourceSite
+	switch weight {
+	case 0:
+		status.State = api.BatchPending
+	case fullWeight:
+		status.State, expectedOwner = api.BatchMoved, c.Inventory.TargetSite
+	}
+	away := c.listResourcesAwayFrom(expectedOwner, status.Resources)
+	for _, operation := range c.state.listRunning() {
+		if operation.Command.Batch == name && !operation.Command.DryRun {
+			c.describeRunningBatch(operation, &status)
+			if weight == batch.Weight {
+				return status
+			}
+		}
+	}
+	switch {
+	case weight < batch.Weight:
+		status.State, status.Blocker, status.NextAction = api.BatchRollingBack, c.describeWriter(), c.describeStallAction()
+		if len(away) > 0 && !c.isLinkUp() {
+			status.State = api.BatchSplit
+		}
+	case len(away) > 0:
+		status.State, status.NextAction = api.BatchSplit, "run "+describeCommand(buildSettlingCommand(name, weight))
+		if status.Blocker == "" {
+			status.Blocker = fmt.Sprintf("site %s does not own %s", expectedOwner, joinNames(away))
+		}
+	case status.NextAction == "" && weight < fullWeight:
+		status.NextAction = "run " + describeCommand(api.Command{Kind: api.CommandAdvance, Batch: name, Weight: new(getNextStage(weight))})
+	}
+	return status
+}
+
+func (c *change) describeRunningBatch(operation *Operation, status *api.BatchStatus) {
+	status.Blocker, status.NextAction = c.findBlocker(operation), "wait for "+describeCommand(operation.Command)
+	switch {
+	case c.isStalled(operation) && (!c.isLinkUp() || c.Now.Sub(operation.PhaseStartedAt) >= splitDelay):
+		status.State, status.NextAction = api.BatchSplit, c.describeStallAction()
+	case operation.Phase == PhaseReturn:
+		status.State = api.BatchRollingBack
+	case operation.Phase == PhaseCutover || status.Weight == fullWeight:
+		status.State = api.BatchCuttingOver
+	case operation.Phase != PhasePreflight:
+		status.State = api.BatchShifting
+	}
+}
+
+// describeEffectiveWeight returns the target's share of traffic, and why it differs from the weight.
+func describeEffectiveWeight(traffic api.BatchTraffic) (percentage *float64, reason string) {
+	requestCount := traffic.Source.RequestCount + traffic.Target.RequestCount
+	if requestCount == 0 {
+		return nil, ""
+	}
+	var reasons []string
+	if traffic.PinnedCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("owner affinity pinned %d of %d calls", traffic.PinnedCount, requestCount))
+	}
+	if traffic.SpilloverCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of %d calls spilled over for lack of a healthy instance", traffic.SpilloverCount, requestCount))
+	}
+	return new(math.Round(1000*float64(traffic.Target.RequestCount)/float64(requestCount)) / 10), strings.Join(reasons, "; ")
+}

@@ -1,0 +1,301 @@
+package rollout
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	maxCommandIDLength = 64
+	maxAttachedIDs     = 64
+	fullWeight         = domain.Weight(100)
+)
+
+// stages are the weights through which a batch moves.
+var stages = []domain.Weight{0, 5, 20, fullWeight}
+
+// ErrNotWriter reports a command that only the writer of the migration state can accept.
+var ErrNotWriter = errors.New("this site does not write the migration state")
+
+// Submit accepts command. A declined command is stored too, so that a repeated request gets the same
+// result. An error other than ErrNotWriter means that the command is invalid.
+func (m Machine) Submit(site SiteState, command api.Command, observation Observation) (SiteState, error) {
+	if err := m.checkCommand(&command); err != nil {
+		return site, err
+	}
+	c := m.beginChange(site, observation)
+	_, isBatchKnown := c.state.Batches[command.Batch]
+	switch {
+	case c.state.findOperation(command.ID) != nil:
+	case c.isWriter():
+		if err := c.submitToWriter(command); err != nil {
+			return site, err
+		}
+	case command.Kind == api.CommandRollback && isBatchKnown:
+		c.storeLocalRollback(command)
+	case command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp():
+		c.takeStateByForce(command)
+	default:
+		return site, fmt.Errorf("%w: %s", ErrNotWriter, c.describeWriter())
+	}
+	return c.finishChange(), nil
+}
+
+// CheckWeight returns an error unless a command of kind may end at weight.
+func CheckWeight(kind api.CommandKind, weight domain.Weight) error {
+	allowed := stages[1:]
+	if kind == api.CommandRollback {
+		allowed = stages[:len(stages)-1]
+	}
+	if !slices.Contains(allowed, weight) {
+		return fmt.Errorf("cannot %s to weight %d, expected one of %v", kind, weight, allowed)
+	}
+	return nil
+}
+
+// checkCommand validates what does not depend on the state, and fills in defaults.
+func (m Machine) checkCommand(command *api.Command) error {
+	if command.ID == "" || len(command.ID) > maxCommandIDLength {
+		return fmt.Errorf("the command id has %d bytes, expected 1 to %d", len(command.ID), maxCommandIDLength)
+	}
+	if command.Kind == api.CommandRollback && command.Weight == nil {
+		command.Weight = new(domain.Weight(0))
+	}
+	if command.DryRun && command.Kind != api.CommandAdvance && command.Kind != api.CommandHandoff {
+		return fmt.Errorf("%s has no dry run", command.Kind)
+	}
+	switch command.Kind {
+	case api.CommandApply:
+		if command.Plan == nil {
+			return errors.New("apply needs a plan")
+		}
+	case api.CommandAdvance, api.CommandRollback:
+		if command.Weight != nil {
+			return CheckWeight(command.Kind, *command.Weight)
+		}
+	case api.CommandHandoff:
+		resource, found := m.Inventory.FindResource(command.Resource)
+		if !found {
+			return fmt.Errorf("resource %q is not in the inventory", command.Resource)
+		}
+		command.Resource = resource.Name
+		fallthrough
+	case api.CommandMoveControl:
+		if !slices.Contains(m.listSites(), command.Site) {
+			return fmt.Errorf("site %q is not in the inventory, expected one of %v", command.Site, m.listSites())
+		}
+	default:
+		return fmt.Errorf("unknown command kind %q", command.Kind)
+	}
+	return nil
+}
+
+func (c *change) submitToWriter(command api.Command) error {
+	switch command.Kind {
+	case api.CommandApply:
+		return c.submitApply(command)
+	case api.CommandHandoff:
+		c.submitHandoff(command)
+	case api.CommandMoveControl:
+		c.submitMove(command)
+	default:
+		if c.state.Plan == nil {
+			return errors.New("no plan has been applied; run siteshift apply")
+		}
+		if _, found := c.state.Batches[command.Batch]; !found {
+			return fmt.Errorf("batch %q is not in the plan", command.Batch)
+		}
+		if command.Kind == api.CommandAdvance {
+			c.submitAdvance(command)
+		} else {
+			c.submitRollback(command)
+		}
+	}
+	return nil
+}
+
+func (c *change) submitApply(command api.Command) error {
+	plan := *command.Plan
+	if plan.FormatVersion == 0 {
+		plan.FormatVersion = domain.PlanFormatVersion
+	}
+	warnings, err := c.checkPlan(plan)
+	if err != nil {
+		return err
+	}
+	operation := c.createOperation(command)
+	operation.Result.Warnings = warnings
+	if reflect.DeepEqual(c.state.Plan, &plan) {
+		c.finishOperation(operation, api.CommandDone, "the plan is already applied")
+		return nil
+	}
+	if err := c.checkBegunBatches(plan); err != nil {
+		c.finishOperation(operation, api.CommandDeclined, err.Error())
+		return nil
+	}
+	if c.declineOnConflict(operation) {
+		return nil
+	}
+	batches := map[string]Batch{}
+	for _, batch := range plan.Batches {
+		batches[batch.Name] = c.state.Batches[batch.Name]
+	}
+	c.state.Plan, c.state.Batches = &plan, batches
+	c.markRoutingChange(operation)
+	c.enterPhase(operation, PhaseRouting)
+	return nil
+}
+
+func (c *change) submitAdvance(command api.Command) {
+	if c.attachCommand(command, func(running api.Command) bool {
+		return running.Batch == command.Batch && (command.Weight == nil || *running.Weight == *command.Weight)
+	}) {
+		return
+	}
+	batch := c.state.Batches[command.Batch]
+	needsAnalysis := batch.NeedsAnalysis && !command.SkipAnalysis
+	if command.Weight == nil {
+		command.Weight = new(getNextStage(batch.Weight))
+		if needsAnalysis {
+			command.Weight = &batch.Weight
+		}
+	}
+	operation := c.createOperation(command)
+	switch {
+	case c.declineOnConflict(operation):
+	case *command.Weight < batch.Weight:
+		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("batch %s is at weight %d, above %d; only a rollback lowers a weight", command.Batch, batch.Weight, *command.Weight))
+	case *command.Weight == batch.Weight && !batch.NeedsAnalysis && (batch.Weight < fullWeight || len(c.listResourcesAwayFrom(c.Inventory.TargetSite, operation.Resources)) == 0):
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is already at weight %d", command.Batch, batch.Weight))
+	}
+}
+
+func (c *change) submitRollback(command api.Command) {
+	batch, found := c.state.Batches[command.Batch]
+	if !found || *command.Weight > batch.Weight {
+		c.finishOperation(c.createOperation(command), api.CommandDeclined, fmt.Sprintf("batch %s is at weight %d, below %d; a rollback never raises a weight", command.Batch, batch.Weight, *command.Weight))
+		return
+	}
+	if c.attachCommand(command, func(running api.Command) bool {
+		return running.Batch == command.Batch && *running.Weight == *command.Weight
+	}) {
+		return
+	}
+	operation := c.createOperation(command)
+	var preempted []Transfer
+	for _, running := range c.state.listRunning() {
+		switch {
+		case running == operation:
+		case running.Command.Kind == api.CommandMoveControl && running.Phase == PhasePreflight:
+			c.finishOperation(running, api.CommandDeclined, "a rollback has started")
+		case running.Command.Batch == command.Batch || sharesResource(running, operation):
+			preempted, running.PreemptedBy = append(preempted, running.Transfers...), command.ID
+			c.finishOperation(running, api.CommandAborted, fmt.Sprintf("a rollback of batch %s preempted it", command.Batch))
+		}
+	}
+	// The operator's rollback is a new cutover, with a stall budget of its own.
+	for _, transfer := range preempted {
+		operation.Transfers = append(operation.Transfers, Transfer{Resource: transfer.Resource, Pending: transfer.Pending})
+	}
+	c.startRollback(operation, *command.Weight)
+}
+
+func (c *change) submitHandoff(command api.Command) {
+	if c.attachCommand(command, func(running api.Command) bool {
+		return running.Resource == command.Resource && running.Site == command.Site
+	}) {
+		return
+	}
+	operation := c.createOperation(command)
+	if !c.declineOnConflict(operation) && len(c.listResourcesAwayFrom(command.Site, operation.Resources)) == 0 {
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s already owns %s", command.Site, command.Resource))
+	}
+}
+
+func (c *change) submitMove(command api.Command) {
+	if c.attachCommand(command, func(running api.Command) bool { return running.Site == command.Site }) {
+		return
+	}
+	operation := c.createOperation(command)
+	if command.Site == c.Site {
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s already writes the migration state", c.Site))
+		return
+	}
+	c.declineOnConflict(operation)
+}
+
+// attachCommand adds command to a running operation of the same kind that isEquivalent accepts.
+func (c *change) attachCommand(command api.Command, isEquivalent func(running api.Command) bool) bool {
+	for _, running := range c.state.listRunning() {
+		if running.Command.Kind == command.Kind && running.Command.DryRun == command.DryRun && isEquivalent(running.Command) {
+			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
+			return true
+		}
+	}
+	return false
+}
+
+// createOperation appends an operation in PhasePreflight. It invalidates pointers to the others.
+func (c *change) createOperation(command api.Command) *Operation {
+	command.Plan = nil
+	operation := Operation{
+		Command: command, Phase: PhasePreflight, PhaseStartedAt: c.Now,
+		Resources: c.listBatchResources(command.Batch), Initial: c.state.Batches[command.Batch], RoutedVersion: c.getNextVersion(),
+		Result: api.CommandResult{Kind: command.Kind, Batch: command.Batch, Resource: command.Resource, DryRun: command.DryRun},
+	}
+	if command.Kind == api.CommandHandoff {
+		operation.Resources = []string{command.Resource}
+	}
+	c.logEvent(&operation, "received %s", describeCommand(command))
+	c.state.Operations = append(c.state.Operations, operation)
+	return &c.state.Operations[len(c.state.Operations)-1]
+}
+
+// declineOnConflict declines operation if another one is running. Only the handoff of a single
+// resource runs beside operations on other resources.
+func (c *change) declineOnConflict(operation *Operation) bool {
+	for _, running := range c.state.listRunning() {
+		kinds := []api.CommandKind{running.Command.Kind, operation.Command.Kind}
+		isIndependent := slices.Contains(kinds, api.CommandHandoff) && !slices.Contains(kinds, api.CommandMoveControl) && !sharesResource(running, operation)
+		if running != operation && !isIndependent {
+			operation.Result.NextAction = "repeat the command when the running one has finished"
+			c.finishOperation(operation, api.CommandDeclined, describeCommand(running.Command)+" is running")
+			return true
+		}
+	}
+	return false
+}
+
+func sharesResource(first, second *Operation) bool {
+	return slices.ContainsFunc(first.Resources, func(resource string) bool { return slices.Contains(second.Resources, resource) })
+}
+
+func getNextStage(weight domain.Weight) domain.Weight {
+	return stages[min(slices.Index(stages, weight)+1, len(stages)-1)]
+}
+
+// describeCommand returns the command line that submits command, whose weight must be resolved.
+func describeCommand(command api.Command) string {
+	line := "apply"
+	switch command.Kind {
+	case api.CommandAdvance, api.CommandRollback:
+		line = fmt.Sprintf("batch %s %s --to %d", command.Kind, command.Batch, *command.Weight)
+	case api.CommandHandoff:
+		line = fmt.Sprintf("resource handoff %s --to %s", command.Resource, command.Site)
+	case api.CommandMoveControl:
+		line = fmt.Sprintf("control move --to %s", command.Site)
+	case api.CommandApply:
+	}
+	if command.DryRun {
+		line += " --dry-run"
+	}
+	if command.SkipAnalysis {
+		line += " --skip-analysis"
+	}
+	return "`siteshift " + line + "`"
+}

@@ -1,0 +1,246 @@
+package rollout
+
+import (
+	"fmt"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	// minStallBudget is the shortest hold in which a handoff can be expected to finish.
+	minStallBudget = 150 * time.Millisecond
+	// The delay before another attempt grows by retryDelayStep each time, up to maxRetryDelay.
+	retryDelayStep = 200 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+	// resultGracePeriod is the wait for an agent's result once the records show the outcome, and for
+	// the records once the agent has reported a move.
+	resultGracePeriod = 2 * time.Second
+	// These limits bound the size of the audit log.
+	maxLoggedDeclines = 3
+	maxLoggedPhases   = 16
+	maxReasonLength   = 400
+)
+
+func (t Transfer) isPending() bool { return t.Pending.Agent != "" }
+
+// redirectTo returns a transfer to destination that keeps the unanswered order and the holds.
+func (t Transfer) redirectTo(destination domain.Site) Transfer {
+	return Transfer{Resource: t.Resource, Destination: destination, Pending: t.Pending, ReportedHold: t.ReportedHold, AssumedHold: t.AssumedHold}
+}
+
+// ListPendingOrders returns the orders whose results the state still awaits.
+func (s State) ListPendingOrders() map[OrderID]bool {
+	pending := map[OrderID]bool{}
+	for _, operation := range s.Operations {
+		for _, transfer := range operation.Transfers {
+			if transfer.isPending() {
+				pending[transfer.Pending.ID] = true
+			}
+		}
+	}
+	return pending
+}
+
+// raiseGeneration gives operation a generation above those of the state and of all records.
+func (c *change) raiseGeneration(operation *Operation) {
+	for _, records := range c.Records {
+		for _, record := range records {
+			c.state.Generation = max(c.state.Generation, record.Generation)
+		}
+	}
+	c.state.Generation++
+	operation.Generation = c.state.Generation
+}
+
+// computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
+// later attempt or an undo always has some. Forward attempts share the first half.
+func computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
+	budget := (ownership.StallLimit - transfer.ReportedHold - transfer.AssumedHold) / 2
+	if operation.Phase == PhaseCutover {
+		return min(budget, ownership.StallLimit/2-transfer.ReportedHold)
+	}
+	return budget
+}
+
+// observeTransfers applies the agents' results and the records. The operation's transfers are
+// complete when all have arrived and no result is outstanding.
+func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isComplete bool) {
+	isComplete = true
+	for index := range operation.Transfers {
+		transfer := &operation.Transfers[index]
+		for _, records := range c.Records {
+			// Only a state that was restored from a backup or taken by force can be behind a record.
+			if records[transfer.Resource].Generation > operation.Generation {
+				c.raiseGeneration(operation)
+			}
+		}
+		// An owner that is fenced at the operation's generation can no longer release the resource,
+		// so this conclusion holds however old the record is.
+		destination := c.Records[transfer.Destination][transfer.Resource]
+		if transfer.ArrivedAt.IsZero() && destination.Role == ownership.RoleOwner && findRecordBlocker(destination, operation.Generation) == "" {
+			transfer.ArrivedAt = c.Now
+		}
+		if transfer.isPending() {
+			c.resolvePendingOrder(operation, transfer)
+		}
+		if !transfer.ArrivedAt.IsZero() {
+			arrivedCount++
+		}
+		isComplete = isComplete && !transfer.ArrivedAt.IsZero() && !transfer.isPending()
+	}
+	if arrivedCount == len(operation.Transfers) && operation.Result.OwnershipDuration == 0 && arrivedCount > 0 && !operation.Command.DryRun {
+		operation.Result.OwnershipDuration = c.Now.Sub(operation.PhaseStartedAt)
+	}
+	return arrivedCount, isComplete
+}
+
+// resolvePendingOrder applies the result of the pending order, or stops waiting for it.
+func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
+	order := transfer.Pending
+	agent, _ := c.Inventory.FindAgent(order.Agent)
+	origin := c.Records[c.Inventory.GetOtherSite(transfer.Destination)][transfer.Resource]
+	call, isSent := c.Calls[order.ID]
+	switch {
+	case call != nil:
+	case !isSent:
+		call = &CallResult{Error: "the control node that sent the order is no longer the leader"}
+	case agent.Site != c.Site && c.isLinkDown():
+		call = &CallResult{Error: c.describeUnreachableSite()}
+	case origin.Role == ownership.RoleOwner && origin.Primary != "" && origin.Primary != order.Agent && origin.Generation >= operation.Generation:
+		call = &CallResult{Error: "the primary is now " + origin.Primary}
+	case !transfer.ArrivedAt.IsZero() && c.Now.Sub(transfer.ArrivedAt) >= resultGracePeriod:
+		call = &CallResult{Error: "the agent has not answered"}
+	default:
+		return
+	}
+	transfer.Pending, transfer.RetryAt = Order{}, c.Now.Add(min(time.Duration(transfer.AttemptCount)*retryDelayStep, maxRetryDelay))
+	if call.Error == "" {
+		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
+		return
+	}
+	transfer.LastFailure = fmt.Sprintf("no result from agent %s: %.*s", order.Agent, maxReasonLength, call.Error)
+	if !call.IsUndelivered && !order.Handoff.DryRun {
+		// A handoff that has ended held writes for at most the time since its order. One that is still
+		// running reports its whole hold to the next order.
+		transfer.AssumedHold += min(order.Handoff.StallBudget, max(0, c.Now.Sub(order.OrderedAt)))
+		operation.HasEffect = true
+	}
+	if transfer.AttemptCount <= maxLoggedDeclines {
+		c.logEvent(operation, "%s: %s", transfer.Resource, transfer.LastFailure)
+	}
+}
+
+// applyHandoffResult accounts for the hold of an order toward destination. Whether the resource
+// moved is decided by the records alone.
+func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, destination domain.Site, result ownership.HandoffResult) {
+	result.Reason, result.Phases = fmt.Sprintf("%.*s", maxReasonLength, result.Reason), keepLast(result.Phases, maxLoggedPhases)
+	transfer.ReportedHold += result.HoldDuration
+	transfer.LastFailure = ""
+	message := fmt.Sprintf("handoff %s: %s", result.Outcome, result.Reason)
+	switch result.Outcome {
+	case ownership.OutcomeMoved:
+		operation.HasEffect = true
+		message = fmt.Sprintf("moved to site %s in epoch %d; writes were held for %s", destination, result.Route.Epoch, result.HoldDuration.Round(time.Millisecond))
+		if destination == transfer.Destination {
+			transfer.RetryAt = c.Now.Add(resultGracePeriod)
+		}
+	case ownership.OutcomeReady:
+		message = "ready to move to site " + string(destination)
+		if operation.Command.DryRun {
+			transfer.ArrivedAt = c.Now
+		}
+	case ownership.OutcomeDeclined:
+		transfer.LastFailure = message
+		if transfer.AttemptCount > maxLoggedDeclines {
+			return
+		}
+	default:
+		operation.HasEffect, transfer.LastFailure = true, message
+		transfer.AbortCount++
+		if result.Outcome == ownership.OutcomeUnsettled {
+			transfer.LastFailure, transfer.RetryAt = "", c.Now.Add(resultGracePeriod)
+		}
+	}
+	c.logEvent(operation, "%s: %s", transfer.Resource, message).Handoff = &api.HandoffReport{Resource: transfer.Resource, Destination: destination, HandoffResult: result}
+}
+
+func (c *change) isOrderable(operation *Operation, transfer *Transfer) bool {
+	return transfer.ArrivedAt.IsZero() && !transfer.isPending() && !c.Now.Before(transfer.RetryAt) && c.findOrderBlocker(operation, transfer) == ""
+}
+
+// orderHandoff starts an attempt, if one can start now.
+func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
+	if !c.isOrderable(operation, transfer) {
+		return
+	}
+	transfer.AttemptCount++
+	transfer.Pending = Order{
+		ID:        OrderID{Resource: transfer.Resource, Generation: operation.Generation, Attempt: transfer.AttemptCount},
+		Agent:     c.Records[c.Inventory.GetOtherSite(transfer.Destination)][transfer.Resource].Primary,
+		OrderedAt: c.Now,
+		Handoff: ownership.HandoffOrder{
+			Generation: operation.Generation, StallBudget: computeStallBudget(operation, transfer),
+			TerminateStragglers: operation.TerminatesStragglers, DryRun: operation.Command.DryRun,
+		},
+	}
+	c.orders = append(c.orders, transfer.Pending)
+}
+
+// findOrderBlocker returns "" if both records are fenced and settled, and the origin has a primary.
+func (c *change) findOrderBlocker(operation *Operation, transfer *Transfer) string {
+	if !c.isLinkUp() {
+		return c.describeUnreachableSite()
+	}
+	origin := c.Inventory.GetOtherSite(transfer.Destination)
+	for _, site := range []domain.Site{transfer.Destination, origin} {
+		if blocker := findRecordBlocker(c.Records[site][transfer.Resource], operation.Generation); blocker != "" {
+			return fmt.Sprintf("site %s %s", site, blocker)
+		}
+	}
+	if c.Records[origin][transfer.Resource].Role != ownership.RoleOwner || c.Records[transfer.Destination][transfer.Resource].Role != ownership.RoleFollower {
+		return "the records of the two sites have not converged"
+	}
+	return ""
+}
+
+// findRecordBlocker returns what keeps a site with record from acting in generation, or "".
+func findRecordBlocker(record ownership.Record, generation domain.Generation) string {
+	switch {
+	case record.Unverified:
+		return "has a restored record that its agents have not verified"
+	case record.Role == ownership.RoleReleased:
+		return fmt.Sprintf("has released epoch %d and awaits the other site's verdict", record.Release.Epoch)
+	case record.IsElecting():
+		return "is electing a primary"
+	case record.Generation < generation:
+		return fmt.Sprintf("has not reached generation %d", generation)
+	default:
+		return ""
+	}
+}
+
+func (c *change) describeTransferBlocker(operation *Operation, transfer *Transfer) string {
+	blocker := c.findOrderBlocker(operation, transfer)
+	switch {
+	case blocker != "" && transfer.LastFailure != "":
+		blocker += "; " + transfer.LastFailure
+	case transfer.LastFailure != "":
+		blocker = transfer.LastFailure
+	case blocker == "":
+		blocker = "the handoff has not finished"
+	}
+	return transfer.Resource + ": " + blocker
+}
+
+func (c *change) listResourcesAwayFrom(site domain.Site, resources []string) []string {
+	var away []string
+	for _, resource := range resources {
+		if c.GetRoute(c.Records, resource).Site != site {
+			away = append(away, resource)
+		}
+	}
+	return away
+}
