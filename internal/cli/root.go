@@ -29,6 +29,12 @@ func newRootCommand(output *printer) *cobra.Command {
 		newServeCommand(output),
 		newGraphCommand(output),
 		newPlanCommand(output),
+		newApplyCommand(output),
+		newStatusCommand(output),
+		newBatchCommand(output),
+		newResourceCommand(output),
+		newMigrateCommand(output),
+		newControlCommand(output),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")

@@ -16,6 +16,8 @@ const (
 	maxSoakFactor = 10
 	// errorRateTolerance is the amount by which the target's error rate may exceed the source's.
 	errorRateTolerance = 0.01
+	// maxSpilloverShare is the ratio of spilled to shifted calls above which a stage cannot pass.
+	maxSpilloverShare = 0.05
 	// A fail needs minFailureErrorCount errors, and a rate that is too high by confidenceZ standard
 	// errors. Both are high because the verdict is evaluated repeatedly during the soak.
 	minFailureErrorCount = 5
@@ -63,6 +65,8 @@ func judgeTraffic(traffic api.BatchTraffic, source api.CohortTraffic, minRequest
 		return api.VerdictFail, basis
 	case target.RequestCount+traffic.PinnedCount < minRequestCount:
 		return api.VerdictInsufficientData, fmt.Sprintf("%s; a verdict needs %d shifted calls", basis, minRequestCount)
+	case float64(traffic.SpilloverCount) > maxSpilloverShare*float64(target.RequestCount+traffic.PinnedCount):
+		return api.VerdictInsufficientData, basis
 	case computeErrorRate(target) > maxErrorRate && (target.ErrorCount > 1 || target.RequestCount < minRequestCount):
 		return api.VerdictInsufficientData, basis + "; the target's error rate is higher, but not significantly"
 	default:
