@@ -35,6 +35,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newResourceCommand(output),
 		newMigrateCommand(output),
 		newControlCommand(output),
+		newLabCommand(output),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")

@@ -1,11 +1,13 @@
 package toolchain
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -74,4 +76,28 @@ func (a Account) GrantOwnership(root string) error {
 		}
 		return os.Lchown(path, nobodyID, nobodyID)
 	})
+}
+
+// GrantReadAccess lets the account read the file at path, which it does not come to own.
+func (a Account) GrantReadAccess(path string) error {
+	if a != AccountNobody {
+		return nil
+	}
+	return errors.Join(os.Lchown(path, -1, nobodyID), os.Chmod(path, 0o640))
+}
+
+// RunWithFileAccess calls action on a thread that accesses files as the account does. Root in a
+// container usually lacks CAP_SYS_PTRACE, without which it cannot read the links under /proc of
+// another user's processes.
+func (a Account) RunWithFileAccess(action func()) {
+	if a != AccountNobody {
+		action()
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// These calls report no errors.
+	_, _ = syscall.Setfsgid(nobodyID), syscall.Setfsuid(nobodyID)
+	defer func() { _, _ = syscall.Setfsuid(os.Geteuid()), syscall.Setfsgid(os.Getegid()) }()
+	action()
 }

@@ -1,0 +1,34 @@
+.PHONY: build tools demo test fault-test bench lint
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+# Tests wait for a free lab slot, so a package can take far longer than its own tests do.
+TEST_FLAGS := -timeout 40m
+
+export PATH := $(PATH):$(CURDIR)/.tools/bin
+
+build:
+	CGO_ENABLED=0 go build -o bin/siteshift ./cmd/siteshift
+
+tools: build
+	scripts/install-tools postgres redis
+
+demo: tools
+	bin/siteshift demo
+
+test: tools
+	go test $(TEST_FLAGS) ./...
+
+fault-test: tools
+	go test $(TEST_FLAGS) -count 1 ./test/fault/...
+
+bench: tools
+	@go run ./bench --siteshift bin/siteshift
+
+lint: $(GOLANGCI_LINT)
+	$(GOLANGCI_LINT) run --allow-parallel-runners ./...
+	go vet ./...
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -1,0 +1,50 @@
+package linkemulator
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Bandwidth is a rate in bits per second. A pointer to it is a command-line flag.
+type Bandwidth uint64
+
+// The units of Bandwidth.
+const (
+	Kbit Bandwidth = 1e3
+	Mbit Bandwidth = 1e6
+	Gbit Bandwidth = 1e9
+)
+
+var (
+	bandwidthPattern = regexp.MustCompile(`^([0-9.]+) ?([kmg]?)(?:bit|bit/s|bps)$`)
+	bandwidthUnits   = map[string]Bandwidth{"": 1, "k": Kbit, "m": Mbit, "g": Gbit}
+)
+
+// Set parses text such as 1Gbit or 2.5mbit.
+func (b *Bandwidth) Set(text string) error {
+	if match := bandwidthPattern.FindStringSubmatch(strings.ToLower(text)); match != nil {
+		number, err := strconv.ParseFloat(match[1], 64)
+		if rate := number * float64(bandwidthUnits[match[2]]); err == nil && rate >= float64(Kbit) && rate <= float64(1000*Gbit) {
+			*b = Bandwidth(rate)
+			return nil
+		}
+	}
+	return fmt.Errorf("bandwidth is %q, expected 1Kbit to 1000Gbit, such as 100Mbit", text)
+}
+
+// Type implements pflag.Value.
+func (*Bandwidth) Type() string { return "rate" }
+
+func (b Bandwidth) String() string {
+	if b == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%gMbit", float64(b)/float64(Mbit))
+}
+
+func (b Bandwidth) computeTransmissionTime(byteCount int) time.Duration {
+	return time.Duration(uint64(byteCount) * 8 * uint64(time.Second) / uint64(b))
+}

@@ -1,0 +1,128 @@
+package linkemulator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// windowSize and maxQueuedChunkCount bound what one flow has in flight.
+	windowSize          = 4 << 20
+	maxQueuedChunkCount = 512
+	// A flow reads its next chunk once its previous one is within maxReadAhead of leaving. That
+	// keeps the transmitter busy and its queue short.
+	maxReadAhead = 2 * time.Millisecond
+)
+
+// chunk is a part of a TCP stream. The last one holds the error that ended the stream.
+type chunk struct {
+	payload []byte
+	end     error
+	arrival time.Time
+}
+
+// flow is one direction of one TCP connection.
+type flow struct {
+	relay               *relay
+	direction           *direction
+	source, destination *net.TCPConn
+	chunks              chan chunk
+	window              *semaphore.Weighted
+}
+
+func (r *relay) relayConnection(ctx context.Context, accepted net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client := accepted.(*net.TCPConn)
+	forwardTimer, forwardError := newPreciseTimer(ctx)
+	backwardTimer, backwardError := newPreciseTimer(ctx)
+	// A connection that was established while a cut began has inherited the listener's filter.
+	if err := errors.Join(forwardError, backwardError, setPacketsDropped(client, false)); err != nil {
+		slog.Warn("connection dropped", "route", r.route.Name, "error", err)
+		return
+	}
+	// The kernel has completed the handshake at once, so its round trip is charged here.
+	if forwardTimer.sleepUntil(time.Now().Add(r.forward.emulator.getRTT())) != nil || r.path.waitUntilConnected(ctx) != nil {
+		return
+	}
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", r.route.ServerAddress)
+	if err != nil {
+		_ = client.SetLinger(0)
+		return
+	}
+	server := dialed.(*net.TCPConn)
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+
+	var flows sync.WaitGroup
+	startFlow := func(d *direction, timer *preciseTimer, source, destination *net.TCPConn) {
+		f := &flow{relay: r, direction: d, source: source, destination: destination,
+			chunks: make(chan chunk, maxQueuedChunkCount), window: semaphore.NewWeighted(windowSize)}
+		go f.readChunks(ctx)
+		flows.Go(func() {
+			if wasReset := f.deliverChunks(ctx, timer); wasReset {
+				_ = destination.SetLinger(0)
+				_ = destination.Close()
+				cancel()
+			}
+		})
+	}
+	startFlow(r.forward, forwardTimer, client, server)
+	startFlow(r.backward, backwardTimer, server, client)
+	flows.Wait()
+}
+
+func (f *flow) readChunks(ctx context.Context) {
+	buffer := make([]byte, maxChunkSize)
+	for {
+		byteCount, end := f.source.Read(buffer[:f.direction.getChunkSize()])
+		if f.window.Acquire(ctx, int64(byteCount)) != nil || f.relay.path.waitUntilConnected(ctx) != nil {
+			return
+		}
+		departure, arrival := f.direction.scheduleBytes(byteCount)
+		select {
+		case f.chunks <- chunk{payload: bytes.Clone(buffer[:byteCount]), end: end, arrival: arrival}:
+		case <-ctx.Done():
+			return
+		}
+		if end != nil {
+			return
+		}
+		time.Sleep(time.Until(departure) - maxReadAhead)
+	}
+}
+
+// deliverChunks returns when the flow has ended, and reports whether the source reset it. If the
+// destination has gone, the opposite flow carries that to the source, after the data in flight.
+func (f *flow) deliverChunks(ctx context.Context, timer *preciseTimer) (wasReset bool) {
+	for {
+		var next chunk
+		select {
+		case next = <-f.chunks:
+		case <-ctx.Done():
+			return false
+		}
+		if timer.sleepUntil(next.arrival) != nil || f.relay.path.waitUntilConnected(ctx) != nil {
+			return false
+		}
+		if errors.Is(next.end, io.EOF) {
+			_ = f.destination.CloseWrite()
+			return false
+		}
+		if next.end != nil {
+			return true
+		}
+		f.relay.sentBytes[f.direction.senderIndex].Add(uint64(len(next.payload)))
+		if _, err := f.destination.Write(next.payload); err != nil {
+			return false
+		}
+		f.window.Release(int64(len(next.payload)))
+	}
+}

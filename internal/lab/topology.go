@@ -1,0 +1,223 @@
+package lab
+
+import (
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/lab/estate"
+	"siteshift.example/siteshift/internal/lab/linkemulator"
+)
+
+const (
+	controlCount = 3
+	agentCount   = 3
+	proxyCount   = 2
+	analysisSoak = 2 * time.Second
+)
+
+// The last octets of the lab's addresses. A site's nodes are numbered from its first host.
+const (
+	collectorHost  = 2
+	firstLinkHost  = 3
+	firstNorthHost = 10
+	firstRidgeHost = 110
+)
+
+// The ports. Each node has its own address, so nodes of one role use the same ports.
+const (
+	apiPort = 21000 + iota
+	peerPort
+	gatePort
+	replicationPort
+	ingressPort
+	egressPort
+	servicePort
+	collectorPort
+
+	firstResourcePort = 22000
+	firstLinkPort     = 23000
+)
+
+// applicationName names the application's role and database in every PostgreSQL.
+const applicationName = "shop"
+
+var postgresSettings = map[string]string{"shared_buffers": "32MB", "max_connections": "300", "wal_keep_size": "512MB"}
+
+// topologyBuilder derives the inventory, and fills in the lab's processes and link routes.
+type topologyBuilder struct {
+	*Lab
+	inventory inventory.Inventory
+	tools     serverTools
+	paths     []linkemulator.Path
+	nextHosts map[domain.Site]int
+}
+
+// serverTools locates the server executables.
+type serverTools struct{ postgresBinDirectory, redisServerPath string }
+
+func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.Inventory {
+	b := &topologyBuilder{
+		Lab: l, tools: tools, paths: []linkemulator.Path{linkemulator.PathPrimary},
+		nextHosts: map[domain.Site]int{North: firstNorthHost, Ridge: firstRidgeHost},
+		inventory: inventory.Inventory{
+			FormatVersion: inventory.FormatVersion, SourceSite: North, TargetSite: Ridge, SecretFile: l.getPath(secretFile),
+			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak},
+		},
+	}
+	if hasBackupPath {
+		b.paths = append(b.paths, linkemulator.PathBackup)
+	}
+	b.addSupportProcess(RoleLink, l.state.Loopback.GetClaimAddress())
+	for _, site := range sites {
+		for number := 1; number <= controlCount; number++ {
+			b.addControl(site, number)
+		}
+		for number := 1; number <= agentCount; number++ {
+			b.addAgent(site, number)
+		}
+		for number := 1; number <= proxyCount; number++ {
+			b.addProxy(site, number)
+		}
+	}
+	if l.state.Size == SizeSmall {
+		b.addSupportProcess(RoleCollector, l.state.Loopback.GetAddress(collectorHost, collectorPort))
+		b.inventory.Ingress = inventory.Ingress{SessionHeader: estate.SessionHeader, Routes: estate.GetIngressRoutes()}
+		b.inventory.Planning = inventory.Planning{Routes: []inventory.RouteBudget{{Operation: "POST /checkout", Critical: true}}}
+		for index, service := range estate.ListServices() {
+			b.addService(service, index%proxyCount)
+		}
+	}
+	return &b.inventory
+}
+
+func listResources(size Size) []inventory.Resource {
+	databases, caches := []string{estate.OrdersDatabase, estate.PaymentsDatabase}, []string{estate.CatalogCache}
+	if size == SizeSmall {
+		databases, caches = nil, estate.ListCaches()
+		for _, database := range estate.ListDatabases() {
+			databases = append(databases, database.Name)
+		}
+	}
+	var resources []inventory.Resource
+	for _, name := range databases {
+		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindPostgres, Settings: postgresSettings})
+	}
+	for _, name := range caches {
+		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindRedis, Cache: true})
+	}
+	return resources
+}
+
+// allocateHost returns a function that maps a port to its address on a new host at site.
+func (b *topologyBuilder) allocateHost(site domain.Site) func(port int) string {
+	host := b.nextHosts[site]
+	b.nextHosts[site]++
+	return func(port int) string { return b.state.Loopback.GetAddress(host, port) }
+}
+
+// addEndpoint routes the other site to address through the link emulator.
+func (b *topologyBuilder) addEndpoint(node inventory.Node, listenerName, address string) inventory.Endpoint {
+	endpoint := inventory.Endpoint{Address: address}
+	for index, path := range b.paths {
+		remoteAddress := b.state.Loopback.GetAddress(firstLinkHost+index, firstLinkPort+len(b.state.Link.Routes))
+		endpoint.RemoteAddresses = append(endpoint.RemoteAddresses, remoteAddress)
+		b.state.Link.Routes = append(b.state.Link.Routes, linkemulator.Route{
+			Name: node.Name + "/" + listenerName, Path: path, ClientSite: b.inventory.GetOtherSite(node.Site),
+			ListenAddress: remoteAddress, ServerAddress: address,
+		})
+	}
+	return endpoint
+}
+
+func (b *topologyBuilder) addSupportProcess(role Role, address string) {
+	b.state.Processes = append(b.state.Processes, processSpec{
+		Name: string(role), Role: role, Address: address, Arguments: []string{"lab", "serve-" + string(role), "--directory", b.directory},
+	})
+}
+
+// addNode completes spec, which has a role and a site, and adds it.
+func (b *topologyBuilder) addNode(spec processSpec, number int) inventory.Node {
+	spec.Name = fmt.Sprintf("%s-%s-%d", spec.Site, spec.Role, number)
+	spec.DataDirectory = b.getPath(disksEntry, spec.Name)
+	spec.Arguments = []string{"serve", string(spec.Role), "--inventory", b.GetInventoryPath(), "--name", spec.Name}
+	b.state.Processes = append(b.state.Processes, spec)
+	return inventory.Node{Name: spec.Name, Site: spec.Site, StateDirectory: spec.DataDirectory}
+}
+
+func (b *topologyBuilder) addControl(site domain.Site, number int) {
+	getAddress := b.allocateHost(site)
+	node := b.addNode(processSpec{Role: RoleControl, Site: site, Address: getAddress(apiPort)}, number)
+	b.inventory.Controls = append(b.inventory.Controls, inventory.Control{
+		Node: node, API: b.addEndpoint(node, "api", getAddress(apiPort)), PeerAddress: getAddress(peerPort),
+	})
+}
+
+func (b *topologyBuilder) addAgent(site domain.Site, number int) {
+	getAddress := b.allocateHost(site)
+	node := b.addNode(processSpec{Role: RoleAgent, Site: site, Address: getAddress(apiPort)}, number)
+	b.inventory.Agents = append(b.inventory.Agents, inventory.Agent{
+		Node:                 node,
+		API:                  b.addEndpoint(node, "api", getAddress(apiPort)),
+		Gate:                 b.addEndpoint(node, "gate", getAddress(gatePort)),
+		Replication:          b.addEndpoint(node, "replication", getAddress(replicationPort)),
+		SocketDirectory:      filepath.Join(b.getSocketDirectory(), node.Name),
+		PostgresBinDirectory: b.tools.postgresBinDirectory,
+		RedisServerPath:      b.tools.redisServerPath,
+	})
+	for index := range b.inventory.Resources {
+		resource := &b.inventory.Resources[index]
+		name := fmt.Sprintf("%s-%s-%d", site, resource.Name, number)
+		replica := inventory.Replica{Agent: node.Name, Address: getAddress(firstResourcePort + index), DataDirectory: b.getPath(disksEntry, name)}
+		resource.Replicas = append(resource.Replicas, replica)
+		b.state.Processes = append(b.state.Processes, processSpec{
+			Name: name, Role: Role(resource.Kind), Site: site, Resource: resource.Name, Agent: node.Name,
+			Address: replica.Address, DataDirectory: replica.DataDirectory,
+		})
+	}
+}
+
+func (b *topologyBuilder) addProxy(site domain.Site, number int) {
+	getAddress := b.allocateHost(site)
+	addresses, urls := map[string]string{}, map[string]string{}
+	for index, resource := range b.inventory.Resources {
+		addresses[resource.Name] = getAddress(firstResourcePort + index)
+		urls[resource.Name] = b.formatURL(Role(resource.Kind), applicationName, addresses[resource.Name])
+	}
+	node := b.addNode(processSpec{Role: RoleProxy, Site: site, Address: getAddress(ingressPort), IngressURL: "http://" + getAddress(ingressPort), URLs: urls}, number)
+	b.inventory.Proxies = append(b.inventory.Proxies, inventory.Proxy{
+		Node: node, IngressAddress: getAddress(ingressPort), EgressAddress: getAddress(egressPort),
+		Peer: b.addEndpoint(node, "peer", getAddress(peerPort)), ResourceAddresses: addresses,
+	})
+}
+
+// addService adds one instance at each site, which uses the site's proxy at proxyIndex.
+func (b *topologyBuilder) addService(service estate.Service, proxyIndex int) {
+	instances := map[domain.Site][]string{}
+	for siteIndex, site := range sites {
+		index := siteIndex*proxyCount + proxyIndex
+		config := estate.Config{
+			Service: service.Name, Site: string(site), ListenAddress: b.allocateHost(site)(servicePort),
+			ProxyURL:     "http://" + b.inventory.Proxies[index].EgressAddress,
+			OTLPEndpoint: "http://" + b.listSpecs(RoleCollector)[0].Address,
+			StoreURLs:    b.listSpecs(RoleProxy)[index].URLs,
+		}
+		instances[site] = []string{config.ListenAddress}
+		b.state.Processes = append(b.state.Processes, processSpec{
+			Name: fmt.Sprintf("%s-%s", site, service.Name), Role: RoleService, Site: site, Address: config.ListenAddress,
+			Arguments: []string{"lab", "service"}, Environment: config.BuildEnvironment(),
+		})
+	}
+	b.inventory.Services = append(b.inventory.Services, inventory.Service{Name: service.Name, Instances: instances, RunsAtBothSites: service.RunsAtBothSites})
+}
+
+// formatURL returns the URL of a server with role, or of a proxy's listener for it.
+func (l *Lab) formatURL(role Role, user, address string) string {
+	if role == RoleRedis {
+		return "redis://" + address
+	}
+	return (&url.URL{Scheme: "postgres", User: url.UserPassword(user, l.state.Password), Host: address, Path: applicationName, RawQuery: "sslmode=disable"}).String()
+}

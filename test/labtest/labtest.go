@@ -1,0 +1,230 @@
+// Package labtest starts labs for tests and runs the siteshift command line against them. A package
+// that uses it declares: func TestMain(m *testing.M) { labtest.RunTests(m) }.
+package labtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab"
+)
+
+const (
+	// Timeout bounds one command or one wait. It allows for a loaded machine with two cores.
+	Timeout      = 5 * time.Minute
+	waitTimeout  = 90 * time.Second
+	pollInterval = 20 * time.Millisecond
+)
+
+var buildDirectory string
+
+var buildExecutable = sync.OnceValues(func() (string, error) {
+	if buildDirectory == "" {
+		return "", errors.New("TestMain must call labtest.RunTests")
+	}
+	path := filepath.Join(buildDirectory, "siteshift")
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "siteshift.example/siteshift/cmd/siteshift")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w: %s", err, output)
+	}
+	return path, nil
+})
+
+// RunTests runs a package's tests, and removes the executable that they built.
+func RunTests(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "siteshift-build-"); err == nil {
+		defer os.RemoveAll(buildDirectory)
+		err = os.Chmod(buildDirectory, 0o755)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// GetExecutable returns the path of siteshift, which it builds once for each package.
+func GetExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildExecutable()
+	require.NoError(t, err)
+	return path
+}
+
+// Lab is a running lab that ends with its test.
+type Lab struct{ *lab.Lab }
+
+// StartLab waits for a free slot and starts a lab. It sets options.Directory, and defaults
+// options.Executable to GetExecutable. A test that needs two labs uses AcquireSlot and CreateDirectory.
+func StartLab(t testing.TB, options lab.Options) *Lab {
+	t.Helper()
+	if options.Executable == "" {
+		options.Executable = GetExecutable(t)
+	}
+	AcquireSlot(t)
+	options.Directory, options.ReportProgress = CreateDirectory(t), t.Logf
+	started, err := lab.Up(t.Context(), options)
+	require.NoError(t, err)
+	return &Lab{started}
+}
+
+// CreateDirectory returns an empty directory for a lab. When the test ends, the lab in it is taken
+// down and the directory is removed, except for the logs of a failed test.
+func CreateDirectory(t testing.TB) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "siteshift-lab-")
+	require.NoError(t, err)
+	stopWatchdog := startWatchdog(t, directory)
+	t.Cleanup(func() {
+		require.NoError(t, stopWatchdog())
+		if t.Failed() {
+			t.Logf("the lab's logs are in %s", filepath.Join(directory, "logs"))
+			directory = filepath.Join(directory, "disks")
+		}
+		require.NoError(t, os.RemoveAll(directory))
+	})
+	return directory
+}
+
+// startWatchdog starts a process that takes the lab down when its standard input closes, which also
+// happens if the test binary panics, times out or is interrupted.
+func startWatchdog(t testing.TB, directory string) (stop func() error) {
+	t.Helper()
+	command := exec.Command("/bin/sh", "-c", `trap '' INT TERM HUP PIPE; read -r line; test ! -e "$1/lab.json" || exec "$0" lab down --directory "$1"`, GetExecutable(t), directory)
+	var output bytes.Buffer
+	command.Stderr = &output
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	return func() error {
+		if err := errors.Join(input.Close(), command.Wait()); err != nil {
+			return fmt.Errorf("lab down: %w: %s", err, &output)
+		}
+		return nil
+	}
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	ExitCode       int
+	Stdout, Stderr string
+}
+
+// DecodeJSON decodes Stdout, which must be exactly one JSON document, into destination.
+func (r Result) DecodeJSON(t testing.TB, destination any) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(r.Stdout), destination), "stdout: %s\nstderr: %s", r.Stdout, r.Stderr)
+}
+
+// RequireExitCode fails the test unless the exit code is one of expected, and returns r.
+func (r Result) RequireExitCode(t testing.TB, expected ...int) Result {
+	t.Helper()
+	require.Contains(t, expected, r.ExitCode, "exit code\nstdout: %s\nstderr: %s", r.Stdout, r.Stderr)
+	return r
+}
+
+// RunCommand runs siteshift without a client configuration.
+func RunCommand(t testing.TB, arguments ...string) Result {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, GetExecutable(t), arguments...)
+	command.Env = append(os.Environ(), "SITESHIFT_CONFIG=")
+	return captureResult(command)
+}
+
+// RunCommand runs siteshift against the lab. It never fails the test, so any goroutine may call it.
+func (l *Lab) RunCommand(t testing.TB, arguments ...string) Result {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	return captureResult(l.BuildCommand(ctx, arguments...))
+}
+
+// MustRunCommand is RunCommand that requires exit code 0.
+func (l *Lab) MustRunCommand(t testing.TB, arguments ...string) Result {
+	t.Helper()
+	return l.RunCommand(t, arguments...).RequireExitCode(t, 0)
+}
+
+// captureResult reports exit code -1 for a command that did not start or was killed.
+func captureResult(command *exec.Cmd) Result {
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); command.ProcessState.ExitCode() < 0 {
+		fmt.Fprintln(&stderr, err)
+	}
+	return Result{ExitCode: command.ProcessState.ExitCode(), Stdout: stdout.String(), Stderr: stderr.String()}
+}
+
+// MustGetStatus returns the lab's status.
+func (l *Lab) MustGetStatus(t testing.TB) *lab.Status {
+	t.Helper()
+	status, err := l.GetStatus(t.Context())
+	require.NoError(t, err)
+	return status
+}
+
+// GetProcess returns the process called name.
+func (l *Lab) GetProcess(t testing.TB, name string) lab.Process {
+	t.Helper()
+	process, found := l.MustGetStatus(t).FindProcess(name)
+	require.True(t, found, "process %s", name)
+	return process
+}
+
+// WaitForPrimary returns the writable server of resource, once there is one.
+func (l *Lab) WaitForPrimary(t testing.TB, resource string) (primary lab.Process) {
+	t.Helper()
+	WaitUntil(t, func() error {
+		var found bool
+		if primary, found = l.MustGetStatus(t).FindPrimary(resource); !found {
+			return fmt.Errorf("%s has no primary", resource)
+		}
+		return nil
+	})
+	return primary
+}
+
+// RequireHealthy waits until every resource has one primary and only healthy replicas.
+func (l *Lab) RequireHealthy(t testing.TB) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, l.WaitUntilHealthy(ctx))
+}
+
+// WaitUntil calls check on the test's goroutine until it returns nil.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(waitTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("the condition did not hold within %s: %v", waitTimeout, err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// ConnectPostgres opens a connection that is closed when the test ends.
+func ConnectPostgres(t testing.TB, url string) *pgx.Conn {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	connection, err := pgx.Connect(ctx, url)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.PgConn().Conn().Close() })
+	return connection
+}

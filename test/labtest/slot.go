@@ -1,0 +1,37 @@
+package labtest
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const coresPerSlot = 6
+
+// AcquireSlot waits until this test may run labs, and holds the slot until the test ends. The slots
+// are file locks, so they limit all of a user's test processes together.
+func AcquireSlot(t testing.TB) {
+	t.Helper()
+	directory := filepath.Join(os.TempDir(), fmt.Sprintf("siteshift-lab-slots-%d", os.Geteuid()))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	slotCount := max(1, runtime.NumCPU()/coresPerSlot)
+	for {
+		for index := range slotCount {
+			lock, err := os.OpenFile(filepath.Join(directory, fmt.Sprint(index)), os.O_RDONLY|os.O_CREATE, 0o600)
+			require.NoError(t, err)
+			if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+				t.Cleanup(func() { _ = lock.Close() })
+				return
+			}
+			require.ErrorIs(t, errors.Join(err, lock.Close()), unix.EWOULDBLOCK)
+		}
+		time.Sleep(5 * pollInterval)
+	}
+}
