@@ -2,7 +2,9 @@ package inventory
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -11,17 +13,33 @@ import (
 	"siteshift.example/siteshift/internal/link"
 )
 
+const maxYAMLFileSize = 16 << 20
+
 // DecodeYAMLFile decodes the file at path into destination. An unknown key is an error that names
 // the file, the line and the key.
 func DecodeYAMLFile(path string, destination any) error {
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxYAMLFileSize+1))
+	if err != nil {
+		return err
+	}
+	if len(content) > maxYAMLFileSize {
+		return fmt.Errorf("%s: the file exceeds the limit of %d bytes", path, maxYAMLFileSize)
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(destination); err != nil {
+	if err := decoder.Decode(destination); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: the file has no YAML document", path)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	var extra any
+	if err := decoder.Decode(&extra); extra != nil || err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: the file has more than one YAML document", path)
 	}
 	return nil
 }
@@ -42,10 +60,14 @@ func Load(path string) (*Inventory, error) {
 	return inv, nil
 }
 
-// LoadDeployment reads the inventory at path and the cluster secret that it names.
+// LoadDeployment reads the inventory at path and the cluster secret that it names. It rejects a
+// deployment that cannot work, and names the field of each problem.
 func LoadDeployment(path string) (*Inventory, link.Secret, error) {
 	inv, err := Load(path)
 	if err != nil {
+		return nil, "", err
+	}
+	if err := validateDeployment(inv, path); err != nil {
 		return nil, "", err
 	}
 	secret, err := link.ReadSecret(inv.SecretFile)

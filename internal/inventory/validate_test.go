@@ -1,0 +1,106 @@
+package inventory
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func readExample(t *testing.T) string {
+	content, err := os.ReadFile("../../docs/examples/inventory.yaml")
+	require.NoError(t, err)
+	return string(content)
+}
+
+// writeDeployment writes content and a secret into directory, and returns the inventory's path.
+func writeDeployment(t *testing.T, directory, content string) string {
+	path := filepath.Join(directory, "inventory.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "secret"), []byte("\uFEFF0123456789abcdef\r\n"), 0o600))
+	return path
+}
+
+func TestByteOrderMarkAndLineEndingsDoNotChangeTheDeployment(t *testing.T) {
+	example, directory := readExample(t), t.TempDir()
+	expected, secret, err := LoadDeployment(writeDeployment(t, directory, example))
+	require.NoError(t, err)
+	require.Equal(t, "0123456789abcdef", string(secret))
+	require.Len(t, expected.Resources, 2)
+	withCRLF := strings.ReplaceAll(example, "\n", "\r\n")
+	for _, content := range []string{"\uFEFF" + example, withCRLF, "\uFEFF" + withCRLF, "\n\n---\n" + example + "\n---\n"} {
+		actual, _, err := LoadDeployment(writeDeployment(t, directory, content))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
+	// Each case replaces the first occurrence of a text in the example.
+	for name, test := range map[string]struct{ original, replacement, expected string }{
+		"unknown key":                  {"secret_file:", "secrets_file:", "line 4: field secrets_file not found"},
+		"newer format":                 {"format_version: 1", "format_version: 2", "format_version is 2"},
+		"second document":              {"ingress:", "---\ningress:", "more than one YAML document"},
+		"missing secret file":          {"secret_file: secret", "", "secret_file: is missing"},
+		"one site":                     {"target_site: ridge", "target_site: north", `target_site: is "north", which source_site already uses`},
+		"unknown site":                 {"site: north,", "site: North,", `controls[0].site: names the site "North", expected "north" or "ridge"`},
+		"four control nodes":           {"site: ridge,", "site: north,", `controls: site "north" has 4 control nodes, expected 3 or 5`},
+		"node name in another case":    {"name: north-proxy-1", "name: North-Data-1", `proxies[0].name: is "North-Data-1", which agents[0].name already uses`},
+		"name with a path":             {"name: orders", "name: ../orders", `resources[0].name: is "../orders", expected 1 to 63 letters`},
+		"name with a quote":            {"name: north-data-1", `name: "a'b"`, `agents[0].name: is "a'b"`},
+		"name over 63 bytes":           {"name: north-data-1", "name: " + strings.Repeat("a", 64), "agents[0].name: is"},
+		"missing address":              {`, peer_address: "10.1.0.1:7401"`, "", "controls[0].peer_address: is missing"},
+		"address without a port":       {"10.1.1.1:7411", "10.1.1.1", `agents[0].gate.address: is "10.1.1.1", expected host:port`},
+		"port out of range":            {"10.1.2.1:9000", "10.1.2.1:90000", "services[0].instances.north[0]: is"},
+		"URL as an address":            {"10.1.1.1:7411", "http://host:7411", "agents[0].gate.address: is"},
+		"wildcard endpoint":            {"10.1.1.1:7410", "0.0.0.0:7410", "expected a host that other nodes can connect to"},
+		"address twice at a site":      {"10.1.1.2:7411", "10.1.1.1:7411", `agents[1].gate.address: is "10.1.1.1:7411", which agents[0].gate.address already uses`},
+		"address at both sites":        {"10.2.0.1:7400", "10.1.0.1:7400", "controls[3].api.address: is"},
+		"remote address in use":        {"192.0.2.1:7421", "10.2.0.1:7400", "proxies[0].peer.remote_addresses[1]: is"},
+		"loopback port twice":          {"127.0.0.1:6379", "127.0.0.1:5432", "resources[1].replicas[0].address: is"},
+		"listener on a dialed address": {"127.0.0.1:7420", "10.1.2.1:7421", "proxies[0].egress_address: is"},
+		"unknown agent":                {"agent: north-data-2", "agent: north-data-9", `resources[0].replicas[1].agent: is "north-data-9", which is not in agents`},
+		"two replicas on one agent":    {"agent: north-data-2", "agent: north-data-1", "which resources[0].replicas[0].agent already uses"},
+		"two replicas at a site":       {"- {agent: ridge-data-3", "#", `resources[0].replicas: "orders" has 2 replicas at site "ridge", expected 3`},
+		"relative data directory":      {"/var/lib/postgresql/orders", "orders", `resources[0].replicas[0].data_directory: is "orders", expected an absolute path`},
+		"shared data directory":        {"/var/lib/redis/sessions", "/var/lib/postgresql/orders/", "resources[1].replicas[0].data_directory: is"},
+		"missing state directory":      {"state_directory: /var/lib/siteshift, ", "", "controls[0].state_directory: is missing"},
+		"unknown kind":                 {"kind: postgres", "kind: mysql", `resources[0].kind: is "mysql"`},
+		"Redis that is not a cache":    {"cache: true", "", `resources[1].cache: must be true for Redis "sessions"`},
+		"PostgreSQL as a cache":        {"kind: redis", "kind: postgres", "resources[1].cache: applies only to a Redis"},
+		"graph node of two owners":     {"invoices", "checkout", `services[0].name: is "checkout", which resources[0].graph_nodes[1] already uses`},
+		"setting with a line break":    {`"500"`, `"500\nfsync = off"`, "resources[0].settings.max_connections: is"},
+		"listener of unknown resource": {"{orders:", "{order:", `proxies[0].resource_addresses: names "order"`},
+		"instances at an unknown site": {"{north: [", "{south: [", `services[0].instances: names the site "south"`},
+		"route to an unknown service":  {"/: checkout", "/: cart", `ingress.routes: sends "/" to "cart", which is not in services`},
+		"route without a slash":        {"/: checkout", "api: checkout", `ingress.routes: has the prefix "api"`},
+		"invalid session header":       {"ingress:", "ingress:\n  session_header: a b", `ingress.session_header: is "a b"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			example := readExample(t)
+			require.Contains(t, example, test.original)
+			path := writeDeployment(t, t.TempDir(), strings.Replace(example, test.original, test.replacement, 1))
+			_, _, err := LoadDeployment(path)
+			require.ErrorContains(t, err, test.expected)
+			require.ErrorContains(t, err, path+": ")
+		})
+	}
+}
+
+func TestValidationErrorIsLimitedInLength(t *testing.T) {
+	_, _, err := LoadDeployment(writeDeployment(t, t.TempDir(), strings.ReplaceAll(readExample(t), ":74", "/74")))
+	require.ErrorContains(t, err, "more problems")
+	require.Len(t, strings.Split(err.Error(), "\n"), maxReportedProblems+1)
+}
+
+func TestOversizedFileIsRefused(t *testing.T) {
+	_, err := Load(writeDeployment(t, t.TempDir(), strings.Repeat("#", maxYAMLFileSize+1)))
+	require.ErrorContains(t, err, "exceeds the limit")
+}
+
+func TestEmptyFileIsNamedAsTheCause(t *testing.T) {
+	_, err := Load(writeDeployment(t, t.TempDir(), "# nothing yet\n"))
+	require.ErrorContains(t, err, "has no YAML document")
+}
