@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +18,11 @@ import (
 	"siteshift.example/siteshift/internal/snapshot"
 )
 
-const reportTimeout = time.Second
+const (
+	reportTimeout = time.Second
+	// firstSnapshotTimeout limits how long a proxy with no saved snapshot delays the calls it steers.
+	firstSnapshotTimeout = 2 * time.Second
+)
 
 // follower applies, saves and acknowledges the snapshots of the proxy's site.
 type follower struct {
@@ -31,10 +35,10 @@ type follower struct {
 
 	// applied is the snapshot in effect. Only applySnapshot's caller may use it.
 	applied api.Snapshot
-	// hasSnapshot is closed once a saved or received snapshot is in effect.
-	hasSnapshot   chan struct{}
-	firstSnapshot sync.Once
-	latest        atomic.Pointer[receivedSnapshot]
+	// startup ends with the first snapshot, saved or received, or after firstSnapshotTimeout.
+	startup    context.Context
+	endStartup context.CancelFunc
+	latest     atomic.Pointer[receivedSnapshot]
 	// latestChanged wakes acknowledgeSnapshots, so that a slow disk never delays a route.
 	latestChanged chan struct{}
 }
@@ -53,9 +57,9 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, secret link.Sec
 		client:           api.NewClient(secret),
 		table:            table,
 		httpProxy:        httpProxy,
-		hasSnapshot:      make(chan struct{}),
 		latestChanged:    make(chan struct{}, 1),
 	}
+	f.startup, f.endStartup = context.WithTimeout(context.Background(), firstSnapshotTimeout)
 	saved, err := loadSnapshot(f.snapshotPath)
 	if err == nil {
 		f.applySnapshot(saved)
@@ -73,7 +77,17 @@ func (f *follower) applySnapshot(current api.Snapshot) {
 	}
 	f.applied = current
 	f.httpProxy.Update(current)
-	f.firstSnapshot.Do(func() { close(f.hasSnapshot) })
+	f.endStartup()
+}
+
+// awaitFirstSnapshot delays handler, so that a new proxy does not send moved batches to the source.
+func (f *follower) awaitFirstSnapshot(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if f.startup.Err() == nil {
+			<-f.startup.Done()
+		}
+		handler(writer, request)
+	}
 }
 
 func (f *follower) watchSnapshots(ctx context.Context) {

@@ -21,12 +21,8 @@ import (
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
-const (
-	// firstSnapshotTimeout limits how long a proxy with no saved snapshot delays accepting connections.
-	firstSnapshotTimeout = 2 * time.Second
-	// stageDrainTimeout limits the drain of each stage.
-	stageDrainTimeout = 10 * time.Second
-)
+// stageDrainTimeout limits the drain of each stage.
+const stageDrainTimeout = 10 * time.Second
 
 // The drain stages, in order. A request from outside makes calls to services, and those make
 // transactions, so each stage stays open until the one before it has finished.
@@ -57,7 +53,9 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	table := routing.NewTable(inv, node.Site)
 	httpProxy := httpproxy.New(inv, node, table, secret)
 	defer httpProxy.Close()
-	endpoints := listEndpoints(node, httpProxy)
+	follower := newFollower(inv, node, secret, table, httpProxy)
+	defer follower.client.Close()
+	endpoints := listHTTPEndpoints(node, httpProxy, follower)
 	listeners, err := openListeners(node.StateDirectory, endpoints)
 	if err != nil {
 		return err
@@ -71,24 +69,16 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	defer stopWatching()
 	ctx, stopServing := context.WithCancel(ctx)
 	defer stopServing()
-	follower := newFollower(inv, node, secret, table, httpProxy)
-	defer follower.client.Close()
 	background.Go(func() { follower.watchSnapshots(watchCtx) })
 	background.Go(func() { httpProxy.MonitorPeers(watchCtx) })
 	background.Go(func() { follower.acknowledgeSnapshots(ctx) })
 	background.Go(func() { listeners.serveHandover(watchCtx) })
 
-	select {
-	case <-follower.hasSnapshot:
-	case <-ctx.Done():
-	case <-time.After(firstSnapshotTimeout):
-		slog.Warn("no snapshot is saved and no control node has sent one; routing to the source site")
-	}
 	slog.Info("proxy is serving", "name", name, "site", node.Site)
 	return serveEndpoints(ctx, endpoints, listeners)
 }
 
-func listEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy) []endpoint {
+func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, follower *follower) []endpoint {
 	var endpoints []endpoint
 	addHTTPEndpoint := func(address string, stage int, handler http.HandlerFunc) {
 		if address != "" {
@@ -97,9 +87,9 @@ func listEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy) []endpoint 
 			}})
 		}
 	}
-	addHTTPEndpoint(node.IngressAddress, stageInbound, httpProxy.ServeIngress)
+	addHTTPEndpoint(node.IngressAddress, stageInbound, follower.awaitFirstSnapshot(httpProxy.ServeIngress))
 	addHTTPEndpoint(node.Peer.Address, stageInbound, httpProxy.ServePeer)
-	addHTTPEndpoint(node.EgressAddress, stageEgress, httpProxy.ServeEgress)
+	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.awaitFirstSnapshot(httpProxy.ServeEgress))
 	return endpoints
 }
 
