@@ -19,15 +19,15 @@ const (
 )
 
 var (
-	bandwidthPattern = regexp.MustCompile(`^([0-9.]+) ?([kmg]?)(?:bit|bit/s|bps)$`)
+	bandwidthPattern = regexp.MustCompile(`^([0-9.]+) ?(?i:([kmg]?))(?:(?i:bit|bit/s)|bps)$`)
 	bandwidthUnits   = map[string]Bandwidth{"": 1, "k": Kbit, "m": Mbit, "g": Gbit}
 )
 
 // Set parses text such as 1Gbit or 2.5mbit.
 func (b *Bandwidth) Set(text string) error {
-	if match := bandwidthPattern.FindStringSubmatch(strings.ToLower(text)); match != nil {
+	if match := bandwidthPattern.FindStringSubmatch(text); match != nil {
 		number, err := strconv.ParseFloat(match[1], 64)
-		if rate := number * float64(bandwidthUnits[match[2]]); err == nil && rate >= float64(Kbit) && rate <= float64(1000*Gbit) {
+		if rate := number * float64(bandwidthUnits[strings.ToLower(match[2])]); err == nil && rate >= float64(Kbit) && rate <= float64(1000*Gbit) {
 			*b = Bandwidth(rate)
 			return nil
 		}

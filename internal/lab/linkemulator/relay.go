@@ -20,7 +20,10 @@ type relay struct {
 
 // openRelay opens the route's sockets, which are closed when ctx ends.
 func (e *emulator) openRelay(ctx context.Context, route Route) (*relay, error) {
-	listener, err := net.Listen("tcp", route.ListenAddress)
+	// Multipath TCP, the default for listeners, does not support the filter of setPacketsDropped.
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", route.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
