@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 )
 
 const (
@@ -130,25 +131,27 @@ func (a *assembler) assembleTrace() {
 		}
 	}
 	for _, root := range roots {
-		a.assembleTree(root, false)
+		a.assembleTree(root, originClient)
 	}
 	for index := range a.spans {
 		if !a.visited[index] {
 			a.anomalies["spans in a parent cycle or nested too deeply (treated as roots)"]++
-			a.assembleTree(index, false)
+			a.assembleTree(index, originClient)
 		}
 	}
 }
 
 // assembleTree records the tree below span root as one request of its route.
-func (a *assembler) assembleTree(root int, isBackground bool) {
+func (a *assembler) assembleTree(root int, source origin) {
 	current := &a.spans[root]
-	if current.Kind == spanConsumer && current.Peer != 0 && !isBackground {
-		a.getEdge(current.Peer, current.Service).CallCount++
+	if current.Kind == spanConsumer && source == originClient {
+		if source = originBackground; current.Peer != 0 {
+			a.getEdge(current.Peer, current.Service).CallCount++
+		}
 	}
 	calls := flattenCalls(nil, a.assembleCall(root))
 	a.treeCount++
-	key := routeKey{current.Service, current.Operation, isBackground || current.Kind == spanConsumer}
+	key := routeKey{current.Service, current.Operation, source}
 	a.sampler.addTree(key, current.TraceID*(2*a.treeCount-1), max(1, a.adjustedCount), calls)
 }
 
@@ -216,25 +219,22 @@ func (a *assembler) addConsumer(caller *draftCall, parent *record, consumer int)
 	} else if service != caller.Node {
 		caller.children = append(caller.children, draftCall{Call: Call{Node: service, Asynchronous: true}})
 	}
-	a.assembleTree(consumer, true)
+	a.assembleTree(consumer, originBackground)
 }
 
 // addRemoteCall appends the call that span child serves in another service than span parent.
 func (a *assembler) addRemoteCall(caller *draftCall, parent, child int, isDetached bool) {
 	client, server := &a.spans[parent], &a.spans[child]
 	call := draftCall{Call: Call{Node: server.Service}, start: server.Start, end: server.End}
-	peer := a.endpoints.values[server.Peer]
-	switch {
-	case (peer.kind == KindDatabase || peer.kind == KindCache) && peer.host == "" && a.firstChild[child] < 0:
-		// The caller reported a store's span under a service name that stands for the store.
-		peer.name = a.endpoints.values[server.Service].name
-		a.visited[child], call.Node, call.Asynchronous = true, a.internEndpoint(peer), isDetached
+	switch store := a.findPseudoService(child); {
+	case store != 0:
+		a.visited[child], call.Node, call.Asynchronous = true, store, isDetached
 	case client.Kind == spanProducer:
 		a.addConsumer(caller, client, child)
 		return
 	case isDetached || server.FollowsFrom:
 		call.Asynchronous = true
-		a.assembleTree(child, true)
+		a.assembleTree(child, originBackground)
 	default:
 		call = a.assembleCall(child)
 	}
@@ -242,6 +242,23 @@ func (a *assembler) addRemoteCall(caller *draftCall, parent, child int, isDetach
 		call.start, call.end, call.ByteCount = client.Start, client.End, max(call.ByteCount, client.ByteCount)
 	}
 	caller.children = append(caller.children, call)
+}
+
+// findPseudoService returns the store for which the service name of span index stands, or 0. Some
+// callers report a store's spans as client spans of such a service, with no address.
+func (a *assembler) findPseudoService(index int) int32 {
+	peer := a.endpoints.values[a.spans[index].Peer]
+	if a.firstChild[index] >= 0 || peer.host != "" || peer.name != "" || peer.kind == "" || peer.kind == KindQueue {
+		return 0
+	}
+	peer.name = a.endpoints.values[a.spans[index].Service].name
+	if peer.kind == KindService {
+		peer.system, _, _ = strings.Cut(strings.ToLower(peer.name), "-")
+		if peer.kind = knownStores[peer.system].kind; peer.kind == "" {
+			return 0
+		}
+	}
+	return a.internEndpoint(peer)
 }
 
 func (b *Builder) getEdge(from, to int32) *Edge {

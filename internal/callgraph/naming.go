@@ -22,7 +22,7 @@ func (e endpoint) getQualifiedName() string {
 	if location := cmp.Or(e.getAddress(), e.name); location != "" && location != name {
 		name += ":" + location
 	}
-	if e.namespace != "" {
+	if e.namespace != "" && e.namespace != e.name {
 		name += "/" + e.namespace
 	}
 	return name
@@ -40,39 +40,64 @@ func (e endpoint) getShortName() string {
 	return e.getQualifiedName()
 }
 
-// nameEndpoints returns the node of each endpoint in use. The node of an unknown host has no name.
-func (b *Builder) nameEndpoints(knownServices []string) map[int32]Node {
-	nodes := map[int32]Node{}
+// completeStores returns the endpoints in use. A store whose spans lack the address or the namespace
+// is replaced by the store that has both, if only one fits.
+func (b *Builder) completeStores() map[int32]endpoint {
+	used := map[int32]endpoint{}
 	for index := range b.services {
-		nodes[index] = Node{}
+		used[index] = b.endpoints.values[index]
 	}
 	for pair := range b.edges {
-		nodes[pair[0]], nodes[pair[1]] = Node{}, Node{}
+		used[pair[0]], used[pair[1]] = b.endpoints.values[pair[0]], b.endpoints.values[pair[1]]
 	}
+	completions := map[endpoint]map[endpoint]bool{}
+	for index, value := range used {
+		if value.kind != KindService && value.host != "" {
+			value.name = ""
+			used[index] = value
+		}
+		if value.namespace != "" && cmp.Or(value.host, value.name) != "" {
+			withoutNamespace := value
+			withoutNamespace.namespace = ""
+			addToSet(completions, withoutNamespace, value)
+			addToSet(completions, endpoint{kind: value.kind, system: value.system, namespace: value.namespace}, value)
+		}
+	}
+	for index, value := range used {
+		if len(completions[value]) == 1 {
+			used[index] = slices.Collect(maps.Keys(completions[value]))[0]
+		}
+	}
+	return used
+}
+
+func addToSet[K, V comparable](sets map[K]map[V]bool, key K, value V) {
+	if sets[key] == nil {
+		sets[key] = map[V]bool{}
+	}
+	sets[key][value] = true
+}
+
+// nameEndpoints returns the node of each endpoint in use. The node of an unknown host has no name.
+func (b *Builder) nameEndpoints(knownServices []string) map[int32]Node {
+	used, nodes := b.completeStores(), map[int32]Node{}
 	// claims maps a short name to the qualified names that have it, and to "" if a service has it.
 	claims, services := map[string]map[string]bool{}, map[string]string{}
-	addClaim := func(name, claimant string) {
-		if claims[name] == nil {
-			claims[name] = map[string]bool{}
-		}
-		claims[name][claimant] = true
-	}
 	addService := func(name string) {
-		addClaim(name, "")
+		addToSet(claims, name, "")
 		services[strings.ToLower(name)] = max(name, services[strings.ToLower(name)])
 	}
 	for _, name := range knownServices {
 		addService(name)
 	}
-	for index := range nodes {
-		if value := b.endpoints.values[index]; value.kind != KindService {
-			addClaim(value.getShortName(), value.getQualifiedName())
+	for _, value := range used {
+		if value.kind != KindService {
+			addToSet(claims, value.getShortName(), value.getQualifiedName())
 		} else if value.name != "" {
 			addService(value.name)
 		}
 	}
-	for index := range nodes {
-		value := b.endpoints.values[index]
+	for index, value := range used {
 		node := Node{Kind: value.kind, Name: value.getShortName()}
 		if value.kind == KindService {
 			label, _, _ := strings.Cut(value.host, ".")
@@ -116,18 +141,17 @@ func (b *Builder) buildGraph(knownServices []string) *Graph {
 	}
 	graph.Edges = slices.AppendSeq(graph.Edges, maps.Values(edges))
 	slices.SortFunc(graph.Edges, func(x, y Edge) int { return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To)) })
-	for key, sample := range b.sampler.routes {
+	keys := slices.Collect(maps.Keys(b.sampler.routes))
+	slices.SortFunc(keys, func(x, y routeKey) int {
+		return cmp.Or(cmp.Compare(nodeIndexes[x.service], nodeIndexes[y.service]), cmp.Compare(graph.Operations[x.operation], graph.Operations[y.operation]), cmp.Compare(x.origin, y.origin))
+	})
+	for _, key := range keys {
+		sample := b.sampler.routes[key]
 		graph.Routes = append(graph.Routes, Route{
-			Service: nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.isBackground,
+			Service: nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.origin == originBackground,
 			RequestCount: sample.requestCount, Trees: mergeTrees(sample.trees, nodeIndexes),
 		})
 	}
-	slices.SortFunc(graph.Routes, func(x, y Route) int {
-		if x.Service == y.Service && x.Operation == y.Operation && x.Background != y.Background {
-			return map[bool]int{false: -1, true: 1}[x.Background]
-		}
-		return cmp.Or(cmp.Compare(x.Service, y.Service), cmp.Compare(x.Operation, y.Operation))
-	})
 	return graph
 }
 

@@ -14,9 +14,17 @@ const (
 	maxRouteCount = 20_000
 )
 
+// origin says whether a client waits for a request.
+type origin uint8
+
+const (
+	originClient origin = iota
+	originBackground
+)
+
 type routeKey struct {
 	service, operation int32
-	isBackground       bool
+	origin             origin
 }
 
 type sampledTree struct {

@@ -44,6 +44,7 @@ const (
 	attributeSystem
 	attributeNamespace
 	attributeStatement
+	attributeCassandra
 	attributeHost
 	attributePort
 	attributePeerService
@@ -67,7 +68,8 @@ const (
 var attributeKeys = [attributeCount][]string{
 	attributeSystem:           {"db.system.name", "db.system", "db.type"},
 	attributeNamespace:        {"db.namespace", "db.name", "db.instance", "db.redis.database_index", "cassandra.keyspace"},
-	attributeStatement:        {"sql.query", "cassandra.query", "db.query.text", "db.statement"},
+	attributeStatement:        {"sql.query", "db.query.text", "db.statement"},
+	attributeCassandra:        {"cassandra.query", "cassandra.state"},
 	attributeHost:             {"server.address", "net.peer.name", "peer.hostname", "network.peer.address", "net.sock.peer.addr", "net.peer.ip"},
 	attributePort:             {"server.port", "net.peer.port", "peer.port", "network.peer.port"},
 	attributePeerService:      {"service.peer.name", "peer.service"},
@@ -166,7 +168,11 @@ func (s *span) getPeer() endpoint {
 	}
 	host, port := s.getPeerAddress()
 	system, namespace := strings.ToLower(s.values[attributeSystem]), s.values[attributeNamespace]
-	if _, isStore := knownStores[strings.ToLower(peerService)]; system == "" && isStore && s.kind == spanClient {
+	switch _, isStore := knownStores[strings.ToLower(peerService)]; {
+	case system != "" || s.kind != spanClient:
+	case s.values[attributeCassandra] != "":
+		system = "cassandra"
+	case isStore:
 		system = strings.ToLower(peerService)
 	}
 	if system == "postgres" {
@@ -225,9 +231,9 @@ func (s *span) getOperation() string {
 
 var (
 	httpMethodPattern = regexp.MustCompile(`(?i)^(GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS)$`)
-	// idPattern matches a number, a UUID, a long hex string, a token with four digits in a row or
-	// more than 19 characters and a digit, and the parameter syntaxes of common routers.
-	idPattern = regexp.MustCompile(`^(\d+|[[:xdigit:]-]{16,}|[\w-]*\d{4}[\w-]*|:\w+|<.+>|\[.+\]|.+@.+)$`)
+	// idPattern matches a number, a UUID, a long hex string, a token with four digits in a row, a
+	// short prefix and a number, an email address, and the parameter syntaxes of common routers.
+	idPattern = regexp.MustCompile(`^(\d+|[[:xdigit:]-]{16,}|[\w-]*\d{4}[\w-]*|[A-Za-z]+[-_]\d+|:\w+|<.+>|\[.+\]|.+@.+)$`)
 )
 
 // replaceIDs replaces each path segment or word that is an identifier with {id}.

@@ -124,14 +124,14 @@ func (m *Model) extendKeptBatches(kept []domain.Batch, groups *grouping) []domai
 var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9]+`)
 
 // nameBatches appends each set of members to batches, under the name of its main member. That is the
-// service with the largest call tree, which depends on the code and hardly on the traffic mix.
+// service that causes the most calls.
 func (m *Model) nameBatches(batches []domain.Batch, memberSets [][]int32) []domain.Batch {
-	ranks := make([]int32, len(m.nodes))
+	ranks := make([]float64, len(m.nodes))
 	for _, current := range m.routes {
 		for _, tree := range current.trees {
 			for _, call := range tree.Calls {
 				if m.nodes[call.Node].Kind == callgraph.KindService {
-					ranks[call.Node] = max(ranks[call.Node], call.Size)
+					ranks[call.Node] += current.rate * tree.Share * float64(call.Size)
 				}
 			}
 		}
