@@ -90,6 +90,10 @@ func (l *leader) stepRollout(ctx context.Context) error {
 	}
 	l.calls.retainCalls(next.Migration.ListPendingOrders())
 	for _, order := range orders {
+		// After a pause, another leader may have declared the order lost and reassigned its stall budget.
+		if time.Since(order.OrderedAt) > storeTimeout {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, handoffTimeout)
 		l.calls.addCall(order.ID, cancel)
 		l.tasks.Go(func() {

@@ -24,8 +24,6 @@ const (
 	stateKey = "/migration"
 	// peerRecordPrefix starts the key of each mirrored record of the other site.
 	peerRecordPrefix = "/peer-records/"
-	// restoreIDKey holds a new value after each restore from a backup.
-	restoreIDKey = "/restore-id"
 	// storeTimeout limits one read or write. It exceeds the time of an election.
 	storeTimeout = 1500 * time.Millisecond
 )
@@ -119,7 +117,7 @@ func (c *viewCache) applyEntries(revision int64, entries []*mvccpb.KeyValue) err
 // decodeEntry stores entry in the view. sites maps a key prefix to the site whose records it holds.
 func (v *view) decodeEntry(entry *mvccpb.KeyValue, sites map[string]domain.Site) error {
 	switch string(entry.Key) {
-	case restoreIDKey:
+	case store.RestoreIDKey:
 		v.restoreID = string(entry.Value)
 	case stateKey:
 		v.state, v.stateRevision = rollout.SiteState{}, entry.ModRevision

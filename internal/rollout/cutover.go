@@ -135,6 +135,10 @@ func (c *change) stepReturn(operation *Operation) {
 	}
 	switch {
 	case !isRouted || isWaiting:
+	case len(exhausted) > 0 && !operation.IsAbandoned:
+		// An order whose result was lost must not move its resource after the operation has ended.
+		operation.IsAbandoned = true
+		c.raiseGeneration(operation)
 	case len(exhausted) > 0:
 		operation.Result.NextAction = "remove the cause, then run " + describeCommand(c.buildReturnCommand(operation))
 		c.finishOperation(operation, api.CommandIncomplete, "the stall limit allows no further attempt: "+joinNames(exhausted))

@@ -17,11 +17,29 @@ func (c *change) adoptPeerState() {
 	hasLostState := !c.site.IsVerified(c.RestoreID)
 	if peer := c.Peer.Migration; peer.Version.Compare(c.state.Version) > 0 {
 		hasLostState = hasLostState || c.GetHomeSite(*c.state) == c.Site
+		c.keepRollbacksAfterForcedMove(peer)
 		c.base, *c.state = peer, peer.clone()
 	}
 	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
 	if hasLostState && c.isWriter() {
 		c.startEpoch(c.Site)
+	}
+}
+
+// keepRollbacksAfterForcedMove turns the rollbacks that peer lacks into local ones, if the other site
+// has taken the state from this one by force.
+func (c *change) keepRollbacksAfterForcedMove(peer State) {
+	isDeposed := c.isWriter() && slices.ContainsFunc(peer.Operations, func(operation Operation) bool {
+		return operation.Command.Force && c.state.findOperation(operation.Command.ID) == nil
+	})
+	if !isDeposed {
+		return
+	}
+	for _, operation := range c.state.Operations {
+		command := operation.Command
+		if command.Kind == api.CommandRollback && peer.findOperation(command.ID) == nil && c.state.Batches[command.Batch].Weight == *command.Weight {
+			c.storeLocalRollback(command)
+		}
 	}
 }
 
@@ -43,7 +61,7 @@ func (c *change) releaseState(operation *Operation) {
 }
 
 // takeStateByForce makes this site the writer of its own copy. The other site adopts that copy, and
-// discards its later changes, when it next hears this site.
+// keeps only its own later rollbacks, when it next hears this site.
 func (c *change) takeStateByForce(command api.Command) {
 	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
 	c.startEpoch(c.Site)

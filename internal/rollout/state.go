@@ -112,6 +112,8 @@ type Operation struct {
 	Transfers     []Transfer        `json:"transfers,omitempty"`
 	// TerminatesStragglers is set in a rollback, and not in an undo.
 	TerminatesStragglers bool `json:"terminates_stragglers,omitempty"`
+	// IsAbandoned is set when PhaseReturn has used up a stall limit, and only fences its orders.
+	IsAbandoned bool `json:"is_abandoned,omitempty"`
 	// PreemptedBy is the rollback that ended this operation.
 	PreemptedBy string `json:"preempted_by,omitempty"`
 	// Result omits the handoffs and analyses, which are in the audit log.

@@ -1,0 +1,165 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+type handoffStep int
+
+const (
+	stepDeliver handoffStep = iota
+	stepArm
+	stepHold
+	stepDecide
+	stepSettle
+	stepEnded
+)
+
+// modelHandoff is one order to an agent. It takes one step in each tick.
+type modelHandoff struct {
+	order          Order
+	sender, origin domain.Site
+	step           handoffStep
+	deliverAt      time.Time
+	// isReplay marks a copy of an order that the network delivers much later.
+	isReplay bool
+	// attached are later orders that wait for this one's result.
+	attached []*modelHandoff
+	basis    ownership.Record
+	release  ownership.Release
+	hold     time.Duration
+}
+
+func (c *modelCluster) getRecord(name domain.Site, resource string) ownership.Record {
+	return c.sites[name].records[name][resource]
+}
+
+func (c *modelCluster) applyTransition(name domain.Site, resource string, transition ownership.Transition) (isApplied bool) {
+	next, err := c.getRecord(name, resource).Apply(transition)
+	c.sites[name].records[name][resource] = next
+	return err == nil
+}
+
+func (c *modelCluster) sendOrder(sender domain.Site, order Order) {
+	agent, _ := c.inv.FindAgent(order.Agent)
+	c.handoffs = append(c.handoffs, &modelHandoff{order: order, sender: sender, origin: agent.Site})
+	if c.drawFault() {
+		c.handoffs = append(c.handoffs, &modelHandoff{order: order, origin: agent.Site, isReplay: true, deliverAt: c.now.Add(time.Duration(c.random.IntN(100)) * tickInterval)})
+	}
+}
+
+// stepAgents advances every handoff, and ends every election.
+func (c *modelCluster) stepAgents() {
+	for _, handoff := range c.handoffs {
+		if !c.now.Before(handoff.deliverAt) {
+			c.stepHandoff(handoff)
+		}
+	}
+	c.handoffs = slices.DeleteFunc(c.handoffs, func(handoff *modelHandoff) bool { return handoff.step == stepEnded })
+	for _, name := range bothSites {
+		for _, resource := range resourceNames {
+			if record := c.getRecord(name, resource); record.IsElecting() && c.random.IntN(5) == 0 {
+				c.applyTransition(name, resource, ownership.Transition{Kind: ownership.Appoint, Basis: record, Agent: string(name) + []string{"-0", "-1"}[c.random.IntN(2)]})
+			}
+		}
+	}
+}
+
+func (c *modelCluster) startElection(name domain.Site, resource string) {
+	c.applyTransition(name, resource, ownership.Transition{Kind: ownership.StartElection, Basis: c.getRecord(name, resource)})
+}
+
+func (c *modelCluster) stepHandoff(h *modelHandoff) {
+	resource, destination := h.order.ID.Resource, c.inv.GetOtherSite(h.origin)
+	forcedOutcome := c.forcedOutcomes[string(h.origin)+"/"+resource]
+	switch h.step {
+	case stepDeliver:
+		c.deliverOrder(h)
+	case stepArm:
+		arm := ownership.Arm{AttemptID: c.random.Uint64(), Epoch: max(h.basis.Epoch, h.basis.BurnedEpoch) + 1}
+		switch {
+		case c.isCut || c.drawFault() || forcedOutcome == ownership.OutcomeDeclined ||
+			!c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.ArmEpoch, Basis: c.getRecord(destination, resource), Arm: arm}):
+			c.endHandoff(h, ownership.OutcomeDeclined)
+		case h.order.Handoff.DryRun:
+			c.endHandoff(h, ownership.OutcomeReady)
+		default:
+			h.step, h.release = stepHold, ownership.Release{Epoch: c.getRecord(destination, resource).Arm.Epoch}
+		}
+	case stepHold:
+		c.addHold(h, min(tickInterval, h.order.Handoff.StallBudget-h.hold))
+		isDrained := forcedOutcome != ownership.OutcomeAborted && c.random.Float64() >= 6*c.faultRate
+		switch {
+		case isDrained && c.applyTransition(h.origin, resource, ownership.Transition{Kind: ownership.ReleaseOwnership, Basis: h.basis, Release: h.release, Generation: h.order.Handoff.Generation}):
+			c.checkRelease(h.order)
+			h.step = stepDecide
+		case isDrained || h.hold >= h.order.Handoff.StallBudget:
+			c.endHandoff(h, ownership.OutcomeAborted)
+		}
+	case stepDecide, stepSettle:
+		c.settleRelease(h)
+	case stepEnded:
+	}
+}
+
+func (c *modelCluster) deliverOrder(h *modelHandoff) {
+	resource := h.order.ID.Resource
+	running := slices.IndexFunc(c.handoffs, func(other *modelHandoff) bool {
+		return other.step > stepDeliver && other.step < stepEnded && other.order.Agent == h.order.Agent && other.order.ID.Resource == resource
+	})
+	switch h.basis = c.getRecord(h.origin, resource); {
+	case c.isCut && h.sender != h.origin:
+		c.endHandoff(h, "")
+	case running >= 0:
+		c.handoffs[running].attached, h.step = append(c.handoffs[running].attached, h), stepEnded
+	case h.basis.Role != ownership.RoleOwner || h.basis.Primary != h.order.Agent:
+		c.endHandoff(h, ownership.OutcomeDeclined)
+	default:
+		h.step = stepArm
+	}
+}
+
+// settleRelease has the destination decide, then the origin settle. Each needs the link.
+func (c *modelCluster) settleRelease(h *modelHandoff) {
+	resource, destination := h.order.ID.Resource, c.inv.GetOtherSite(h.origin)
+	record := c.getRecord(destination, resource)
+	switch {
+	case c.isCut:
+		c.answerCallers(h, ownership.OutcomeUnsettled)
+	case h.step == stepDecide:
+		if c.drawFault() || !c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.AcceptRelease, Basis: record, Release: h.release}) {
+			c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.RefuseRelease, Epoch: h.release.Epoch})
+		}
+		h.step, h.basis = stepSettle, c.getRecord(destination, resource)
+	default:
+		verdict := ownership.Verdict{Epoch: h.release.Epoch, Accepted: h.basis.Role == ownership.RoleOwner}
+		c.applyTransition(h.origin, resource, ownership.Transition{Kind: ownership.SettleRelease, Verdict: verdict})
+		c.endHandoff(h, map[bool]ownership.Outcome{true: ownership.OutcomeMoved, false: ownership.OutcomeAborted}[verdict.Accepted])
+	}
+}
+
+func (c *modelCluster) endHandoff(h *modelHandoff, outcome ownership.Outcome) {
+	h.step = stepEnded
+	c.answerCallers(h, outcome)
+}
+
+// answerCallers ends the calls that wait for h. An empty outcome is a transport error.
+func (c *modelCluster) answerCallers(h *modelHandoff, outcome ownership.Outcome) {
+	for _, caller := range append(h.attached, h) {
+		if caller.isReplay {
+			continue
+		}
+		calls := c.sites[caller.sender].calls
+		if result, isWaiting := calls[caller.order.ID]; !isWaiting || result != nil {
+			continue
+		}
+		calls[caller.order.ID] = &CallResult{Result: ownership.HandoffResult{Outcome: outcome, Reason: "model", HoldDuration: h.hold}}
+		if outcome == "" || c.isCut && caller.sender != h.origin || c.drawFault() {
+			calls[caller.order.ID] = &CallResult{Error: "connection reset"}
+		}
+	}
+}

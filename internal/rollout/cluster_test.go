@@ -1,0 +1,296 @@
+package rollout
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	north domain.Site = "north"
+	ridge domain.Site = "ridge"
+
+	tickInterval = 200 * time.Millisecond
+	// modelLinkTimeout is the silence after which a model site considers the link down.
+	modelLinkTimeout = 2 * time.Second
+)
+
+var (
+	bothSites     = []domain.Site{north, ridge}
+	resourceNames = []string{"carts", "orders", "users"}
+)
+
+func buildInventory() *inventory.Inventory {
+	inv := &inventory.Inventory{
+		SourceSite: north, TargetSite: ridge, Analysis: inventory.Analysis{Soak: time.Second},
+		Services:  []inventory.Service{{Name: "checkout"}, {Name: "login"}, {Name: "gateway", RunsAtBothSites: true}},
+		Resources: []inventory.Resource{{Name: "carts"}, {Name: "orders", GraphNodes: []string{"orders/main", "orders/archive"}}, {Name: "users"}},
+	}
+	for _, site := range bothSites {
+		for index := range 2 {
+			inv.Agents = append(inv.Agents, inventory.Agent{Node: inventory.Node{Name: fmt.Sprintf("%s-%d", site, index), Site: site}})
+		}
+	}
+	return inv
+}
+
+func buildPlan() *domain.Plan {
+	return &domain.Plan{Batches: []domain.Batch{
+		{Name: "shop", Members: []string{"checkout", "orders/main", "carts"}},
+		{Name: "accounts", Members: []string{"login", "users"}},
+	}}
+}
+
+// modelSite is a site store with its leader and one proxy.
+type modelSite struct {
+	machine   Machine
+	state     SiteState
+	restoreID string
+	// records holds the site's own records, and its mirror of the other site's.
+	records SiteRecords
+	// The leader's memory.
+	leaderSince time.Time
+	calls       map[OrderID]*CallResult
+	peer        *PeerState
+	peerReport  SiteReport
+	peerHeardAt time.Time
+	// The proxy.
+	acknowledgedVersion uint64
+	traffic             map[string]api.BatchTraffic
+}
+
+// modelCluster runs the real Machine and the real ownership records of two sites, against models of
+// the link, the proxies and the agents. It checks the safety properties after every write.
+type modelCluster struct {
+	t      *testing.T
+	random *rand.Rand
+	now    time.Time
+	inv    *inventory.Inventory
+	sites  map[domain.Site]*modelSite
+
+	isCut bool
+	// faultRate is the probability with which each message, result and attempt fails.
+	faultRate float64
+	// trafficPerTick is added to every batch whose weight is above 0.
+	trafficPerTick api.BatchTraffic
+	// forcedOutcomes maps an origin site and a resource, as "north/orders", to the result of every order.
+	forcedOutcomes map[string]ownership.Outcome
+
+	handoffs     []*modelHandoff
+	commandCount int
+	history      modelHistory
+}
+
+// startCluster returns a cluster to which the plan has been applied.
+func startCluster(t *testing.T, seed uint64) *modelCluster {
+	c := &modelCluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0).UTC(), inv: buildInventory(), sites: map[domain.Site]*modelSite{},
+		trafficPerTick: api.BatchTraffic{Source: api.CohortTraffic{RequestCount: 100}, Target: api.CohortTraffic{RequestCount: 10}},
+		forcedOutcomes: map[string]ownership.Outcome{}, history: newModelHistory(),
+	}
+	for _, name := range bothSites {
+		site := &modelSite{machine: Machine{Inventory: c.inv, Site: name}, records: SiteRecords{north: {}, ridge: {}}}
+		for _, resource := range resourceNames {
+			record := ownership.NewRecord(name == north)
+			record.Primary = string(name) + "-0"
+			site.records[name][resource] = record
+		}
+		c.sites[name] = site
+		c.crashLeader(name)
+	}
+	c.runFor(time.Second)
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandApply, Plan: buildPlan()})
+	return c
+}
+
+func (c *modelCluster) drawFault() bool { return c.random.Float64() < c.faultRate }
+
+// crashLeader replaces the leader of a site by one that knows only the stored state.
+func (c *modelCluster) crashLeader(name domain.Site) {
+	site := c.sites[name]
+	site.leaderSince, site.calls, site.peer, site.peerHeardAt = c.now, map[OrderID]*CallResult{}, nil, time.Time{}
+	encoded, err := json.Marshal(site.state)
+	require.NoError(c.t, err)
+	site.state = SiteState{}
+	require.NoError(c.t, json.Unmarshal(encoded, &site.state))
+}
+
+func (s *modelSite) buildReport() SiteReport {
+	if s.acknowledgedVersion != s.state.RoutingVersion {
+		return SiteReport{Version: s.state.Migration.Version, PendingProxies: []string{"proxy"}}
+	}
+	return SiteReport{Version: s.state.Migration.Version, Traffic: maps.Clone(s.traffic)}
+}
+
+func (c *modelCluster) observeSite(name domain.Site) Observation {
+	site := c.sites[name]
+	observation := Observation{
+		Now: c.now, LeaderSince: site.leaderSince, RestoreID: site.restoreID, Records: site.records, Calls: site.calls,
+		Reports: map[domain.Site]SiteReport{name: site.buildReport()},
+	}
+	if c.now.Sub(site.peerHeardAt) < modelLinkTimeout {
+		observation.Peer, observation.Reports[c.inv.GetOtherSite(name)] = site.peer, site.peerReport
+	}
+	return observation
+}
+
+func (c *modelCluster) runTick() {
+	c.now = c.now.Add(tickInterval)
+	for _, name := range bothSites {
+		c.mirrorPeer(name)
+		c.stepLeader(name)
+		c.stepProxy(c.sites[name])
+	}
+	c.stepAgents()
+}
+
+func (c *modelCluster) mirrorPeer(name domain.Site) {
+	site, other := c.sites[name], c.sites[c.inv.GetOtherSite(name)]
+	if c.isCut || c.drawFault() {
+		return
+	}
+	migration := other.state.Migration
+	if site.peer != nil && site.peer.Migration.Version.Epoch == migration.Version.Epoch && site.peer.Migration.Version.Counter < migration.Version.Counter {
+		migration = MergeState(site.peer.Migration, DiffState(site.peer.Migration, migration))
+		require.Len(c.t, migration.AuditLog, len(other.state.Migration.AuditLog))
+	}
+	site.peer, site.peerReport, site.peerHeardAt = &PeerState{Migration: migration, LocalRollbacks: other.state.LocalRollbacks}, other.buildReport(), c.now
+	if !c.drawFault() {
+		site.records[other.machine.Site] = maps.Clone(other.records[other.machine.Site])
+	}
+}
+
+func (c *modelCluster) stepLeader(name domain.Site) {
+	site := c.sites[name]
+	next, orders := site.machine.Step(site.state, c.observeSite(name))
+	if c.drawFault() {
+		return // The write failed.
+	}
+	c.storeState(name, next)
+	pending := next.Migration.ListPendingOrders()
+	maps.DeleteFunc(site.calls, func(id OrderID, _ *CallResult) bool { return !pending[id] })
+	for _, order := range orders {
+		c.checkOrder(next.Migration, order)
+		if !c.drawFault() { // Otherwise the write committed, but its acknowledgement was lost.
+			site.calls[order.ID] = nil
+			c.sendOrder(name, order)
+		}
+	}
+	for _, resource := range resourceNames {
+		if generation, found := site.state.ListFences()[resource]; found && !c.drawFault() {
+			c.applyTransition(name, resource, ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation})
+		}
+	}
+}
+
+func (c *modelCluster) stepProxy(site *modelSite) {
+	if c.drawFault() {
+		return
+	}
+	if site.acknowledgedVersion != site.state.RoutingVersion {
+		site.acknowledgedVersion, site.traffic = site.state.RoutingVersion, map[string]api.BatchTraffic{}
+	}
+	for batch, weight := range site.state.GetWeights() {
+		if weight > 0 {
+			site.traffic[batch] = AddTraffic(site.traffic[batch], c.trafficPerTick)
+		}
+	}
+}
+
+func (c *modelCluster) runFor(duration time.Duration) {
+	for range duration / tickInterval {
+		c.runTick()
+	}
+}
+
+func (c *modelCluster) runUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.now.Add(2 * time.Minute); !condition(); c.runTick() {
+		require.True(c.t, c.now.Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+func (c *modelCluster) trySubmit(name domain.Site, command api.Command) (commandID string, err error) {
+	if c.commandCount++; command.ID == "" {
+		command.ID = fmt.Sprintf("command-%d", c.commandCount)
+	}
+	site := c.sites[name]
+	next, err := site.machine.Submit(site.state, command, c.observeSite(name))
+	c.storeState(name, next)
+	return command.ID, err
+}
+
+func (c *modelCluster) submitCommand(name domain.Site, command api.Command) (commandID string) {
+	c.t.Helper()
+	commandID, err := c.trySubmit(name, command)
+	require.NoError(c.t, err)
+	return commandID
+}
+
+func (c *modelCluster) getProgress(name domain.Site, commandID string) api.Progress {
+	progress, _ := c.sites[name].machine.GetProgress(c.sites[name].state, commandID, 0, c.observeSite(name))
+	return progress
+}
+
+func (c *modelCluster) waitForResult(commandID string) api.CommandResult {
+	c.t.Helper()
+	c.runUntil(commandID+" has finished", func() bool { return c.getProgress(c.getHomeSite(), commandID).Result.Outcome != "" })
+	return c.getProgress(c.getHomeSite(), commandID).Result
+}
+
+func (c *modelCluster) requireOutcome(expected api.CommandOutcome, command api.Command) api.CommandResult {
+	c.t.Helper()
+	result := c.waitForResult(c.submitCommand(c.getHomeSite(), command))
+	require.Equal(c.t, expected, result.Outcome, result.Reason)
+	return result
+}
+
+// getHomeSite returns the home according to the newest state.
+func (c *modelCluster) getHomeSite() domain.Site {
+	newest := slices.MaxFunc([]State{c.sites[north].state.Migration, c.sites[ridge].state.Migration}, func(a, b State) int { return a.Version.Compare(b.Version) })
+	return c.sites[north].machine.GetHomeSite(newest)
+}
+
+func (c *modelCluster) getBatchStatus(name domain.Site, batchIndex int) api.BatchStatus {
+	return c.sites[name].machine.GetStatus(c.sites[name].state, c.observeSite(name)).Batches[batchIndex]
+}
+
+// getOwner returns the site whose own record has the owner's role, or "" during a release.
+func (c *modelCluster) getOwner(resource string) domain.Site {
+	for _, name := range bothSites {
+		if c.getRecord(name, resource).Role == ownership.RoleOwner {
+			return name
+		}
+	}
+	return ""
+}
+
+// requireShop checks the first batch at both sites, once they have had the time to converge.
+func (c *modelCluster) requireShop(state api.BatchState, weight domain.Weight, owner domain.Site) {
+	c.t.Helper()
+	c.runFor(time.Second)
+	for _, name := range bothSites {
+		status := c.getBatchStatus(name, 0)
+		require.Equal(c.t, []any{state, weight}, []any{status.State, status.Weight}, "at site %s: %s", name, status.Blocker)
+	}
+	require.Equal(c.t, []domain.Site{owner, owner}, []domain.Site{c.getOwner("orders"), c.getOwner("carts")})
+}
+
+func buildAdvance(batch string, weight domain.Weight) api.Command {
+	return api.Command{Kind: api.CommandAdvance, Batch: batch, Weight: &weight}
+}
+
+func buildRollback(batch string, weight domain.Weight) api.Command {
+	return api.Command{Kind: api.CommandRollback, Batch: batch, Weight: &weight}
+}

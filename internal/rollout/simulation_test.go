@@ -1,0 +1,112 @@
+package rollout
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const faultTickCount = 150
+
+var scheduleCount = flag.Uint64("schedules", 3000, "number of simulated schedules")
+
+// Replay one schedule with: go test ./internal/rollout -run 'TestRandomSchedules.*/^seed=17$' -v
+func TestRandomSchedulesAreSafeAndConverge(t *testing.T) {
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runSchedule(t, seed)
+		})
+	}
+}
+
+func TestRandomSchedulesReachEveryOutcome(t *testing.T) {
+	outcomeCounts := map[string]int{}
+	for seed := range uint64(100) {
+		for outcome, count := range runSchedule(t, seed).history.outcomeCounts {
+			outcomeCounts[outcome] += count
+		}
+	}
+	for _, outcome := range []string{"advance done", "advance declined", "advance aborted", "advance incomplete", "rollback done", "rollback declined", "handoff done", "handoff aborted", "move_control done", "move_control declined"} {
+		require.Positive(t, outcomeCounts[outcome], outcome)
+	}
+}
+
+func runSchedule(t *testing.T, seed uint64) *modelCluster {
+	c := startCluster(t, seed)
+	t.Cleanup(func() {
+		for _, event := range c.sites[c.getHomeSite()].state.Migration.AuditLog {
+			if t.Failed() {
+				t.Log(event.Time.Format("04:05.0"), event.OperationID, event.Message)
+			}
+		}
+	})
+	c.faultRate = []float64{0, 0.03, 0.15}[seed%3]
+	healthyTraffic := c.trafficPerTick
+	// weightLimits holds the weight of each batch's rollbacks since its last advance was submitted.
+	weightLimits := map[string]domain.Weight{}
+	for range faultTickCount {
+		site := bothSites[c.random.IntN(2)]
+		switch draw := c.random.IntN(100); {
+		case draw < 7:
+			c.submitRandomCommand(site, weightLimits)
+		case draw < 9:
+			c.crashLeader(site)
+		case draw < 10, draw < 13 && c.isCut:
+			c.isCut = !c.isCut
+		case draw == 13:
+			c.startElection(site, resourceNames[c.random.IntN(len(resourceNames))])
+		case draw == 14:
+			c.trafficPerTick = []api.BatchTraffic{healthyTraffic, {}, {Target: api.CohortTraffic{RequestCount: 10, ErrorCount: 5}}}[c.random.IntN(3)]
+		}
+		c.runTick()
+	}
+
+	c.isCut, c.faultRate, c.trafficPerTick = false, 0, healthyTraffic
+	c.runUntil("both sites are idle and equal", func() bool {
+		first, second := c.sites[north].state, c.sites[ridge].state
+		return first.Migration.Version == second.Migration.Version && len(first.Migration.listRunning())+len(first.LocalRollbacks)+len(second.LocalRollbacks)+len(c.handoffs) == 0
+	})
+	require.Equal(t, c.sites[north].state.GetWeights(), c.sites[ridge].state.GetWeights())
+	for batch, limit := range weightLimits {
+		require.LessOrEqual(t, c.sites[north].state.GetWeights()[batch], limit, "a rollback of %s was lost", batch)
+	}
+	c.runFor(time.Second)
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandAdvance, Batch: "shop", Weight: new(fullWeight), SkipAnalysis: true})
+	return c
+}
+
+func (c *modelCluster) submitRandomCommand(site domain.Site, weightLimits map[string]domain.Weight) {
+	batch := []string{"shop", "shop", "accounts"}[c.random.IntN(3)]
+	switch draw := c.random.IntN(10); {
+	case draw < 5:
+		command := buildAdvance(batch, []domain.Weight{5, 20, 100, 100}[c.random.IntN(4)])
+		command.SkipAnalysis, command.DryRun = c.random.IntN(2) == 0, c.random.IntN(10) == 0
+		if _, err := c.trySubmit(c.getHomeSite(), command); err == nil {
+			delete(weightLimits, batch)
+		}
+	case draw < 8:
+		command := buildRollback(batch, stages[c.random.IntN(3)])
+		isRaising := *command.Weight > c.sites[c.getHomeSite()].state.GetWeights()[batch]
+		command.ID = c.submitCommand(site, command)
+		require.LessOrEqual(c.t, c.sites[site].state.GetWeights()[batch], *command.Weight, "routing is restored at once")
+		if c.random.IntN(2) == 0 {
+			c.submitCommand(c.inv.GetOtherSite(site), command)
+		}
+		// A rollback that would raise the weight is declined, and does not stop a running advance.
+		if limit, found := weightLimits[batch]; !isRaising && (!found || *command.Weight < limit) {
+			weightLimits[batch] = *command.Weight
+		}
+	case draw < 9:
+		_, _ = c.trySubmit(c.getHomeSite(), api.Command{Kind: api.CommandHandoff, Resource: resourceNames[c.random.IntN(len(resourceNames))], Site: site})
+	default:
+		_, _ = c.trySubmit(c.getHomeSite(), api.Command{Kind: api.CommandMoveControl, Site: site})
+	}
+}
