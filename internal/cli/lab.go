@@ -13,6 +13,7 @@ func newLabCommand(output *printer) *cobra.Command {
 	return newCommandGroup("lab", "Run a two-site cluster on this machine and inject faults into it",
 		newLabUpCommand(output),
 		newLabStatusCommand(output),
+		newLabLoadCommand(output),
 		newLabLinkCommand(output),
 		newLabProcessCommand(output, "kill", "Send SIGKILL to a process", (*lab.Lab).KillProcess),
 		newLabProcessCommand(output, "stop", "Shut a process down gracefully", (*lab.Lab).StopProcess),

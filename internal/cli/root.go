@@ -36,6 +36,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newMigrateCommand(output),
 		newControlCommand(output),
 		newLabCommand(output),
+		newDemoCommand(output),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")

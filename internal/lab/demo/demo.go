@@ -1,0 +1,107 @@
+// Package demo migrates the sample estate on a new lab under checked load, and measures the write
+// stall, the checkout latency and the rollback time. The demo and the benchmark are two scenarios
+// with the same steps and the same report.
+package demo
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/estate"
+	"siteshift.example/siteshift/internal/lab/load"
+)
+
+const (
+	fullWeight        domain.Weight = 100
+	demoStateDuration               = 3 * time.Second
+	// The benchmark samples each state for benchCheckoutCount checkouts, within these limits.
+	benchCheckoutCount                           = 1000
+	minBenchStateDuration, maxBenchStateDuration = 5 * time.Second, 30 * time.Second
+	// settleDuration is the time under load between two cutovers of the benchmark.
+	settleDuration = time.Second
+)
+
+var stageWeights = []domain.Weight{5, 20, fullWeight}
+
+// Options configures a scenario. Only Load is required.
+type Options struct {
+	// Directory is the lab's directory. The default is a temporary one, kept only after a failure.
+	Directory string
+	// Executable is the siteshift binary. The default is the running executable.
+	Executable string
+	Load       load.Options
+	// StateDuration is the time for which each state is sampled. The default depends on the scenario.
+	StateDuration  time.Duration
+	ReportProgress func(format string, values ...any)
+}
+
+// RunDemo takes each batch through every stage with analysis. Once the checkout batch has taken
+// writes at ridge, it rolls that batch back and moves it again. The error is non-nil after any
+// violation. The report is non-nil if the checker ran.
+func RunDemo(ctx context.Context, options Options) (*Report, error) {
+	options.StateDuration = cmp.Or(options.StateDuration, demoStateDuration)
+	return runScenario(ctx, options, false, func(ctx context.Context, r *runner) error {
+		hasRolledBack := false
+		for _, batch := range r.batches {
+			if err := r.moveBatch(ctx, batch); err != nil {
+				return err
+			}
+			if !slices.Contains(batch.Resources, estate.OrdersDatabase) {
+				continue
+			}
+			if err := r.changeWeight(ctx, api.CommandRollback, batch, 0); err != nil {
+				return err
+			}
+			if err := r.sampleState(ctx, batch.Name+" rolled back"); err != nil {
+				return err
+			}
+			if err := r.moveBatch(ctx, batch); err != nil {
+				return err
+			}
+			hasRolledBack = true
+		}
+		if !hasRolledBack {
+			return fmt.Errorf("no batch of the plan holds %s", estate.OrdersDatabase)
+		}
+		return nil
+	})
+}
+
+// RunBench samples every state of one migration without analysis. It then moves all batches back,
+// forward and back, so that each database is handed over twice in each direction.
+func RunBench(ctx context.Context, options Options) (*Report, error) {
+	if err := options.Load.Validate(); err != nil {
+		return nil, err
+	}
+	samplingDuration := benchCheckoutCount * 100 * time.Second / time.Duration(load.CheckoutPercent*options.Load.Rate)
+	options.StateDuration = cmp.Or(options.StateDuration, min(max(samplingDuration, minBenchStateDuration), maxBenchStateDuration))
+	return runScenario(ctx, options, true, func(ctx context.Context, r *runner) error {
+		for _, batch := range r.batches {
+			if err := r.moveBatch(ctx, batch); err != nil {
+				return err
+			}
+		}
+		batches := slices.DeleteFunc(slices.Clone(r.batches), func(batch api.BatchStatus) bool { return len(batch.Resources) == 0 })
+		for _, weight := range []domain.Weight{0, fullWeight, 0} {
+			kind := api.CommandAdvance
+			if weight == 0 {
+				kind = api.CommandRollback
+			}
+			slices.Reverse(batches)
+			for _, batch := range batches {
+				if err := r.changeWeight(ctx, kind, batch, weight); err != nil {
+					return err
+				}
+				if err := load.Sleep(ctx, settleDuration); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,60 @@
+package demo
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func newInterval(startMilliseconds, endMilliseconds int) interval {
+	return interval{time.Duration(startMilliseconds) * time.Millisecond, time.Duration(endMilliseconds) * time.Millisecond}
+}
+
+func newOperation(kind load.Kind, database string, period interval) load.Operation {
+	return load.Operation{Kind: kind, Database: database, IntendedStart: period.start, Start: period.end, End: period.end}
+}
+
+func buildTestReport(t timeline, operations ...load.Operation) *Report {
+	return buildReport(t, &load.History{Operations: operations}, &load.Report{ViolationCounts: map[load.ViolationKind]int{}})
+}
+
+func TestSummaryHasTheLongestOverlappingProbeAndTheWorstState(t *testing.T) {
+	moved := ownership.HandoffResult{Outcome: ownership.OutcomeMoved}
+	cutover := api.CommandResult{Kind: api.CommandAdvance, Handoffs: []api.HandoffReport{
+		{Resource: "orders", HandoffResult: moved}, {Resource: "payments", HandoffResult: moved}, {Resource: "cache", HandoffResult: moved},
+	}}
+	report := buildTestReport(
+		timeline{
+			states:   []state{{"before", newInterval(0, 1000)}, {"5%", newInterval(1000, 2000)}, {"100%", newInterval(3000, 4000)}},
+			commands: []command{{cutover, newInterval(2000, 3000)}},
+		},
+		newOperation(load.KindProbe, "orders", newInterval(100, 900)),
+		newOperation(load.KindProbe, "orders", newInterval(2100, 2150)),
+		newOperation(load.KindProbe, "orders", newInterval(2900, 3200)),
+		newOperation(load.KindProbe, "payments", newInterval(1990, 2070)),
+		newOperation(load.KindProbe, "catalog", newInterval(2100, 2900)),
+		newOperation(load.KindCheckout, "", newInterval(500, 520)),
+		newOperation(load.KindCheckout, "", newInterval(1990, 2028)),
+		newOperation(load.KindCheckout, "", newInterval(2500, 2800)),
+		newOperation(load.KindCheckout, "", newInterval(3500, 3525)),
+	)
+	assert.Equal(t, "write_stall_median_ms=80.0 write_stall_max_ms=300.0 checkout_p99_added_ms=18.0 violation_count=0", report.FormatSummaryLine())
+	assert.Equal(t, "5%", report.WorstState)
+	assert.Len(t, report.Handoffs, 2)
+}
+
+func TestStallOverFiveSecondsAndRollbackOverThirtySecondsAreViolations(t *testing.T) {
+	rollback := api.CommandResult{Kind: api.CommandRollback}
+	report := buildTestReport(
+		timeline{commands: []command{{rollback, newInterval(0, 30000)}, {rollback, newInterval(0, 30001)}}},
+		newOperation(load.KindProbe, "orders", newInterval(0, 5000)),
+		newOperation(load.KindProbe, "orders", newInterval(0, 5001)),
+	)
+	assert.Equal(t, map[load.ViolationKind]int{StallExceeded: 1, RollbackExceeded: 1}, report.Load.ViolationCounts)
+	assert.Error(t, report.Load.GetError())
+}

@@ -1,0 +1,158 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/load"
+)
+
+const (
+	// warmUpDuration lets the pools connect and prepare their statements before anything is sampled.
+	warmUpDuration = 2 * time.Second
+	// drainDuration lets the last checkouts of a state finish before the next command can hold them.
+	drainDuration = 200 * time.Millisecond
+	// maxAnalysisCount is how often a stage is analyzed while it lacks data. At a low rate, 5% of a
+	// batch's calls do not amount to a verdict within one analysis.
+	maxAnalysisCount = 6
+)
+
+// runner performs the steps of a scenario, and records when each of them ran.
+type runner struct {
+	options      Options
+	skipAnalysis bool
+	client       *client.Client
+	generator    *load.Generator
+	batches      []api.BatchStatus
+	timeline     timeline
+}
+
+// runUnderLoad checks the history even if scenario fails, unless ctx has ended.
+func (r *runner) runUnderLoad(ctx context.Context, l *lab.Lab, scenario func(context.Context, *runner) error) (*Report, error) {
+	target, err := l.GetLoadTarget()
+	if err != nil {
+		return nil, err
+	}
+	if r.client, err = client.Load(l.GetClientConfigPath()); err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.batches = status.Batches
+	if r.generator, err = load.Start(ctx, target, r.options.Load); err != nil {
+		return nil, err
+	}
+	r.options.ReportProgress("Moving %d batches from %s to %s under %d requests/s", len(r.batches), lab.North, lab.Ridge, r.options.Load.Rate)
+	scenarioError := errors.Join(load.Sleep(ctx, warmUpDuration), r.sampleState(ctx, "before the move"))
+	if scenarioError == nil {
+		scenarioError = scenario(ctx, r)
+	}
+	history := r.generator.Stop()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+
+	r.reportProgress("checking %d operations against the databases", len(history.Operations))
+	checked, err := load.Check(ctx, target, history, l.GetDirectory(), false)
+	if err != nil {
+		return nil, errors.Join(scenarioError, err)
+	}
+	report := buildReport(r.timeline, history, checked)
+	if scenarioError != nil {
+		checked.AddViolation(load.Violation{Kind: StepFailed, Detail: scenarioError.Error()})
+	}
+	report.Environment, err = describeEnvironment(ctx, l, target)
+	return report, errors.Join(checked.GetError(), err)
+}
+
+func (r *runner) reportProgress(format string, values ...any) {
+	r.options.ReportProgress("%5.1f s  %s", r.generator.GetElapsed().Seconds(), fmt.Sprintf(format, values...))
+}
+
+// moveBatch advances batch through every stage, and samples the state after each.
+func (r *runner) moveBatch(ctx context.Context, batch api.BatchStatus) error {
+	for _, weight := range stageWeights {
+		if err := r.changeWeight(ctx, api.CommandAdvance, batch, weight); err != nil {
+			return err
+		}
+		if err := r.sampleState(ctx, fmt.Sprintf("%s at %d%%", batch.Name, weight)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) sampleState(ctx context.Context, name string) error {
+	start := r.generator.GetElapsed()
+	err := load.Sleep(ctx, r.options.StateDuration)
+	r.timeline.states = append(r.timeline.states, state{name, interval{start, r.generator.GetElapsed()}})
+	if err != nil {
+		return err
+	}
+	return load.Sleep(ctx, drainDuration)
+}
+
+// changeWeight runs an advance or a rollback, and confirms its effect by the status.
+func (r *runner) changeWeight(ctx context.Context, kind api.CommandKind, batch api.BatchStatus, weight domain.Weight) error {
+	order := api.Command{Kind: kind, Batch: batch.Name, Weight: &weight, SkipAnalysis: r.skipAnalysis}
+	result, err := r.runCommand(ctx, order)
+	for attempt := 1; err == nil && needsMoreTraffic(result) && attempt < maxAnalysisCount; attempt++ {
+		result, err = r.runCommand(ctx, order)
+	}
+	if err == nil {
+		err = result.GetError()
+	}
+	if err == nil {
+		err = r.checkStatus(ctx, batch, weight)
+	}
+	if err != nil {
+		return fmt.Errorf("batch %s to %d%%: %w", batch.Name, weight, err)
+	}
+	return nil
+}
+
+func (r *runner) runCommand(ctx context.Context, order api.Command) (api.CommandResult, error) {
+	r.reportProgress("%s %s to %d%%", order.Kind, order.Batch, *order.Weight)
+	start := r.generator.GetElapsed()
+	result, err := r.client.RunCommand(ctx, order, func(event api.Event) {
+		if event.Handoff != nil || event.Analysis != nil {
+			r.reportProgress("  %s", event.Message)
+		}
+	})
+	r.timeline.commands = append(r.timeline.commands, command{result, interval{start, r.generator.GetElapsed()}})
+	return result, err
+}
+
+func needsMoreTraffic(result api.CommandResult) bool {
+	return result.Outcome == api.CommandIncomplete && len(result.Analyses) > 0 && result.Analyses[len(result.Analyses)-1].Verdict == api.VerdictInsufficientData
+}
+
+func (r *runner) checkStatus(ctx context.Context, batch api.BatchStatus, weight domain.Weight) error {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(status.Batches, func(actual api.BatchStatus) bool { return actual.Name == batch.Name && actual.Weight == weight }) {
+		return fmt.Errorf("the status does not show that weight: %+v", status.Batches)
+	}
+	expectedOwner := lab.North
+	if weight == fullWeight {
+		expectedOwner = lab.Ridge
+	}
+	for _, resource := range status.Resources {
+		if slices.Contains(batch.Resources, resource.Name) && resource.Owner != expectedOwner {
+			return fmt.Errorf("the owner of %s is %q, expected %s", resource.Name, resource.Owner, expectedOwner)
+		}
+	}
+	return nil
+}
