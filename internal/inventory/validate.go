@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -171,6 +172,9 @@ func (v *validator) checkServices() {
 	for index, service := range v.inv.Services {
 		field := fmt.Sprintf("services[%d]", index)
 		v.checkName(field+".name", "graph nodes", service.Name)
+		if _, err := url.ParseRequestURI(service.HealthPath); service.HealthPath != "" && (err != nil || service.HealthPath[0] != '/') {
+			v.addProblem(field+".health_path", "is %q, expected a URL path that starts with /", service.HealthPath)
+		}
 		for _, site := range slices.Sorted(maps.Keys(service.Instances)) {
 			v.checkSite(field+".instances", site)
 			for instanceIndex, address := range service.Instances[site] {

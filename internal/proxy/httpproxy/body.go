@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// maxBufferedBodySize is the largest request body that is read before it is forwarded, so that
 	// it can be sent elsewhere after a refusal. Larger bodies and those of unknown length stream.
 	maxBufferedBodySize = 64 << 10
+	bufferedBodyTimeout = time.Minute
 	copyBufferSize      = 32 << 10
 )
 
@@ -21,14 +23,21 @@ type requestBody struct {
 	stream   *streamedBody
 }
 
-func readRequestBody(request *http.Request) (requestBody, error) {
+func readRequestBody(writer http.ResponseWriter, request *http.Request) (requestBody, error) {
 	length := request.ContentLength
 	if length < 0 || length > maxBufferedBodySize {
 		return requestBody{stream: &streamedBody{source: request.Body}}, nil
 	}
-	buffered := make([]byte, length)
-	_, err := io.ReadFull(request.Body, buffered)
-	return requestBody{buffered: buffered}, err
+	if length == 0 {
+		return requestBody{}, nil
+	}
+	controller, buffered := http.NewResponseController(writer), make([]byte, length)
+	_ = controller.SetReadDeadline(time.Now().Add(bufferedBodyTimeout))
+	if _, err := io.ReadFull(request.Body, buffered); err != nil {
+		return requestBody{}, err
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return requestBody{buffered: buffered}, nil
 }
 
 // attachTo makes the complete body the body of request. It requires isIntact.

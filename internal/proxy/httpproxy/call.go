@@ -58,7 +58,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 		return
 	}
 	var err error
-	if c.body, err = readRequestBody(request); err != nil {
+	if c.body, err = readRequestBody(writer, request); err != nil {
 		writeError(writer, http.StatusBadRequest, "read request body: %v", err)
 		return
 	}
