@@ -12,6 +12,8 @@ import (
 func newControlCommand(output *printer) *cobra.Command {
 	return newCommandGroup("control", "Manage the control nodes and their state",
 		newControlMoveCommand(output),
+		newControlBackupCommand(output),
+		newControlRestoreCommand(output),
 	)
 }
 

@@ -29,6 +29,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newServeCommand(output),
 		newGraphCommand(output),
 		newPlanCommand(output),
+		newRecordCommand(output),
 		newApplyCommand(output),
 		newStatusCommand(output),
 		newBatchCommand(output),

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control"
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func TestBackupAndRestoreBringBackASiteStore(t *testing.T) {
+	d := newLoopbackDeployment(t)
+	northNodes, addresses := d.inv.Controls[:3], d.inv.ListControlAddresses("north", "north")
+	t.Setenv(configVariable, d.writeYAML("client.yaml", client.Config{
+		FormatVersion: client.FormatVersion, SecretFile: "secret", Controls: map[domain.Site][]string{"north": addresses, "ridge": addresses},
+	}))
+	startSite := func() (stopSite func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var nodes sync.WaitGroup
+		for _, node := range northNodes {
+			nodes.Go(func() { assert.NoError(t, control.Run(ctx, d.inv, d.secret, node.Name)) })
+		}
+		t.Cleanup(nodes.Wait)
+		return func() {
+			cancel()
+			nodes.Wait()
+		}
+	}
+	apiClient := api.NewClient(d.secret)
+	defer apiClient.Close()
+	waitForRecord := func(transition ownership.Transition) (record ownership.Record) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			response, err := api.UpdateRecord.Call(t.Context(), apiClient, addresses[0], &api.UpdateRecordRequest{Resource: "orders", Transition: transition})
+			require.NoError(collect, err)
+			record = response.Record
+		}, 30*time.Second, 10*time.Millisecond)
+		return record
+	}
+
+	path := filepath.Join(d.directory, "backup.json")
+	d.requireCommand(exitError, "no control node of site north returned a backup", "control", "backup", "--site", "north", "--output", path)
+	stopSite := startSite()
+	expected := waitForRecord(ownership.Transition{Kind: ownership.RaiseGeneration, Generation: 5})
+	d.requireCommand(exitError, `belongs to site "north"`, "control", "backup", "--site", "ridge", "--output", path)
+	d.requireCommand(exitError, `lists no control node of site "south"`, "control", "backup", "--site", "south", "--output", path)
+	d.requireCommand(exitDone, "keys of site north", "control", "backup", "--site", "north", "--output", path)
+	waitForRecord(ownership.Transition{Kind: ownership.RaiseGeneration, Generation: 6})
+	d.requireCommand(exitError, "stop every control node", "control", "restore", path, "--inventory", d.inventoryPath, "--name", northNodes[0].Name)
+
+	stopSite()
+	for _, node := range northNodes {
+		d.requireCommand(exitDone, `"next_action"`, "control", "restore", path, "--inventory", d.inventoryPath, "--name", node.Name, "--json")
+	}
+	startSite()
+	expected.Unverified = true
+	require.Equal(t, expected, waitForRecord(ownership.Transition{Kind: ownership.Read}))
+}
