@@ -68,7 +68,7 @@ func (c *change) stepCutover(operation *Operation) {
 
 func (c *change) hasForwardAttemptLeft(operation *Operation, transfer *Transfer) bool {
 	return transfer.AttemptCount < maxForwardAttempts && transfer.AbortCount < maxForwardAborts &&
-		computeStallBudget(operation, transfer) >= minStallBudget && c.measureSince(operation.PhaseStartedAt) < forwardTimeout && !c.isLinkDown()
+		c.computeStallBudget(operation, transfer) >= minStallBudget && c.measureSince(operation.PhaseStartedAt) < forwardTimeout && !c.isLinkDown()
 }
 
 // findForwardFailure returns why transfer has failed for good, or "".
@@ -126,7 +126,7 @@ func (c *change) stepReturn(operation *Operation) {
 	isWaiting := false
 	for index := range operation.Transfers {
 		switch transfer := &operation.Transfers[index]; {
-		case c.isOrderable(operation, transfer) && computeStallBudget(operation, transfer) < minStallBudget:
+		case c.isOrderable(operation, transfer) && c.computeStallBudget(operation, transfer) < minStallBudget:
 			exhausted = append(exhausted, c.describeTransferBlocker(operation, transfer))
 		case transfer.ArrivedAt.IsZero():
 			isWaiting = true

@@ -125,14 +125,11 @@ type Transfer struct {
 	Resource    string      `json:"resource"`
 	Destination domain.Site `json:"destination"`
 	// Pending is the order whose result is not known yet. It is stored before it is sent.
-	Pending      Order     `json:"pending,omitzero"`
-	AttemptCount int       `json:"attempt_count,omitempty"`
-	AbortCount   int       `json:"abort_count,omitempty"`
-	RetryAt      time.Time `json:"retry_at,omitzero"`
-	// ReportedHold is the sum of the holds that agents reported, and AssumedHold an upper bound on
-	// those whose results were lost. An undo inherits both.
-	ReportedHold time.Duration `json:"reported_hold,omitempty"`
-	AssumedHold  time.Duration `json:"assumed_hold,omitempty"`
+	Pending      Order       `json:"pending,omitzero"`
+	AttemptCount int         `json:"attempt_count,omitempty"`
+	AbortCount   int         `json:"abort_count,omitempty"`
+	RetryAt      time.Time   `json:"retry_at,omitzero"`
+	Holds        HoldAccount `json:"holds,omitzero"`
 	// ArrivedAt is when the resource was seen at Destination, or when its dry run succeeded.
 	ArrivedAt   time.Time `json:"arrived_at,omitzero"`
 	LastFailure string    `json:"last_failure,omitempty"`

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// minStallBudget is the shortest hold in which a handoff can be expected to finish.
-	minStallBudget = 150 * time.Millisecond
 	// The delay before another attempt grows by retryDelayStep each time, up to maxRetryDelay.
 	retryDelayStep = 200 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
@@ -28,7 +26,7 @@ func (t Transfer) isPending() bool { return t.Pending.Agent != "" }
 
 // redirectTo returns a transfer to destination that keeps the unanswered order and the holds.
 func (t Transfer) redirectTo(destination domain.Site) Transfer {
-	return Transfer{Resource: t.Resource, Destination: destination, Pending: t.Pending, ReportedHold: t.ReportedHold, AssumedHold: t.AssumedHold}
+	return Transfer{Resource: t.Resource, Destination: destination, Pending: t.Pending, Holds: t.Holds}
 }
 
 // ListPendingOrders returns the orders whose results the state still awaits.
@@ -53,16 +51,6 @@ func (c *change) raiseGeneration(operation *Operation) {
 	}
 	c.state.Generation++
 	operation.Generation = c.state.Generation
-}
-
-// computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
-// later attempt or an undo always has some. Forward attempts share the first half.
-func computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
-	budget := (ownership.StallLimit - transfer.ReportedHold - transfer.AssumedHold) / 2
-	if operation.Phase == PhaseCutover {
-		return min(budget, ownership.StallLimit/2-transfer.ReportedHold)
-	}
-	return budget
 }
 
 // observeTransfers applies the agents' results and the records. The operation's transfers are
@@ -101,7 +89,7 @@ func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isCom
 func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	order := transfer.Pending
 	agent, _ := c.Inventory.FindAgent(order.Agent)
-	origin := c.Records[c.Inventory.GetOtherSite(transfer.Destination)][transfer.Resource]
+	origin := c.getOriginRecord(transfer)
 	call, isSent := c.Calls[order.ID]
 	switch {
 	case call != nil:
@@ -118,14 +106,13 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	}
 	transfer.Pending, transfer.RetryAt = Order{}, c.Now.Add(min(time.Duration(transfer.AttemptCount)*retryDelayStep, maxRetryDelay))
 	if call.Error == "" {
+		transfer.Holds.addResult(order.Agent, call.Result.HoldDuration, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
 		return
 	}
 	transfer.LastFailure = fmt.Sprintf("no result from agent %s: %.*s", order.Agent, maxReasonLength, call.Error)
 	if !call.IsUndelivered && !order.Handoff.DryRun {
-		// A handoff that has ended held writes for at most the time since its order. One that is still
-		// running reports its whole hold to the next order.
-		transfer.AssumedHold += min(order.Handoff.StallBudget, max(0, c.Now.Sub(order.OrderedAt)))
+		transfer.Holds.addLostOrder(order)
 		operation.HasEffect = true
 	}
 	if transfer.AttemptCount <= maxLoggedDeclines {
@@ -133,11 +120,10 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	}
 }
 
-// applyHandoffResult accounts for the hold of an order toward destination. Whether the resource
+// applyHandoffResult logs the result of an order toward destination. Whether the resource
 // moved is decided by the records alone.
 func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, destination domain.Site, result ownership.HandoffResult) {
 	result.Reason, result.Phases = fmt.Sprintf("%.*s", maxReasonLength, result.Reason), keepLast(result.Phases, maxLoggedPhases)
-	transfer.ReportedHold += result.HoldDuration
 	transfer.LastFailure = ""
 	message := fmt.Sprintf("handoff %s: %s", result.Outcome, result.Reason)
 	switch result.Outcome {
@@ -167,6 +153,10 @@ func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, de
 	c.logEvent(operation, "%s: %s", transfer.Resource, message).Handoff = &api.HandoffReport{Resource: transfer.Resource, Destination: destination, HandoffResult: result}
 }
 
+func (c *change) getOriginRecord(transfer *Transfer) ownership.Record {
+	return c.Records[c.Inventory.GetOtherSite(transfer.Destination)][transfer.Resource]
+}
+
 func (c *change) isOrderable(operation *Operation, transfer *Transfer) bool {
 	return transfer.ArrivedAt.IsZero() && !transfer.isPending() && !c.Now.Before(transfer.RetryAt) && c.findOrderBlocker(operation, transfer) == ""
 }
@@ -179,10 +169,10 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 	transfer.AttemptCount++
 	transfer.Pending = Order{
 		ID:        OrderID{Resource: transfer.Resource, Generation: operation.Generation, Attempt: transfer.AttemptCount},
-		Agent:     c.Records[c.Inventory.GetOtherSite(transfer.Destination)][transfer.Resource].Primary,
+		Agent:     c.getOriginRecord(transfer).Primary,
 		OrderedAt: c.Now,
 		Handoff: ownership.HandoffOrder{
-			Generation: operation.Generation, StallBudget: computeStallBudget(operation, transfer),
+			Generation: operation.Generation, StallBudget: c.computeStallBudget(operation, transfer),
 			TerminateStragglers: operation.TerminatesStragglers, DryRun: operation.Command.DryRun,
 		},
 	}

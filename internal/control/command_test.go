@@ -1,0 +1,71 @@
+package control_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/cli"
+)
+
+func writeFile(t *testing.T, directory, name, content string) (path string) {
+	path = filepath.Join(directory, name)
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// runJSONCommand requires expectedCode, and one JSON document that has "error" exactly on failure.
+func runJSONCommand(t *testing.T, expectedCode int, arguments ...string) (document map[string]any) {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	require.Equal(t, expectedCode, cli.Run(append(arguments, "--json"), &stdout, &stderr), "%v: %s", arguments, &stderr)
+	require.NoError(t, json.Unmarshal(stdout.Bytes(), &document))
+	require.Equal(t, expectedCode != 0, document["error"] != nil, document)
+	return document
+}
+
+func TestCommandsFollowTheExitCodeContract(t *testing.T) {
+	c := startCluster(t, 1)
+	directory := t.TempDir()
+	writeFile(t, directory, "secret", string(testSecret)+"\r\n")
+	config := fmt.Sprintf("format_version: 1\nsecret_file: secret\ncontrols: {north: [%q], ridge: [%q]}\n", c.inv.Controls[0].API.Address, c.inv.Controls[1].API.Address)
+	t.Setenv("SITESHIFT_CONFIG", writeFile(t, directory, "client.yaml", config))
+
+	plan := "\uFEFF{\"summary\": {},\r\n\"batches\": [{\"name\": \"first\", \"members\": [\"checkout\", \"orders\"], \"cost\": 1}, {\"name\": \"second\", \"members\": [\"users\"]}]}\r\n"
+	runJSONCommand(t, 0, "apply", writeFile(t, directory, "plan.json", plan))
+	require.Contains(t, runJSONCommand(t, 1, "apply", writeFile(t, directory, "plan.json.gz", "\x1f\x8b"))["error"], "compressed")
+	require.Equal(t, `batch "shop" is not in the plan`, runJSONCommand(t, 1, "batch", "rollback", "shop")["error"])
+	runJSONCommand(t, 2, "batch", "advance", "first", "--to", "50")
+	runJSONCommand(t, 2, "batch", "rollback", "first", "--to", "100")
+	runJSONCommand(t, 2, "resource", "handoff", "orders")
+	runJSONCommand(t, 3, "batch", "rollback", "first", "--to", "20")
+	require.Contains(t, runJSONCommand(t, 5, "batch", "advance", "first")["next_action"], "--skip-analysis")
+
+	c.beforeRelease.Store(new(func() bool { return false }))
+	require.EqualValues(t, 5, runJSONCommand(t, 4, "batch", "advance", "first", "--to", "100", "--skip-analysis")["weight"])
+	c.beforeRelease.Store(nil)
+	runJSONCommand(t, 0, "resource", "handoff", "users", "--to", "ridge")
+	require.Len(t, runJSONCommand(t, 0, "migrate", "--skip-analysis")["batches"], 2)
+	require.Empty(t, runJSONCommand(t, 0, "migrate")["batches"])
+	runJSONCommand(t, 0, "control", "move", "--to", "ridge")
+
+	status := runJSONCommand(t, 0, "status")
+	require.Subset(t, status["batches"].([]any)[0], map[string]any{"name": "first", "weight": 100.0, "state": "moved"})
+	require.Subset(t, status["resources"].([]any)[0], map[string]any{"name": "orders", "kind": "postgres", "owner": "ridge", "epoch": 3.0})
+
+	writeFile(t, directory, "secret", "the secret of another cluster")
+	require.Contains(t, runJSONCommand(t, 1, "status")["error"], "rejected the secret")
+	for expectedError, content := range map[string]string{
+		"line 4: field control not found": config + "control: {}\n",
+		"controls.north: address host":    "secret_file: secret\ncontrols: {north: [host]}",
+		"secret_file is missing":          "controls: {}",
+	} {
+		writeFile(t, directory, "client.yaml", content)
+		require.Contains(t, runJSONCommand(t, 1, "status")["error"], expectedError)
+	}
+}

@@ -1,0 +1,201 @@
+package control_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/linkemulator"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/store"
+)
+
+var (
+	cutLink  = linkemulator.Change{Cut: &linkemulator.Selector{}}
+	healLink = linkemulator.Change{Heal: &linkemulator.Selector{}}
+)
+
+func TestOtherSiteForwardsCommandsAndBothSitesRouteAlike(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	operator := c.newClient(ridge)
+	require.Len(t, c.requireOutcome(api.CommandDone, operator, buildAdvance(100)).Handoffs, 1)
+	c.waitForShop(api.BatchMoved, 100, ridge, bothSites...)
+	require.Positive(t, c.requireOutcome(api.CommandDone, operator, rollbackShop).OwnershipDuration)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+
+	c.waitForStatus(operator, func(t *assert.CollectT, status *api.Status) {
+		assert.Equal(t, 2, status.Resources[0].HealthyReplicaCount)
+		assert.Equal(t, []string{"north-agent: copying", "ridge-agent: copying"}, status.Resources[1].Blockers)
+	})
+}
+
+func TestCutoverSurvivesTheRestartOfEveryControlNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	started, resume := c.blockHandoffs()
+	requireOutcome := c.startCommand(t.Context(), c.newClient(bothSites...), buildAdvance(100))
+	<-started
+	c.stopControls(north)
+	c.startControls(north)
+	resume()
+	requireOutcome(api.CommandDone)
+	c.waitForShop(api.BatchMoved, 100, ridge, bothSites...)
+}
+
+func TestDetachedCommandContinuesAndItsRepeatAttaches(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	started, resume := c.blockHandoffs()
+	ctx, detach := context.WithCancel(t.Context())
+	requireDetached := c.startCommand(ctx, operator, buildAdvance(100))
+	<-started
+	detach()
+	requireDetached(api.CommandIncomplete)
+	c.waitForShop(api.BatchCuttingOver, 20, north, bothSites...)
+	c.requireOutcome(api.CommandDeclined, operator, api.Command{Kind: api.CommandAdvance, Batch: "accounts"})
+
+	result, err := operator.RunCommand(t.Context(), buildAdvance(100), func(api.Event) { resume() })
+	require.NoError(t, err)
+	require.NoError(t, result.GetError())
+	require.Len(t, result.Handoffs, 1)
+}
+
+func TestRollbackFencesARunningHandoff(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	started, resume := c.blockHandoffs()
+	requireAdvance := c.startCommand(t.Context(), operator, buildAdvance(100))
+	<-started
+	c.requireOutcome(api.CommandDone, operator, rollbackShop)
+	requireAdvance(api.CommandAborted)
+
+	resume()
+	read := ownership.Transition{Kind: ownership.Read}
+	require.Eventually(t, func() bool { return c.applyTransition(ridge, "orders", read).Arm.Epoch > 0 }, waitTimeout, pollInterval)
+	require.EqualValues(t, 2, c.applyTransition(north, "orders", read).Generation)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
+
+func TestSilentProxyDelaysNoStep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.stops["ridge-proxy"]()
+	result := c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(5))
+	require.Contains(t, result.Warnings[0], "ridge-proxy")
+}
+
+func TestMirrorMovesToTheBackupPath(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.changeLink(linkemulator.Change{Cut: &linkemulator.Selector{Path: linkemulator.PathPrimary}})
+	c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(20))
+	c.waitForShop(api.BatchShifting, 20, north, bothSites...)
+}
+
+func TestRollbackDuringACutRestoresRoutingAtBothSites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	c.requireOutcome(api.CommandDone, operator, buildAdvance(20))
+	c.changeLink(cutLink)
+	c.requireOutcome(api.CommandDeclined, operator, buildAdvance(100))
+	c.requireOutcome(api.CommandDone, operator, rollbackShop)
+	c.requireProxyWeight(0, bothSites...)
+}
+
+func TestLocalRollbackCompletesByItselfOnHeal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(100))
+	c.waitForShop(api.BatchMoved, 100, ridge, bothSites...)
+	c.changeLink(cutLink)
+	require.Equal(t, []domain.Site{north}, c.requireOutcome(api.CommandIncomplete, c.newClient(ridge), rollbackShop).UnroutedSites)
+	c.requireProxyWeight(0, ridge)
+	c.requireProxyWeight(100, north)
+	c.waitForStatus(c.newClient(bothSites...), func(t *assert.CollectT, status *api.Status) {
+		assert.Equal(t, []any{false, api.BatchSplit}, []any{status.IsLinkUp, status.Batches[0].State})
+	})
+	c.changeLink(healLink)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
+
+func TestRollbackWorksWhileTheHomeSiteIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	c.requireOutcome(api.CommandDone, operator, buildAdvance(20))
+	c.stopControls(north)
+	c.requireOutcome(api.CommandIncomplete, operator, rollbackShop)
+	c.requireProxyWeight(0, ridge)
+	c.startControls(north)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
+
+func TestTargetSiteAnswersAloneAfterControlMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	c.requireOutcome(api.CommandDone, operator, api.Command{Kind: api.CommandMoveControl, Site: ridge})
+	c.requireOutcome(api.CommandDone, operator, buildAdvance(100))
+	c.stopControls(north)
+	c.waitForShop(api.BatchMoved, 100, ridge, ridge)
+	c.waitForStatus(operator, func(t *assert.CollectT, status *api.Status) {
+		assert.Equal(t, []any{ridge, false, ""}, []any{status.HomeSite, status.IsLinkUp, status.Blocker})
+	})
+}
+
+func TestRestoredSiteAdoptsTheMirrorAndNeverRoutesByItsBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.inv.Controls[0]
+	backup, err := api.BackupStore.Call(t.Context(), c.api, node.API.Address, &api.Empty{})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, store.WriteBackupFile(path, *backup))
+	c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(20))
+
+	c.stopControls(north)
+	c.changeLink(cutLink)
+	require.NoError(t, os.RemoveAll(node.StateDirectory))
+	_, err = store.StageRestore(t.Context(), c.inv, testSecret, node.Name, path)
+	require.NoError(t, err)
+	c.startControls(north)
+	c.waitForStatus(c.newClient(north), func(t *assert.CollectT, status *api.Status) {
+		assert.Contains(t, status.Blocker, "restored")
+		assert.Nil(t, c.snapshots[north].Load().Plan)
+	})
+	c.changeLink(healLink)
+	c.waitForShop(api.BatchShifting, 20, north, bothSites...)
+}
+
+func TestAgentSnapshotHoldsOnlyRecordsAndEndsWithTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	address := c.inv.Controls[0].API.Address
+	ignore := func(*api.Snapshot) error { return nil }
+	require.ErrorContains(t, api.WatchSnapshot.Call(ctx, c.api, address, &api.WatchSnapshotRequest{Node: "ridge-agent"}, ignore), `no proxy or agent "ridge-agent"`)
+
+	var first *api.Snapshot
+	err := api.WatchSnapshot.Call(ctx, c.api, address, &api.WatchSnapshotRequest{Node: "north-agent"}, func(delta *api.Snapshot) error {
+		if first == nil {
+			first = delta
+			c.stops["north-control-1"]()
+			c.stops["north-control-2"]()
+		}
+		return nil
+	})
+	require.ErrorContains(t, err, "quorum")
+	require.Len(t, first.Records, 2)
+	require.Equal(t, api.Snapshot{Records: first.Records}, *first)
+}

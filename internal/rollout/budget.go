@@ -1,0 +1,55 @@
+package rollout
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// minStallBudget is the shortest hold in which a handoff can be expected to finish.
+const minStallBudget = 150 * time.Millisecond
+
+// HoldAccount bounds the time for which one cutover, with its undo, has held a resource's writes.
+type HoldAccount struct {
+	// Reported is the sum of the holds that agents reported.
+	Reported time.Duration `json:"reported,omitempty"`
+	// Assumed is an upper bound on the holds of ended orders whose results were lost.
+	Assumed time.Duration `json:"assumed,omitempty"`
+	// LostBudget is the sum of the budgets of the orders to LostAgent that have no result and may
+	// still be running. The first of them was ordered at LostSince.
+	LostBudget time.Duration `json:"lost_budget,omitempty"`
+	LostAgent  string        `json:"lost_agent,omitempty"`
+	LostSince  time.Time     `json:"lost_since,omitzero"`
+}
+
+func (a *HoldAccount) addLostOrder(order Order) {
+	if a.LostAgent != order.Agent {
+		*a = HoldAccount{Reported: a.Reported, Assumed: a.Assumed + a.LostBudget, LostAgent: order.Agent, LostSince: order.OrderedAt}
+	}
+	a.LostBudget += order.Handoff.StallBudget
+}
+
+// addResult also closes the lost orders, because an agent answers only when no handoff is running.
+func (a *HoldAccount) addResult(agent string, hold time.Duration, now time.Time) {
+	*a = HoldAccount{Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(agent, now)}
+}
+
+// boundLostHold returns the most that the lost orders add to the hold of an order to agent. An agent
+// runs one handoff at a time, but a former primary may go on holding its clients.
+func (a *HoldAccount) boundLostHold(agent string, now time.Time) time.Duration {
+	if agent != a.LostAgent {
+		return a.LostBudget
+	}
+	return min(a.LostBudget, max(0, now.Sub(a.LostSince)))
+}
+
+// computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
+// later attempt or an undo always has some. Reported forward attempts share the first half.
+func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
+	holds := transfer.Holds
+	budget := (ownership.StallLimit - holds.Reported - holds.Assumed - holds.boundLostHold(c.getOriginRecord(transfer).Primary, c.Now)) / 2
+	if operation.Phase == PhaseCutover {
+		return min(budget, ownership.StallLimit/2-holds.Reported)
+	}
+	return budget
+}
