@@ -3,10 +3,8 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"maps"
-	"net"
 	"reflect"
 	"sync"
 	"time"
@@ -14,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/rollout"
 )
@@ -21,6 +20,8 @@ import (
 const (
 	// stepInterval is the resolution of the state machine's timeouts.
 	stepInterval = 50 * time.Millisecond
+	// probeTimeout limits the search for a path to an agent.
+	probeTimeout = time.Second
 	// handoffTimeout exceeds the time within which api.Handoff returns.
 	handoffTimeout = 50 * time.Second
 )
@@ -104,24 +105,21 @@ func (l *leader) stepRollout(ctx context.Context) error {
 	return nil
 }
 
-// sendOrder uses the next path only if the order was not delivered, because a repeated order could
-// hold writes a second time.
+// sendOrder first finds a path on which the agent answers, and then sends the order once, because a
+// repeated order could hold writes a second time.
 func (l *leader) sendOrder(ctx context.Context, order rollout.Order) *rollout.CallResult {
 	agent, _ := l.inv.FindAgent(order.Agent)
-	addresses := agent.API.GetAddresses(l.self.Site, agent.Site)
-	var failure rollout.CallResult
-	for offset := range addresses {
-		address := addresses[(order.ID.Attempt-1+offset)%len(addresses)]
-		result, err := api.Handoff.Call(ctx, l.client, address, &api.HandoffRequest{Resource: order.ID.Resource, Order: order.Handoff})
-		if err == nil {
-			return &rollout.CallResult{Result: *result}
-		}
-		networkError, found := errors.AsType[*net.OpError](err)
-		if failure = (rollout.CallResult{Error: err.Error(), IsUndelivered: found && networkError.Op == "dial"}); !failure.IsUndelivered {
-			break
-		}
+	paths := client.NewAddressGroup(l.client, agent.API.GetAddresses(l.self.Site, agent.Site))
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := client.CallFirst(probeContext, paths, api.ListReplicas, &api.Empty{}); err != nil {
+		return &rollout.CallResult{Error: err.Error(), IsUndelivered: true}
 	}
-	return &failure
+	result, err := api.Handoff.Call(ctx, l.client, paths.GetPreferredAddress(), &api.HandoffRequest{Resource: order.ID.Resource, Order: order.Handoff})
+	if err != nil {
+		return &rollout.CallResult{Error: err.Error()}
+	}
+	return &rollout.CallResult{Result: *result}
 }
 
 // raiseFences keeps this site's records at the generations of the running operations, until ctx ends.

@@ -15,7 +15,7 @@ type HoldAccount struct {
 	Reported time.Duration `json:"reported,omitempty"`
 	// Assumed is an upper bound on the holds of ended orders whose results were lost.
 	Assumed time.Duration `json:"assumed,omitempty"`
-	// LostBudget is the sum of the budgets of the orders to LostAgent that have no result and may
+	// LostBudget bounds the total hold of the orders to LostAgent that have no result and may
 	// still be running. The first of them was ordered at LostSince.
 	LostBudget time.Duration `json:"lost_budget,omitempty"`
 	LostAgent  string        `json:"lost_agent,omitempty"`
@@ -26,7 +26,8 @@ func (a *HoldAccount) addLostOrder(order Order) {
 	if a.LostAgent != order.Agent {
 		*a = HoldAccount{Reported: a.Reported, Assumed: a.Assumed + a.LostBudget, LostAgent: order.Agent, LostSince: order.OrderedAt}
 	}
-	a.LostBudget += order.Handoff.StallBudget
+	// The order either joined a running handoff, or started after the earlier ones had ended.
+	a.LostBudget = max(a.LostBudget, a.boundLostHold(order.Agent, order.OrderedAt)+order.Handoff.StallBudget)
 }
 
 // addResult also closes the lost orders, because an agent answers only when no handoff is running.

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A cutover orders a resource at most maxForwardAttempts times, of which at most maxForwardAborts
-	// may hold writes, and starts no attempt after forwardTimeout. That covers an election.
-	maxForwardAttempts = 5
+	// A cutover gives up on a resource after maxForwardDeclines declined or maxForwardAborts aborted
+	// attempts, and starts no attempt after forwardTimeout. That covers an election.
+	maxForwardDeclines = 5
 	maxForwardAborts   = 2
 	forwardTimeout     = 15 * time.Second
 )
@@ -67,7 +67,7 @@ func (c *change) stepCutover(operation *Operation) {
 }
 
 func (c *change) hasForwardAttemptLeft(operation *Operation, transfer *Transfer) bool {
-	return transfer.AttemptCount < maxForwardAttempts && transfer.AbortCount < maxForwardAborts &&
+	return transfer.DeclineCount < maxForwardDeclines && transfer.AbortCount < maxForwardAborts &&
 		c.computeStallBudget(operation, transfer) >= minStallBudget && c.measureSince(operation.PhaseStartedAt) < forwardTimeout && !c.isLinkDown()
 }
 

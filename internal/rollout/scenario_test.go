@@ -307,3 +307,21 @@ func TestHistoryIsBounded(t *testing.T) {
 	require.Len(t, c.sites[north].state.Migration.AuditLog, maxAuditLogLength)
 	require.Len(t, c.sites[north].state.Migration.Operations, maxFinishedOperations)
 }
+
+func TestRollbackOutlastsLostOrdersToACrashedPrimary(t *testing.T) {
+	c := startClusterAt(t, 100)
+	commandID := c.submitCommand(north, buildRollback("shop", 0))
+	for range 2 * time.Second / tickInterval {
+		for _, handoff := range c.handoffs {
+			c.endHandoff(handoff, "")
+		}
+		c.now = c.now.Add(tickInterval)
+		for _, site := range bothSites {
+			c.mirrorPeer(site)
+			c.stepLeader(site)
+		}
+	}
+	c.startElection(ridge, "orders")
+	c.applyTransition(ridge, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(ridge, "orders"), Agent: "ridge-1"})
+	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
+}

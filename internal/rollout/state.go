@@ -127,6 +127,7 @@ type Transfer struct {
 	// Pending is the order whose result is not known yet. It is stored before it is sent.
 	Pending      Order       `json:"pending,omitzero"`
 	AttemptCount int         `json:"attempt_count,omitempty"`
+	DeclineCount int         `json:"decline_count,omitempty"`
 	AbortCount   int         `json:"abort_count,omitempty"`
 	RetryAt      time.Time   `json:"retry_at,omitzero"`
 	Holds        HoldAccount `json:"holds,omitzero"`

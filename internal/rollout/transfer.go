@@ -140,7 +140,7 @@ func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, de
 		}
 	case ownership.OutcomeDeclined:
 		transfer.LastFailure = message
-		if transfer.AttemptCount > maxLoggedDeclines {
+		if transfer.DeclineCount++; transfer.DeclineCount > maxLoggedDeclines {
 			return
 		}
 	default:

@@ -29,6 +29,9 @@ func NewAddressGroup(client *api.Client, addresses []string) *AddressGroup {
 	return &AddressGroup{client: client, addresses: addresses}
 }
 
+// GetPreferredAddress returns the address that answered last. The group must not be empty.
+func (g *AddressGroup) GetPreferredAddress() string { return g.addresses[g.preferredIndex.Load()] }
+
 // CallFirst returns the first answer from group, or the first permanent error. It may send request
 // to every address once, so procedure must be idempotent.
 func CallFirst[Request, Response any](ctx context.Context, group *AddressGroup, procedure api.Unary[Request, Response], request *Request) (*Response, error) {
