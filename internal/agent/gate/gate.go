@@ -1,0 +1,208 @@
+// Package gate is the only entrance to a resource's server. It admits the sessions of one epoch,
+// releases no reply before the data in it is saved, holds new transactions during a handoff, and
+// sends idle sessions with their state to the next primary. No gate operation waits for a proxy.
+package gate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Config describes the server behind a gate.
+type Config struct {
+	Resource string
+	Kind     domain.ResourceKind
+	// BackendAddress is the TCP address of the local server.
+	BackendAddress string
+	// Barrier returns nil once everything that the server had made visible before the call is saved
+	// on a majority and the lease is still valid. After an error the pending reply is dropped and
+	// its session is closed.
+	Barrier func(ctx context.Context) error
+	// LookupPassword returns a role's pg_authid.rolpassword, or "" if it has none.
+	LookupPassword func(ctx context.Context, user string) (string, error)
+}
+
+type mode int
+
+const (
+	modeRedirecting mode = iota
+	modeHolding
+	modeOpen
+)
+
+// status is an immutable snapshot of what the gate has been told to do.
+type status struct {
+	mode mode
+	// epoch is the epoch that is open or held.
+	epoch domain.Epoch
+	// route is the argument of the last Redirect.
+	route domain.Route
+	// detachCount is the number of DetachSessions calls.
+	detachCount int
+}
+
+func (s *status) admitsEpoch(epoch domain.Epoch) bool { return s.mode == modeOpen && s.epoch == epoch }
+
+// getRoute returns the route to report to a proxy that reached this gate by dialed. A held epoch is
+// not reported, because it may never open.
+func (s *status) getRoute(dialed domain.Route) domain.Route {
+	if s.mode == modeOpen {
+		return domain.Route{Epoch: s.epoch, Site: dialed.Site, Agent: dialed.Agent}
+	}
+	return s.route
+}
+
+// Gate guards one resource's local server. Its methods are safe for concurrent use, and only
+// WaitDrained blocks.
+type Gate struct {
+	config Config
+	status atomic.Pointer[status]
+
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+	// undrained holds the sessions that have not yet parked under the current hold.
+	undrained map[*session]struct{}
+	// drainChanged is closed and replaced when the status changes or undrained becomes empty.
+	drainChanged chan struct{}
+}
+
+// New returns a gate that redirects to the zero route.
+func New(config Config) *Gate {
+	gate := &Gate{config: config, sessions: map[*session]struct{}{}, drainChanged: make(chan struct{})}
+	gate.status.Store(&status{})
+	return gate
+}
+
+// Open admits the sessions of exactly this epoch and releases the held ones. Sessions of another
+// epoch are redirected to this one if they are idle, and closed if they are in flight.
+func (g *Gate) Open(epoch domain.Epoch) {
+	g.updateStatus(func(next *status) { next.mode, next.epoch = modeOpen, epoch })
+	g.abortSessions(func(s *session) bool { return s.route.Epoch != epoch })
+}
+
+// Hold queues new sessions and new transactions, and lets open ones finish. Before a promotion,
+// epoch is the one that is about to open.
+func (g *Gate) Hold(epoch domain.Epoch) {
+	g.updateStatus(func(next *status) { next.mode, next.epoch = modeHolding, epoch })
+}
+
+// WaitDrained returns once no transaction or command is in flight and the state of every session
+// has been captured. It fails if the gate is not holding.
+func (g *Gate) WaitDrained(ctx context.Context) error {
+	for {
+		g.mutex.Lock()
+		currentMode, sessionCount, changed := g.status.Load().mode, len(g.undrained), g.drainChanged
+		g.mutex.Unlock()
+		if currentMode != modeHolding {
+			return errors.New("gate is not holding")
+		}
+		if sessionCount == 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("sessions of %s are still in flight: %w", g.config.Resource, ctx.Err())
+		}
+	}
+}
+
+// TerminateTransactions closes the sessions that are in flight.
+func (g *Gate) TerminateTransactions() { g.abortSessions(func(*session) bool { return true }) }
+
+// DetachSessions closes the server connections of a drained gate. Clients stay connected and held,
+// and their sessions are restored after the next Open or Redirect. Sessions with state that cannot
+// move are closed with a retryable error.
+func (g *Gate) DetachSessions() {
+	g.updateStatus(func(next *status) { next.detachCount++ })
+	g.TerminateTransactions()
+}
+
+// Redirect sends held, detached and new sessions to route, which may be unknown (no Agent). It
+// closes the sessions that are in flight or whose state was not captured.
+func (g *Gate) Redirect(route domain.Route) {
+	g.updateStatus(func(next *status) { next.mode, next.route = modeRedirecting, route })
+	g.TerminateTransactions()
+}
+
+func (g *Gate) updateStatus(update func(next *status)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	previous := g.status.Load()
+	next := *previous
+	if update(&next); next == *previous {
+		return
+	}
+	g.status.Store(&next)
+	if g.undrained = nil; next.mode == modeHolding {
+		g.undrained = maps.Clone(g.sessions)
+	}
+	g.signalDrainChangeLocked()
+	for session := range g.sessions {
+		session.wakeUp()
+	}
+}
+
+func (g *Gate) signalDrainChangeLocked() {
+	close(g.drainChanged)
+	g.drainChanged = make(chan struct{})
+}
+
+// abortSessions closes the selected sessions if they are in flight.
+func (g *Gate) abortSessions(isSelected func(*session) bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for session := range g.sessions {
+		if isSelected(session) {
+			session.abortIfInFlight()
+		}
+	}
+}
+
+// closeRelaySessions closes each session of a stopping proxy once it is idle.
+func (g *Gate) closeRelaySessions(relayID string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for session := range g.sessions {
+		if session.relayID == relayID {
+			session.isClosing.Store(true)
+			session.wakeUp()
+		}
+	}
+}
+
+func (g *Gate) addSession(s *session) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sessions[s] = struct{}{}
+}
+
+func (g *Gate) removeSession(s *session) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.sessions, s)
+	g.markDrainedLocked(s)
+}
+
+// markDrained records that s has parked, unless the status has changed since s observed it.
+func (g *Gate) markDrained(s *session, observed *status) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.status.Load() == observed {
+		g.markDrainedLocked(s)
+	}
+}
+
+func (g *Gate) markDrainedLocked(s *session) {
+	if _, isUndrained := g.undrained[s]; isUndrained {
+		if delete(g.undrained, s); len(g.undrained) == 0 {
+			g.signalDrainChangeLocked()
+		}
+	}
+}

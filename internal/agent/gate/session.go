@@ -1,0 +1,256 @@
+package gate
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/resp"
+)
+
+const (
+	bufferSize = resp.MaxInspectedSize
+	// progressInterval is the number of consumed bytes after which the proxy is told to free them.
+	progressInterval = 1 << 20
+)
+
+var (
+	errRedirected = errors.New("session was redirected")
+	errAborted    = errors.New("session was closed in flight")
+)
+
+// session is one client's connection through the gate. One goroutine forwards its requests and
+// follows the gate's status. While the session is active, a second one forwards its replies; while
+// it is parked, the first has exclusive use of protocol and server.
+type session struct {
+	gate    *Gate
+	route   domain.Route
+	relayID string
+	ctx     context.Context
+	// stop ends the session and closes its server connection.
+	stop   context.CancelCauseFunc
+	proxy  net.Conn
+	input  *bufio.Reader
+	output []byte
+	wakeup chan struct{}
+
+	consumedCount       atomic.Uint64
+	isReportingProgress atomic.Bool
+	// isClosing is set when the proxy is stopping.
+	isClosing atomic.Bool
+
+	// heldSince is when the next request began to wait, or zero.
+	heldSince time.Time
+	// encodedState is the transferable state, unless stateErr says why there is none.
+	encodedState []byte
+	stateErr     error
+
+	mutex    sync.Mutex
+	protocol protocol
+	server   *serverConnection
+	isActive bool
+	// isReplying is true from the read of a reply to the end of its write.
+	isReplying  bool
+	repliesDone chan struct{}
+}
+
+func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, hello gatewire.Hello) (err error) {
+	s := &session{
+		gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, input: bufio.NewReaderSize(proxy, bufferSize),
+		wakeup: make(chan struct{}, 1), heldSince: time.Now().Add(-hello.HeldFor), encodedState: hello.State,
+	}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
+	defer s.stop(nil)
+	if s.protocol, err = g.newProtocol(s.ctx, hello.State); err != nil {
+		return err
+	}
+	defer context.AfterFunc(s.ctx, s.wakeUp)()
+	g.addSession(s)
+	err = s.run()
+	s.stop(err)
+	g.removeSession(s)
+	if s.repliesDone != nil {
+		_ = proxy.SetWriteDeadline(time.Now().Add(serverTimeout))
+		<-s.repliesDone
+	}
+	slog.Debug("session ended", "resource", g.config.Resource, "reason", context.Cause(s.ctx))
+	return nil
+}
+
+// wakeUp makes the request goroutine evaluate the session again.
+func (s *session) wakeUp() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+	_ = s.proxy.SetReadDeadline(gatewire.ExpiredDeadline)
+}
+
+func (s *session) run() error {
+	err := s.awaitEpoch()
+	for err == nil && s.ctx.Err() == nil {
+		current := s.gate.status.Load()
+		isAdmitted := current.admitsEpoch(s.route.Epoch)
+		switch {
+		case s.isClosing.Load() && s.heldSince.IsZero() && s.input.Buffered() == 0 && s.tryPark():
+			err = s.failIdleSession(errors.New("the proxy is shutting down"))
+		case !isAdmitted && s.tryPark():
+			err = s.serveParked(current)
+		case !s.isActive:
+			err = s.activate(current)
+		default:
+			err = s.forwardRequests()
+		}
+	}
+	return err
+}
+
+// forwardRequests sends the admissible buffered requests to the server, or waits for some.
+func (s *session) forwardRequests() error {
+	consumedCount, isHeld, err := s.admitRequests()
+	if consumedCount > 0 {
+		s.heldSince, s.encodedState, s.stateErr = time.Time{}, nil, errNotCaptured
+		if _, err := s.server.Write(s.output); err != nil {
+			// The reply goroutine still has to deliver the server's reason for closing.
+			return s.awaitServerClose()
+		}
+		s.reportProgress(consumedCount)
+	}
+	switch {
+	case err != nil && s.tryPark():
+		return s.failIdleSession(err)
+	case err != nil || consumedCount > 0:
+		return err
+	case s.gate.status.Load().mode == modeHolding && s.unblockCommand():
+		return nil
+	case isHeld:
+		if s.heldSince.IsZero() {
+			s.heldSince = time.Now()
+		}
+		<-s.wakeup
+		return nil
+	}
+	if err = s.awaitInput(); errors.Is(err, io.EOF) {
+		gatewire.CloseWrite(s.server.Conn)
+		return s.awaitServerClose()
+	}
+	return err
+}
+
+// admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
+// concurrent abortIfInFlight either finds the request in flight or precedes a check that holds it.
+func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
+	input, _ := s.input.Peek(s.input.Buffered())
+	s.output = s.output[:0]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.gate.status.Load()
+	for consumedCount < len(input) && err == nil {
+		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest())
+		if isHeld {
+			break
+		}
+		var size int
+		var output []byte
+		if size, output, err = s.protocol.ScanRequest(input[consumedCount:]); size == 0 {
+			break
+		}
+		s.output, consumedCount = append(s.output, output...), consumedCount+size
+	}
+	_, _ = s.input.Discard(consumedCount)
+	s.consumedCount.Add(uint64(consumedCount))
+	return consumedCount, isHeld, err
+}
+
+// awaitInput returns once more input is buffered or wakeUp has been called.
+func (s *session) awaitInput() error {
+	_, err := s.input.Peek(s.input.Buffered() + 1)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return s.proxy.SetReadDeadline(time.Time{})
+	}
+	return err
+}
+
+// awaitServerClose lets the replies to the last requests reach a client that has stopped sending.
+func (s *session) awaitServerClose() error {
+	<-s.ctx.Done()
+	return context.Cause(s.ctx)
+}
+
+// reportProgress lets the proxy free its copy of a long upload. The write must not block the
+// requests, because a client may send a whole pipeline before it reads any reply.
+func (s *session) reportProgress(addedCount int) {
+	total := s.consumedCount.Load()
+	if total/progressInterval != (total-uint64(addedCount))/progressInterval && s.isReportingProgress.CompareAndSwap(false, true) {
+		go func() {
+			defer s.isReportingProgress.Store(false)
+			_ = s.writeReply(nil)
+		}()
+	}
+}
+
+func (s *session) writeReply(reply []byte) error {
+	return gatewire.WriteFrame(s.proxy, gatewire.FrameReply, s.consumedCount.Load(), reply)
+}
+
+// forwardReplies runs until the session is parked or ends.
+func (s *session) forwardReplies(server *serverConnection, deferred []byte) error {
+	if len(deferred) > 0 {
+		if err := s.releaseReply(deferred, true); err != nil {
+			return err
+		}
+	}
+	for {
+		_, err := server.reader.Peek(1)
+		reply, _ := server.reader.Peek(server.reader.Buffered())
+		s.mutex.Lock()
+		isActive, revealsData := s.isActive, true
+		if isActive && err == nil {
+			s.isReplying = true
+			revealsData, err = s.protocol.ScanReplies(reply)
+		}
+		s.mutex.Unlock()
+		if !isActive {
+			return nil
+		}
+		if err == nil {
+			err = s.releaseReply(reply, revealsData)
+		}
+		if err != nil {
+			return err
+		}
+		_, _ = server.reader.Discard(len(reply))
+	}
+}
+
+// releaseReply sends bytes that have already been read from the server to the client.
+func (s *session) releaseReply(reply []byte, needsBarrier bool) error {
+	if needsBarrier {
+		if err := s.gate.config.Barrier(s.ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.writeReply(reply); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.isReplying = false
+	s.mutex.Unlock()
+	if !s.gate.status.Load().admitsEpoch(s.route.Epoch) || s.isClosing.Load() {
+		s.wakeUp()
+	}
+	return nil
+}
+
+func (s *session) isInFlightLocked() bool {
+	return s.isActive && (s.isReplying || !s.protocol.IsIdle())
+}

@@ -1,0 +1,184 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+// newEpochTimeout is how long a session waits at a gate that has not yet heard of the session's
+// route. Waiting is faster than a retry across the link.
+const newEpochTimeout = 250 * time.Millisecond
+
+var errNotCaptured = errors.New("its state was not captured before the server stopped being the primary")
+
+// awaitEpoch returns nil once the gate is open or holding in the epoch of a new session, and
+// otherwise redirects the session.
+func (s *session) awaitEpoch() error {
+	timeout := time.NewTimer(min(newEpochTimeout, gatewire.HoldTimeout-time.Since(s.heldSince)))
+	defer timeout.Stop()
+	for s.ctx.Err() == nil {
+		current := s.gate.status.Load()
+		route := current.getRoute(s.route)
+		if current.mode != modeRedirecting && current.epoch == s.route.Epoch {
+			break
+		}
+		if route.Supersedes(s.route) || current.epoch > s.route.Epoch {
+			return s.redirect(route)
+		}
+		s.gate.markDrained(s, current)
+		select {
+		case <-s.wakeup:
+		case <-timeout.C:
+			return s.redirect(route)
+		}
+	}
+	return nil
+}
+
+// tryPark stops the reply goroutine unless the session is in flight. Whatever the server sends
+// afterwards, such as a shutdown notice, stays unread.
+func (s *session) tryPark() bool {
+	s.mutex.Lock()
+	wasActive, isInFlight := s.isActive, s.isInFlightLocked()
+	if wasActive && !isInFlight {
+		s.isActive = false
+	}
+	s.mutex.Unlock()
+	if wasActive && !isInFlight {
+		_ = s.server.SetReadDeadline(gatewire.ExpiredDeadline)
+		<-s.repliesDone
+	}
+	return !isInFlight
+}
+
+// serveParked takes the next step for an idle session that the gate does not admit.
+func (s *session) serveParked(current *status) error {
+	if s.ctx.Err() != nil {
+		return errAborted
+	}
+	if err := s.detachIfOrdered(current); err != nil {
+		return err
+	}
+	// Capturing a Redis session needs no server, so it is possible after an unplanned change too.
+	if errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.gate.config.Kind == domain.KindRedis) {
+		_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
+		s.encodedState, s.stateErr = s.protocol.Capture(s.server)
+		if _, isImmovable := errors.AsType[*gatewire.ImmovableError](s.stateErr); s.stateErr != nil && !isImmovable {
+			return s.failIdleSession(fmt.Errorf("capture session state: %w", s.stateErr))
+		}
+		return nil
+	}
+	if current.mode != modeHolding {
+		return s.redirect(current.getRoute(s.route))
+	}
+	s.gate.markDrained(s, current)
+	if s.input.Buffered() == 0 {
+		return s.awaitInput()
+	}
+	if s.heldSince.IsZero() {
+		s.heldSince = time.Now()
+	}
+	select {
+	case <-s.wakeup:
+		return nil
+	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
+		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
+	}
+}
+
+// detachIfOrdered closes a server connection that was opened before the last DetachSessions.
+func (s *session) detachIfOrdered(current *status) error {
+	if s.server == nil || s.server.detachCount == current.detachCount {
+		return nil
+	}
+	s.closeServer()
+	if s.stateErr != nil {
+		return s.failImmovableSession()
+	}
+	return nil
+}
+
+func (s *session) closeServer() {
+	s.server.close()
+	s.server = nil
+}
+
+// activate resumes a parked session. Without a server connection it first waits for a request, so
+// that idle sessions do not compete with held ones for a new primary.
+func (s *session) activate(current *status) error {
+	if err := s.detachIfOrdered(current); err != nil {
+		return err
+	}
+	if s.server == nil {
+		if s.input.Buffered() == 0 {
+			return s.awaitInput()
+		}
+		err := s.connectServer(current)
+		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) {
+			return s.redirect(s.route) // nothing is lost, and the proxy retries until its timeout
+		} else if err != nil {
+			return s.failIdleSession(fmt.Errorf("restore the session on the new primary: %w", err))
+		}
+	}
+	_ = s.server.SetDeadline(time.Time{})
+	server, deferred, done := s.server, s.protocol.TakeDeferredReplies(), make(chan struct{})
+	s.mutex.Lock()
+	s.isActive, s.isReplying, s.repliesDone = true, len(deferred) > 0, done
+	s.mutex.Unlock()
+	go func() {
+		defer close(done)
+		if err := s.forwardReplies(server, deferred); err != nil {
+			s.stop(err)
+		}
+	}()
+	return nil
+}
+
+func (s *session) connectServer(current *status) (err error) {
+	if s.server, err = s.gate.dialServer(s.ctx); err != nil {
+		return err
+	}
+	s.server.detachCount = current.detachCount
+	if s.heldSince.IsZero() {
+		s.heldSince = time.Now()
+	}
+	_ = s.server.SetDeadline(s.heldSince.Add(gatewire.HoldTimeout))
+	return s.protocol.Restore(s.server)
+}
+
+// redirect hands a parked session back to the proxy.
+func (s *session) redirect(route domain.Route) error {
+	if s.stateErr != nil {
+		return s.failImmovableSession()
+	}
+	redirect := gatewire.Redirect{Route: route, Transfer: gatewire.Transfer{State: s.encodedState}}
+	if !s.heldSince.IsZero() {
+		redirect.HeldFor = time.Since(s.heldSince)
+	}
+	s.leaveGate(errRedirected)
+	return errors.Join(errRedirected, gatewire.WriteRedirect(s.proxy, s.consumedCount.Load(), redirect))
+}
+
+func (s *session) failImmovableSession() error {
+	return s.failIdleSession(fmt.Errorf("the primary changed and the connection cannot follow it: %w", s.stateErr))
+}
+
+// failIdleSession ends a parked session with a retryable error.
+func (s *session) failIdleSession(reason error) error {
+	slog.Info("closing session", "resource", s.gate.config.Resource, "reason", reason)
+	s.leaveGate(reason)
+	return errors.Join(reason, s.writeReply(s.protocol.EncodeError(reason.Error())))
+}
+
+// leaveGate precedes the last write to the proxy, so that a paused proxy cannot delay a drain.
+func (s *session) leaveGate(reason error) {
+	s.stop(reason)
+	s.gate.removeSession(s)
+}

@@ -1,0 +1,184 @@
+// Package gatewire defines the protocol between a proxy and a gate. The proxy opens one connection
+// for each client session and sends a Hello, the session's state and then the client's bytes
+// unchanged. The gate answers with frames: replies for the client, and at most one redirect. Each
+// frame says how many of the client's bytes the gate has passed to the server, so after a redirect
+// the proxy sends exactly the remaining bytes, and the state from the redirect, to the next gate.
+package gatewire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+)
+
+const (
+	// Version is the protocol version that this build speaks.
+	Version = 1
+	// HoldTimeout is the longest time that a request waits for a primary, summed over all gates
+	// and the proxy. It leaves 200 ms of the promised 5 s for delivering the error.
+	HoldTimeout = 4800 * time.Millisecond
+	// MaxStateSize is the largest encoded session state, in bytes.
+	MaxStateSize = 16 << 20
+
+	frameHeaderSize = 13
+)
+
+// Purpose says what a connection to a gate is for.
+type Purpose string
+
+// The purposes of a connection.
+const (
+	// PurposeSession carries a client session.
+	PurposeSession Purpose = "session"
+	// PurposeRoute asks for the route that the gate knows. The answer is a redirect.
+	PurposeRoute Purpose = "route"
+	// PurposeCancel cancels the running query of the PostgreSQL session with Hello.CancelKey.
+	PurposeCancel Purpose = "cancel"
+	// PurposeShutdown closes each session of Hello.RelayID at its next transaction boundary.
+	PurposeShutdown Purpose = "shutdown"
+)
+
+// Hello is the first message on a connection to a gate.
+type Hello struct {
+	Version  int     `json:"version"`
+	Token    string  `json:"token"`
+	Purpose  Purpose `json:"purpose"`
+	Resource string  `json:"resource"`
+	// RelayID identifies the proxy's listener for as long as it runs.
+	RelayID string `json:"relay_id,omitempty"`
+	// Route is the route that the proxy followed. The gate admits the session only in Route.Epoch.
+	Route     domain.Route `json:"route"`
+	CancelKey []byte       `json:"cancel_key,omitempty"`
+	Transfer
+}
+
+// Redirect tells the proxy to continue the session at another gate or in another epoch.
+type Redirect struct {
+	// Route is the newest route that the gate knows. It may be older than the proxy's.
+	Route domain.Route `json:"route"`
+	Transfer
+}
+
+// Transfer is the part of a session that travels from one gate to the next.
+type Transfer struct {
+	// HeldFor is how long the session's next request has already waited.
+	HeldFor time.Duration `json:"held_for,omitempty"`
+	// State is opaque to the proxy, and empty for a session that has not started. It contains
+	// credentials. It follows the JSON message as raw bytes.
+	State []byte `json:"-"`
+}
+
+// FrameKind identifies the payload of a frame from the gate.
+type FrameKind byte
+
+// The frame kinds.
+const (
+	// FrameReply holds bytes for the client. An empty one only reports Frame.ConsumedCount.
+	FrameReply FrameKind = 'D'
+	// FrameRedirect holds a Redirect, and is the last frame of a connection.
+	FrameRedirect FrameKind = 'R'
+	// FrameRefusal holds the reason why the gate does not accept the Hello, as text.
+	FrameRefusal FrameKind = 'E'
+)
+
+// Frame is the header of one message from the gate. PayloadSize bytes follow it.
+type Frame struct {
+	Kind FrameKind
+	// ConsumedCount is the number of client bytes on this connection that may have reached the
+	// server. After a redirect or a refusal, no later byte has reached it or ever will.
+	ConsumedCount uint64
+	PayloadSize   int
+}
+
+// WriteHello sends hello, followed by the first bytes of the client's requests, in one write.
+func WriteHello(writer io.Writer, secret link.Secret, hello Hello, requests []byte) error {
+	hello.Version, hello.Token = Version, secret.DeriveToken()
+	message, err := encodeWithState(hello, hello.State)
+	if err != nil {
+		return err
+	}
+	_, err = (&net.Buffers{message, requests}).WriteTo(writer)
+	return err
+}
+
+// ReadHello reads a Hello and checks its token and version.
+func ReadHello(reader io.Reader, secret link.Secret) (hello Hello, err error) {
+	if err := link.ReadFrame(reader, &hello); err != nil {
+		return hello, err
+	}
+	if !secret.MatchesToken(hello.Token) {
+		return hello, link.ErrBadSignature
+	}
+	if hello.Version != Version {
+		return hello, fmt.Errorf("gate protocol version is %d, expected %d", hello.Version, Version)
+	}
+	hello.State, err = readState(reader)
+	return hello, err
+}
+
+// WriteFrame sends one frame. On a TCP connection, concurrent calls do not interleave.
+func WriteFrame(writer io.Writer, kind FrameKind, consumedCount uint64, payload []byte) error {
+	header := append(make([]byte, 0, frameHeaderSize), byte(kind))
+	header = binary.BigEndian.AppendUint64(header, consumedCount)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(payload)))
+	_, err := (&net.Buffers{header, payload}).WriteTo(writer)
+	return err
+}
+
+// ReadFrame reads the header of the next frame.
+func ReadFrame(reader io.Reader) (Frame, error) {
+	var header [frameHeaderSize]byte
+	_, err := io.ReadFull(reader, header[:])
+	return Frame{
+		Kind:          FrameKind(header[0]),
+		ConsumedCount: binary.BigEndian.Uint64(header[1:]),
+		PayloadSize:   int(binary.BigEndian.Uint32(header[9:])),
+	}, err
+}
+
+// WriteRedirect sends a FrameRedirect.
+func WriteRedirect(writer io.Writer, consumedCount uint64, redirect Redirect) error {
+	payload, err := encodeWithState(redirect, redirect.State)
+	if err != nil {
+		return err
+	}
+	return WriteFrame(writer, FrameRedirect, consumedCount, payload)
+}
+
+// ReadRedirect reads the payload of frame. For a FrameRefusal it returns the reason as an error.
+func ReadRedirect(reader io.Reader, frame Frame) (redirect Redirect, err error) {
+	if frame.Kind != FrameRedirect {
+		reason, _ := io.ReadAll(io.LimitReader(reader, int64(min(frame.PayloadSize, link.MaxFrameSize))))
+		return redirect, fmt.Errorf("gate answered with frame %q: %s", frame.Kind, reason)
+	}
+	if err := link.ReadFrame(reader, &redirect); err != nil {
+		return redirect, err
+	}
+	redirect.State, err = readState(reader)
+	return redirect, err
+}
+
+func encodeWithState(message any, state []byte) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := link.WriteFrame(&buffer, message)
+	return append(binary.BigEndian.AppendUint32(buffer.Bytes(), uint32(len(state))), state...), err
+}
+
+func readState(reader io.Reader) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > MaxStateSize {
+		return nil, fmt.Errorf("session state of %d bytes exceeds the limit of %d bytes", size, MaxStateSize)
+	}
+	state := make([]byte, size)
+	_, err := io.ReadFull(reader, state)
+	return state, err
+}

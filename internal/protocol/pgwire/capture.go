@@ -1,0 +1,175 @@
+package pgwire
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+const (
+	codeQueryCanceled    = "57014"
+	codeLockNotAvailable = "55P03"
+	// maxCaptureAttempts allows for a late cancel request that was meant for the client's last query.
+	maxCaptureAttempts = 3
+)
+
+// The capture queries return rows of (kind, name, value, parameter types). The first runs under the
+// client's search_path, so it qualifies every name.
+const (
+	captureSettingsQuery = `
+SELECT 'setting', name, setting, '' FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
+UNION ALL SELECT 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), ''
+UNION ALL SELECT 'setting', 'role', pg_catalog.current_setting('role'), ''`
+
+	isolateCaptureQuery = `SET LOCAL search_path = pg_catalog, pg_temp`
+
+	// Custom setting names come from the client's SQL ($1) and from the bodies of user-defined
+	// functions, whose OIDs start at 16384.
+	captureObjectsQuery = `
+SELECT 'custom', name, current_setting(name, true), '' FROM (
+	SELECT unnest(string_to_array($1, ' '))
+	UNION SELECT (regexp_matches(coalesce(pg_get_function_sqlbody(oid), prosrc),
+		$$(?:\mset\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*'+)(\w+(?:\.\w+)+)$$, 'gi'))[1]
+	FROM pg_proc WHERE oid >= 16384 AND (prosrc ILIKE '%set%' OR prosqlbody IS NOT NULL)) AS candidates(name)
+UNION ALL SELECT CASE WHEN from_sql THEN 'sql' ELSE 'protocol' END, name, statement, parameter_types::oid[]::text
+	FROM pg_prepared_statement()
+UNION ALL SELECT 'immovable', 'temporary objects', '', '' WHERE pg_my_temp_schema() <> 0 AND EXISTS (
+	SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())
+UNION ALL SELECT 'immovable', 'advisory locks', '', '' FROM pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+UNION ALL SELECT 'immovable', 'LISTEN channels', '', '' FROM pg_listening_channels()
+UNION ALL SELECT 'immovable', 'held cursors', '', '' FROM pg_cursor() WHERE is_holdable`
+)
+
+type setting struct {
+	Name, Value string
+	// IsImplicit marks a value that may be a default, since the server does not report its source.
+	IsImplicit bool
+}
+
+type preparedStatement struct {
+	Name, Text    string
+	ParameterOIDs []uint32
+	// IsSQL marks a statement created by PREPARE. Text is then the PREPARE statement itself.
+	IsSQL bool
+}
+
+// Capture reads the state of the idle session from server and encodes it for NewSession. After a
+// *gatewire.ImmovableError the connection remains usable.
+func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
+	if err := s.captureTrackedState(); err != nil {
+		return nil, err
+	}
+	var result transactionResult
+	for range maxCaptureAttempts {
+		var requests batch
+		requests.addQuery(captureSettingsQuery)
+		requests.addQuery(isolateCaptureQuery)
+		requests.addQuery(captureObjectsQuery, strings.Join(slices.Collect(maps.Keys(s.state.CustomSettings.Names)), " "))
+		requests.endTransaction()
+		results, err := s.runBatch(server, &requests)
+		if err != nil {
+			return nil, err
+		}
+		if result = results[0]; result.err == nil || result.err.Code != codeQueryCanceled {
+			break
+		}
+	}
+	if result.err != nil {
+		return nil, &gatewire.ImmovableError{Reason: "state that could not be read: " + result.err.Error()}
+	}
+	s.state.Settings, s.state.Statements = nil, nil
+	for _, row := range result.rows {
+		if err := s.state.addRow(row); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.dropInvalidStatements(server); err != nil {
+		return nil, err
+	}
+	return gatewire.EncodeState(s.state)
+}
+
+// captureTrackedState completes the part of the state that comes from observed messages.
+func (s *Session) captureTrackedState() error {
+	if s.login.getCredential != nil {
+		credential, err := s.login.getCredential()
+		if err != nil {
+			return &gatewire.ImmovableError{Reason: "a login that cannot be repeated: " + err.Error()}
+		}
+		s.state.Credential = credential
+	}
+	s.state.Unnamed = s.pipeline.unnamed
+	switch {
+	case s.state.Unnamed != nil && s.state.Unnamed.ParseBody == nil:
+		return &gatewire.ImmovableError{Reason: fmt.Sprintf("an unnamed statement of more than %d bytes", maxInspectedSize)}
+	case s.state.CustomSettings.HasUnknownNames:
+		return &gatewire.ImmovableError{Reason: "custom settings whose names are computed or too many"}
+	}
+	return nil
+}
+
+func (state *sessionState) addRow(row [][]byte) error {
+	const columnCount = 4
+	if len(row) != columnCount {
+		return fmt.Errorf("capture query returned %d columns, expected %d", len(row), columnCount)
+	}
+	kind, name, value := string(row[0]), string(row[1]), row[2]
+	switch {
+	case kind == "immovable":
+		return &gatewire.ImmovableError{Reason: name}
+	case value == nil || name == internalStatement:
+	case kind == "setting" && slices.Contains([]string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}, name):
+	case kind == "setting" || kind == "custom":
+		isImplicit := kind == "custom" || name == "role" || name == "session_authorization"
+		state.Settings = append(state.Settings, setting{Name: name, Value: string(value), IsImplicit: isImplicit})
+	case kind == "sql":
+		text, isFound := findPrepareStatement(value, name)
+		if !isFound {
+			return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose source text is ambiguous", name)}
+		}
+		state.Statements = append(state.Statements, preparedStatement{Name: name, Text: text, IsSQL: true})
+	default:
+		statement := preparedStatement{Name: name, Text: string(value)}
+		for field := range strings.FieldsFuncSeq(string(row[3]), func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
+			oid, err := strconv.ParseUint(field, 10, 32)
+			if err != nil {
+				return err
+			}
+			statement.ParameterOIDs = append(statement.ParameterOIDs, uint32(oid))
+		}
+		state.Statements = append(state.Statements, statement)
+	}
+	return nil
+}
+
+// dropInvalidStatements omits the statements that the server would refuse to run, such as those
+// whose result type a schema change has altered. Preparing one again would succeed, and return
+// columns that differ from the description that the client has cached.
+func (s *Session) dropInvalidStatements(server io.ReadWriter) error {
+	for index := 0; index < len(s.state.Statements); {
+		var requests batch
+		requests.addQuery(`SET LOCAL lock_timeout = '10ms'`)
+		for _, statement := range s.state.Statements[index:] {
+			requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: statement.Name})
+		}
+		requests.endTransaction()
+		results, err := s.runBatch(server, &requests)
+		if err != nil {
+			return err
+		}
+		result := results[0]
+		index += result.describedCount
+		if result.err == nil || index == len(s.state.Statements) || result.err.Code == codeLockNotAvailable || result.err.Code == codeQueryCanceled {
+			break
+		}
+		s.state.Statements = slices.Delete(s.state.Statements, index, index+1)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package pgwire
+
+import (
+	"io"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// internalStatement names the gate's own queries, which must not replace the client's unnamed statement.
+const internalStatement = "siteshift internal"
+
+// batch is a pipeline of the gate's own messages. Each Sync ends one transaction.
+type batch struct {
+	encoded   []byte
+	syncCount int
+}
+
+// transactionResult is the server's answer to the messages up to one Sync.
+type transactionResult struct {
+	rows           [][][]byte
+	describedCount int
+	err            *pgconn.PgError
+}
+
+func (b *batch) addMessages(messages ...pgproto3.Message) {
+	b.encoded = append(b.encoded, encodeMessages(messages...)...)
+}
+
+// addQuery runs one statement with text parameters.
+func (b *batch) addQuery(text string, parameters ...string) {
+	bind := &pgproto3.Bind{PreparedStatement: internalStatement}
+	for _, parameter := range parameters {
+		bind.Parameters = append(bind.Parameters, append([]byte{}, parameter...))
+	}
+	b.addMessages(&pgproto3.Parse{Name: internalStatement, Query: text}, bind, &pgproto3.Execute{})
+	b.closeInternalStatement()
+}
+
+func (b *batch) closeInternalStatement() {
+	b.addMessages(&pgproto3.Close{ObjectType: 'S', Name: internalStatement})
+}
+
+// endTransaction adds a Sync. An error skips the Close of addQuery, so the next transaction repeats it.
+func (b *batch) endTransaction() {
+	b.addMessages(&pgproto3.Sync{})
+	b.syncCount++
+	b.closeInternalStatement()
+}
+
+// runBatch sends requests and returns one result for each endTransaction call.
+func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transactionResult, error) {
+	requests.addMessages(&pgproto3.Sync{})
+	// The server stops reading while its replies are unread. A failed write also fails the read.
+	go server.Write(requests.encoded) //nolint:errcheck // See above.
+	results := make([]transactionResult, requests.syncCount+1)
+	for index := 0; index < len(results); {
+		kind, body, err := readMessage(server)
+		if err != nil {
+			return nil, err
+		}
+		result := &results[index]
+		switch kind {
+		case replyDataRow:
+			var row pgproto3.DataRow
+			if err := row.Decode(body); err != nil {
+				return nil, err
+			}
+			result.rows = append(result.rows, row.Values)
+		case replyRowDescription, replyNoData:
+			result.describedCount++
+		case replyNotification:
+			s.notifications = appendMessage(s.notifications, kind, body)
+		case replyError:
+			result.err = decodeError(body)
+		case replyReadyForQuery:
+			index++
+		}
+	}
+	return results[:requests.syncCount], nil
+}
+
+func decodeError(body []byte) *pgconn.PgError {
+	var response pgproto3.ErrorResponse
+	if err := response.Decode(body); err != nil {
+		return &pgconn.PgError{Code: CodeProtocolViolation, Message: err.Error()}
+	}
+	return pgconn.ErrorResponseToPgError(&response)
+}

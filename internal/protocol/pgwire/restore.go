@@ -1,0 +1,67 @@
+package pgwire
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// classSemanticError is the SQLSTATE class of a statement whose tables or columns no longer exist.
+const classSemanticError = "42"
+
+// settingOrder places client_encoding first, since the other values are in that encoding, and the
+// changes of identity last, since they may drop the privilege to change a setting.
+var settingOrder = map[string]int{"client_encoding": -1, "session_authorization": 1, "role": 2}
+
+// Restore logs in on a new server connection and recreates the captured state, in one round trip
+// after the login. It does nothing for a session that has not started.
+func (s *Session) Restore(server io.ReadWriter) error {
+	if s.state.StartupPacket == nil {
+		return nil
+	}
+	if err := s.repeatLogin(server); err != nil {
+		return fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
+	}
+	var requests batch
+	slices.SortStableFunc(s.state.Settings, func(left, right setting) int {
+		return cmp.Compare(settingOrder[left.Name], settingOrder[right.Name])
+	})
+	for _, setting := range s.state.Settings {
+		query := `SELECT pg_catalog.set_config($1, $2, false)`
+		if setting.IsImplicit {
+			query += ` WHERE (pg_catalog.current_setting($1, true) OPERATOR(pg_catalog.=) $2) IS NOT TRUE`
+		}
+		requests.addQuery(query, setting.Name, setting.Value)
+	}
+	requests.endTransaction()
+	for _, statement := range s.state.Statements {
+		if statement.IsSQL {
+			requests.addQuery(statement.Text)
+		} else {
+			requests.addMessages(&pgproto3.Parse{Name: statement.Name, Query: statement.Text, ParameterOIDs: statement.ParameterOIDs})
+		}
+		requests.endTransaction()
+	}
+	if s.pipeline.unnamed = s.state.Unnamed; s.state.Unnamed != nil {
+		requests.encoded = appendMessage(requests.encoded, requestParse, s.state.Unnamed.ParseBody)
+		requests.endTransaction()
+	}
+	results, err := s.runBatch(server, &requests)
+	if err != nil {
+		return err
+	}
+	if results[0].err != nil {
+		return fmt.Errorf("restore settings: %w", results[0].err)
+	}
+	for _, result := range results[1:] {
+		// A statement on a dropped table fails when the client next uses it, as it did on the old server.
+		if result.err != nil && !strings.HasPrefix(result.err.Code, classSemanticError) {
+			return fmt.Errorf("restore prepared statement: %w", result.err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+// Package relay carries database client sessions from a proxy to the gate of a resource's primary,
+// and follows the gates' redirects. It does not parse the client's protocol. It sends a request to
+// a second gate only if the first has said that none of it reached the server.
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+const (
+	// retryInterval separates the attempts of one session, and the route queries to one agent.
+	retryInterval = 20 * time.Millisecond
+	queryTimeout  = time.Second
+	cancelTimeout = 5 * time.Second
+)
+
+// Relay serves the sessions of one resource.
+type Relay struct {
+	ctx context.Context
+	// shutdown ends when the listener is closed.
+	shutdown    context.Context
+	id          string
+	resource    string
+	table       *routing.Table
+	secret      link.Secret
+	encodeError func(message string) []byte
+	// isQuerying has a flag for each agent, which is set while a route query to it is running.
+	isQuerying map[string]*atomic.Bool
+	background sync.WaitGroup
+}
+
+// Serve calls handle for each client connection. Closing listener ends each session at its next
+// transaction boundary, and the end of ctx ends it at once. Serve returns when all have ended.
+// encodeError encodes a retryable error in the client's protocol.
+func Serve(ctx context.Context, listener net.Listener, resource string, table *routing.Table, secret link.Secret,
+	encodeError func(message string) []byte, handle func(relay *Relay, client net.Conn),
+) {
+	ctx, cancel := context.WithCancel(ctx)
+	shutdown, beginShutdown := context.WithCancel(ctx)
+	relay := &Relay{
+		ctx: ctx, shutdown: shutdown, id: rand.Text(), resource: resource, table: table, secret: secret,
+		encodeError: encodeError, isQuerying: map[string]*atomic.Bool{},
+	}
+	for _, agent := range table.ListAgents(resource) {
+		relay.isQuerying[agent] = &atomic.Bool{}
+	}
+	relay.background.Go(relay.announceShutdown)
+	link.ServeConnections(ctx, observedListener{listener, beginShutdown}, func(_ context.Context, client net.Conn) { handle(relay, client) })
+	cancel()
+	relay.background.Wait()
+}
+
+// observedListener reports that its listener has been closed.
+type observedListener struct {
+	net.Listener
+	onClosed func()
+}
+
+func (l observedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if errors.Is(err, net.ErrClosed) {
+		l.onClosed()
+	}
+	return connection, err
+}
+
+// announceShutdown asks the primary's gate, which knows the transaction boundaries, to close this
+// relay's sessions. It repeats the request, since sessions may still be on their way to the gate.
+func (r *Relay) announceShutdown() {
+	for <-r.shutdown.Done(); r.ctx.Err() == nil; time.Sleep(retryInterval) {
+		route, _ := r.table.GetRoute(r.resource)
+		r.callGate(gatewire.Hello{Purpose: gatewire.PurposeShutdown, Route: route, RelayID: r.id}, queryTimeout, awaitClose)
+	}
+}
+
+func awaitClose(gate io.Reader) { _, _ = io.Copy(io.Discard, gate) }
+
+// CancelQuery asks the primary's gate to cancel the query of the PostgreSQL session with key, and
+// returns once the server has received the request. Cancellation is best effort.
+func (r *Relay) CancelQuery(key []byte) {
+	route, _ := r.table.GetRoute(r.resource)
+	r.callGate(gatewire.Hello{Purpose: gatewire.PurposeCancel, Route: route, CancelKey: key}, cancelTimeout, awaitClose)
+}
+
+// discoverRoute asks every gate for its route in the background, so that sessions find a new
+// primary without the control plane.
+func (r *Relay) discoverRoute() {
+	for agent, isQuerying := range r.isQuerying {
+		if !isQuerying.CompareAndSwap(false, true) {
+			continue
+		}
+		r.background.Go(func() {
+			defer isQuerying.Store(false)
+			r.callGate(gatewire.Hello{Purpose: gatewire.PurposeRoute, Route: domain.Route{Agent: agent}}, queryTimeout, r.observeRoute)
+			time.Sleep(retryInterval)
+		})
+	}
+}
+
+func (r *Relay) observeRoute(gate io.Reader) {
+	frame, err := gatewire.ReadFrame(gate)
+	if err != nil {
+		return
+	}
+	if redirect, err := gatewire.ReadRedirect(gate, frame); err == nil {
+		r.table.ObserveRoute(r.resource, redirect.Route)
+	}
+}
+
+// callGate sends hello to the gate that hello.Route names, and calls readAnswer if that succeeds.
+func (r *Relay) callGate(hello gatewire.Hello, timeout time.Duration, readAnswer func(gate io.Reader)) {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	gate, err := link.Dial(ctx, r.table.GetGateAddresses(hello.Route.Agent))
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = gate.Close() })
+	if hello.Resource = r.resource; gatewire.WriteHello(gate, r.secret, hello, nil) == nil {
+		readAnswer(gate)
+	}
+}

@@ -1,0 +1,240 @@
+package relay
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+const (
+	bufferSize = 32 << 10
+	// supersededTimeout is how long a gate may keep a session after the route has moved on, and
+	// how long it may be silent at the start of one before the proxy looks for another route.
+	supersededTimeout = time.Second
+)
+
+var errOutcomeUnknown = errors.New("connection to the gate ended")
+
+// session is one client connection, which outlives its connections to gates.
+type session struct {
+	*Relay
+	client     net.Conn
+	readBuffer []byte
+	unsent     replayBuffer
+	state      []byte
+	// heldSince is when the first request in unsent began to wait.
+	heldSince time.Time
+	// startupSize is the size of the startup packet until a gate answers it, and then zero.
+	startupSize int
+}
+
+// RunSession relays client until either side closes. startup is a packet that the caller has
+// already read from client, if any, and that is safe to send twice.
+func (r *Relay) RunSession(client net.Conn, startup []byte) {
+	s := &session{Relay: r, client: client, readBuffer: make([]byte, bufferSize), heldSince: time.Now(), startupSize: len(startup)}
+	s.unsent.append(startup)
+	for {
+		// An idle session keeps no connection to a gate after a redirect.
+		if s.unsent.Len() == 0 && !s.awaitRequest() {
+			return
+		}
+		if err := s.attemptRoute(); err != nil {
+			slog.Debug("session ended", "resource", r.resource, "reason", err)
+			return
+		}
+	}
+}
+
+// awaitRequest reports false if the client closes the connection or the proxy stops first.
+func (s *session) awaitRequest() bool {
+	stopWatching := context.AfterFunc(s.shutdown, func() { _ = s.client.Close() })
+	_, err := s.readClient()
+	s.heldSince = time.Now()
+	return stopWatching() && err == nil
+}
+
+func (s *session) readClient() ([]byte, error) {
+	size, err := s.client.Read(s.readBuffer)
+	s.unsent.append(s.readBuffer[:size])
+	return s.readBuffer[:size], err
+}
+
+// attemptRoute runs the session at the current route. It returns nil if the session can continue.
+func (s *session) attemptRoute() error {
+	route, changed := s.table.GetRoute(s.resource)
+	failure := errors.New("no primary is known")
+	if route.Agent != "" {
+		failure = s.runAtGate(route, changed)
+	}
+	if errors.Is(failure, errOutcomeUnknown) {
+		return failure
+	}
+	if s.unsent.Len() == 0 {
+		return nil
+	}
+	select {
+	case <-changed:
+	default:
+		s.discoverRoute()
+		select {
+		case <-changed:
+		case <-time.After(retryInterval):
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
+	if time.Since(s.heldSince) < gatewire.HoldTimeout {
+		return nil
+	}
+	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.resource, gatewire.HoldTimeout, failure)
+	_, _ = s.client.Write(s.encodeError(err.Error()))
+	return err
+}
+
+// runAtGate returns why the session left the gate. Unless that is errOutcomeUnknown, s.unsent and
+// s.state are ready for the next gate.
+func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	var hasAnswered atomic.Bool
+	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
+
+	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
+	gate, err := link.Dial(dialCtx, s.table.GetGateAddresses(route.Agent))
+	cancelDial()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = gate.Close() })
+
+	hello := gatewire.Hello{
+		Purpose: gatewire.PurposeSession, Resource: s.resource, RelayID: s.id, Route: route,
+		Transfer: gatewire.Transfer{State: s.state, HeldFor: time.Since(s.heldSince)},
+	}
+	var consumedCount atomic.Uint64
+	s.unsent.offset = 0
+	workers.Go(func() {
+		if err := s.uploadRequests(gate, hello, &consumedCount); err != nil {
+			cancel()
+		}
+	})
+	redirect, err := s.downloadReplies(gate, &consumedCount, &hasAnswered)
+	cancel()
+	_ = s.client.SetReadDeadline(gatewire.ExpiredDeadline)
+	workers.Wait()
+	_ = s.client.SetReadDeadline(time.Time{})
+
+	switch {
+	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load() && s.unsent.offset == 0 && s.unsent.Len() == s.startupSize:
+		return fmt.Errorf("the gate of %s closed the connection", route.Agent)
+	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load():
+		s.discoverRoute()
+		return err
+	case err != nil:
+		return err
+	case !s.unsent.discardUpTo(consumedCount.Load()):
+		return fmt.Errorf("%w: more than %d bytes were held", errOutcomeUnknown, maxReplaySize)
+	}
+	s.table.ObserveRoute(s.resource, redirect.Route)
+	s.state, s.heldSince = redirect.State, time.Now().Add(-redirect.HeldFor)
+	if consumedCount.Load() > 0 {
+		s.startupSize = 0
+	}
+	return fmt.Errorf("the gate of %s does not serve epoch %d", route.Agent, route.Epoch)
+}
+
+// watchRoute abandons a gate that is paused or cut off once another primary is known. A healthy gate
+// redirects its sessions sooner.
+func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan struct{}, hasAnswered *atomic.Bool) {
+	timer := time.NewTimer(supersededTimeout)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = nil
+			timer.Reset(supersededTimeout)
+		case <-timer.C:
+			if changed == nil {
+				abandon()
+			} else if !hasAnswered.Load() {
+				s.discoverRoute()
+				timer.Reset(supersededTimeout)
+			}
+		}
+	}
+}
+
+// uploadRequests returns an error only if the client's connection has failed. After a failed write,
+// a redirect may still be waiting to be read.
+func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
+	for writeErr := gatewire.WriteHello(gate, s.secret, hello, s.unsent.Bytes()); writeErr == nil; {
+		requests, err := s.readClient()
+		switch {
+		case errors.Is(err, io.EOF):
+			gatewire.CloseWrite(gate)
+			return nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil
+		case err != nil:
+			return err
+		}
+		s.unsent.discardUpTo(consumedCount.Load())
+		_, writeErr = gate.Write(requests)
+	}
+	return nil
+}
+
+func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (gatewire.Redirect, error) {
+	reader := bufio.NewReaderSize(gate, bufferSize)
+	for {
+		frame, err := gatewire.ReadFrame(reader)
+		if err == nil {
+			consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
+			hasAnswered.Store(true)
+		}
+		if err == nil && frame.Kind != gatewire.FrameReply {
+			var redirect gatewire.Redirect
+			if redirect, err = gatewire.ReadRedirect(reader, frame); err == nil || frame.Kind == gatewire.FrameRefusal {
+				return redirect, err
+			}
+		}
+		if err == nil {
+			err = copyPayload(s.client, reader, frame.PayloadSize)
+		}
+		if err != nil {
+			return gatewire.Redirect{}, fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+		}
+	}
+}
+
+// copyPayload writes straight from the reader's buffer, where io.CopyN would allocate one per reply.
+func copyPayload(client io.Writer, reader *bufio.Reader, size int) error {
+	for size > 0 {
+		part, err := reader.Peek(min(size, bufferSize))
+		if err != nil {
+			return err
+		}
+		if _, err := client.Write(part); err != nil {
+			return err
+		}
+		_, _ = reader.Discard(len(part))
+		size -= len(part)
+	}
+	return nil
+}
