@@ -15,9 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
+	"siteshift.example/siteshift/internal/proxy/pgproxy"
+	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -55,7 +58,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	defer httpProxy.Close()
 	follower := newFollower(inv, node, secret, table, httpProxy)
 	defer follower.client.Close()
-	endpoints := listHTTPEndpoints(node, httpProxy, follower)
+	endpoints := append(listHTTPEndpoints(node, httpProxy, follower), listResourceEndpoints(inv, node, table, secret)...)
 	listeners, err := openListeners(node.StateDirectory, endpoints)
 	if err != nil {
 		return err
@@ -90,6 +93,23 @@ func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, followe
 	addHTTPEndpoint(node.IngressAddress, stageInbound, follower.awaitFirstSnapshot(httpProxy.ServeIngress))
 	addHTTPEndpoint(node.Peer.Address, stageInbound, httpProxy.ServePeer)
 	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.awaitFirstSnapshot(httpProxy.ServeEgress))
+	return endpoints
+}
+
+func listResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, secret link.Secret) []endpoint {
+	var endpoints []endpoint
+	for _, resource := range inv.Resources {
+		serveResource := pgproxy.Serve
+		if resource.Kind == domain.KindRedis {
+			serveResource = redisproxy.Serve
+		}
+		if address, found := node.ResourceAddresses[resource.Name]; found {
+			endpoints = append(endpoints, endpoint{address, stageResources, func(ctx context.Context, listener net.Listener) error {
+				serveResource(ctx, listener, resource.Name, table, secret)
+				return nil
+			}})
+		}
+	}
 	return endpoints
 }
 
