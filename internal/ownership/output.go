@@ -33,13 +33,13 @@ type Lease struct {
 }
 
 // GateMode says what the gate does with new transactions.
-type GateMode int
+type GateMode string
 
 // The gate modes.
 const (
-	GateRedirect GateMode = iota
-	GateHold
-	GateOpen
+	GateRedirect GateMode = "redirect"
+	GateHold     GateMode = "hold"
+	GateOpen     GateMode = "open"
 )
 
 // GateGoal is the desired state of the gate.
@@ -56,21 +56,21 @@ type GateGoal struct {
 }
 
 // Mode is what a replica's server does.
-type Mode int
+type Mode string
 
 // The modes.
 const (
 	// ModeIdle leaves the server stopped.
-	ModeIdle Mode = iota
+	ModeIdle Mode = "idle"
 	// ModeFollow runs a standby that replicates from Upstream, if there is one.
-	ModeFollow
+	ModeFollow Mode = "follow"
 	// ModeFreeze ends replication in both directions and all writes, then measures the log.
-	ModeFreeze
+	ModeFreeze Mode = "freeze"
 	// ModeLead makes the server the primary of Epoch. It is reached when the epoch marker is on a
 	// majority.
-	ModeLead
+	ModeLead Mode = "lead"
 	// ModeSeal ends the primary's log and measures it, while replication continues.
-	ModeSeal
+	ModeSeal Mode = "seal"
 )
 
 // Goal is the desired state of the server. A supervisor ignores a goal for another incarnation.

@@ -1,0 +1,130 @@
+// Package agent runs the replicas of one data host. For each it feeds an ownership.Node with
+// datagrams, store answers and the server's state, and carries out the node's output on the gate
+// and the server. It also relays all replication between replicas.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/snapshot"
+)
+
+type agent struct {
+	inventory *inventory.Inventory
+	config    inventory.Agent
+	secret    link.Secret
+	store     *storeClient
+	datagrams *datagramSocket
+	replicas  map[string]*replica
+}
+
+// Run runs the agent called name. When ctx ends, each primary passes its duties to another replica,
+// and the servers are stopped.
+func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+	config, found := inv.FindAgent(name)
+	if !found {
+		return fmt.Errorf("the inventory has no agent %q", name)
+	}
+	if os.Geteuid() == 0 {
+		return errors.New("the agent must not run as root: run it as the user that owns the data directories")
+	}
+	config.SocketDirectory = cmp.Or(config.SocketDirectory, config.StateDirectory)
+	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
+		return err
+	}
+	// The listeners come first: their addresses keep a second agent from killing this one's servers.
+	var listeners [3]net.Listener
+	for index, endpoint := range []inventory.Endpoint{config.API, config.Gate, config.Replication} {
+		listener, err := net.Listen("tcp", endpoint.Address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listeners[index] = listener
+	}
+	datagrams, err := listenForDatagrams(inv, config, secret)
+	if err != nil {
+		return err
+	}
+	defer datagrams.Close()
+	a := &agent{inventory: inv, config: config, secret: secret, store: newStoreClient(inv, config.Site, secret), datagrams: datagrams}
+	defer a.store.client.Close()
+	if err := a.createReplicas(); err != nil {
+		return err
+	}
+	return a.serve(ctx, listeners[0], listeners[1], listeners[2])
+}
+
+func (a *agent) createReplicas() error {
+	a.replicas = map[string]*replica{}
+	for _, resource := range a.inventory.Resources {
+		for _, placement := range resource.Replicas {
+			if placement.Agent != a.config.Name {
+				continue
+			}
+			created, err := newReplica(a, resource, placement)
+			if err != nil {
+				return fmt.Errorf("resource %s: %w", resource.Name, err)
+			}
+			a.replicas[resource.Name] = created
+		}
+	}
+	return nil
+}
+
+func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicationListener net.Listener) (err error) {
+	// The listeners outlive ctx, since the replicas need them to step down.
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	leaveContext, leave := context.WithCancel(ctx)
+	defer leave()
+
+	var servers, replicas sync.WaitGroup
+	gates := map[string]*gate.Gate{}
+	for name, replica := range a.replicas {
+		gates[name] = replica.gate
+		replicas.Go(func() { replica.run(serveContext, leaveContext.Done()) })
+	}
+	servers.Go(func() {
+		defer leave()
+		err = api.Serve(serveContext, apiListener, a.secret, a.buildHandler())
+	})
+	servers.Go(func() { gate.Serve(serveContext, gateListener, a.secret, gates) })
+	servers.Go(func() { link.ServeConnections(serveContext, replicationListener, a.serveReplication) })
+	servers.Go(func() { a.datagrams.receiveDatagrams(serveContext, a.deliverDatagram) })
+	servers.Go(func() {
+		snapshot.Watch(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot)
+	})
+
+	<-leaveContext.Done()
+	replicas.Wait()
+	stopServing()
+	servers.Wait()
+	return err
+}
+
+func (a *agent) deliverSnapshot(state api.Snapshot) {
+	for name, record := range state.Records {
+		if replica, found := a.replicas[name]; found {
+			replica.observeRecord(record)
+		}
+	}
+}
+
+func (a *agent) findReplica(resource string) (*replica, error) {
+	replica, found := a.replicas[resource]
+	if !found {
+		return nil, fmt.Errorf("agent %s has no replica of resource %q", a.config.Name, resource)
+	}
+	return replica, nil
+}

@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	datagramFormatVersion = 1
+	maxDatagramSize       = 8 << 10
+	socketBufferSize      = 4 << 20
+)
+
+type datagram struct {
+	FormatVersion int              `json:"format_version"`
+	Resource      string           `json:"resource"`
+	Status        ownership.Status `json:"status"`
+}
+
+// datagramSocket sends signed statuses over UDP, on every path. Unlike TCP, UDP still crosses a link
+// that has failed in one direction.
+type datagramSocket struct {
+	*net.UDPConn
+	secret       link.Secret
+	destinations map[string][]*net.UDPAddr
+}
+
+func listenForDatagrams(inv *inventory.Inventory, config inventory.Agent, secret link.Secret) (*datagramSocket, error) {
+	socket := &datagramSocket{secret: secret, destinations: map[string][]*net.UDPAddr{}}
+	for _, peer := range inv.Agents {
+		for _, address := range peer.API.GetAddresses(config.Site, peer.Site) {
+			resolved, err := net.ResolveUDPAddr("udp", address)
+			if err != nil {
+				return nil, fmt.Errorf("agent %s: %w", peer.Name, err)
+			}
+			socket.destinations[peer.Name] = append(socket.destinations[peer.Name], resolved)
+		}
+	}
+	var err error
+	if socket.UDPConn, err = net.ListenUDP("udp", socket.destinations[config.Name][0]); err != nil {
+		return nil, err
+	}
+	return socket, socket.SetReadBuffer(socketBufferSize)
+}
+
+func (s *datagramSocket) encodeStatus(resource string, status ownership.Status) ([]byte, error) {
+	return s.secret.SignMessage(datagram{FormatVersion: datagramFormatVersion, Resource: resource, Status: status})
+}
+
+// sendMessages sends the messages of one step, which all carry the same status. A send that fails
+// is a lost message, which the protocol tolerates.
+func (s *datagramSocket) sendMessages(resource string, messages []ownership.Message) {
+	if len(messages) == 0 {
+		return
+	}
+	signed, err := s.encodeStatus(resource, messages[0].Status)
+	if err != nil {
+		slog.Error("encoding a status failed", "resource", resource, "error", err)
+		return
+	}
+	for _, message := range messages {
+		for _, destination := range s.destinations[message.To] {
+			_, _ = s.WriteToUDP(signed, destination)
+		}
+	}
+}
+
+func (s *datagramSocket) receiveDatagrams(ctx context.Context, deliver func([]byte) error) {
+	defer context.AfterFunc(ctx, func() { _ = s.Close() })()
+	buffer := make([]byte, maxDatagramSize)
+	for {
+		size, err := s.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			err = deliver(buffer[:size])
+		}
+		if err != nil {
+			slog.Debug("dropped a datagram", "error", err)
+		}
+	}
+}
+
+func (a *agent) deliverDatagram(signed []byte) error {
+	var received datagram
+	if err := a.secret.VerifyMessage(signed, &received); err != nil {
+		return err
+	}
+	if received.FormatVersion != datagramFormatVersion {
+		return fmt.Errorf("the record has format version %d, expected %d", received.FormatVersion, datagramFormatVersion)
+	}
+	replica, err := a.findReplica(received.Resource)
+	if err == nil {
+		replica.observeStatus(received.Status)
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Downstreams tracks the replication connections that a replica serves, and the highest LSN that a
+// standby of its own site has acknowledged. With three replicas, that LSN is on a majority. The zero
+// value admits no connection.
+type Downstreams struct {
+	mutex                     sync.Mutex
+	admitsLocal, admitsRemote bool
+	open                      map[*Downstream]struct{}
+	majorityLSN               domain.LSN
+	advanced                  chan struct{}
+}
+
+// Downstream is one served connection.
+type Downstream struct {
+	IsRemote, IsCopy bool
+
+	registry        *Downstreams
+	cancel          context.CancelFunc
+	acknowledgedLSN domain.LSN
+}
+
+// Admit sets which sites may open connections.
+func (d *Downstreams) Admit(local, remote bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.admitsLocal, d.admitsRemote = local, remote
+}
+
+// Reset closes every connection, admits no new one, and forgets all acknowledgements.
+func (d *Downstreams) Reset() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		downstream.cancel()
+	}
+	d.admitsLocal, d.admitsRemote, d.open, d.majorityLSN = false, false, nil, 0
+}
+
+// CloseLagging closes the connections that have not acknowledged lsn.
+func (d *Downstreams) CloseLagging(lsn domain.LSN) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		if downstream.acknowledgedLSN < lsn {
+			downstream.cancel()
+		}
+	}
+}
+
+// Register admits a connection, which cancel must close. It returns nil if the connection is refused.
+func (d *Downstreams) Register(isRemote, isCopy bool, cancel context.CancelFunc) *Downstream {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isRemote && !d.admitsRemote || !isRemote && !d.admitsLocal {
+		return nil
+	}
+	if d.open == nil {
+		d.open = map[*Downstream]struct{}{}
+	}
+	downstream := &Downstream{IsRemote: isRemote, IsCopy: isCopy, registry: d, cancel: cancel}
+	d.open[downstream] = struct{}{}
+	return downstream
+}
+
+// GetMajorityLSN returns the highest LSN that is on a majority of the site.
+func (d *Downstreams) GetMajorityLSN() domain.LSN {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.majorityLSN
+}
+
+// WaitForMajority returns once lsn is on a majority of the site.
+func (d *Downstreams) WaitForMajority(ctx context.Context, lsn domain.LSN) error {
+	for {
+		d.mutex.Lock()
+		if d.majorityLSN >= lsn {
+			d.mutex.Unlock()
+			return nil
+		}
+		if d.advanced == nil {
+			d.advanced = make(chan struct{})
+		}
+		advanced := d.advanced
+		d.mutex.Unlock()
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Acknowledge records that the downstream has flushed this replica's log up to lsn.
+func (d *Downstream) Acknowledge(lsn domain.LSN) {
+	registry := d.registry
+	registry.mutex.Lock()
+	defer registry.mutex.Unlock()
+	if _, isOpen := registry.open[d]; !isOpen || d.IsCopy {
+		return
+	}
+	d.acknowledgedLSN = lsn
+	if !d.IsRemote && lsn > registry.majorityLSN {
+		registry.majorityLSN = lsn
+		if registry.advanced != nil {
+			close(registry.advanced)
+			registry.advanced = nil
+		}
+	}
+}
+
+// Unregister removes the connection from its registry.
+func (d *Downstream) Unregister() {
+	d.registry.mutex.Lock()
+	defer d.registry.mutex.Unlock()
+	delete(d.registry.open, d)
+}

@@ -1,0 +1,171 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Process is the server of one replica, as a child of the agent. It has its own session, so that a
+// signal to the agent's process group does not reach it.
+type Process struct {
+	dataDirectory, logPath string
+	onCrash                func()
+
+	mutex sync.Mutex
+	child *child
+}
+
+type child struct {
+	process        *os.Process
+	exited         chan struct{}
+	isExitExpected bool
+}
+
+// NewProcess returns a Process that appends its output to logPath, and calls onCrash when the
+// server exits without Stop or Kill.
+func NewProcess(dataDirectory, logPath string, onCrash func()) *Process {
+	return &Process{dataDirectory: dataDirectory, logPath: logPath, onCrash: onCrash}
+}
+
+// Start starts the server.
+func (p *Process) Start(path string, arguments []string) error {
+	command := exec.Command(path, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := p.startCommand(command); err != nil {
+		return err
+	}
+	started := &child{process: command.Process, exited: make(chan struct{})}
+	p.mutex.Lock()
+	p.child = started
+	p.mutex.Unlock()
+	go func() {
+		_ = command.Wait()
+		p.mutex.Lock()
+		crashed := !started.isExitExpected
+		p.mutex.Unlock()
+		// The crash is reported first, so that nobody restarts the server under the old incarnation.
+		if crashed {
+			p.onCrash()
+		}
+		close(started.exited)
+	}()
+	return nil
+}
+
+// RunTool runs a program to its end, with its output in the server's log.
+func (p *Process) RunTool(ctx context.Context, path string, arguments ...string) error {
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	err := p.startCommand(command)
+	if err == nil {
+		err = command.Wait()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w; see %s", filepath.Base(path), err, p.logPath)
+	}
+	return nil
+}
+
+func (p *Process) startCommand(command *exec.Cmd) error {
+	logFile, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command.Stdout, command.Stderr, command.Dir = logFile, logFile, p.dataDirectory
+	return command.Start()
+}
+
+// GetPID returns the server's process id, or 0 if it is not running.
+func (p *Process) GetPID() int {
+	if running := p.getRunningChild(); running != nil {
+		return running.process.Pid
+	}
+	return 0
+}
+
+func (p *Process) getRunningChild() *child {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.child == nil {
+		return nil
+	}
+	select {
+	case <-p.child.exited:
+		return nil
+	default:
+		return p.child
+	}
+}
+
+// Signal sends a signal that the server survives.
+func (p *Process) Signal(signal syscall.Signal) error {
+	running := p.getRunningChild()
+	if running == nil {
+		return fmt.Errorf("the server is not running; see %s", p.logPath)
+	}
+	return running.process.Signal(signal)
+}
+
+// Stop sends a signal that makes the server exit, and waits for at most timeout. It reports
+// whether the server has exited.
+func (p *Process) Stop(signal syscall.Signal, timeout time.Duration) bool {
+	running := p.getRunningChild()
+	if running == nil {
+		return true
+	}
+	p.mutex.Lock()
+	running.isExitExpected = true
+	p.mutex.Unlock()
+	_ = running.process.Signal(signal)
+	select {
+	case <-running.exited:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// Kill kills the server, and every process called one of names that works in the data directory:
+// the server's children, and what an earlier run of the agent left.
+func (p *Process) Kill(names ...string) {
+	const exitTimeout = 5 * time.Second
+	p.Stop(syscall.SIGKILL, exitTimeout)
+	for deadline := time.Now().Add(exitTimeout); p.killLeftovers(names) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (p *Process) killLeftovers(names []string) (found bool) {
+	directory, err := filepath.EvalSymlinks(p.dataDirectory)
+	entries, listErr := os.ReadDir("/proc")
+	if errors.Join(err, listErr) != nil {
+		return false
+	}
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		if workingDirectory, _ := os.Readlink("/proc/" + entry.Name() + "/cwd"); workingDirectory != directory {
+			continue
+		}
+		commandName, _ := os.ReadFile("/proc/" + entry.Name() + "/comm")
+		for _, name := range names {
+			if strings.TrimSpace(string(commandName)) == name && syscall.Kill(pid, syscall.SIGKILL) == nil {
+				found = true
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,133 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	adminDatabase       = "postgres"
+	maxAdminConnections = 3
+)
+
+// adminSettings override the defaults that users may have set for the role or the database. The
+// agent waits for the majority itself, since PostgreSQL's wait ends when it is cancelled.
+var adminSettings = map[string]string{
+	"application_name":              "siteshift agent",
+	"search_path":                   "pg_catalog",
+	"synchronous_commit":            "local",
+	"statement_timeout":             "0",
+	"idle_session_timeout":          "0",
+	"default_transaction_read_only": "off",
+	"default_transaction_isolation": "read committed",
+}
+
+func (e *Engine) createAdminPool() (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(e.buildConnectionString(e.port, adminDatabase))
+	if err != nil {
+		return nil, err
+	}
+	config.MaxConns = maxAdminConnections
+	maps.Copy(config.ConnConfig.RuntimeParams, adminSettings)
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// withConnection calls use on a new connection to the server's own socket or a tunnel's.
+func (e *Engine) withConnection(ctx context.Context, port, database string, use func(*pgx.Conn) error) error {
+	config, err := pgx.ParseConfig(e.buildConnectionString(port, database))
+	if err != nil {
+		return err
+	}
+	maps.Copy(config.RuntimeParams, adminSettings)
+	connection, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	return use(connection)
+}
+
+// Ping implements engine.Engine. A refusal, such as for too many connections, is an answer too.
+func (e *Engine) Ping(ctx context.Context) error {
+	err := e.withConnection(ctx, e.port, adminDatabase, func(*pgx.Conn) error { return nil })
+	if _, isAnswer := errors.AsType[*pgconn.PgError](err); isAnswer {
+		return nil
+	}
+	return err
+}
+
+// ReadProgress implements engine.Engine.
+func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
+	progress, _, err := e.readProgressWithHistory(ctx)
+	return progress, err
+}
+
+func (e *Engine) readProgressWithHistory(ctx context.Context) (progress engine.Progress, ancestors history, err error) {
+	const query = `SELECT standby, (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::int8
+		FROM pg_is_in_recovery() AS standby`
+	var lsn domain.LSN
+	if err := e.pool.QueryRow(ctx, query).Scan(&progress.IsStandby, &lsn); err != nil {
+		return progress, nil, err
+	}
+	e.failedStartCount.Store(0)
+	if e.isRewound.Load() {
+		if err := e.finishRebuild(); err != nil {
+			return progress, nil, err
+		}
+	}
+	timeline, ancestors, err := readNewestHistory(e.walDirectory)
+	progress.Position, progress.MajorityLSN = ancestors.findPosition(timeline, lsn), e.Downstreams.GetMajorityLSN()
+	return progress, ancestors, err
+}
+
+// Describe implements engine.Engine.
+func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
+	progress, ancestors, err := e.readProgressWithHistory(ctx)
+	if err != nil {
+		return engine.Description{}, err
+	}
+	control, err := readControlFile(e.dataDirectory)
+	return engine.Description{SystemID: control.SystemID, History: ancestors, Position: progress.Position}, err
+}
+
+// LookupPassword implements engine.Engine.
+func (e *Engine) LookupPassword(ctx context.Context, user string) (verifier string, err error) {
+	err = e.pool.QueryRow(ctx, "SELECT coalesce((SELECT rolpassword FROM pg_authid WHERE rolname = $1), '')", user).Scan(&verifier)
+	return verifier, err
+}
+
+// Preflight implements engine.Engine. It finds what a physical copy does not carry.
+func (e *Engine) Preflight(ctx context.Context) error {
+	var databases, slots []string
+	const query = `SELECT array(SELECT datname::text FROM pg_database WHERE datallowconn),
+		array(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'logical')`
+	if err := e.pool.QueryRow(ctx, query).Scan(&databases, &slots); err != nil {
+		return err
+	}
+	if len(slots) > 0 {
+		return fmt.Errorf("the logical replication slots %q would stay behind; drop them first", slots)
+	}
+	for _, database := range databases {
+		var tables []string
+		err := e.withConnection(ctx, e.port, database, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, "SELECT array(SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S'))").Scan(&tables)
+		})
+		if err != nil {
+			return err
+		}
+		if len(tables) > 0 {
+			return fmt.Errorf("the unlogged relations %q of database %q would be emptied; alter them with SET LOGGED first", tables, database)
+		}
+	}
+	_, err := e.pool.Exec(ctx, "CHECKPOINT")
+	return err
+}

@@ -1,0 +1,132 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	pollInterval = time.Millisecond
+	// promotionQueryTimeout tells a server that hangs from one that is still replaying.
+	promotionQueryTimeout = 3 * time.Second
+)
+
+// Promote implements engine.Engine.
+func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	if e.primaryEpoch == goal.Epoch {
+		return e.reopenPrimary(ctx)
+	}
+	timeline := domain.Timeline(goal.Epoch)
+	if err := e.demoteServer(); err != nil {
+		return err
+	}
+	if err := e.startStandby(); err != nil {
+		return err
+	}
+	e.primaryEpoch = goal.Epoch
+	isSignalled := false
+	// A server that is starting neither handles the signal nor tolerates a placeholder history.
+	err := e.waitUntilPrimary(ctx, func() error {
+		if isSignalled {
+			return nil
+		}
+		isSignalled = true
+		if err := reserveTimeline(e.walDirectory, timeline); err != nil {
+			return err
+		}
+		if err := os.WriteFile(filepath.Join(e.dataDirectory, "promote"), nil, 0o600); err != nil {
+			return err
+		}
+		return e.Process.Signal(syscall.SIGUSR1)
+	})
+	if err != nil {
+		return err
+	}
+	current, ancestors, err := readNewestHistory(e.walDirectory)
+	if minLSN := max(goal.MinPosition.LSN, e.highestPosition.LSN); err == nil && (current != timeline || ancestors.getStart() < minLSN) {
+		return fmt.Errorf("the promotion began timeline %d at %s, expected timeline %d at %s or later", current, ancestors.getStart(), timeline, minLSN)
+	}
+	return err
+}
+
+// reopenPrimary restarts a sealed primary in its own epoch. No other replica can have been promoted,
+// since the handoff was aborted before its release.
+func (e *Engine) reopenPrimary(ctx context.Context) error {
+	if !e.isSealed {
+		return nil
+	}
+	if !e.Process.Stop(syscall.SIGINT, sealedStopTimeout) {
+		e.killServer()
+	}
+	e.isSealed = false
+	if _, err := e.measureLog(); err != nil {
+		return err
+	}
+	if err := errors.Join(removeIfPresent(e.getStandbySignalPath()), e.startServer()); err != nil {
+		return err
+	}
+	return e.waitUntilPrimary(ctx, func() error { return nil })
+}
+
+// waitUntilPrimary polls the server, and calls onStandby each time that it answers as a standby.
+func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) error {
+	for {
+		queryContext, cancel := context.WithTimeout(ctx, promotionQueryTimeout)
+		progress, err := e.ReadProgress(queryContext)
+		cancel()
+		interval := pollInterval
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			return fmt.Errorf("the server has not answered for %s: %w", promotionQueryTimeout, err)
+		case err != nil:
+			// The server logs each connection that it refuses while starting.
+			interval *= 5
+		case !progress.IsStandby:
+			return nil
+		default:
+			if err := onStandby(); err != nil {
+				return err
+			}
+		}
+		if err := engine.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
+
+// Seal implements engine.Engine by a fast shutdown, without waiting for the server to exit.
+func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
+	if e.primaryEpoch == 0 {
+		return domain.Position{}, errors.New("the server is not a primary")
+	}
+	if err := e.writeStandbySignal(); err != nil {
+		return domain.Position{}, err
+	}
+	// A WAL sender whose receiver does not read would delay the shutdown checkpoint.
+	e.Downstreams.CloseLagging(domain.LSN(e.lastMarkerLSN.Load()))
+	e.isSealed = true
+	e.Process.Stop(syscall.SIGINT, 0)
+	for {
+		isRunning := e.Process.GetPID() != 0
+		position, found, err := findShutdownPosition(e.dataDirectory)
+		if found {
+			e.highestPosition = position
+			return position, nil
+		}
+		if !isRunning {
+			return position, errors.Join(errors.New("the server exited without a shutdown checkpoint"), err)
+		}
+		if err := engine.Sleep(ctx, pollInterval); err != nil {
+			return position, err
+		}
+	}
+}

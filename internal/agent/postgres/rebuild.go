@@ -1,0 +1,130 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+)
+
+// getRebuildFlagPath returns the file that marks the data directory as unusable. It lies beside the
+// directory, because pg_rewind and pg_basebackup allow no foreign file inside.
+func (e *Engine) getRebuildFlagPath() string { return filepath.Clean(e.dataDirectory) + ".rebuilding" }
+
+func (e *Engine) isRebuilding() bool { return isPresent(e.getRebuildFlagPath()) }
+
+func (e *Engine) isDataDirectory() bool {
+	return isPresent(filepath.Join(e.dataDirectory, "PG_VERSION"))
+}
+
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// IsEmpty implements engine.Engine.
+func (e *Engine) IsEmpty() bool { return e.isRebuilding() || !e.isDataDirectory() }
+
+func (e *Engine) beginRebuild(upstream engine.Upstream) error {
+	upstream.ReportRebuild()
+	e.Downstreams.Reset()
+	e.killServer()
+	e.highestPosition, e.missingWALCount = domain.Position{}, 0
+	e.failedStartCount.Store(0)
+	e.isRewound.Store(false)
+	if err := os.MkdirAll(e.dataDirectory, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(os.Chmod(e.dataDirectory, 0o700), writeFileDurably(e.getRebuildFlagPath(), ""))
+}
+
+func (e *Engine) finishRebuild() error {
+	e.isRewound.Store(false)
+	return errors.Join(removeIfPresent(e.getRebuildFlagPath()), syncDirectory(filepath.Dir(e.getRebuildFlagPath())))
+}
+
+// copyFromUpstream replaces the data directory with a base backup of the upstream.
+func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream, reason string) error {
+	if entries, _ := os.ReadDir(e.dataDirectory); len(entries) > 0 && !e.isDataDirectory() && !e.isRebuilding() {
+		return fmt.Errorf("%w: %s is neither empty nor a PostgreSQL data directory", engine.ErrNeedsOperator, e.dataDirectory)
+	}
+	slog.Info("copying the replica from its upstream", "resource", e.Resource.Name, "reason", reason)
+	if err := e.beginRebuild(upstream); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(e.dataDirectory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(e.dataDirectory, entry.Name())))
+	}
+	if err != nil {
+		return err
+	}
+	err = e.withCopyTunnel(ctx, upstream, func(connectionString string) error {
+		return e.Process.RunTool(ctx, e.getToolPath("pg_basebackup"), "--dbname", connectionString, "--pgdata", e.dataDirectory,
+			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-password")
+	})
+	if err != nil {
+		return err
+	}
+	return e.finishRebuild()
+}
+
+// rewindToUpstream discards the unsaved WAL that a failed primary wrote beyond the fork. The replica
+// counts as empty until the server is consistent again, and a failure leads to a full copy.
+func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream) error {
+	if e.isRewound.Load() {
+		return e.copyFromUpstream(ctx, upstream, "the rewind did not remove the divergence")
+	}
+	slog.Info("rewinding the replica to its upstream", "resource", e.Resource.Name)
+	if err := errors.Join(e.beginRebuild(upstream), removeIfPresent(e.getStandbySignalPath()), e.removeLockFiles()); err != nil {
+		return err
+	}
+	// pg_rewind would run this crash recovery without wal_keep_size, and so remove WAL that it needs.
+	arguments := append(append([]string{"--single"}, e.buildServerArguments()...), adminDatabase)
+	if err := e.Process.RunTool(ctx, e.getToolPath("postgres"), arguments...); err != nil {
+		return err
+	}
+	err := e.withCopyTunnel(ctx, upstream, func(connectionString string) error {
+		// pg_rewind 15 reads the source's timeline from its last checkpoint.
+		err := e.withConnection(ctx, copyTunnelPort, adminDatabase, func(connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, "CHECKPOINT")
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return e.Process.RunTool(ctx, e.getToolPath("pg_rewind"), "--source-server", connectionString, "--target-pgdata", e.dataDirectory, "--no-ensure-shutdown")
+	})
+	e.isRewound.Store(err == nil)
+	return err
+}
+
+// withCopyTunnel calls use with a connection string whose connections reach the upstream.
+func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, use func(connectionString string) error) error {
+	listener, err := e.listenOnSocket(copyTunnelPort)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var server sync.WaitGroup
+	defer server.Wait()
+	defer cancel()
+	server.Go(func() {
+		link.ServeConnections(ctx, listener, func(ctx context.Context, client net.Conn) {
+			if connection, _, err := upstream.Dial(ctx, true); err == nil {
+				_ = engine.Relay(ctx, client, connection, engine.CopyBytes, engine.CopyBytes)
+			}
+		})
+	})
+	return use(e.buildConnectionString(copyTunnelPort, adminDatabase))
+}

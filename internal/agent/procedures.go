@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func (a *agent) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	api.Handoff.Register(mux, a.runHandoff)
+	api.ListReplicas.Register(mux, a.listReplicas)
+	api.ExportRecord.Register(mux, a.exportRecord)
+	api.ImportRecord.Register(mux, func(_ context.Context, record *api.SignedRecord) (*api.Empty, error) {
+		return &api.Empty{}, a.deliverDatagram(record.Datagram)
+	})
+	return mux
+}
+
+func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*ownership.HandoffResult, error) {
+	replica, err := a.findReplica(request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-replica.startHandoff(request.Order):
+		return &result, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, error) {
+	list := &api.ReplicaList{}
+	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+		list.Replicas = append(list.Replicas, a.replicas[name].getReplicaStatus())
+	}
+	return list, nil
+}
+
+func (a *agent) exportRecord(_ context.Context, request *api.ExportRecordRequest) (*api.SignedRecord, error) {
+	replica, err := a.findReplica(request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := a.datagrams.encodeStatus(request.Resource, replica.getNodeStatus())
+	return &api.SignedRecord{Resource: request.Resource, Site: a.config.Site, Datagram: signed}, err
+}

@@ -1,0 +1,253 @@
+// Package redis is the engine for a Redis or Valkey cache. The server keeps nothing on disk and
+// always starts as a replica. A planned handoff keeps its contents; any other promotion empties it,
+// since it may have missed an invalidation.
+package redis
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	goredis "github.com/redis/go-redis/v9"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	commandTimeout   = 3 * time.Second
+	startPollDelay   = 5 * time.Millisecond
+	cleanStopTimeout = 2 * time.Second
+	// sealDuration outlasts any wait for a verdict. The agent ends the pause explicitly.
+	sealDuration = 365 * 24 * time.Hour
+)
+
+// Engine drives one Redis or Valkey server.
+type Engine struct {
+	engine.Config
+	serverPath string
+	client     *goredis.Client
+	// tunnelListener is the address that the server replicates from.
+	tunnelListener *net.TCPListener
+	// primaryEpoch is owned by the mode-changing methods.
+	primaryEpoch domain.Epoch
+}
+
+// New returns the engine of one replica. It does not start the server.
+func New(config engine.Config) (*Engine, error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, err
+	}
+	return &Engine{
+		Config:         config,
+		serverPath:     cmp.Or(config.Agent.RedisServerPath, "redis-server"),
+		tunnelListener: listener,
+		client: goredis.NewClient(&goredis.Options{
+			Addr: config.Replica.Address, Password: config.Resource.Settings["requirepass"], Protocol: 2, DisableIdentity: true,
+			ReadTimeout: commandTimeout, ContextTimeoutEnabled: true, MaxRetries: 1,
+		}),
+	}, nil
+}
+
+func (e *Engine) getTunnelAddress() (host, port string) {
+	address := e.tunnelListener.Addr().(*net.TCPAddr)
+	return address.IP.String(), strconv.Itoa(address.Port)
+}
+
+func (e *Engine) startServer(ctx context.Context) error {
+	host, port, err := net.SplitHostPort(e.Replica.Address)
+	if err != nil {
+		return err
+	}
+	settings := map[string]string{"repl-backlog-size": "16mb"}
+	maps.Copy(settings, e.Resource.Settings)
+	maps.Copy(settings, map[string]string{
+		"bind": host, "port": port, "dir": e.Replica.DataDirectory, "pidfile": "redis.pid", "daemonize": "no",
+		"save": "", "appendonly": "no", "masterauth": settings["requirepass"], "replica-read-only": "yes",
+		"repl-diskless-sync": "yes", "repl-diskless-sync-delay": "0", "repl-diskless-load": "swapdb",
+	})
+	tunnelHost, tunnelPort := e.getTunnelAddress()
+	arguments := []string{"--replicaof", tunnelHost, tunnelPort}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		arguments = append(arguments, "--"+name, settings[name])
+	}
+	if err := os.MkdirAll(e.Replica.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := e.Process.Start(e.serverPath, arguments); err != nil {
+		return err
+	}
+	for e.Ping(ctx) != nil {
+		if err := engine.Sleep(ctx, startPollDelay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ensureReplica starts the server, or demotes it if it is a primary.
+func (e *Engine) ensureReplica(ctx context.Context) error {
+	if e.Process.GetPID() == 0 {
+		return e.startServer(ctx)
+	}
+	if e.primaryEpoch == 0 {
+		return nil
+	}
+	host, port := e.getTunnelAddress()
+	if err := e.client.Do(ctx, "REPLICAOF", host, port).Err(); err != nil {
+		return err
+	}
+	if err := e.client.ClientUnpause(ctx).Err(); err != nil {
+		return err
+	}
+	e.primaryEpoch = 0
+	return nil
+}
+
+// Follow implements engine.Engine.
+func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
+	if err := e.ensureReplica(ctx); err != nil {
+		return err
+	}
+	connection, description, err := upstream.Dial(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	replica, err := engine.AcceptConnection(ctx, e.tunnelListener)
+	if err != nil {
+		return err
+	}
+	upstream.ReportStreaming(description.Position)
+	return engine.Relay(ctx, replica, connection, engine.CopyBytes, engine.CopyBytes)
+}
+
+// Freeze implements engine.Engine. All replicas rank the same, since an election empties the cache.
+func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
+	if err := e.ensureReplica(ctx); err != nil {
+		return domain.Position{}, err
+	}
+	return domain.Position{}, e.Ping(ctx)
+}
+
+// Promote implements engine.Engine.
+func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	if e.primaryEpoch == goal.Epoch {
+		return e.client.ClientUnpause(ctx).Err()
+	}
+	if err := e.ensureReplica(ctx); err != nil {
+		return err
+	}
+	e.primaryEpoch = goal.Epoch
+	if err := e.client.Do(ctx, "REPLICAOF", "NO", "ONE").Err(); err != nil || goal.Lossless {
+		return err
+	}
+	return e.client.FlushAllAsync(ctx).Err()
+}
+
+// Seal implements engine.Engine. The pause also stops expiry, eviction and direct clients.
+func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
+	if err := e.client.Do(ctx, "CLIENT", "PAUSE", sealDuration.Milliseconds(), "WRITE").Err(); err != nil {
+		return domain.Position{}, err
+	}
+	return e.WriteMarker(ctx)
+}
+
+// Reset implements engine.Engine.
+func (e *Engine) Reset() {
+	e.Process.Kill(filepath.Base(e.serverPath))
+	e.primaryEpoch = 0
+}
+
+// Close implements engine.Engine.
+func (e *Engine) Close() {
+	e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
+	e.Reset()
+	_ = e.client.Close()
+	_ = e.tunnelListener.Close()
+}
+
+// IsEmpty implements engine.Engine. A cache without contents is still usable.
+func (*Engine) IsEmpty() bool { return false }
+
+// WriteMarker implements engine.Engine. A cache needs no majority, so it returns the current offset.
+func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
+	progress, err := e.ReadProgress(ctx)
+	return progress.Position, err
+}
+
+// Preflight implements engine.Engine. Replication carries everything that a cache holds.
+func (*Engine) Preflight(context.Context) error { return nil }
+
+// Barrier implements engine.Engine. A write that a failover loses is lost with the whole cache.
+func (*Engine) Barrier(context.Context) error { return nil }
+
+// LookupPassword implements engine.Engine.
+func (*Engine) LookupPassword(context.Context, string) (string, error) {
+	return "", errors.New("a Redis server authenticates its clients itself")
+}
+
+// ReadProgress implements engine.Engine. The timeline is the start of the replication ID.
+func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
+	sections, err := e.client.InfoMap(ctx, "replication").Result()
+	if err != nil {
+		return engine.Progress{}, err
+	}
+	fields := sections["Replication"]
+	progress := engine.Progress{IsStandby: fields["role"] != "master"}
+	if fields["master_link_down_since_seconds"] == "-1" {
+		// The replica has never been synchronized.
+		return progress, nil
+	}
+	position := strings.Join([]string{fields["master_repl_offset"], fields["master_replid"]}, " ")
+	if _, err := fmt.Sscanf(position, "%d %12x", &progress.Position.LSN, &progress.Position.Timeline); err != nil {
+		return progress, fmt.Errorf("INFO replication has offset and ID %q: %w", position, err)
+	}
+	progress.MajorityLSN = progress.Position.LSN
+	return progress, nil
+}
+
+// Ping implements engine.Engine. An error reply is an answer too.
+func (e *Engine) Ping(ctx context.Context) error {
+	// The client logs each dial that fails, so a plain dial finds out first whether the port is open.
+	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", e.Replica.Address)
+	if err != nil {
+		return err
+	}
+	_ = connection.Close()
+	err = e.client.Ping(ctx).Err()
+	if _, isAnswer := errors.AsType[goredis.Error](err); isAnswer {
+		return nil
+	}
+	return err
+}
+
+// Describe implements engine.Engine.
+func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
+	progress, err := e.ReadProgress(ctx)
+	if err == nil && progress.Position == (domain.Position{}) {
+		err = errors.New("the upstream has not been synchronized yet")
+	}
+	return engine.Description{Position: progress.Position}, err
+}
+
+// ServeDownstream implements engine.Engine.
+func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, _ *engine.Downstream) error {
+	server, err := (&net.Dialer{}).DialContext(ctx, "tcp", e.Replica.Address)
+	if err != nil {
+		return err
+	}
+	return engine.Relay(ctx, connection, server, engine.CopyBytes, engine.CopyBytes)
+}

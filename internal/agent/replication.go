@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+)
+
+const handshakeTimeout = 2 * time.Second
+
+// replicationHello opens a connection to an upstream's server.
+type replicationHello struct {
+	Token    string       `json:"token"`
+	Resource string       `json:"resource"`
+	Site     domain.Site  `json:"site"`
+	Epoch    domain.Epoch `json:"epoch"`
+	IsCopy   bool         `json:"is_copy,omitempty"`
+}
+
+type replicationReply struct {
+	Error       string             `json:"error,omitempty"`
+	Description engine.Description `json:"description"`
+}
+
+// dialUpstream tries each path to the agent called upstreamName.
+func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello replicationHello) (net.Conn, engine.Description, error) {
+	upstream, found := a.inventory.FindAgent(upstreamName)
+	if !found {
+		return nil, engine.Description{}, errors.New("no primary is known to replicate from")
+	}
+	hello.Token, hello.Site = a.secret.DeriveToken(), a.config.Site
+	var failures error
+	for _, address := range upstream.Replication.GetAddresses(a.config.Site, upstream.Site) {
+		connection, reply, err := exchangeHello(ctx, address, hello)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		if reply.Error != "" {
+			_ = connection.Close()
+			return nil, engine.Description{}, fmt.Errorf("upstream %s refused: %s", upstreamName, reply.Error)
+		}
+		if upstream.Site != a.config.Site {
+			connection = link.CompressConnection(connection)
+		}
+		return connection, reply.Description, nil
+	}
+	return nil, engine.Description{}, fmt.Errorf("upstream %s is unreachable: %w", upstreamName, failures)
+}
+
+func exchangeHello(ctx context.Context, address string, hello replicationHello) (connection net.Conn, reply replicationReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if connection, err = link.Dial(ctx, []string{address}); err != nil {
+		return nil, reply, err
+	}
+	closeConnection := connection.Close
+	stop := context.AfterFunc(ctx, func() { _ = closeConnection() })
+	if err = link.WriteFrame(connection, hello); err == nil {
+		err = link.ReadFrame(connection, &reply)
+	}
+	if !stop() {
+		err = fmt.Errorf("%s has not answered: %w", address, ctx.Err())
+	}
+	if err != nil {
+		_ = closeConnection()
+	}
+	return connection, reply, err
+}
+
+// serveReplication serves one downstream connection.
+func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hello replicationHello
+	handshakeTimer := time.AfterFunc(handshakeTimeout, func() { _ = connection.Close(); cancel() })
+	defer handshakeTimer.Stop()
+	if link.ReadFrame(connection, &hello) != nil {
+		return
+	}
+	server, downstream, err := a.admitDownstream(hello, cancel)
+	var reply replicationReply
+	if err == nil {
+		defer downstream.Unregister()
+		reply.Description, err = server.Describe(ctx)
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	if link.WriteFrame(connection, reply) != nil || err != nil || !handshakeTimer.Stop() {
+		return
+	}
+	stream := connection
+	if downstream.IsRemote {
+		stream = link.CompressConnection(connection)
+	}
+	// The downstream reports why its connection ended.
+	_ = server.ServeDownstream(ctx, stream, downstream)
+}
+
+func (a *agent) admitDownstream(hello replicationHello, cancel context.CancelFunc) (engine.Engine, *engine.Downstream, error) {
+	if !a.secret.MatchesToken(hello.Token) {
+		return nil, nil, errors.New("the token does not match the cluster secret")
+	}
+	replica, err := a.findReplica(hello.Resource)
+	if err != nil {
+		return nil, nil, err
+	}
+	supervisor := replica.supervisor
+	if policy := supervisor.getTunnelPolicy(); !policy.Accepts || policy.AcceptEpoch != hello.Epoch {
+		return nil, nil, fmt.Errorf("it is not the primary of epoch %d", hello.Epoch)
+	}
+	downstream := supervisor.downstreams.Register(hello.Site != a.config.Site, hello.IsCopy, cancel)
+	if downstream == nil {
+		return nil, nil, fmt.Errorf("it has not opened epoch %d yet", hello.Epoch)
+	}
+	return supervisor.engine, downstream, nil
+}

@@ -1,0 +1,41 @@
+package agent
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// storeCallTimeout is short because a paused control node must not use up a handoff's stall budget.
+const storeCallTimeout = 400 * time.Millisecond
+
+// storeClient calls the site store through the control node that answered last.
+type storeClient struct {
+	client    *api.Client
+	addresses []string
+	preferred atomic.Int32
+}
+
+func newStoreClient(inv *inventory.Inventory, site domain.Site, secret link.Secret) *storeClient {
+	return &storeClient{client: api.NewClient(secret), addresses: inv.ListControlAddresses(site, site)}
+}
+
+// submitTransition returns the record after the transition, or the zero record if the call failed.
+// The next call then goes to another control node.
+func (s *storeClient) submitTransition(ctx context.Context, resource string, transition ownership.Transition) ownership.Record {
+	ctx, cancel := context.WithTimeout(ctx, storeCallTimeout)
+	defer cancel()
+	index := s.preferred.Load()
+	response, err := api.UpdateRecord.Call(ctx, s.client, s.addresses[index], &api.UpdateRecordRequest{Resource: resource, Transition: transition})
+	if err != nil {
+		s.preferred.CompareAndSwap(index, (index+1)%int32(len(s.addresses)))
+		return ownership.Record{}
+	}
+	return response.Record
+}

@@ -1,0 +1,177 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres"
+	"siteshift.example/siteshift/internal/agent/redis"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	// restartDelay slows the loop of a server that fails at each start.
+	restartDelay  = 200 * time.Millisecond
+	sampleTimeout = 30 * time.Second
+)
+
+// supervisor drives one server toward the node's goal, and begins a new incarnation whenever the
+// server fails.
+type supervisor struct {
+	agent       *agent
+	resource    string
+	isCache     bool
+	logger      *slog.Logger
+	engine      engine.Engine
+	process     *engine.Process
+	downstreams engine.Downstreams
+	onChange    func()
+	// goalChanged wakes the run loop, and trackingChanged the position poller.
+	goalChanged, trackingChanged chan struct{}
+
+	mutex         sync.Mutex
+	goal          ownership.Goal
+	cancelGoal    context.CancelFunc
+	tunnelPolicy  ownership.TunnelPolicy
+	trackPosition bool
+	report        serverReport
+}
+
+type serverReport struct {
+	ownership.ReplicaState
+	// streamTarget is the upstream's position at the start of the current stream.
+	streamTarget domain.Position
+	// isStreaming is set once the current stream has reached streamTarget.
+	isStreaming   bool
+	needsOperator bool
+	blocker       string
+}
+
+func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange func()) (s *supervisor, err error) {
+	s = &supervisor{
+		agent: a, resource: config.Resource.Name, isCache: config.Resource.Cache, logger: logger, onChange: onChange,
+		goalChanged: make(chan struct{}, 1), trackingChanged: make(chan struct{}, 1), cancelGoal: func() {},
+	}
+	s.report.Incarnation = ownership.Incarnation(rand.Uint64())
+	logPath := filepath.Join(a.config.StateDirectory, s.resource+".log")
+	s.process = engine.NewProcess(config.Replica.DataDirectory, logPath, func() { s.endIncarnation(errors.New("the server exited; see " + logPath)) })
+	config.Process, config.Downstreams = s.process, &s.downstreams
+	if config.Resource.Kind == domain.KindRedis {
+		s.engine, err = redis.New(config)
+	} else {
+		s.engine, err = postgres.New(config)
+	}
+	return s, err
+}
+
+func (s *supervisor) getReport() serverReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := s.report
+	// A cache is emptied by an election, so none of its replicas can be behind.
+	report.CaughtUp = report.CaughtUp || s.isCache
+	return report
+}
+
+func (s *supervisor) getTunnelPolicy() ownership.TunnelPolicy {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tunnelPolicy
+}
+
+func (s *supervisor) applyOutput(output ownership.Output) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if output.Goal != s.goal {
+		s.cancelGoal()
+		sendSignal(s.goalChanged)
+	}
+	if output.TrackPosition && !s.trackPosition {
+		sendSignal(s.trackingChanged)
+	}
+	s.goal, s.tunnelPolicy, s.trackPosition = output.Goal, output.Tunnel, output.TrackPosition
+}
+
+// updateReport changes the report, unless the incarnation of goal has ended.
+func (s *supervisor) updateReport(goal ownership.Goal, update func(*serverReport)) {
+	s.mutex.Lock()
+	previous := s.report
+	if goal.Incarnation == previous.Incarnation {
+		update(&s.report)
+	}
+	changed := s.report != previous
+	s.mutex.Unlock()
+	if changed {
+		s.onChange()
+	}
+}
+
+// endIncarnation withdraws everything that the replica has reported. The run loop kills the server.
+func (s *supervisor) endIncarnation(cause error) {
+	s.logger.Warn("the server has failed", "error", cause)
+	s.mutex.Lock()
+	s.report = serverReport{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}, blocker: cause.Error()}
+	s.cancelGoal()
+	s.mutex.Unlock()
+	s.onChange()
+}
+
+// run pursues one goal after another until ctx ends, and then stops the server.
+func (s *supervisor) run(ctx context.Context) {
+	defer s.engine.Close()
+	defer s.downstreams.Reset()
+	var previous ownership.Goal
+	var lastResetAt time.Time
+	for {
+		select {
+		case <-s.goalChanged:
+		case <-ctx.Done():
+			return
+		}
+		goalContext, cancel := context.WithCancel(ctx)
+		s.mutex.Lock()
+		goal := s.goal
+		isCurrent := goal.Incarnation == s.report.Incarnation && goal != previous
+		s.cancelGoal = cancel
+		s.mutex.Unlock()
+		if isCurrent {
+			if goal.Incarnation != previous.Incarnation {
+				s.downstreams.Reset()
+				s.engine.Reset()
+				_ = engine.Sleep(ctx, time.Until(lastResetAt.Add(restartDelay)))
+				previous, lastResetAt = ownership.Goal{}, time.Now()
+			}
+			s.logger.Info("server goal changed", "mode", goal.Mode, "epoch", goal.Epoch, "upstream", goal.Upstream)
+			if err := s.pursueGoal(goalContext, goal, previous.Mode); err != nil && goalContext.Err() == nil {
+				s.endIncarnation(err)
+			}
+			previous = goal
+		}
+		cancel()
+	}
+}
+
+// takeSample answers the request of a handoff's preparation.
+func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleRequest) ownership.Sample {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	sample := ownership.Sample{ID: request.ID}
+	var err error
+	if request.Preflight {
+		err = s.engine.Preflight(ctx)
+	}
+	if err == nil {
+		sample.Position, err = s.engine.WriteMarker(ctx)
+	}
+	if err != nil {
+		sample.Blocker = err.Error()
+	}
+	return sample
+}
