@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,9 +16,7 @@ func (a *agent) buildHandler() http.Handler {
 	api.Handoff.Register(mux, a.runHandoff)
 	api.ListReplicas.Register(mux, a.listReplicas)
 	api.ExportRecord.Register(mux, a.exportRecord)
-	api.ImportRecord.Register(mux, func(_ context.Context, record *api.SignedRecord) (*api.Empty, error) {
-		return &api.Empty{}, a.deliverDatagram(record.Datagram)
-	})
+	api.ImportRecord.Register(mux, a.importRecord)
 	return mux
 }
 
@@ -49,4 +48,11 @@ func (a *agent) exportRecord(_ context.Context, request *api.ExportRecordRequest
 	}
 	signed, err := a.datagrams.encodeStatus(request.Resource, replica.getNodeStatus())
 	return &api.SignedRecord{Resource: request.Resource, Site: a.config.Site, Datagram: signed}, err
+}
+
+func (a *agent) importRecord(_ context.Context, record *api.SignedRecord) (*api.Empty, error) {
+	if record.Site == a.config.Site {
+		return nil, fmt.Errorf("the record is from site %s, which is the site of agent %s", record.Site, a.config.Name)
+	}
+	return &api.Empty{}, a.deliverDatagram(record.Datagram)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"siteshift.example/siteshift/internal/agent"
 	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
@@ -18,6 +19,7 @@ type nodeRunner func(ctx context.Context, inv *inventory.Inventory, secret link.
 func newServeCommand(output *printer) *cobra.Command {
 	return newCommandGroup("serve", "Run one node of the inventory",
 		newServeRoleCommand(output, "control", "Run a control node", control.Run),
+		newServeRoleCommand(output, "agent", "Run the agent of a data host", agent.Run),
 		newServeRoleCommand(output, "proxy", "Run a proxy", proxy.Run),
 	)
 }

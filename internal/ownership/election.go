@@ -39,22 +39,32 @@ func (n *Node) chooseElectionResult() *Transition {
 func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	promises := n.listPromises(n.record.Epoch)
 	voters := filterStatuses(promises, func(status Status) bool { return status.Promise.CaughtUp })
-	if len(voters) < n.getMajorityCount() {
+	hasMinPosition := slices.ContainsFunc(voters, func(status Status) bool { return n.hasMinPosition(status.Promise.Position) })
+	if len(voters) < n.getMajorityCount() || !hasMinPosition {
 		if len(promises) < n.getReplicaCount() {
 			return winner, fmt.Sprintf("the election of epoch %d needs a promise from %v", n.record.Epoch, n.listMissingAgents(promises))
 		}
 		voters = promises
 	}
 	voters = filterStatuses(voters, func(status Status) bool { return !status.Promise.Empty })
-	// Before the first promotion no write has been saved, and one replica holds the data.
-	isFirstElection := len(voters) == 1 && voters[0].Promise.Position == n.record.MinPosition && n.record.Verdict == Verdict{}
-	if len(voters) < n.getMajorityCount() && !isFirstElection {
+	// One replica suffices while the others are being copied from it, or before it is first promoted.
+	isOnlyCopy := len(voters) == 1 && cmp.Or(n.record.LastPrimary, voters[0].Agent) == voters[0].Agent && len(promises) == n.getReplicaCount()
+	if len(voters) < n.getMajorityCount() && !isOnlyCopy {
 		return winner, fmt.Sprintf("the election of epoch %d needs the data of %v", n.record.Epoch, n.listMissingAgents(voters))
 	}
 	winner = slices.MaxFunc(voters, func(a, b Status) int {
 		return cmp.Or(a.Promise.Position.Compare(b.Promise.Position), compareBools(!a.Leaving, !b.Leaving), cmp.Compare(b.Agent, a.Agent))
 	})
+	if !n.hasMinPosition(winner.Promise.Position) {
+		return winner, fmt.Sprintf("the election of epoch %d needs a replica that has reached %s", n.record.Epoch, n.record.MinPosition)
+	}
 	return winner, ""
+}
+
+// hasMinPosition reports whether a promised log holds what the site accepted in the last handoff. The
+// promise of a cache carries no position.
+func (n *Node) hasMinPosition(position domain.Position) bool {
+	return position == domain.Position{} || position.Compare(n.record.MinPosition) >= 0
 }
 
 func (n *Node) listMissingAgents(present []Status) []string {

@@ -56,6 +56,9 @@ func (n *Node) buildAnnouncement() Announcement {
 	if announcement.Recovery.Active {
 		announcement.Recovery = n.buildRecovery()
 	}
+	if n.store.hasRead(n.recovery.echoTicket) {
+		announcement.Echo = n.recovery.remoteNonce
+	}
 	if n.handoff != nil {
 		announcement.Request = n.handoff.request
 	}

@@ -66,6 +66,7 @@ type handoff struct {
 	sample        Sample
 	sampledAt     time.Duration
 	request       HandoffRequest
+	readTicket    uint64
 	arm           Arm
 	heldAt        time.Duration
 	drained       bool
@@ -209,8 +210,6 @@ func (n *Node) isConfirmed(position domain.Position) bool {
 
 func (n *Node) chooseHandoffTransition() *Transition {
 	switch h := n.handoff; {
-	case h.phase == phaseArm && n.storeAnsweredAt < h.phaseAt:
-		return &Transition{Kind: Read}
 	case h.phase == phaseRelease:
 		return &Transition{Kind: ReleaseOwnership, Generation: h.order.Generation, Release: Release{Epoch: h.arm.Epoch, Position: h.result.Position}}
 	case h.phase == phaseRevoke:

@@ -34,6 +34,22 @@ type receivedStatus struct {
 	receivedAt time.Duration
 }
 
+// storeState tracks the calls to the site store, of which one is in flight at most. Every answer is
+// a linearizable read, and satisfies the reads that were requested before its call was submitted.
+type storeState struct {
+	isCallInFlight, isChangeInFlight              bool
+	nextCallAt                                    time.Duration
+	requestedReads, submittedReads, answeredReads uint64
+}
+
+// requestRead returns a ticket for hasRead.
+func (s *storeState) requestRead() uint64 {
+	s.requestedReads++
+	return s.requestedReads
+}
+
+func (s *storeState) hasRead(ticket uint64) bool { return s.answeredReads >= ticket }
+
 // Node is the state machine of one replica. Times are readings of one monotonic clock. A Node is
 // not safe for concurrent use.
 type Node struct {
@@ -47,35 +63,31 @@ type Node struct {
 	remoteRecord Record
 	// unverified is the store's record while that is new or restored.
 	unverified Record
-	needsRead  bool
-	// storeAnsweredAt is when the latest transition that the store answered was submitted.
-	storeAnsweredAt time.Duration
+	recovery   recoveryState
 
-	transitionInFlight  bool
-	transitionAt        time.Duration
-	transitionAllowedAt time.Duration
-	replica             ReplicaState
-	goal                Goal
-	peers               map[string]receivedStatus
-	lease               leaseState
-	gossip              gossipState
-	armedAt             time.Duration
-	lastArmedAttemptID  uint64
-	handoff             *handoff
-	result              *HandoffResult
-	leaving             bool
-	leavingAt           time.Duration
-	stepDown            stepDown
+	store              storeState
+	replica            ReplicaState
+	goal               Goal
+	peers              map[string]receivedStatus
+	lease              leaseState
+	gossip             gossipState
+	armedAt            time.Duration
+	lastArmedAttemptID uint64
+	handoff            *handoff
+	result             *HandoffResult
+	leaving            bool
+	leavingAt          time.Duration
+	stepDown           stepDown
 }
 
 // NewNode returns the node of a replica whose agent starts at now.
 func NewNode(config Config, now time.Duration) *Node {
 	return &Node{
-		config:    config,
-		random:    rand.New(rand.NewPCG(config.Seed, 0)),
-		now:       now,
-		needsRead: true,
-		peers:     map[string]receivedStatus{},
+		config: config,
+		random: rand.New(rand.NewPCG(config.Seed, 0)),
+		now:    now,
+		store:  storeState{requestedReads: 1},
+		peers:  map[string]receivedStatus{},
 		// The previous run of the agent may have granted a lease just before it ended.
 		lease: leaseState{grantExpiry: now + LeaseDuration},
 	}
@@ -88,7 +100,7 @@ func (n *Node) ObserveReplica(state ReplicaState) { n.replica = state }
 func (n *Node) ObserveRecord(now time.Duration, record Record) {
 	n.now = now
 	if !record.isVerified() || n.unverified != (Record{}) {
-		n.needsRead = true
+		n.store.requestRead()
 	}
 	n.mergeRecord(record)
 }
@@ -96,17 +108,20 @@ func (n *Node) ObserveRecord(now time.Duration, record Record) {
 // ObserveTransition passes the store's answer to Output.Transition, accepted or not. The record is
 // zero if the call failed.
 func (n *Node) ObserveTransition(now time.Duration, record Record) {
-	n.now, n.transitionInFlight = now, false
-	if record.Version <= n.record.Version || !record.isVerified() {
-		n.transitionAllowedAt = now + transitionRetryDelay
+	n.now, n.store.isCallInFlight = now, false
+	if record == (Record{}) || record.Version <= n.record.Version && n.store.isChangeInFlight || !record.isVerified() {
+		n.store.nextCallAt = now + transitionRetryDelay
 	}
 	if record == (Record{}) {
 		return
 	}
-	n.needsRead, n.storeAnsweredAt, n.unverified = false, n.transitionAt, Record{}
+	n.store.answeredReads = n.store.submittedReads
 	if !record.isVerified() {
-		n.unverified = record
-	} else if record.Version > n.record.Version {
+		n.beginRecovery(record)
+		return
+	}
+	n.unverified = Record{}
+	if record.Version > n.record.Version {
 		n.adoptRecord(record)
 	}
 }
@@ -125,12 +140,10 @@ func (n *Node) ObserveStatus(now time.Duration, status Status) {
 	if isLocal {
 		n.mergeRecord(status.Record)
 		n.updateLease(status)
-		if n.unverified != (Record{}) && !status.Recovery.Active || n.unverified == (Record{}) && status.Recovery.Active {
-			n.needsRead = true
-		}
 	} else if status.Record.Version > n.remoteRecord.Version {
 		n.remoteRecord = status.Record
 	}
+	n.observeRecovery(status, isLocal)
 }
 
 // mergeRecord adopts a newer record that did not come from a linearizable read.
@@ -174,9 +187,10 @@ func (n *Node) Step(now time.Duration) Output {
 	if n.handoff != nil {
 		output.Sample = n.handoff.sampleRequest
 	}
-	if !n.transitionInFlight && now >= n.transitionAllowedAt {
+	if !n.store.isCallInFlight && now >= n.store.nextCallAt {
 		output.Transition = n.chooseTransition()
-		n.transitionInFlight, n.transitionAt = output.Transition != nil, now
+		n.store.isCallInFlight, n.store.submittedReads = output.Transition != nil, n.store.requestedReads
+		n.store.isChangeInFlight = output.Transition != nil && output.Transition.Kind != Read
 	}
 	output.Messages = n.collectMessages()
 	return output
@@ -194,10 +208,11 @@ func (n *Node) GetStatus() Status {
 func (n *Node) chooseTransition() *Transition {
 	var transition *Transition
 	switch {
-	case n.needsRead:
-		return &Transition{Kind: Read}
 	case n.unverified != Record{}:
-		return n.chooseVerification()
+		if record, blocker := n.reconstructRecord(); blocker == "" {
+			return &Transition{Kind: Verify, Basis: record}
+		}
+	case !n.record.isVerified():
 	case n.record.Role == RoleReleased:
 		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release.Epoch); decided {
 			transition = &Transition{Kind: SettleRelease, Verdict: verdict}
@@ -215,6 +230,8 @@ func (n *Node) chooseTransition() *Transition {
 	}
 	if transition != nil {
 		transition.Basis = n.record
+	} else if !n.store.hasRead(n.store.requestedReads) {
+		transition = &Transition{Kind: Read}
 	}
 	return transition
 }

@@ -45,6 +45,7 @@ func (n *Node) runCatchUp(h *handoff) {
 		n.finishHandoff(OutcomeReady, "")
 	case isSampled && n.isConfirmed(h.sample.Position):
 		h.request.ArmEpoch, h.request.ArmTimeout = n.record.getNextEpoch(), h.getArmTimeout()
+		h.readTicket = n.store.requestRead()
 		n.enterPhase(phaseArm)
 	case n.now-h.phaseAt >= responseTimeout && len(n.listRecentStatuses(n.config.RemotePeers, responseTimeout)) == 0:
 		n.abortHandoff(fmt.Sprintf("site %s has not answered for %s", n.config.RemoteSite, responseTimeout))
@@ -58,11 +59,11 @@ func (n *Node) runCatchUp(h *handoff) {
 // that the target refuses by itself if the release never arrives.
 func (n *Node) runArm(h *handoff) {
 	switch {
-	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.storeAnsweredAt >= h.phaseAt && n.hasLease():
+	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
 		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Arm, n.now, 0
 		n.enterPhase(phaseHold)
 	case n.now-h.phaseAt < responseTimeout:
-	case n.storeAnsweredAt < h.phaseAt:
+	case !n.store.hasRead(h.readTicket):
 		n.abortHandoff(fmt.Sprintf("the site store of %s has not answered for %s", n.config.Site, responseTimeout))
 	default:
 		n.abortHandoff(fmt.Sprintf("site %s has not armed an epoch within %s", n.config.RemoteSite, responseTimeout))

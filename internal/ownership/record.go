@@ -40,6 +40,8 @@ type Record struct {
 	// site. It is empty during an election.
 	Primary     string      `json:"primary,omitempty"`
 	Incarnation Incarnation `json:"incarnation,omitempty"`
+	// LastPrimary is the primary before the running election.
+	LastPrimary string `json:"last_primary,omitempty"`
 	// MinPosition is the position that the site had when it last accepted the resource. No replica
 	// behind it may be promoted.
 	MinPosition domain.Position   `json:"min_position,omitzero"`

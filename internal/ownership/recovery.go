@@ -12,6 +12,32 @@ import (
 // have issued.
 const recoveredVersionGap = 1 << 32
 
+// recoveryState proves that the other site's record is current. A delayed status, or one from an
+// agent that is cut off from its own store, could otherwise make both sites the owner.
+type recoveryState struct {
+	nonce, remoteNonce uint64
+	echoTicket         uint64
+}
+
+func (n *Node) beginRecovery(unverified Record) {
+	if unverified != n.unverified && n.isRecoveryCoordinator() {
+		n.recovery.nonce = n.generateID()
+	}
+	n.unverified = unverified
+}
+
+// isRecoveryCoordinator selects one agent to reconstruct the record, which needs them all anyway.
+func (n *Node) isRecoveryCoordinator() bool { return n.config.Agent < slices.Min(n.config.LocalPeers) }
+
+func (n *Node) observeRecovery(status Status, isLocal bool) {
+	if isLocal && status.Recovery.Active != (n.unverified != Record{}) {
+		n.store.requestRead()
+	}
+	if nonce := status.Recovery.Nonce; !isLocal && nonce != 0 && nonce != n.recovery.remoteNonce {
+		n.recovery.remoteNonce, n.recovery.echoTicket = nonce, n.store.requestRead()
+	}
+}
+
 // needsSurvey reports whether the store's record is unverified and some agent of the site has
 // restarted since the last verified one. That agent may have been the only one to see the last
 // change, so the record must be derived from the replicas' data and from the other site.
@@ -26,7 +52,7 @@ func (n *Node) needsSurvey() bool {
 }
 
 func (n *Node) buildRecovery() Recovery {
-	recovery := Recovery{Active: n.unverified != Record{}}
+	recovery := Recovery{Active: true, Nonce: n.recovery.nonce}
 	if promises := n.listPromises(0); n.needsSurvey() && len(promises) == n.getReplicaCount() {
 		recovery.Surveyed = true
 		recovery.Position = slices.MaxFunc(promises, func(a, b Status) int { return a.Promise.Position.Compare(b.Promise.Position) }).Promise.Position
@@ -34,18 +60,14 @@ func (n *Node) buildRecovery() Recovery {
 	return recovery
 }
 
-func (n *Node) chooseVerification() *Transition {
-	if record, blocker := n.reconstructRecord(); blocker == "" {
-		return &Transition{Kind: Verify, Basis: record}
-	}
-	return nil
-}
-
 // reconstructRecord returns the record that replaces a new or restored one.
 func (n *Node) reconstructRecord() (record Record, blocker string) {
 	recovering := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Recovery.Active })
 	if len(recovering) < n.getReplicaCount() {
 		return record, fmt.Sprintf("the site store's record is new or restored, and needs a report from %v", n.listMissingAgents(recovering))
+	}
+	if !n.isRecoveryCoordinator() {
+		return record, fmt.Sprintf("the site store's record is new or restored, and %s is verifying it", slices.Min(n.config.LocalPeers))
 	}
 	if !n.needsSurvey() {
 		return n.record, ""
@@ -67,7 +89,7 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		record.Role, record.MinPosition = RoleOwner, survey.Position
 		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch())
 	} else {
-		record.Epoch = n.remoteRecord.Epoch
+		record.Epoch, record.BurnedEpoch = n.remoteRecord.Epoch, n.remoteRecord.getNextEpoch()-1
 	}
 	return record, blocker
 }
@@ -78,6 +100,7 @@ func (n *Node) decideOwnership(position domain.Position, ownEpoch domain.Epoch) 
 	for _, status := range n.listRecentStatuses(n.config.RemotePeers, LeaseDuration) {
 		remote := status.Record
 		switch {
+		case status.Echo != n.recovery.nonce:
 		case status.Recovery.Surveyed:
 			// Neither site has a record. The one with the longer log goes first, and the other then follows.
 			if order := position.Compare(status.Recovery.Position); order > 0 || order == 0 && n.config.IsSourceSite {

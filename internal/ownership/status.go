@@ -39,6 +39,8 @@ type Announcement struct {
 	// majority of its site has flushed it.
 	Confirmed domain.Position `json:"confirmed,omitzero"`
 	Recovery  Recovery        `json:"recovery,omitzero"`
+	// Echo is the other site's Recovery.Nonce, once the sender has read its store after receiving it.
+	Echo uint64 `json:"echo,omitempty"`
 }
 
 // Grant extends the lease of the primary that sent a status at SentAt.
@@ -72,6 +74,8 @@ type HandoffRequest struct {
 // Recovery describes a site whose store holds a new or restored record.
 type Recovery struct {
 	Active bool `json:"active"`
+	// Nonce is sent by the agent that reconstructs the record, and returned as Echo.
+	Nonce uint64 `json:"nonce,omitempty"`
 	// Surveyed is set once every replica of the site has promised. Position is then the highest.
 	Surveyed bool            `json:"surveyed,omitempty"`
 	Position domain.Position `json:"position,omitzero"`

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -107,8 +108,14 @@ func (r *Record) startElection(t Transition) error {
 	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
 		return err
 	}
-	r.Epoch, r.Primary, r.Incarnation = max(r.getNextEpoch(), t.Epoch), "", 0
+	r.removePrimary(t.Epoch)
 	return nil
+}
+
+// removePrimary begins an election in a new epoch of at least minEpoch.
+func (r *Record) removePrimary(minEpoch domain.Epoch) {
+	r.Role, r.Epoch, r.LastPrimary = RoleOwner, max(r.getNextEpoch(), minEpoch), cmp.Or(r.Primary, r.LastPrimary)
+	r.Primary, r.Incarnation = "", 0
 }
 
 func (r *Record) appointPrimary(t Transition) error {
@@ -191,7 +198,7 @@ func (r *Record) settleRelease(t Transition) error {
 	if t.Verdict.Accepted {
 		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
 	} else {
-		r.Role, r.Epoch, r.Primary, r.Incarnation = RoleOwner, r.getNextEpoch(), "", 0
+		r.removePrimary(0)
 	}
 	return nil
 }
