@@ -76,6 +76,9 @@ type Progress struct {
 	Position domain.Position
 	// MajorityLSN is the highest LSN that needs no further replica of this site to be safe.
 	MajorityLSN domain.LSN
+	// IsSynchronized is set by a cache whose replication link is up. Its timelines have no order, so
+	// its position cannot tell.
+	IsSynchronized bool
 }
 
 // Description identifies an upstream's log.

@@ -75,7 +75,7 @@ func (e *Engine) startServer(ctx context.Context) error {
 	maps.Copy(settings, e.Resource.Settings)
 	maps.Copy(settings, map[string]string{
 		"bind": host, "port": port, "dir": e.Replica.DataDirectory, "pidfile": "redis.pid", "daemonize": "no",
-		"save": "", "appendonly": "no", "masterauth": settings["requirepass"], "replica-read-only": "yes",
+		"save": "", "appendonly": "no", "repl-backlog-ttl": "0", "masterauth": settings["requirepass"], "replica-read-only": "yes",
 		"repl-diskless-sync": "yes", "repl-diskless-sync-delay": "0", "repl-diskless-load": "swapdb",
 	})
 	tunnelHost, tunnelPort := e.getTunnelAddress()
@@ -206,7 +206,7 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 		return engine.Progress{}, err
 	}
 	fields := sections["Replication"]
-	progress := engine.Progress{IsStandby: fields["role"] != "master"}
+	progress := engine.Progress{IsStandby: fields["role"] != "master", IsSynchronized: fields["master_link_status"] == "up"}
 	if fields["master_link_down_since_seconds"] == "-1" {
 		// The replica has never been synchronized.
 		return progress, nil
