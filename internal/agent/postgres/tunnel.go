@@ -74,6 +74,12 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 	var isStreaming atomic.Bool
 	var sentLSN atomic.Uint64
 	inspectFeedback := func(_ context.Context, messageType byte, prefix []byte, _ int) error {
+		if messageType == 'Q' {
+			// The server streams only from a position that is in its history.
+			var high, low uint64
+			_, _ = fmt.Sscanf(string(prefix), "START_REPLICATION %X/%X", &high, &low)
+			sentLSN.Store(high<<32 | low)
+		}
 		if isStreaming.Load() && messageType == 'd' && len(prefix) >= feedbackSize && prefix[0] == 'r' {
 			// A standby first reports its own replay position, which may lie on an abandoned branch.
 			downstream.Acknowledge(domain.LSN(min(binary.BigEndian.Uint64(prefix[9:]), sentLSN.Load())))
