@@ -1,0 +1,279 @@
+package ownership_test
+
+import (
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	oneWayLinkDelay  = 4500 * time.Microsecond
+	storeCallTimeout = 400 * time.Millisecond
+)
+
+// logEntry is one WAL record. Its ID is unique, so two logs that share an entry share its prefix.
+type logEntry struct {
+	timeline domain.Timeline
+	id       int
+}
+
+func isPrefix(prefix, log []logEntry) bool {
+	return len(prefix) == 0 || len(prefix) <= len(log) && prefix[len(prefix)-1] == log[len(prefix)-1]
+}
+
+func getPosition(log []logEntry) domain.Position {
+	if len(log) == 0 {
+		return domain.Position{}
+	}
+	return domain.Position{Timeline: log[len(log)-1].timeline, LSN: domain.LSN(len(log))}
+}
+
+// machine models one data host: an agent with a real Node, and the contract of its supervisor.
+type machine struct {
+	*simulation
+	name string
+	site domain.Site
+	// log is the disk. Entries are never changed in place, so slices of it can be shared.
+	log, oldDisk []logEntry
+
+	node                 *ownership.Node
+	isPaused, isIsolated bool
+	hasLongTransaction   bool
+	output               ownership.Output
+	state                ownership.ReplicaState
+
+	// goal is what the server has begun to pursue.
+	goal         ownership.Goal
+	primaryEpoch domain.Epoch
+	markerLength int
+	majorityLSN  int
+	isStreaming  bool
+	streamTarget domain.Position
+}
+
+func (m *machine) isActive() bool { return m.node != nil && !m.isPaused }
+
+func (m *machine) startAgent() {
+	config := ownership.Config{Agent: m.name, Site: m.site, IsSourceSite: m.site == sites[0], Seed: m.random.Uint64()}
+	for _, peer := range m.machines {
+		if peer.site != m.site {
+			config.RemotePeers, config.RemoteSite = append(config.RemotePeers, peer.name), peer.site
+		} else if peer != m {
+			config.LocalPeers = append(config.LocalPeers, peer.name)
+		}
+	}
+	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
+	m.crashServer()
+}
+
+func (m *machine) crashServer() {
+	m.state = ownership.ReplicaState{Incarnation: ownership.Incarnation(m.random.Uint64())}
+	m.goal, m.primaryEpoch, m.majorityLSN, m.isStreaming = ownership.Goal{}, 0, 0, false
+}
+
+func (m *machine) runTicks() {
+	if m.isActive() {
+		// A client may be served between the end of a pause and the agent's next step.
+		m.serveClient()
+		m.replicateLog()
+		m.runStep()
+	}
+	m.schedule(ownership.TickInterval/2+m.drawDuration(ownership.TickInterval/2), m.runTicks)
+}
+
+// scheduleForNode runs update later, on the current run of the agent, once that is not paused.
+func (m *machine) scheduleForNode(delay time.Duration, update func()) {
+	node := m.node
+	m.schedule(delay, func() {
+		switch {
+		case m.node != node || node == nil:
+		case m.isPaused:
+			m.scheduleForNode(10*ownership.TickInterval, update)
+		default:
+			update()
+			m.runStep()
+		}
+	})
+}
+
+func (m *machine) deliverRecord(record ownership.Record) {
+	if !m.isIsolated {
+		m.scheduleForNode(0, func() { m.node.ObserveRecord(m.now, record) })
+	}
+}
+
+func (m *machine) runStep() {
+	m.node.ObserveReplica(m.state)
+	previous, output := m.output, m.node.Step(m.now)
+	m.output = output
+	if output.Goal != previous.Goal {
+		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
+		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
+	}
+	if drainID := output.Gate.DrainID; drainID != 0 && output.Gate != previous.Gate && (!m.hasLongTransaction || output.Gate.Terminate) {
+		m.scheduleForNode(m.drawDuration(20*time.Millisecond), func() { m.node.ObserveDrained(drainID) })
+	}
+	if output.Sample.ID != 0 && output.Sample != previous.Sample {
+		m.scheduleForNode(m.drawDuration(20*time.Millisecond), func() {
+			m.node.ObserveSample(m.now, ownership.Sample{ID: output.Sample.ID, Position: getPosition(m.log)})
+		})
+	}
+	for _, message := range output.Messages {
+		m.sendMessage(m.findMachine(message.To), &output.Messages[0].Status)
+	}
+	if output.Transition != nil {
+		m.submitTransition(*output.Transition)
+	}
+	if output.Result != nil && len(m.results) < 1000 {
+		m.results = append(m.results, *output.Result)
+	}
+	if output.CanExit {
+		m.node = nil
+	}
+}
+
+func (m *machine) sendMessage(recipient *machine, status *ownership.Status) {
+	var delay time.Duration
+	if recipient.site != m.site {
+		delay = oneWayLinkDelay
+	}
+	if m.canSend(m, recipient) {
+		m.transmit(delay, func() {
+			if recipient.isActive() {
+				recipient.node.ObserveStatus(m.now, *status)
+				recipient.runStep()
+			}
+		})
+	}
+}
+
+// submitTransition may apply the transition late, twice or never, whatever the caller is told.
+func (m *machine) submitTransition(transition ownership.Transition) {
+	node, isAnswered := m.node, false
+	answer := func(delay time.Duration, record ownership.Record) {
+		m.scheduleForNode(delay, func() {
+			if !isAnswered && m.node == node {
+				isAnswered = true
+				node.ObserveTransition(m.now, record)
+			}
+		})
+	}
+	answer(storeCallTimeout, ownership.Record{})
+	if m.isIsolated {
+		return
+	}
+	m.transmit(0, func() {
+		if !m.stores[m.site].isDown {
+			record := m.applyTransition(m.site, m.name, transition)
+			m.transmit(0, func() { answer(0, record) })
+		}
+	})
+}
+
+func (m *machine) appendEntry() {
+	m.lastWriteID++
+	m.log = append(m.log, logEntry{timeline: domain.Timeline(m.primaryEpoch), id: m.lastWriteID})
+}
+
+func (m *machine) replaceLog(log []logEntry) { m.log = slices.Clip(log) }
+
+func (m *machine) pursueGoal(goal ownership.Goal) {
+	if goal != m.output.Goal || goal.Incarnation != m.state.Incarnation {
+		return
+	}
+	if goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
+		m.majorityLSN = 0
+	}
+	m.goal, m.isStreaming = goal, false
+	switch goal.Mode {
+	case ownership.ModeLead:
+		if len(m.log) == 0 || m.primaryEpoch != goal.Epoch && getPosition(m.log).Timeline >= domain.Timeline(goal.Epoch) {
+			m.crashServer()
+			return
+		}
+		m.primaryEpoch = goal.Epoch
+		m.appendEntry()
+		m.markerLength = len(m.log)
+		return
+	case ownership.ModeSeal:
+		m.appendEntry()
+	default:
+		m.primaryEpoch = 0
+	}
+	m.state.ReachedGoalID, m.state.Position, m.state.Empty = goal.ID, getPosition(m.log), len(m.log) == 0
+}
+
+// replicateLog takes what the upstream would send, and acknowledges it.
+func (m *machine) replicateLog() {
+	if m.goal.Mode != ownership.ModeFollow {
+		return
+	}
+	upstream := m.findMachine(m.goal.Upstream)
+	if upstream == nil || !upstream.isActive() || !m.canSend(m, upstream) || !m.canSend(upstream, m) || !upstream.admitsDownstream(m) {
+		m.isStreaming = false
+	} else {
+		m.streamFrom(upstream)
+	}
+	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.majorityLSN), 0
+	if len(m.log) > 0 {
+		m.state.ReachedGoalID = m.goal.ID
+	}
+}
+
+func (m *machine) admitsDownstream(downstream *machine) bool {
+	policy := m.output.Tunnel
+	if !downstream.isStreaming && (!policy.Accepts || policy.AcceptEpoch != downstream.output.Tunnel.DialEpoch) {
+		return false
+	}
+	if m.primaryEpoch != 0 {
+		return downstream.site == m.site || m.majorityLSN >= m.markerLength
+	}
+	return m.goal.Mode == ownership.ModeFollow && downstream.site == m.site && len(m.log) > 0
+}
+
+func (m *machine) streamFrom(upstream *machine) {
+	available := upstream.log
+	if upstream.site != m.site {
+		available = available[:upstream.majorityLSN]
+	}
+	if !isPrefix(m.log, upstream.log) {
+		m.isStreaming = false
+		if upstream.site == m.site && getPosition(m.log).Timeline < getPosition(upstream.log).Timeline {
+			m.log, m.majorityLSN, m.state.CaughtUp = nil, 0, false
+		}
+		return
+	}
+	if !m.isStreaming {
+		m.isStreaming, m.streamTarget = true, getPosition(upstream.log)
+	}
+	if missingCount := len(available) - len(m.log); missingCount > 0 {
+		// A stream delivers a part of what is missing, so replicas differ when a fault hits.
+		m.replaceLog(available[:len(available)-m.random.IntN(missingCount+1)/2])
+	}
+	m.state.CaughtUp = m.state.CaughtUp || getPosition(m.log).Compare(m.streamTarget) >= 0
+	if upstream.site == m.site {
+		upstream.majorityLSN = max(upstream.majorityLSN, len(m.log))
+	}
+}
+
+func (m *machine) canReply() bool {
+	return m.output.Gate.Mode == ownership.GateOpen && m.primaryEpoch != 0 && m.output.Lease.Epoch == m.primaryEpoch && m.now < m.output.Lease.Expiry
+}
+
+// serveClient acknowledges what is on a majority, answers a read, and takes a new write.
+func (m *machine) serveClient() {
+	if m.goal.Mode != ownership.ModeLead {
+		return
+	}
+	if m.majorityLSN >= m.markerLength {
+		m.state.ReachedGoalID, m.state.CaughtUp = m.goal.ID, true
+	}
+	if m.canReply() {
+		m.checkReply(m, m.log[:m.majorityLSN])
+	}
+	if m.output.Gate.Mode == ownership.GateOpen {
+		m.appendEntry()
+	}
+}
