@@ -199,3 +199,15 @@ func TestAgentSnapshotHoldsOnlyRecordsAndEndsWithTheQuorum(t *testing.T) {
 	require.Len(t, first.Records, 2)
 	require.Equal(t, api.Snapshot{Records: first.Records}, *first)
 }
+
+func TestRollbackIsIncompleteUntilTheOtherSiteHasItsRouting(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator := c.newClient(bothSites...)
+	c.requireOutcome(api.CommandDone, operator, buildAdvance(20))
+	c.stopControls(ridge)
+	require.Equal(t, []domain.Site{ridge}, c.requireOutcome(api.CommandIncomplete, operator, rollbackShop).UnroutedSites)
+	c.requireProxyWeight(0, north)
+	c.startControls(ridge)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
