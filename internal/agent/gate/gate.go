@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +46,8 @@ type status struct {
 	route domain.Route
 	// detachCount is the number of DetachSessions calls.
 	detachCount int
+	// holdID is nonzero from the notice of HoldAfterNotice until the next Open or Redirect.
+	holdID uint64
 }
 
 func (s *status) admitsEpoch(epoch domain.Epoch) bool { return s.mode == modeOpen && s.epoch == epoch }
@@ -70,11 +73,15 @@ type Gate struct {
 	undrained map[*session]struct{}
 	// drainChanged is closed and replaced when the status changes or undrained becomes empty.
 	drainChanged chan struct{}
+	// watchers are the proxies that receive notices, and unacknowledged those that the announced
+	// hold waits for.
+	watchers, unacknowledged map[net.Conn]struct{}
+	lastHoldID               uint64
 }
 
 // New returns a gate that redirects to the zero route.
 func New(config Config) *Gate {
-	gate := &Gate{config: config, sessions: map[*session]struct{}{}, drainChanged: make(chan struct{})}
+	gate := &Gate{config: config, sessions: map[*session]struct{}{}, watchers: map[net.Conn]struct{}{}, drainChanged: make(chan struct{})}
 	gate.status.Store(&status{})
 	return gate
 }
@@ -82,7 +89,7 @@ func New(config Config) *Gate {
 // Open admits the sessions of exactly this epoch and releases the held ones. Sessions of another
 // epoch are redirected to this one if they are idle, and closed if they are in flight.
 func (g *Gate) Open(epoch domain.Epoch) {
-	g.updateStatus(func(next *status) { next.mode, next.epoch = modeOpen, epoch })
+	g.updateStatus(func(next *status) { next.mode, next.epoch, next.holdID = modeOpen, epoch, 0 })
 	g.abortSessions(func(s *session) bool { return s.route.Epoch != epoch })
 }
 
@@ -97,12 +104,12 @@ func (g *Gate) Hold(epoch domain.Epoch) {
 func (g *Gate) WaitDrained(ctx context.Context) error {
 	for {
 		g.mutex.Lock()
-		currentMode, sessionCount, changed := g.status.Load().mode, len(g.undrained), g.drainChanged
+		current, sessionCount, changed := g.status.Load(), len(g.undrained), g.drainChanged
 		g.mutex.Unlock()
-		if currentMode != modeHolding {
+		if current.mode != modeHolding && current.holdID == 0 {
 			return errors.New("gate is not holding")
 		}
-		if sessionCount == 0 {
+		if current.mode == modeHolding && sessionCount == 0 {
 			return nil
 		}
 		select {
@@ -127,7 +134,7 @@ func (g *Gate) DetachSessions() {
 // Redirect sends held, detached and new sessions to route, which may be unknown (no Agent). It
 // closes the sessions that are in flight or whose state was not captured.
 func (g *Gate) Redirect(route domain.Route) {
-	g.updateStatus(func(next *status) { next.mode, next.route = modeRedirecting, route })
+	g.updateStatus(func(next *status) { next.mode, next.route, next.holdID = modeRedirecting, route, 0 })
 	g.TerminateTransactions()
 }
 

@@ -59,6 +59,9 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, hello gatewi
 	switch hello.Purpose {
 	case gatewire.PurposeRoute:
 		return gatewire.WriteRedirect(proxy, 0, gatewire.Redirect{Route: g.status.Load().getRoute(hello.Route)})
+	case gatewire.PurposeWatch:
+		g.serveWatch(ctx, proxy, hello.Route)
+		return nil
 	case gatewire.PurposeCancel:
 		g.cancelQuery(ctx, hello.CancelKey)
 		return nil

@@ -14,6 +14,7 @@ const (
 	baggagePrefix = "siteshift."
 	bucketKey     = baggagePrefix + "bucket"
 	batchKey      = baggagePrefix + "batch"
+	resourceKey   = baggagePrefix + "resource"
 
 	// W3C Baggage lets a propagator drop whatever exceeds these limits, and some then drop all of it.
 	maxBaggageSize        = 8192
@@ -24,6 +25,8 @@ const (
 type baggage struct {
 	bucket routing.Bucket
 	batch  string
+	// resource is what the nearest pinned call among the request's callers is pinned to.
+	resource string
 	// foreignMembers are the members that do not belong to siteshift, verbatim.
 	foreignMembers []string
 }
@@ -46,6 +49,8 @@ func parseBaggage(header http.Header) baggage {
 				}
 			case key == batchKey:
 				parsed.batch = decodeBaggageText(value)
+			case key == resourceKey:
+				parsed.resource = decodeBaggageText(value)
 			case !strings.HasPrefix(key, baggagePrefix):
 				parsed.foreignMembers = append(parsed.foreignMembers, strings.TrimSpace(member))
 			}
@@ -69,6 +74,9 @@ func (b baggage) writeHeader(header http.Header) {
 	}
 	if b.batch != "" {
 		members = append(members, batchKey+"="+url.PathEscape(b.batch))
+	}
+	if b.resource != "" {
+		members = append(members, resourceKey+"="+url.PathEscape(b.resource))
 	}
 	size := len(strings.Join(members, ","))
 	for _, member := range b.foreignMembers {

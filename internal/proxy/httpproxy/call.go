@@ -32,7 +32,9 @@ type call struct {
 	service  *service
 	body     requestBody
 	decision routing.Decision
-	writer   http.ResponseWriter
+	// pinned counts the call until it is answered, if an affinity rule matched.
+	pinned *pinnedCalls
+	writer http.ResponseWriter
 	// cancel ends the outbound request.
 	cancel context.CancelFunc
 
@@ -70,12 +72,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	isComplete := false
 	c.decision = routing.Decision{Site: p.node.Site}
 	if c.origin != originPeer {
-		state := p.state.Load()
-		c.decision = state.steering.SteerCall(routing.Call{
-			Service: c.service.name, Method: request.Method, Path: request.URL.EscapedPath(),
-			Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch,
-		})
-		c.baggage.batch = c.decision.Batch
+		state := p.steerCall(request, c)
 		if counters := state.traffic[c.decision.Batch]; counters != nil {
 			startTime := time.Now()
 			// The deferred call also counts a response that ReverseProxy aborts with a panic.
@@ -91,6 +88,41 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	c.writer, c.cancel, c.servingSite = writer, cancel, c.decision.Site
 	p.reverseProxy.ServeHTTP(writer, request.WithContext(ctx))
 	isComplete = true
+}
+
+// steerCall sets the decision and the outbound baggage of c, and returns the state that it used. It
+// waits out a hold of the resource that c is pinned to.
+func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
+	for {
+		state := p.state.Load()
+		c.decision = state.steering.SteerCall(routing.Call{
+			Service: c.service.name, Method: request.Method, Path: request.URL.EscapedPath(),
+			Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch,
+		})
+		if resource := c.decision.Resource; resource != "" {
+			c.pinned = p.pinned[resource]
+			c.pinned.startWatch.Do(func() { go p.watchResource(p.lifetime, resource) })
+			if released := c.pinned.startCall(c.baggage.resource == resource); released != nil {
+				<-released
+				c.pinned = nil
+				continue
+			}
+			c.baggage.resource = resource
+		}
+		c.baggage.batch = c.decision.Batch
+		return state
+	}
+}
+
+// markAnswered records that the response headers have arrived or that the call has failed.
+func (c *call) markAnswered() {
+	if !c.responseTime.IsZero() {
+		return
+	}
+	c.responseTime = time.Now()
+	if c.pinned != nil {
+		c.pinned.finishCall()
+	}
 }
 
 func newReverseProxy(proxy *Proxy) *httputil.ReverseProxy {
@@ -134,7 +166,8 @@ func rewriteRequest(request *httputil.ProxyRequest) {
 
 func prepareResponse(response *http.Response) error {
 	c := getCall(response.Request)
-	c.response, c.responseTime = response, time.Now()
+	c.response = response
+	c.markAnswered()
 	response.Header.Del(notSentHeader)
 	if _, found := response.Header["Content-Type"]; !found {
 		// A nil entry stops the server from guessing a type.
@@ -162,7 +195,7 @@ func (c *call) closeIfUploading(request *http.Request) {
 
 func writeDispatchError(writer http.ResponseWriter, request *http.Request, err error) {
 	c := getCall(request)
-	c.responseTime = time.Now()
+	c.markAnswered()
 	c.closeIfUploading(request)
 	// The error holds internal addresses, so it goes to the log and not to the client.
 	slog.Debug("call failed", "service", c.service.name, "error", err)

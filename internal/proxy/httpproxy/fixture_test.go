@@ -23,6 +23,7 @@ import (
 )
 
 const (
+	secret       = "a secret of sufficient length"
 	testTimeout  = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
@@ -75,7 +76,7 @@ func newFixture(t testing.TB, northInstances, ridgeInstances []string, options .
 	t.Cleanup(f.client.CloseIdleConnections)
 	for index, proxy := range proxies {
 		proxy.table = routing.NewTable(inv, inv.Proxies[index].Site)
-		proxy.Proxy = httpproxy.New(inv, inv.Proxies[index], proxy.table, "a secret of sufficient length")
+		proxy.Proxy = httpproxy.New(inv, inv.Proxies[index], proxy.table, secret)
 		t.Cleanup(proxy.Close)
 		running.Go(func() { proxy.MonitorPeers(t.Context()) })
 		for listener, handler := range map[net.Listener]http.HandlerFunc{proxy.ingress: proxy.ServeIngress, proxy.egress: proxy.ServeEgress, proxy.peer: proxy.ServePeer} {

@@ -5,6 +5,7 @@
 package httpproxy
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -22,6 +23,7 @@ type Proxy struct {
 	inv     *inventory.Inventory
 	node    inventory.Proxy
 	table   *routing.Table
+	secret  link.Secret
 	token   string
 	ingress ingressRouter
 	// services is keyed by the lowercase name, since host names ignore case.
@@ -29,6 +31,11 @@ type Proxy struct {
 	peers        upstreamGroup
 	reverseProxy *httputil.ReverseProxy
 	state        atomic.Pointer[routingState]
+	// pinned is keyed by resource name.
+	pinned map[string]*pinnedCalls
+	// lifetime ends with Close, and limits the gate watches.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 type service struct {
@@ -50,9 +57,14 @@ type routingState struct {
 // New returns the HTTP proxy of node. Until the first Update it knows no plan.
 func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, secret link.Secret) *Proxy {
 	proxy := &Proxy{
-		inv: inv, node: node, table: table, token: secret.DeriveToken(),
+		inv: inv, node: node, table: table, secret: secret, token: secret.DeriveToken(),
 		ingress:  newIngressRouter(inv.Ingress),
 		services: map[string]*service{},
+		pinned:   map[string]*pinnedCalls{},
+	}
+	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
+	for _, resource := range inv.Resources {
+		proxy.pinned[resource.Name] = &pinnedCalls{}
 	}
 	for _, definition := range inv.Services {
 		proxy.services[strings.ToLower(definition.Name)] = &service{
@@ -88,8 +100,9 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 	p.state.Store(next)
 }
 
-// Close closes the idle connections to instances and peers.
+// Close ends the gate watches, and closes the idle connections to instances and peers.
 func (p *Proxy) Close() {
+	p.endLifetime()
 	p.peers.closeIdleConnections()
 	for _, service := range p.services {
 		service.instances.closeIdleConnections()
@@ -107,8 +120,7 @@ func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) 
 	if sessionKey == "" {
 		sessionKey = getClientAddress(request)
 	}
-	carried := parseBaggage(request.Header)
-	carried.bucket, carried.batch = routing.HashSessionKey(sessionKey), ""
+	carried := baggage{bucket: routing.HashSessionKey(sessionKey), foreignMembers: parseBaggage(request.Header).foreignMembers}
 	p.serveCall(writer, request, serviceName, &call{origin: originIngress, baggage: carried})
 }
 

@@ -17,6 +17,7 @@ type Table struct {
 	// The maps are read-only after NewTable.
 	resources     map[string]*resourceEntry
 	gateAddresses map[string][]string
+	agentSites    map[string]domain.Site
 }
 
 type resourceEntry struct {
@@ -32,9 +33,10 @@ type routeVersion struct {
 
 // NewTable returns the table of a proxy at site. Every route starts as the zero route.
 func NewTable(inv *inventory.Inventory, site domain.Site) *Table {
-	table := &Table{resources: map[string]*resourceEntry{}, gateAddresses: map[string][]string{}}
+	table := &Table{resources: map[string]*resourceEntry{}, gateAddresses: map[string][]string{}, agentSites: map[string]domain.Site{}}
 	for _, agent := range inv.Agents {
 		table.gateAddresses[agent.Name] = agent.Gate.GetAddresses(site, agent.Site)
+		table.agentSites[agent.Name] = agent.Site
 	}
 	for _, resource := range inv.Resources {
 		entry := &resourceEntry{}
@@ -66,10 +68,14 @@ func (t *Table) GetRoute(resource string) (route domain.Route, changed <-chan st
 }
 
 // ObserveRoute keeps route, such as a gate's redirect, if it supersedes the known route of resource.
+// A gate does not know its site, so the site of route's agent comes from the inventory.
 func (t *Table) ObserveRoute(resource string, route domain.Route) {
 	entry, found := t.resources[resource]
 	if !found {
 		return
+	}
+	if route.Site == "" {
+		route.Site = t.agentSites[route.Agent]
 	}
 	for {
 		current := entry.current.Load()

@@ -37,7 +37,7 @@ func TestStaleSnapshotNeverTakesRedirectBack(t *testing.T) {
 	table := routing.NewTable(newInventory(), "north")
 	_, changed := table.GetRoute("orders-db")
 	redirect := domain.Route{Epoch: 3, Site: "ridge", Agent: "ridge-1"}
-	table.ObserveRoute("orders-db", redirect)
+	table.ObserveRoute("orders-db", domain.Route{Epoch: 3, Agent: "ridge-1"})
 	require.True(t, isClosed(changed))
 
 	_, changed = table.GetRoute("orders-db")
