@@ -151,6 +151,9 @@ func Open(directory string) (*Lab, error) {
 // GetDirectory returns the absolute path of the lab's directory.
 func (l *Lab) GetDirectory() string { return l.directory }
 
+// GetAccount returns the account that the lab's processes run under.
+func (l *Lab) GetAccount() toolchain.Account { return l.state.Account }
+
 // GetClientConfigPath returns the value for SITESHIFT_CONFIG.
 func (l *Lab) GetClientConfigPath() string { return l.getPath(clientFile) }
 

@@ -87,21 +87,21 @@ func CreateDirectory(t testing.TB) string {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "siteshift-lab-")
 	require.NoError(t, err)
-	stopWatchdog := startWatchdog(t, directory)
 	t.Cleanup(func() {
-		require.NoError(t, stopWatchdog())
-		if t.Failed() {
-			t.Logf("the lab's logs are in %s", filepath.Join(directory, "logs"))
-			directory = filepath.Join(directory, "disks")
+		if !t.Failed() {
+			require.NoError(t, os.RemoveAll(directory))
+			return
 		}
-		require.NoError(t, os.RemoveAll(directory))
+		t.Logf("the lab's logs are in %s", filepath.Join(directory, "logs"))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "disks")))
 	})
+	TakeDownAtCleanup(t, directory)
 	return directory
 }
 
-// startWatchdog starts a process that takes the lab down when its standard input closes, which also
-// happens if the test binary panics, times out or is interrupted.
-func startWatchdog(t testing.TB, directory string) (stop func() error) {
+// TakeDownAtCleanup starts a process that takes the lab in directory down when its standard input
+// closes: at the end of the test, and also if the test binary panics, times out or is interrupted.
+func TakeDownAtCleanup(t testing.TB, directory string) {
 	t.Helper()
 	command := exec.Command("/bin/sh", "-c", `trap '' INT TERM HUP PIPE; read -r line; test ! -e "$1/lab.json" || exec "$0" lab down --directory "$1"`, GetExecutable(t), directory)
 	var output bytes.Buffer
@@ -109,12 +109,15 @@ func startWatchdog(t testing.TB, directory string) (stop func() error) {
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	return func() error {
-		if err := errors.Join(input.Close(), command.Wait()); err != nil {
-			return fmt.Errorf("lab down: %w: %s", err, &output)
-		}
-		return nil
-	}
+	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait()), "lab down: %s", &output) })
+}
+
+// OpenLab returns the lab that the command line has started in directory.
+func OpenLab(t testing.TB, directory string) *Lab {
+	t.Helper()
+	opened, err := lab.Open(directory)
+	require.NoError(t, err)
+	return &Lab{opened}
 }
 
 // Result is the outcome of one command.

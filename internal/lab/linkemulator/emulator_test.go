@@ -282,9 +282,16 @@ func BenchmarkRoundTrip(b *testing.B) {
 
 func BenchmarkThroughput(b *testing.B) {
 	l := startTestLink(b)
-	payload := generatePayload(250e6)
+	connection := l.openConnection("tcp", l.primaryAddress)
+	payload := generatePayload(1e6)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = connection.Write(payload)
+		}
+	}()
 	for b.Loop() {
-		l.echoPayload(l.openConnection("tcp", l.primaryAddress), payload)
+		_, err := io.CopyN(io.Discard, connection, int64(len(payload)))
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.N*len(payload))*8/1e6/b.Elapsed().Seconds(), "Mbit/s")
 }
