@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
@@ -93,7 +94,7 @@ func (l *Lab) writeConfiguration(inv *inventory.Inventory) error {
 		l.state.Account.GrantReadAccess(inv.SecretFile),
 		writeYAMLFile(l.GetInventoryPath(), inv),
 		l.state.Account.GrantReadAccess(l.GetInventoryPath()),
-		writeYAMLFile(l.GetClientConfigPath(), map[string]any{"format_version": 1, "secret_file": inv.SecretFile, "controls": controls}))
+		writeYAMLFile(l.GetClientConfigPath(), client.Config{FormatVersion: client.FormatVersion, SecretFile: inv.SecretFile, Controls: controls}))
 	for _, path := range []string{l.getSocketDirectory(), l.getPath(disksEntry), l.getPath(tracesEntry)} {
 		err = errors.Join(err, l.state.Account.GrantOwnership(path))
 	}

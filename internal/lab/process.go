@@ -228,5 +228,5 @@ func (l *Lab) waitForListeners(ctx context.Context, specs ...processSpec) error 
 func (l *Lab) describeLog(name string) string {
 	content, _ := os.ReadFile(l.getLogPath(name))
 	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	return fmt.Sprintf("%s ends with:\n  %s\n", l.getLogPath(name), strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n  "))
+	return fmt.Sprintf("%s ends with:\n  %s", l.getLogPath(name), strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n  "))
 }

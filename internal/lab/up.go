@@ -124,9 +124,10 @@ func reuseOrRemoveLab(ctx context.Context, options Options) (*Lab, error) {
 	return nil, nil
 }
 
-func (l *Lab) startCluster(ctx context.Context, options Options, tools serverTools) error {
+func (l *Lab) startCluster(parent context.Context, options Options, tools serverTools) error {
 	startTime := time.Now()
-	ctx, fail := context.WithCancelCause(ctx)
+	// The exit of any process cancels ctx, and is a better explanation than the error that follows.
+	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	spawnRoles := func(roles ...Role) error {
 		for _, spec := range l.listSpecs(roles...) {
@@ -169,8 +170,8 @@ func (l *Lab) startCluster(ctx context.Context, options Options, tools serverToo
 	}
 	for _, p := range phases {
 		if err := p.run(); err != nil {
-			if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
-				return fmt.Errorf("%w: %w", cause, err)
+			if ctx.Err() != nil && parent.Err() == nil {
+				return context.Cause(ctx)
 			}
 			return err
 		}

@@ -1,0 +1,36 @@
+# Link emulator
+
+## Problem
+
+Every headline figure is a multiple of the 9 ms round trip, so the emulated link has to be accurate, and it
+has to work without root. That rules out `tc netem` and leaves a relay in user space.
+
+## Delay
+
+`BenchmarkRoundTrip`, one TCP connection, configured RTT 9 ms, 32 shared cores at a load average of about 10.
+The two variants ran alternately.
+
+| Timer | Median RTT, ms (3 runs) |
+|---|---|
+| `time.Sleep` | 11.04, 10.91, 10.95 |
+| timerfd on the runtime's poller | 9.54, 9.40, 9.40 |
+
+An idle Go runtime waits in `epoll_wait`, whose timeout is in whole milliseconds, so each direction was up to
+1 ms late. A timerfd wakes the same `epoll_wait` on time and needs no spinning thread. The remainder is the
+cost of the extra loopback hops; it is not subtracted, so the link is never faster than configured.
+
+## Bandwidth
+
+Each direction has one virtual transmitter. A flow schedules a chunk of about 250 us on it, and reads its next
+chunk once that one is within 2 ms of leaving. So the queue holds 2 ms plus one chunk for each busy flow, and a
+sender feels backpressure through its socket.
+
+The first throughput benchmark gave 528 to 769 Mbit/s under a 1 Gbit cap. It collected 250 MB with `io.ReadAll`;
+discarding the bytes instead gave 958 to 967 Mbit/s with the relay unchanged.
+
+## Cuts
+
+A relay that merely stops forwarding still completes TCP handshakes, because the kernel does that. A dialer
+would then never fall back to the backup path. During a cut the listener therefore has a socket filter that
+drops every packet, which needs no privilege. The first version failed with `operation not supported`: Go
+listens with Multipath TCP by default, and those sockets reject the option.
