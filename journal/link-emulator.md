@@ -30,7 +30,10 @@ discarding the bytes instead gave 958 to 967 Mbit/s with the relay unchanged.
 
 ## Cuts
 
-A relay that merely stops forwarding still completes TCP handshakes, because the kernel does that. A dialer
-would then never fall back to the backup path. During a cut the listener therefore has a socket filter that
-drops every packet, which needs no privilege. The first version failed with `operation not supported`: Go
-listens with Multipath TCP by default, and those sockets reject the option.
+A relay that stops forwarding still completes TCP handshakes, because the kernel does that, so dial timeouts never
+fire. Commit `linkemulator: listen with plain TCP, and test the emulator` dropped SYNs during a cut with a socket
+filter on the listener. I assumed that this needs no privilege, and its test passed, but the test ran as root. In
+a lab the emulator is unprivileged, and Linux 7.3 refused the filter with `operation not permitted`.
+
+The filter is gone. A connection that is opened during a cut is accepted and stalls. The cost is that the lab does
+not exercise a dialer's fallback to the backup path; datagrams use every path and are unaffected.

@@ -44,14 +44,21 @@ func (l *Lab) createMarker() (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), l.getMarkerName()), nil
 }
 
+func (l *Lab) hasMarker(pid int) bool {
+	target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, markerDescriptor))
+	return strings.HasPrefix(target, "/memfd:"+l.getMarkerName())
+}
+
 // listMembers returns every running process of the lab.
 func (l *Lab) listMembers() (members []member, err error) {
 	processes, err := procfs.AllProcs()
 	l.state.Account.RunWithFileAccess(func() {
 		for _, process := range processes {
-			stat, statError := process.Stat()
-			target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", process.PID, markerDescriptor))
-			if statError == nil && strings.HasPrefix(target, "/memfd:"+l.getMarkerName()) {
+			if !l.hasMarker(process.PID) {
+				continue
+			}
+			// The second check proves that stat does not describe a process that has reused the pid.
+			if stat, err := process.Stat(); err == nil && l.hasMarker(process.PID) {
 				workingDirectory, _ := process.Cwd()
 				members = append(members, member{processID{PID: process.PID, StartTime: stat.Starttime}, workingDirectory, stat.Comm == "postgres"})
 			}

@@ -18,9 +18,9 @@ import (
 const (
 	// processTimeout bounds the wait for a process to exit, or for an agent to restart a server.
 	processTimeout = time.Minute
-	// listenTimeout bounds StartProcess's wait for a listener, which may first need other nodes.
-	listenTimeout    = 5 * time.Second
-	logTailLineCount = 10
+	// controlListenTimeout is short, because a control node listens only once it has a quorum.
+	controlListenTimeout = time.Second
+	logTailLineCount     = 10
 )
 
 var serverPIDFiles = map[Role]string{RolePostgres: "postmaster.pid", RoleRedis: "redis.pid"}
@@ -150,9 +150,15 @@ func (l *Lab) StartProcess(ctx context.Context, name string) error {
 	if err := l.spawnProcess(t.processSpec, nil, fail); err != nil {
 		return err
 	}
-	listenCtx, cancel := context.WithTimeout(ctx, listenTimeout)
+	timeout := processTimeout
+	if t.Role == RoleControl {
+		timeout = controlListenTimeout
+	}
+	listenCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_ = l.waitForListeners(listenCtx, t.processSpec) // Only the exit of the process is a failure.
+	if err := l.waitForListeners(listenCtx, t.processSpec); ctx.Err() == nil && t.Role != RoleControl {
+		return err
+	}
 	return context.Cause(ctx)
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -73,22 +74,28 @@ func requireExited(t *testing.T, processes []procfs.ProcStat) {
 func requireNoDirectConnections(t *testing.T, l *labtest.Lab) {
 	status := l.MustGetStatus(t)
 	hostSites, socketOwners := map[string]domain.Site{}, map[uint64]lab.Process{}
+	processesByPID := map[int]lab.Process{}
 	for _, process := range status.Processes {
 		host, _, err := net.SplitHostPort(process.Address)
 		require.NoError(t, err)
-		hostSites[host] = process.Site
-		for _, stat := range listProcessTree(t, process.PID) {
-			l.GetAccount().RunWithFileAccess(func() {
-				descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", stat.PID))
-				for _, descriptor := range descriptors {
-					target, _ := os.Readlink(descriptor)
-					if inode, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(target, "socket:["), "]"), 10, 64); err == nil {
-						socketOwners[inode] = process
-					}
-				}
-			})
-		}
+		hostSites[host], processesByPID[process.PID] = process.Site, process
 	}
+	tree := listProcessTree(t, slices.Collect(maps.Keys(processesByPID))...)
+	l.GetAccount().RunWithFileAccess(func() {
+		for _, stat := range tree {
+			owner, isListed := processesByPID[stat.PID]
+			if !isListed {
+				owner = processesByPID[stat.PPID]
+			}
+			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", stat.PID))
+			for _, descriptor := range descriptors {
+				target, _ := os.Readlink(descriptor)
+				if inode, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(target, "socket:["), "]"), 10, 64); err == nil {
+					socketOwners[inode] = owner
+				}
+			}
+		}
+	})
 	filesystem, err := procfs.NewDefaultFS()
 	require.NoError(t, err)
 	sockets, err := filesystem.NetTCP()

@@ -142,11 +142,6 @@ func (e *emulator) applyChange(_ context.Context, change *Change) (*State, error
 			}
 		}
 	}
-	for _, r := range e.relays {
-		if err := setPacketsDropped(r.listener, r.path.isCutEitherWay()); err != nil {
-			return nil, fmt.Errorf("route %s: %w", r.route.Name, err)
-		}
-	}
 	return e.getState(), nil
 }
 

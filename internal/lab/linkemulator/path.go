@@ -2,11 +2,7 @@ package linkemulator
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // pathState says which directions of one path are cut.
@@ -39,23 +35,4 @@ func (p *pathState) waitUntilConnected(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// setPacketsDropped attaches or detaches a socket filter that drops every incoming packet. On a
-// listener it drops SYNs, so that a connection attempt times out as it does on a cut link.
-func setPacketsDropped(socket syscall.Conn, isDropped bool) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var optionError error
-	err = raw.Control(func(descriptor uintptr) {
-		if isDropped {
-			program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
-			optionError = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
-		} else if err := unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0); !errors.Is(err, unix.ENOENT) {
-			optionError = err
-		}
-	})
-	return errors.Join(err, optionError)
 }

@@ -12,7 +12,7 @@ type relay struct {
 	route             Route
 	path              *pathState
 	forward, backward *direction
-	listener          *net.TCPListener
+	listener          net.Listener
 	packetSocket      net.PacketConn
 	// sentBytes is indexed by the sending site.
 	sentBytes [2]atomic.Uint64
@@ -20,10 +20,7 @@ type relay struct {
 
 // openRelay opens the route's sockets, which are closed when ctx ends.
 func (e *emulator) openRelay(ctx context.Context, route Route) (*relay, error) {
-	// Multipath TCP, the default for listeners, does not support the filter of setPacketsDropped.
-	var listenConfig net.ListenConfig
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(ctx, "tcp", route.ListenAddress)
+	listener, err := net.Listen("tcp", route.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +36,7 @@ func (e *emulator) openRelay(ctx context.Context, route Route) (*relay, error) {
 	clientIndex := slices.Index(e.sites[:], route.ClientSite)
 	r := &relay{
 		route: route, path: e.paths[route.Path], forward: e.directions[clientIndex], backward: e.directions[1-clientIndex],
-		listener: listener.(*net.TCPListener), packetSocket: packetSocket,
+		listener: listener, packetSocket: packetSocket,
 	}
 	e.relays = append(e.relays, r)
 	return r, nil

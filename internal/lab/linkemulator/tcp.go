@@ -44,8 +44,7 @@ func (r *relay) relayConnection(ctx context.Context, accepted net.Conn) {
 	client := accepted.(*net.TCPConn)
 	forwardTimer, forwardError := newPreciseTimer(ctx)
 	backwardTimer, backwardError := newPreciseTimer(ctx)
-	// A connection that was established while a cut began has inherited the listener's filter.
-	if err := errors.Join(forwardError, backwardError, setPacketsDropped(client, false)); err != nil {
+	if err := errors.Join(forwardError, backwardError); err != nil {
 		slog.Warn("connection dropped", "route", r.route.Name, "error", err)
 		return
 	}
