@@ -29,6 +29,8 @@ type protocol interface {
 	Restore(server io.ReadWriter) error
 	// EncodeError returns a retryable error for an idle session.
 	EncodeError(message string) []byte
+	// EncodeRequestError returns the error for a request that ScanRequest has rejected.
+	EncodeRequestError(message string) []byte
 }
 
 func (g *Gate) newProtocol(ctx context.Context, encodedState []byte) (protocol, error) {

@@ -127,7 +127,8 @@ func (s *session) forwardRequests() error {
 	}
 	switch {
 	case err != nil && s.tryPark():
-		return s.failIdleSession(err)
+		s.leaveGate(err)
+		return errors.Join(err, s.writeReply(s.protocol.EncodeRequestError(err.Error())))
 	case err != nil || consumedCount > 0:
 		return err
 	case s.gate.status.Load().mode == modeHolding && s.unblockCommand():

@@ -58,6 +58,9 @@ type preparedStatement struct {
 	ParameterOIDs []uint32
 	// IsSQL marks a statement created by PREPARE. Text is then the PREPARE statement itself.
 	IsSQL bool
+	// ColumnChecksum identifies the result columns that the client may have cached. It is zero if a
+	// table lock prevented describing the statement.
+	ColumnChecksum uint32
 }
 
 // Capture reads the state of the idle session from server and encodes it for NewSession. After a
@@ -90,7 +93,7 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if err := s.dropInvalidStatements(server); err != nil {
+	if err := s.describeStatements(server); err != nil {
 		return nil, err
 	}
 	return gatewire.EncodeState(s.state)
@@ -134,7 +137,8 @@ func (state *sessionState) addRow(row [][]byte) error {
 		if !isFound {
 			return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose source text is ambiguous", name)}
 		}
-		state.Statements = append(state.Statements, preparedStatement{Name: name, Text: text, IsSQL: true})
+		// A protocol-level statement may be an EXECUTE of this one, so it is restored earlier.
+		state.Statements = slices.Insert(state.Statements, 0, preparedStatement{Name: name, Text: text, IsSQL: true})
 	default:
 		statement := preparedStatement{Name: name, Text: string(value)}
 		for field := range strings.FieldsFuncSeq(string(row[3]), func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
@@ -149,10 +153,10 @@ func (state *sessionState) addRow(row [][]byte) error {
 	return nil
 }
 
-// dropInvalidStatements omits the statements that the server would refuse to run, such as those
-// whose result type a schema change has altered. Preparing one again would succeed, and return
-// columns that differ from the description that the client has cached.
-func (s *Session) dropInvalidStatements(server io.ReadWriter) error {
+// describeStatements records each statement's result columns, and omits the statements that the
+// server would refuse to run, such as those whose result type a schema change has altered. Preparing
+// one again would succeed, and return columns that differ from those that the client has cached.
+func (s *Session) describeStatements(server io.ReadWriter) error {
 	for index := 0; index < len(s.state.Statements); {
 		var requests batch
 		requests.addQuery(`SET LOCAL lock_timeout = '10ms'`)
@@ -165,7 +169,10 @@ func (s *Session) dropInvalidStatements(server io.ReadWriter) error {
 			return err
 		}
 		result := results[0]
-		index += result.describedCount
+		for _, checksum := range result.descriptions {
+			s.state.Statements[index].ColumnChecksum = checksum
+			index++
+		}
 		if result.err == nil || index == len(s.state.Statements) || result.err.Code == codeLockNotAvailable || result.err.Code == codeQueryCanceled {
 			break
 		}

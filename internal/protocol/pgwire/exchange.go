@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"fmt"
+	"hash/crc32"
 	"io"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,9 +20,10 @@ type batch struct {
 
 // transactionResult is the server's answer to the messages up to one Sync.
 type transactionResult struct {
-	rows           [][][]byte
-	describedCount int
-	err            *pgconn.PgError
+	rows [][][]byte
+	// descriptions has a checksum of the result columns for each Describe.
+	descriptions []uint32
+	err          *pgconn.PgError
 }
 
 func (b *batch) addMessages(messages ...pgproto3.Message) {
@@ -68,7 +71,7 @@ func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transaction
 			}
 			result.rows = append(result.rows, row.Values)
 		case replyRowDescription, replyNoData:
-			result.describedCount++
+			result.descriptions = append(result.descriptions, computeColumnChecksum(body))
 		case replyNotification:
 			s.notifications = appendMessage(s.notifications, kind, body)
 		case replyError:
@@ -78,6 +81,18 @@ func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transaction
 		}
 	}
 	return results[:requests.syncCount], nil
+}
+
+// computeColumnChecksum covers what the server compares when it checks that a cached plan keeps its
+// result type. body is that of a RowDescription, or empty for NoData. The result is never zero.
+func computeColumnChecksum(body []byte) uint32 {
+	var description pgproto3.RowDescription
+	_ = description.Decode(body)
+	checksum := crc32.NewIEEE()
+	for _, field := range description.Fields {
+		fmt.Fprintln(checksum, string(field.Name), field.DataTypeOID, field.TypeModifier)
+	}
+	return checksum.Sum32() | 1
 }
 
 func decodeError(body []byte) *pgconn.PgError {

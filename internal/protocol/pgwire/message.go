@@ -19,7 +19,7 @@ const (
 const (
 	// CodeCannotConnectNow means that the request was not executed and may be retried.
 	CodeCannotConnectNow = "57P03"
-	// CodeProtocolViolation means that the client sent a malformed startup packet.
+	// CodeProtocolViolation means that the client sent a malformed or unsupported message.
 	CodeProtocolViolation = "08P01"
 )
 

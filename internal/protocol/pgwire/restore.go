@@ -44,6 +44,7 @@ func (s *Session) Restore(server io.ReadWriter) error {
 		} else {
 			requests.addMessages(&pgproto3.Parse{Name: statement.Name, Query: statement.Text, ParameterOIDs: statement.ParameterOIDs})
 		}
+		requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: statement.Name})
 		requests.endTransaction()
 	}
 	if s.pipeline.unnamed = s.state.Unnamed; s.state.Unnamed != nil {
@@ -63,5 +64,21 @@ func (s *Session) Restore(server io.ReadWriter) error {
 			return fmt.Errorf("restore prepared statement: %w", result.err)
 		}
 	}
-	return nil
+	return s.closeAlteredStatements(server, results[1:])
+}
+
+// closeAlteredStatements closes the statements whose result columns a schema change has altered
+// since the capture. results has one element for each statement.
+func (s *Session) closeAlteredStatements(server io.ReadWriter, results []transactionResult) error {
+	var requests batch
+	for index, statement := range s.state.Statements {
+		if statement.ColumnChecksum != 0 && !slices.Contains(results[index].descriptions, statement.ColumnChecksum) {
+			requests.addMessages(&pgproto3.Close{ObjectType: 'S', Name: statement.Name})
+		}
+	}
+	if len(requests.encoded) == 0 {
+		return nil
+	}
+	_, err := s.runBatch(server, &requests)
+	return err
 }

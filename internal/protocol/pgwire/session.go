@@ -72,6 +72,11 @@ func (s *Session) NeedsRequest() bool {
 // EncodeError returns a retryable error for an idle session.
 func (s *Session) EncodeError(message string) []byte { return EncodeRetryableError(message) }
 
+// EncodeRequestError returns the error for a request that ScanRequest has rejected.
+func (s *Session) EncodeRequestError(message string) []byte {
+	return EncodeFatalError(CodeProtocolViolation, message)
+}
+
 // ScanRequest consumes at most one message from input, and returns the bytes for the server. It
 // consumes nothing if it needs more input.
 func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, err error) {

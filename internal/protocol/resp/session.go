@@ -40,8 +40,13 @@ func NewSession(encodedState []byte) (*Session, error) {
 }
 
 // EncodeRetryableError returns the error for a command that did not reach the server.
-func EncodeRetryableError(message string) []byte {
-	return []byte("-TRYAGAIN siteshift: " + strings.Join(strings.Fields(message), " ") + terminator)
+func EncodeRetryableError(message string) []byte { return encodeError("TRYAGAIN", message) }
+
+// EncodeRequestError returns the error for a request that ScanRequest has rejected.
+func (s *Session) EncodeRequestError(message string) []byte { return encodeError("ERR", message) }
+
+func encodeError(code, message string) []byte {
+	return []byte("-" + code + " siteshift: " + strings.Join(strings.Fields(message), " ") + terminator)
 }
 
 // EncodeError returns a retryable error for an idle session, or nil if the client could take it

@@ -1,0 +1,222 @@
+package gate_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/pgproxy"
+	"siteshift.example/siteshift/internal/proxy/redisproxy"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+const (
+	secret       link.Secret = "secret of the gate tests"
+	resourceName             = "orders"
+	testTimeout              = 30 * time.Second
+	// observationTime is how long a test watches for something that must not happen.
+	observationTime = 100 * time.Millisecond
+)
+
+// fixture is a proxy and two gates in front of one real server. A handoff between the gates replaces
+// every server connection, which is all that a session sees of a new primary.
+type fixture struct {
+	testing.TB
+	gates         [2]*gate.Gate
+	gateListeners [2]net.Listener
+	proxyListener net.Listener
+	proxyStopped  chan struct{}
+	table         *routing.Table
+	epoch         domain.Epoch
+	barrier       atomic.Pointer[func(context.Context) error]
+}
+
+func startFixture(t testing.TB, config gate.Config) *fixture {
+	f := &fixture{TB: t, epoch: 1, proxyListener: listen(t), proxyStopped: make(chan struct{})}
+	f.setBarrier(func(context.Context) error { return nil })
+	config.Resource = resourceName
+	config.Barrier = func(ctx context.Context) error { return (*f.barrier.Load())(ctx) }
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: resourceName}}}
+	for index := range f.gates {
+		f.gates[index], f.gateListeners[index] = gate.New(config), listen(t)
+		route := getRoute(domain.Epoch(index))
+		inv.Agents = append(inv.Agents, inventory.Agent{
+			Node: inventory.Node{Name: route.Agent, Site: route.Site},
+			Gate: inventory.Endpoint{Address: f.gateListeners[index].Addr().String()},
+		})
+		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
+		servers.Go(func() {
+			gate.Serve(t.Context(), f.gateListeners[index], secret, map[string]*gate.Gate{resourceName: f.gates[index]})
+		})
+	}
+	f.table = routing.NewTable(inv, "north")
+	f.getPrimary().Open(f.epoch)
+	serveProxy := pgproxy.Serve
+	if config.Kind == domain.KindRedis {
+		serveProxy = redisproxy.Serve
+	}
+	servers.Go(func() {
+		serveProxy(t.Context(), f.proxyListener, resourceName, f.table, secret)
+		close(f.proxyStopped)
+	})
+	return f
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+// getRoute assigns even epochs to gate 0 and odd epochs to gate 1.
+func getRoute(epoch domain.Epoch) domain.Route {
+	return domain.Route{Epoch: epoch, Site: []domain.Site{"north", "ridge"}[epoch%2], Agent: fmt.Sprint("agent-", epoch%2)}
+}
+
+func (f *fixture) getPrimary() *gate.Gate { return f.gates[f.epoch%2] }
+
+func (f *fixture) getAddress() string { return f.proxyListener.Addr().String() }
+
+func (f *fixture) setBarrier(barrier func(context.Context) error) { f.barrier.Store(&barrier) }
+
+// drain holds the primary and waits for at most timeout.
+func (f *fixture) drain(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(f.Context(), timeout)
+	defer cancel()
+	f.getPrimary().Hold(f.epoch)
+	return f.getPrimary().WaitDrained(ctx)
+}
+
+func (f *fixture) handOff() {
+	f.Helper()
+	require.NoError(f, f.drain(testTimeout))
+	f.getPrimary().DetachSessions()
+	f.switchPrimary()
+}
+
+func (f *fixture) switchPrimary() {
+	source := f.getPrimary()
+	f.epoch++
+	f.getPrimary().Hold(f.epoch)
+	source.Redirect(getRoute(f.epoch))
+	f.getPrimary().Open(f.epoch)
+}
+
+// handOffDuring runs workerCount copies of step in a loop, and performs handoffCount handoffs with
+// progress between each two. It returns the number of completed steps.
+func (f *fixture) handOffDuring(handoffCount, workerCount int, step func(worker int) error) int64 {
+	var stepCount atomic.Int64
+	var workers sync.WaitGroup
+	ctx, stop := context.WithCancelCause(f.Context())
+	for worker := range workerCount {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				if err := step(worker); err != nil {
+					f.Error(err)
+					stop(err)
+				}
+				stepCount.Add(1)
+			}
+		})
+	}
+	for range handoffCount {
+		expected := stepCount.Load() + int64(workerCount)
+		require.Eventually(f, func() bool { return stepCount.Load() >= expected || ctx.Err() != nil }, testTimeout, time.Millisecond)
+		f.handOff()
+	}
+	stop(nil)
+	workers.Wait()
+	return stepCount.Load()
+}
+
+// runAsync starts action and returns a channel with its result.
+func runAsync(action func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- action() }()
+	return result
+}
+
+func requirePending(t testing.TB, result <-chan error) {
+	t.Helper()
+	select {
+	case err := <-result:
+		require.Fail(t, "the request finished early", "result: %v", err)
+	case <-time.After(observationTime):
+	}
+}
+
+type postgresFixture struct {
+	*fixture
+	server *testserver.Postgres
+}
+
+func startPostgresFixture(t testing.TB, server *testserver.Postgres) postgresFixture {
+	return postgresFixture{server: server, fixture: startFixture(t, gate.Config{
+		Kind: domain.KindPostgres, BackendAddress: server.Address,
+		LookupPassword: func(ctx context.Context, user string) (verifier string, err error) {
+			admin, err := pgx.Connect(ctx, server.SocketURL)
+			if err != nil {
+				return "", err
+			}
+			defer admin.Close(ctx)
+			return verifier, admin.QueryRow(ctx, "SELECT rolpassword FROM pg_authid WHERE rolname = $1", user).Scan(&verifier)
+		},
+	})}
+}
+
+func (f postgresFixture) getURL(user, password string) string {
+	return fmt.Sprintf("postgres://%s:%s@%s/postgres?application_name=client", user, password, f.getAddress())
+}
+
+// connect connects the superuser through the proxy and runs statements.
+func (f postgresFixture) connect(statements ...string) *pgx.Conn {
+	return f.connectTo(f.getURL(f.server.User, f.server.Password), statements...)
+}
+
+func (f postgresFixture) connectDirectly(statements ...string) *pgx.Conn {
+	return f.connectTo(f.server.SocketURL, statements...)
+}
+
+func (f postgresFixture) connectTo(url string, statements ...string) *pgx.Conn {
+	f.Helper()
+	connection, err := pgx.Connect(f.Context(), url)
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = connection.Close(context.Background()) })
+	for _, statement := range statements {
+		require.NoError(f, f.execute(connection, statement), statement)
+	}
+	return connection
+}
+
+func (f postgresFixture) execute(connection *pgx.Conn, statement string, arguments ...any) error {
+	_, err := connection.Exec(f.Context(), statement, arguments...)
+	return err
+}
+
+func (f postgresFixture) queryText(connection *pgx.Conn, query string, arguments ...any) (value string) {
+	f.Helper()
+	require.NoError(f, connection.QueryRow(f.Context(), query, arguments...).Scan(&value), query)
+	return value
+}
+
+// waitUntilSleeping returns once the server runs a pg_sleep call.
+func (f postgresFixture) waitUntilSleeping() {
+	admin := f.connectDirectly()
+	require.Eventually(f, func() bool {
+		return f.queryText(admin, "SELECT count(*)::text FROM pg_stat_activity WHERE wait_event = 'PgSleep'") != "0"
+	}, testTimeout, time.Millisecond)
+}

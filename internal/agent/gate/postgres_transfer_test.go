@@ -1,0 +1,223 @@
+package gate_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func requireSQLState(t testing.TB, err error, expected string) {
+	t.Helper()
+	var serverError *pgconn.PgError
+	require.ErrorAs(t, err, &serverError)
+	require.Equal(t, expected, serverError.Code, serverError.Message)
+}
+
+func TestPostgresStateSurvivesHandoffs(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	startPostgresFixture(t, server).connectDirectly(`CREATE ROLE reader; CREATE ROLE auditor IN ROLE reader;
+		CREATE SCHEMA sales; CREATE TABLE sales.items AS SELECT 7 AS id; CREATE TABLE log (id int);
+		CREATE FUNCTION enter_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.hidden', 'h', false); END $$`)
+	for _, test := range []struct{ name, setup, query, expected string }{
+		{"startup parameter after RESET", "SET application_name = other; RESET application_name", "SHOW application_name", "client"},
+		{"setting with a unit", "SET work_mem = '7MB'", "SHOW work_mem", "7MB"},
+		{"setting with quotes", `SET application_name = 'a''b"; c'`, "SHOW application_name", `a'b"; c`},
+		{"setting that was rolled back", "BEGIN; SET work_mem = '7MB'; ROLLBACK", "SHOW work_mem", "4MB"},
+		{"transaction default", "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", "SHOW transaction_isolation", "serializable"},
+		{"transaction mode that has ended", "BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT", "SHOW transaction_isolation", "read committed"},
+		{"custom setting", `SET /* c */ SESSION "app".tenant TO 42`, "SHOW app.tenant", "42"},
+		{"custom setting by set_config", "SELECT pg_catalog.set_config('app.user_id', 'é', false)", "SHOW app.user_id", "é"},
+		{"custom setting in a DO block", "DO 'BEGIN PERFORM set_config(''app.block'', ''b'', false); END'", "SHOW app.block", "b"},
+		{"custom setting in a function", "SELECT enter_tenant()", "SHOW app.hidden", "h"},
+		{"custom setting after a long statement", "SELECT length('" + strings.Repeat("x", 3<<20) + "'); SET app.late = 1", "SHOW app.late", "1"},
+		{"transaction-local computed name", "SELECT set_config('app.' || 'x', (1)::text, true)", "SELECT 'kept'", "kept"},
+		{"value in a client encoding", "SET client_encoding = LATIN1; SELECT set_config('app.city', 'K' || chr(246), false)", "SELECT ascii(substr(current_setting('app.city'), 2))::text", "246"},
+		{"role after a privileged setting", "SET log_statement = ddl; SET ROLE reader", "SELECT current_user || current_setting('log_statement')", "readerddl"},
+		{"session authorization", "SET SESSION AUTHORIZATION auditor; SET ROLE reader", "SELECT session_user || ' ' || current_user", "auditor reader"},
+		{"PREPARE under a search path", "SET search_path = sales; PREPARE item(int) AS SELECT (id + $1)::text FROM items", "EXECUTE item(1)", "8"},
+		{"PREPARE among statements that must not run again", `INSERT INTO log VALUES (1); PREPARE "A;b" AS SELECT count(*) || $$;$$ FROM log; INSERT INTO log VALUES (2)`, `EXECUTE "A;b"`, "2;"},
+		{"released unmovable state", "CREATE TEMP TABLE t (); LISTEN c; SELECT pg_advisory_lock(9); DROP TABLE t; UNLISTEN c; SELECT pg_advisory_unlock(9)", "SELECT 'kept'", "kept"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			connection := f.connect(test.setup)
+			for range 2 {
+				previousPID := f.queryText(connection, "SELECT pg_backend_pid()::text")
+				f.handOff()
+				require.Equal(t, test.expected, f.queryText(connection, test.query))
+				require.NotEqual(t, previousPID, f.queryText(connection, "SELECT pg_backend_pid()::text"))
+			}
+		})
+	}
+
+	t.Run("custom setting named by a parameter", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect()
+		for _, name := range []string{"app.first", "app.second"} {
+			f.queryText(connection, "SELECT set_config($1, $2, false)", name, "value")
+			f.handOff()
+			require.Equal(t, "value", f.queryText(connection, "SHOW "+name))
+		}
+	})
+
+	t.Run("named and unnamed statements", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect().PgConn()
+		for _, name := range []string{"named", ""} {
+			_, err := connection.Prepare(t.Context(), name, "SELECT pg_typeof($1)::text || '"+name+"'", []uint32{20})
+			require.NoError(t, err)
+		}
+		for _, name := range []string{"", "named", ""} {
+			f.handOff()
+			result := connection.ExecPrepared(t.Context(), name, [][]byte{[]byte("1")}, nil, nil).Read()
+			require.NoError(t, result.Err)
+			require.Equal(t, "bigint"+name, string(result.Rows[0][0]))
+		}
+	})
+
+	t.Run("statements that a schema change broke stay broken", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect("CREATE TABLE altered AS SELECT 1 AS id; CREATE TABLE late (id int); CREATE TABLE dropped (id int)")
+		for name, text := range map[string]string{"altered": "TABLE altered", "late": "TABLE late", "dropped": "INSERT INTO dropped VALUES (1)", "valid": "SELECT 'v'"} {
+			_, err := connection.Prepare(t.Context(), name, text)
+			require.NoError(t, err)
+		}
+		f.connectDirectly("ALTER TABLE altered ALTER id TYPE real; DROP TABLE dropped")
+		f.handOff()
+		f.connectDirectly("ALTER TABLE late ALTER id TYPE real") // between the capture and the restore
+		for _, name := range []string{"altered", "late", "dropped"} {
+			requireSQLState(t, f.execute(connection, name), "26000")
+		}
+		require.Equal(t, "v", f.queryText(connection, "valid"))
+	})
+
+	t.Run("a table lock does not block the capture", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect()
+		const query = "SELECT id::text FROM sales.items"
+		f.queryText(connection, query)
+		locker := f.connectDirectly("BEGIN; LOCK sales.items")
+		f.handOff()
+		require.NoError(t, f.execute(locker, "COMMIT"))
+		require.Equal(t, "7", f.queryText(connection, query))
+	})
+}
+
+func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	for reason, setup := range map[string]string{
+		"temporary objects": "CREATE TEMP TABLE scratch (id int)",
+		"advisory locks":    "SELECT pg_advisory_lock(1)",
+		"LISTEN channels":   "LISTEN events",
+		"held cursors":      "DECLARE page CURSOR WITH HOLD FOR SELECT 1",
+		"custom settings":   "SELECT set_config('app.' || 'x', '1', false)",
+	} {
+		t.Run(reason, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			connection := f.connect(setup)
+			require.NoError(t, f.drain(testTimeout))
+			f.getPrimary().Open(f.epoch)
+			require.NoError(t, f.execute(connection, "SELECT"), "a released hold must keep the connection")
+			f.handOff()
+			_, err := connection.PgConn().ReceiveMessage(t.Context())
+			requireSQLState(t, err, "57P03")
+			require.ErrorContains(t, err, reason)
+		})
+	}
+}
+
+func TestPostgresLoginIsRepeatedWithEachMethod(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	rules := "local all all trust\nhost all by_trust all trust\nhost all by_md5 all md5\nhost all by_password all password\nhost all by_scram all scram-sha-256\n"
+	require.NoError(t, os.WriteFile(filepath.Join(f.server.Directory, "data", "pg_hba.conf"), []byte(rules), 0o600))
+	f.connectDirectly(`CREATE USER by_trust; CREATE USER by_password PASSWORD 'pw'; CREATE USER by_scram PASSWORD 'pw';
+		CREATE USER unlisted PASSWORD 'pw'; SET password_encryption = md5; CREATE USER by_md5 PASSWORD 'pw'`, "SELECT pg_reload_conf()")
+	require.Eventually(t, func() bool {
+		connection, err := pgx.Connect(t.Context(), f.getURL("by_trust", ""))
+		return err == nil && connection.Close(t.Context()) == nil
+	}, testTimeout, time.Millisecond)
+
+	for _, user := range []string{"by_trust", "by_md5", "by_password", "by_scram"} {
+		connection := f.connectTo(f.getURL(user, "pw"))
+		for range 2 {
+			f.handOff()
+			require.Equal(t, user, f.queryText(connection, "SELECT current_user::text"))
+		}
+	}
+	_, err := pgx.Connect(t.Context(), f.getURL("by_scram", "incorrect"))
+	requireSQLState(t, err, "28P01")
+	_, err = pgx.Connect(t.Context(), f.getURL("unlisted", "pw"))
+	requireSQLState(t, err, "28000")
+	_, err = pgx.Connect(t.Context(), f.getURL("by_scram", "pw")+"&replication=database")
+	requireSQLState(t, err, "08P01")
+	require.ErrorContains(t, err, "replication=database is not supported")
+}
+
+func TestPostgresProtocolFeatures(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+
+	t.Run("a cancel request follows the session", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect()
+		f.handOff()
+		result := runAsync(func() error { return f.execute(connection, "SELECT pg_sleep(60)") })
+		f.waitUntilSleeping()
+		require.NoError(t, connection.PgConn().CancelRequest(t.Context()))
+		requireSQLState(t, <-result, "57014")
+	})
+
+	t.Run("a large held request and its reply arrive intact", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect()
+		value := bytes.Repeat([]byte("0123456789abcdefg"), 5<<20)
+		var echoed []byte
+		query := func() error { return connection.QueryRow(t.Context(), "SELECT $1::bytea", value).Scan(&echoed) }
+		require.NoError(t, query())
+		require.NoError(t, f.drain(testTimeout))
+		result := runAsync(query)
+		requirePending(t, result)
+		f.handOff()
+		require.NoError(t, <-result)
+		require.True(t, bytes.Equal(value, echoed))
+	})
+
+	t.Run("a notification during a released hold is delivered", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect("LISTEN events")
+		require.NoError(t, f.drain(testTimeout))
+		f.connectDirectly("NOTIFY events, 'payload'")
+		f.getPrimary().Open(f.epoch)
+		notification, err := connection.WaitForNotification(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "payload", notification.Payload)
+	})
+
+	t.Run("the shutdown notice of a drained server is not forwarded", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect("SET work_mem = '7MB'")
+		for _, epochIncrement := range []int{0, 2} { // an abort, then a refusal that burns an epoch
+			pid := f.queryText(connection, "SELECT pg_backend_pid()::text")
+			require.NoError(t, f.drain(testTimeout))
+			f.connectDirectly("SELECT pg_terminate_backend(" + pid + ", 10000)")
+			f.getPrimary().DetachSessions()
+			for range epochIncrement {
+				f.epoch++
+			}
+			f.getPrimary().Open(f.epoch)
+			require.Equal(t, "7MB", f.queryText(connection, "SHOW work_mem"))
+		}
+	})
+}

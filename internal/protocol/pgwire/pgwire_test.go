@@ -1,0 +1,114 @@
+package pgwire
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+)
+
+// startSession returns a session that has logged in by trust.
+func startSession(t *testing.T) *Session {
+	session, err := NewSession(nil, nil)
+	require.NoError(t, err)
+	_, _, err = session.ScanRequest(encodeMessages(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "u"}}))
+	require.NoError(t, err)
+	revealsData, err := session.ScanReplies(encodeMessages(&pgproto3.AuthenticationOk{}, &pgproto3.ReadyForQuery{TxStatus: 'I'}))
+	require.NoError(t, err)
+	require.False(t, revealsData)
+	return session
+}
+
+func TestOnlyRepliesWithoutDataSkipTheBarrier(t *testing.T) {
+	type messages = []pgproto3.Message
+	begin := &pgproto3.CommandComplete{CommandTag: []byte("BEGIN")}
+	inTransaction := &pgproto3.ReadyForQuery{TxStatus: 'T'}
+	for name, test := range map[string]struct {
+		replies  messages
+		expected bool
+	}{
+		"BEGIN":             {messages{&pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, begin, inTransaction}, false},
+		"COMMIT then BEGIN": {messages{&pgproto3.CommandComplete{CommandTag: []byte("COMMIT")}, begin, inTransaction}, true},
+		"implicit commit":   {messages{&pgproto3.ReadyForQuery{TxStatus: 'I'}}, true},
+		"row":               {messages{&pgproto3.DataRow{}}, true},
+		"error":             {messages{&pgproto3.ErrorResponse{}}, true},
+		"notice":            {messages{&pgproto3.NoticeResponse{}}, true},
+		"notification":      {messages{&pgproto3.NotificationResponse{}}, true},
+	} {
+		session := startSession(t)
+		session.pipeline.observeRequest(requestSync)
+		revealsData, err := session.ScanReplies(encodeMessages(test.replies...))
+		require.NoError(t, err)
+		require.Equal(t, test.expected, revealsData, name)
+	}
+}
+
+func TestCustomSettingNamesAreFoundInSQL(t *testing.T) {
+	const unknown = "unknown"
+	for text, expected := range map[string]string{
+		"UPDATE t SET a = b.c":                           "",
+		"set a.b=1; SET\nSESSION c . d TO 1":             "a.b c.d",
+		`SET "a.b" = 1; SET session.id = 2`:              "a.b session.id",
+		"SET --c\n a.b = 1":                              "a.b",
+		"select SET_CONFIG ( 'a.b'::text, 'v', false)":   "a.b",
+		"select set_config('search_path', '', false)":    "",
+		"select set_config(k, f(v, ')'), TRUE) FROM t":   "",
+		"select set_config(k, v, false) FROM t":          unknown,
+		"select set_config('a.' || k, f(v, true), flag)": unknown,
+		"PREPARE p AS select set_config($1, $2, false)":  unknown,
+	} {
+		var settings customSettings
+		settings.observeQuery([]byte(text))
+		actual := strings.Join(slices.Sorted(maps.Keys(settings.Names)), " ")
+		if settings.HasUnknownNames {
+			actual = unknown
+		}
+		require.Equal(t, expected, actual, text)
+	}
+}
+
+func TestPrepareStatementIsExtractedFromItsQueryString(t *testing.T) {
+	for source, expected := range map[string]string{
+		"/* a /* b */ ; */ Prepare P(int) AS SELECT $1;":      "Prepare P(int) AS SELECT $1",
+		`SELECT E'\';'; PREPARE p AS SELECT $a$;$$;$a$; DROP`: "PREPARE p AS SELECT $a$;$$;$a$",
+		"PREPARE q AS SELECT a$b$; PREPARE p AS SELECT ';'''": "PREPARE p AS SELECT ';'''",
+		"SELECT 'PREPARE p AS SELECT 1'":                      "",
+		"PREPARE p AS SELECT 1; DEALLOCATE p; PREPARE p AS x": "",
+	} {
+		statement, isFound := findPrepareStatement([]byte(source), "p")
+		require.Equal(t, expected != "", isFound, source)
+		if isFound {
+			require.Equal(t, expected, statement)
+		}
+	}
+}
+
+// FuzzSessionForwardsRequestsUnchanged also checks that no input makes a scanner panic or stall.
+func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
+	f.Add(encodeMessages(&pgproto3.Parse{Query: "select set_config($1, 'v', false)"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("a.b")}}, &pgproto3.Sync{}),
+		encodeMessages(&pgproto3.ParseComplete{}, &pgproto3.ErrorResponse{}, &pgproto3.ReadyForQuery{TxStatus: 'I'}), uint8(3))
+	f.Add(encodeMessages(&pgproto3.Query{String: `PREPARE "p" AS SELECT $a$;$a$, E'\''; SET a.b = 1 /* c */`}, &pgproto3.CopyDone{}),
+		encodeMessages(&pgproto3.CopyInResponse{}), uint8(200))
+	f.Fuzz(func(t *testing.T, requests, replies []byte, chunkSize uint8) {
+		findPrepareStatement(requests[min(len(requests), headerSize):], "p")
+		session := startSession(t)
+		for len(requests) > 0 {
+			consumedCount, output, err := session.ScanRequest(requests[:min(len(requests), int(chunkSize)+1)])
+			if err != nil {
+				break
+			}
+			require.Positive(t, consumedCount)
+			require.Equal(t, requests[:consumedCount], output)
+			requests = requests[consumedCount:]
+		}
+		for chunk := range slices.Chunk(replies, int(chunkSize)+1) {
+			if revealsData, err := session.ScanReplies(chunk); err != nil {
+				require.True(t, revealsData)
+				return
+			}
+		}
+	})
+}
