@@ -29,7 +29,7 @@ func openCache(url string) (*redis.Client, error) {
 		return nil, err
 	}
 	options.MaxRetries, options.DialerRetries = -1, 1
-	options.ReadTimeout, options.PoolSize = requestTimeout, 2*maxConnectionCount
+	options.ReadTimeout, options.PoolSize = requestTimeout, maxConnectionCount
 	return redis.NewClient(options), nil
 }
 

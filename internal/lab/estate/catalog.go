@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-func handleBrowse(ctx context.Context, s *server, r *request) (Answer, error) {
+func handleProductRead(ctx context.Context, s *server, r *request) (Answer, error) {
 	key := strconv.Itoa(r.productID)
 	return s.readThroughCache(ctx, key, func() (Answer, error) {
 		answer := Answer{Key: key}

@@ -9,7 +9,7 @@ import (
 
 const (
 	minConnectionCount = 2
-	maxConnectionCount = 8
+	maxConnectionCount = 32
 )
 
 // openDatabase returns a pool that connects in the background.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -75,6 +76,17 @@ func DecodeAnswer(response *http.Response) (answer Answer, err error) {
 	}
 	err = json.Unmarshal(body, &answer)
 	return answer, err
+}
+
+// composePage returns a handler that calls mainService and otherServices in parallel, and answers as
+// mainService did.
+func composePage(mainService string, otherServices ...string) handler {
+	return func(ctx context.Context, s *server, r *request) (Answer, error) {
+		var others errgroup.Group
+		others.Go(func() error { return s.callServices(ctx, r, otherServices...) })
+		answer, err := s.callService(ctx, r, mainService)
+		return answer, errors.Join(err, others.Wait())
+	}
 }
 
 // callServices calls the named services in parallel.

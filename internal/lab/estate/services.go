@@ -34,24 +34,22 @@ var definitions = []definition{
 	{name: "currency", route: "GET /exchange-rate"},
 
 	// Catalog.
-	{name: "browse", route: "GET /browse", isPublic: true, database: CatalogDatabase, cache: CatalogCache,
-		stages: [][]string{{"recommendation", "media"}}, handle: handleBrowse},
+	{name: "browse", route: "GET /browse", isPublic: true, handle: composePage("product", "recommendation", "media")},
+	{name: "product", route: "GET /product", database: CatalogDatabase, cache: CatalogCache, handle: handleProductRead},
 	{name: "reviews", route: "POST /reviews", isPublic: true, database: CatalogDatabase, cache: CatalogCache,
 		stages: [][]string{{"moderation"}}, handle: handleReview},
 	{name: "pricing", route: "GET /quote", database: CatalogDatabase, handle: handleQuote},
-	{name: "recommendation", route: "GET /recommendations", stages: [][]string{{"ranking"}}},
-	{name: "ranking", route: "GET /rank"},
+	{name: "recommendation", route: "GET /recommendations"},
 	{name: "media", route: "GET /images"},
 	{name: "moderation", route: "POST /screen", stages: [][]string{{"media"}}},
 
 	// Accounts and sessions.
-	{name: "profile", route: "GET /profile", isPublic: true, database: AccountsDatabase, cache: SessionCache,
-		stages: [][]string{{"preferences", "address"}}, handle: handleProfileRead},
+	{name: "profile", route: "GET /profile", isPublic: true, handle: composePage("identity", "address")},
+	{name: "identity", route: "GET /identity", database: AccountsDatabase, cache: SessionCache, handle: handleProfileRead},
 	{name: "account", route: "POST /profile", isPublic: true, database: AccountsDatabase, cache: SessionCache,
 		stages: [][]string{{"auth"}, {"address"}}, handle: handleProfileChange, background: []string{"notification"}},
 	{name: "auth", route: "GET /verify", database: AccountsDatabase,
 		handle: readSessionVersion("SELECT count(*) FROM revoked_sessions WHERE session_id = $1")},
-	{name: "preferences", route: "GET /preferences"},
 	{name: "address", route: "GET /address"},
 
 	// Fulfilment.
