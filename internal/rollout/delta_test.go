@@ -15,8 +15,8 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 )
 
-// maxStoreWriteSize is etcd's default limit on one request, above which it advises against writes.
-const maxStoreWriteSize = 1536 << 10
+// maxStoreWriteSize is the site store's limit on one write.
+const maxStoreWriteSize = 10 << 20
 
 func measureJSON(t *testing.T, value any) int {
 	encoded, err := json.Marshal(value)
