@@ -6,8 +6,8 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 )
 
-// minStallBudget is the shortest hold in which a handoff can be expected to finish.
-const minStallBudget = 150 * time.Millisecond
+// minStallBudget is the smallest budget that an agent accepts.
+const minStallBudget = time.Second
 
 // HoldAccount bounds the time for which one cutover, with its undo, has held a resource's writes.
 type HoldAccount struct {
@@ -45,12 +45,13 @@ func (a *HoldAccount) boundLostHold(agent string, now time.Time) time.Duration {
 }
 
 // computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
-// later attempt or an undo always has some. Reported forward attempts share the first half.
+// later attempt or an undo has some too. Reported forward attempts share the first half, and the last
+// attempt to return may take the rest.
 func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
 	holds := transfer.Holds
-	budget := (ownership.StallLimit - holds.Reported - holds.Assumed - holds.boundLostHold(c.getOriginRecord(transfer).Primary, c.Now)) / 2
+	remaining := ownership.StallLimit - holds.Reported - holds.Assumed - holds.boundLostHold(c.getOriginRecord(transfer).Primary, c.Now)
 	if operation.Phase == PhaseCutover {
-		return min(budget, ownership.StallLimit/2-holds.Reported)
+		return min(remaining/2, ownership.StallLimit/2-holds.Reported)
 	}
-	return budget
+	return max(remaining/2, min(remaining, minStallBudget))
 }

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// A cutover gives up on a resource after maxForwardDeclines declined or maxForwardAborts aborted
-	// attempts, and starts no attempt after forwardTimeout. That covers an election.
-	maxForwardDeclines = 5
-	maxForwardAborts   = 2
-	forwardTimeout     = 15 * time.Second
+	// A cutover gives up on a resource that has been declined for declineTimeout or aborted
+	// maxForwardAborts times, and starts no attempt after forwardTimeout. That covers an election.
+	declineTimeout   = 3 * time.Second
+	maxForwardAborts = 2
+	forwardTimeout   = 15 * time.Second
 )
 
 func (c *change) startCutover(operation *Operation, destination domain.Site) {
@@ -67,7 +67,8 @@ func (c *change) stepCutover(operation *Operation) {
 }
 
 func (c *change) hasForwardAttemptLeft(operation *Operation, transfer *Transfer) bool {
-	return transfer.DeclineCount < maxForwardDeclines && transfer.AbortCount < maxForwardAborts &&
+	isDeclined := !transfer.DeclinedSince.IsZero() && c.measureSince(transfer.DeclinedSince) >= declineTimeout
+	return !isDeclined && transfer.AbortCount < maxForwardAborts &&
 		c.computeStallBudget(operation, transfer) >= minStallBudget && c.measureSince(operation.PhaseStartedAt) < forwardTimeout && !c.isLinkDown()
 }
 

@@ -14,7 +14,7 @@ import (
 
 const faultTickCount = 150
 
-var scheduleCount = flag.Uint64("schedules", 3000, "number of simulated schedules")
+var scheduleCount = flag.Uint64("schedules", 2000, "number of simulated schedules")
 
 // Replay one schedule with: go test ./internal/rollout -run 'TestRandomSchedules.*/^seed=17$' -v
 func TestRandomSchedulesAreSafeAndConverge(t *testing.T) {

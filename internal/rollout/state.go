@@ -127,10 +127,11 @@ type Transfer struct {
 	// Pending is the order whose result is not known yet. It is stored before it is sent.
 	Pending      Order       `json:"pending,omitzero"`
 	AttemptCount int         `json:"attempt_count,omitempty"`
-	DeclineCount int         `json:"decline_count,omitempty"`
 	AbortCount   int         `json:"abort_count,omitempty"`
 	RetryAt      time.Time   `json:"retry_at,omitzero"`
 	Holds        HoldAccount `json:"holds,omitzero"`
+	// DeclinedSince is when the first declined attempt since the last election was ordered.
+	DeclinedSince time.Time `json:"declined_since,omitzero"`
 	// ArrivedAt is when the resource was seen at Destination, or when its dry run succeeded.
 	ArrivedAt   time.Time `json:"arrived_at,omitzero"`
 	LastFailure string    `json:"last_failure,omitempty"`

@@ -74,6 +74,9 @@ func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isCom
 		if transfer.isPending() {
 			c.resolvePendingOrder(operation, transfer)
 		}
+		if c.getOriginRecord(transfer).IsElecting() {
+			transfer.DeclinedSince = time.Time{}
+		}
 		if !transfer.ArrivedAt.IsZero() {
 			arrivedCount++
 		}
@@ -106,6 +109,9 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	}
 	transfer.Pending, transfer.RetryAt = Order{}, c.Now.Add(min(time.Duration(transfer.AttemptCount)*retryDelayStep, maxRetryDelay))
 	if call.Error == "" {
+		if call.Result.Outcome == ownership.OutcomeDeclined && transfer.DeclinedSince.IsZero() {
+			transfer.DeclinedSince = order.OrderedAt
+		}
 		transfer.Holds.addResult(order.Agent, call.Result.HoldDuration, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
 		return
@@ -140,7 +146,7 @@ func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, de
 		}
 	case ownership.OutcomeDeclined:
 		transfer.LastFailure = message
-		if transfer.DeclineCount++; transfer.DeclineCount > maxLoggedDeclines {
+		if transfer.AttemptCount > maxLoggedDeclines {
 			return
 		}
 	default:
