@@ -194,7 +194,11 @@ func (r *replica) applyGateGoal(ctx context.Context, tasks *sync.WaitGroup, goal
 		case ownership.GateOpen:
 			r.gate.Open(goal.Route.Epoch)
 		case ownership.GateHold:
-			r.gate.Hold(goal.Route.Epoch)
+			if goal.DrainID != 0 && !goal.Terminate {
+				r.gate.HoldAfterNotice(goal.Route.Epoch)
+			} else {
+				r.gate.Hold(goal.Route.Epoch)
+			}
 		case ownership.GateRedirect:
 			r.gate.Redirect(goal.Route)
 		}

@@ -116,12 +116,8 @@ func TestBackupPathReplacesRefusingAndSilentPaths(t *testing.T) {
 		peer.RemoteAddresses = []string{getRefusingAddress(t), openListener(t).Addr().String(), peer.Address}
 	})
 	f.setWeight(100)
-	client := &http.Client{Timeout: 200 * time.Millisecond}
-	defer client.CloseIdleConnections()
-	require.Eventually(t, func() bool {
-		response, err := client.Do(newRequest(t, f.north.ingress, "GET /", nil))
-		return err == nil && response.Body.Close() == nil && response.Header.Get("Instance") == "ridge"
-	}, testTimeout, pollInterval)
+	received := f.callIngress("POST /", "order")
+	require.Equal(t, []string{"ridge", "order"}, []string{received.instance, received.body})
 }
 
 // waitUntilOnlyInstanceServes waits until 50 requests in a row reach the instance called name.

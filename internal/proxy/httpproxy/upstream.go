@@ -79,6 +79,7 @@ func newUpstream(address string, isPeer bool) *upstream {
 	if isPeer {
 		// gRPC servers close connections that ping this often, so only peers are pinged.
 		u.http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
+		u.http2.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return u.dialPeerConnection(ctx) }
 	}
 	return u
 }
