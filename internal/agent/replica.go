@@ -41,7 +41,7 @@ type replica struct {
 func newReplica(a *agent, resource inventory.Resource, placement inventory.Replica) (*replica, error) {
 	config := ownership.Config{
 		Agent: a.config.Name, Site: a.config.Site, RemoteSite: a.inventory.GetOtherSite(a.config.Site),
-		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(),
+		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(),
 	}
 	for _, peer := range a.inventory.ListReplicaAgents(resource, config.Site) {
 		if peer.Name != config.Agent {
@@ -159,6 +159,9 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	}
 	r.mutex.Unlock()
 
+	if output.Phase != r.previous.Phase && output.Phase != "" {
+		r.logger.Info("handoff phase", "phase", output.Phase)
+	}
 	if output.Gate != r.previous.Gate {
 		r.applyGateGoal(ctx, tasks, output.Gate)
 	}

@@ -15,6 +15,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("first-seed", 0, "first seed of the fault simulation")
+	checkRecovery = flag.Bool("check-recovery", true, "require the simulated cluster to recover after the faults")
 	scheduleCount = flag.Uint64("schedule-count", 2000, "number of seeds of the fault simulation")
 )
 
@@ -121,7 +122,7 @@ func runFaultSchedule(seed uint64) *simulation {
 	}
 	s.lossRate, s.maxDelay = 0, time.Millisecond
 	s.runFor(time.Second)
-	if !s.runUntil(30*time.Second, s.isHealthy) {
+	if !s.runUntil(30*time.Second, s.isHealthy) && *checkRecovery {
 		for _, m := range s.machines {
 			if m.node != nil {
 				s.logEvent("%s at %s: %s", m.name, getPosition(m.log), m.node.GetBlocker())

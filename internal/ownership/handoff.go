@@ -68,6 +68,7 @@ type handoff struct {
 	request       HandoffRequest
 	readTicket    uint64
 	arm           Arm
+	release       Release
 	heldAt        time.Duration
 	drained       bool
 	terminate     bool
@@ -209,11 +210,12 @@ func (n *Node) isConfirmed(position domain.Position) bool {
 }
 
 func (n *Node) chooseHandoffTransition() *Transition {
-	switch h := n.handoff; {
-	case h.phase == phaseRelease:
-		return &Transition{Kind: ReleaseOwnership, Generation: h.order.Generation, Release: Release{Epoch: h.arm.Epoch, Position: h.result.Position}}
-	case h.phase == phaseRevoke:
+	switch h := n.handoff; h.phase {
+	case phaseRelease:
+		return &Transition{Kind: ReleaseOwnership, Generation: h.order.Generation, Release: h.release}
+	case phaseRevoke:
 		return &Transition{Kind: AbortRelease, Epoch: h.arm.Epoch}
+	default:
+		return nil
 	}
-	return nil
 }

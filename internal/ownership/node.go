@@ -27,6 +27,8 @@ type Config struct {
 	LocalPeers, RemotePeers []string
 	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.
 	Seed uint64
+	// StartTime is the wall clock at the agent's start. It only orders reconstructed records.
+	StartTime time.Time
 }
 
 type receivedStatus struct {
@@ -185,7 +187,7 @@ func (n *Node) Step(now time.Duration) Output {
 		output.Lease = Lease{Epoch: n.record.Epoch, Expiry: n.lease.expiry}
 	}
 	if n.handoff != nil {
-		output.Sample = n.handoff.sampleRequest
+		output.Sample, output.Phase = n.handoff.sampleRequest, string(n.handoff.phase)
 	}
 	if !n.store.isCallInFlight && now >= n.store.nextCallAt {
 		output.Transition = n.chooseTransition()
@@ -214,7 +216,7 @@ func (n *Node) chooseTransition() *Transition {
 		}
 	case !n.record.isVerified():
 	case n.record.Role == RoleReleased:
-		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release.Epoch); decided {
+		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release); decided {
 			transition = &Transition{Kind: SettleRelease, Verdict: verdict}
 		}
 	case n.record.Role == RoleFollower:

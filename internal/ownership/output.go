@@ -19,6 +19,8 @@ type Output struct {
 	Messages      []Message
 	// Transition is to be submitted to the site store and answered through ObserveTransition.
 	Transition *Transition
+	// Phase names the phase of the running handoff, for logging.
+	Phase string
 	// Result ends the handoff that StartHandoff began.
 	Result *HandoffResult
 	// CanExit is set once a node that is leaving has passed on its duties.

@@ -61,6 +61,7 @@ func (n *Node) runArm(h *handoff) {
 	switch {
 	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
 		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Arm, n.now, 0
+		h.release = Release{Epoch: h.arm.Epoch, TargetVersion: n.remoteRecord.Version}
 		n.enterPhase(phaseHold)
 	case n.now-h.phaseAt < responseTimeout:
 	case !n.store.hasRead(h.readTicket):
@@ -99,7 +100,8 @@ func (n *Node) runBackOff(h *handoff) {
 // runSeal reads the final position only after the log has ended, so no write can follow it.
 func (n *Node) runSeal(h *handoff) {
 	if n.hasReached(ModeSeal) {
-		h.result.Position, h.request.Position = n.replica.Position, n.replica.Position
+		position := n.replica.Position
+		h.result.Position, h.request.Position, h.release.Position = position, position, position
 		n.enterPhase(phaseConfirm)
 	}
 }
@@ -114,7 +116,7 @@ func (n *Node) runConfirm(h *handoff) {
 // runRelease waits for the record to show whether the release or its revocation won. A timeout
 // only switches from requesting the one to requesting the other.
 func (n *Node) runRelease(h *handoff) {
-	_, decided := n.remoteRecord.findVerdict(h.arm.Epoch)
+	_, decided := n.remoteRecord.findVerdict(h.release)
 	switch {
 	case n.record.Role != RoleOwner:
 		n.enterPhase(phaseVerdict)
@@ -128,7 +130,7 @@ func (n *Node) runRelease(h *handoff) {
 }
 
 func (n *Node) runVerdict(h *handoff) {
-	verdict, decided := n.remoteRecord.findVerdict(h.arm.Epoch)
+	verdict, decided := n.remoteRecord.findVerdict(h.release)
 	switch {
 	case n.record.Role == RoleFollower || decided && verdict.Accepted:
 		n.enterPhase(phasePromote)

@@ -72,6 +72,9 @@ type Arm struct {
 type Release struct {
 	Epoch    domain.Epoch    `json:"epoch"`
 	Position domain.Position `json:"position"`
+	// TargetVersion is the version of the follower's record that armed Epoch. No earlier record can
+	// hold the verdict.
+	TargetVersion uint64 `json:"target_version"`
 }
 
 // Verdict is a follower's final answer to the release of one epoch.
@@ -106,9 +109,12 @@ func (r Record) getNextEpoch() domain.Epoch { return max(r.Epoch, r.BurnedEpoch)
 // isVerified reports whether agents may act on the record.
 func (r Record) isVerified() bool { return r.Initialized && !r.Unverified }
 
-// findVerdict returns the verdict that r, a record of the other site, implies for the release of
-// epoch.
-func (r Record) findVerdict(epoch domain.Epoch) (verdict Verdict, decided bool) {
+// findVerdict returns the verdict that r, a record of the other site, implies for release.
+func (r Record) findVerdict(release Release) (verdict Verdict, decided bool) {
+	epoch := release.Epoch
+	if r.Version < release.TargetVersion {
+		return verdict, false
+	}
 	if r.Role != RoleFollower && r.Epoch >= epoch {
 		return Verdict{Epoch: epoch, Accepted: true}, true
 	}

@@ -8,9 +8,9 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// recoveredVersionGap lifts a reconstructed record above every version that the lost store may
-// have issued.
-const recoveredVersionGap = 1 << 32
+// versionsPerMillisecond lifts a reconstructed record above every version that the lost store may
+// have issued: above those that an agent remembers and, if none does, above earlier reconstructions.
+const versionsPerMillisecond = 1 << 20
 
 // recoveryState proves that the other site's record is current. A delayed status, or one from an
 // agent that is cut off from its own store, could otherwise make both sites the owner.
@@ -79,7 +79,7 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	known := slices.MaxFunc(recovering, func(a, b Status) int { return cmp.Compare(a.Record.Version, b.Record.Version) }).Record
 	record = Record{
 		FormatVersion: RecordFormatVersion,
-		Version:       max(known.Version, n.unverified.Version) + recoveredVersionGap,
+		Version:       max(known.Version, n.unverified.Version, uint64(n.config.StartTime.UnixMilli())*versionsPerMillisecond) + versionsPerMillisecond,
 		Generation:    known.Generation,
 		Role:          RoleFollower,
 	}

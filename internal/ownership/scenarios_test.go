@@ -190,3 +190,34 @@ func TestRestoringAnOldStoreDoesNotTakeTheResourceBack(t *testing.T) {
 	require.True(t, s.runUntil(10*time.Second, s.isHealthy), s.violation)
 	s.requireOwner(t, "ridge")
 }
+
+func TestARestoredSiteDoesNotTrustAStaleRecordOfTheOtherSite(t *testing.T) {
+	s := newSimulation(1)
+	stale := s.machines[5]
+	stale.isIsolated = true
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{}))
+	require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
+	s.isCutFrom["ridge"] = true
+	s.runFor(time.Second)
+
+	s.machines[3].isPaused, s.machines[4].isPaused, s.stores["ridge"].isDown = true, true, true
+	s.runFor(time.Second)
+	stale.isIsolated, s.isCutFrom["ridge"] = false, false
+	s.replaceRecord("north", ownership.NewRecord(true))
+	for _, m := range s.machines[:3] {
+		m.startAgent()
+	}
+	s.runFor(10 * time.Second)
+	require.Empty(t, s.violation)
+	require.Nil(t, s.findWritable())
+}
+
+func TestAnElectionWaitsOutTheLeaseOfAPrimaryThatHasNotHeardOfIt(t *testing.T) {
+	s := newSimulation(1)
+	s.runFor(2 * ownership.LeaseDuration)
+	s.machines[0].isIsolated = true
+	s.applyTransition("north", "test", ownership.Transition{Kind: ownership.StartElection, Basis: s.stores["north"].record})
+	s.runFor(2 * ownership.LeaseDuration)
+	require.Empty(t, s.violation)
+	require.Contains(t, s.machines[1:3], s.findWritable())
+}

@@ -21,7 +21,7 @@ func CopyBytes(_ context.Context, destination io.Writer, source io.Reader) error
 func Relay(ctx context.Context, client, server net.Conn, toServer, toClient CopyFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() {
+	_ = context.AfterFunc(ctx, func() {
 		_ = client.Close()
 		_ = server.Close()
 	})
