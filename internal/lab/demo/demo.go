@@ -20,7 +20,7 @@ const (
 	fullWeight        domain.Weight = 100
 	demoStateDuration               = 3 * time.Second
 	// The benchmark samples each state for benchCheckoutCount checkouts, within these limits.
-	benchCheckoutCount                           = 1000
+	benchCheckoutCount                           = 800
 	minBenchStateDuration, maxBenchStateDuration = 5 * time.Second, 30 * time.Second
 	// settleDuration is the time under load between two cutovers of the benchmark.
 	settleDuration = time.Second

@@ -43,8 +43,8 @@ type Options struct {
 
 // GetDefaultOptions returns a load that the lab sustains on this machine's cores.
 func GetDefaultOptions() Options {
-	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 25)
-	return Options{Rate: 20 * coreCount, Seed: DefaultSeed, ProbeInterval: max(10*time.Millisecond, 200*time.Millisecond/time.Duration(coreCount))}
+	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 20)
+	return Options{Rate: 20 * coreCount, Seed: DefaultSeed, ProbeInterval: 200 * time.Millisecond / time.Duration(coreCount)}
 }
 
 // Validate reports an option that is out of range.
