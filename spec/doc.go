@@ -1,0 +1,3 @@
+// Package spec holds the Promela model of the ownership protocol, and the test that checks it with
+// spin. README.md says what the model covers.
+package spec
