@@ -19,8 +19,10 @@ import (
 // admissionTimeout limits one admission, which takes three consensus rounds.
 const admissionTimeout = 3 * time.Second
 
-// errNoQuorum reports that no other node leads a quorum.
-var errNoQuorum = errors.New("no other control node leads a quorum")
+var (
+	errNoQuorum            = errors.New("no other control node leads a quorum, so every control node of the site must be started")
+	errReplacedNodeRunning = errors.New("the new node would replace a control node that is still running; stop that node, or correct the inventory")
+)
 
 // admissionRequest asks the leader to replace the caller's previous member with a new learner.
 type admissionRequest struct {
@@ -69,7 +71,14 @@ func (s *Store) requestAdmission(ctx context.Context) (*admission, error) {
 // its removal alone. Each write that it acknowledged is thereby on a majority without it.
 func (s *Store) admitNode(ctx context.Context, request *admissionRequest) (*admission, error) {
 	running := s.getMember()
-	if running == nil || !running.isLeader() {
+	if running == nil {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the member is not running"))
+	}
+	// The caller does not reach a leader that its inventory omits, so the followers give the reason.
+	if leader := running.server.Cluster().Member(running.server.Leader()); leader != nil && !slices.Contains(request.PeerAddresses, getPeerAddress(leader)) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errReplacedNodeRunning)
+	}
+	if !running.isLeader() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this node is not the leader"))
 	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
@@ -125,7 +134,7 @@ func (s *Store) selectReplacedMember(ctx context.Context, members []*membership.
 		})
 	}
 	if index < 0 {
-		return nil, fmt.Errorf("%s would replace a control node that is still running; stop that node, or correct the inventory", request.Address)
+		return nil, errReplacedNodeRunning
 	}
 	voters := slices.DeleteFunc(slices.Clone(members), func(listed *membership.Member) bool { return listed.IsLearner })
 	// With one voter missing, a quorum still has the size of a majority of the site's nodes.

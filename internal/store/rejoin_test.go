@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -155,23 +157,56 @@ func TestSiteWaitsWhenAMajorityOfDisksIsEmpty(t *testing.T) {
 }
 
 func TestEditingTheInventoryReplacesAStoppedNode(t *testing.T) {
-	site := startTestSite(t, 3)
-	retiredProcess := site.processes[0]
-	t.Cleanup(func() { _ = retiredProcess.Process.Kill() })
-	site.inv.Controls[0] = site.describeNode(3)
-	site.startNodes(0)
-	site.waitForLog(0, "would replace a control node that is still running")
+	for offset, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			site := startTestSite(t, 3)
+			_, leader := site.waitForFullSite()
+			replaced := (leader + offset) % 3
+			retiredProcess := site.processes[replaced]
+			t.Cleanup(func() { _ = retiredProcess.Process.Kill() })
+			site.inv.Controls[replaced] = site.describeNode(3)
+			site.startNodes(replaced)
+			site.waitForLog(replaced, "would replace a control node that is still running")
 
-	require.NoError(t, retiredProcess.Process.Kill())
-	require.Error(t, retiredProcess.Wait())
-	site.waitForFullSite()
-	for _, index := range []int{1, 2} {
-		site.killNodes(index)
-		site.writeGeneration(0)
-		site.startNodes(index)
-		site.waitForFullSite()
+			require.NoError(t, retiredProcess.Process.Kill())
+			require.Error(t, retiredProcess.Wait())
+			site.waitForFullSite()
+			for _, index := range []int{(replaced + 1) % 3, (replaced + 2) % 3} {
+				site.killNodes(index)
+				site.writeGeneration(replaced)
+				site.startNodes(index)
+				site.waitForFullSite()
+			}
+			site.killNodes(0, 1, 2)
+			site.startNodes(0, 1, 2)
+			site.waitForFullSite()
+		})
 	}
-	site.killNodes(0, 1, 2)
-	site.startNodes(0, 1, 2)
-	site.waitForFullSite()
+}
+
+// After about 10,000 writes etcd takes a snapshot, and no longer reads or sends the log before it.
+func TestNodesRejoinAndRecoverAfterASnapshot(t *testing.T) {
+	site := newTestSite(t, 3)
+	stores, closeStores := openStores(t, site)
+	keys := map[string]bool{}
+	for index := range etcdserver.DefaultSnapshotCount + etcdserver.DefaultSnapshotCatchUpEntries {
+		keys[fmt.Sprint("/filler/", index)] = true
+	}
+	require.NoError(t, runForEachKey(t.Context(), keys, func(ctx context.Context, key string) error {
+		return retryWhileRunning(ctx, stores[0].member, attemptTimeout, func(ctx context.Context) error {
+			_, err := stores[0].Client().Put(ctx, key, "")
+			return err
+		})
+	}))
+	closeStores()
+	for index := range 3 {
+		site.wipeDisk(index)
+		site.startNodes(0, 1, 2)
+		site.waitForFullSite()
+		site.writeGeneration(index)
+		backup, _, err := readBackupFile(site.writeBackup())
+		require.NoError(t, err)
+		require.Len(t, backup.Entries, len(keys)+1)
+		site.killNodes(0, 1, 2)
+	}
 }

@@ -82,7 +82,7 @@ func runTestNode(inventoryPath, name string) error {
 
 // testSite runs each control node of one site as a process.
 type testSite struct {
-	t         *testing.T
+	t         testing.TB
 	directory string
 	host      string
 	inv       *inventory.Inventory
@@ -92,8 +92,10 @@ type testSite struct {
 	generation domain.Generation
 }
 
-func newTestSite(t *testing.T, nodeCount int) *testSite {
-	t.Parallel()
+func newTestSite(t testing.TB, nodeCount int) *testSite {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	site := &testSite{
 		t:         t,
 		directory: t.TempDir(),
@@ -119,7 +121,7 @@ func newTestSite(t *testing.T, nodeCount int) *testSite {
 }
 
 // startTestSite starts all nodes and writes once.
-func startTestSite(t *testing.T, nodeCount int) *testSite {
+func startTestSite(t testing.TB, nodeCount int) *testSite {
 	site := newTestSite(t, nodeCount)
 	site.startNodes(site.listNodes()...)
 	site.waitForFullSite()

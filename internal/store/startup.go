@@ -29,8 +29,7 @@ func (s *Store) runStartup(ctx context.Context) error {
 	for {
 		err := s.startVoter(ctx)
 		if err == nil {
-			s.setPhase(phaseVoting, s.member)
-			return retryWhileRunning(ctx, s.member, catchUpTimeout, s.initializeContent)
+			return nil
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -48,7 +47,7 @@ func (s *Store) runStartup(ctx context.Context) error {
 // localError is a failure of this node's disk, which a retry does not repair.
 type localError struct{ error }
 
-// startVoter makes one attempt to get a voter that has caught up. After a failure the node is in
+// startVoter makes one attempt to get a voter of an initialized store. After a failure the node is in
 // phaseWaiting, or holds a new start order.
 func (s *Store) startVoter(ctx context.Context) (err error) {
 	select {
@@ -60,6 +59,10 @@ func (s *Store) startVoter(ctx context.Context) (err error) {
 			return refusal
 		}
 		err = s.joinAsNewMember(ctx, admitted)
+	}
+	if err == nil {
+		s.setPhase(phaseVoting, s.member)
+		err = retryWhileRunning(ctx, s.member, catchUpTimeout, s.initializeContent)
 	}
 	if err != nil {
 		if s.member != nil {

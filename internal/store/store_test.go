@@ -17,7 +17,7 @@ import (
 )
 
 // openStores runs every node of site in this process, until closeStores or the end of the test.
-func openStores(t *testing.T, site *testSite) (stores []*Store, closeStores func()) {
+func openStores(t testing.TB, site *testSite) (stores []*Store, closeStores func()) {
 	stores = make([]*Store, len(site.inv.Controls))
 	var group errgroup.Group
 	for index, node := range site.inv.Controls {
