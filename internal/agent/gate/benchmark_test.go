@@ -27,38 +27,49 @@ func BenchmarkPostgresRoundTrip(b *testing.B) {
 }
 
 // BenchmarkPostgresSessionTransfer measures the two parts of the write stall that session transfer
-// causes: capturing every session, and restoring every session until its first query has returned.
+// causes: from the hold until every session is captured, and from the opening of the next gate until
+// every session's held query has returned. A longer promotion leaves time to restore sessions early.
 func BenchmarkPostgresSessionTransfer(b *testing.B) {
-	server := testserver.StartPostgres(b)
+	server := testserver.StartPostgres(b, "max_connections=200")
 	startPostgresFixture(b, server).connectDirectly("CREATE TABLE items (id int PRIMARY KEY, name text)")
-	const statementCount = 20
 	for _, sessionCount := range []int{1, 16, 64} {
-		b.Run(fmt.Sprint("sessions=", sessionCount), func(b *testing.B) {
-			f := startPostgresFixture(b, server)
-			var connections []*pgx.Conn
-			for range sessionCount {
-				connection := f.connect()
-				for index := range statementCount {
-					require.NoError(b, f.execute(connection, fmt.Sprintf("SELECT name, %d FROM items WHERE id = $1", index), 1))
-				}
-				connections = append(connections, connection)
-			}
-			var captureTimes, restoreTimes []time.Duration
-			for b.Loop() {
-				started := time.Now()
-				f.handOff()
-				captured := time.Now()
-				var clients sync.WaitGroup
-				for _, connection := range connections {
-					clients.Go(func() { assert.NoError(b, f.execute(connection, "SELECT")) })
-				}
-				clients.Wait()
-				captureTimes, restoreTimes = append(captureTimes, captured.Sub(started)), append(restoreTimes, time.Since(captured))
-			}
-			for unit, times := range map[string][]time.Duration{"capture-ms": captureTimes, "restore-ms": restoreTimes} {
-				slices.Sort(times)
-				b.ReportMetric(times[len(times)/2].Seconds()*1000, unit)
-			}
-		})
+		for _, promotionTime := range []time.Duration{0, 80 * time.Millisecond} {
+			b.Run(fmt.Sprintf("sessions=%d/promotion=%s", sessionCount, promotionTime), func(b *testing.B) {
+				measureSessionTransfer(b, startPostgresFixture(b, server), sessionCount, promotionTime)
+			})
+		}
+	}
+}
+
+func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, promotionTime time.Duration) {
+	const statementCount = 20
+	var connections []*pgx.Conn
+	for range sessionCount {
+		connection := f.connect()
+		for index := range statementCount {
+			require.NoError(b, f.execute(connection, fmt.Sprintf("SELECT name, %d FROM items WHERE id = $1", index), 1))
+		}
+		connections = append(connections, connection)
+	}
+	var captureTimes, resumeTimes []time.Duration
+	for b.Loop() {
+		started := time.Now()
+		require.NoError(b, f.drain(testTimeout))
+		captureTimes = append(captureTimes, time.Since(started))
+		f.getPrimary().DetachSessions()
+		var clients sync.WaitGroup
+		for _, connection := range connections {
+			clients.Go(func() { assert.NoError(b, f.execute(connection, "SELECT")) })
+		}
+		f.beginPromotion()
+		time.Sleep(promotionTime)
+		opened := time.Now()
+		f.getPrimary().Open(f.epoch)
+		clients.Wait()
+		resumeTimes = append(resumeTimes, time.Since(opened))
+	}
+	for unit, times := range map[string][]time.Duration{"capture-ms": captureTimes, "resume-ms": resumeTimes} {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, unit)
 	}
 }

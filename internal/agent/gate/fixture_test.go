@@ -109,11 +109,15 @@ func (f *fixture) handOff() {
 }
 
 func (f *fixture) switchPrimary() {
+	f.beginPromotion()
+	f.getPrimary().Open(f.epoch)
+}
+
+func (f *fixture) beginPromotion() {
 	source := f.getPrimary()
 	f.epoch++
 	f.getPrimary().Hold(f.epoch)
 	source.Redirect(getRoute(f.epoch))
-	f.getPrimary().Open(f.epoch)
 }
 
 // handOffDuring runs workerCount copies of step in a loop, and performs handoffCount handoffs with

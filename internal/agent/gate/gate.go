@@ -46,6 +46,8 @@ type status struct {
 	route domain.Route
 	// detachCount is the number of DetachSessions calls.
 	detachCount int
+	// isPromoting is true during a hold that precedes an epoch, rather than interrupts one.
+	isPromoting bool
 	// holdID is nonzero from the notice of HoldAfterNotice until the next Open or Redirect.
 	holdID uint64
 }
@@ -96,7 +98,10 @@ func (g *Gate) Open(epoch domain.Epoch) {
 // Hold queues new sessions and new transactions, and lets open ones finish. Before a promotion,
 // epoch is the one that is about to open.
 func (g *Gate) Hold(epoch domain.Epoch) {
-	g.updateStatus(func(next *status) { next.mode, next.epoch = modeHolding, epoch })
+	g.updateStatus(func(next *status) {
+		next.isPromoting = next.mode == modeRedirecting || next.mode == modeHolding && next.isPromoting
+		next.mode, next.epoch = modeHolding, epoch
+	})
 }
 
 // WaitDrained returns once no transaction or command is in flight and the state of every session

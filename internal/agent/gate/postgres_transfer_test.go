@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -204,6 +205,32 @@ func TestPostgresProtocolFeatures(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "payload", notification.Payload)
 	})
+
+	for _, isTerminated := range []bool{false, true} {
+		t.Run(fmt.Sprint("a held session is restored during the promotion, terminated=", isTerminated), func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			name := fmt.Sprint("early-", isTerminated)
+			connection, admin := f.connect("SET application_name = '"+name+"'"), f.connectDirectly()
+			sourcePID := f.queryText(connection, "SELECT pg_backend_pid()::text")
+			require.NoError(t, f.drain(testTimeout))
+			f.beginPromotion()
+			var earlyPID, finalPID string
+			result := runAsync(func() error {
+				return connection.QueryRow(t.Context(), "SELECT pg_backend_pid()::text").Scan(&finalPID)
+			})
+			require.Eventually(t, func() bool {
+				const query = "SELECT pid::text FROM pg_stat_activity WHERE application_name = $1 AND pid::text <> $2"
+				return admin.QueryRow(t.Context(), query, name, sourcePID).Scan(&earlyPID) == nil
+			}, testTimeout, time.Millisecond)
+			requirePending(t, result)
+			if isTerminated {
+				f.connectDirectly("SELECT pg_terminate_backend(" + earlyPID + ", 10000)")
+			}
+			f.getPrimary().Open(f.epoch)
+			require.NoError(t, <-result)
+			require.Equal(t, isTerminated, finalPID != earlyPID)
+		})
+	}
 
 	t.Run("the shutdown notice of a drained server is not forwarded", func(t *testing.T) {
 		f := startPostgresFixture(t, server)

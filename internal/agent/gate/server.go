@@ -28,6 +28,8 @@ type serverConnection struct {
 	// detachCount is the gate's status.detachCount when the connection was opened.
 	detachCount  int
 	stopWatching func() bool
+	// isProvisional marks a connection that was opened before the promotion and is not yet checked.
+	isProvisional bool
 }
 
 // dialServer opens a connection that closes when ctx ends, with a deadline of serverTimeout.

@@ -51,8 +51,9 @@ type session struct {
 	// heldSince is when the next request began to wait, or zero.
 	heldSince time.Time
 	// encodedState is the transferable state, unless stateErr says why there is none.
-	encodedState []byte
-	stateErr     error
+	encodedState         []byte
+	stateErr             error
+	hasTriedEarlyRestore bool
 
 	mutex    sync.Mutex
 	protocol protocol

@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // newEpochTimeout is how long a session waits at a gate that has not yet heard of the session's
@@ -85,11 +86,40 @@ func (s *session) serveParked(current *status) error {
 	if s.heldSince.IsZero() {
 		s.heldSince = time.Now()
 	}
+	if current.isPromoting && s.server == nil && !s.hasTriedEarlyRestore {
+		s.restoreEarly(current)
+		return nil
+	}
 	select {
 	case <-s.wakeup:
 		return nil
 	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
 		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
+	}
+}
+
+// restoreEarly restores a held PostgreSQL session on the standby that is being promoted, which takes
+// the restore out of the write stall. A failure only postpones the restore until the gate opens.
+func (s *session) restoreEarly(current *status) {
+	s.hasTriedEarlyRestore = true
+	if s.gate.config.Kind != domain.KindPostgres || len(s.encodedState) == 0 {
+		return
+	}
+	if err := s.connectServer(current); err == nil {
+		s.server.isProvisional = true
+	} else if s.server != nil {
+		s.closeServer()
+	}
+}
+
+// checkEarlyRestore discards the result of restoreEarly unless it equals that of a restore now.
+func (s *session) checkEarlyRestore() {
+	postgres, isPostgres := s.protocol.(*pgwire.Session)
+	if !isPostgres || s.server == nil || !s.server.isProvisional {
+		return
+	}
+	if s.server.isProvisional = false; !postgres.IsFullyRestored(s.server) {
+		s.closeServer()
 	}
 }
 
@@ -116,6 +146,7 @@ func (s *session) activate(current *status) error {
 	if err := s.detachIfOrdered(current); err != nil {
 		return err
 	}
+	s.checkEarlyRestore()
 	if s.server == nil {
 		if s.input.Buffered() == 0 {
 			return s.awaitInput()

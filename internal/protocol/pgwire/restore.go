@@ -58,7 +58,9 @@ func (s *Session) Restore(server io.ReadWriter) error {
 	if results[0].err != nil {
 		return fmt.Errorf("restore settings: %w", results[0].err)
 	}
+	s.hasOmittedStatements = false
 	for _, result := range results[1:] {
+		s.hasOmittedStatements = s.hasOmittedStatements || result.err != nil
 		// A statement on a dropped table fails when the client next uses it, as it did on the old server.
 		if result.err != nil && !strings.HasPrefix(result.err.Code, classSemanticError) {
 			return fmt.Errorf("restore prepared statement: %w", result.err)
@@ -79,6 +81,14 @@ func (s *Session) closeAlteredStatements(server io.ReadWriter, results []transac
 	if len(requests.encoded) == 0 {
 		return nil
 	}
+	s.hasOmittedStatements = true
 	_, err := s.runBatch(server, &requests)
 	return err
+}
+
+// IsFullyRestored reports whether the connection that Restore set up is still alive and has every
+// prepared statement. A standby may have restarted since, or lacked a table at the time.
+func (s *Session) IsFullyRestored(server io.ReadWriter) bool {
+	_, err := s.runBatch(server, &batch{})
+	return err == nil && !s.hasOmittedStatements
 }

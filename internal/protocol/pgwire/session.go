@@ -42,6 +42,8 @@ type Session struct {
 	login    login
 	// serverKey is the BackendKeyData of the current server.
 	serverKey []byte
+	// hasOmittedStatements is true if the last Restore could not recreate every prepared statement.
+	hasOmittedStatements bool
 	// notifications arrived during Capture and have not been sent to the client.
 	notifications []byte
 
