@@ -98,10 +98,7 @@ func (g *Gate) Open(epoch domain.Epoch) {
 // Hold queues new sessions and new transactions, and lets open ones finish. Before a promotion,
 // epoch is the one that is about to open.
 func (g *Gate) Hold(epoch domain.Epoch) {
-	g.updateStatus(func(next *status) {
-		next.isPromoting = next.mode == modeRedirecting || next.mode == modeHolding && next.isPromoting
-		next.mode, next.epoch = modeHolding, epoch
-	})
+	g.updateStatus(func(next *status) { next.mode, next.epoch = modeHolding, epoch })
 }
 
 // WaitDrained returns once no transaction or command is in flight and the state of every session
@@ -151,6 +148,7 @@ func (g *Gate) updateStatus(update func(next *status)) {
 	if update(&next); next == *previous {
 		return
 	}
+	next.isPromoting = next.mode == modeHolding && (previous.mode == modeRedirecting || previous.isPromoting)
 	g.status.Store(&next)
 	if g.undrained = nil; next.mode == modeHolding {
 		g.undrained = maps.Clone(g.sessions)

@@ -1,0 +1,80 @@
+# Session transfer
+
+## Problem
+
+A handoff replaces every server connection. Clients must keep theirs, with settings, role and prepared statements;
+no commit may be replayed; and the drain may not wait for a proxy. Capturing and restoring sessions both fall inside
+the write stall.
+
+All figures are from `BenchmarkPostgresSessionTransfer` and `BenchmarkPostgresRoundTrip` on PostgreSQL 15, on a
+32-core machine that other jobs kept at a load average of 150 to 170. They overstate the cost on a quiet machine;
+compare only figures of one run. Options without figures were rejected by reasoning and not built.
+
+## Where the protocol is parsed
+
+The gate must know the transaction boundaries, or a paused proxy could block the drain. Parsing in the proxy as well
+would give two state machines that have to agree. So the gate alone parses, and the proxy is one relay for both
+protocols. It keeps the client's bytes until a frame from the gate says that they were consumed, and after a
+redirect it sends the rest, with the opaque session state, in its first write to the next gate.
+
+- Having the gate return the unconsumed bytes needs another round trip to find their end, across the link.
+- A send window would bound the proxy's buffer exactly, but it deadlocks with a Redis client that writes its whole
+  pipeline before reading: the acknowledgements queue behind replies that nobody reads. The buffer instead drops its
+  oldest bytes past 64 MiB, and only a redirect that needs them fails. A test sends an 80 MiB pipeline.
+
+The two hops cost 68 to 93 µs a query (106 to 135 µs against 38 to 46 µs directly).
+
+Counting Sync against ReadyForQuery does not find the boundary. The server ignores Sync during `COPY FROM STDIN`, and
+ignores a simple query after an extended-protocol error. The gate mirrors the server's message queue instead.
+
+## Authentication and cancel keys
+
+PgBouncer's way is to be the SCRAM server. That needs the verifier before the login, a mock exchange for unknown
+users, and a rule that mirrors `pg_hba.conf`. The gate instead passes the client's login through, and after it has
+succeeded recovers ClientKey from the observed proof and the role's StoredKey. The server makes every decision. The
+price is that a login in progress counts as an open transaction.
+
+The client keeps the cancel key of its first server, and the key travels in the session state. A key issued by the
+proxy would fail when a load balancer sends the cancel request to another proxy.
+
+## Capture
+
+Tracking `SET` in the SQL misses functions and rollbacks, so the gate asks the server, during the drain, on every
+session in parallel. One session takes 5 to 10 ms. On a fresh backend the parts take (median of 21): `pg_settings`
+1.7 ms, the search of function bodies 1.5 ms, temporary objects 0.7 ms, locks 0.4 ms, prepared statements 0.3 ms. A
+session that has sent nothing since its last capture is not captured again.
+
+The catalogs are not enough in four cases:
+
+- Custom settings are listed nowhere. Their names come from the SQL text and function bodies, and the values from the
+  server. A computed name makes the session immovable.
+- The unnamed statement is not listed, yet libpq and pgx prepare and bind it in separate round trips. The gate keeps
+  its Parse message, and runs its own queries as a named statement.
+- For `PREPARE`, the catalog holds the whole query string. Replaying `INSERT ...; PREPARE ...` would write twice, so
+  the one statement is cut out and sent by Parse, which refuses several.
+- After `ALTER TABLE`, the old server refuses a statement whose result type changed, but preparing it again succeeds
+  and returns columns that the client does not expect. The first version checked this only at capture, which misses a
+  change made while a redirected session stays idle. The restore now compares a checksum of the columns. Adding that
+  Describe broke a protocol-level `EXECUTE` of a `PREPARE` statement, until those were restored first.
+
+## Restore
+
+Idle sessions reconnect at their next request, so that they do not compete with held ones. Held sessions reach the
+new gate while it is still promoting: in two lab handoffs the source redirected 90 and 149 ms before the target
+opened. The gate uses that time to log in and prepare on the standby, and after the opening checks the connection
+with one Sync. If the check fails or a statement was missing, it restores again.
+
+| Sessions | Restore after the opening | Restore during an 80 ms promotion |
+|---|---|---|
+| 1 | 10 to 13 ms | 0.9 to 1.0 ms |
+| 16 | 55 to 60 ms | 2.9 to 3.7 ms |
+| 64 | 91 to 109 ms | 31 to 68 ms |
+
+Preparing each statement at its first use would shorten the last row. It needs Parse messages injected into
+pipelines that may be skipping after an error, and has to follow `EXECUTE` and `DEALLOCATE`; it was not built.
+
+## Blocking Redis commands
+
+Closing a connection in `BLPOP` can lose an element that was just popped. Reissuing `XREAD ... $` skips entries
+without telling the client. The gate runs `CLIENT UNBLOCK` instead: the client gets either its element or an early
+timeout reply.
