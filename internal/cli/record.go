@@ -169,7 +169,7 @@ func (r replicaAgents) callAgents(ctx context.Context, output *printer, site dom
 	}
 	err := errors.Join(failures...)
 	if len(result.Agents) == 0 {
-		return fmt.Errorf("the call failed at every agent of %s at site %s; the command must run at that site:\n%w", r.resource.Name, site, err)
+		return fmt.Errorf("the call failed at every agent of %s at site %s:\n%w", r.resource.Name, site, err)
 	}
 	if err != nil {
 		output.printProgress("%v", err)

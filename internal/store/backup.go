@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -137,7 +139,20 @@ func StageRestore(ctx context.Context, inv *inventory.Inventory, secret link.Sec
 	if err := WriteBackupFile(s.disk.getStagedBackupPath(), backup); err != nil {
 		return backup, err
 	}
+	if err := inheritOwner(s.disk.getStagedBackupPath()); err != nil {
+		return backup, err
+	}
 	return backup, s.disk.moveMember(s.disk.getMemberDirectory() + ".before-restore")
+}
+
+// inheritOwner gives the file at path to the owner of its directory, so that the node can read a
+// backup that root has staged.
+func inheritOwner(path string) error {
+	var directory syscall.Stat_t
+	if err := syscall.Stat(filepath.Dir(path), &directory); err != nil {
+		return fmt.Errorf("stat %s: %w", filepath.Dir(path), err)
+	}
+	return os.Lchown(path, int(directory.Uid), -1)
 }
 
 // markRecordsUnverified marks every record, and adds a marked one for each resource that is newer

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,22 @@ func TestDiskFromBeforeARestoreIsIgnored(t *testing.T) {
 	restoreOldDisk()
 	site.startNodes(0, 1, 2)
 	site.waitForFullSite()
+}
+
+func TestBackupStagedByRootBelongsToTheOwnerOfTheStateDirectory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner needs root")
+	}
+	const nodeUserID = 65534
+	site := newTestSite(t, 3)
+	path, nodeDisk := filepath.Join(t.TempDir(), "backup.json"), disk{site.inv.Controls[0].StateDirectory}
+	require.NoError(t, WriteBackupFile(path, api.StoreBackup{Site: "north"}))
+	require.NoError(t, os.Mkdir(nodeDisk.stateDirectory, 0o700))
+	require.NoError(t, os.Chown(nodeDisk.stateDirectory, nodeUserID, -1))
+	site.stageRestore(path, 0)
+	var staged syscall.Stat_t
+	require.NoError(t, syscall.Stat(nodeDisk.getStagedBackupPath(), &staged))
+	require.EqualValues(t, nodeUserID, staged.Uid)
 }
 
 func TestRestoreRefusesARunningSite(t *testing.T) {
