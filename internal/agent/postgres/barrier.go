@@ -10,24 +10,14 @@ import (
 
 const sampleTimeout = 5 * time.Second
 
-// sampleQuery returns the current snapshot and, if that differs from $1, a flushed LSN that covers
-// every transaction which has ended in it. A transaction with synchronous_commit=off ends without a
-// flush, so unflushed WAL is flushed by committing a marker.
-const sampleQuery = `SELECT snapshot, (CASE
-		WHEN snapshot = $1 THEN '0/0'
-		WHEN pg_current_wal_insert_lsn() <= pg_current_wal_flush_lsn() THEN pg_current_wal_flush_lsn()
-		ELSE pg_logical_emit_message(true, 'siteshift', '') END - '0/0')::int8
-	FROM CAST(pg_current_snapshot() AS text) AS snapshot`
-
 // barrier shares one sample between all callers that arrived before the sample began.
 type barrier struct {
 	mutex      sync.Mutex
 	next       *barrierRound
 	isSampling bool
 
-	// The sampling goroutine owns the remaining fields.
-	lastSnapshot string
-	lastLSN      domain.LSN
+	proofMutex sync.Mutex
+	proof      visibilityProof
 }
 
 type barrierRound struct {
@@ -79,30 +69,64 @@ func (e *Engine) runBarrierRounds() {
 	}
 }
 
+// sampleVisibleLSN returns an LSN that covers every visible commit which is not known to be saved.
 func (e *Engine) sampleVisibleLSN() (domain.LSN, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
 	b := &e.barrier
-	var snapshot string
-	var lsn domain.LSN
-	if err := e.pool.QueryRow(ctx, sampleQuery, b.lastSnapshot).Scan(&snapshot, &lsn); err != nil {
+	b.proofMutex.Lock()
+	defer b.proofMutex.Unlock()
+	var text string
+	// A prepared transaction stays running in snapshots, so only a marker can cover its record.
+	var hasPrepared bool
+	if err := e.pool.QueryRow(ctx, "SELECT pg_current_snapshot()::text, EXISTS (SELECT FROM pg_prepared_xact())").Scan(&text, &hasPrepared); err != nil {
 		e.pool.Reset()
 		return 0, err
 	}
-	if lsn != 0 {
-		b.lastSnapshot, b.lastLSN = snapshot, lsn
+	current, err := parseSnapshot(text)
+	if err != nil {
+		return 0, err
 	}
-	return b.lastLSN, nil
+	if !b.proof.extendByWAL(current, e.Downstreams.GetMajorityLSN()) || hasPrepared {
+		written, err := e.commitMarker(ctx)
+		if err != nil {
+			return 0, err
+		}
+		b.proof.extendByMarker(current, written)
+	}
+	return b.proof.provenLSN, nil
+}
+
+// resetBarrier starts a new proof for a primary that has started or been promoted.
+func (e *Engine) resetBarrier(timeline domain.Timeline) error {
+	_, segmentSize, err := listSegments(e.walDirectory)
+	b := &e.barrier
+	b.proofMutex.Lock()
+	defer b.proofMutex.Unlock()
+	b.proof.reader.closeFile()
+	b.proof = visibilityProof{reader: walReader{directory: e.walDirectory, timeline: timeline, segmentSize: segmentSize}}
+	return err
+}
+
+type marker struct {
+	position      domain.Position
+	transactionID uint64
+}
+
+// commitMarker appends a record to the WAL and flushes it, with everything before it.
+func (e *Engine) commitMarker(ctx context.Context) (written marker, err error) {
+	const query = `SELECT (pg_logical_emit_message(true, 'siteshift', 'marker') - '0/0')::int8,
+		('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8, pg_current_xact_id()::text::int8`
+	err = e.pool.QueryRow(ctx, query).Scan(&written.position.LSN, &written.position.Timeline, &written.transactionID)
+	return written, err
 }
 
 // WriteMarker implements engine.Engine.
 func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
-	var position domain.Position
-	const query = `SELECT (pg_logical_emit_message(true, 'siteshift', 'epoch marker') - '0/0')::int8,
-		('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8`
-	if err := e.pool.QueryRow(ctx, query).Scan(&position.LSN, &position.Timeline); err != nil {
-		return position, err
+	written, err := e.commitMarker(ctx)
+	if err != nil {
+		return domain.Position{}, err
 	}
-	e.lastMarkerLSN.Store(uint64(position.LSN))
-	return position, e.Downstreams.WaitForMajority(ctx, position.LSN)
+	e.lastMarkerLSN.Store(uint64(written.position.LSN))
+	return written.position, e.Downstreams.WaitForMajority(ctx, written.position.LSN)
 }

@@ -22,9 +22,19 @@ const (
 
 // Promote implements engine.Engine.
 func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	var err error
 	if e.primaryEpoch == goal.Epoch {
-		return e.reopenPrimary(ctx)
+		err = e.reopenPrimary(ctx)
+	} else {
+		err = e.promoteStandby(ctx, goal)
 	}
+	if err != nil {
+		return err
+	}
+	return e.resetBarrier(domain.Timeline(goal.Epoch))
+}
+
+func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error {
 	timeline := domain.Timeline(goal.Epoch)
 	if err := e.demoteServer(); err != nil {
 		return err

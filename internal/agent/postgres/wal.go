@@ -45,6 +45,7 @@ type walReader struct {
 
 type walRecord struct {
 	start, end, previous domain.LSN
+	transactionID        uint32
 	resourceManager      byte
 	info                 byte
 }
@@ -139,7 +140,7 @@ func (r *walReader) readRecord(lsn domain.LSN) (record walRecord, ok bool) {
 	checksum = crc32.Update(checksum, castagnoliTable, header[:recordChecksumOffset])
 	record = walRecord{
 		start: lsn, end: alignLSN(next, recordAlignment), previous: domain.LSN(binary.NativeEndian.Uint64(header[8:])),
-		info: header[16] & recordInfoMask, resourceManager: header[17],
+		transactionID: binary.NativeEndian.Uint32(header[4:]), info: header[16] & recordInfoMask, resourceManager: header[17],
 	}
 	if record.resourceManager == resourceManagerXLOG && record.info == recordInfoSwitch {
 		record.end = alignLSN(next, r.segmentSize)
