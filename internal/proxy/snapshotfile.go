@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
-
-	"github.com/google/renameio/v2"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/store"
 )
 
 const (
@@ -42,13 +40,5 @@ func saveSnapshot(path string, snapshot api.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return store.WriteFileAtomically(path, content)
 }

@@ -1,6 +1,7 @@
 package httpproxy_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/proxy/httpproxy"
 )
 
 func TestRequestThatWasSentIsNeverRepeated(t *testing.T) {
@@ -210,4 +212,50 @@ func TestTruncatedResponseIsAnErrorForClientAndAnalysis(t *testing.T) {
 		traffic := f.waitForTraffic(1)
 		require.EqualValues(t, 1, traffic.Source.ErrorCount+traffic.Target.ErrorCount)
 	})
+}
+
+// cuttableListener discards what its connections receive once isCut is set.
+type cuttableListener struct {
+	net.Listener
+	isCut atomic.Bool
+}
+
+type cuttableConnection struct {
+	net.Conn
+	isCut *atomic.Bool
+}
+
+func (c cuttableConnection) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isCut.Load() {
+			return count, err
+		}
+	}
+}
+
+func (l *cuttableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return cuttableConnection{Conn: connection, isCut: &l.isCut}, err
+}
+
+func TestCallIsNotWrittenToPathThatIsKnownToBeCut(t *testing.T) {
+	path := &cuttableListener{Listener: openListener(t)}
+	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) {
+		inv.Proxies[0].Peer.RemoteAddresses = []string{path.Addr().String()}
+	})
+	go func() { _ = httpproxy.Serve(t.Context(), path, f.north.ServePeer) }()
+	request := newRequest(t, f.ridge.ingress, "POST /", nil, "X-Session-Id", findSessionKey(50))
+	f.setWeight(5)
+	require.Equal(t, "north", f.sendRequest(request).instance)
+
+	path.isCut.Store(true)
+	// Spill-over shows that the path is ejected, while its connection has not yet timed out.
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		response, err := f.client.Do(request.WithContext(ctx))
+		return err == nil && response.Body.Close() == nil && response.Header.Get("Instance") == "ridge"
+	}, testTimeout, pollInterval)
+	f.setWeight(0)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(request).status)
 }

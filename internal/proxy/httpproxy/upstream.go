@@ -96,6 +96,12 @@ func (u *upstream) dialConnection(ctx context.Context) (net.Conn, error) {
 
 // sendRequest sends request with body at most once. It does not modify request.
 func (u *upstream) sendRequest(request *http.Request, body requestBody) (*http.Response, error) {
+	if u.isPeer && u.isEjected.Load() {
+		// The connection of a cut path still takes writes, whose outcome would be unknown.
+		if err := u.probeHealth(); err != nil {
+			return nil, fmt.Errorf("%w: %w", errNotSent, err)
+		}
+	}
 	attempt, target := *request, *request.URL
 	target.Scheme, target.Host = "http", u.address
 	attempt.URL = &target
