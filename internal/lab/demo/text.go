@@ -31,7 +31,7 @@ func (r *Report) WriteText(writer io.Writer) {
 	fmt.Fprintln(writer)
 	r.writeEnvironment(writer)
 	fmt.Fprintf(writer, "Write stall: median %.1f ms, worst %.1f ms, over %d handoffs\n", r.WriteStall.Median, r.WriteStall.Max, r.WriteStall.SampleCount)
-	fmt.Fprintf(writer, "Checkout p99: %+.1f ms in the worst state (%s)\n", r.CheckoutP99Added, r.WorstState)
+	fmt.Fprintf(writer, "Checkout p99: %.1f ms before the move, %+.1f ms in the worst state (%s)\n", r.States[0].Checkout.P99, r.CheckoutP99Added, r.WorstState)
 	r.Load.WriteVerdict(writer)
 }
 
