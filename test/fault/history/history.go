@@ -1,0 +1,213 @@
+// Package history records what clients send to a siteshift cluster and get back, and checks the
+// record against the promises. It is a black box: it needs only the URLs of proxies and servers and a
+// client configuration, and uses stock drivers. Each recording has its own tables and keys and takes
+// all its times from one monotonic clock, so recordings from several machines need no common clock.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// FormatVersion is the version of the history file that this build reads and writes.
+const FormatVersion = 1
+
+// History is one recording.
+type History struct {
+	FormatVersion int `json:"format_version"`
+	// ID names the recording's schema and prefixes its cache keys.
+	ID        string    `json:"id"`
+	StartedAt time.Time `json:"started_at"`
+	// Duration is the time for which the clients ran.
+	Duration time.Duration `json:"duration"`
+	// ServerSites maps each server's cluster_name to its site.
+	ServerSites map[string]domain.Site `json:"server_sites"`
+	// ListsAllFaults is set if the cluster was healthy outside Faults. The checker then also requires
+	// that caches keep their contents, and that no single proxy stalls.
+	ListsAllFaults bool      `json:"lists_all_faults"`
+	Faults         []Fault   `json:"faults"`
+	Commands       []Command `json:"commands"`
+	// FinalStates is keyed by database name.
+	FinalStates map[string]FinalState `json:"final_states"`
+	// Operations follow the other fields in a file, one to a line.
+	Operations []Operation `json:"-"`
+}
+
+// Interval is a time range relative to History.StartedAt.
+type Interval struct {
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+}
+
+func (i Interval) getDuration() time.Duration { return i.End - i.Start }
+
+func (i Interval) overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
+
+func (i Interval) String() string {
+	return fmt.Sprintf("%.3fs..%.3fs", i.Start.Seconds(), i.End.Seconds())
+}
+
+// Kind says what an operation does.
+type Kind string
+
+// The operation kinds.
+const (
+	// KindAppend appends Value to the list Key, and returns the list.
+	KindAppend Kind = "append"
+	// KindProbe is KindAppend sent directly to a server.
+	KindProbe    Kind = "probe"
+	KindReadList Kind = "read_list"
+	// KindTransfer moves money between two accounts and inserts Value into the ledger, in one transaction.
+	KindTransfer Kind = "transfer"
+	// KindReadTotal returns the sum of all balances in Value.
+	KindReadTotal Kind = "read_total"
+	KindCacheSet  Kind = "cache_set"
+	// KindCacheDelete invalidates Key.
+	KindCacheDelete Kind = "cache_delete"
+	// KindCacheGet returns Value, which is 0 for a miss.
+	KindCacheGet Kind = "cache_get"
+)
+
+// Outcome is what the client knows about an operation's effect.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeOK Outcome = "ok"
+	// OutcomeFailed means that the client was told, or knows, that the operation had no effect.
+	OutcomeFailed Outcome = "failed"
+	// OutcomeUnknown means that the operation may take effect at any time after its start.
+	OutcomeUnknown Outcome = "unknown"
+)
+
+// Operation is one request and its result.
+type Operation struct {
+	Interval
+	Resource string `json:"resource"`
+	Kind     Kind   `json:"kind"`
+	Client   int    `json:"client"`
+	// Address is that of the proxy, or of the server for a probe.
+	Address string `json:"address"`
+	Key     int64  `json:"key,omitempty"`
+	// Value is unique to a write.
+	Value   int64   `json:"value,omitempty"`
+	List    []int64 `json:"list,omitempty"`
+	Outcome Outcome `json:"outcome"`
+	Error   string  `json:"error,omitempty"`
+	// Epoch and Server are the timeline and the cluster_name of the PostgreSQL that answered.
+	Epoch  domain.Epoch `json:"epoch,omitempty"`
+	Server string       `json:"server,omitempty"`
+}
+
+func (o *Operation) String() string {
+	text := fmt.Sprintf("%s %s(key %d, value %d) of client %d via %s at %s", o.Outcome, o.Kind, o.Key, o.Value, o.Client, o.Address, o.Interval)
+	if o.Server != "" {
+		text += fmt.Sprintf(" by %s in epoch %d", o.Server, o.Epoch)
+	}
+	if o.Error != "" {
+		text += ": " + o.Error
+	}
+	return "[" + text + "]"
+}
+
+func (o *Operation) isDatabaseWrite() bool {
+	return o.Kind == KindAppend || o.Kind == KindProbe || o.Kind == KindTransfer
+}
+
+// Fault lasts from its injection until the cluster is healthy again.
+type Fault struct {
+	Interval
+	Description string `json:"description"`
+	// KeepsCaches is set if the fault is no reason for an unplanned failover of a cache.
+	KeepsCaches bool `json:"keeps_caches,omitempty"`
+	// ExemptsStall is set if the fault is outside the promise on write stalls: a site has lost its
+	// majority, or every path between the sites has failed around a release.
+	ExemptsStall bool `json:"exempts_stall,omitempty"`
+	// ExemptsRouting is set if a proxy, or the majority of a site's control nodes, is down.
+	ExemptsRouting bool `json:"exempts_routing,omitempty"`
+}
+
+// Command is one operator command and its result.
+type Command struct {
+	Interval
+	Command api.Command       `json:"command"`
+	Result  api.CommandResult `json:"result"`
+	Error   string            `json:"error,omitempty"`
+	// RoutedAt is when both sites were seen to have applied a rollback's weight, or 0.
+	RoutedAt time.Duration `json:"routed_at,omitempty"`
+}
+
+// FinalState is the content of a database after the clients have stopped.
+type FinalState struct {
+	Lists    map[int64][]int64 `json:"lists"`
+	Balances map[int64]int64   `json:"balances"`
+	Ledger   []LedgerEntry     `json:"ledger"`
+}
+
+// LedgerEntry is one committed transfer.
+type LedgerEntry struct {
+	ID          int64 `json:"id"`
+	Source      int64 `json:"source"`
+	Destination int64 `json:"destination"`
+	Amount      int64 `json:"amount"`
+}
+
+// WriteFile writes the history as gzip-compressed JSON lines.
+func (h *History) WriteFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor := gzip.NewWriter(file)
+	encoder := json.NewEncoder(compressor)
+	err = encoder.Encode(h)
+	for index := 0; err == nil && index < len(h.Operations); index++ {
+		err = encoder.Encode(&h.Operations[index])
+	}
+	return errors.Join(err, compressor.Close(), file.Close())
+}
+
+// ReadFile reads a file that WriteFile wrote.
+func ReadFile(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	h, err := decodeHistory(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return h, nil
+}
+
+func decodeHistory(input io.Reader) (*History, error) {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return nil, err
+	}
+	h, decoder := &History{}, json.NewDecoder(decompressor)
+	if err := decoder.Decode(h); err != nil {
+		return nil, err
+	}
+	if h.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("format_version is %d, but this build reads version %d", h.FormatVersion, FormatVersion)
+	}
+	for {
+		var operation Operation
+		if err := decoder.Decode(&operation); errors.Is(err, io.EOF) {
+			return h, nil
+		} else if err != nil {
+			return nil, err
+		}
+		h.Operations = append(h.Operations, operation)
+	}
+}
