@@ -1,0 +1,47 @@
+package postgres
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+func writeTestHistory(t *testing.T) string {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(getHistoryPath(directory, 2), []byte("1\t0/100\tno recovery target specified\n"), 0o600))
+	require.NoError(t, reserveTimeline(directory, 5))
+	require.NoError(t, os.WriteFile(getHistoryPath(directory, 5), []byte("1\t0/100\treason\n\n2\t1/A0\treason\n"), 0o600))
+	return directory
+}
+
+func TestALogBeyondAForkOrOnAFailedPromotionHasDiverged(t *testing.T) {
+	timeline, ancestors, err := readNewestHistory(writeTestHistory(t))
+	require.NoError(t, err)
+	const fork = 1<<32 + 0xA0
+	require.Equal(t, domain.Position{Timeline: 2, LSN: fork}, ancestors.findPosition(timeline, fork))
+	require.Equal(t, domain.Position{Timeline: 5, LSN: fork + 8}, ancestors.findPosition(timeline, fork+8))
+	require.True(t, ancestors.containsPosition(domain.Position{Timeline: 2, LSN: fork}))
+	require.False(t, ancestors.containsPosition(domain.Position{Timeline: 2, LSN: fork + 8}))
+	require.False(t, ancestors.containsPosition(domain.Position{Timeline: 3, LSN: 0x200}))
+}
+
+func TestReservingATimelineFillsTheGapBelowItAndNeverReusesOne(t *testing.T) {
+	directory := writeTestHistory(t)
+	require.ErrorContains(t, reserveTimeline(directory, 5), "on timeline 5, expected one below epoch 5")
+	require.NoError(t, reserveTimeline(directory, 8))
+	timelines, err := listHistoryTimelines(directory)
+	require.NoError(t, err)
+	require.Equal(t, []domain.Timeline{2, 3, 4, 5, 6, 7}, timelines)
+	newest, _, err := readNewestHistory(directory)
+	require.NoError(t, err)
+	require.Equal(t, domain.Timeline(5), newest)
+
+	require.NoError(t, removeHistoriesAfter(directory, 2))
+	timelines, err = listHistoryTimelines(directory)
+	require.NoError(t, err)
+	require.Equal(t, []domain.Timeline{2}, timelines)
+}
