@@ -21,9 +21,10 @@ const (
 	idlePollInterval     = 200 * time.Millisecond
 	startingPollInterval = 25 * time.Millisecond
 	trackingPollInterval = time.Millisecond
-	// A primary that does not answer a ping within pingTimeout is killed.
-	pingInterval = 500 * time.Millisecond
-	pingTimeout  = 3 * time.Second
+	// A primary is killed once it has failed at least two pings and has not answered for twice
+	// pingTimeout. One failure proves nothing, since the agent itself may have been paused.
+	pingInterval = 250 * time.Millisecond
+	pingTimeout  = 1250 * time.Millisecond
 )
 
 // pursueGoal reaches goal and maintains it until ctx ends. An error ends the incarnation.
@@ -73,15 +74,17 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 		return err
 	}
 	s.downstreams.Admit(true, true)
-	for engine.Sleep(ctx, pingInterval) == nil {
+	for failureCount, answeredAt := 0, time.Now(); engine.Sleep(ctx, pingInterval) == nil; {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
 			s.updateReport(goal, func(report *serverReport) { report.Position = progress.Position })
 		}
 		err := s.engine.Ping(pingContext)
 		cancel()
-		if err != nil {
-			return fmt.Errorf("the primary does not answer: %w", err)
+		if err == nil {
+			failureCount, answeredAt = 0, time.Now()
+		} else if failureCount++; failureCount > 1 && time.Since(answeredAt) >= 2*pingTimeout {
+			return fmt.Errorf("the primary has not answered %d pings: %w", failureCount, err)
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ import (
 const (
 	pollInterval = time.Millisecond
 	// promotionQueryTimeout tells a server that hangs from one that is still replaying.
-	promotionQueryTimeout = 3 * time.Second
+	promotionQueryTimeout = 2 * time.Second
 )
 
 // Promote implements engine.Engine.

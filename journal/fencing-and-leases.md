@@ -1,0 +1,51 @@
+# Fencing and leases
+
+**Problem.** One replica at most may answer in an epoch, and nobody may see a write that is not on a majority, whatever is
+killed, paused or restored from an old disk.
+
+## Who runs an election
+
+The starting design had control nodes coordinate failover by calls to the agents. Agents already exchange lease renewals,
+so they see a failure first, and a second coordinator would need its own crash recovery. Now each agent runs one
+level-triggered machine over one message type, its whole status, and the site store only arbitrates by compare-and-swap.
+There is no retransmission code, releases travel as datagrams with no extra path, and the real machine runs unchanged in
+the simulation (3,000 schedules in 24 s on 12 cores).
+
+## Promises without a local file
+
+A synced promise file does not survive the restore of an old disk, so a restarted node has to read the store anyway. The
+epoch in the store is taken before any promise is given, which makes that read sufficient and the file redundant. The
+cost: an agent that restarts while its site store is down stays out until the store returns.
+
+## The reply barrier
+
+| Option | Covers | Cost |
+|---|---|---|
+| Reject `synchronous_commit` changes and intercept cancels | not dynamic SQL, not `pg_cancel_backend` | none |
+| Wait for a majority at the flush LSN | not `synchronous_commit=off` | waits for other sessions' commits |
+| Commit a marker whenever the snapshot has changed and WAL is unflushed (commit "agent: supervise PostgreSQL and Redis replicas") | all | one majority commit a statement |
+| Find each newly ended transaction's commit record in the saved WAL; marker only if one is missing | all | one local query a batch of replies |
+
+The third was built first, on the guess that a marker is cheap. With 250 other commits a second, `select 1` took 14.1 ms
+through the proxy against 0.46 ms idle, and checkout, with 36 calls, collapsed. With the fourth it took 2.5 ms beside 260
+commits a second, and next to no markers were written. Both were measured at a load average of about 170 on 32 cores, so
+only the ratio means anything. Left open: rollbacks and subtransactions still take the marker path, and every reply still
+pays for one query.
+
+## Flaws found before they ran
+
+- Review of the model: a restored store trusted any recent status of the other site. An agent that had been cut off since
+  before a handoff could make both sites the owner. The other site now echoes a nonce after a linearizable read.
+- The model: two follower appointments, one old disk and one election lost a write that a handoff had confirmed. Elections
+  now check the accepted position before promoting.
+- The simulation, seed 507 of a mutated build: two reconstructions of a record with no surviving agent had the same
+  version, so the other site ignored the second for ever. Versions of reconstructed records now start from the wall clock.
+
+One rule has no failing mutant in the simulation, "a timeout does not reopen a requested release": the source's peers
+gossip the released record before the primary can get a majority. The model covers it.
+
+## Calls as Go structs
+
+The starting layout had protobuf definitions. The records and statuses are the state machines' own comparable structs, so
+generated types would have meant a second copy and conversions both ways. `api` declares typed Connect procedures over
+those structs with a JSON codec. Nothing on the data path is JSON except one handshake a connection.
