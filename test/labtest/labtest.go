@@ -31,6 +31,9 @@ const (
 var buildDirectory string
 
 var buildExecutable = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("SITESHIFT_TEST_EXECUTABLE"); path != "" {
+		return filepath.Abs(path)
+	}
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call labtest.RunTests")
 	}
@@ -56,7 +59,8 @@ func RunTests(m *testing.M) {
 	m.Run()
 }
 
-// GetExecutable returns the path of siteshift, which it builds once for each package.
+// GetExecutable returns the path of siteshift, which it builds once for each package unless
+// SITESHIFT_TEST_EXECUTABLE names one.
 func GetExecutable(t testing.TB) string {
 	t.Helper()
 	path, err := buildExecutable()
