@@ -115,7 +115,9 @@ func (l *Lab) GetStatus(ctx context.Context) (*Status, error) {
 			status.Caches = append(status.Caches, store)
 		}
 	}
-	replicas := l.queryReplicas(ctx)
+	client := api.NewClient(l.state.Secret)
+	defer client.Close()
+	replicas := l.queryReplicas(ctx, client)
 	members, err := l.listMembers()
 	if err != nil {
 		return nil, err
@@ -169,9 +171,7 @@ func (l *Lab) readBatches() (map[string]string, error) {
 }
 
 // queryReplicas asks the agents about their servers. The result is keyed by process name.
-func (l *Lab) queryReplicas(ctx context.Context) map[string]api.ReplicaStatus {
-	client := api.NewClient(l.state.Secret)
-	defer client.Close()
+func (l *Lab) queryReplicas(ctx context.Context, client *api.Client) map[string]api.ReplicaStatus {
 	replicas := map[string]api.ReplicaStatus{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -202,10 +202,12 @@ func (l *Lab) queryReplicas(ctx context.Context) map[string]api.ReplicaStatus {
 // WaitUntilHealthy returns when every resource has exactly one writable replica and all its
 // replicas are healthy. If ctx ends first, the error names a replica and its blocker.
 func (l *Lab) WaitUntilHealthy(ctx context.Context) error {
-	return waitUntil(ctx, 5*pollInterval, func() error {
+	client := api.NewClient(l.state.Secret)
+	defer client.Close()
+	return waitUntil(ctx, 10*pollInterval, func() error {
 		callCtx, cancel := context.WithTimeout(ctx, statusCallTimeout)
 		defer cancel()
-		replicas := l.queryReplicas(callCtx)
+		replicas := l.queryReplicas(callCtx, client)
 		primaryCounts := map[string]int{}
 		for _, spec := range l.listSpecs(RolePostgres, RoleRedis) {
 			if !replicas[spec.Name].Healthy {
