@@ -46,3 +46,7 @@ weights, since theirs are newer. The cost is that a site restored after the othe
 
 **Proxy reports stay out of the store.** 1,000 proxies would be 2,000 writes a second. Each node passes them to its
 siblings in memory, so any node can answer `status` or serve the mirror, and nobody has to find the leader.
+
+**A proxy is unreachable after 3.5 s of silence.** The first value was 2 s. With a paused control leader on the lab, steps
+then finished without the live proxies that had been watching it: they need 1.5 s to leave the stream, and a report
+to the paused node blocks for 1 s more.

@@ -25,6 +25,9 @@ and the leader probes an agent first, so an order that was never sent costs noth
 The limit does not cover an order that the network delays until after its replacement has ended. Such an order can hold
 writes, but cannot move a resource once its operation has a result.
 
+On the lab, a cut between release and verdict made the agent report a hold of 5.1 s. That left the undo no budget, and the
+batch stayed split after the heal. The stall limit does not cover that wait, so it now counts as the order's budget only.
+
 ## Another bug that the simulation found
 
 A rollback that stopped at the stall limit reported its result while an unanswered order was still valid, and that order

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// proxySilenceTimeout is the time without a report after which nothing waits for a proxy.
-	proxySilenceTimeout = 4 * api.SnapshotHeartbeatInterval
+	// proxySilenceTimeout is the time without a report after which nothing waits for a proxy. A proxy
+	// whose control node is paused needs up to 3 s to report to another one.
+	proxySilenceTimeout = 7 * api.SnapshotHeartbeatInterval
 	// linkTimeout is the time without a message from the other site after which the link is down.
 	linkTimeout = 2 * time.Second
 )

@@ -129,6 +129,8 @@ func (c *modelCluster) settleRelease(h *modelHandoff) {
 	record := c.getRecord(destination, resource)
 	switch {
 	case c.isCut:
+		// The agent reports the wait for the verdict, which the stall limit does not cover, as a hold.
+		h.hold += ownership.StallLimit
 		c.answerCallers(h, ownership.OutcomeUnsettled)
 	case h.step == stepDecide:
 		if c.drawFault() || !c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.AcceptRelease, Basis: record, Release: h.release}) {

@@ -31,8 +31,13 @@ func (a *HoldAccount) addLostOrder(order Order) {
 }
 
 // addResult also closes the lost orders, because an agent answers only when no handoff is running.
-func (a *HoldAccount) addResult(agent string, hold time.Duration, now time.Time) {
-	*a = HoldAccount{Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(agent, now)}
+func (a *HoldAccount) addResult(order Order, result ownership.HandoffResult, now time.Time) {
+	hold := result.HoldDuration
+	if result.Outcome == ownership.OutcomeUnsettled || hold >= ownership.StallLimit {
+		// The stall limit does not apply to the wait for a verdict, and that wait must not prevent the undo.
+		hold = min(hold, order.Handoff.StallBudget)
+	}
+	*a = HoldAccount{Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(order.Agent, now)}
 }
 
 // boundLostHold returns the most that the lost orders add to the hold of an order to agent. An agent

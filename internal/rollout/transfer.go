@@ -112,7 +112,7 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 		if call.Result.Outcome == ownership.OutcomeDeclined && transfer.DeclinedSince.IsZero() {
 			transfer.DeclinedSince = order.OrderedAt
 		}
-		transfer.Holds.addResult(order.Agent, call.Result.HoldDuration, c.Now)
+		transfer.Holds.addResult(order, call.Result, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
 		return
 	}
@@ -226,7 +226,7 @@ func (c *change) describeTransferBlocker(operation *Operation, transfer *Transfe
 	case transfer.LastFailure != "":
 		blocker = transfer.LastFailure
 	case blocker == "":
-		blocker = "the handoff has not finished"
+		blocker = fmt.Sprintf("it has not moved to site %s yet", transfer.Destination)
 	}
 	return transfer.Resource + ": " + blocker
 }

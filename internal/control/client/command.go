@@ -19,6 +19,7 @@ const (
 	maxPollInterval = 200 * time.Millisecond
 	// A command is reported as incomplete, and continues in the cluster, after these times.
 	linkDownTimeout = 3 * time.Second
+	unroutedTimeout = 5 * time.Second
 	stallTimeout    = 20 * time.Second
 	silenceTimeout  = 25 * time.Second
 )
@@ -123,7 +124,7 @@ func (t *commandTracker) applyPoll(next poll, now time.Time) (result api.Command
 		return markIncomplete(result, describeCallError(next.err).Error(), "restore the control nodes, which resume the command, and repeat it to reattach"), true, nil
 	case result.Outcome == api.CommandDone && result.Kind == api.CommandRollback && len(result.UnroutedSites) > 0:
 		reason := fmt.Sprintf("sites %v have not restored their routing", result.UnroutedSites)
-		return markIncomplete(result, reason, "restore the link and the control nodes; the routing then follows by itself"), measureCondition(&t.finishedSince, true, now) > linkDownTimeout, nil
+		return markIncomplete(result, reason, "restore the link and the control nodes; the routing then follows by itself"), measureCondition(&t.finishedSince, true, now) > unroutedTimeout, nil
 	case result.Outcome != "":
 		return result, true, nil
 	}
