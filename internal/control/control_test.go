@@ -93,12 +93,13 @@ func TestSilentProxyDelaysNoStep(t *testing.T) {
 	require.Contains(t, result.Warnings[0], "ridge-proxy")
 }
 
-func TestMirrorMovesToTheBackupPath(t *testing.T) {
+func TestMirrorAndOrdersMoveToTheBackupPath(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.changeLink(linkemulator.Change{Cut: &linkemulator.Selector{Path: linkemulator.PathPrimary}})
-	c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(20))
-	c.waitForShop(api.BatchShifting, 20, north, bothSites...)
+	c.requireOutcome(api.CommandDone, c.newClient(north), buildAdvance(100))
+	c.requireOutcome(api.CommandDone, c.newClient(north), rollbackShop)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
 }
 
 func TestRollbackDuringACutRestoresRoutingAtBothSites(t *testing.T) {
