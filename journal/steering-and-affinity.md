@@ -30,12 +30,15 @@ cores were shared with other labs at a load average of 130 to 170, so a checkout
 | | No notice | Notice |
 |---|---|---|
 | Checkouts that arrived during the stall and ran at the old owner | 29 of 52 | 0 of 60 |
-| Checkouts that were already open and outlasted the stall | 35 | 48 |
 | Slowest checkout of each handoff | 895 to 1,296 ms | 605 to 1,143 ms |
 
 The first row is the gain. The last row is within the noise of that machine; an earlier pair of runs at 150 requests/s gave
-1,064 to 1,988 ms against 697 to 1,257 ms, but its baselines differed by a factor of 1.8. The second row shows the limit:
-a call that takes longer than 60 ms is still caught. The target of stall + 3 RTT for the slowest checkout is not shown, and
+1,064 to 1,988 ms against 697 to 1,257 ms, but its baselines differed by a factor of 1.8. A later pair, at a load average
+of 59 without the notice and 103 with it, gave 17 of 34 against 0 of 39 at the old owner, slowest checkouts of 331 to 760 ms
+(median 621) against 282 to 607 ms (median 472), and write stalls of 155 to 198 ms against 181 to 279 ms. Whether the longer
+stalls come from the load or from the notice is not settled.
+
+A call that takes longer than 60 ms is still caught, and a checkout took 60 to 80 ms even in that pair. The target of stall + 3 RTT for the slowest checkout is not shown, and
 needs a run on an idle machine. A checkout can also wait for two stalls, because the resources of a batch are held independently.
 
 **An own HTTP/1.1 pool on `http.ClientConn`.** `http.Transport` resends a GET, or a bodiless request with an
