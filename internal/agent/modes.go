@@ -18,12 +18,12 @@ const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 200 * time.Millisecond
 
-	idlePollInterval     = 200 * time.Millisecond
+	idlePollInterval     = 400 * time.Millisecond
 	startingPollInterval = 25 * time.Millisecond
 	trackingPollInterval = time.Millisecond
 	// A primary is killed once it has failed at least two pings and has not answered for twice
 	// pingTimeout. One failure proves nothing, since the agent itself may have been paused.
-	pingInterval = 250 * time.Millisecond
+	pingInterval = 500 * time.Millisecond
 	pingTimeout  = 1250 * time.Millisecond
 )
 

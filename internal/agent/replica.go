@@ -131,7 +131,9 @@ func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
 	defer ticker.Stop()
 	var exit <-chan time.Time
 	for {
-		if output := r.runStep(ctx, &tasks); output.CanExit && exit == nil {
+		output := r.runStep(ctx, &tasks)
+		ticker.Reset(output.StepInterval)
+		if output.CanExit && exit == nil {
 			exit = time.After(redirectGracePeriod)
 		}
 		select {

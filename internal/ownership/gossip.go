@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	localHeartbeatInterval  = 100 * time.Millisecond
+	localHeartbeatInterval  = 200 * time.Millisecond
 	remoteHeartbeatInterval = time.Second
 	// verdictRepeatDuration is how long every node repeats a new verdict unasked. Afterwards the
 	// primary's heartbeat carries it.

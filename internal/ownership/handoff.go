@@ -105,8 +105,8 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
 		n.finishHandoff(OutcomeUnsettled, n.GetBlocker())
 	case n.chooseGateGoal().Mode != GateOpen || n.leaving:
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("agent %s is not the writable primary", n.config.Agent))
-	case n.handoff.getArmTimeout() < minArmTimeout:
-		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, minArmTimeout+reopenAllowance))
+	case order.StallBudget < MinStallBudget:
+		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, MinStallBudget))
 	default:
 		n.startAttempt()
 	}

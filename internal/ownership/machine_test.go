@@ -42,7 +42,8 @@ type machine struct {
 	isPaused, isIsolated bool
 	hasLongTransaction   bool
 	output               ownership.Output
-	state                ownership.ReplicaState
+	state, observedState ownership.ReplicaState
+	steppedAt            time.Duration
 
 	// goal is what the server has begun to pursue.
 	goal         ownership.Goal
@@ -78,7 +79,9 @@ func (m *machine) runTicks() {
 		// A client may be served between the end of a pause and the agent's next step.
 		m.serveClient()
 		m.replicateLog()
-		m.runStep()
+		if m.state != m.observedState || m.now-m.steppedAt >= m.output.StepInterval-ownership.TickInterval/2 {
+			m.runStep()
+		}
 	}
 	m.schedule(ownership.TickInterval/2+m.drawDuration(ownership.TickInterval/2), m.runTicks)
 }
@@ -107,7 +110,7 @@ func (m *machine) deliverRecord(record ownership.Record) {
 func (m *machine) runStep() {
 	m.node.ObserveReplica(m.state)
 	previous, output := m.output, m.node.Step(m.now)
-	m.output = output
+	m.output, m.observedState, m.steppedAt = output, m.state, m.now
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
 		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })

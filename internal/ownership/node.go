@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// TickInterval is the longest time between two calls of Step.
-	TickInterval = 20 * time.Millisecond
+	// TickInterval is the resolution of the timers during an election or a handoff.
+	TickInterval       = 20 * time.Millisecond
+	steadyTickInterval = 100 * time.Millisecond
 
 	transitionRetryDelay = 20 * time.Millisecond
 	// leaveTimeout bounds the time that a node that is leaving waits for a successor.
@@ -194,7 +195,10 @@ func (n *Node) Step(now time.Duration) Output {
 		n.store.isCallInFlight, n.store.submittedReads = output.Transition != nil, n.store.requestedReads
 		n.store.isChangeInFlight = output.Transition != nil && output.Transition.Kind != Read
 	}
-	output.Messages = n.collectMessages()
+	output.Messages, output.StepInterval = n.collectMessages(), steadyTickInterval
+	if n.isRemoteWaiting() || n.record.Primary == "" || n.leaving || now < n.store.nextCallAt {
+		output.StepInterval = TickInterval
+	}
 	return output
 }
 

@@ -19,6 +19,8 @@ type Output struct {
 	Messages      []Message
 	// Transition is to be submitted to the site store and answered through ObserveTransition.
 	Transition *Transition
+	// StepInterval is the longest time until the next Step.
+	StepInterval time.Duration
 	// Phase names the phase of the running handoff, for logging.
 	Phase string
 	// Result ends the handoff that StartHandoff began.

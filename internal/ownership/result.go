@@ -10,6 +10,9 @@ import (
 // resource's writes.
 const StallLimit = 5 * time.Second
 
+// MinStallBudget is the smallest budget with which a handoff starts.
+const MinStallBudget = minArmTimeout + reopenAllowance
+
 // HandoffOrder asks the primary to hand its resource to the other site.
 type HandoffOrder struct {
 	Generation domain.Generation `json:"generation"`

@@ -7,7 +7,7 @@ import (
 )
 
 // minStallBudget is the smallest budget that an agent accepts.
-const minStallBudget = time.Second
+const minStallBudget = ownership.MinStallBudget
 
 // HoldAccount bounds the time for which one cutover, with its undo, has held a resource's writes.
 type HoldAccount struct {

@@ -94,6 +94,11 @@ func (e *Engine) startServer(ctx context.Context) error {
 			return err
 		}
 	}
+	// Redis 8 would take the snapshot over a second connection, but the tunnel carries only one.
+	// Earlier versions and Valkey reject this setting, and do not need it.
+	if err := e.client.ConfigSet(ctx, "repl-rdb-channel", "no").Err(); !goredis.HasErrorPrefix(err, "Unknown option") {
+		return err
+	}
 	return nil
 }
 
