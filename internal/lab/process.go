@@ -139,8 +139,9 @@ func (l *Lab) StartProcess(ctx context.Context, name string) error {
 	if err != nil || t.main.PID != 0 {
 		return err
 	}
-	if !l.state.IsReady {
-		return fmt.Errorf("the lab in %s is down: run `siteshift lab up`", l.directory)
+	// Another process may have taken the lab down since this handle was opened.
+	if current, err := Open(l.directory); err != nil || !current.state.IsReady || current.state.ID != l.state.ID {
+		return errors.Join(err, fmt.Errorf("the lab in %s is down: run `siteshift lab up`", l.directory))
 	}
 	if t.isServer() {
 		return l.waitForServer(ctx, t.processSpec)
