@@ -21,7 +21,7 @@ const (
 	drainDuration = 200 * time.Millisecond
 	// maxAnalysisCount is how often a stage is analyzed while it lacks data. At a low rate, 5% of a
 	// batch's calls do not amount to a verdict within one analysis.
-	maxAnalysisCount = 6
+	maxAnalysisCount = 15
 )
 
 // runner performs the steps of a scenario, and records when each of them ran.

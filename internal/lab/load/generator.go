@@ -41,10 +41,11 @@ type Options struct {
 	ProbeInterval time.Duration `json:"probe_interval_ns"`
 }
 
-// GetDefaultOptions returns a load that the lab sustains on this machine's cores.
+// GetDefaultOptions returns a load that the lab sustains on this machine's cores. It reserves two
+// cores for the idle lab. The probes add two database writes for each request.
 func GetDefaultOptions() Options {
-	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 20)
-	return Options{Rate: 20 * coreCount, Seed: DefaultSeed, ProbeInterval: 200 * time.Millisecond / time.Duration(coreCount)}
+	rate := min(max(20*(runtime.GOMAXPROCS(0)-2), 12), 400)
+	return Options{Rate: rate, Seed: DefaultSeed, ProbeInterval: (4 * time.Second / time.Duration(rate)).Round(time.Millisecond)}
 }
 
 // Validate reports an option that is out of range.
