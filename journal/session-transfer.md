@@ -73,6 +73,14 @@ with one Sync. If the check fails or a statement was missing, it restores again.
 Preparing each statement at its first use would shorten the last row. It needs Parse messages injected into
 pipelines that may be skipping after an error, and has to follow `EXECUTE` and `DEALLOCATE`; it was not built.
 
+## Abandoning a silent gate
+
+A paused or cut-off gate never redirects, so the proxy closes a session 1 s after it has learned of a newer route.
+With one timer, a proxy that was itself paused for that second closed sessions whose redirect was already in its
+socket buffer. The suspicion came from one unexplained EOF in the handoff test on an overloaded machine, which 207
+further runs did not repeat. Stopping the test process for 1.1 s at a time gave the same symptom: three of four
+processes failed within 4 to 20 pauses. Counting the second in ten steps gave no failure in 88 pauses.
+
 ## Blocking Redis commands
 
 Closing a connection in `BLPOP` can lose an element that was just popped. Reissuing `XREAD ... $` skips entries

@@ -160,24 +160,31 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 // watchRoute abandons a gate that is paused or cut off once another primary is known. A healthy gate
 // redirects its sessions sooner.
 func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan struct{}, hasAnswered *atomic.Bool) {
-	timer := time.NewTimer(supersededTimeout)
-	defer timer.Stop()
-	for {
+	for silence := time.After(supersededTimeout); changed != nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
 			changed = nil
-			timer.Reset(supersededTimeout)
-		case <-timer.C:
-			if changed == nil {
-				abandon()
-			} else if !hasAnswered.Load() {
+		case <-silence:
+			if !hasAnswered.Load() {
 				s.discoverRoute()
-				timer.Reset(supersededTimeout)
+				silence = time.After(supersededTimeout)
 			}
 		}
 	}
+	// The timeout is counted in steps, so that a pause of this process uses up only one of them and
+	// the session can still read a redirect that arrived during the pause.
+	const stepCount = 10
+	for range stepCount {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(supersededTimeout / stepCount):
+		}
+	}
+	slog.Info("abandoning a gate that is no longer the primary", "resource", s.resource)
+	abandon()
 }
 
 // uploadRequests returns an error only if the client's connection has failed. After a failed write,
