@@ -22,7 +22,7 @@ func main() {
 	flag.StringVar(&options.Directory, "directory", "", "directory of the lab (default: a temporary one, kept only after a failure)")
 	flag.IntVar(&options.Load.Rate, "rate", options.Load.Rate, "HTTP requests a second, over both ingresses")
 	flag.Uint64Var(&options.Load.Seed, "seed", options.Load.Seed, "seed of the arrival times and keys")
-	flag.DurationVar(&options.StateDuration, "state-duration", 0, "how long to sample each state (default: 800 checkouts, within 5s to 30s)")
+	flag.DurationVar(&options.StateDuration, "state-duration", 0, "how long to sample each state (default: 800 checkouts, within 3s to 30s)")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

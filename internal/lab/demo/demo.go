@@ -17,11 +17,10 @@ import (
 )
 
 const (
-	fullWeight        domain.Weight = 100
-	demoStateDuration               = 3 * time.Second
-	// The benchmark samples each state for benchCheckoutCount checkouts, within these limits.
-	benchCheckoutCount                           = 800
-	minBenchStateDuration, maxBenchStateDuration = 5 * time.Second, 30 * time.Second
+	fullWeight domain.Weight = 100
+	// A state is sampled for about this many checkouts, within the two durations.
+	demoCheckoutCount, benchCheckoutCount = 15, 800
+	minStateDuration, maxStateDuration    = 3 * time.Second, 30 * time.Second
 	// settleDuration is the time under load between two cutovers of the benchmark.
 	settleDuration = time.Second
 )
@@ -40,11 +39,29 @@ type Options struct {
 	ReportProgress func(format string, values ...any)
 }
 
+// applyDefaults validates o, and defaults StateDuration to the time that checkoutCount checkouts take.
+func (o *Options) applyDefaults(checkoutCount int) error {
+	if err := o.Load.Validate(); err != nil {
+		return err
+	}
+	if o.StateDuration < 0 {
+		return fmt.Errorf("state duration is %s, expected a positive duration", o.StateDuration)
+	}
+	samplingDuration := time.Duration(checkoutCount) * 100 * time.Second / time.Duration(load.CheckoutPercent*o.Load.Rate)
+	o.StateDuration = cmp.Or(o.StateDuration, min(max(samplingDuration, minStateDuration), maxStateDuration))
+	if o.ReportProgress == nil {
+		o.ReportProgress = func(string, ...any) {}
+	}
+	return nil
+}
+
 // RunDemo takes each batch through every stage with analysis. Once the checkout batch has taken
 // writes at ridge, it rolls that batch back and moves it again. The error is non-nil after any
 // violation. The report is non-nil if the checker ran.
 func RunDemo(ctx context.Context, options Options) (*Report, error) {
-	options.StateDuration = cmp.Or(options.StateDuration, demoStateDuration)
+	if err := options.applyDefaults(demoCheckoutCount); err != nil {
+		return nil, err
+	}
 	return runScenario(ctx, options, false, func(ctx context.Context, r *runner) error {
 		hasRolledBack := false
 		for _, batch := range r.batches {
@@ -75,11 +92,9 @@ func RunDemo(ctx context.Context, options Options) (*Report, error) {
 // RunBench samples every state of one migration without analysis. It then moves all batches back,
 // forward and back, so that each database is handed over twice in each direction.
 func RunBench(ctx context.Context, options Options) (*Report, error) {
-	if err := options.Load.Validate(); err != nil {
+	if err := options.applyDefaults(benchCheckoutCount); err != nil {
 		return nil, err
 	}
-	samplingDuration := benchCheckoutCount * 100 * time.Second / time.Duration(load.CheckoutPercent*options.Load.Rate)
-	options.StateDuration = cmp.Or(options.StateDuration, min(max(samplingDuration, minBenchStateDuration), maxBenchStateDuration))
 	return runScenario(ctx, options, true, func(ctx context.Context, r *runner) error {
 		for _, batch := range r.batches {
 			if err := r.moveBatch(ctx, batch); err != nil {

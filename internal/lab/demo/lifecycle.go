@@ -12,9 +12,6 @@ import (
 
 // runScenario runs scenario on a new lab, which it takes down in every case.
 func runScenario(ctx context.Context, options Options, skipAnalysis bool, scenario func(context.Context, *runner) error) (report *Report, err error) {
-	if options.ReportProgress == nil {
-		options.ReportProgress = func(string, ...any) {}
-	}
 	isTemporary := options.Directory == ""
 	if isTemporary {
 		if options.Directory, err = os.MkdirTemp("", "siteshift-lab-"); err != nil {
