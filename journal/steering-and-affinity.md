@@ -62,5 +62,5 @@ accept queue. Shared descriptors have one queue.
   unknown) when the ping timed out. An ejected path is now probed first, so such a call gets 503.
 - Closing database sessions at a transaction boundary is safe but not invisible. Restarting one proxy at each site under 100
   requests/s and 800 probes/s gave 40 client errors in 10,823 operations: pgx's pool does not check a connection that was
-  used in the last second. The fix would be to let the gate redirect those sessions, and to pass each client's descriptor and
-  state to the new process. It is not built.
+  used in the last second. The gate now redirects those sessions, and the proxy passes each client's descriptor and
+  state to the new process.

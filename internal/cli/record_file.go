@@ -9,8 +9,8 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/store"
 )
 
 const recordFileFormatVersion = 1
@@ -36,7 +36,7 @@ func writeRecordFile(path string, records []api.SignedRecord) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteFileAtomically(path, encoded)
+	return durable.WriteFile(path, encoded)
 }
 
 // readRecordFile returns at least one record. The agents check the signatures.

@@ -13,14 +13,13 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/handover"
 )
 
 const (
 	// The version in the name covers the messages: each holds one address and one descriptor.
 	handoverSocketName = "handover-v1.sock"
 	handoverNetwork    = "unixpacket"
-	handoverTimeout    = 5 * time.Second
-	maxAddressLength   = 1024
 )
 
 // listenerSet holds the proxy's listening sockets. A successor receives duplicates of them over a
@@ -33,15 +32,8 @@ type listenerSet struct {
 
 // openListeners inherits the listeners of a running proxy with the same stateDirectory, and binds
 // those that it lacks.
-func openListeners(stateDirectory string, endpoints []endpoint) (_ *listenerSet, err error) {
-	directory, err := os.Open(stateDirectory)
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	// A socket path is limited to 107 bytes, which stateDirectory alone may exceed.
-	socket := &net.UnixAddr{Net: handoverNetwork, Name: fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), handoverSocketName)}
-
+func openListeners(stateDirectory *os.File, endpoints []endpoint) (_ *listenerSet, err error) {
+	socket := handover.BuildAddress(handoverNetwork, stateDirectory, handoverSocketName)
 	inherited, set := &listenerSet{byAddress: map[string]*net.TCPListener{}}, &listenerSet{byAddress: map[string]*net.TCPListener{}}
 	defer func() {
 		inherited.closeListeners()
@@ -50,7 +42,7 @@ func openListeners(stateDirectory string, endpoints []endpoint) (_ *listenerSet,
 		}
 	}()
 	if err := inherited.receiveListeners(socket); err != nil {
-		return nil, fmt.Errorf("inherit listeners from the running proxy in %s: %w", stateDirectory, err)
+		return nil, fmt.Errorf("inherit listeners from the running proxy in %s: %w", stateDirectory.Name(), err)
 	}
 	for _, endpoint := range endpoints {
 		if listener, found := inherited.byAddress[endpoint.address]; found {
@@ -65,15 +57,10 @@ func openListeners(stateDirectory string, endpoints []endpoint) (_ *listenerSet,
 		set.byAddress[endpoint.address] = listener.(*net.TCPListener)
 	}
 
-	if err := os.Remove(socket.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if set.handover, err = handover.Listen(socket); err != nil {
+		return nil, fmt.Errorf("create %s in %s: %w", handoverSocketName, stateDirectory.Name(), err)
 	}
-	if set.handover, err = net.ListenUnix(handoverNetwork, socket); err != nil {
-		return nil, fmt.Errorf("create %s in %s: %w", handoverSocketName, stateDirectory, err)
-	}
-	// By the time that this process exits, the path may belong to its successor.
-	set.handover.SetUnlinkOnClose(false)
-	return set, os.Chmod(socket.Name, 0o600)
+	return set, nil
 }
 
 func (s *listenerSet) receiveListeners(socket *net.UnixAddr) error {
@@ -85,9 +72,9 @@ func (s *listenerSet) receiveListeners(socket *net.UnixAddr) error {
 		return err
 	}
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(handoverTimeout))
+	_ = connection.SetDeadline(time.Now().Add(handover.Timeout))
 	for {
-		address, file, err := receiveDescriptor(connection)
+		address, file, err := handover.ReceiveDescriptor(connection)
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			return nil
 		}
@@ -103,47 +90,19 @@ func (s *listenerSet) receiveListeners(socket *net.UnixAddr) error {
 	}
 }
 
-func receiveDescriptor(connection *net.UnixConn) (address string, file *os.File, err error) {
-	payload, control := make([]byte, maxAddressLength), make([]byte, syscall.CmsgSpace(4))
-	payloadLength, controlLength, _, _, err := connection.ReadMsgUnix(payload, control)
-	if err != nil {
-		return "", nil, err
-	}
-	address = string(payload[:payloadLength])
-	messages, err := syscall.ParseSocketControlMessage(control[:controlLength])
-	if err == nil && len(messages) == 1 {
-		if descriptors, err := syscall.ParseUnixRights(&messages[0]); err == nil && len(descriptors) == 1 {
-			return address, os.NewFile(uintptr(descriptors[0]), address), nil
-		}
-	}
-	return "", nil, fmt.Errorf("the message for address %q holds no descriptor", address)
-}
-
 // serveHandover sends the listeners to each successor that connects, until ctx ends.
 func (s *listenerSet) serveHandover(ctx context.Context) {
 	link.ServeConnections(ctx, s.handover, func(_ context.Context, connection net.Conn) {
-		_ = connection.SetDeadline(time.Now().Add(handoverTimeout))
+		_ = connection.SetDeadline(time.Now().Add(handover.Timeout))
 		for address, listener := range s.byAddress {
 			// A drain has already closed some listeners, which the successor binds anew.
-			if err := sendDescriptor(connection.(*net.UnixConn), address, listener); err != nil && !errors.Is(err, net.ErrClosed) {
+			if err := handover.SendDescriptor(connection.(*net.UnixConn), address, listener); err != nil && !errors.Is(err, net.ErrClosed) {
 				slog.Warn("cannot hand over a listener", "address", address, "error", err)
 				return
 			}
 		}
 		slog.Info("shared the listeners with a new process")
 	})
-}
-
-func sendDescriptor(connection *net.UnixConn, address string, listener *net.TCPListener) error {
-	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var writeError error
-	err = raw.Control(func(descriptor uintptr) {
-		_, _, writeError = connection.WriteMsgUnix([]byte(address), syscall.UnixRights(int(descriptor)), nil)
-	})
-	return errors.Join(err, writeError)
 }
 
 func (s *listenerSet) closeListeners() {

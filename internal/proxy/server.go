@@ -1,6 +1,6 @@
 // Package proxy runs a proxy node: the HTTP listeners of httpproxy and one pgwire or RESP listener
 // for each resource. It follows its site's snapshots, serves from the last one while no control node
-// is reachable, and shares its listening sockets with a successor for a graceful restart.
+// is reachable, and passes its listening sockets and database sessions to a successor for a graceful restart.
 package proxy
 
 import (
@@ -18,9 +18,11 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/handover"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
+	"siteshift.example/siteshift/internal/proxy/relay"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -53,13 +55,22 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	if err := os.MkdirAll(node.StateDirectory, 0o700); err != nil {
 		return fmt.Errorf("create state_directory: %w", err)
 	}
+	stateDirectory, err := os.Open(node.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer stateDirectory.Close()
 	table := routing.NewTable(inv, node.Site)
 	httpProxy := httpproxy.New(inv, node, table, secret)
 	defer httpProxy.Close()
 	follower := newFollower(inv, node, secret, table, httpProxy)
 	defer follower.client.Close()
-	endpoints := append(listHTTPEndpoints(node, httpProxy, follower), listResourceEndpoints(inv, node, table, secret)...)
-	listeners, err := openListeners(node.StateDirectory, endpoints)
+	endpoints, err := openResourceEndpoints(inv, node, stateDirectory, table, secret)
+	if err != nil {
+		return err
+	}
+	endpoints = append(endpoints, listHTTPEndpoints(node, httpProxy, follower)...)
+	listeners, err := openListeners(stateDirectory, endpoints)
 	if err != nil {
 		return err
 	}
@@ -96,21 +107,29 @@ func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, followe
 	return endpoints
 }
 
-func listResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, secret link.Secret) []endpoint {
+// openResourceEndpoints binds the sockets on which a predecessor passes on its sessions.
+func openResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, stateDirectory *os.File, table *routing.Table, secret link.Secret) ([]endpoint, error) {
 	var endpoints []endpoint
 	for _, resource := range inv.Resources {
+		address, found := node.ResourceAddresses[resource.Name]
+		if !found {
+			continue
+		}
 		serveResource := pgproxy.Serve
 		if resource.Kind == domain.KindRedis {
 			serveResource = redisproxy.Serve
 		}
-		if address, found := node.ResourceAddresses[resource.Name]; found {
-			endpoints = append(endpoints, endpoint{address, stageResources, func(ctx context.Context, listener net.Listener) error {
-				serveResource(ctx, listener, resource.Name, table, secret)
-				return nil
-			}})
+		// The version in the name covers the encoding of a session.
+		predecessors, err := handover.Listen(handover.BuildAddress("unix", stateDirectory, resource.Name+".sessions-v1.sock"))
+		if err != nil {
+			return nil, fmt.Errorf("create the session socket of %s in %s: %w", resource.Name, stateDirectory.Name(), err)
 		}
+		endpoints = append(endpoints, endpoint{address, stageResources, func(ctx context.Context, listener net.Listener) error {
+			serveResource(ctx, listener, relay.Config{Resource: resource.Name, Table: table, Secret: secret, Handover: predecessors})
+			return nil
+		}})
 	}
-	return endpoints
+	return endpoints, nil
 }
 
 // serveEndpoints serves until ctx ends or an endpoint fails, and then drains stage by stage.

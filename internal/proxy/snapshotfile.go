@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/store"
+	"siteshift.example/siteshift/internal/durable"
 )
 
 const (
@@ -40,5 +40,5 @@ func saveSnapshot(path string, snapshot api.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteFileAtomically(path, content)
+	return durable.WriteFile(path, content)
 }

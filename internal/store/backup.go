@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
@@ -62,7 +63,7 @@ func WriteBackupFile(path string, backup api.StoreBackup) error {
 	if err != nil {
 		return err
 	}
-	return WriteFileAtomically(path, append(encoded, '\n'))
+	return durable.WriteFile(path, append(encoded, '\n'))
 }
 
 func readBackupFile(path string) (backup api.StoreBackup, checksum string, err error) {

@@ -8,12 +8,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"siteshift.example/siteshift/internal/durable"
 )
 
 // voterMarkerContent versions the layout of the member directory.
@@ -46,7 +47,7 @@ func (d disk) writeCredentials(credentials peerCredentials) error {
 	if err := os.MkdirAll(d.stateDirectory, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(WriteFileAtomically(d.getCertificatePath(), credentials.certificatePEM), WriteFileAtomically(d.getKeyPath(), credentials.keyPEM))
+	return errors.Join(durable.WriteFile(d.getCertificatePath(), credentials.certificatePEM), durable.WriteFile(d.getKeyPath(), credentials.keyPEM))
 }
 
 // markVoter records that the member may vote from now on. The log of an unmarked member has never
@@ -55,10 +56,10 @@ func (d disk) markVoter() error {
 	if err := os.MkdirAll(d.getMemberDirectory(), 0o700); err != nil {
 		return err
 	}
-	if err := WriteFileAtomically(d.getVoterMarkerPath(), []byte(voterMarkerContent)); err != nil {
+	if err := durable.WriteFile(d.getVoterMarkerPath(), []byte(voterMarkerContent)); err != nil {
 		return err
 	}
-	return syncDirectory(d.stateDirectory)
+	return durable.SyncDirectory(d.stateDirectory)
 }
 
 // discardMember deletes the member directory. The rename keeps a crash from leaving a partial one.
@@ -81,7 +82,7 @@ func (d disk) moveMember(destination string) error {
 	if err := os.Rename(d.getMemberDirectory(), destination); err != nil {
 		return err
 	}
-	return syncDirectory(d.stateDirectory)
+	return durable.SyncDirectory(d.stateDirectory)
 }
 
 // readLogPosition returns the end of the voter's log, uncommitted entries included.
@@ -122,22 +123,4 @@ func (d disk) readLogPosition() (logPosition, error) {
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
 	return position, nil
-}
-
-// WriteFileAtomically replaces the file at path durably, with mode 0600. After a crash the file has
-// either its previous content or content.
-func WriteFileAtomically(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }

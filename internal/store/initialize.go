@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -61,7 +62,7 @@ func (s *Store) initializeContent(ctx context.Context) error {
 		if !response.Succeeded && string(response.Responses[0].GetResponseRange().Kvs[0].Value) != checksum {
 			slog.Error("the staged backup was not restored, because the other control nodes still hold the site store", "path", backupPath)
 		}
-		if err := errors.Join(os.Remove(backupPath), syncDirectory(s.self.StateDirectory)); err != nil {
+		if err := errors.Join(os.Remove(backupPath), durable.SyncDirectory(s.self.StateDirectory)); err != nil {
 			return localError{err}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -25,12 +26,13 @@ func Relay(ctx context.Context, client, server net.Conn, toServer, toClient Copy
 		_ = client.Close()
 		_ = server.Close()
 	})
+	var directions sync.WaitGroup
 	results := make(chan error, 2)
-	go func() { results <- toServer(ctx, server, client) }()
-	go func() { results <- toClient(ctx, client, server) }()
+	directions.Go(func() { results <- toServer(ctx, server, client) })
+	directions.Go(func() { results <- toClient(ctx, client, server) })
 	err := <-results
 	cancel()
-	<-results
+	directions.Wait()
 	return err
 }
 

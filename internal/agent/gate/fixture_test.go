@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
+	"siteshift.example/siteshift/internal/proxy/relay"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -70,7 +71,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 		serveProxy = redisproxy.Serve
 	}
 	servers.Go(func() {
-		serveProxy(t.Context(), f.proxyListener, resourceName, f.table, secret)
+		serveProxy(t.Context(), f.proxyListener, relay.Config{Resource: resourceName, Table: f.table, Secret: secret})
 		close(f.proxyStopped)
 	})
 	return f

@@ -175,7 +175,7 @@ func (g *Gate) abortSessions(isSelected func(*session) bool) {
 	}
 }
 
-// closeRelaySessions closes each session of a stopping proxy once it is idle.
+// closeRelaySessions returns each session of a stopping proxy to it once it is idle.
 func (g *Gate) closeRelaySessions(relayID string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -102,8 +102,8 @@ func (s *session) run() error {
 		current := s.gate.status.Load()
 		isAdmitted := current.admitsEpoch(s.route.Epoch)
 		switch {
-		case s.isClosing.Load() && s.heldSince.IsZero() && s.input.Buffered() == 0 && s.tryPark():
-			err = s.failIdleSession(errors.New("the proxy is shutting down"))
+		case s.isClosing.Load() && s.tryPark():
+			err = s.returnToProxy(current)
 		case !isAdmitted && s.tryPark():
 			err = s.serveParked(current)
 		case !s.isActive:
@@ -158,7 +158,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
 	current := s.gate.status.Load()
 	for consumedCount < len(input) && err == nil {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest())
-		if isHeld {
+		if isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest(); isHeld {
 			break
 		}
 		var size int

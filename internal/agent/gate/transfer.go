@@ -69,12 +69,7 @@ func (s *session) serveParked(current *status) error {
 	}
 	// Capturing a Redis session needs no server, so it is possible after an unplanned change too.
 	if errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.gate.config.Kind == domain.KindRedis) {
-		_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
-		s.encodedState, s.stateErr = s.protocol.Capture(s.server)
-		if _, isImmovable := errors.AsType[*gatewire.ImmovableError](s.stateErr); s.stateErr != nil && !isImmovable {
-			return s.failIdleSession(fmt.Errorf("capture session state: %w", s.stateErr))
-		}
-		return nil
+		return s.captureState()
 	}
 	if current.mode != modeHolding {
 		return s.redirect(current.getRoute(s.route))
@@ -96,6 +91,30 @@ func (s *session) serveParked(current *status) error {
 	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
 		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
 	}
+}
+
+func (s *session) captureState() error {
+	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
+	s.encodedState, s.stateErr = s.protocol.Capture(s.server)
+	if _, isImmovable := errors.AsType[*gatewire.ImmovableError](s.stateErr); s.stateErr != nil && !isImmovable {
+		return s.failIdleSession(fmt.Errorf("capture session state: %w", s.stateErr))
+	}
+	return nil
+}
+
+// returnToProxy redirects a parked session of a stopping proxy, which passes it to its successor.
+func (s *session) returnToProxy(current *status) error {
+	err := s.detachIfOrdered(current)
+	if err == nil && errors.Is(s.stateErr, errNotCaptured) {
+		err = s.captureState()
+	}
+	if err != nil {
+		return err
+	}
+	if s.stateErr != nil {
+		return s.failIdleSession(fmt.Errorf("the proxy is shutting down and the connection cannot be passed on: %w", s.stateErr))
+	}
+	return s.redirect(s.route)
 }
 
 // restoreEarly restores a held PostgreSQL session on the standby that is being promoted, which takes

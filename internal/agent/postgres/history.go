@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
 )
 
 // placeholderHistory is the history file of an epoch in which no ancestor was promoted.
@@ -116,7 +117,7 @@ func reserveTimeline(walDirectory string, timeline domain.Timeline) error {
 		return fmt.Errorf("the replica is on timeline %d, expected one below epoch %d", current, timeline)
 	}
 	for unused := current + 1; unused < timeline; unused++ {
-		if err := writeFileDurably(getHistoryPath(walDirectory, unused), placeholderHistory); err != nil {
+		if err := durable.WriteFile(getHistoryPath(walDirectory, unused), []byte(placeholderHistory)); err != nil {
 			return err
 		}
 	}

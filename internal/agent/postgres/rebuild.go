@@ -14,6 +14,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/link"
 )
 
@@ -45,12 +46,12 @@ func (e *Engine) beginRebuild(upstream engine.Upstream) error {
 	if err := os.MkdirAll(e.dataDirectory, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(os.Chmod(e.dataDirectory, 0o700), writeFileDurably(e.getRebuildFlagPath(), ""))
+	return errors.Join(os.Chmod(e.dataDirectory, 0o700), durable.WriteFile(e.getRebuildFlagPath(), nil))
 }
 
 func (e *Engine) finishRebuild() error {
 	e.isRewound.Store(false)
-	return errors.Join(removeIfPresent(e.getRebuildFlagPath()), syncDirectory(filepath.Dir(e.getRebuildFlagPath())))
+	return errors.Join(removeIfPresent(e.getRebuildFlagPath()), durable.SyncDirectory(filepath.Dir(e.getRebuildFlagPath())))
 }
 
 // copyFromUpstream replaces the data directory with a base backup of the upstream.

@@ -18,12 +18,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
 )
 
 const (
@@ -196,7 +196,7 @@ func (e *Engine) writeStandbySignal() error {
 	if isPresent(e.getStandbySignalPath()) {
 		return nil
 	}
-	return writeFileDurably(e.getStandbySignalPath(), "")
+	return durable.WriteFile(e.getStandbySignalPath(), nil)
 }
 
 // measureLog returns the end of the log on disk, and notices a disk that was replaced while the
@@ -263,22 +263,6 @@ func (e *Engine) Close() {
 	if e.streamListener != nil {
 		_ = e.streamListener.Close()
 	}
-}
-
-func writeFileDurably(path, content string) error {
-	directory := filepath.Dir(path)
-	if err := renameio.WriteFile(path, []byte(content), 0o600, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func removeIfPresent(path string) error {

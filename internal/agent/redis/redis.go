@@ -144,7 +144,8 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	if err := e.ensureReplica(ctx); err != nil {
 		return domain.Position{}, err
 	}
-	return domain.Position{}, e.Ping(ctx)
+	_, err := e.ReadProgress(ctx)
+	return domain.Position{}, err
 }
 
 // Promote implements engine.Engine.

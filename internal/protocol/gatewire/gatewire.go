@@ -40,7 +40,7 @@ const (
 	PurposeRoute Purpose = "route"
 	// PurposeCancel cancels the running query of the PostgreSQL session with Hello.CancelKey.
 	PurposeCancel Purpose = "cancel"
-	// PurposeShutdown closes each session of Hello.RelayID at its next transaction boundary.
+	// PurposeShutdown redirects each session of Hello.RelayID at its next transaction boundary.
 	PurposeShutdown Purpose = "shutdown"
 )
 

@@ -10,10 +10,8 @@ import (
 	"net"
 	"time"
 
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/proxy/relay"
-	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 const (
@@ -23,8 +21,8 @@ const (
 )
 
 // Serve accepts the PostgreSQL clients of one resource. It stops as relay.Serve does.
-func Serve(ctx context.Context, listener net.Listener, resourceName string, table *routing.Table, secret link.Secret) {
-	relay.Serve(ctx, listener, resourceName, table, secret, pgwire.EncodeRetryableError, serveClient)
+func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
+	relay.Serve(ctx, listener, config, pgwire.EncodeRetryableError, serveClient)
 }
 
 func serveClient(sessions *relay.Relay, client net.Conn) {

@@ -26,38 +26,57 @@ const (
 	cancelTimeout = 5 * time.Second
 )
 
+// Config describes the resource that a Relay serves.
+type Config struct {
+	Resource string
+	Table    *routing.Table
+	Secret   link.Secret
+	// Handover, if set, receives the sessions of a predecessor. A successor takes its address over.
+	Handover *net.UnixListener
+}
+
 // Relay serves the sessions of one resource.
 type Relay struct {
+	Config
 	ctx context.Context
 	// shutdown ends when the listener is closed.
 	shutdown    context.Context
 	id          string
-	resource    string
-	table       *routing.Table
-	secret      link.Secret
 	encodeError func(message string) []byte
 	// isQuerying has a flag for each agent, which is set while a route query to it is running.
 	isQuerying map[string]*atomic.Bool
 	background sync.WaitGroup
 }
 
-// Serve calls handle for each client connection. Closing listener ends each session at its next
-// transaction boundary, and the end of ctx ends it at once. Serve returns when all have ended.
+// Serve calls handle for each client connection. Closing listener passes each session to the
+// successor at its next transaction boundary, or ends it if there is none; the end of ctx ends it at
+// once. Serve returns when all have ended.
 // encodeError encodes a retryable error in the client's protocol.
-func Serve(ctx context.Context, listener net.Listener, resource string, table *routing.Table, secret link.Secret,
+func Serve(ctx context.Context, listener net.Listener, config Config,
 	encodeError func(message string) []byte, handle func(relay *Relay, client net.Conn),
 ) {
 	ctx, cancel := context.WithCancel(ctx)
 	shutdown, beginShutdown := context.WithCancel(ctx)
 	relay := &Relay{
-		ctx: ctx, shutdown: shutdown, id: rand.Text(), resource: resource, table: table, secret: secret,
+		ctx: ctx, shutdown: shutdown, id: rand.Text(), Config: config,
 		encodeError: encodeError, isQuerying: map[string]*atomic.Bool{},
 	}
-	for _, agent := range table.ListAgents(resource) {
+	for _, agent := range config.Table.ListAgents(config.Resource) {
 		relay.isQuerying[agent] = &atomic.Bool{}
 	}
+	var inherited sync.WaitGroup
+	onClosed := beginShutdown
+	if predecessors := config.Handover; predecessors != nil {
+		inherited.Go(func() { link.ServeConnections(ctx, predecessors, relay.receiveSessions) })
+		// The socket closes first, so that this relay cannot be its own successor.
+		onClosed = func() {
+			_ = predecessors.Close()
+			beginShutdown()
+		}
+	}
 	relay.background.Go(relay.announceShutdown)
-	link.ServeConnections(ctx, observedListener{listener, beginShutdown}, func(_ context.Context, client net.Conn) { handle(relay, client) })
+	link.ServeConnections(ctx, observedListener{listener, onClosed}, func(_ context.Context, client net.Conn) { handle(relay, client) })
+	inherited.Wait()
 	cancel()
 	relay.background.Wait()
 }
@@ -76,11 +95,11 @@ func (l observedListener) Accept() (net.Conn, error) {
 	return connection, err
 }
 
-// announceShutdown asks the primary's gate, which knows the transaction boundaries, to close this
+// announceShutdown asks the primary's gate, which knows the transaction boundaries, to return this
 // relay's sessions. It repeats the request, since sessions may still be on their way to the gate.
 func (r *Relay) announceShutdown() {
 	for <-r.shutdown.Done(); r.ctx.Err() == nil; time.Sleep(retryInterval) {
-		route, _ := r.table.GetRoute(r.resource)
+		route, _ := r.Table.GetRoute(r.Resource)
 		r.callGate(gatewire.Hello{Purpose: gatewire.PurposeShutdown, Route: route, RelayID: r.id}, queryTimeout, awaitClose)
 	}
 }
@@ -90,7 +109,7 @@ func awaitClose(gate io.Reader) { _, _ = io.Copy(io.Discard, gate) }
 // CancelQuery asks the primary's gate to cancel the query of the PostgreSQL session with key, and
 // returns once the server has received the request. Cancellation is best effort.
 func (r *Relay) CancelQuery(key []byte) {
-	route, _ := r.table.GetRoute(r.resource)
+	route, _ := r.Table.GetRoute(r.Resource)
 	r.callGate(gatewire.Hello{Purpose: gatewire.PurposeCancel, Route: route, CancelKey: key}, cancelTimeout, awaitClose)
 }
 
@@ -115,7 +134,7 @@ func (r *Relay) observeRoute(gate io.Reader) {
 		return
 	}
 	if redirect, err := gatewire.ReadRedirect(gate, frame); err == nil {
-		r.table.ObserveRoute(r.resource, redirect.Route)
+		r.Table.ObserveRoute(r.Resource, redirect.Route)
 	}
 }
 
@@ -123,12 +142,12 @@ func (r *Relay) observeRoute(gate io.Reader) {
 func (r *Relay) callGate(hello gatewire.Hello, timeout time.Duration, readAnswer func(gate io.Reader)) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	gate, err := link.Dial(ctx, r.table.GetGateAddresses(hello.Route.Agent))
+	gate, err := link.Dial(ctx, r.Table.GetGateAddresses(hello.Route.Agent))
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
-	if hello.Resource = r.resource; gatewire.WriteHello(gate, r.secret, hello, nil) == nil {
+	if hello.Resource = r.Resource; gatewire.WriteHello(gate, r.Secret, hello, nil) == nil {
 		readAnswer(gate)
 	}
 }

@@ -43,26 +43,51 @@ type session struct {
 // RunSession relays client until either side closes. startup is a packet that the caller has
 // already read from client, if any, and that is safe to send twice.
 func (r *Relay) RunSession(client net.Conn, startup []byte) {
-	s := &session{Relay: r, client: client, readBuffer: make([]byte, bufferSize), heldSince: time.Now(), startupSize: len(startup)}
-	s.unsent.append(startup)
+	r.resumeSession(client, movedSession{Unsent: startup, StartupSize: len(startup)})
+}
+
+func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
+	s := &session{
+		Relay: r, client: client, readBuffer: make([]byte, bufferSize),
+		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize,
+	}
+	s.unsent.append(moved.Unsent)
 	for {
-		// An idle session keeps no connection to a gate after a redirect.
-		if s.unsent.Len() == 0 && !s.awaitRequest() {
+		var err error
+		switch {
+		case r.shutdown.Err() != nil:
+			if err := s.sendToSuccessor(); err != nil {
+				slog.Info("closing a session that no successor has taken", "resource", r.Resource, "error", err)
+				_, _ = client.Write(r.encodeError("the proxy is shutting down"))
+			}
 			return
+		case s.unsent.Len() > 0:
+			err = s.attemptRoute()
+		default:
+			// An idle session keeps no connection to a gate after a redirect.
+			err = s.awaitRequest()
 		}
-		if err := s.attemptRoute(); err != nil {
-			slog.Debug("session ended", "resource", r.resource, "reason", err)
+		if err != nil {
+			slog.Debug("session ended", "resource", r.Resource, "reason", err)
 			return
 		}
 	}
 }
 
-// awaitRequest reports false if the client closes the connection or the proxy stops first.
-func (s *session) awaitRequest() bool {
-	stopWatching := context.AfterFunc(s.shutdown, func() { _ = s.client.Close() })
+// awaitRequest returns nil once the client has sent something or the proxy is stopping.
+func (s *session) awaitRequest() error {
+	interrupted := make(chan struct{})
+	stopWatching := context.AfterFunc(s.shutdown, func() {
+		_ = s.client.SetReadDeadline(gatewire.ExpiredDeadline)
+		close(interrupted)
+	})
 	_, err := s.readClient()
 	s.heldSince = time.Now()
-	return stopWatching() && err == nil
+	if stopWatching() {
+		return err
+	}
+	<-interrupted
+	return s.client.SetReadDeadline(time.Time{})
 }
 
 func (s *session) readClient() ([]byte, error) {
@@ -73,7 +98,7 @@ func (s *session) readClient() ([]byte, error) {
 
 // attemptRoute runs the session at the current route. It returns nil if the session can continue.
 func (s *session) attemptRoute() error {
-	route, changed := s.table.GetRoute(s.resource)
+	route, changed := s.Table.GetRoute(s.Resource)
 	failure := errors.New("no primary is known")
 	if route.Agent != "" {
 		failure = s.runAtGate(route, changed)
@@ -98,7 +123,7 @@ func (s *session) attemptRoute() error {
 	if time.Since(s.heldSince) < gatewire.HoldTimeout {
 		return nil
 	}
-	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.resource, gatewire.HoldTimeout, failure)
+	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.Resource, gatewire.HoldTimeout, failure)
 	_, _ = s.client.Write(s.encodeError(err.Error()))
 	return err
 }
@@ -114,7 +139,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
 
 	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
-	gate, err := link.Dial(dialCtx, s.table.GetGateAddresses(route.Agent))
+	gate, err := link.Dial(dialCtx, s.Table.GetGateAddresses(route.Agent))
 	cancelDial()
 	if err != nil {
 		return err
@@ -122,7 +147,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	hello := gatewire.Hello{
-		Purpose: gatewire.PurposeSession, Resource: s.resource, RelayID: s.id, Route: route,
+		Purpose: gatewire.PurposeSession, Resource: s.Resource, RelayID: s.id, Route: route,
 		Transfer: gatewire.Transfer{State: s.state, HeldFor: time.Since(s.heldSince)},
 	}
 	var consumedCount atomic.Uint64
@@ -149,7 +174,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	case !s.unsent.discardUpTo(consumedCount.Load()):
 		return fmt.Errorf("%w: more than %d bytes were held", errOutcomeUnknown, maxReplaySize)
 	}
-	s.table.ObserveRoute(s.resource, redirect.Route)
+	s.Table.ObserveRoute(s.Resource, redirect.Route)
 	s.state, s.heldSince = redirect.State, time.Now().Add(-redirect.HeldFor)
 	if consumedCount.Load() > 0 {
 		s.startupSize = 0
@@ -183,14 +208,14 @@ func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan
 		case <-time.After(supersededTimeout / stepCount):
 		}
 	}
-	slog.Info("abandoning a gate that is no longer the primary", "resource", s.resource)
+	slog.Info("abandoning a gate that is no longer the primary", "resource", s.Resource)
 	abandon()
 }
 
 // uploadRequests returns an error only if the client's connection has failed. After a failed write,
 // a redirect may still be waiting to be read.
 func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
-	for writeErr := gatewire.WriteHello(gate, s.secret, hello, s.unsent.Bytes()); writeErr == nil; {
+	for writeErr := gatewire.WriteHello(gate, s.Secret, hello, s.unsent.Bytes()); writeErr == nil; {
 		requests, err := s.readClient()
 		switch {
 		case errors.Is(err, io.EOF):

@@ -1,0 +1,29 @@
+// Package durable changes files so that the change survives a power loss.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// WriteFile replaces the file at path, with mode 0600. After a crash the file has either its
+// previous content or content.
+func WriteFile(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the creation, renaming and removal of the files in path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
