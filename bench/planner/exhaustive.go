@@ -16,9 +16,20 @@ var smallShape = shape{serviceCount: 9, databaseCount: 3, teamSize: 3, crossTeam
 // cost is the mean and the worst route of a state, or their maxima over states, in milliseconds.
 type cost struct{ mean, route float64 }
 
-// priceSubsets returns the cost of the state in which the nodes of each bit set have moved.
-func priceSubsets(graph *callgraph.Graph, model *planner.Model) ([]cost, error) {
-	costs := make([]cost, 1<<len(graph.Nodes))
+// priceSubsets returns the cost of the state in which the nodes of each bit set have moved. In
+// constrained, a state costs infinity if it breaks a rule that plan keeps: if it separates a tight
+// dependency, or exceeds a budget where plan exceeds none.
+func priceSubsets(graph *callgraph.Graph, model *planner.Model, plan *planner.Plan) (costs, constrained []cost, err error) {
+	var singletons domain.Plan
+	for _, node := range graph.Nodes {
+		singletons.Batches = append(singletons.Batches, domain.Batch{Name: node.Name, Members: []string{node.Name}})
+	}
+	allCut, err := model.PredictPlan(singletons)
+	if err != nil {
+		return nil, nil, err
+	}
+	uncut := slices.DeleteFunc(allCut.CutDependencies, func(d planner.Dependency) bool { return slices.Contains(plan.CutDependencies, d) })
+	costs, constrained = make([]cost, 1<<len(graph.Nodes)), make([]cost, 1<<len(graph.Nodes))
 	for subset := range costs {
 		moved := domain.Batch{Name: "moved"}
 		for index, node := range graph.Nodes {
@@ -28,11 +39,17 @@ func priceSubsets(graph *callgraph.Graph, model *planner.Model) ([]cost, error) 
 		}
 		state, err := model.PredictState(domain.Plan{Batches: []domain.Batch{moved}}, map[string]domain.Weight{"moved": 100})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		costs[subset] = cost{state.MeanMilliseconds, state.WorstRouteMilliseconds}
+		isCut := func(d planner.Dependency) bool {
+			return slices.Contains(moved.Members, d.From) != slices.Contains(moved.Members, d.To)
+		}
+		if constrained[subset] = costs[subset]; slices.ContainsFunc(uncut, isCut) || len(plan.Violations) == 0 && slices.ContainsFunc(state.Routes, planner.RouteCost.ExceedsBudget) {
+			constrained[subset] = cost{math.Inf(1), math.Inf(1)}
+		}
 	}
-	return costs, nil
+	return costs, constrained, nil
 }
 
 // findParetoFront returns the worst costs of every ordered partition that no other one beats in both.
@@ -55,12 +72,24 @@ func findParetoFront(costs []cost, sizeLimit int) []cost {
 	return fronts[len(costs)-1]
 }
 
-func divideCosts(actual, best float64) float64 { return (actual + 1e-3) / (best + 1e-3) }
+// measureGaps returns the ratios of actual to the best of front in both costs at once, in the mean
+// alone and in the worst route alone.
+func measureGaps(actual cost, front []cost) []float64 {
+	gaps := make([]float64, 3)
+	for _, best := range front {
+		mean, route := (actual.mean+1e-3)/(best.mean+1e-3), (actual.route+1e-3)/(best.route+1e-3)
+		gaps[0], gaps[1], gaps[2] = max(gaps[0], math.Sqrt(mean*route)), max(gaps[1], mean), max(gaps[2], route)
+	}
+	return gaps
+}
 
 // compareWithExhaustiveSearch plans estateCount small estates, and prints how far each plan is from
 // the best of all ordered partitions, between steps.
 func compareWithExhaustiveSearch(estateCount int, firstSeed uint64) error {
-	names := []string{"nearest optimal plan, worse of both", "mean x worst route", "mean alone", "worst route alone"}
+	var names []string
+	for _, scope := range []string{"same constraints", "any plan"} {
+		names = append(names, scope+": geometric mean of both costs", scope+": mean alone", scope+": worst route alone")
+	}
 	ratios := make([][]float64, len(names))
 	for seed := firstSeed; seed < firstSeed+uint64(estateCount); seed++ {
 		graph, model, err := sampleModel(generateEstate(smallShape, seed), 10_000, seed)
@@ -76,19 +105,11 @@ func compareWithExhaustiveSearch(estateCount int, firstSeed uint64) error {
 		for index := 0; index < len(plan.States); index += 3 {
 			actual = cost{max(actual.mean, plan.States[index].MeanMilliseconds), max(actual.route, plan.States[index].WorstRouteMilliseconds)}
 		}
-		costs, err := priceSubsets(graph, model)
+		costs, constrained, err := priceSubsets(graph, model, plan)
 		if err != nil {
 			return err
 		}
-		worst := make([]float64, len(names))
-		for _, best := range findParetoFront(costs, sizeLimit) {
-			mean, route := divideCosts(actual.mean, best.mean), divideCosts(actual.route, best.route)
-			if min(mean, route) >= 1 {
-				worst[0] = max(worst[0], mean, route)
-			}
-			worst[1], worst[2], worst[3] = max(worst[1], math.Sqrt(mean*route)), max(worst[2], mean), max(worst[3], route)
-		}
-		for index, ratio := range worst {
+		for index, ratio := range append(measureGaps(actual, findParetoFront(constrained, sizeLimit)), measureGaps(actual, findParetoFront(costs, sizeLimit))...) {
 			ratios[index] = append(ratios[index], ratio)
 		}
 	}

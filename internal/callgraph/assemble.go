@@ -63,7 +63,7 @@ func (b *Builder) removeDuplicates(spans []record) []record {
 	kept := spans[:1]
 	for _, current := range spans[1:] {
 		last := &kept[len(kept)-1]
-		isRepeat := current.Kind == last.Kind && current.Start == last.Start
+		isRepeat := current.Kind == last.Kind && last.Start-current.Start <= roundingTolerance
 		isFragment := current.Start == 0 && (current.Kind == last.Kind || current.Kind == spanUnspecified)
 		if current.ID == last.ID && current.Service == last.Service && (isRepeat || isFragment) {
 			b.anomalies["duplicate spans (counted once)"]++
@@ -247,12 +247,11 @@ func (a *assembler) addRemoteCall(caller *draftCall, parent, child int, isDetach
 // findPseudoService returns the store for which the service name of span index stands, or 0. Some
 // callers report a store's spans as client spans of such a service, with no address.
 func (a *assembler) findPseudoService(index int) int32 {
-	peer := a.endpoints.values[a.spans[index].Peer]
-	if a.firstChild[index] >= 0 || peer.host != "" || peer.name != "" || peer.kind == "" || peer.kind == KindQueue {
+	peer, service := a.endpoints.values[a.spans[index].Peer], a.endpoints.values[a.spans[index].Service].name
+	if a.firstChild[index] >= 0 || peer.host != "" || cmp.Or(peer.name, service) != service || peer.kind == "" || peer.kind == KindQueue {
 		return 0
 	}
-	peer.name = a.endpoints.values[a.spans[index].Service].name
-	if peer.kind == KindService {
+	if peer.name = service; peer.kind == KindService {
 		peer.system, _, _ = strings.Cut(strings.ToLower(peer.name), "-")
 		if peer.kind = knownStores[peer.system].kind; peer.kind == "" {
 			return 0

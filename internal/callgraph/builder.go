@@ -138,7 +138,12 @@ func (b *Builder) addSpan(s *span) {
 	} else {
 		b.firstStart, b.lastEnd = min(cmp.Or(b.firstStart, s.start), s.start), max(b.lastEnd, s.start, s.end)
 	}
-	s.kind = cmp.Or(s.kind, parseSpanKind(s.values[attributeKind]))
+	if s.kind == spanUnspecified {
+		var isValid bool
+		if s.kind, isValid = parseSpanKind(s.values[attributeKind]); !isValid {
+			b.anomalies["spans of an unknown kind (treated as internal)"]++
+		}
+	}
 	peer := s.getPeer()
 	added := record{
 		TraceID: s.traceID, ID: s.id, ParentID: s.parentID, Start: max(0, s.start), End: max(0, s.start, s.end),

@@ -1,6 +1,6 @@
 // Package callgraph turns distributed traces into a call graph and a sample of call trees for each
-// route. ReadSpans decodes OTLP, Jaeger and Zipkin input as a stream, and a Builder assembles the
-// spans in bounded memory. The package opens no file and no socket.
+// route. A Builder decodes OTLP, Jaeger and Zipkin input as a stream, and assembles the spans in
+// bounded memory. The package opens no file and no socket.
 package callgraph
 
 // NodeKind classifies a node.

@@ -29,8 +29,9 @@ type jsonReader struct {
 	// byteCount is the number of bytes read since the last span or document.
 	byteCount int
 	// readError is the error, io.EOF included, that ended source.
-	readError  error
-	recognized bool
+	readError error
+	// isRecognized is true once the current document has shown a key of a trace format.
+	isRecognized bool
 }
 
 func (r *jsonReader) Read(buffer []byte) (int, error) {
@@ -38,7 +39,7 @@ func (r *jsonReader) Read(buffer []byte) (int, error) {
 	if r.byteCount += count; r.byteCount > maxSpanSize {
 		count, err = 0, fmt.Errorf("more than %d bytes of JSON without a span", maxSpanSize)
 	}
-	if count == 0 {
+	if count == 0 && r.Error == nil {
 		r.readError = err
 	}
 	return count, err
@@ -47,12 +48,16 @@ func (r *jsonReader) Read(buffer []byte) (int, error) {
 func (b *Builder) readJSON(source io.Reader) error {
 	r := &jsonReader{builder: b, source: source}
 	r.Iterator = jsoniter.Parse(jsoniter.ConfigDefault, r, readBufferSize)
-	for documentNumber := 1; b.err == nil; documentNumber++ {
+	var unknownCount int64
+	for documentNumber := int64(1); b.err == nil; documentNumber++ {
 		next := r.WhatIsNext()
 		switch {
-		case errors.Is(r.readError, io.EOF) && documentNumber > 1 && !r.recognized:
+		case errors.Is(r.readError, io.EOF) && unknownCount > 0 && unknownCount == documentNumber-1:
 			return ErrUnknownFormat
 		case errors.Is(r.readError, io.EOF):
+			if unknownCount > 0 {
+				b.anomalies["JSON documents of an unknown format (skipped)"] += unknownCount
+			}
 			return nil
 		case r.readError != nil:
 			return r.readError
@@ -61,13 +66,15 @@ func (b *Builder) readJSON(source io.Reader) error {
 		case next != jsoniter.ObjectValue && next != jsoniter.ArrayValue:
 			return fmt.Errorf("JSON document %d does not start with { or [", documentNumber)
 		}
-		r.byteCount = 0
+		r.byteCount, r.isRecognized = 0, false
 		r.readContainer()
 		switch {
 		case errors.Is(r.readError, io.EOF):
 			return fmt.Errorf("JSON document %d: %w", documentNumber, errTruncated)
 		case r.Error != nil:
-			return fmt.Errorf("JSON document %d: %w", documentNumber, cmp.Or(r.readError, r.Error))
+			return cmp.Or(r.readError, fmt.Errorf("JSON document %d is invalid: %s", documentNumber, strings.Join(strings.Fields(r.Error.Error()), " ")))
+		case !r.isRecognized:
+			unknownCount++
 		}
 	}
 	return nil
@@ -192,7 +199,7 @@ func (r *jsonReader) readSpanField(s *spanFields, key string) bool {
 	case "name", "operationName":
 		s.name = r.readScalar()
 	case "kind":
-		s.kind = parseSpanKind(r.readScalar())
+		s.setAttribute(spanKindKey, r.readScalar())
 	case "traceState", "trace_state":
 		s.traceState = r.readScalar()
 	case "startTimeUnixNano", "start_time_unix_nano":
@@ -248,7 +255,7 @@ func (r *jsonReader) addSpan(s *spanFields) {
 	if s.end == 0 && s.start != 0 {
 		s.end = s.start + s.duration
 	}
-	r.recognized, r.byteCount = true, 0
+	r.isRecognized, r.byteCount = true, 0
 	r.builder.addSpan(&s.span)
 }
 
@@ -260,7 +267,7 @@ type spanGroup struct {
 }
 
 func (r *jsonReader) readGroupSpans(group *spanGroup) {
-	r.recognized = true
+	r.isRecognized = true
 	var s spanFields
 	r.readElements(func() {
 		s = spanFields{}
@@ -279,7 +286,12 @@ func (r *jsonReader) readGroupSpans(group *spanGroup) {
 func (r *jsonReader) readContainer() {
 	switch r.WhatIsNext() {
 	case jsoniter.ArrayValue:
-		r.readElements(r.readContainer)
+		isEmpty := true
+		r.readElements(func() {
+			isEmpty = false
+			r.readContainer()
+		})
+		r.isRecognized = r.isRecognized || isEmpty
 		return
 	case jsoniter.ObjectValue:
 	default:
@@ -288,14 +300,14 @@ func (r *jsonReader) readContainer() {
 	}
 	group := spanGroup{services: map[string]string{}}
 	var zipkin spanFields
-	var hasZipkinID, hasOtherID bool
+	var hasZipkinID, hasZipkinTraceID bool
 	r.readFields(func(key string) bool {
 		switch key {
 		case "resourceSpans", "resource_spans", "batches", "data", "result", "trace", "traces":
-			r.recognized = r.recognized || key != "result"
+			r.isRecognized = r.isRecognized || key != "result"
 			r.readContainer()
 		case "resourceLogs", "resource_logs", "resourceMetrics", "resource_metrics":
-			r.recognized = true
+			r.isRecognized = true
 			r.builder.anomalies["documents of logs or metrics (skipped)"]++
 			return false
 		case "resource":
@@ -317,7 +329,7 @@ func (r *jsonReader) readContainer() {
 		case "spans":
 			r.readGroupSpans(&group)
 		case "traceId", "id", "parentId", "name", "kind", "timestamp", "duration", "tags", "localEndpoint", "remoteEndpoint", "binaryAnnotations":
-			hasZipkinID, hasOtherID = hasZipkinID || key == "id", hasOtherID || key == "traceId"
+			hasZipkinID, hasZipkinTraceID = hasZipkinID || key == "id", hasZipkinTraceID || key == "traceId"
 			return r.readSpanField(&zipkin, key)
 		default:
 			return false
@@ -331,7 +343,7 @@ func (r *jsonReader) readContainer() {
 		group.deferred[index].service = group.services[group.deferred[index].processID]
 		r.addSpan(&group.deferred[index])
 	}
-	if hasZipkinID && hasOtherID {
+	if hasZipkinID && hasZipkinTraceID {
 		r.addSpan(&zipkin)
 	}
 }

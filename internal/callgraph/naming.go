@@ -40,8 +40,8 @@ func (e endpoint) getShortName() string {
 	return e.getQualifiedName()
 }
 
-// completeStores returns the endpoints in use. A store whose spans lack the address or the namespace
-// is replaced by the store that has both, if only one fits.
+// completeStores returns the endpoints in use. A store that some spans describe only in part is
+// replaced by its fullest description, if only one fits.
 func (b *Builder) completeStores() map[int32]endpoint {
 	used := map[int32]endpoint{}
 	for index := range b.services {
@@ -56,19 +56,30 @@ func (b *Builder) completeStores() map[int32]endpoint {
 			value.name = ""
 			used[index] = value
 		}
-		if value.namespace != "" && cmp.Or(value.host, value.name) != "" {
-			withoutNamespace := value
-			withoutNamespace.namespace = ""
-			addToSet(completions, withoutNamespace, value)
-			addToSet(completions, endpoint{kind: value.kind, system: value.system, namespace: value.namespace}, value)
+		for _, partial := range value.listPartialForms() {
+			addToSet(completions, partial, value)
 		}
 	}
 	for index, value := range used {
-		if len(completions[value]) == 1 {
-			used[index] = slices.Collect(maps.Keys(completions[value]))[0]
+		complete := slices.DeleteFunc(slices.Collect(maps.Keys(completions[value])), func(other endpoint) bool { return completions[other] != nil })
+		if len(complete) == 1 {
+			used[index] = complete[0]
 		}
 	}
 	return used
+}
+
+// listPartialForms returns the endpoints of the spans that omit some of a store's system, location
+// and namespace, but still identify it.
+func (e endpoint) listPartialForms() (forms []endpoint) {
+	for _, system := range []string{e.system, ""} {
+		for _, form := range []endpoint{e, {kind: e.kind, name: e.name, host: e.host, port: e.port}, {kind: e.kind, namespace: e.namespace}} {
+			if form.system = system; e.kind != KindService && form != e && cmp.Or(form.name, form.host, form.namespace) != "" {
+				forms = append(forms, form)
+			}
+		}
+	}
+	return forms
 }
 
 func addToSet[K, V comparable](sets map[K]map[V]bool, key K, value V) {

@@ -27,13 +27,20 @@ const (
 	spanConsumer
 )
 
+const spanKindKey = "span.kind"
+
 var spanKindNames = []string{"UNSPECIFIED", "INTERNAL", "SERVER", "CLIENT", "PRODUCER", "CONSUMER"}
 
-func parseSpanKind(text string) spanKind {
-	if len(text) == 1 && text[0] >= '0' && text[0] <= '5' {
-		return spanKind(text[0] - '0')
+// parseSpanKind accepts a name in any case, or a number.
+func parseSpanKind(text string) (kind spanKind, isValid bool) {
+	name := strings.TrimPrefix(strings.ToUpper(strings.TrimSpace(text)), "SPAN_KIND_")
+	index := slices.Index(spanKindNames, cmp.Or(name, spanKindNames[0]))
+	if index < 0 {
+		if number, err := strconv.ParseFloat(name, 64); err == nil && number >= 0 && number < float64(len(spanKindNames)) {
+			index = int(number)
+		}
 	}
-	return spanKind(max(0, slices.Index(spanKindNames, strings.TrimPrefix(strings.ToUpper(text), "SPAN_KIND_"))))
+	return spanKind(max(0, index)), index >= 0
 }
 
 // attribute is one fact that the import takes from span attributes.
@@ -83,7 +90,7 @@ var attributeKeys = [attributeCount][]string{
 	attributeRPCMethod:        {"rpc.method"},
 	attributeRequestSize:      {"http.request.body.size", "http.request_content_length", "messaging.message.body.size"},
 	attributeResponseSize:     {"http.response.body.size", "http.response_content_length"},
-	attributeKind:             {"span.kind"},
+	attributeKind:             {spanKindKey},
 	attributeSamplerType:      {"sampler.type"},
 	attributeSamplerParameter: {"sampler.param"},
 }
@@ -186,6 +193,10 @@ func (s *span) getPeer() endpoint {
 			return endpoint{kind: KindService, name: peerService}
 		}
 		return endpoint{kind: KindService, host: host}
+	}
+	// OpenTracing's db.type for every relational database says nothing about the system.
+	if system == "sql" {
+		system = ""
 	}
 	if port == knownStores[system].port {
 		port = ""

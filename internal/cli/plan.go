@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/planner"
 )
 
@@ -42,7 +45,7 @@ func (f *modelFlags) loadModel(ctx context.Context, output *printer, paths []str
 func newPlanCommand(output *printer) *cobra.Command {
 	var flags modelFlags
 	var options planner.Options
-	var outputPath string
+	var outputPath, previousPath, lastKeptBatch string
 	command := &cobra.Command{
 		Use:   "plan FILE... --output plan.json",
 		Short: "Choose the batches and their order from trace files or directories",
@@ -51,6 +54,10 @@ func newPlanCommand(output *printer) *cobra.Command {
 	command.RunE = output.bindAction(func(ctx context.Context, paths []string) (report, error) {
 		if command.Flags().Changed("max-batch-size") && options.MaxBatchSize < 1 {
 			return nil, withExitCode(exitUsage, fmt.Errorf("--max-batch-size is %d, expected 1 or more", options.MaxBatchSize))
+		}
+		var err error
+		if options.Kept, err = readKeptBatches(previousPath, lastKeptBatch); err != nil {
+			return nil, err
 		}
 		model, err := flags.loadModel(ctx, output, paths)
 		if err != nil {
@@ -64,8 +71,8 @@ func newPlanCommand(output *printer) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if err := renameio.WriteFile(outputPath, append(content, '\n'), 0o644); err != nil {
-			return nil, fmt.Errorf("writing %s: %w", outputPath, err)
+		if err := writeOutputFile(outputPath, append(content, '\n')); err != nil {
+			return nil, err
 		}
 		return planReport{plan}, nil
 	})
@@ -73,8 +80,53 @@ func newPlanCommand(output *printer) *cobra.Command {
 	command.Flags().IntVar(&options.MaxBatchSize, "max-batch-size", 0, "most members in a batch (default: a size that splits no tight group)")
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the search")
 	command.Flags().StringVar(&outputPath, "output", "", "plan file to write")
+	command.Flags().StringVar(&previousPath, "previous", "", "plan whose first batches have moved")
+	command.Flags().StringVar(&lastKeptBatch, "keep-through", "", "last batch of the previous plan that the new plan keeps")
+	command.MarkFlagsRequiredTogether("previous", "keep-through")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
+	command.AddCommand(newPlanEvaluateCommand(output), newPlanWhyCommand(output), newPlanDiffCommand(output), newPlanDrawCommand(output))
 	return command
+}
+
+// writeOutputFile replaces a regular file atomically. It writes to a device or a pipe in place.
+func writeOutputFile(path string, content []byte) error {
+	if info, statError := os.Stat(path); statError == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, content, 0o644)
+	}
+	if err := renameio.WriteFile(path, content, 0o644); err != nil {
+		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	return nil
+}
+
+// readReviewedPlan reads a plan file with its explanations.
+func readReviewedPlan(path string) (*planner.Plan, error) {
+	plan, err := readPlanFile[planner.Plan](path)
+	switch {
+	case err != nil:
+		return nil, err
+	case plan.FormatVersion > domain.PlanFormatVersion:
+		return nil, fmt.Errorf("%s: format_version is %d, but this build reads version %d", path, plan.FormatVersion, domain.PlanFormatVersion)
+	case len(plan.Batches) == 0:
+		return nil, fmt.Errorf("%s: the file has no batches, expected a plan", path)
+	}
+	return plan, nil
+}
+
+// readKeptBatches returns the plan at path up to lastBatch, or an empty plan if path is empty.
+func readKeptBatches(path, lastBatch string) (domain.Plan, error) {
+	if path == "" {
+		return domain.Plan{}, nil
+	}
+	previous, err := readReviewedPlan(path)
+	if err != nil {
+		return domain.Plan{}, err
+	}
+	index := slices.IndexFunc(previous.Batches, func(batch domain.Batch) bool { return batch.Name == lastBatch })
+	if index < 0 {
+		return domain.Plan{}, fmt.Errorf("%s has no batch %q", path, lastBatch)
+	}
+	return domain.Plan{Batches: previous.Batches[:index+1], Affinity: previous.Affinity}, nil
 }
 
 type planReport struct{ *planner.Plan }
@@ -87,7 +139,7 @@ func (r planReport) writeText(writer io.Writer) {
 	writeStates(writer, r.States...)
 	var rules, dependencies, seeding []string
 	for _, rule := range r.Affinity {
-		rules = append(rules, strings.TrimSpace(rule.Service+" "+rule.Operation)+" runs at the owner of "+rule.Store)
+		rules = append(rules, formatAffinityRule(rule))
 	}
 	for _, cut := range r.CutDependencies {
 		dependencies = append(dependencies, fmt.Sprintf("%s -> %s adds %g ms to %s", cut.From, cut.To, cut.P99Milliseconds, cut.Route))
@@ -101,6 +153,10 @@ func (r planReport) writeText(writer io.Writer) {
 	writeList(writer, "Tight dependencies that are cut", dependencies)
 	writeList(writer, "Violations", r.Violations)
 	writeList(writer, "Warnings", r.Warnings)
+}
+
+func formatAffinityRule(rule domain.AffinityRule) string {
+	return strings.TrimSpace(rule.Service+" "+rule.Operation) + " runs at the owner of " + rule.Store
 }
 
 func writeStates(writer io.Writer, states ...planner.State) {

@@ -54,7 +54,7 @@ func (m *Model) listAffinityRules(storeOf []int32) (rules []domain.AffinityRule)
 // ChooseAffinity returns the affinity rules for batches. While a batch shifts, they keep each route
 // within its budget or, if that is more, within its cost before or after the batch.
 func (m *Model) ChooseAffinity(batches []domain.Batch) ([]domain.AffinityRule, error) {
-	r, err := m.newReplayer(domain.Plan{Batches: batches, Affinity: m.listAffinityRules(m.findReplicatedAffinity())})
+	r, err := m.newReplayer(domain.Plan{Batches: batches, Affinity: m.listAffinityRules(m.replicatedStoreOf)})
 	if err != nil {
 		return nil, err
 	}

@@ -10,13 +10,14 @@ import (
 // strengthFunc gives the strength of the tie to a neighbor.
 type strengthFunc func(neighbor) float64
 
-// arrangeUnits returns the free units in an order that keeps strong ties short. Every unit starts as
-// a sequence of its own, and each round joins pairs of sequences, the densest ties first.
-func (p *problem) arrangeUnits(getStrength strengthFunc, random *rand.Rand) []int32 {
-	sequences, sizes := make([][]int32, len(p.units)), make([]float64, len(p.units))
-	sequenceOf, offsets := make([]int32, len(p.units)), make([]int, len(p.units))
+// joinUnits joins the free units into sequences that keep strong ties short. Every unit starts as a
+// sequence of its own, and each round joins the pairs that mayJoin allows, the densest ties first.
+// A sequence has the index of one of its units.
+func (p *problem) joinUnits(getStrength strengthFunc, random *rand.Rand, mayJoin func(first, second int32, memberCount int) bool) (sequences [][]int32, sequenceOf []int32) {
+	sequences, sequenceOf = make([][]int32, len(p.units)), make([]int32, len(p.units))
+	sizes, offsets := make([]int, len(p.units)), make([]int, len(p.units))
 	for index := int32(firstFreeUnit); int(index) < len(p.units); index++ {
-		sequences[index], sequenceOf[index], sizes[index] = []int32{index}, index, float64(p.units[index].memberCount)
+		sequences[index], sequenceOf[index], sizes[index] = []int32{index}, index, p.units[index].memberCount
 	}
 	// orientSequence reverses a sequence if its ties to the other one are nearer to the wrong end.
 	orientSequence := func(own, other int32, sign float64) {
@@ -36,14 +37,14 @@ func (p *problem) arrangeUnits(getStrength strengthFunc, random *rand.Rand) []in
 		densities := map[[2]int32]float64{}
 		for index := firstFreeUnit; index < len(p.units); index++ {
 			for _, adjacent := range p.units[index].neighbors {
-				if own, other := sequenceOf[index], sequenceOf[adjacent.unit]; own < other {
-					densities[[2]int32{own, other}] += getStrength(adjacent) / (sizes[own] * sizes[other])
+				if own, other := sequenceOf[index], sequenceOf[adjacent.unit]; own < other && mayJoin(own, other, sizes[own]+sizes[other]) {
+					densities[[2]int32{own, other}] += getStrength(adjacent) / math.Sqrt(float64(sizes[own]*sizes[other]))
 				}
 			}
 		}
 		pairs := sortPairs(densities)
 		if len(pairs) == 0 {
-			return slices.Concat(sequences...)
+			return sequences, sequenceOf
 		}
 		for _, pair := range pairs {
 			densities[pair] *= 1 + random.Float64()/4
@@ -54,7 +55,7 @@ func (p *problem) arrangeUnits(getStrength strengthFunc, random *rand.Rand) []in
 		for _, pair := range pairs {
 			own, other := sequenceOf[pair[0]], sequenceOf[pair[1]]
 			densest[own], densest[other] = max(densest[own], densities[pair]), max(densest[other], densities[pair])
-			if own == other || densities[pair] < max(densest[own], densest[other])/2 {
+			if own == other || densities[pair] < max(densest[own], densest[other])/2 || !mayJoin(own, other, sizes[own]+sizes[other]) {
 				continue
 			}
 			if random.IntN(2) == 0 {
@@ -90,8 +91,8 @@ func (p *problem) sortPredecessorsFirst(order []int32) (sorted []int32) {
 }
 
 // cutIntoBatches splits order into the feasible batches whose boundaries cut the weakest ties, by
-// dynamic programming. It returns the batch of each unit, with spareCount empty batches at the end.
-func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, spareCount int32) []int32 {
+// dynamic programming. It returns the batch of each unit. A batch of several units has at most sizeLimit members.
+func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, sizeLimit int) []int32 {
 	positions := make([]int, len(p.units))
 	for position, index := range order {
 		positions[index] = position
@@ -107,7 +108,7 @@ func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, spareC
 		var size load
 		for start := end - 1; start >= 0; start-- {
 			added := &p.units[order[start]]
-			if size = size.add(added.load, 1); !size.fitsIn(p.limit) || slices.ContainsFunc(added.successors, func(other int32) bool { return positions[other] < end }) {
+			if size = size.add(added.load, 1); !size.fitsIn(p.limit) || size.memberCount > sizeLimit && start < end-1 || slices.ContainsFunc(added.successors, func(other int32) bool { return positions[other] < end }) {
 				break
 			}
 			if cost := costs[start] + cut*math.Abs(cut) + 1e-9; cost <= costs[end] {
@@ -120,7 +121,7 @@ func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, spareC
 		batchCount++
 	}
 	batchOf := make([]int32, len(p.units))
-	batchOf[keptUnit], batchOf[pinnedUnit] = -1, batchCount+spareCount
+	batchOf[keptUnit], batchOf[pinnedUnit] = -1, batchCount+1
 	for end := len(order); end > 0; end = starts[end] {
 		batchCount--
 		for _, index := range order[starts[end]:end] {

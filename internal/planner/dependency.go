@@ -88,12 +88,15 @@ func relabelTree(calls []callgraph.Call, getLabel func(*callgraph.Call) int32) [
 
 // findAnchor returns the node whose batch decides where call runs once that batch has moved, or
 // noNode if the call runs at its caller's site.
-func (m *Model) findAnchor(call *callgraph.Call, storeOf []int32) int32 {
+func (m *Model) findAnchor(call *callgraph.Call) int32 {
 	if m.nodes[call.Node].runsAtBothSites {
-		return storeOf[call.Operation]
+		return m.replicatedStoreOf[call.Operation]
 	}
 	return call.Node
 }
+
+// marginalFactor is the multiple of a budget above which a tight dependency is never marginal.
+const marginalFactor = 5
 
 // Dependency is a tight dependency: an edge whose calls cannot cross the link within a route's
 // budget.
@@ -105,17 +108,19 @@ type Dependency struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 	from, to        int32
 	isCritical      bool
+	// isMarginal is true if on every route the edge exceeds the budget only in the tail, by less
+	// than marginalFactor, and the route is not critical.
+	isMarginal bool
 }
 
 // findTightDependencies returns the tight dependencies, each with the route that it costs most.
 func (m *Model) findTightDependencies() []Dependency {
-	storeOf := m.findReplicatedAffinity()
 	tight := map[[2]int32]Dependency{}
 	for _, current := range m.routes {
 		costs := map[[2]int32]distribution{}
 		for _, tree := range current.trees {
 			sums := map[[2]int32]float64{}
-			calls := relabelTree(tree.Calls, func(call *callgraph.Call) int32 { return m.findAnchor(call, storeOf) })
+			calls := relabelTree(tree.Calls, m.findAnchor)
 			visitEdges(calls, 1, 1, func(from, to int32, alone, _ float64) { sums[[2]int32{from, to}] += alone })
 			for edge, sum := range sums {
 				edgeCosts := costs[edge]
@@ -125,10 +130,13 @@ func (m *Model) findTightDependencies() []Dependency {
 		}
 		for edge, edgeCosts := range costs {
 			if roundTrips := edgeCosts.getP99(); edge[0] != noNode && roundTrips > current.budget {
-				found := Dependency{m.nodes[edge[0]].Name, m.nodes[edge[1]].Name, current.name, m.convertToMilliseconds(roundTrips), edge[0], edge[1], current.isCritical}
-				if known, isKnown := tight[edge]; !isKnown || compareDependencies(found, known) < 0 {
-					tight[edge] = found
+				found := Dependency{m.nodes[edge[0]].Name, m.nodes[edge[1]].Name, current.name, m.convertToMilliseconds(roundTrips), edge[0], edge[1], current.isCritical, false}
+				isMarginal := !current.isCritical && edgeCosts.getMean() <= current.budget && roundTrips < marginalFactor*current.budget
+				if known, isKnown := tight[edge]; isKnown {
+					found, isMarginal = slices.MinFunc([]Dependency{known, found}, compareDependencies), isMarginal && known.isMarginal
 				}
+				found.isMarginal = isMarginal
+				tight[edge] = found
 			}
 		}
 	}

@@ -35,6 +35,10 @@ type Model struct {
 	routes      []route
 	edges       []callgraph.Edge
 	warnings    []string
+	// replicatedStoreOf is the result of findReplicatedAffinity, and dependencies that of
+	// findTightDependencies.
+	replicatedStoreOf []int32
+	dependencies      []Dependency
 }
 
 type node struct {
@@ -68,8 +72,8 @@ type route struct {
 // NewModel joins graph with inv, which may be nil. A constraint that names an unknown node or route
 // is an error.
 func NewModel(graph *callgraph.Graph, inv *inventory.Inventory, roundTripTime time.Duration) (*Model, error) {
-	if roundTripTime <= 0 {
-		return nil, fmt.Errorf("the round-trip time is %v, expected a positive duration", roundTripTime)
+	if roundTripTime < time.Microsecond {
+		return nil, fmt.Errorf("the round-trip time is %v, expected at least 1µs", roundTripTime)
 	}
 	m := &Model{inventory: cmp.Or(inv, &inventory.Inventory{}), roundTripTime: roundTripTime, nodeIndexes: map[string]int32{}, edges: graph.Edges}
 	m.addNodes(graph)
@@ -77,7 +81,12 @@ func NewModel(graph *callgraph.Graph, inv *inventory.Inventory, roundTripTime ti
 		return nil, err
 	}
 	m.addRoutes(graph)
-	return m, m.applyBudgets(graph)
+	if err := m.applyBudgets(graph); err != nil {
+		return nil, err
+	}
+	m.replicatedStoreOf = m.findReplicatedAffinity()
+	m.dependencies = m.findTightDependencies()
+	return m, nil
 }
 
 func (m *Model) addNode(added callgraph.Node) int32 {

@@ -9,13 +9,11 @@ import (
 
 // The objective is a sum of logarithms, so a gain of 1% counts the same in any estate. The worst
 // state and the worst route are approximated by p-norms, which also reward a gain near the worst.
-var (
-	// averageWeight weighs all states and routes, which matter where no plan can improve the worst.
-	averageWeight = 0.1
-	routeWeight   = 1.0
-)
-
 const (
+	// routeWeight weighs the worst route against the mean.
+	routeWeight = 0.6
+	// averageWeight weighs all states and routes, which matter where no plan can improve the worst.
+	averageWeight = 0.05
 	// budgetWeight is the most that the budgets of ordinary routes add.
 	budgetWeight = 0.5
 	// criticalWeight makes the smallest excess of a critical route outweigh every other term.
@@ -55,6 +53,13 @@ type layout struct {
 	// squaringCount sets the exponent of the p-norms to 2 to its power.
 	squaringCount int
 
+	// pressure weighs the squared sizes of the batches, which keeps room in each for the next move.
+	pressure       float64
+	squaredSizeSum int
+	// members lists the units of each batch, and memberIndexes each unit's index in its list.
+	members       [][]int32
+	memberIndexes []int
+
 	cells  []cell
 	means  []float64
 	totals totals
@@ -84,11 +89,13 @@ func (p *problem) newLayout(batchOf []int32, isExact bool, squaringCount int) *l
 		problem: p, batchOf: slices.Clone(batchOf), loads: make([]load, stateCount-1), stateCount: stateCount, isExact: isExact, squaringCount: squaringCount,
 		cells: make([]cell, rowCount*stateCount), means: make([]float64, stateCount), last: int32(stateCount - 1),
 		deltas: make([]cell, rowCount*stateCount), meanDeltas: make([]float64, stateCount),
+		members: make([][]int32, stateCount-1), memberIndexes: make([]int, len(p.units)),
 		isRowTouched: make([]bool, rowCount), isTreeTouched: make([]bool, len(p.trees)),
 	}
 	for index := range int32(len(p.units)) {
 		if index >= firstFreeUnit {
-			l.loads[batchOf[index]] = l.loads[batchOf[index]].add(p.units[index].load, 1)
+			l.addLoad(batchOf[index], p.units[index].load, 1)
+			l.addMember(batchOf[index], index)
 		}
 		for _, current := range l.listTerms(index) {
 			for state := batchOf[index] + 1; state <= batchOf[current.other]; state++ {
@@ -173,7 +180,7 @@ func (l *layout) computeScore(sums totals) float64 {
 	meanPower, routePower := max(sums.meanPower, l.totals.meanPower*1e-9), max(sums.routePower, l.totals.routePower*1e-9)
 	return (math.Log(meanPower)+routeWeight*math.Log(routePower+l.raisePower(routeFloor)))/exponent +
 		averageWeight/2*math.Log((max(0, sums.meanSquare)+meanFloor*meanFloor)*(max(0, sums.routeSquare)+routeFloor*routeFloor)) +
-		budgetWeight*sums.excess/(1+sums.excess) + criticalWeight*sums.criticalExcess + linkWeight*math.Log(max(0, sums.linkLoad)+1e-3)
+		l.pressure*math.Log(float64(1+l.squaredSizeSum)) + budgetWeight*sums.excess/(1+sums.excess) + criticalWeight*sums.criticalExcess + linkWeight*math.Log(max(0, sums.linkLoad)+1e-3)
 }
 
 // recomputeTotals removes the rounding errors that the incremental updates accumulate.
@@ -224,10 +231,20 @@ func (l *layout) proposeChange(change []assignment) float64 {
 
 func (l *layout) assignUnits(change []assignment) {
 	for _, next := range change {
-		previous, size := l.batchOf[next.unit], l.units[next.unit].load
-		l.loads[previous] = l.loads[previous].add(size, -1)
-		l.loads[next.batch], l.batchOf[next.unit] = l.loads[next.batch].add(size, 1), next.batch
+		l.addLoad(l.batchOf[next.unit], l.units[next.unit].load, -1)
+		l.addLoad(next.batch, l.units[next.unit].load, 1)
+		l.batchOf[next.unit] = next.batch
 	}
+}
+
+func (l *layout) addLoad(batch int32, size load, sign int) {
+	before := l.loads[batch].memberCount
+	l.loads[batch] = l.loads[batch].add(size, sign)
+	l.squaredSizeSum += l.loads[batch].memberCount*l.loads[batch].memberCount - before*before
+}
+
+func (l *layout) addMember(batch, index int32) {
+	l.memberIndexes[index], l.members[batch] = len(l.members[batch]), append(l.members[batch], index)
 }
 
 func (l *layout) breaksConstraint(placed assignment) bool {
@@ -339,6 +356,13 @@ func (l *layout) acceptChange() {
 	}
 	for state := l.first; state <= l.last; state++ {
 		l.means[state] += l.meanDeltas[state]
+	}
+	for _, previous := range l.undo {
+		members := l.members[previous.batch]
+		last := members[len(members)-1]
+		members[l.memberIndexes[previous.unit]], l.memberIndexes[last] = last, l.memberIndexes[previous.unit]
+		l.members[previous.batch] = members[:len(members)-1]
+		l.addMember(l.batchOf[previous.unit], previous.unit)
 	}
 	l.clearDeltas()
 	l.totals = l.proposedTotals

@@ -28,7 +28,7 @@ type Options struct {
 // Plan is the content of a plan file: the plan, and the figures that explain it to a reviewer.
 type Plan struct {
 	domain.Plan
-	MaxBatchSize int    `json:"max_batch_size"`
+	MaxBatchSize int    `json:"max_batch_size,omitempty"`
 	Seed         uint64 `json:"seed"`
 	Prediction
 }
@@ -45,25 +45,48 @@ func (m *Model) CreatePlan(options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := m.buildProblem(groups.closeOverDependencies(m.findTightDependencies(), limit), limit)
-	if sizeLimit == 0 {
-		p.chooseSizeLimit(options.Seed)
+	problems := []*problem{m.buildProblem(groups.closeOverDependencies(m.dependencies, limit), limit)}
+	if essential := slices.DeleteFunc(slices.Clone(m.dependencies), func(d Dependency) bool { return d.isMarginal }); sizeLimit == 0 {
+		problems[0].chooseSizeLimit(options.Seed)
+	} else if len(essential) < len(m.dependencies) {
+		// Where the size limit breaks budgets anyway, cutting a marginal dependency can cost less.
+		problems = append(problems, m.buildProblem(groups.closeOverDependencies(essential, limit), limit))
 	}
-	plan := &Plan{Plan: domain.Plan{FormatVersion: domain.PlanFormatVersion}, MaxBatchSize: cmp.Or(sizeLimit, p.limit.memberCount), Seed: options.Seed}
-	plan.Batches = m.nameBatches(m.extendKeptBatches(options.Kept.Batches, groups), p.listBatches(p.searchBatches(options.Seed, 1).batchOf))
-	if plan.Affinity, err = m.ChooseAffinity(plan.Batches); err != nil {
-		return nil, err
+	options.MaxBatchSize = cmp.Or(sizeLimit, problems[0].limit.memberCount)
+	options.Kept.Batches = m.extendKeptBatches(options.Kept.Batches, groups)
+	candidates := runSearches(problems, options.Seed, 1, func(found *layout) candidate { return m.completePlan(found, options) })
+	best := slices.MinFunc(candidates, func(x, y candidate) int {
+		return cmp.Or(convertToInteger(y.meetsBudgets)-convertToInteger(x.meetsBudgets), cmp.Compare(x.score, y.score))
+	})
+	return best.plan, best.err
+}
+
+// candidate is the plan of one search.
+type candidate struct {
+	plan         *Plan
+	meetsBudgets bool
+	score        float64
+	err          error
+}
+
+// completePlan adds names, affinity rules and the prediction to a layout. The search prices the
+// states between batches, so the score is corrected for the states at 5% and 20%.
+func (m *Model) completePlan(found *layout, options Options) candidate {
+	plan := &Plan{Plan: domain.Plan{FormatVersion: domain.PlanFormatVersion}, MaxBatchSize: options.MaxBatchSize, Seed: options.Seed}
+	plan.Batches = m.nameBatches(slices.Clone(options.Kept.Batches), found.listBatches(found.batchOf))
+	rules, err := m.ChooseAffinity(plan.Batches)
+	if err != nil {
+		return candidate{err: err}
 	}
 	keptMembers := indexMembers(options.Kept.Batches)
 	isKept := func(rule domain.AffinityRule) bool { _, found := keptMembers[rule.Service]; return found }
-	plan.Affinity = slices.DeleteFunc(plan.Affinity, isKept)
-	for _, rule := range options.Kept.Affinity {
-		if isKept(rule) {
-			plan.Affinity = append(plan.Affinity, rule)
-		}
+	keptRules := slices.DeleteFunc(slices.Clone(options.Kept.Affinity), func(rule domain.AffinityRule) bool { return !isKept(rule) })
+	plan.Affinity = slices.Concat(keptRules, slices.DeleteFunc(rules, isKept))
+	if plan.Prediction, err = m.PredictPlan(plan.Plan); err != nil {
+		return candidate{err: err}
 	}
-	plan.Prediction, err = m.PredictPlan(plan.Plan)
-	return plan, err
+	correction := math.Log((plan.WorstMeanMilliseconds/plan.RoundTripMilliseconds + meanFloor) / (max(0, slices.Max(found.means)) + meanFloor))
+	return candidate{plan: plan, meetsBudgets: found.meetsBudgets(), score: found.score + correction}
 }
 
 // chooseSizeLimit starts at the largest unit or the square root of the node count, whichever is
@@ -77,8 +100,8 @@ func (p *problem) chooseSizeLimit(seed uint64) {
 	bestLimit, bestExcess := limit, math.Inf(1)
 	for attempt := 0; attempt < 5 && bestExcess > tailShare && limit <= nodeCount*2/3; attempt++ {
 		p.limit.memberCount = limit
-		sums := p.searchBatches(seed, 0.1).totals
-		if excess := sums.excess + criticalWeight*sums.criticalExcess; excess < bestExcess/2 {
+		excesses := runSearches([]*problem{p}, seed, 0.05, func(found *layout) float64 { return found.totals.excess + criticalWeight*found.totals.criticalExcess })
+		if excess := slices.Min(excesses); excess < bestExcess/2 {
 			bestLimit, bestExcess = limit, excess
 		}
 		limit += max(1, limit/4)

@@ -45,8 +45,8 @@ type State struct {
 	WorstRouteMilliseconds float64    `json:"worst_route_ms"`
 	LinkBytesPerSecond     float64    `json:"link_bytes_per_second"`
 	Crossings              []Crossing `json:"costliest_crossings,omitempty"`
-	// Routes is left out of plan files, where it would have one entry for each route and state.
-	Routes []RouteCost `json:"-"`
+	// Routes is set by PredictState only.
+	Routes []RouteCost `json:"routes,omitempty"`
 }
 
 // RouteCost is the added latency of one route.
@@ -77,6 +77,10 @@ type SeedingStep struct {
 	ByteCount  int64   `json:"byte_count"`
 	StartHours float64 `json:"start_hours"`
 	EndHours   float64 `json:"end_hours"`
+}
+
+func formatStateName(batch string, weight domain.Weight) string {
+	return fmt.Sprintf("%s@%d", batch, weight)
 }
 
 func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
@@ -126,21 +130,22 @@ func (m *Model) PredictPlan(plan domain.Plan) (Prediction, error) {
 		return Prediction{}, err
 	}
 	results := r.measureRoutes()
-	prediction := Prediction{RoundTripMilliseconds: m.convertToMilliseconds(1), Warnings: m.warnings, States: []State{m.summarizeState("start", results)}}
+	prediction := Prediction{RoundTripMilliseconds: m.convertToMilliseconds(1), Warnings: m.warnings}
+	prediction.addState(m.summarizeState("start", results))
 	for batchIndex, batch := range plan.Batches {
 		for _, r.weights[batchIndex] = range stageWeights {
 			for _, index := range r.batchRoutes[batchIndex] {
 				results[index] = r.measureRoute(index)
 			}
-			prediction.States = append(prediction.States, m.summarizeState(fmt.Sprintf("%s@%d", batch.Name, r.weights[batchIndex]), results))
+			prediction.addState(m.summarizeState(formatStateName(batch.Name, r.weights[batchIndex]), results))
 		}
 	}
-	for _, dependency := range m.findTightDependencies() {
+	for _, dependency := range m.dependencies {
 		if r.batchOf[dependency.from] != r.batchOf[dependency.to] {
 			prediction.CutDependencies = append(prediction.CutDependencies, dependency)
 		}
 	}
-	m.summarizeStates(&prediction)
+	m.addBudgetViolations(&prediction)
 	loads := r.sumLoads()
 	prediction.Seeding = m.scheduleSeeding(plan, loads)
 	violations, err := r.listBrokenConstraints(plan, loads)
@@ -182,18 +187,26 @@ func (m *Model) summarizeState(name string, results []routeResult) State {
 	return state
 }
 
-// summarizeStates sets the worst costs of prediction, and lists the budgets that they exceed.
-func (m *Model) summarizeStates(prediction *Prediction) {
-	prediction.Routes = slices.Clone(prediction.States[0].Routes)
-	for _, state := range prediction.States {
-		prediction.WorstMeanMilliseconds = max(prediction.WorstMeanMilliseconds, state.MeanMilliseconds)
-		prediction.WorstRouteMilliseconds = max(prediction.WorstRouteMilliseconds, state.WorstRouteMilliseconds)
-		for index, cost := range state.Routes {
-			worst := &prediction.Routes[index]
-			if worst.MeanMilliseconds = max(worst.MeanMilliseconds, cost.MeanMilliseconds); worst.State == "" || cost.P99Milliseconds > worst.P99Milliseconds {
-				worst.P99Milliseconds, worst.State = cost.P99Milliseconds, state.Name
-			}
+// addState appends state, and raises the worst costs to its costs.
+func (p *Prediction) addState(state State) {
+	p.WorstMeanMilliseconds = max(p.WorstMeanMilliseconds, state.MeanMilliseconds)
+	p.WorstRouteMilliseconds = max(p.WorstRouteMilliseconds, state.WorstRouteMilliseconds)
+	if p.Routes == nil {
+		p.Routes = slices.Clone(state.Routes)
+	}
+	for index, cost := range state.Routes {
+		worst := &p.Routes[index]
+		if worst.MeanMilliseconds = max(worst.MeanMilliseconds, cost.MeanMilliseconds); worst.State == "" || cost.P99Milliseconds > worst.P99Milliseconds {
+			worst.P99Milliseconds, worst.State = cost.P99Milliseconds, state.Name
 		}
+	}
+	state.Routes = nil
+	p.States = append(p.States, state)
+}
+
+// addBudgetViolations sorts the routes, the worst first, and lists the budgets that are exceeded.
+func (m *Model) addBudgetViolations(prediction *Prediction) {
+	for _, state := range prediction.States {
 		if limit := float64(m.inventory.Planning.MaxLinkLoad); limit > 0 && state.LinkBytesPerSecond*8 > limit {
 			prediction.Violations = append(prediction.Violations, fmt.Sprintf("state %s sends %.0f bit/s, but planning.max_link_load is %.0f", state.Name, state.LinkBytesPerSecond*8, limit))
 		}

@@ -61,14 +61,13 @@ type problem struct {
 
 // discountOverlap scales the weight of parallel edges. It is given the share of them on the longest
 // chain, which is exact if all cross the link, while 1 is exact if only one does.
-func discountOverlap(chainShare float64) float64 { return math.Pow(chainShare, 0.5) }
+func discountOverlap(chainShare float64) float64 { return math.Sqrt(chainShare) }
 
 func (m *Model) buildProblem(g *grouping, limit load) *problem {
 	p := &problem{routes: m.routes, units: make([]unit, firstFreeUnit), limit: limit, hasLinkLimit: m.inventory.Planning.MaxLinkLoad > 0}
 	unitOf := p.addUnits(m, g)
-	storeOf := m.findReplicatedAffinity()
 	getUnit := func(call *callgraph.Call) int32 {
-		if anchor := m.findAnchor(call, storeOf); anchor != noNode {
+		if anchor := m.findAnchor(call); anchor != noNode {
 			return unitOf[anchor]
 		}
 		return noNode
@@ -136,10 +135,13 @@ func (p *problem) addUnits(m *Model, g *grouping) []int32 {
 		}
 	}
 	for _, pair := range g.precedences {
-		first, then := unitOf[pair[0]], unitOf[pair[1]]
-		p.units[first].successors, p.units[then].predecessors = append(p.units[first].successors, then), append(p.units[then].predecessors, first)
+		p.addPrecedence(unitOf[pair[0]], unitOf[pair[1]])
 	}
 	return unitOf
+}
+
+func (p *problem) addPrecedence(first, then int32) {
+	p.units[first].successors, p.units[then].predecessors = append(p.units[first].successors, then), append(p.units[then].predecessors, first)
 }
 
 func addPairWeight(weights map[[2]int32]float64, first, second int32, weight float64) {

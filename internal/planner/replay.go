@@ -103,6 +103,7 @@ func (m *Model) newReplayer(plan domain.Plan) (*replayer, error) {
 	for _, rule := range plan.Affinity {
 		service, hasService := m.nodeIndexes[rule.Service]
 		store, hasStore := m.nodeIndexes[rule.Store]
+		hasService = hasService && (r.batchOf[service] != noBatch || m.nodes[service].runsAtBothSites)
 		for index, candidate := range m.operations {
 			if hasService && hasStore && candidate.node == service && candidate.isRouted && r.storeOf[index] == noNode && matchOperation(rule.Operation, candidate.name) {
 				r.storeOf[index] = store

@@ -1,16 +1,24 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 )
 
-// startCount is the number of independent searches. It is fixed, so that the plan does not depend
-// on the number of cores.
-const startCount = 4
+// The parameters of the search. journal/planner-search.md has the gain of each.
+const (
+	// startCount is the number of independent searches. It is fixed, so that the plan does not depend
+	// on the number of cores.
+	startCount = 4
+	// minWork and maxWork bound the steps of one search, which grow with the square of the unit count.
+	minWork, maxWork = 5e6, 3e8
+	// roundCount is the number of times that the units are clustered anew, each time more finely.
+	roundCount = 12
+	// initialFill is the share of the size limit that the first batches use.
+	initialFill = 0.8
+)
 
 // annealer improves a layout by simulated annealing.
 type annealer struct {
@@ -22,30 +30,58 @@ type annealer struct {
 	isInChange            []bool
 }
 
-// searchBatches returns the best layout that it finds within a number of steps proportional to effort.
-func (p *problem) searchBatches(seed uint64, effort float64) *layout {
-	results := make([]*layout, startCount)
+// runSearches searches the problems in turn, concurrently, each in a number of steps proportional to
+// effort, and returns what finish makes of each result.
+func runSearches[T any](problems []*problem, seed uint64, effort float64, finish func(*layout) T) []T {
+	results := make([]T, startCount)
 	var searches sync.WaitGroup
 	for index := range results {
-		searches.Go(func() { results[index] = p.runSearch(rand.New(rand.NewPCG(seed, uint64(index))), effort) })
+		random := rand.New(rand.NewPCG(seed, uint64(index)))
+		searches.Go(func() { results[index] = finish(problems[index%len(problems)].runSearch(random, effort)) })
 	}
 	searches.Wait()
-	return slices.MinFunc(results, func(x, y *layout) int { return cmp.Compare(x.score, y.score) })
+	return results
 }
 
+func (l *layout) meetsBudgets() bool { return l.totals.excess+l.totals.criticalExcess < tailShare }
+
+// runSearch cuts a linear arrangement into batches, anneals ever finer clusters under the linear
+// estimate, and then anneals the units under the exact replay.
 func (p *problem) runSearch(random *rand.Rand, effort float64) *layout {
-	unitCount := float64(len(p.units) - firstFreeUnit)
 	a := &annealer{random: random, meanScale: 1, routeScale: 0.1, isInChange: make([]bool, len(p.units))}
+	// The first arrangement only measures the scales of the costs.
 	for range 2 {
-		order := p.sortPredecessorsFirst(p.arrangeUnits(a.getStrength, random))
-		a.setLayout(p.newLayout(p.cutIntoBatches(order, a.getStrength, 2), false, 3))
+		sequences, _ := p.joinUnits(a.getStrength, random, func(int32, int32, int) bool { return true })
+		order := p.sortPredecessorsFirst(slices.Concat(sequences...))
+		a.setLayout(p.newLayout(p.cutIntoBatches(order, a.getStrength, int(float64(p.limit.memberCount)*initialFill)), false, 4))
 	}
-	work := effort * min(6e8, 2e4*unitCount*unitCount)
-	temperature := 1 / max(1, unitCount)
-	a.runAnnealing(work, temperature, temperature/100)
-	a.setLayout(p.newLayout(a.batchOf, true, 5))
-	a.runAnnealing(work*0.5, temperature*0.1, temperature/100)
+	batchOf, unitCount := a.batchOf, float64(len(p.units)-firstFreeUnit)
+	if unitCount > 0 {
+		work := effort * min(maxWork, minWork+2e4*unitCount*unitCount)
+		for round := range roundCount {
+			a.annealClusters(p, batchOf, float64(round)/roundCount, work/roundCount)
+		}
+		a.setLayout(p.newLayout(batchOf, true, 5))
+		a.runAnnealing(work*0.4, 1/unitCount, 0.01/unitCount)
+	}
 	return p.newLayout(a.batchOf, true, 6)
+}
+
+// annealClusters improves batchOf by moving clusters. As progress goes from 0 to 1, the clusters
+// shrink from half a batch to single units, and the temperature and the pressure fall.
+func (a *annealer) annealClusters(p *problem, batchOf []int32, progress, work float64) {
+	coarse, coarseOf := a.coarsenLayout(p, batchOf, int(float64(p.limit.memberCount)/2*math.Pow(0.04, progress)))
+	coarseBatchOf := make([]int32, len(coarse.units))
+	for index, batch := range batchOf {
+		coarseBatchOf[coarseOf[index]] = batch
+	}
+	a.setLayout(coarse.newLayout(coarseBatchOf, false, 4))
+	a.pressure = (1 - progress) / 2
+	a.recomputeTotals()
+	a.runAnnealing(work, 0.01*math.Pow(0.02, progress), 0.01*math.Pow(0.02, progress+1.0/roundCount))
+	for index := range batchOf {
+		batchOf[index] = a.batchOf[coarseOf[index]]
+	}
 }
 
 func (a *annealer) setLayout(next *layout) {
@@ -55,7 +91,7 @@ func (a *annealer) setLayout(next *layout) {
 }
 
 func (a *annealer) getStrength(adjacent neighbor) float64 {
-	return adjacent.meanCost*a.meanScale + adjacent.routeCost*a.routeScale*0.1
+	return adjacent.meanCost*a.meanScale + adjacent.routeCost*a.routeScale/10
 }
 
 // runAnnealing cools from one temperature to the other within work steps, and ends with batchOf at
@@ -95,7 +131,7 @@ func (a *annealer) drawChange() {
 		if other := a.batchOf[neighbors[a.random.IntN(len(neighbors))].unit]; other != source {
 			target = other
 		}
-	} else if a.random.IntN(16) == 0 {
+	} else if a.random.Float64() < 0.2 {
 		target = a.random.Int32N(batchCount)
 	}
 	if target = min(max(target, 0), batchCount-1); target == source {
@@ -103,8 +139,8 @@ func (a *annealer) drawChange() {
 	}
 	size := a.loads[target].add(a.addCluster(seed, target), 1)
 	// Clusters of the target make room, by moving to the source or to a batch beside the target.
-	for attempt := int32(0); !size.fitsIn(a.limit) && attempt < 4*batchCount && size.memberCount < 2*a.limit.memberCount+2; attempt++ {
-		if evicted := a.drawUnit(); a.batchOf[evicted] == target && !a.isInChange[evicted] {
+	for attempt := int32(0); !size.fitsIn(a.limit) && attempt < 4 && len(a.members[target]) > 0; attempt++ {
+		if evicted := a.members[target][a.random.IntN(len(a.members[target]))]; !a.isInChange[evicted] {
 			destination := target + 2*a.random.Int32N(2) - 1
 			if destination < 0 || destination >= batchCount || a.random.IntN(2) == 0 || !a.loads[destination].add(a.units[evicted].load, 1).fitsIn(a.limit) {
 				destination = source
@@ -123,7 +159,7 @@ func (a *annealer) drawUnit() int32 {
 // random threshold. It returns their size.
 func (a *annealer) addCluster(seed, target int32) (size load) {
 	threshold := math.Inf(1)
-	if neighbors := a.units[seed].neighbors; len(neighbors) > 0 && a.random.IntN(3) > 0 {
+	if neighbors := a.units[seed].neighbors; len(neighbors) > 0 && a.random.Float64() < 0.4 {
 		threshold = a.getStrength(neighbors[a.random.IntN(len(neighbors))]) * (0.5 + a.random.Float64())
 	}
 	next := len(a.change)
