@@ -149,7 +149,7 @@ func (r *jsonReader) readAttributes(setAttribute func(key, value string)) {
 			switch {
 			case field == "key":
 				key = r.readScalar()
-			case field == "value" && (key == "" || key == serviceNameKey || attributesByKey[key].attribute != attributeNone):
+			case field == "value" && (key == "" || key == serviceNameKey || UsesAttribute(key)):
 				value = r.readScalar()
 			default:
 				return false

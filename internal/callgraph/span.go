@@ -110,6 +110,9 @@ var attributesByKey = func() map[string]attributeKey {
 	return index
 }()
 
+// UsesAttribute reports whether the import reads the span attribute called key.
+func UsesAttribute(key string) bool { return attributesByKey[key].attribute != attributeNone }
+
 // span is a decoded span of any format. Times are Unix nanoseconds, and 0 where missing.
 type span struct {
 	traceID, id, parentID uint64
