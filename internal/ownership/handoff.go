@@ -20,7 +20,7 @@ const (
 	// orderTimeout is the age after which an order starts no further attempt.
 	orderTimeout = 25 * time.Second
 
-	// firstDrainTimeout doubles with each attempt.
+	// firstDrainTimeout doubles with each attempt but the last, which takes what the budget allows.
 	firstDrainTimeout = 150 * time.Millisecond
 	maxAttemptCount   = 3
 	minRetryDelay     = 200 * time.Millisecond

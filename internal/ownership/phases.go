@@ -74,8 +74,12 @@ func (n *Node) runArm(h *handoff) {
 // runHold waits for open transactions. Releasing a slow drain also breaks a wait between the
 // transactions of two databases that are both being held.
 func (n *Node) runHold(h *handoff) {
-	drainTimeout := min(firstDrainTimeout<<(h.attemptCount-1), (h.arm.Timeout-releaseAllowance)/2)
+	drainTimeout := firstDrainTimeout << (h.attemptCount - 1)
 	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
+	if isLastAttempt {
+		// The rest of the time is for the seal and the confirmation.
+		drainTimeout = (h.arm.Timeout - releaseAllowance) * 2 / 3
+	}
 	switch {
 	case h.drained:
 		n.enterPhase(phaseSeal)
@@ -86,7 +90,7 @@ func (n *Node) runHold(h *handoff) {
 	case h.order.TerminateStragglers:
 		h.terminate = true
 	default:
-		n.abortHandoff(fmt.Sprintf("a transaction stayed open through %d attempts, the last of which waited %s", h.attemptCount, drainTimeout))
+		n.abortHandoff(fmt.Sprintf("a transaction stayed open for more than %s in attempt %d", drainTimeout.Round(time.Millisecond), h.attemptCount))
 	}
 }
 

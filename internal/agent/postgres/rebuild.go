@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -54,9 +56,19 @@ func (e *Engine) finishRebuild() error {
 	return errors.Join(removeIfPresent(e.getRebuildFlagPath()), durable.SyncDirectory(filepath.Dir(e.getRebuildFlagPath())))
 }
 
+// hasForeignFiles ignores what the agent and a dying server write into a directory that has just
+// been emptied.
+func (e *Engine) hasForeignFiles() bool {
+	entries, _ := os.ReadDir(e.dataDirectory)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		name := strings.TrimPrefix(entry.Name(), ".")
+		return !slices.ContainsFunc([]string{"standby.signal", "promote", "postmaster.", "lost+found"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	})
+}
+
 // copyFromUpstream replaces the data directory with a base backup of the upstream.
 func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream, reason string) error {
-	if entries, _ := os.ReadDir(e.dataDirectory); len(entries) > 0 && !e.isDataDirectory() && !e.isRebuilding() {
+	if e.hasForeignFiles() && !e.isDataDirectory() && !e.isRebuilding() {
 		return fmt.Errorf("%w: %s is neither empty nor a PostgreSQL data directory", engine.ErrNeedsOperator, e.dataDirectory)
 	}
 	slog.Info("copying the replica from its upstream", "resource", e.Resource.Name, "reason", reason)
