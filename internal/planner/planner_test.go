@@ -227,6 +227,10 @@ func TestOversizedTightGroupIsCutAtItsCheapestEdge(t *testing.T) {
 	assert.Equal(t, []string{"route shop GET /b adds 40 ms at p99"}, []string{plan.Violations[0][:35]})
 }
 
+func TestAdjacentBatchesThatFitTogetherAreMerged(t *testing.T) {
+	assert.Len(t, requirePlan(t, 4, "", "a(~b ~c ~d)").Batches, 1)
+}
+
 func TestRareChattyRouteOutweighsFrequentSingleCalls(t *testing.T) {
 	batchOf := indexMembers(requirePlan(t, 2, "", "500x web(shared-db)", "report(shared-db*80)").Batches)
 	assert.Equal(t, batchOf["report"], batchOf["shared-db"])

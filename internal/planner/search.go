@@ -64,7 +64,26 @@ func (p *problem) runSearch(random *rand.Rand, effort float64) *layout {
 		a.setLayout(p.newLayout(batchOf, true, 5))
 		a.runAnnealing(work*0.4, 1/unitCount, 0.01/unitCount)
 	}
-	return p.newLayout(a.batchOf, true, 6)
+	return p.newLayout(p.newLayout(a.batchOf, false, 0).mergeAdjacentBatches(), true, 6)
+}
+
+// mergeAdjacentBatches returns batchOf with each batch joined to the previous one where the limits
+// and precedences allow. That removes a state and adds none.
+func (l *layout) mergeAdjacentBatches() []int32 {
+	var previous int32
+	for batch := int32(1); int(batch) < len(l.members); batch++ {
+		var change []assignment
+		for _, index := range l.members[batch] {
+			change = append(change, assignment{index, previous})
+		}
+		if math.IsInf(l.proposeChange(change), 1) {
+			l.rejectChange()
+			previous = batch
+		} else {
+			l.acceptChange()
+		}
+	}
+	return l.batchOf
 }
 
 // annealClusters improves batchOf by moving clusters. As progress goes from 0 to 1, the clusters
