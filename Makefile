@@ -21,7 +21,7 @@ test: tools
 	go test $(TEST_FLAGS) ./...
 
 fault-test: tools
-	go test $(TEST_FLAGS) -count 1 ./test/fault/...
+	go test -timeout 0 -count 1 -v ./test/fault -long $(FAULT_FLAGS)
 
 bench: tools
 	@go run ./bench --siteshift bin/siteshift

@@ -1,0 +1,296 @@
+package fault_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/estate"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+const (
+	// database is the resource at which faults are aimed. The others share its agents and its batch.
+	database  = estate.OrdersDatabase
+	cache     = estate.CatalogCache
+	batchName = "stores"
+	// finalReadTimeout bounds the wait for a database to answer after all faults have been healed.
+	finalReadTimeout = 45 * time.Second
+)
+
+var resourceNames = []string{database, estate.PaymentsDatabase, cache}
+
+// cluster is a minimal lab whose plan has one batch with all resources.
+type cluster struct {
+	*labtest.Lab
+	controls *client.Client
+	account  toolchain.Account
+}
+
+// startCluster starts a lab of executable, or of the current sources if that is empty.
+func startCluster(t *testing.T, executable string) *cluster {
+	c := &cluster{Lab: labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, Executable: executable})}
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.keepServerLogs(t)
+		}
+	})
+	var err error
+	c.account, err = toolchain.SelectAccount(c.GetDirectory(), labtest.GetExecutable(t))
+	require.NoError(t, err)
+	c.controls, err = client.Load(c.GetClientConfigPath())
+	require.NoError(t, err)
+	t.Cleanup(c.controls.Close)
+	plan := &domain.Plan{FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: resourceNames}}}
+	result, err := c.controls.RunCommand(t.Context(), api.Command{Kind: api.CommandApply, Plan: plan}, nil)
+	require.NoError(t, cmp.Or(err, result.GetError()))
+	return c
+}
+
+// experiment is one run of a scenario.
+type experiment struct {
+	*cluster
+	t *testing.T
+	// random depends only on the seed and the scenario's name.
+	random   *rand.Rand
+	recorder *history.Recorder
+	// healers undo the active faults, and faultEnders record that the cluster has recovered from them.
+	healers, faultEnders []func()
+	operators            sync.WaitGroup
+}
+
+// requireScenario runs s, and requires a recovery without an operator and a history without violations.
+func (c *cluster) requireScenario(t *testing.T, s scenario) {
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("replay with: go test ./test/fault -seed %d -scenario '^%s$'", *seed, s.name)
+		}
+	})
+	c.runScenario(t, s, (*experiment).waitForRecovery, func(report *history.Report) {
+		t.Log(report)
+		if report.HasViolations() {
+			t.Fail()
+		}
+	})
+}
+
+// runScenario passes the checker's report to judge even if the scenario fails, and writes the history
+// beside the lab's logs.
+func (c *cluster) runScenario(t *testing.T, s scenario, finish func(*experiment), judge func(*history.Report)) {
+	nameHash := fnv.New64a()
+	_, _ = nameHash.Write([]byte(s.name))
+	e := &experiment{cluster: c, t: t, random: rand.New(rand.NewPCG(*seed, nameHash.Sum64()))}
+	if s.prepare != nil {
+		s.prepare(e)
+	}
+	config := history.Config{Resources: e.listResources(), ClientConfigPath: c.GetClientConfigPath(), Rate: *operationRate, Seed: e.random.Uint64(), ListsAllFaults: true}
+	if *isLong && s.rateFactor != 0 {
+		config.Rate *= s.rateFactor
+	}
+	var err error
+	e.recorder, err = history.StartRecording(t.Context(), config)
+	require.NoError(t, err)
+	t.Logf("the history starts at %s", time.Now().UTC().Format(time.StampMilli))
+	defer func() {
+		// The history is checked even if a fault cannot be healed.
+		defer func() { judge(e.finishHistory(s.name)) }()
+		e.healFaults()
+	}()
+	e.waitForAllProxies()
+	s.run(e)
+	finish(e)
+}
+
+func (e *experiment) listResources() (resources []history.Resource) {
+	processes := e.MustGetStatus(e.t).Processes
+	for _, name := range resourceNames {
+		resource := history.Resource{Name: name}
+		for _, process := range processes {
+			if process.Role == lab.RoleProxy {
+				resource.ProxyURLs = append(resource.ProxyURLs, process.URLs[name])
+			} else if process.Resource == name {
+				resource.ServerURLs = append(resource.ServerURLs, process.DirectURL)
+			}
+		}
+		resources = append(resources, resource)
+	}
+	return resources
+}
+
+func (e *experiment) finishHistory(scenarioName string) *history.Report {
+	e.operators.Wait()
+	ctx, cancel := context.WithTimeout(e.t.Context(), finalReadTimeout)
+	defer cancel()
+	recorded, err := e.recorder.Finish(ctx)
+	if err != nil {
+		e.t.Log(err)
+	}
+	e.limitStallExemptions(recorded)
+	path := filepath.Join(e.GetDirectory(), "logs", strings.ReplaceAll(scenarioName, "/", "-")+".history.jsonl.gz")
+	require.NoError(e.t, recorded.WriteFile(path))
+	return history.Check(recorded)
+}
+
+// waitForRecovery heals all faults, and waits until no step runs, every resource has one primary and
+// five healthy replicas, every process runs, and every proxy serves every resource.
+func (e *experiment) waitForRecovery() {
+	e.healFaults()
+	e.operators.Wait()
+	labtest.WaitUntil(e.t, func() error {
+		status, err := e.controls.GetStatus(e.t.Context())
+		if err != nil {
+			return err
+		}
+		if batch := status.Batches[0]; batch.State == api.BatchCuttingOver || batch.State == api.BatchRollingBack || batch.Blocker != "" && batch.State != api.BatchSplit {
+			return fmt.Errorf("the batch is %s: %s", batch.State, batch.Blocker)
+		}
+		for _, resource := range status.Resources {
+			if resource.Primary == "" || resource.HealthyReplicaCount != resource.ReplicaCount {
+				return fmt.Errorf("%s has primary %q and %d healthy replicas of %d: %v", resource.Name, resource.Primary, resource.HealthyReplicaCount, resource.ReplicaCount, resource.Blockers)
+			}
+		}
+		return nil
+	})
+	e.RequireHealthy(e.t)
+	for _, process := range e.MustGetStatus(e.t).Processes {
+		require.NotZero(e.t, process.PID, "%s has exited; see %s", process.Name, process.Log)
+	}
+	e.waitForStoreMembers()
+	e.waitForAllProxies()
+	for _, endFault := range e.faultEnders {
+		endFault()
+	}
+	e.faultEnders = nil
+}
+
+// waitForStoreMembers waits until each control node answers, which it does once it has rejoined its
+// site's store. Until then, the loss of another node would be outside the fault model.
+func (e *experiment) waitForStoreMembers() {
+	for _, address := range slices.Concat(e.controls.ListAddresses(lab.North), e.controls.ListAddresses(lab.Ridge)) {
+		labtest.WaitUntil(e.t, func() error {
+			ctx, cancel := context.WithTimeout(e.t.Context(), history.MaxStall)
+			defer cancel()
+			if _, err := api.GetStatus.Call(ctx, e.controls.API(), address, &api.GetStatusRequest{IsForwarded: true}); err != nil {
+				return fmt.Errorf("control node %s: %w", address, err)
+			}
+			return nil
+		})
+	}
+}
+
+// waitForWrite returns the first acknowledged write to resource that started after start, through a
+// proxy whose address has addressPrefix.
+func (e *experiment) waitForWrite(resource string, start time.Duration, addressPrefix string) (write history.Operation) {
+	e.t.Helper()
+	labtest.WaitUntil(e.t, func() error {
+		var found bool
+		if write, found = e.recorder.FindOperation(start, func(o *history.Operation) bool {
+			return o.Resource == resource && o.Outcome == history.OutcomeOK && (o.Kind == history.KindAppend || o.Kind == history.KindCacheSet) && strings.HasPrefix(o.Address, addressPrefix)
+		}); !found {
+			return fmt.Errorf("%s has acknowledged no write via %q since %s", resource, addressPrefix+"*", start)
+		}
+		return nil
+	})
+	return write
+}
+
+// waitForWrites waits until every resource has acknowledged a write that starts after this call.
+func (e *experiment) waitForWrites() {
+	e.t.Helper()
+	start := e.recorder.GetTime()
+	for _, resource := range resourceNames {
+		e.waitForWrite(resource, start, "")
+	}
+}
+
+func (e *experiment) waitForAllProxies() {
+	e.t.Helper()
+	start := e.recorder.GetTime()
+	for _, proxy := range e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleProxy }) {
+		for _, resource := range resourceNames {
+			e.waitForWrite(resource, start, proxy.Address[:strings.LastIndex(proxy.Address, ":")+1])
+		}
+	}
+}
+
+// keepLoad lets the clients run for duration, which is a part of the scenario and not a wait for a condition.
+func (*experiment) keepLoad(duration time.Duration) { time.Sleep(duration) }
+
+func (e *experiment) selectProcesses(matches func(lab.Process) bool) []lab.Process {
+	return slices.DeleteFunc(e.MustGetStatus(e.t).Processes, func(p lab.Process) bool { return !matches(p) })
+}
+
+// startCommand runs command in the background. The channel delivers its result, which has no outcome
+// if no control node answered.
+func (e *experiment) startCommand(command api.Command) <-chan api.CommandResult {
+	results := make(chan api.CommandResult, 1)
+	e.operators.Go(func() {
+		ctx, cancel := context.WithTimeout(e.t.Context(), labtest.Timeout)
+		defer cancel()
+		result, err := e.recorder.RunCommand(ctx, command)
+		e.logEvent("%s %s%s %s: %s %s (error: %v)", command.Kind, command.Batch, command.Resource, command.Site, result.Outcome, result.Reason, err)
+		results <- result
+	})
+	return results
+}
+
+// requireCommand runs a command that no fault affects.
+func (e *experiment) requireCommand(command api.Command) {
+	e.t.Helper()
+	require.NoError(e.t, (<-e.startCommand(command)).GetError())
+}
+
+func (e *experiment) logEvent(format string, arguments ...any) {
+	e.t.Helper()
+	e.t.Logf("%.3fs %s", e.recorder.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// buildBatchCommand returns the command that moves the batch to site.
+func buildBatchCommand(site domain.Site) api.Command {
+	if site == lab.North {
+		return api.Command{Kind: api.CommandRollback, Batch: batchName}
+	}
+	return api.Command{Kind: api.CommandAdvance, Batch: batchName, Weight: new(domain.Weight(100)), SkipAnalysis: true}
+}
+
+// placeBatch moves the batch to site before the clients start. A busy machine can make a step decline.
+func (e *experiment) placeBatch(site domain.Site) {
+	labtest.WaitUntil(e.t, func() error {
+		result, err := e.controls.RunCommand(e.t.Context(), buildBatchCommand(site), nil)
+		return cmp.Or(err, result.GetError())
+	})
+	e.RequireHealthy(e.t)
+}
+
+func getOtherSite(site domain.Site) domain.Site {
+	if site == lab.North {
+		return lab.Ridge
+	}
+	return lab.North
+}
+
+// waitForOwner waits until every resource is writable at site.
+func (e *experiment) waitForOwner(site domain.Site) {
+	labtest.WaitUntil(e.t, func() error {
+		if primaries := e.selectProcesses(func(p lab.Process) bool { return p.Primary && p.Site == site }); len(primaries) != len(resourceNames) {
+			return fmt.Errorf("%d of %d resources are writable at %s", len(primaries), len(resourceNames), site)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,98 @@
+package fault_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+const (
+	logPollInterval = 500 * time.Microsecond
+	// releaseWindow bounds the time between a release and a fault that can still keep it unsettled.
+	releaseWindow = time.Second
+)
+
+// watchLogs follows the logs of processes from their current end. The function that it returns waits
+// for a line that matches pattern, and returns the process that wrote it. It gives up once isOver
+// returns true.
+func (e *experiment) watchLogs(pattern string, processes ...lab.Process) func(isOver func() bool) (lab.Process, bool) {
+	expression := regexp.MustCompile(pattern)
+	files, contents := make([]*os.File, len(processes)), make([]bytes.Buffer, len(processes))
+	for index, process := range processes {
+		file, err := os.Open(process.Log)
+		require.NoError(e.t, err)
+		e.t.Cleanup(func() { _ = file.Close() })
+		_, err = file.Seek(0, io.SeekEnd)
+		require.NoError(e.t, err)
+		files[index] = file
+	}
+	return func(isOver func() bool) (lab.Process, bool) {
+		for deadline := time.Now().Add(labtest.Timeout); time.Now().Before(deadline); time.Sleep(logPollInterval) {
+			isLastPoll := isOver != nil && isOver()
+			for index, file := range files {
+				if size, _ := contents[index].ReadFrom(file); size > 0 && expression.Match(contents[index].Bytes()) {
+					return processes[index], true
+				}
+			}
+			if isLastPoll {
+				break
+			}
+		}
+		return lab.Process{}, false
+	}
+}
+
+// keepServerLogs moves the logs of PostgreSQL and Redis to the directory that outlives a failed test.
+func (c *cluster) keepServerLogs(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(c.GetDirectory(), "disks", "*-agent-*", "*.log"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(c.GetDirectory(), "logs", filepath.Base(filepath.Dir(path))+"."+filepath.Base(path))))
+	}
+}
+
+func formatPhasePattern(phase string) string {
+	return `msg="handoff phase" resource=` + database + ` phase=` + phase + `\n`
+}
+
+// listLogTimes returns the times of the lines of a process's log that contain text.
+func (e *experiment) listLogTimes(process lab.Process, text string) (times []time.Time) {
+	content, err := os.ReadFile(process.Log)
+	require.NoError(e.t, err)
+	for line := range strings.Lines(string(content)) {
+		if field, _, _ := strings.Cut(line, " "); strings.Contains(line, text) {
+			if loggedAt, err := time.Parse("time="+time.RFC3339Nano, field); err == nil {
+				times = append(times, loggedAt)
+			}
+		}
+	}
+	return times
+}
+
+// limitStallExemptions keeps the exemption of a cut link or a lost site store only if the agents' logs
+// show a release around the start of the fault.
+func (e *experiment) limitStallExemptions(recorded *history.History) {
+	var releaseTimes []time.Time
+	for _, agent := range e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleAgent }) {
+		releaseTimes = append(releaseTimes, e.listLogTimes(agent, " phase=release")...)
+	}
+	for index := range recorded.Faults {
+		if fault := &recorded.Faults[index]; fault.ExemptsStall && fault.KeepsCaches {
+			fault.ExemptsStall = slices.ContainsFunc(releaseTimes, func(releasedAt time.Time) bool {
+				return releasedAt.Sub(recorded.StartedAt.Add(fault.Start)).Abs() < releaseWindow
+			})
+		}
+	}
+}

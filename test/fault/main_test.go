@@ -1,0 +1,89 @@
+// Package fault_test injects faults into a running lab under the load of package history, and checks
+// each recorded history against the promises. A short set runs by default, and -long runs all of it.
+package fault_test
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+var (
+	isLong          = flag.Bool("long", false, "run the long set")
+	seed            = flag.Uint64("seed", 1, "seed of the workload, of the order of aimed faults, and of random faults")
+	durationLimit   = flag.Duration("duration", 10*time.Minute, "with -long, the time after which the aimed and the random test each start no further scenario")
+	scenarioPattern = flag.String("scenario", "", "run only the scenarios whose names match this regular expression, from the long set")
+	maxLabCount     = flag.Int("labs", 3, "greatest number of labs at once")
+	operationRate   = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
+)
+
+// coresPerLab keeps a small machine to one lab.
+const coresPerLab = 8
+
+func TestMain(m *testing.M) { labtest.RunTests(m) }
+
+// scenario is one recorded experiment, which starts and must end on a healthy cluster.
+type scenario struct {
+	name string
+	// isShort puts the scenario into the short set.
+	isShort bool
+	// rateFactor, unless 0, multiplies the rate of operations in the long set.
+	rateFactor float64
+	// prepare, unless nil, runs before the clients start.
+	prepare func(*experiment)
+	run     func(*experiment)
+}
+
+// selectScenarios applies the flags.
+func selectScenarios(t *testing.T, scenarios []scenario) []scenario {
+	pattern, err := regexp.Compile(*scenarioPattern)
+	require.NoError(t, err)
+	selected := slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
+		return !pattern.MatchString(s.name) || !s.isShort && !*isLong && *scenarioPattern == ""
+	})
+	if len(selected) == 0 {
+		t.Skip("no scenario is selected")
+	}
+	return selected
+}
+
+// runScenarios spreads the selected scenarios over several labs, and replaces a lab after a failure.
+// In the long set it starts none after timeLimit, unless that is 0.
+func runScenarios(t *testing.T, timeLimit time.Duration, scenarios []scenario) {
+	selected := selectScenarios(t, scenarios)
+	queue, startedAt := make(chan scenario, len(selected)), time.Now()
+	for _, s := range selected {
+		queue <- s
+	}
+	close(queue)
+	hasTime := func() bool { return !*isLong || timeLimit == 0 || time.Since(startedAt) < timeLimit }
+	var workers sync.WaitGroup
+	for index := range min(*maxLabCount, len(selected), max(1, runtime.NumCPU()/coresPerLab)) {
+		workers.Go(func() {
+			for hasStarted := true; hasStarted && len(queue) > 0 && hasTime(); {
+				hasStarted = false
+				t.Run(fmt.Sprintf("lab%d", index+1), func(t *testing.T) {
+					c := startCluster(t, "")
+					for s := range queue {
+						hasStarted = true
+						if !t.Run(s.name, func(t *testing.T) { c.requireScenario(t, s) }) || !hasTime() {
+							return
+						}
+					}
+				})
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("ran %d of %d scenarios with seed %d", len(selected)-len(queue), len(selected), *seed)
+}

@@ -1,0 +1,87 @@
+package fault_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/labtest"
+	"siteshift.example/siteshift/test/mutant"
+)
+
+// The checks that refuse to elect or promote a replica that lacks the position of the last handoff.
+var minPositionEdits = []mutant.Edit{
+	{File: "internal/ownership/election.go", Old: "position.Compare(n.record.MinPosition) >= 0", New: "true"},
+	{File: "internal/agent/postgres/primary.go", Old: "ancestors.getStart() < minLSN", New: "false"},
+}
+
+// TestCheckerFailsOnBrokenBuilds runs scenarios that the other tests require the real build to pass.
+func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
+	for _, broken := range []struct {
+		scenario
+		edits    []mutant.Edit
+		expected history.Rule
+	}{
+		{
+			scenario{name: "mutant/no_barrier", isShort: true, run: runPrimaryLostWithoutStandbys},
+			[]mutant.Edit{{File: "internal/agent/postgres/barrier.go", Old: "return e.Downstreams.WaitForMajority(ctx, round.lsn)", New: "return nil"}},
+			history.RuleLostWrite,
+		},
+		{
+			scenario{name: "mutant/no_fence", run: runDirectWritesAcrossHandoffs},
+			[]mutant.Edit{{File: "internal/agent/modes.go", Old: "s.engine.Seal)", New: "s.engine.WriteMarker)"}},
+			history.RuleLostWrite,
+		},
+		{
+			scenario{name: "mutant/old_owner_keeps_its_epoch", run: runDirectWritesAcrossHandoffs},
+			[]mutant.Edit{
+				{File: "internal/ownership/transition.go", Old: "r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch", New: "r.Role = RoleOwner"},
+				{File: "internal/ownership/goal.go", Old: "n.handoff != nil && n.handoff.isSealed()", New: "n.handoff != nil && n.handoff.isSealed() && n.handoff.phase != phasePromote"},
+			},
+			history.RuleStaleEpoch,
+		},
+		{
+			scenario{name: "mutant/no_wait_for_the_final_position", run: runFrozenReceiver},
+			slices.Concat(minPositionEdits, []mutant.Edit{{File: "internal/ownership/target.go", Old: " && n.replica.Position.Covers(position) && n.replica.MajorityLSN >= position.LSN", New: ""}}),
+			history.RuleLostWrite,
+		},
+		{
+			scenario{name: "mutant/restarted_replica_votes", run: runOldDiskAndStaleReplica},
+			[]mutant.Edit{{File: "internal/ownership/lease.go", Old: "CaughtUp: n.replica.CaughtUp", New: "CaughtUp: true"}},
+			history.RuleLostWrite,
+		},
+		{
+			scenario{name: "mutant/lagging_replica_wins", run: runStaleReplicaStartsFirst},
+			[]mutant.Edit{{File: "internal/ownership/election.go", Old: "cmp.Or(a.Promise.Position.Compare(b.Promise.Position)", New: "cmp.Or(b.Promise.Position.Compare(a.Promise.Position)"}},
+			history.RuleLostWrite,
+		},
+	} {
+		t.Run(broken.name, func(t *testing.T) {
+			// The edits must match the sources even if the scenario is skipped.
+			overlay := mutant.WriteOverlay(t, broken.edits...)
+			selectScenarios(t, []scenario{broken.scenario})
+			c := startCluster(t, buildExecutable(t, overlay))
+			// A broken build need not recover, but it must answer for the final state to be read.
+			c.runScenario(t, broken.scenario, func(e *experiment) { e.healFaults(); e.waitForWrites() }, func(report *history.Report) {
+				require.NotZero(t, report.ViolationCounts[broken.expected], "violations of %q in:\n%s", broken.expected, report)
+				t.Log(report.ViolationCounts)
+			})
+		})
+	}
+}
+
+// buildExecutable builds siteshift with overlay, in a directory that the lab's account can read.
+func buildExecutable(t *testing.T, overlay string) string {
+	path := labtest.GetExecutable(t) + "-" + filepath.Base(t.Name())
+	t.Cleanup(func() { _ = os.Remove(path) })
+	command := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "siteshift.example/siteshift/cmd/siteshift")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
