@@ -21,6 +21,7 @@ func Dial(ctx context.Context, addresses []string) (net.Conn, error) {
 	for _, address := range addresses {
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
+			limitRetransmitBackoff(connection)
 			return connection, nil
 		}
 		failures = append(failures, err)
@@ -47,6 +48,7 @@ func ServeConnections(ctx context.Context, listener net.Listener, handle func(co
 		}
 		handlers.Go(func() {
 			defer connection.Close()
+			limitRetransmitBackoff(connection)
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 			handle(ctx, connection)
 		})

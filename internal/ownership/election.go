@@ -52,8 +52,16 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	if len(voters) < n.getMajorityCount() && !isOnlyCopy {
 		return winner, fmt.Sprintf("the election of epoch %d needs the data of %v", n.record.Epoch, n.listMissingAgents(voters))
 	}
+	// The sealed primary of a cache is the one replica that need not be emptied, so it is worth a wait.
+	isIntactCache := func(status Status) bool {
+		return voters[0].Promise.Position == domain.Position{} && status.Incarnation == n.record.SealedIncarnation
+	}
+	if !slices.ContainsFunc(voters, isIntactCache) && slices.ContainsFunc(n.listLocalStatuses(), isIntactCache) && n.now-n.lease.primarySeenAt < LeaseDuration {
+		return winner, fmt.Sprintf("the election of epoch %d waits for the promise of %s", n.record.Epoch, n.record.LastPrimary)
+	}
 	winner = slices.MaxFunc(voters, func(a, b Status) int {
-		return cmp.Or(a.Promise.Position.Compare(b.Promise.Position), compareBools(!a.Leaving, !b.Leaving), cmp.Compare(b.Agent, a.Agent))
+		return cmp.Or(a.Promise.Position.Compare(b.Promise.Position), compareBools(!a.Leaving, !b.Leaving),
+			compareBools(isIntactCache(a), isIntactCache(b)), cmp.Compare(b.Agent, a.Agent))
 	})
 	if !n.hasMinPosition(winner.Promise.Position) {
 		return winner, fmt.Sprintf("the election of epoch %d needs a replica that has reached %s", n.record.Epoch, n.record.MinPosition)

@@ -30,7 +30,7 @@ func (n *Node) chooseGoal() Goal {
 	case n.isSealed():
 		return Goal{Mode: ModeSeal, Epoch: record.Epoch}
 	default:
-		lossless := record.Verdict == Verdict{Epoch: record.Epoch, Accepted: true}
+		lossless := record.Verdict == Verdict{Epoch: record.Epoch, Accepted: true} || record.Incarnation == record.SealedIncarnation
 		return Goal{Mode: ModeLead, Epoch: record.Epoch, Lossless: lossless, MinPosition: record.MinPosition}
 	}
 }

@@ -86,7 +86,8 @@ type Goal struct {
 	// Epoch is 0 in ModeFollow, so that a stream outlives a handoff.
 	Epoch    domain.Epoch
 	Upstream string
-	// Lossless is set when a handoff began Epoch, so that a cache may keep its contents.
+	// Lossless is set when the server holds every write of the previous epoch, so that a cache may
+	// keep its contents.
 	Lossless bool
 	// MinPosition must be part of the log after a promotion.
 	MinPosition domain.Position

@@ -42,6 +42,9 @@ type Record struct {
 	Incarnation Incarnation `json:"incarnation,omitempty"`
 	// LastPrimary is the primary before the running election.
 	LastPrimary string `json:"last_primary,omitempty"`
+	// SealedIncarnation is the primary whose release was refused, in the epoch that follows the refusal.
+	// Nobody has written since it did, so it may keep a cache's contents if it is elected.
+	SealedIncarnation Incarnation `json:"sealed_incarnation,omitempty"`
 	// MinPosition is the position that the site had when it last accepted the resource. No replica
 	// behind it may be promoted.
 	MinPosition domain.Position   `json:"min_position,omitzero"`

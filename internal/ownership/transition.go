@@ -115,7 +115,7 @@ func (r *Record) startElection(t Transition) error {
 // removePrimary begins an election in a new epoch of at least minEpoch.
 func (r *Record) removePrimary(minEpoch domain.Epoch) {
 	r.Role, r.Epoch, r.LastPrimary = RoleOwner, max(r.getNextEpoch(), minEpoch), cmp.Or(r.Primary, r.LastPrimary)
-	r.Primary, r.Incarnation = "", 0
+	r.Primary, r.Incarnation, r.SealedIncarnation = "", 0, 0
 }
 
 func (r *Record) appointPrimary(t Transition) error {
@@ -198,7 +198,9 @@ func (r *Record) settleRelease(t Transition) error {
 	if t.Verdict.Accepted {
 		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
 	} else {
+		sealed := r.Incarnation
 		r.removePrimary(0)
+		r.SealedIncarnation = sealed
 	}
 	return nil
 }

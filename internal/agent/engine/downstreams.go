@@ -55,6 +55,18 @@ func (d *Downstreams) CloseLagging(lsn domain.LSN) {
 	}
 }
 
+// HasReplicaInRepair reports whether a replica of this site is connected and does not stream yet.
+func (d *Downstreams) HasReplicaInRepair() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		if !downstream.IsRemote && downstream.acknowledgedLSN == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Register admits a connection, which cancel must close. It returns nil if the connection is refused.
 func (d *Downstreams) Register(isRemote, isCopy bool, cancel context.CancelFunc) *Downstream {
 	d.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,6 +18,8 @@ import (
 const (
 	adminDatabase       = "postgres"
 	maxAdminConnections = 3
+	repairWaitTimeout   = 5 * time.Second
+	repairPollInterval  = 50 * time.Millisecond
 )
 
 // adminSettings override the defaults that users may have set for the role or the database. The
@@ -126,6 +129,12 @@ func (e *Engine) Preflight(ctx context.Context) error {
 		}
 		if len(tables) > 0 {
 			return fmt.Errorf("the unlogged relations %q of database %q would be emptied; alter them with SET LOGGED first", tables, database)
+		}
+	}
+	// The seal would interrupt a rewind, which then turns into a full copy.
+	for deadline := time.Now().Add(repairWaitTimeout); e.Downstreams.HasReplicaInRepair() && time.Now().Before(deadline); {
+		if err := engine.Sleep(ctx, repairPollInterval); err != nil {
+			return err
 		}
 	}
 	_, err := e.pool.Exec(ctx, "CHECKPOINT")

@@ -171,7 +171,10 @@ func (e *Engine) startServer() (err error) {
 		return err
 	}
 	e.pool.Reset()
-	e.failedStartCount.Add(1)
+	if e.failedStartCount.Add(1); e.checkFreeSpace() != nil {
+		// A start on a full disk says nothing about the data, even if space is freed a moment later.
+		e.failedStartCount.Store(0)
+	}
 	return e.Process.Start(e.getToolPath("postgres"), e.buildServerArguments())
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
@@ -15,6 +16,7 @@ import (
 const (
 	// maxFailedStartCount is the number of starts after which a replica counts as damaged.
 	maxFailedStartCount = 8
+	blockedStartDelay   = time.Second
 	// maxMissingWALCount is the number of refusals after which the WAL counts as removed, and not as
 	// being renamed by a promotion.
 	maxMissingWALCount = 3
@@ -73,6 +75,11 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	case position.Timeline > upstreamTimeline:
 		return false, errors.Join(e.startStandby(), fmt.Errorf("the upstream is at %s, behind this replica at %s", description.Position, position))
 	case err != nil || e.failedStartCount.Load() >= maxFailedStartCount && e.Process.GetPID() == 0:
+		e.killServer()
+		if blocker := e.findStartBlocker(ctx); blocker != nil {
+			e.failedStartCount.Store(0)
+			return false, errors.Join(blocker, engine.Sleep(ctx, blockedStartDelay))
+		}
 		return true, e.copyFromUpstream(ctx, upstream, "the server does not start")
 	case position.Timeline == upstreamTimeline || ancestors.containsPosition(position):
 	case upstream.IsRemote():
