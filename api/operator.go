@@ -165,6 +165,7 @@ type Event struct {
 // GetStatusRequest is the request of GetStatus.
 type GetStatusRequest struct {
 	IncludeAuditLog bool `json:"include_audit_log,omitempty"`
+	IncludePlan     bool `json:"include_plan,omitempty"`
 	IsForwarded     bool `json:"is_forwarded,omitempty"`
 }
 
@@ -178,8 +179,9 @@ type Status struct {
 	HomeSite domain.Site `json:"home_site"`
 	IsLinkUp bool        `json:"link_up"`
 	// Blocker says why no site can write the migration state.
-	Blocker  string  `json:"blocker,omitempty"`
-	AuditLog []Event `json:"audit_log,omitempty"`
+	Blocker  string       `json:"blocker,omitempty"`
+	AuditLog []Event      `json:"audit_log,omitempty"`
+	Plan     *domain.Plan `json:"plan,omitempty"`
 }
 
 // BatchState summarizes a batch's weight, ownership and running operation.

@@ -26,7 +26,7 @@ func newGraphCommand(output *printer) *cobra.Command {
 	var inventoryPath string
 	command := &cobra.Command{
 		Use:   "graph FILE...",
-		Short: "Show the call graph of trace files or directories",
+		Short: "Show the call graph of trace files or directories, or with " + clusterArgument + " of recent traffic",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: output.bindAction(func(ctx context.Context, paths []string) (report, error) {
 			graph, _, err := importTraces(ctx, output, paths, inventoryPath)
@@ -49,21 +49,38 @@ func importTraces(ctx context.Context, output *printer, paths []string, inventor
 			return nil, nil, err
 		}
 	}
-	spill, err := os.CreateTemp("", "siteshift-spans-")
+	importGraph := importTraceFiles
+	if slices.Contains(paths, clusterArgument) {
+		importGraph = importClusterTraffic
+	}
+	graph, err := importGraph(ctx, output, paths, inv)
 	if err != nil {
 		return nil, nil, err
+	}
+	var lines []string
+	for _, cause := range slices.Sorted(maps.Keys(graph.Anomalies)) {
+		lines = append(lines, fmt.Sprintf("%d %s", graph.Anomalies[cause], cause))
+	}
+	writeList(output.stderr, "Skipped or repaired", lines)
+	return graph, inv, nil
+}
+
+func importTraceFiles(ctx context.Context, output *printer, paths []string, inv *inventory.Inventory) (*callgraph.Graph, error) {
+	spill, err := os.CreateTemp("", "siteshift-spans-")
+	if err != nil {
+		return nil, err
 	}
 	defer spill.Close()
 	// Without a name, the file is released however the process ends.
 	if err := os.Remove(spill.Name()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	builder := callgraph.NewBuilder(spill)
 	var skippedFileCount int64
 	for _, path := range paths {
 		skipped, err := readTracePath(ctx, builder, path)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, reason := range skipped {
 			output.printProgress("skipped %v", reason)
@@ -76,17 +93,12 @@ func importTraces(ctx context.Context, output *printer, paths []string, inventor
 	}
 	graph, err := builder.Build(serviceNames)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", strings.Join(paths, ", "), err)
+		return nil, fmt.Errorf("%s: %w", strings.Join(paths, ", "), err)
 	}
 	if skippedFileCount > 0 {
 		graph.Anomalies["files without spans in a directory (skipped)"] = skippedFileCount
 	}
-	var lines []string
-	for _, cause := range slices.Sorted(maps.Keys(graph.Anomalies)) {
-		lines = append(lines, fmt.Sprintf("%d %s", graph.Anomalies[cause], cause))
-	}
-	writeList(output.stderr, "Skipped or repaired", lines)
-	return graph, inv, nil
+	return graph, nil
 }
 
 // readTracePath reads a file, or every file below a directory. A file that was only found in a

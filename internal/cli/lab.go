@@ -28,7 +28,6 @@ func newLabCommand(output *printer) *cobra.Command {
 		newLabFindToolCommand(output),
 		newLabServiceCommand(output),
 		newLabSupportCommand(output, lab.RoleLink, (*lab.Lab).ServeLink),
-		newLabSupportCommand(output, lab.RoleCollector, (*lab.Lab).ServeCollector),
 	)
 }
 

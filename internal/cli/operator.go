@@ -23,14 +23,18 @@ var outcomeExitCodes = map[api.CommandOutcome]int{
 	api.CommandIncomplete: exitIncomplete,
 }
 
+func loadClient() (*client.Client, error) {
+	path := os.Getenv(configVariable)
+	if path == "" {
+		return nil, errors.New(configVariable + " is not set; it must name the client configuration file")
+	}
+	return client.Load(path)
+}
+
 // bindClientAction is bindAction for a command that calls the control nodes.
 func (p *printer) bindClientAction(action func(ctx context.Context, controls *client.Client, arguments []string) (report, error)) func(*cobra.Command, []string) error {
 	return p.bindAction(func(ctx context.Context, arguments []string) (report, error) {
-		path := os.Getenv(configVariable)
-		if path == "" {
-			return nil, errors.New(configVariable + " is not set; it must name the client configuration file")
-		}
-		controls, err := client.Load(path)
+		controls, err := loadClient()
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/rollout"
@@ -39,6 +41,7 @@ type node struct {
 	peerControls *client.AddressGroup
 	views        *viewCache
 	reports      *reportTable
+	traffic      *intake.Window
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 }
@@ -49,8 +52,17 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	if !found {
 		return fmt.Errorf("control node %q is not in the inventory", name)
 	}
+	traffic := intake.NewWindow(name, inv.Analysis.TraceWindow)
+	receiver := intake.NewReceiver(traffic)
+	var receivers sync.WaitGroup
+	defer receivers.Wait()
+	receiverContext, stopReceivers := context.WithCancel(ctx)
+	defer stopReceivers()
+	for _, address := range self.OTLPAddresses {
+		receivers.Go(func() { receiveTraces(receiverContext, receiver, address) })
+	}
 	for {
-		err := runMember(ctx, inv, secret, self)
+		err := runMember(ctx, inv, secret, self, traffic)
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The error is the shutdown that the caller requested.
 		}
@@ -61,14 +73,14 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	}
 }
 
-func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret, self inventory.Control) error {
+func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret, self inventory.Control, traffic *intake.Window) error {
 	member, err := store.Open(ctx, inv, secret, self.Name)
 	if err != nil {
 		return err
 	}
 	defer member.Close()
 	n := &node{
-		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member,
+		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
 		client:  api.NewClient(secret), reports: newReportTable(inv, self),
 	}
@@ -108,6 +120,7 @@ func (n *node) buildHandler() http.Handler {
 	api.SubmitCommand.Register(mux, n.submitCommand)
 	api.GetProgress.Register(mux, n.getProgress)
 	api.GetStatus.Register(mux, n.getStatus)
+	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
 	return mux

@@ -22,7 +22,8 @@ const (
 // getStatus serves api.GetStatus. It answers from the mirror if the home site does not.
 func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*api.Status, error) {
 	if !request.IsForwarded && n.canReachHomeSite() {
-		if status, err := forwardToHomeSite(ctx, n, api.GetStatus, &api.GetStatusRequest{IncludeAuditLog: request.IncludeAuditLog, IsForwarded: true}); err == nil {
+		request.IsForwarded = true
+		if status, err := forwardToHomeSite(ctx, n, api.GetStatus, request); err == nil {
 			return status, nil
 		}
 	}
@@ -32,6 +33,9 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 		return nil, err
 	}
 	status := n.machine.GetStatus(current.state, n.buildObservation(current))
+	if request.IncludePlan {
+		status.Plan = current.state.Migration.Plan
+	}
 	if request.IncludeAuditLog {
 		status.AuditLog = current.state.Migration.AuditLog
 	}

@@ -36,6 +36,8 @@ type Analysis struct {
 	Soak time.Duration `yaml:"soak,omitempty"`
 	// MinRequestCount is the number of shifted calls that a verdict needs. The default is 20.
 	MinRequestCount uint64 `yaml:"min_request_count,omitempty"`
+	// TraceWindow is the time for which control nodes keep traces and edge counts. The default is 1 hour.
+	TraceWindow time.Duration `yaml:"trace_window,omitempty"`
 }
 
 // Endpoint is a listener that both sites may connect to.
@@ -70,6 +72,8 @@ type Control struct {
 	API  Endpoint `yaml:"api"`
 	// PeerAddress carries etcd's consensus traffic within the site.
 	PeerAddress string `yaml:"peer_address"`
+	// OTLPAddresses each accept traces over OTLP/gRPC and OTLP/HTTP. They are optional.
+	OTLPAddresses []string `yaml:"otlp_addresses,omitempty"`
 }
 
 // Agent is the agent of one data host.

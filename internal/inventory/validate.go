@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -74,7 +75,12 @@ func (v *validator) checkControls() {
 		v.checkNode(field, control.Node)
 		v.checkEndpoint(field+".api", control.Site, control.API)
 		v.checkDialedAddress(field+".peer_address", control.PeerAddress, control.Site)
+		for addressIndex, address := range control.OTLPAddresses {
+			v.checkListenAddress(fmt.Sprintf("%s.otlp_addresses[%d]", field, addressIndex), address, control.Name, control.Site)
+		}
 	}
+	window := v.inv.Analysis.TraceWindow
+	v.checkValue("analysis.trace_window", window.String(), window == 0 || window >= time.Minute, "at least 1m")
 	for _, site := range v.listSites() {
 		if counts[site] != 3 && counts[site] != 5 {
 			v.addProblem("controls", "site %q has %d control nodes, expected 3 or 5", site, counts[site])

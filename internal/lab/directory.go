@@ -76,7 +76,7 @@ func (l *Lab) writeConfiguration(inv *inventory.Inventory) error {
 	if err := l.saveState(); err != nil {
 		return err
 	}
-	directories := []string{l.getSocketDirectory(), l.getPath(disksEntry), l.getPath(tracesEntry), l.getPath(logsEntry), l.getPath(pidsEntry), l.getPath(savedDiskEntry)}
+	directories := []string{l.getSocketDirectory(), l.getPath(disksEntry), l.getPath(logsEntry), l.getPath(pidsEntry), l.getPath(savedDiskEntry)}
 	for _, agent := range inv.Agents {
 		directories = append(directories, agent.SocketDirectory)
 	}
@@ -95,7 +95,7 @@ func (l *Lab) writeConfiguration(inv *inventory.Inventory) error {
 		writeYAMLFile(l.GetInventoryPath(), inv),
 		l.state.Account.GrantReadAccess(l.GetInventoryPath()),
 		writeYAMLFile(l.GetClientConfigPath(), client.Config{FormatVersion: client.FormatVersion, SecretFile: inv.SecretFile, Controls: controls}))
-	for _, path := range []string{l.getSocketDirectory(), l.getPath(disksEntry), l.getPath(tracesEntry)} {
+	for _, path := range []string{l.getSocketDirectory(), l.getPath(disksEntry)} {
 		err = errors.Join(err, l.state.Account.GrantOwnership(path))
 	}
 	return err

@@ -42,16 +42,15 @@ const (
 // Role is the kind of a process.
 type Role string
 
-// The roles. The link emulator and the trace collector belong to neither site.
+// The roles. The link emulator belongs to neither site.
 const (
-	RoleControl   Role = "control"
-	RoleAgent     Role = "agent"
-	RoleProxy     Role = "proxy"
-	RolePostgres  Role = "postgres"
-	RoleRedis     Role = "redis"
-	RoleService   Role = "service"
-	RoleLink      Role = "link"
-	RoleCollector Role = "collector"
+	RoleControl  Role = "control"
+	RoleAgent    Role = "agent"
+	RoleProxy    Role = "proxy"
+	RolePostgres Role = "postgres"
+	RoleRedis    Role = "redis"
+	RoleService  Role = "service"
+	RoleLink     Role = "link"
 )
 
 // The link's settings at the start.
@@ -67,14 +66,13 @@ const (
 	inventoryFile  = "inventory.yaml"
 	clientFile     = "client.yaml"
 	planFile       = "plan.json"
-	tracesEntry    = "traces"
 	disksEntry     = "disks"
 	logsEntry      = "logs"
 	pidsEntry      = "pids"
 	savedDiskEntry = "saved-disks"
 )
 
-var directoryEntries = []string{secretFile, inventoryFile, clientFile, planFile, tracesEntry, disksEntry, logsEntry, pidsEntry, savedDiskEntry}
+var directoryEntries = []string{secretFile, inventoryFile, clientFile, planFile, disksEntry, logsEntry, pidsEntry, savedDiskEntry}
 
 const stateFormatVersion = 1
 
@@ -162,9 +160,6 @@ func (l *Lab) GetInventoryPath() string { return l.getPath(inventoryFile) }
 
 // GetPlanPath returns the path of the plan that Up applied.
 func (l *Lab) GetPlanPath() string { return l.getPath(planFile) }
-
-// GetTracePath returns the path of the collected traces.
-func (l *Lab) GetTracePath() string { return l.getPath(tracesEntry, "traces.jsonl") }
 
 func (l *Lab) getLogPath(name string) string { return l.getPath(logsEntry, name+".log") }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/lab/collector"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 )
 
@@ -57,13 +56,4 @@ func (l *Lab) ServeLink(ctx context.Context) (err error) {
 		return err
 	}
 	return linkemulator.Serve(ctx, listener, l.state.Secret, l.state.Link)
-}
-
-// ServeCollector runs the lab's trace collector in this process until ctx ends.
-func (l *Lab) ServeCollector(ctx context.Context) error {
-	listener, err := net.Listen("tcp", l.state.Loopback.GetAddress(collectorHost, collectorPort))
-	if err != nil {
-		return err
-	}
-	return collector.Serve(ctx, listener, l.GetTracePath())
 }

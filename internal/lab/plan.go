@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,8 @@ import (
 	"os/exec"
 	"strconv"
 
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
 )
@@ -19,26 +20,29 @@ const (
 	maxBatchSize = 9
 )
 
-// collectTraces sends sample traffic, and returns once every service has exported spans and the
-// trace file has stopped growing.
+// collectTraces sends sample traffic, and returns once the control nodes hold every trace of it and
+// no further span arrives.
 func (l *Lab) collectTraces(ctx context.Context) error {
 	if err := load.SendBurst(ctx, l.getFirstProxy(North).IngressURL, burstRequestCount); err != nil {
 		return fmt.Errorf("send sample traffic: %w; see the logs in %s", err, l.getPath(logsEntry))
 	}
-	previousSize := 0
+	controls, err := client.Load(l.GetClientConfigPath())
+	if err != nil {
+		return err
+	}
+	defer controls.Close()
+	var previousCount int64
 	return waitUntil(ctx, 3*estate.TraceExportInterval, func() error {
-		content, err := os.ReadFile(l.GetTracePath())
+		graph, err := controls.GatherSample(ctx).BuildGraph(&inventory.Inventory{})
 		if err != nil {
 			return err
 		}
-		if len(content) != previousSize {
-			previousSize = len(content)
+		if graph.SpanCount != previousCount {
+			previousCount = graph.SpanCount
 			return errors.New("spans are still arriving")
 		}
-		for _, service := range estate.ListServices() {
-			if !bytes.Contains(content, fmt.Appendf(nil, `{"key":"service.name","value":{"stringValue":%q}}`, service.Name)) {
-				return fmt.Errorf("%s holds no span of service %s", l.GetTracePath(), service.Name)
-			}
+		if graph.TraceCount < burstRequestCount {
+			return fmt.Errorf("the control nodes hold %d complete traces, expected %d", graph.TraceCount, burstRequestCount)
 		}
 		return nil
 	})
@@ -46,7 +50,7 @@ func (l *Lab) collectTraces(ctx context.Context) error {
 
 func (l *Lab) applyPlan(ctx context.Context) error {
 	for _, arguments := range [][]string{
-		{"plan", l.GetTracePath(), "--inventory", l.GetInventoryPath(), "--rtt", DefaultRTT.String(), "--max-batch-size", strconv.Itoa(maxBatchSize), "--output", l.GetPlanPath()},
+		{"plan", "@cluster", "--inventory", l.GetInventoryPath(), "--rtt", DefaultRTT.String(), "--max-batch-size", strconv.Itoa(maxBatchSize), "--output", l.GetPlanPath()},
 		{"apply", l.GetPlanPath()},
 	} {
 		if output, err := l.BuildCommand(ctx, arguments...).CombinedOutput(); err != nil {

@@ -25,7 +25,7 @@ type Status struct {
 	Caches    []Store                `json:"caches"`
 	Ingress   map[domain.Site]string `json:"ingress"`
 	Processes []Process              `json:"processes"`
-	// SupportProcesses are the link emulator and the trace collector.
+	// SupportProcesses holds the link emulator.
 	SupportProcesses []Process `json:"support_processes"`
 	// Link is nil if the link emulator does not answer.
 	Link         *linkemulator.State `json:"link,omitempty"`

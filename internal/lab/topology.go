@@ -21,7 +21,6 @@ const (
 
 // The last octets of the lab's addresses. A site's nodes are numbered from its first host.
 const (
-	collectorHost  = 2
 	firstLinkHost  = 3
 	firstNorthHost = 10
 	firstRidgeHost = 110
@@ -36,7 +35,7 @@ const (
 	ingressPort
 	egressPort
 	servicePort
-	collectorPort
+	otlpPort
 
 	firstResourcePort = 22000
 	firstLinkPort     = 23000
@@ -84,11 +83,10 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 		}
 	}
 	if l.state.Size == SizeSmall {
-		b.addSupportProcess(RoleCollector, l.state.Loopback.GetAddress(collectorHost, collectorPort))
 		b.inventory.Ingress = inventory.Ingress{SessionHeader: estate.SessionHeader, Routes: estate.GetIngressRoutes()}
 		b.inventory.Planning = inventory.Planning{Routes: []inventory.RouteBudget{{Operation: "POST /checkout", Critical: true}}}
 		for index, service := range estate.ListServices() {
-			b.addService(service, index%proxyCount)
+			b.addService(service, index)
 		}
 	}
 	return &b.inventory
@@ -151,9 +149,11 @@ func (b *topologyBuilder) addNode(spec processSpec, number int) inventory.Node {
 func (b *topologyBuilder) addControl(site domain.Site, number int) {
 	getAddress := b.allocateHost(site)
 	node := b.addNode(processSpec{Role: RoleControl, Site: site, Address: getAddress(apiPort)}, number)
-	b.inventory.Controls = append(b.inventory.Controls, inventory.Control{
-		Node: node, API: b.addEndpoint(node, "api", getAddress(apiPort)), PeerAddress: getAddress(peerPort),
-	})
+	control := inventory.Control{Node: node, API: b.addEndpoint(node, "api", getAddress(apiPort)), PeerAddress: getAddress(peerPort)}
+	if b.state.Size == SizeSmall {
+		control.OTLPAddresses = []string{getAddress(otlpPort)}
+	}
+	b.inventory.Controls = append(b.inventory.Controls, control)
 }
 
 func (b *topologyBuilder) addAgent(site domain.Site, number int) {
@@ -194,15 +194,16 @@ func (b *topologyBuilder) addProxy(site domain.Site, number int) {
 	})
 }
 
-// addService adds one instance at each site, which uses the site's proxy at proxyIndex.
-func (b *topologyBuilder) addService(service estate.Service, proxyIndex int) {
+// addService adds one instance at each site, which uses the proxy and the control node that
+// serviceIndex selects.
+func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 	instances := map[domain.Site][]string{}
 	for siteIndex, site := range sites {
-		index := siteIndex*proxyCount + proxyIndex
+		index := siteIndex*proxyCount + serviceIndex%proxyCount
 		config := estate.Config{
 			Service: service.Name, Site: string(site), ListenAddress: b.allocateHost(site)(servicePort),
 			ProxyURL:     "http://" + b.inventory.Proxies[index].EgressAddress,
-			OTLPEndpoint: "http://" + b.listSpecs(RoleCollector)[0].Address,
+			OTLPEndpoint: "http://" + b.inventory.Controls[siteIndex*controlCount+serviceIndex%controlCount].OTLPAddresses[0],
 			StoreURLs:    b.listSpecs(RoleProxy)[index].URLs,
 		}
 		instances[site] = []string{config.ListenAddress}

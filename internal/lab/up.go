@@ -145,13 +145,13 @@ func (l *Lab) startCluster(parent context.Context, options Options, tools server
 		{"link emulator started", func() error { return l.startLink(ctx, tools, options.HasBackupPath, fail) }},
 		// The control nodes elect their leaders while initdb runs.
 		{"databases initialized", func() error {
-			return errors.Join(spawnRoles(RoleControl, RoleCollector), l.initializeDatabases(ctx, tools.postgresBinDirectory))
+			return errors.Join(spawnRoles(RoleControl), l.initializeDatabases(ctx, tools.postgresBinDirectory))
 		}},
 		{"control nodes, agents and proxies started", func() error {
 			if err := spawnRoles(RoleAgent, RoleProxy); err != nil {
 				return err
 			}
-			return l.waitForListeners(ctx, l.listSpecs(RoleControl, RoleAgent, RoleProxy, RoleCollector)...)
+			return l.waitForListeners(ctx, l.listSpecs(RoleControl, RoleAgent, RoleProxy)...)
 		}},
 		{"replicas seeded", func() error { return l.WaitUntilHealthy(ctx) }},
 	}

@@ -127,7 +127,7 @@ func TestCommandsKeepTheirContractThroughAMigration(t *testing.T) {
 	})
 
 	t.Run("the applied plan covers the traced graph", func(t *testing.T) {
-		graph := decodeDocument(t, l.MustRunCommand(t, "graph", l.GetTracePath(), "--json"))
+		graph := decodeDocument(t, l.MustRunCommand(t, "graph", "@cluster", "--inventory", l.GetInventoryPath(), "--json"))
 		require.Positive(t, graph["span_count"])
 		require.NotEmpty(t, graph.listObjects(t, "edges", "from", "to", "call_count", "sequential_call_count"))
 		require.Len(t, selectObjects(graph.listObjects(t, "nodes", "name", "kind"), "kind", "database"), len(databases))
