@@ -63,6 +63,8 @@ type ProxyReport struct {
 	RoutingVersion uint64 `json:"routing_version"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
+	// Edges counts the calls since the previous report, whether or not that one arrived.
+	Edges []EdgeCount `json:"edges,omitempty"`
 }
 
 // BatchTraffic counts the calls that entered a batch, by the site that served them.

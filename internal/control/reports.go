@@ -144,6 +144,8 @@ func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport 
 
 // receiveProxyReport serves api.ReportProxy.
 func (n *node) receiveProxyReport(_ context.Context, report *api.ProxyReport) (*api.Empty, error) {
+	n.traffic.AddEdges(report.Edges)
+	report.Edges = nil
 	return &api.Empty{}, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)
 }
 

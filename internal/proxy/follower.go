@@ -126,6 +126,7 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 				saved = latest
 			}
 		}
+		report.Edges = f.table.Edges.TakeCounts()
 		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		if _, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err != nil {
 			slog.Debug("report failed", "address", latest.controlAddress, "error", err)

@@ -14,6 +14,7 @@ const (
 	baggagePrefix = "siteshift."
 	bucketKey     = baggagePrefix + "bucket"
 	batchKey      = baggagePrefix + "batch"
+	serviceKey    = baggagePrefix + "service"
 	resourceKey   = baggagePrefix + "resource"
 
 	// W3C Baggage lets a propagator drop whatever exceeds these limits, and some then drop all of it.
@@ -25,6 +26,8 @@ const (
 type baggage struct {
 	bucket routing.Bucket
 	batch  string
+	// service received the request, and is therefore the caller of those that it causes.
+	service string
 	// resource is what the nearest pinned call among the request's callers is pinned to.
 	resource string
 	// foreignMembers are the members that do not belong to siteshift, verbatim.
@@ -49,6 +52,8 @@ func parseBaggage(header http.Header) baggage {
 				}
 			case key == batchKey:
 				parsed.batch = decodeBaggageText(value)
+			case key == serviceKey:
+				parsed.service = decodeBaggageText(value)
 			case key == resourceKey:
 				parsed.resource = decodeBaggageText(value)
 			case !strings.HasPrefix(key, baggagePrefix):
@@ -78,14 +83,12 @@ func (b baggage) writeHeader(header http.Header) {
 	if b.resource != "" {
 		members = append(members, resourceKey+"="+url.PathEscape(b.resource))
 	}
+	members = append(members, serviceKey+"="+url.PathEscape(b.service))
 	size := len(strings.Join(members, ","))
 	for _, member := range b.foreignMembers {
 		if nextSize := size + len(",") + len(member); nextSize <= maxBaggageSize && len(members) < maxBaggageMemberCount {
 			members, size = append(members, member), nextSize
 		}
 	}
-	header.Del(baggageHeader)
-	if len(members) > 0 {
-		header.Set(baggageHeader, strings.Join(members, ","))
-	}
+	header.Set(baggageHeader, strings.Join(members, ","))
 }

@@ -69,6 +69,11 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 		_ = http.NewResponseController(writer).EnableFullDuplex()
 	}
 
+	if c.origin == originEgress {
+		p.table.Edges.GetCounter(request.RemoteAddr, c.baggage.service, c.service.name).Add(1)
+	}
+	c.baggage.service = c.service.name
+
 	isComplete := false
 	c.decision = routing.Decision{Site: p.node.Site}
 	if c.origin != originPeer {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/otel/baggage"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/routing"
@@ -45,7 +46,7 @@ func TestIngressDiscardsSiteshiftBaggageOfOutsideClient(t *testing.T) {
 	received := f.callIngress("GET /", "", "X-Session-Id", findSessionKey(50),
 		"Baggage", "siteshift.bucket=0, user=alice;role=x", "Baggage", "SiteShift%2Ebucket = 1,siteshift.batch=check%20out,garbage")
 	require.Equal(t, "north", received.instance)
-	require.Equal(t, "siteshift.bucket=50,siteshift.batch=check%20out,user=alice;role=x", received.body)
+	require.Equal(t, "siteshift.bucket=50,siteshift.batch=check%20out,siteshift.service=orders,user=alice;role=x", received.body)
 }
 
 func TestOversizedBaggageStillCarriesBucketThroughOpenTelemetry(t *testing.T) {
@@ -87,6 +88,30 @@ func TestEgressWorksAsHTTPProxyAndKeepsCallsInsideBatchLocal(t *testing.T) {
 	require.Equal(t, "north", callService("orders", "").instance)
 	require.EqualValues(t, 1, f.waitForTraffic(2).MissingBaggageCount)
 	require.Contains(t, callService("unknown", "").body, `service "unknown" is not in the inventory`)
+}
+
+func TestEgressCallsAreCountedByTheCallerInTheirBaggage(t *testing.T) {
+	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) {
+		inv.Services = append(inv.Services, inventory.Service{Name: "admin", Instances: inv.Services[0].Instances})
+	})
+	f.callIngress("GET /", "", "Baggage", "siteshift.service=admin")
+	for _, caller := range []string{"admin", "admin", "mistyped"} {
+		request := newRequest(t, f.north.egress, "GET /", nil, "Baggage", "siteshift.service="+caller)
+		request.Host = "Orders"
+		f.sendRequest(request)
+	}
+	require.ElementsMatch(t, []api.EdgeCount{{From: "admin", To: "orders", CallCount: 2}, {To: "orders", CallCount: 1}}, f.north.table.Edges.TakeCounts())
+	require.Empty(t, f.north.table.Edges.TakeCounts())
+}
+
+func TestCallerIsTheOnlyServiceOnItsHost(t *testing.T) {
+	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) {
+		inv.Services = append(inv.Services, inventory.Service{Name: "admin"})
+	})
+	request := newRequest(t, f.north.egress, "GET /", nil)
+	request.Host = "admin"
+	f.sendRequest(request)
+	require.Equal(t, []api.EdgeCount{{From: "orders", To: "admin", CallCount: 1}}, f.north.table.Edges.TakeCounts())
 }
 
 func TestPinnedOperationFlipsWithHandoff(t *testing.T) {

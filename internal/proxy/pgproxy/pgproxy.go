@@ -10,6 +10,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/proxy/relay"
 )
@@ -43,7 +45,10 @@ func serveClient(sessions *relay.Relay, client net.Conn) {
 			return
 		default:
 			_ = client.SetDeadline(time.Time{})
-			sessions.RunSession(client, packet)
+			// The gate answers a malformed packet.
+			var startup pgproto3.StartupMessage
+			_ = startup.Decode(packet[4:])
+			sessions.RunSession(client, packet, startup.Parameters["application_name"])
 			return
 		}
 	}

@@ -13,6 +13,6 @@ import (
 // Serve accepts the Redis clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
 	relay.Serve(ctx, listener, config, resp.EncodeRetryableError, func(sessions *relay.Relay, client net.Conn) {
-		sessions.RunSession(client, nil)
+		sessions.RunSession(client, nil, "")
 	})
 }

@@ -20,6 +20,7 @@ type movedSession struct {
 	State, Unsent []byte
 	HeldFor       time.Duration
 	StartupSize   int
+	ClientName    string
 }
 
 // receiveSessions continues the sessions of a predecessor, until the listener is closed.
@@ -65,7 +66,7 @@ func (s *session) sendToSuccessor() error {
 	}
 	defer successor.Close()
 	_ = successor.SetDeadline(time.Now().Add(handover.Timeout))
-	moved := movedSession{State: s.state, Unsent: s.unsent.Bytes(), HeldFor: time.Since(s.heldSince), StartupSize: s.startupSize}
+	moved := movedSession{State: s.state, Unsent: s.unsent.Bytes(), HeldFor: time.Since(s.heldSince), StartupSize: s.startupSize, ClientName: s.clientName}
 	if err := gob.NewEncoder(successor).Encode(moved); err != nil {
 		return err
 	}

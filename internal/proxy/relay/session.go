@@ -38,18 +38,23 @@ type session struct {
 	heldSince time.Time
 	// startupSize is the size of the startup packet until a gate answers it, and then zero.
 	startupSize int
+	clientName  string
+	// readCount stands for the calls of the session, whose requests the relay does not parse.
+	readCount *atomic.Int64
 }
 
 // RunSession relays client until either side closes. startup is a packet that the caller has
-// already read from client, if any, and that is safe to send twice.
-func (r *Relay) RunSession(client net.Conn, startup []byte) {
-	r.resumeSession(client, movedSession{Unsent: startup, StartupSize: len(startup)})
+// already read from client, if any, and that is safe to send twice. clientName is what the client
+// calls itself, if its protocol says.
+func (r *Relay) RunSession(client net.Conn, startup []byte, clientName string) {
+	r.resumeSession(client, movedSession{Unsent: startup, StartupSize: len(startup), ClientName: clientName})
 }
 
 func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 	s := &session{
 		Relay: r, client: client, readBuffer: make([]byte, bufferSize),
 		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize,
+		clientName: moved.ClientName, readCount: r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, r.Resource),
 	}
 	s.unsent.append(moved.Unsent)
 	for {
@@ -92,6 +97,9 @@ func (s *session) awaitRequest() error {
 
 func (s *session) readClient() ([]byte, error) {
 	size, err := s.client.Read(s.readBuffer)
+	if size > 0 {
+		s.readCount.Add(1)
+	}
 	s.unsent.append(s.readBuffer[:size])
 	return s.readBuffer[:size], err
 }

@@ -14,6 +14,8 @@ import (
 // Table holds the newest known route of each resource. It is safe for concurrent use. Callers must
 // not modify the slices that it returns.
 type Table struct {
+	// Edges counts the calls of all the proxy's listeners.
+	Edges *EdgeCounters
 	// The maps are read-only after NewTable.
 	resources     map[string]*resourceEntry
 	gateAddresses map[string][]string
@@ -33,7 +35,7 @@ type routeVersion struct {
 
 // NewTable returns the table of a proxy at site. Every route starts as the zero route.
 func NewTable(inv *inventory.Inventory, site domain.Site) *Table {
-	table := &Table{resources: map[string]*resourceEntry{}, gateAddresses: map[string][]string{}, agentSites: map[string]domain.Site{}}
+	table := &Table{Edges: NewEdgeCounters(inv, site), resources: map[string]*resourceEntry{}, gateAddresses: map[string][]string{}, agentSites: map[string]domain.Site{}}
 	for _, agent := range inv.Agents {
 		table.gateAddresses[agent.Name] = agent.Gate.GetAddresses(site, agent.Site)
 		table.agentSites[agent.Name] = agent.Site
