@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/planner"
 )
 
@@ -23,6 +24,8 @@ import (
 type modelFlags struct {
 	inventoryPath string
 	roundTripTime time.Duration
+	// basis describes the traces that loadModel has read.
+	basis *domain.PlanBasis
 }
 
 func addModelFlags(command *cobra.Command, flags *modelFlags) {
@@ -39,6 +42,7 @@ func (f *modelFlags) loadModel(ctx context.Context, output *printer, paths []str
 		return nil, err
 	}
 	output.printProgress("imported %d spans: %d nodes, %d edges, %d routes", graph.SpanCount, len(graph.Nodes), len(graph.Edges), len(graph.Routes))
+	f.basis = intake.NewPlanBasis(graph, f.roundTripTime)
 	return planner.NewModel(graph, inv, f.roundTripTime)
 }
 
@@ -48,7 +52,7 @@ func newPlanCommand(output *printer) *cobra.Command {
 	var outputPath, previousPath, lastKeptBatch string
 	command := &cobra.Command{
 		Use:   "plan FILE... --output plan.json",
-		Short: "Choose the batches and their order from trace files or directories",
+		Short: "Choose the batches and their order from trace files or directories, or from " + clusterArgument,
 		Args:  cobra.MinimumNArgs(1),
 	}
 	command.RunE = output.bindAction(func(ctx context.Context, paths []string) (report, error) {
@@ -59,6 +63,11 @@ func newPlanCommand(output *printer) *cobra.Command {
 		if options.Kept, err = readKeptBatches(previousPath, lastKeptBatch); err != nil {
 			return nil, err
 		}
+		if previousPath == "" && slices.Contains(paths, clusterArgument) {
+			if options.Kept, err = readBegunBatches(ctx); err != nil {
+				return nil, err
+			}
+		}
 		model, err := flags.loadModel(ctx, output, paths)
 		if err != nil {
 			return nil, err
@@ -67,6 +76,7 @@ func newPlanCommand(output *printer) *cobra.Command {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
+		plan.Basis = flags.basis
 		content, err := json.MarshalIndent(plan, "", "  ")
 		if err != nil {
 			return nil, err

@@ -72,7 +72,7 @@ func (l *leader) stepRollout(ctx context.Context) error {
 	var orders []rollout.Order
 	err := l.updateState(ctx, func(current *view) (rollout.SiteState, error) {
 		observation := l.buildObservation(current)
-		observation.LeaderSince, observation.Calls = l.startedAt, l.calls.copyResults()
+		observation.LeaderSince, observation.Calls, observation.Drift = l.startedAt, l.calls.copyResults(), *l.drift.Load()
 		// The peer's state is loaded after its report, so it is at least as new.
 		if peer := l.peer.Load(); peer != nil && len(observation.Reports) > 1 {
 			observation.Peer = &peer.state

@@ -4,13 +4,20 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"time"
 
 	"siteshift.example/siteshift/internal/intake"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
-// listenRetryInterval separates the attempts to bind an OTLP address.
-const listenRetryInterval = 5 * time.Second
+const (
+	// listenRetryInterval separates the attempts to bind an OTLP address.
+	listenRetryInterval = 5 * time.Second
+	// A drift check reads up to driftSampleByteCount of spans from each node that answers in time.
+	driftSampleByteCount = 4 << 20
+	driftGatherTimeout   = 2 * time.Second
+)
 
 // receiveTraces serves OTLP at address until ctx ends. No failure of it stops the node.
 func receiveTraces(ctx context.Context, receiver *intake.Receiver, address string) {
@@ -26,4 +33,35 @@ func receiveTraces(ctx context.Context, receiver *intake.Receiver, address strin
 			return
 		}
 	}
+}
+
+// answerDriftChecks gives the state machine the result of each drift check, until ctx ends.
+func (l *leader) answerDriftChecks(ctx context.Context) {
+	for {
+		current := l.views.latest.Load()
+		if check, found := l.machine.GetDriftCheck(current.state); found && check.ID != l.drift.Load().ID {
+			l.drift.Store(new(l.checkDrift(ctx, check)))
+			l.callEnded.notifyAll()
+		}
+		if !waitForChange(ctx, time.Second, current.superseded) {
+			return
+		}
+	}
+}
+
+func (l *leader) checkDrift(ctx context.Context, check rollout.DriftCheck) (result rollout.DriftResult) {
+	// Spans come from outside the cluster, so a bug that they trigger must not stop the leader.
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("the drift check panicked", "cause", cause, "stack", string(debug.Stack()))
+			result = rollout.DriftResult{ID: check.ID, Warnings: []string{"drift was not checked: the check failed; see the log of " + l.self.Name}}
+		}
+	}()
+	var addresses []string
+	for _, control := range l.inv.Controls {
+		addresses = append(addresses, control.API.GetAddresses(l.self.Site, control.Site)[0])
+	}
+	ctx, cancel := context.WithTimeout(ctx, driftGatherTimeout)
+	defer cancel()
+	return intake.GatherSample(ctx, l.client, addresses, driftSampleByteCount).FindDrift(l.inv, check)
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 // leaderPollInterval is the period of the leadership check.
@@ -18,6 +20,7 @@ type leader struct {
 	peer        atomic.Pointer[peerSite]
 	peerChanged signal
 	calls       *callTable
+	drift       atomic.Pointer[rollout.DriftResult]
 	callEnded   signal
 	tasks       sync.WaitGroup
 }
@@ -35,10 +38,11 @@ func (n *node) runWhileLeader(ctx context.Context) error {
 func (n *node) runTerm(ctx context.Context) {
 	slog.Info("leading the site")
 	l := &leader{node: n, startedAt: time.Now(), calls: newCallTable()}
+	l.drift.Store(&rollout.DriftResult{})
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences} {
+	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks} {
 		l.tasks.Go(func() { task(ctx) })
 	}
 	for n.store.IsLeader() {

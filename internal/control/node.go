@@ -64,7 +64,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	for {
 		err := runMember(ctx, inv, secret, self, traffic)
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // The error is the shutdown that the caller requested.
+			return nil
 		}
 		if !errors.Is(err, errStoreStopped) {
 			return err

@@ -9,6 +9,8 @@ type Plan struct {
 	FormatVersion int            `json:"format_version"`
 	Batches       []Batch        `json:"batches"`
 	Affinity      []AffinityRule `json:"affinity,omitempty"`
+	// Basis is nil in a plan that was written by hand.
+	Basis *PlanBasis `json:"basis,omitempty"`
 }
 
 // Batch is a set of call graph nodes that move together. A member that the inventory lists as a

@@ -20,7 +20,11 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 )
 
-const serviceNameKey = "service.name"
+const (
+	serviceNameKey = "service.name"
+	// untracedOperationPrefix and the callee name the route of an edge that only proxies have counted.
+	untracedOperationPrefix = "untraced calls to "
+)
 
 // ErrNoTraffic reports a sample without a trace or a counted edge.
 var ErrNoTraffic = errors.New("the control nodes hold no recent traces; export OTLP to the otlp_addresses of the inventory")
@@ -182,7 +186,7 @@ func (s *Sample) addCountedEdges(graph *callgraph.Graph, inv *inventory.Inventor
 		calls := []callgraph.Call{{Node: addNode(key.from), Size: 2}, {Node: to, Size: 1}}
 		graph.Edges = append(graph.Edges, callgraph.Edge{From: key.from, To: graph.Nodes[to].Name, CallCount: count})
 		graph.Routes = append(graph.Routes, callgraph.Route{
-			Service: key.from, Operation: "(untraced calls to " + key.to + ")", Background: true, RequestCount: float64(count), Trees: []callgraph.Tree{{Share: 1, Calls: calls}},
+			Service: key.from, Operation: untracedOperationPrefix + graph.Nodes[to].Name, Background: true, RequestCount: float64(count), Trees: []callgraph.Tree{{Share: 1, Calls: calls}},
 		})
 	}
 }

@@ -32,6 +32,8 @@ func (c *change) stepPreflight(operation *Operation) {
 	case !operation.Command.DryRun:
 		c.warnAboutPlanOrder(operation)
 		c.startNextStage(operation)
+	case c.needsDriftCheck(operation):
+		c.enterPhase(operation, PhaseDriftCheck)
 	case *operation.Command.Weight == fullWeight:
 		c.startCutover(operation, c.Inventory.TargetSite)
 	default:
@@ -62,6 +64,8 @@ func (c *change) startNextStage(operation *Operation) {
 	case batch.NeedsAnalysis:
 		c.enterPhase(operation, PhaseAnalysis)
 		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak())
+	case c.needsDriftCheck(operation):
+		c.enterPhase(operation, PhaseDriftCheck)
 	case batch.Weight < *command.Weight && next < fullWeight:
 		c.raiseWeight(operation, next)
 		c.enterPhase(operation, PhaseRouting)

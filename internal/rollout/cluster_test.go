@@ -86,6 +86,8 @@ type modelCluster struct {
 	trafficPerTick api.BatchTraffic
 	// forcedOutcomes maps an origin site and a resource, as "north/orders", to the result of every order.
 	forcedOutcomes map[string]ownership.Outcome
+	// answerDriftCheck is nil if no check gets a result.
+	answerDriftCheck func(DriftCheck) DriftResult
 
 	handoffs     []*modelHandoff
 	commandCount int
@@ -141,6 +143,9 @@ func (c *modelCluster) observeSite(name domain.Site) Observation {
 	}
 	if c.now.Sub(site.peerHeardAt) < modelLinkTimeout {
 		observation.Peer, observation.Reports[c.inv.GetOtherSite(name)] = site.peer, site.peerReport
+	}
+	if check, found := site.machine.GetDriftCheck(site.state); found && c.answerDriftCheck != nil {
+		observation.Drift = c.answerDriftCheck(check)
 	}
 	return observation
 }

@@ -86,6 +86,8 @@ func (c *change) stepOperation(operation *Operation) {
 		switch operation.Phase {
 		case PhasePreflight:
 			c.stepPreflight(operation)
+		case PhaseDriftCheck:
+			c.stepDriftCheck(operation)
 		case PhaseRouting:
 			c.stepRouting(operation)
 		case PhaseAnalysis:

@@ -29,6 +29,8 @@ type Observation struct {
 	Peer *PeerState
 	// Calls has an entry for each order that the caller has sent. It is nil until the call ends.
 	Calls map[OrderID]*CallResult
+	// Drift is the caller's latest answer to Machine.GetDriftCheck.
+	Drift DriftResult
 }
 
 // SiteRecords maps a site and a resource name to that site's record.

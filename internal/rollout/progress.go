@@ -100,6 +100,8 @@ func (c *change) findBlocker(operation *Operation) string {
 	switch {
 	case len(blockers) > 0:
 		return joinNames(blockers)
+	case operation.Phase == PhaseDriftCheck:
+		return "the plan is being checked against recent traffic"
 	case operation.Phase == PhaseAnalysis:
 		analysis := c.analyzeBatch(operation.Command.Batch)
 		return fmt.Sprintf("the analysis at weight %d is running (%s)", analysis.Weight, analysis.Basis)

@@ -77,6 +77,8 @@ type Phase string
 const (
 	// PhasePreflight waits for the other site, before anything changes.
 	PhasePreflight Phase = "preflight"
+	// PhaseDriftCheck waits for recent traffic to be compared with the plan, before a step of an advance.
+	PhaseDriftCheck Phase = "drift_check"
 	// PhaseRouting waits for the proxies to acknowledge a plan or a weight.
 	PhaseRouting Phase = "routing"
 	// PhaseAnalysis observes the traffic at one stage.
@@ -103,6 +105,8 @@ type Operation struct {
 	Resources []string `json:"resources,omitempty"`
 	// Initial is the batch before the operation. An undo restores it.
 	Initial Batch `json:"initial,omitzero"`
+	// CheckedWeight is the highest stage whose drift check has ended.
+	CheckedWeight domain.Weight `json:"checked_weight,omitempty"`
 	// HasEffect is set once the operation has changed a weight or may have held a write.
 	HasEffect bool `json:"has_effect,omitempty"`
 	// RoutedVersion is the state that holds the operation's last routing change, made at RoutedAt.

@@ -86,7 +86,7 @@ func (c *change) describeRunningBatch(operation *Operation, status *api.BatchSta
 		status.State = api.BatchRollingBack
 	case operation.Phase == PhaseCutover || status.Weight == fullWeight:
 		status.State = api.BatchCuttingOver
-	case operation.Phase != PhasePreflight:
+	case operation.Phase != PhasePreflight && operation.Phase != PhaseDriftCheck:
 		status.State = api.BatchShifting
 	}
 }
