@@ -28,7 +28,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 		expected history.Rule
 	}{
 		{
-			scenario{name: "mutant/no_barrier", isShort: true, run: runPrimaryLostWithoutStandbys},
+			scenario{name: "mutant/no_barrier", run: runPrimaryLostWithoutStandbys},
 			[]mutant.Edit{{File: "internal/agent/postgres/barrier.go", Old: "return e.Downstreams.WaitForMajority(ctx, round.lsn)", New: "return nil"}},
 			history.RuleLostWrite,
 		},
@@ -56,7 +56,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			history.RuleLostWrite,
 		},
 		{
-			scenario{name: "mutant/lagging_replica_wins", run: runStaleReplicaStartsFirst},
+			scenario{name: "mutant/lagging_replica_wins", isShort: true, run: runStaleReplicaStartsFirst},
 			[]mutant.Edit{{File: "internal/ownership/election.go", Old: "cmp.Or(a.Promise.Position.Compare(b.Promise.Position)", New: "cmp.Or(b.Promise.Position.Compare(a.Promise.Position)"}},
 			history.RuleLostWrite,
 		},
