@@ -32,6 +32,9 @@ type runner struct {
 	generator    *load.Generator
 	batches      []api.BatchStatus
 	timeline     timeline
+	lab          *lab.Lab
+	// history is set once the load has stopped.
+	history *load.History
 }
 
 // runUnderLoad checks the history even if scenario fails, unless ctx has ended.
@@ -48,7 +51,7 @@ func (r *runner) runUnderLoad(ctx context.Context, l *lab.Lab, scenario func(con
 	if err != nil {
 		return nil, err
 	}
-	r.batches = status.Batches
+	r.lab, r.batches = l, status.Batches
 	if r.generator, err = load.Start(ctx, target, r.options.Load); err != nil {
 		return nil, err
 	}
@@ -57,17 +60,17 @@ func (r *runner) runUnderLoad(ctx context.Context, l *lab.Lab, scenario func(con
 	if scenarioError == nil {
 		scenarioError = scenario(ctx, r)
 	}
-	history := r.generator.Stop()
+	r.history = r.generator.Stop()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 
-	r.reportProgress("checking %d operations against the databases", len(history.Operations))
-	checked, err := load.Check(ctx, target, history, l.GetDirectory(), false)
+	r.reportProgress("checking %d operations against the databases", len(r.history.Operations))
+	checked, err := load.Check(ctx, target, r.history, l.GetDirectory(), false)
 	if err != nil {
 		return nil, errors.Join(scenarioError, err)
 	}
-	report := buildReport(r.timeline, history, checked)
+	report := buildReport(r.timeline, r.history, checked)
 	if scenarioError != nil {
 		checked.AddViolation(load.Violation{Kind: StepFailed, Detail: scenarioError.Error()})
 	}

@@ -44,6 +44,9 @@ var requestTypes = map[Kind]requestType{
 	KindReadProfile:   {http.MethodGet, "/profile", profileChangesTable, ""},
 }
 
+// GetOperationName returns the method and the path of an HTTP kind.
+func (k Kind) GetOperationName() string { return requestTypes[k].method + " " + requestTypes[k].path }
+
 // CheckoutPercent is the share of checkouts in Options.Rate.
 const CheckoutPercent = 20
 

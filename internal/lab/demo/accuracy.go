@@ -1,0 +1,138 @@
+package demo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/linkemulator"
+	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/internal/planner"
+)
+
+// rttPeriod is the time for which the link keeps one RTT. Short periods expose both RTTs to the same
+// background load.
+const rttPeriod = time.Second
+
+// Comparison holds the added mean latency of one route in one state, in milliseconds.
+type Comparison struct {
+	State, Route string
+	Predicted    float64
+	// Measured is the mean at the full RTT minus the mean at an RTT of 0, and StandardError its error.
+	Measured, StandardError float64
+	// MeasuredFromStart subtracts the mean of the first state at an RTT of 0 instead. It includes the
+	// work of the extra proxy hops, and any change of the machine's load since then.
+	MeasuredFromStart float64
+	SampleCount       int
+}
+
+// pairedState is a state that was sampled in alternating periods.
+type pairedState struct {
+	name      string
+	predicted planner.State
+	// periods holds the periods at an RTT of 0, and those at the full RTT.
+	periods [2][]interval
+}
+
+// RunAccuracy compares the planner's prediction with the measured latency of each route, in every
+// state of one migration. options.StateDuration is required.
+func RunAccuracy(ctx context.Context, options Options, roundTripTime time.Duration) ([]Comparison, error) {
+	var states []pairedState
+	var scenarioRunner *runner
+	_, err := runScenario(ctx, options, true, func(ctx context.Context, r *runner) error {
+		scenarioRunner = r
+		weights := []string{r.batches[0].Name + "=0"}
+		addState := func(name string) error {
+			sampled, err := r.samplePairedState(ctx, name, weights, roundTripTime)
+			states = append(states, sampled)
+			return err
+		}
+		if err := addState("start"); err != nil {
+			return err
+		}
+		for index, batch := range r.batches {
+			for _, weight := range stageWeights {
+				weights = append(weights[:index], fmt.Sprintf("%s=%d", batch.Name, weight))
+				if err := r.changeWeight(ctx, api.CommandAdvance, batch, weight); err != nil {
+					return err
+				}
+				if err := addState(weights[index]); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return compareStates(states, scenarioRunner.history), nil
+}
+
+func (r *runner) samplePairedState(ctx context.Context, name string, weights []string, roundTripTime time.Duration) (pairedState, error) {
+	sampled := pairedState{name: name}
+	output, err := r.lab.BuildCommand(ctx, "plan", "evaluate", r.lab.GetPlanPath(), "@cluster", "--inventory", r.lab.GetInventoryPath(),
+		"--rtt", roundTripTime.String(), "--weight", strings.Join(weights, ","), "--json").Output()
+	if err = errors.Join(err, json.Unmarshal(output, &sampled.predicted)); err != nil {
+		return sampled, fmt.Errorf("siteshift plan evaluate: %w: %s", err, output)
+	}
+	for range max(1, r.options.StateDuration/(2*rttPeriod)) {
+		for index, linkRTT := range []time.Duration{0, roundTripTime} {
+			if _, err := r.lab.ChangeLink(ctx, linkemulator.Change{RTT: &linkRTT}); err != nil {
+				return sampled, err
+			}
+			start := r.generator.GetElapsed()
+			if err := load.Sleep(ctx, rttPeriod); err != nil {
+				return sampled, err
+			}
+			// A request that starts later would meet both RTTs.
+			sampled.periods[index] = append(sampled.periods[index], interval{start, r.generator.GetElapsed() - drainDuration})
+		}
+	}
+	return sampled, nil
+}
+
+func compareStates(states []pairedState, history *load.History) (comparisons []Comparison) {
+	for _, sampled := range states {
+		for _, route := range sampled.predicted.Routes {
+			near, nearVariance, nearCount := measureMean(history, route.Route, sampled.periods[0])
+			far, farVariance, farCount := measureMean(history, route.Route, sampled.periods[1])
+			baseline, _, _ := measureMean(history, route.Route, states[0].periods[0])
+			if nearCount+farCount > 0 {
+				comparisons = append(comparisons, Comparison{
+					State: sampled.name, Route: route.Route, Predicted: route.MeanMilliseconds, Measured: far - near,
+					StandardError: math.Sqrt(nearVariance + farVariance), MeasuredFromStart: far - baseline, SampleCount: nearCount + farCount,
+				})
+			}
+		}
+	}
+	return comparisons
+}
+
+// measureMean returns the mean latency of route in periods, and the variance of that mean. The two
+// ingresses count equally, as in the planner's model. The mean is NaN if one has no request.
+func measureMean(history *load.History, route string, periods []interval) (mean, variance float64, sampleCount int) {
+	type moments struct{ count, sum, squareSum float64 }
+	sites := map[domain.Site]moments{}
+	for _, operation := range history.Operations {
+		for _, period := range periods {
+			if operation.Start >= period.start && operation.Start < period.end && operation.Kind != load.KindProbe && strings.HasSuffix(route, " "+operation.Kind.GetOperationName()) {
+				latency, site := load.ConvertToMilliseconds(operation.End-operation.Start), sites[operation.Site]
+				sites[operation.Site] = moments{site.count + 1, site.sum + latency, site.squareSum + latency*latency}
+				sampleCount++
+			}
+		}
+	}
+	for _, name := range history.Sites {
+		site, share := sites[name], 1/float64(len(history.Sites))
+		mean += share * site.sum / site.count
+		variance += share * share * (site.squareSum - site.sum*site.sum/site.count) / (site.count - 1) / site.count
+	}
+	return mean, variance, sampleCount
+}
