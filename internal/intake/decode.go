@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/callgraph"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 	scopeSpansField           = 2
 	spansField                = 2
 	spanTraceIDField          = 1
+	attributeKeyField         = 1
 	// The fields before a span's attributes are its ids, name, kind and times.
 	spanAttributesField = 9
 )
@@ -87,13 +89,13 @@ func visitNested(message []byte, path []protowire.Number, visit func(content []b
 	})
 }
 
-// decodeAttribute returns an empty pair if content is too large or invalid.
-func decodeAttribute(content []byte) *commonpb.KeyValue {
-	pair := &commonpb.KeyValue{}
-	if len(content) > maxFieldSize || proto.Unmarshal(content, pair) != nil {
-		pair.Reset()
-	}
-	return pair
+// findField returns the content of the last field of message with number, or nil.
+func findField(message []byte, number protowire.Number) (last []byte) {
+	_ = visitNested(message, []protowire.Number{number}, func(content []byte) error {
+		last = content
+		return nil
+	})
+	return last
 }
 
 // addRequest adds the spans of an export request in protobuf. After an error, the spans before it
@@ -106,7 +108,8 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 	err := visitNested(request, []protowire.Number{requestResourceSpansField}, func(resourceSpans []byte) error {
 		var service string
 		err := visitNested(resourceSpans, []protowire.Number{resourceField, resourceAttributesField}, func(content []byte) error {
-			if pair := decodeAttribute(content); pair.GetKey() == serviceNameKey {
+			var pair commonpb.KeyValue
+			if len(content) <= maxFieldSize && proto.Unmarshal(content, &pair) == nil && pair.GetKey() == serviceNameKey {
 				service = pair.GetValue().GetStringValue()
 			}
 			return nil
@@ -116,8 +119,7 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 		}
 		return visitNested(resourceSpans, []protowire.Number{scopeSpansField, spansField}, func(content []byte) error {
 			// Most spans of a busy cluster are outside the sample, and need no decoding.
-			var traceID []byte
-			_ = visitNested(content, []protowire.Number{spanTraceIDField}, func(id []byte) error { traceID = id; return nil })
+			traceID := findField(content, spanTraceIDField)
 			level := getTraceLevel(traceID)
 			if len(traceID) == 16 && level < minLevel {
 				return nil
@@ -134,7 +136,7 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 	})
 	response := &collectorpb.ExportTraceServiceResponse{}
 	if rejectedCount > 0 {
-		response.PartialSuccess = &collectorpb.ExportTracePartialSuccess{RejectedSpans: rejectedCount, ErrorMessage: "a span needs a 16-byte trace id, an 8-byte span id and a name in UTF-8"}
+		response.PartialSuccess = &collectorpb.ExportTracePartialSuccess{RejectedSpans: rejectedCount, ErrorMessage: "a span needs a 16-byte trace id, an 8-byte span id and text in UTF-8"}
 	}
 	return response, err
 }
@@ -143,7 +145,7 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 func trimSpan(span []byte) (kept []byte, err error) {
 	err = visitFields(span, func(number protowire.Number, field, content []byte) error {
 		if len(field) <= maxFieldSize && len(kept)+len(field) <= maxSpanSize &&
-			(number < spanAttributesField || number == spanAttributesField && decodeAttribute(content).GetKey() != "") {
+			(number < spanAttributesField || number == spanAttributesField && callgraph.UsesAttribute(string(findField(content, attributeKeyField)))) {
 			kept = append(kept, field...)
 		}
 		return nil
