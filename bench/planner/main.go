@@ -1,5 +1,5 @@
 // Command planner compares siteshift's plans with gpmetis and with exhaustive search on generated
-// estates, writes the traces of those estates, and compares predictions with a running lab.
+// estates, and writes the traces of those estates.
 package main
 
 import (
@@ -24,8 +24,6 @@ func main() {
 	seed := flag.Uint64("seed", 1, "seed of the estates")
 	spanCount := flag.Int("spans", 1_000_000, "spans in each trace sample")
 	sizeLimit := flag.Int("max-batch-size", 60, "most members in a batch, or a tenth of the services if that is less")
-	binary := flag.String("binary", "bin/siteshift", "siteshift binary, for the lab comparison")
-	roundTripTime := flag.Duration("rtt", 9*time.Millisecond, "round-trip time of the lab's link")
 	flag.Parse()
 	selected := slices.DeleteFunc(slices.Clone(shapes), func(s shape) bool { return *names != "" && !slices.Contains(strings.Split(*names, ","), s.name) })
 	var err error
@@ -39,13 +37,11 @@ func main() {
 		}
 	case flag.Arg(0) == "exhaustive":
 		err = compareWithExhaustiveSearch(200, *seed*1000)
-	case flag.Arg(0) == "lab" && flag.NArg() == 2:
-		err = compareWithLab(*binary, flag.Arg(1), *roundTripTime)
 	case flag.Arg(0) == "traces":
 		output := bufio.NewWriter(os.Stdout)
 		err = errors.Join(generateEstate(selected[0], *seed).writeTraces(output, *spanCount, *seed), output.Flush())
 	default:
-		err = errors.New("usage: go run ./bench/planner [flags] metis|exhaustive|traces|lab DIRECTORY")
+		err = errors.New("usage: go run ./bench/planner [flags] metis|exhaustive|traces")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
