@@ -40,6 +40,9 @@ pays for one query.
   now check the accepted position before promoting.
 - The simulation, seed 507 of a mutated build: two reconstructions of a record with no surviving agent had the same
   version, so the other site ignored the second for ever. Versions of reconstructed records now start from the wall clock.
+- The simulation, seed 1801: a former primary with unsaved WAL was chosen to take the stream at a follower, and an empty
+  replica was copied from it. The simulated supervisor lacked the real one's rule that such a replica is not ready, and now
+  has it. With that rule, choosing by LSN would still have alternated between the two diverged copies, so the choice rotates.
 
 One rule has no failing mutant in the simulation, "a timeout does not reopen a requested release": the source's peers
 gossip the released record before the primary can get a majority. The model covers it.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // WriteFile replaces the file at path, with mode 0600. After a crash the file has either its
@@ -26,4 +27,17 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CheckFreeSpace returns an error if the disk of directory is too full for a server to start on.
+func CheckFreeSpace(directory string) error {
+	const minFreeSpace = 256 << 20
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(directory, &filesystem); err != nil {
+		return fmt.Errorf("statfs %s: %w", directory, err)
+	}
+	if freeSpace := filesystem.Bavail * uint64(filesystem.Bsize); freeSpace < minFreeSpace {
+		return fmt.Errorf("the disk of %s has %d bytes free, expected at least %d", directory, freeSpace, minFreeSpace)
+	}
+	return nil
 }

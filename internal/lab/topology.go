@@ -10,6 +10,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
+	"siteshift.example/siteshift/internal/lab/load"
 )
 
 const (
@@ -64,7 +65,7 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 		nextHosts: map[domain.Site]int{North: firstNorthHost, Ridge: firstRidgeHost},
 		inventory: inventory.Inventory{
 			FormatVersion: inventory.FormatVersion, SourceSite: North, TargetSite: Ridge, SecretFile: l.getPath(secretFile),
-			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak},
+			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, load.GetDefaultOptions().Rate/20))},
 		},
 	}
 	if hasBackupPath {

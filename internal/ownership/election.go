@@ -81,8 +81,9 @@ func (n *Node) listMissingAgents(present []Status) []string {
 	})
 }
 
-// chooseFollowerPrimary replaces the replica that takes the stream from the other site. Every
-// replica of a follower holds a prefix of the saved log, so the choice does not affect safety.
+// chooseFollowerPrimary replaces the replica that takes the stream from the other site. The choice
+// does not affect safety. It rotates within a timeline, because the longest log there may be a former
+// primary's unsaved one, which the other site's history lacks.
 func (n *Node) chooseFollowerPrimary() *Transition {
 	statuses := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Record.hasSamePrimary(n.record) })
 	primaryIndex := slices.IndexFunc(statuses, func(status Status) bool { return status.Agent == n.record.Primary })
@@ -90,7 +91,8 @@ func (n *Node) chooseFollowerPrimary() *Transition {
 		return nil
 	}
 	best := slices.MaxFunc(statuses, func(a, b Status) int {
-		return cmp.Or(compareBools(!a.Leaving, !b.Leaving), compareBools(a.Ready, b.Ready), cmp.Compare(a.Position.LSN, b.Position.LSN), cmp.Compare(b.Agent, a.Agent))
+		return cmp.Or(compareBools(!a.Leaving, !b.Leaving), compareBools(a.Ready, b.Ready), cmp.Compare(a.Position.Timeline, b.Position.Timeline),
+			compareBools(a.Agent > n.record.Primary, b.Agent > n.record.Primary), cmp.Compare(b.Agent, a.Agent))
 	})
 	if best.Agent == n.record.Primary || best.Leaving || primaryIndex >= 0 && !best.Ready {
 		return nil

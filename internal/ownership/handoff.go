@@ -28,8 +28,11 @@ const (
 	reopenAllowance = 500 * time.Millisecond
 	// releaseAllowance is the part of an arm's timeout that is kept for delivering the release.
 	releaseAllowance = 250 * time.Millisecond
-	minArmTimeout    = 2 * releaseAllowance
-	maxArmTimeout    = 2500 * time.Millisecond
+	// sealAllowance is the least time that must be left for the seal and the confirmation. A seal that
+	// is aborted costs a restart, and a hold that is released costs nothing more.
+	sealAllowance = 300 * time.Millisecond
+	minArmTimeout = firstDrainTimeout + sealAllowance + releaseAllowance
+	maxArmTimeout = 2500 * time.Millisecond
 )
 
 type phase string

@@ -51,7 +51,9 @@ type machine struct {
 	markerLength int
 	majorityLSN  int
 	isStreaming  bool
-	streamTarget domain.Position
+	// needsOperator is set while the log is not in the history of an upstream at the other site.
+	needsOperator bool
+	streamTarget  domain.Position
 }
 
 func (m *machine) isActive() bool { return m.node != nil && !m.isPaused }
@@ -189,7 +191,7 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	if goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
 		m.majorityLSN = 0
 	}
-	m.goal, m.isStreaming = goal, false
+	m.goal, m.isStreaming, m.needsOperator = goal, false, false
 	switch goal.Mode {
 	case ownership.ModeLead:
 		if len(m.log) == 0 || m.primaryEpoch != goal.Epoch && getPosition(m.log).Timeline >= domain.Timeline(goal.Epoch) {
@@ -220,7 +222,7 @@ func (m *machine) replicateLog() {
 		m.streamFrom(upstream)
 	}
 	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.majorityLSN), 0
-	if len(m.log) > 0 {
+	if len(m.log) > 0 && !m.needsOperator {
 		m.state.ReachedGoalID = m.goal.ID
 	}
 }
@@ -241,6 +243,7 @@ func (m *machine) streamFrom(upstream *machine) {
 	if upstream.site != m.site {
 		available = available[:upstream.majorityLSN]
 	}
+	m.needsOperator = upstream.site != m.site && !isPrefix(m.log, upstream.log)
 	if !isPrefix(m.log, upstream.log) {
 		m.isStreaming = false
 		if upstream.site == m.site && getPosition(m.log).Timeline < getPosition(upstream.log).Timeline {

@@ -76,11 +76,14 @@ func (n *Node) runArm(h *handoff) {
 func (n *Node) runHold(h *handoff) {
 	drainTimeout := firstDrainTimeout << (h.attemptCount - 1)
 	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
+	sealDeadline := h.arm.Timeout - releaseAllowance - sealAllowance
 	if isLastAttempt {
-		// The rest of the time is for the seal and the confirmation.
-		drainTimeout = (h.arm.Timeout - releaseAllowance) * 2 / 3
+		// Terminated transactions need time to end, too.
+		drainTimeout = sealDeadline * 3 / 4
 	}
 	switch {
+	case n.now-h.heldAt > sealDeadline:
+		n.abortHandoff(fmt.Sprintf("the drain left less than %s of the stall budget for the seal", sealAllowance))
 	case h.drained:
 		n.enterPhase(phaseSeal)
 	case n.now-h.phaseAt < drainTimeout:

@@ -221,3 +221,17 @@ func TestAnElectionWaitsOutTheLeaseOfAPrimaryThatHasNotHeardOfIt(t *testing.T) {
 	require.Empty(t, s.violation)
 	require.Contains(t, s.machines[1:3], s.findWritable())
 }
+
+func TestADrainThatEndsTooLateIsNotFollowedByASeal(t *testing.T) {
+	s := newSimulation(1)
+	source := s.findWritable()
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{StallBudget: ownership.MinStallBudget}))
+	require.True(t, s.runUntil(orderTimeout, func() bool { return isHolding(source) }))
+	goal := source.output.Goal
+	source.isPaused = true
+	s.runFor(300 * time.Millisecond)
+	source.node.ObserveDrained(source.output.Gate.DrainID)
+	source.isPaused = false
+	require.Equal(t, ownership.OutcomeAborted, s.waitForResult(t).Outcome)
+	require.Equal(t, goal, source.output.Goal)
+}

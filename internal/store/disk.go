@@ -47,6 +47,10 @@ func (d disk) writeCredentials(credentials peerCredentials) error {
 	if err := os.MkdirAll(d.stateDirectory, 0o700); err != nil {
 		return err
 	}
+	// A voter that is about to fail must not start: the others would discard their disks to join it.
+	if err := durable.CheckFreeSpace(d.stateDirectory); err != nil {
+		return err
+	}
 	return errors.Join(durable.WriteFile(d.getCertificatePath(), credentials.certificatePEM), durable.WriteFile(d.getKeyPath(), credentials.keyPEM))
 }
 

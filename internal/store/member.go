@@ -24,7 +24,10 @@ const (
 	// electionTimeout is the lower bound. Raft draws each timeout from one to two times this value.
 	electionTimeout = 500 * time.Millisecond
 	// historyRetention is how far back a watch can resume.
-	historyRetention = 5 * time.Minute
+	historyRetention = 30 * time.Second
+	// snapshotEntryCount bounds the Raft log in memory and on disk. One entry can hold the whole
+	// migration state, so etcd's default of 10,000 entries can take gigabytes.
+	snapshotEntryCount = 250
 	// maxRequestSize limits one write, in bytes. It is the largest size that etcd recommends.
 	maxRequestSize = 10 << 20
 	// bootstrapProbeTimeout shortens etcd's own check for an existing cluster, which the coordinator
@@ -73,6 +76,8 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 		PreVote:                    true,
 		AutoCompactionMode:         embed.CompactorModePeriodic,
 		AutoCompactionRetention:    historyRetention,
+		SnapshotCount:              snapshotEntryCount,
+		SnapshotCatchUpEntries:     snapshotEntryCount,
 		MaxRequestBytes:            maxRequestSize,
 		// The strict check refuses membership changes for 5 s after a peer connects. admitNode proves
 		// the quorum with a write instead.

@@ -210,3 +210,15 @@ func TestNodesRejoinAndRecoverAfterASnapshot(t *testing.T) {
 		site.killNodes(0, 1, 2)
 	}
 }
+
+func TestNodesRejoinAndRecoverAfterTheLogWasCompacted(t *testing.T) {
+	site := startTestSite(t, 3)
+	for _, killed := range [][]int{{2}, {0, 1, 2}, {0, 1}} {
+		for range 3 * snapshotEntryCount {
+			site.writeGeneration(0)
+		}
+		site.killNodes(killed...)
+		site.startNodes(killed...)
+		site.waitForFullSite()
+	}
+}

@@ -171,7 +171,7 @@ func (e *Engine) startServer() (err error) {
 		return err
 	}
 	e.pool.Reset()
-	if e.failedStartCount.Add(1); e.checkFreeSpace() != nil {
+	if e.failedStartCount.Add(1); durable.CheckFreeSpace(e.dataDirectory) != nil {
 		// A start on a full disk says nothing about the data, even if space is freed a moment later.
 		e.failedStartCount.Store(0)
 	}
