@@ -182,6 +182,9 @@ type Status struct {
 	Blocker  string       `json:"blocker,omitempty"`
 	AuditLog []Event      `json:"audit_log,omitempty"`
 	Plan     *domain.Plan `json:"plan,omitempty"`
+	// UnavailableControls names the control nodes that could not read their site store for the
+	// answering node: they are down, cut off from it, without a quorum, or still rejoining.
+	UnavailableControls []string `json:"unavailable_controls,omitempty"`
 }
 
 // BatchState summarizes a batch's weight, ownership and running operation.

@@ -113,5 +113,13 @@ The counted run therefore set `wal_keep_size` to 48 or 512 MB, `max_wal_size` to
 
 ## Next
 
-Repeat the run on a bounded store. Show each site's store members in `status`, and let the wipe wait for them. Keep a
-rejoining control node's old disk until it is promoted. Find out why the third replica was late.
+Changed since, and tested only on one machine: the store keeps 30 s of history and 250 Raft entries, a learner has 2 minutes
+to catch up instead of 15 s, a control node does not start on a full disk, and `status` names unavailable control nodes.
+
+Repeat the run, and let the wipe wait for `unavailable_controls` to be empty. Keep a rejoining control node's old disk until
+it is promoted. Keep `pg_rewind` from copying WAL that the replica has.
+
+The 7.2 s stall has two halves. A primary that sends but does not receive takes 3.2 s to replace: 0.9 s until its lease
+lapses, 1 s until it is suspected, and 1 s for the grants that the standbys went on giving. Letting it renounce the lease
+would remove 2 s, but a primary whose standbys are both down would then force an election that needs all three. Why the
+third replica was late is still unknown; the servers' logs were not kept.

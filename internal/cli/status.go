@@ -46,6 +46,9 @@ func (r statusReport) writeText(writer io.Writer) {
 		}
 	}
 	addNote("control", r.Blocker)
+	for _, name := range r.UnavailableControls {
+		addNote(name, "is down, cut off or rejoining; its site store has less redundancy")
+	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BATCH\tSTATE\tWEIGHT\tEFFECTIVE\tNEXT ACTION")
 	for _, batch := range r.Batches {

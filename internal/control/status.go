@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
@@ -27,12 +29,15 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 			return status, nil
 		}
 	}
+	unavailableControls := make(chan []string, 1)
+	go func() { unavailableControls <- n.listUnavailableControls(ctx) }()
 	replicas := n.listReplicas(ctx)
 	current, err := n.views.readCurrent(ctx)
 	if err != nil {
 		return nil, err
 	}
 	status := n.machine.GetStatus(current.state, n.buildObservation(current))
+	status.UnavailableControls = <-unavailableControls
 	if request.IncludePlan {
 		status.Plan = current.state.Migration.Plan
 	}
@@ -73,6 +78,32 @@ func (n *node) listReplicas(ctx context.Context) map[string][]api.ReplicaStatus 
 		replicas[agent.Name] = lists[index]
 	}
 	return replicas
+}
+
+// listUnavailableControls asks each control node of both sites for a linearizable read.
+func (n *node) listUnavailableControls(ctx context.Context) []string {
+	if len(n.inv.Resources) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
+	defer cancel()
+	_, isLinkUp := n.reports.getPeerReport()
+	read := &api.UpdateRecordRequest{Resource: n.inv.Resources[0].Name, Transition: ownership.Transition{Kind: ownership.Read}}
+	names := make([]string, len(n.inv.Controls))
+	var calls sync.WaitGroup
+	for index, control := range n.inv.Controls {
+		names[index] = control.Name
+		if control.Site == n.self.Site || isLinkUp {
+			calls.Go(func() {
+				paths := client.NewAddressGroup(n.client, control.API.GetAddresses(n.self.Site, control.Site))
+				if _, err := client.CallFirst(ctx, paths, api.UpdateRecord, read); err == nil {
+					names[index] = ""
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func addReplicaStatus(resource *api.ResourceStatus, agent string, agentReplicas []api.ReplicaStatus) {

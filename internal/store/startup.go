@@ -18,7 +18,7 @@ const (
 	// elections.
 	quorumTimeout = 4 * time.Second
 	// catchUpTimeout limits a learner's copy of the store.
-	catchUpTimeout = 15 * time.Second
+	catchUpTimeout = 2 * time.Minute
 	// blockerLogInterval is the shortest time between two log lines about one wait.
 	blockerLogInterval = 2 * time.Second
 )

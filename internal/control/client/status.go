@@ -55,6 +55,7 @@ func mergeStatuses(home, other *api.Status) *api.Status {
 	if other.Site == other.HomeSite && home.Site != home.HomeSite {
 		home, other = other, home
 	}
+	home.UnavailableControls = slices.DeleteFunc(home.UnavailableControls, func(name string) bool { return !slices.Contains(other.UnavailableControls, name) })
 	for index, batch := range home.Batches {
 		for _, local := range other.Batches {
 			if local.Name == batch.Name && local.Weight < batch.Weight && (local.State == api.BatchRollingBack || local.State == api.BatchSplit) {
