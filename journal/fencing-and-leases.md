@@ -52,3 +52,13 @@ gossip the released record before the primary can get a majority. The model cove
 The starting layout had protobuf definitions. The records and statuses are the state machines' own comparable structs, so
 generated types would have meant a second copy and conversions both ways. `api` declares typed Connect procedures over
 those structs with a JSON codec. Nothing on the data path is JSON except one handshake a connection.
+
+## A WAL receiver that starts 15 s late
+
+An independent check saw a new primary wait 15.2 s for its only standby, whose log was silent. Stock PostgreSQL 15.18 with
+`wal_retrieve_retry_interval=5ms` does the same once in 2,000 to 10,000 receiver starts, and one new connection to the
+postmaster ended the stall within 11 ms in 6 of 6 cases. The agent now makes that connection every 250 ms while it waits for
+the receiver. The stall is too rare to have been reproduced with the change in place. It may also explain the late replica
+in `separate-machines.md`.
+
+The same check found that the corrected model alone fixes seed 1801, so no test covers the rotation of a follower's primary.

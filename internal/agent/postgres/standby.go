@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 
 const (
 	// maxFailedStartCount is the number of starts after which a replica counts as damaged.
-	maxFailedStartCount = 8
-	blockedStartDelay   = time.Second
+	maxFailedStartCount    = 8
+	blockedStartDelay      = time.Second
+	postmasterWakeInterval = 250 * time.Millisecond
 	// maxMissingWALCount is the number of refusals after which the WAL counts as removed, and not as
 	// being renamed by a promotion.
 	maxMissingWALCount = 3
@@ -100,9 +102,25 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	return false, err
 }
 
+// acceptReceiver waits for the WAL receiver to connect. The postmaster of PostgreSQL 15 can miss the
+// request to start one, and then does so only 15 s later, unless a new connection wakes it.
+func (e *Engine) acceptReceiver(ctx context.Context) (net.Conn, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, postmasterWakeInterval)
+		receiver, err := engine.AcceptConnection(attemptContext, e.streamListener)
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return receiver, err
+		}
+		if connection, err := (&net.Dialer{}).DialContext(ctx, "unix", e.getSocketPath(e.port)); err == nil {
+			_ = connection.Close()
+		}
+	}
+}
+
 // streamWAL relays the WAL receiver's next connection to the upstream.
 func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
-	receiver, err := engine.AcceptConnection(ctx, e.streamListener)
+	receiver, err := e.acceptReceiver(ctx)
 	if err != nil {
 		return err
 	}
