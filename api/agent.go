@@ -42,6 +42,8 @@ type ReplicaStatus struct {
 	// Healthy is set on a writable replica, and on one that has caught up and is streaming.
 	Healthy  bool            `json:"healthy"`
 	Position domain.Position `json:"position"`
+	// KeyCount is the number of keys in a Redis, at most about 0.5 s ago.
+	KeyCount uint64 `json:"key_count,omitempty"`
 	// Blocker says what the replica is waiting for.
 	Blocker string `json:"blocker,omitempty"`
 }

@@ -77,7 +77,7 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 	for failureCount, answeredAt := 0, time.Now(); engine.Sleep(ctx, pingInterval) == nil; {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
-			s.updateReport(goal, func(report *serverReport) { report.Position = progress.Position })
+			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
 		}
 		err := s.engine.Ping(pingContext)
 		cancel()
@@ -137,7 +137,7 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 		}
 		interval := startingPollInterval
 		s.updateReport(goal, func(report *serverReport) {
-			report.ReachedGoalID = 0
+			report.ReachedGoalID, report.keyCount = 0, progress.KeyCount
 			if err != nil || !progress.IsStandby || report.needsOperator {
 				return
 			}

@@ -116,7 +116,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	return api.ReplicaStatus{
 		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, PID: r.supervisor.process.GetPID(),
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
-		Position: report.Position, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
+		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
 	}
 }
 

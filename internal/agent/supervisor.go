@@ -52,6 +52,7 @@ type serverReport struct {
 	isStreaming   bool
 	needsOperator bool
 	blocker       string
+	keyCount      uint64
 }
 
 func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange func()) (s *supervisor, err error) {

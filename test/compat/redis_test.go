@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
@@ -60,14 +62,43 @@ func testGoRedis(t *testing.T, cluster *labtest.Lab) {
 		return err
 	})
 	require.LessOrEqual(t, connectionCount.Load(), int64(workerCount), "the pool replaced a connection")
+	requireKeyCountAtEveryReplica(t, cluster, workerCount)
 }
 
-// testStaleEpoch sends a write with the epoch before a handoff to every gate, as a stale proxy would.
-func testStaleEpoch(t *testing.T, cluster *labtest.Lab) {
+// requireKeyCountAtEveryReplica waits until the agents of both sites report the same number of keys,
+// and at least minKeyCount.
+func requireKeyCountAtEveryReplica(t *testing.T, cluster *labtest.Lab, minKeyCount uint64) {
+	inv, secret := loadDeployment(t, cluster)
+	resource, _ := inv.FindResource(cacheName)
+	client := api.NewClient(secret)
+	defer client.Close()
+	labtest.WaitUntil(t, func() error {
+		var keyCounts []uint64
+		for _, replica := range resource.Replicas {
+			agent, _ := inv.FindAgent(replica.Agent)
+			list, err := api.ListReplicas.Call(t.Context(), client, agent.API.Address, &api.Empty{})
+			require.NoError(t, err)
+			index := slices.IndexFunc(list.Replicas, func(status api.ReplicaStatus) bool { return status.Resource == cacheName })
+			keyCounts = append(keyCounts, list.Replicas[index].KeyCount)
+		}
+		if slices.Min(keyCounts) != slices.Max(keyCounts) || keyCounts[0] < minKeyCount {
+			return fmt.Errorf("key counts are %v, expected equal counts of at least %d", keyCounts, minKeyCount)
+		}
+		return nil
+	})
+}
+
+func loadDeployment(t *testing.T, cluster *labtest.Lab) (*inventory.Inventory, link.Secret) {
 	inv, err := inventory.Load(cluster.GetInventoryPath())
 	require.NoError(t, err)
 	secret, err := link.ReadSecret(inv.SecretFile)
 	require.NoError(t, err)
+	return inv, secret
+}
+
+// testStaleEpoch sends a write with the epoch before a handoff to every gate, as a stale proxy would.
+func testStaleEpoch(t *testing.T, cluster *labtest.Lab) {
+	inv, secret := loadDeployment(t, cluster)
 	resource, _ := inv.FindResource(cacheName)
 	// callGates requires a redirect that consumed nothing from each gate, and returns the newest route.
 	callGates := func(purpose gatewire.Purpose, epoch domain.Epoch, requests string) (newest domain.Route) {

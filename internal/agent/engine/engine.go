@@ -79,6 +79,8 @@ type Progress struct {
 	// IsSynchronized is set by a cache whose replication link is up. Its timelines have no order, so
 	// its position cannot tell.
 	IsSynchronized bool
+	// KeyCount is the number of keys in a Redis.
+	KeyCount uint64
 }
 
 // Description identifies an upstream's log.

@@ -207,12 +207,19 @@ func (*Engine) LookupPassword(context.Context, string) (string, error) {
 
 // ReadProgress implements engine.Engine. The timeline is the start of the replication ID.
 func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
-	sections, err := e.client.InfoMap(ctx, "replication").Result()
+	sections, err := e.client.InfoMap(ctx, "replication", "keyspace").Result()
 	if err != nil {
 		return engine.Progress{}, err
 	}
 	fields := sections["Replication"]
 	progress := engine.Progress{IsStandby: fields["role"] != "master", IsSynchronized: fields["master_link_status"] == "up"}
+	for _, database := range sections["Keyspace"] {
+		var keyCount uint64
+		if _, err := fmt.Sscanf(database, "keys=%d", &keyCount); err != nil {
+			return progress, fmt.Errorf("INFO keyspace has %q: %w", database, err)
+		}
+		progress.KeyCount += keyCount
+	}
 	if fields["master_link_down_since_seconds"] == "-1" {
 		// The replica has never been synchronized.
 		return progress, nil

@@ -15,14 +15,15 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
 	// Version is the protocol version that this build speaks.
 	Version = 1
 	// HoldTimeout is the longest time that a request waits for a primary, summed over all gates
-	// and the proxy. It leaves 200 ms of the promised 5 s for delivering the error.
-	HoldTimeout = 4800 * time.Millisecond
+	// and the proxy. The rest of the stall limit is for delivering the error.
+	HoldTimeout = ownership.StallLimit - 200*time.Millisecond
 	// MaxStateSize is the largest encoded session state, in bytes.
 	MaxStateSize = 16 << 20
 
