@@ -65,6 +65,8 @@ type ProxyReport struct {
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
 	// Edges counts the calls since the previous report, whether or not that one arrived.
 	Edges []EdgeCount `json:"edges,omitempty"`
+	// Instances maps each service that this proxy probes to its instances at the proxy's site.
+	Instances map[string]InstanceCount `json:"instances,omitempty"`
 }
 
 // BatchTraffic counts the calls that entered a batch, by the site that served them.

@@ -137,6 +137,7 @@ func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport 
 			summary.SilentProxies = append(summary.SilentProxies, name)
 		}
 	}
+	summary.Instances = t.countInstancesLocked()
 	slices.Sort(summary.PendingProxies)
 	slices.Sort(summary.SilentProxies)
 	return summary

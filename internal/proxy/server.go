@@ -85,6 +85,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	defer stopServing()
 	background.Go(func() { follower.watchSnapshots(watchCtx) })
 	background.Go(func() { httpProxy.MonitorPeers(watchCtx) })
+	background.Go(func() { httpProxy.SurveyInstances(ctx) })
 	background.Go(func() { follower.acknowledgeSnapshots(ctx) })
 	background.Go(func() { listeners.serveHandover(watchCtx) })
 

@@ -52,6 +52,9 @@ type SiteReport struct {
 	SilentProxies []string `json:"silent_proxies,omitempty"`
 	// Traffic maps a batch name to its calls under the site's routing version.
 	Traffic map[string]api.BatchTraffic `json:"traffic,omitempty"`
+	// Instances maps a service name to its instances at the site. It lacks a service that no reachable
+	// proxy has probed yet.
+	Instances map[string]api.InstanceCount `json:"instances,omitempty"`
 }
 
 // OrderID identifies one attempt to hand a resource over.

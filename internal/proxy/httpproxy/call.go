@@ -55,7 +55,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 		writeError(writer, http.StatusMethodNotAllowed, "method CONNECT is not supported; connect to the proxy's address directly")
 		return
 	}
-	if c.service = p.services[strings.ToLower(serviceName)]; c.service == nil {
+	if c.service = p.findService(serviceName); c.service == nil {
 		writeError(writer, http.StatusBadGateway, "service %q is not in the inventory", serviceName)
 		return
 	}

@@ -31,6 +31,8 @@ type Proxy struct {
 	peers        upstreamGroup
 	reverseProxy *httputil.ReverseProxy
 	state        atomic.Pointer[routingState]
+	// instanceCounts is the result of the latest survey.
+	instanceCounts atomic.Pointer[map[string]api.InstanceCount]
 	// pinned is keyed by resource name.
 	pinned map[string]*pinnedCalls
 	// lifetime ends with Close, and limits the gate watches.
@@ -99,6 +101,9 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 	}
 	p.state.Store(next)
 }
+
+// findService returns the service called name, in any letter case, or nil.
+func (p *Proxy) findService(name string) *service { return p.services[strings.ToLower(name)] }
 
 // Close ends the gate watches, and closes the idle connections to instances and peers.
 func (p *Proxy) Close() {

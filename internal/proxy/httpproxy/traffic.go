@@ -66,6 +66,9 @@ func isServerError(response *http.Response) bool {
 func (p *Proxy) BuildReport() api.ProxyReport {
 	state := p.state.Load()
 	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Traffic: map[string]api.BatchTraffic{}}
+	if counts := p.instanceCounts.Load(); counts != nil {
+		report.Instances = *counts
+	}
 	for batch, counters := range state.traffic {
 		counters.mutex.Lock()
 		if counters.traffic != (api.BatchTraffic{}) {
