@@ -92,7 +92,7 @@ func (l *leader) stepRollout(ctx context.Context) error {
 	l.calls.retainCalls(next.Migration.ListPendingOrders())
 	for _, order := range orders {
 		// After a pause, another leader may have declared the order lost and reassigned its stall budget.
-		if time.Since(order.OrderedAt) > storeTimeout {
+		if l.clock.readTime().Sub(order.OrderedAt) > storeTimeout {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, handoffTimeout)

@@ -37,7 +37,7 @@ func (n *node) runWhileLeader(ctx context.Context) error {
 
 func (n *node) runTerm(ctx context.Context) {
 	slog.Info("leading the site")
-	l := &leader{node: n, startedAt: time.Now(), calls: newCallTable()}
+	l := &leader{node: n, startedAt: n.clock.readTime(), calls: newCallTable()}
 	l.drift.Store(&rollout.DriftResult{})
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)

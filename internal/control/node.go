@@ -42,6 +42,7 @@ type node struct {
 	views        *viewCache
 	reports      *reportTable
 	traffic      *intake.Window
+	clock        monotonicClock
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 }
@@ -82,7 +83,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret
 	n := &node{
 		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
-		client:  api.NewClient(secret), reports: newReportTable(inv, self),
+		client:  api.NewClient(secret), reports: newReportTable(inv, self), clock: newMonotonicClock(),
 	}
 	defer n.client.Close()
 	n.peerControls = client.NewAddressGroup(n.client, inv.ListControlAddresses(self.Site, n.otherSite))
@@ -121,6 +122,7 @@ func (n *node) buildHandler() http.Handler {
 	api.GetProgress.Register(mux, n.getProgress)
 	api.GetStatus.Register(mux, n.getStatus)
 	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)
+	checkQuorumProcedure.Register(mux, n.checkQuorum)
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
 	return mux
@@ -147,5 +149,8 @@ func (n *node) buildObservation(current *view) rollout.Observation {
 	if peer, isLinkUp := n.reports.getPeerReport(); isLinkUp {
 		reports[n.otherSite] = peer
 	}
-	return rollout.Observation{Now: time.Now(), RestoreID: current.restoreID, Records: current.records, Reports: reports}
+	return rollout.Observation{
+		Now: n.clock.readTime(), ClockID: n.clock.id, WallTime: time.Now().UTC(),
+		RestoreID: current.restoreID, Records: current.records, Reports: reports,
+	}
 }

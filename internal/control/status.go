@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
-	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
@@ -20,6 +20,9 @@ const (
 	// maxConcurrentAgentCalls limits the connections that one status request opens.
 	maxConcurrentAgentCalls = 256
 )
+
+// checkQuorumProcedure fails unless the called control node has a quorum.
+const checkQuorumProcedure api.Unary[api.Empty, api.Empty] = "/siteshift.v1.Control/CheckQuorum"
 
 // getStatus serves api.GetStatus. It answers from the mirror if the home site does not.
 func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*api.Status, error) {
@@ -80,15 +83,19 @@ func (n *node) listReplicas(ctx context.Context) map[string][]api.ReplicaStatus 
 	return replicas
 }
 
-// listUnavailableControls asks each control node of both sites for a linearizable read.
-func (n *node) listUnavailableControls(ctx context.Context) []string {
-	if len(n.inv.Resources) == 0 {
-		return nil
+// checkQuorum serves checkQuorumProcedure from the result of monitorQuorum, without a store read.
+func (n *node) checkQuorum(context.Context, *api.Empty) (*api.Empty, error) {
+	if !n.hasQuorum.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errQuorumLost)
 	}
+	return &api.Empty{}, nil
+}
+
+// listUnavailableControls asks each control node of both sites whether it has a quorum.
+func (n *node) listUnavailableControls(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
 	defer cancel()
 	_, isLinkUp := n.reports.getPeerReport()
-	read := &api.UpdateRecordRequest{Resource: n.inv.Resources[0].Name, Transition: ownership.Transition{Kind: ownership.Read}}
 	names := make([]string, len(n.inv.Controls))
 	var calls sync.WaitGroup
 	for index, control := range n.inv.Controls {
@@ -96,7 +103,7 @@ func (n *node) listUnavailableControls(ctx context.Context) []string {
 		if control.Site == n.self.Site || isLinkUp {
 			calls.Go(func() {
 				paths := client.NewAddressGroup(n.client, control.API.GetAddresses(n.self.Site, control.Site))
-				if _, err := client.CallFirst(ctx, paths, api.UpdateRecord, read); err == nil {
+				if _, err := client.CallFirst(ctx, paths, checkQuorumProcedure, &api.Empty{}); err == nil {
 					names[index] = ""
 				}
 			})

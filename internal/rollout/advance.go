@@ -93,7 +93,7 @@ func (c *change) setBatch(operation *Operation, batch Batch) {
 }
 
 func (c *change) markRoutingChange(operation *Operation) {
-	operation.RoutedVersion, operation.RoutedAt = c.getNextVersion(), c.Now
+	operation.RoutedVersion, operation.RoutedAt, operation.RoutedWallTime = c.getNextVersion(), c.Now, c.WallTime
 	operation.Result.UnroutedSites, operation.Result.RoutingDuration = c.listSites(), 0
 }
 
@@ -111,7 +111,7 @@ func (c *change) collectAcknowledgements(operation *Operation) (isSettled bool) 
 		if !found || report.Version.Compare(operation.RoutedVersion) < 0 || len(report.PendingProxies) > 0 {
 			return false
 		}
-		result.RoutingDuration = c.Now.Sub(operation.RoutedAt)
+		result.RoutingDuration = c.measureWallTime(operation.RoutedWallTime)
 		c.logEvent(operation, "site %s acknowledged the routing after %s", site, result.RoutingDuration.Round(time.Millisecond))
 		if len(report.SilentProxies) > 0 {
 			addWarning(operation, "unreachable proxies receive the routing when they reconnect: "+joinNames(report.SilentProxies))

@@ -61,10 +61,12 @@ type modelSite struct {
 	records SiteRecords
 	// The leader's memory.
 	leaderSince time.Time
-	calls       map[OrderID]*CallResult
-	peer        *PeerState
-	peerReport  SiteReport
-	peerHeardAt time.Time
+	// The leader's monotonic and wall clocks differ from the true time by these offsets.
+	clockOffset, wallOffset time.Duration
+	calls                   map[OrderID]*CallResult
+	peer                    *PeerState
+	peerReport              SiteReport
+	peerHeardAt             time.Time
 	// The proxy.
 	acknowledgedVersion uint64
 	traffic             map[string]api.BatchTraffic
@@ -118,10 +120,15 @@ func startCluster(t *testing.T, seed uint64) *modelCluster {
 
 func (c *modelCluster) drawFault() bool { return c.random.Float64() < c.faultRate }
 
+func (c *modelCluster) drawClockOffset() time.Duration {
+	return time.Duration(c.random.Int64N(int64(2*time.Hour))) - time.Hour
+}
+
 // crashLeader replaces the leader of a site by one that knows only the stored state.
 func (c *modelCluster) crashLeader(name domain.Site) {
 	site := c.sites[name]
 	site.leaderSince, site.calls, site.peer, site.peerHeardAt = c.now, map[OrderID]*CallResult{}, nil, time.Time{}
+	site.clockOffset = c.drawClockOffset()
 	encoded, err := json.Marshal(site.state)
 	require.NoError(c.t, err)
 	site.state = SiteState{}
@@ -138,7 +145,8 @@ func (s *modelSite) buildReport() SiteReport {
 func (c *modelCluster) observeSite(name domain.Site) Observation {
 	site := c.sites[name]
 	observation := Observation{
-		Now: c.now, LeaderSince: site.leaderSince, RestoreID: site.restoreID, Records: site.records, Calls: site.calls,
+		Now: c.now.Add(site.clockOffset), ClockID: site.clockOffset.String(), WallTime: c.now.Add(site.wallOffset),
+		LeaderSince: site.leaderSince.Add(site.clockOffset), RestoreID: site.restoreID, Records: site.records, Calls: site.calls,
 		Reports: map[domain.Site]SiteReport{name: site.buildReport()},
 	}
 	if c.now.Sub(site.peerHeardAt) < modelLinkTimeout {

@@ -40,6 +40,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 	if c.isWriter() {
 		c.submitLocalRollbacks()
 		for _, operation := range c.state.listRunning() {
+			c.adoptTimers(operation)
 			c.stepOperation(operation)
 		}
 	}
@@ -71,7 +72,7 @@ func (c *change) finishChange() SiteState {
 	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) ||
 		!reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) || !maps.Equal(c.site.GetWeights(), c.previous.GetWeights()) {
 		// The clock keeps the version from repeating after a restore from a backup.
-		c.site.RoutingVersion = max(c.site.RoutingVersion+1, uint64(c.Now.UnixMilli()))
+		c.site.RoutingVersion = max(c.site.RoutingVersion+1, uint64(c.WallTime.UnixMilli()))
 	}
 	if !reflect.DeepEqual(c.previous, c.site) {
 		c.site.FormatVersion = FormatVersion
@@ -104,7 +105,7 @@ func (c *change) stepOperation(operation *Operation) {
 }
 
 func (c *change) enterPhase(operation *Operation, phase Phase) {
-	operation.Phase, operation.PhaseStartedAt = phase, c.Now
+	operation.Phase, operation.PhaseStartedAt, operation.PhaseWallTime = phase, c.Now, c.WallTime
 }
 
 func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcome, reason string) {
@@ -123,17 +124,12 @@ func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcom
 
 // logEvent appends to the audit log, and returns the new event.
 func (c *change) logEvent(operation *Operation, format string, values ...any) *api.Event {
-	event := api.Event{Sequence: c.state.getLastSequence() + 1, Time: c.Now, Message: fmt.Sprintf(format, values...)}
+	event := api.Event{Sequence: c.state.getLastSequence() + 1, Time: c.WallTime, Message: fmt.Sprintf(format, values...)}
 	if operation != nil {
 		event.OperationID = operation.Command.ID
 	}
 	c.state.AuditLog = append(c.state.AuditLog, event)
 	return &c.state.AuditLog[len(c.state.AuditLog)-1]
-}
-
-// measureSince returns the time for which the current leader has waited since start.
-func (c *change) measureSince(start time.Time) time.Duration {
-	return min(c.Now.Sub(start), c.Now.Sub(c.LeaderSince))
 }
 
 func (c *change) isWriter() bool {

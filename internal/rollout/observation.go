@@ -17,7 +17,11 @@ type Machine struct {
 
 // Observation holds the events and facts that a decision may use. All but Now may be out of date.
 type Observation struct {
-	Now time.Time
+	// Now is read from the monotonic clock ClockID. Values of different clocks are not comparable.
+	Now     time.Time
+	ClockID string
+	// WallTime dates the audit log and the reported durations.
+	WallTime time.Time
 	// LeaderSince is when the caller became the leader. Timeouts restart from it.
 	LeaderSince time.Time
 	// RestoreID identifies the last restore of the site store from a backup.

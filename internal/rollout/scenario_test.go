@@ -325,3 +325,20 @@ func TestRollbackOutlastsLostOrdersToACrashedPrimary(t *testing.T) {
 	c.applyTransition(ridge, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(ridge, "orders"), Agent: "ridge-1"})
 	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
 }
+
+func TestSoakIgnoresClockStepsAndOutlastsALeaderChange(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		for _, isLeaderChanged := range []bool{false, true} {
+			c := startCluster(t, 1)
+			c.inv.Analysis.Soak = 10 * time.Second
+			startedAt, commandID := c.now, c.submitCommand(north, buildAdvance("shop", 5))
+			c.runFor(3 * time.Second)
+			c.sites[north].wallOffset = step
+			if isLeaderChanged {
+				c.crashLeader(north)
+			}
+			require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
+			require.WithinRange(t, c.now, startedAt.Add(10*time.Second), startedAt.Add(14*time.Second))
+		}
+	}
+}

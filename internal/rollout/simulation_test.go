@@ -62,6 +62,8 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 			c.isCut = !c.isCut
 		case draw == 13:
 			c.startElection(site, resourceNames[c.random.IntN(len(resourceNames))])
+		case draw == 15, draw == 16:
+			c.sites[site].wallOffset = c.drawClockOffset()
 		case draw == 14:
 			c.trafficPerTick = []api.BatchTraffic{healthyTraffic, {}, {Target: api.CohortTraffic{RequestCount: 10, ErrorCount: 5}}}[c.random.IntN(3)]
 		}

@@ -98,9 +98,14 @@ type Operation struct {
 	// Command has no Plan, and its Weight is resolved.
 	Command api.Command `json:"command"`
 	// AttachedIDs are the later commands that share this operation's result.
-	AttachedIDs    []string  `json:"attached_ids,omitempty"`
-	Phase          Phase     `json:"phase"`
+	AttachedIDs []string `json:"attached_ids,omitempty"`
+	Phase       Phase    `json:"phase"`
+	// ClockID names the clock of PhaseStartedAt, RoutedAt and the times in Transfers.
+	ClockID        string    `json:"clock_id"`
 	PhaseStartedAt time.Time `json:"phase_started_at"`
+	// PhaseWallTime and RoutedWallTime are the same instants on the wall clock, for reports.
+	PhaseWallTime  time.Time `json:"phase_wall_time"`
+	RoutedWallTime time.Time `json:"routed_wall_time,omitzero"`
 	// Resources are the resources that the operation may hand over.
 	Resources []string `json:"resources,omitempty"`
 	// Initial is the batch before the operation. An undo restores it.

@@ -80,7 +80,7 @@ func (c *change) describeBatch(name string, weight domain.Weight) api.BatchStatu
 func (c *change) describeRunningBatch(operation *Operation, status *api.BatchStatus) {
 	status.Blocker, status.NextAction = c.findBlocker(operation), "wait for "+describeCommand(operation.Command)
 	switch {
-	case c.isStalled(operation) && (!c.isLinkUp() || c.Now.Sub(operation.PhaseStartedAt) >= splitDelay):
+	case c.isStalled(operation) && (!c.isLinkUp() || c.measureWallTime(operation.PhaseWallTime) >= splitDelay):
 		status.State, status.NextAction = api.BatchSplit, c.describeStallAction()
 	case operation.Phase == PhaseReturn:
 		status.State = api.BatchRollingBack

@@ -244,7 +244,7 @@ func (c *change) attachCommand(command api.Command, isEquivalent func(running ap
 func (c *change) createOperation(command api.Command) *Operation {
 	command.Plan = nil
 	operation := Operation{
-		Command: command, Phase: PhasePreflight, PhaseStartedAt: c.Now,
+		Command: command, Phase: PhasePreflight, ClockID: c.ClockID, PhaseStartedAt: c.Now, PhaseWallTime: c.WallTime,
 		Resources: c.listBatchResources(command.Batch), Initial: c.state.Batches[command.Batch], RoutedVersion: c.getNextVersion(),
 		Result: api.CommandResult{Kind: command.Kind, Batch: command.Batch, Resource: command.Resource, DryRun: command.DryRun},
 	}

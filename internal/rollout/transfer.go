@@ -83,7 +83,7 @@ func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isCom
 		isComplete = isComplete && !transfer.ArrivedAt.IsZero() && !transfer.isPending()
 	}
 	if arrivedCount == len(operation.Transfers) && operation.Result.OwnershipDuration == 0 && arrivedCount > 0 && !operation.Command.DryRun {
-		operation.Result.OwnershipDuration = c.Now.Sub(operation.PhaseStartedAt)
+		operation.Result.OwnershipDuration = c.measureWallTime(operation.PhaseWallTime)
 	}
 	return arrivedCount, isComplete
 }
