@@ -62,3 +62,29 @@ the receiver. The stall is too rare to have been reproduced with the change in p
 in `separate-machines.md`.
 
 The same check found that the corrected model alone fixes seed 1801, so no test covers the rotation of a follower's primary.
+
+## A primary that sends but does not receive
+
+Such a primary took 3.2 s to replace on separate machines: 0.9 s until its lease lapsed, 1 s until it was suspected, and 1 s
+for the grants that the standbys had gone on giving.
+
+| Option | Outcome |
+|---|---|
+| The primary renounces its lease for good | Rejected on paper: with both standbys briefly down it forces an election that needs all three. |
+| A standby stops granting once it suspects | Rejected on paper: a standby that returns alone would never grant again. |
+| The primary ignores grants for statuses older than 0.4 s | Chosen. |
+
+With that rule, a status without a lease that was sent 0.4 s after the last granted one proves that no grant can be used. Both
+times are the primary's, so no clocks are compared. The standbys also count their 1 s from the last renewal, and not from the
+lapse. The cost is that a site needs a round trip under 0.4 s to hold a lease, where 0.9 s sufficed. The simulation requires
+under 2.5 s on 50 seeds, and without the rule it shows a stale reply.
+
+## A rewind that copied all retained WAL
+
+`pg_rewind` up to 18 copies every file in the source's `pg_wal`, which is up to `wal_keep_size` plus `max_wal_size`. Its file list
+passes through the agent's tunnel, so the agent drops the rows of segments before the fork and beyond the source's position.
+`pg_rewind` then deletes the target's own old segments, which a lagging follower site might still need, so they are hard-linked
+aside and put back.
+
+Keeping a rejoining control node's old disk was considered and dropped. Its member has been removed by then, so it cannot form a
+quorum with the one disk that a second loss leaves.

@@ -41,7 +41,7 @@ func (s *simulation) injectFault() {
 			}
 		})
 	}
-	switch s.random.IntN(13) {
+	switch s.random.IntN(14) {
 	case 0:
 		killAgent("kill")
 	case 1:
@@ -80,6 +80,8 @@ func (s *simulation) injectFault() {
 		}
 	case 12:
 		s.restoreStore(m.site)
+	case 13:
+		enableTemporarily("inbound loss", func(isDropping bool) { m.dropsInbound = isDropping })
 	}
 }
 

@@ -42,6 +42,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Incarnation: n.replica.Incarnation,
 		Record:      n.record,
 		Leased:      n.hasLease(),
+		Renewed:     n.hasRenewedLease(),
 		Ready:       n.hasReached(n.goal.Mode),
 		Writable:    n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
 		Suspects:    n.suspectsPrimary(),

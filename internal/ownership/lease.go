@@ -13,11 +13,16 @@ const (
 	// leaseMargin is the part of a lease that its holder leaves unused, for clocks that run at
 	// different rates.
 	leaseMargin = LeaseDuration / 10
+	// maxGrantDelay is the age of a status after which its sender ignores a grant for it. A primary that
+	// sends but does not receive is thereby suspected, and free of its grants, before they run out.
+	maxGrantDelay = 2 * localHeartbeatInterval
 )
 
 type leaseState struct {
 	// expiry ends this node's own lease. With three replicas, one grant makes a majority.
 	expiry time.Duration
+	// inheritedExpiry ends any grant that the previous run of the agent gave.
+	inheritedExpiry time.Duration
 
 	grant       Grant
 	grantee     string
@@ -30,12 +35,17 @@ type leaseState struct {
 // updateLease handles the status of a local peer.
 func (n *Node) updateLease(status Status) {
 	lease := &n.lease
-	if n.record.Primary == n.config.Agent && status.Grant.Epoch == n.record.Epoch && status.Grant.Incarnation == n.replica.Incarnation {
+	if n.record.Primary == n.config.Agent && status.Grant.Epoch == n.record.Epoch && status.Grant.Incarnation == n.replica.Incarnation &&
+		n.now-status.Grant.SentAt <= maxGrantDelay {
 		lease.expiry = max(lease.expiry, status.Grant.SentAt+LeaseDuration-leaseMargin)
 	}
 	if status.Agent == lease.grantee && status.Record.Epoch > lease.grant.Epoch {
 		// The holder has seen a later epoch, and so has stopped using the lease.
 		lease.grantExpiry = 0
+	}
+	if status.Incarnation == lease.grant.Incarnation && !status.Leased && status.SentAt-lease.grant.SentAt > maxGrantDelay {
+		// The grants that reached the holder have expired there, and it will ignore the others.
+		lease.grantExpiry = min(lease.grantExpiry, lease.inheritedExpiry)
 	}
 	if status.Agent != n.record.Primary || !status.Record.hasSamePrimary(n.record) || n.needsSurvey() {
 		return
@@ -45,12 +55,17 @@ func (n *Node) updateLease(status Status) {
 	}
 	lease.grant = Grant{Epoch: n.record.Epoch, Incarnation: status.Incarnation, SentAt: status.SentAt}
 	lease.grantee, lease.grantExpiry, lease.grantUnsent = status.Agent, n.now+LeaseDuration, true
-	if status.Leased && (status.Ready || n.record.Role != RoleFollower) {
+	if status.Renewed && (status.Ready || n.record.Role != RoleFollower) {
 		lease.primarySeenAt = n.now
 	}
 }
 
 func (n *Node) hasLease() bool { return n.now < n.lease.expiry }
+
+// hasRenewedLease reports whether a grant has answered a status of the last maxGrantDelay.
+func (n *Node) hasRenewedLease() bool {
+	return n.now < n.lease.expiry-(LeaseDuration-leaseMargin-maxGrantDelay)
+}
 
 // suspectsPrimary reports whether the primary has given no sign of health for a lease period.
 func (n *Node) suspectsPrimary() bool {

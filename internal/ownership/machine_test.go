@@ -40,6 +40,9 @@ type machine struct {
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
+	// dropsInbound keeps the statuses that the machine does not receive in droppedStatuses.
+	dropsInbound         bool
+	droppedStatuses      []ownership.Status
 	hasLongTransaction   bool
 	output               ownership.Output
 	state, observedState ownership.ReplicaState
@@ -104,7 +107,7 @@ func (m *machine) scheduleForNode(delay time.Duration, update func()) {
 }
 
 func (m *machine) deliverRecord(record ownership.Record) {
-	if !m.isIsolated {
+	if !m.isIsolated && !m.dropsInbound {
 		m.scheduleForNode(0, func() { m.node.ObserveRecord(m.now, record) })
 	}
 }
@@ -144,6 +147,9 @@ func (m *machine) sendMessage(recipient *machine, status *ownership.Status) {
 	if recipient.site != m.site {
 		delay = oneWayLinkDelay
 	}
+	if recipient.dropsInbound {
+		recipient.droppedStatuses = append(recipient.droppedStatuses, *status)
+	}
 	if m.canSend(m, recipient) {
 		m.transmit(delay, func() {
 			if recipient.isActive() {
@@ -166,7 +172,7 @@ func (m *machine) submitTransition(transition ownership.Transition) {
 		})
 	}
 	answer(storeCallTimeout, ownership.Record{})
-	if m.isIsolated {
+	if m.isIsolated || m.dropsInbound {
 		return
 	}
 	m.transmit(0, func() {

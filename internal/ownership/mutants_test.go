@@ -26,6 +26,9 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 		"a promise waits out the lease": {
 			"WaitsOutTheLease", "lease.go", " || n.now < n.lease.grantExpiry", "",
 		},
+		"a primary that has reported no lease ignores late grants": {
+			"LateGrant", "lease.go", "n.now-status.Grant.SentAt <= maxGrantDelay", "true",
+		},
 		"a restored store needs a current record of the other site": {
 			"StaleRecord", "recovery.go", "case status.Echo != n.recovery.nonce:", "",
 		},

@@ -92,7 +92,7 @@ func NewNode(config Config, now time.Duration) *Node {
 		store:  storeState{requestedReads: 1},
 		peers:  map[string]receivedStatus{},
 		// The previous run of the agent may have granted a lease just before it ended.
-		lease: leaseState{grantExpiry: now + LeaseDuration},
+		lease: leaseState{grantExpiry: now + LeaseDuration, inheritedExpiry: now + LeaseDuration},
 	}
 }
 

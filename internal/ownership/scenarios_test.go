@@ -235,3 +235,34 @@ func TestADrainThatEndsTooLateIsNotFollowedByASeal(t *testing.T) {
 	require.Equal(t, ownership.OutcomeAborted, s.waitForResult(t).Outcome)
 	require.Equal(t, goal, source.output.Goal)
 }
+
+func TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinTwoAndAHalfSeconds(t *testing.T) {
+	for seed := range uint64(50) {
+		s := newSimulation(seed)
+		s.runFor(ownership.LeaseDuration + s.drawDuration(time.Second))
+		oldPrimary := s.findWritable()
+		oldPrimary.dropsInbound = true
+		s.runFor(5 * time.Second)
+		s.requireOwner(t, "north")
+		require.NotEqual(t, oldPrimary.name, s.findWritable().name)
+		require.Less(t, s.longestStall, 2500*time.Millisecond, "seed %d", seed)
+	}
+}
+
+func TestALateGrantDoesNotRenewALeaseThatWasReportedAsLapsed(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(seed)
+		s.runFor(2 * ownership.LeaseDuration)
+		oldPrimary := s.findWritable()
+		oldPrimary.dropsInbound = true
+		require.True(t, s.runUntil(5*time.Second, func() bool { return s.savedLog[len(s.savedLog)-1].timeline > domain.Timeline(oldPrimary.primaryEpoch) }))
+		for _, status := range oldPrimary.droppedStatuses {
+			if status.Record.Epoch == oldPrimary.primaryEpoch {
+				oldPrimary.node.ObserveStatus(s.now, status)
+			}
+		}
+		oldPrimary.runStep()
+		s.runFor(time.Second)
+		require.Empty(t, s.violation, "seed %d", seed)
+	}
+}

@@ -146,7 +146,7 @@ func (s *simulation) findWritable() *machine {
 }
 
 func (s *simulation) canSend(from, to *machine) bool {
-	return !from.isIsolated && !to.isIsolated && (from.site == to.site || !s.isCutFrom[from.site])
+	return !from.isIsolated && !to.isIsolated && !to.dropsInbound && (from.site == to.site || !s.isCutFrom[from.site])
 }
 
 // transmit delivers a message zero times, once or twice, each after its own delay.

@@ -26,6 +26,8 @@ type Announcement struct {
 	Record Record `json:"record,omitzero"`
 	// Leased is set while the sender holds a lease.
 	Leased bool `json:"leased,omitempty"`
+	// Renewed is set while grants for the sender's recent statuses reach it.
+	Renewed bool `json:"renewed,omitempty"`
 	// Ready is set while the sender's server has reached its goal.
 	Ready    bool `json:"ready,omitempty"`
 	Writable bool `json:"writable,omitempty"`

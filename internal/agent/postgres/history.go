@@ -40,6 +40,16 @@ func (h history) containsPosition(position domain.Position) bool {
 	return slices.ContainsFunc(h, func(end domain.Position) bool { return end.Covers(position) })
 }
 
+// findFork returns the LSN up to which two logs agree. Each history must end with its log's position.
+func (h history) findFork(other history) (fork domain.LSN) {
+	for index := 0; index < min(len(h), len(other)) && h[index].Timeline == other[index].Timeline; index++ {
+		if fork = min(h[index].LSN, other[index].LSN); h[index] != other[index] {
+			break
+		}
+	}
+	return fork
+}
+
 func getHistoryPath(walDirectory string, timeline domain.Timeline) string {
 	return filepath.Join(walDirectory, fmt.Sprintf("%08X.history", uint64(timeline)))
 }

@@ -45,3 +45,15 @@ func TestReservingATimelineFillsTheGapBelowItAndNeverReusesOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []domain.Timeline{2}, timelines)
 }
+
+func TestTwoLogsForkWhereTheFirstLeavesTheirLastCommonTimeline(t *testing.T) {
+	upstream := history{{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 200}, {Timeline: 4, LSN: 400}}
+	for expected, replica := range map[domain.LSN]history{
+		200: {{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 250}},
+		190: {{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 190}, {Timeline: 3, LSN: 300}},
+		100: {{Timeline: 1, LSN: 100}, {Timeline: 3, LSN: 300}},
+	} {
+		require.Equal(t, expected, replica.findFork(upstream))
+		require.Equal(t, expected, upstream.findFork(replica))
+	}
+}

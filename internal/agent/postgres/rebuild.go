@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/jackc/pgx/v5"
-
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/durable"
@@ -82,7 +80,7 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 	if err != nil {
 		return err
 	}
-	err = e.withCopyTunnel(ctx, upstream, func(connectionString string) error {
+	err = e.withCopyTunnel(ctx, upstream, engine.CopyBytes, func(connectionString string) error {
 		return e.Process.RunTool(ctx, e.getToolPath("pg_basebackup"), "--dbname", connectionString, "--pgdata", e.dataDirectory,
 			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-password")
 	})
@@ -92,38 +90,9 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 	return e.finishRebuild()
 }
 
-// rewindToUpstream discards the unsaved WAL that a failed primary wrote beyond the fork. The replica
-// counts as empty until the server is consistent again, and a failure leads to a full copy.
-func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream) error {
-	if e.isRewound.Load() {
-		return e.copyFromUpstream(ctx, upstream, "the rewind did not remove the divergence")
-	}
-	slog.Info("rewinding the replica to its upstream", "resource", e.Resource.Name)
-	if err := errors.Join(e.beginRebuild(upstream), removeIfPresent(e.getStandbySignalPath()), e.removeLockFiles()); err != nil {
-		return err
-	}
-	// pg_rewind would run this crash recovery without wal_keep_size, and so remove WAL that it needs.
-	arguments := append(append([]string{"--single"}, e.buildServerArguments()...), adminDatabase)
-	if err := e.Process.RunTool(ctx, e.getToolPath("postgres"), arguments...); err != nil {
-		return err
-	}
-	err := e.withCopyTunnel(ctx, upstream, func(connectionString string) error {
-		// pg_rewind 15 reads the source's timeline from its last checkpoint.
-		err := e.withConnection(ctx, copyTunnelPort, adminDatabase, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, "CHECKPOINT")
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return e.Process.RunTool(ctx, e.getToolPath("pg_rewind"), "--source-server", connectionString, "--target-pgdata", e.dataDirectory, "--no-ensure-shutdown")
-	})
-	e.isRewound.Store(err == nil)
-	return err
-}
-
 // withCopyTunnel calls use with a connection string whose connections reach the upstream.
-func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, use func(connectionString string) error) error {
+// copyReplies forwards what the upstream sends.
+func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, copyReplies engine.CopyFunc, use func(connectionString string) error) error {
 	listener, err := e.listenOnSocket(copyTunnelPort)
 	if err != nil {
 		return err
@@ -135,7 +104,7 @@ func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, u
 	server.Go(func() {
 		link.ServeConnections(ctx, listener, func(ctx context.Context, client net.Conn) {
 			if connection, _, err := upstream.Dial(ctx, true); err == nil {
-				_ = engine.Relay(ctx, client, connection, engine.CopyBytes, engine.CopyBytes)
+				_ = engine.Relay(ctx, client, connection, engine.CopyBytes, copyReplies)
 			}
 		})
 	})

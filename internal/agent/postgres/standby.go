@@ -88,7 +88,7 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		// Only saved WAL crosses the link, so this replica may hold the last copy of saved writes.
 		return false, fmt.Errorf("%w: its log ends at %s, which is not in the history of the other site", engine.ErrNeedsOperator, position)
 	default:
-		return true, e.rewindToUpstream(ctx, upstream)
+		return true, e.rewindToUpstream(ctx, upstream, description)
 	}
 	if e.missingWALCount >= maxMissingWALCount {
 		return true, e.copyFromUpstream(ctx, upstream, errMissingWAL.Error())

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,8 +24,11 @@ const (
 	feedbackSize = 17
 )
 
-// inspector sees each protocol message before it is forwarded. It may block, and an error ends the
-// connection.
+// errOmitMessage makes an inspector's message disappear from the connection.
+var errOmitMessage = errors.New("the message is omitted")
+
+// inspector sees each protocol message before it is forwarded. It may block, and any error but
+// errOmitMessage ends the connection.
 type inspector func(ctx context.Context, messageType byte, prefix []byte, bodySize int) error
 
 // forwardMessages returns a function that forwards one direction of a pgwire connection. The
@@ -50,7 +54,9 @@ func forwardMessages(fromClient bool, inspect inspector) engine.CopyFunc {
 			if err == nil && typeSize == 1 {
 				err = inspect(ctx, message[0], message[headerSize:], bodySize)
 			}
-			if err == nil {
+			if errors.Is(err, errOmitMessage) {
+				_, err = reader.Discard(headerSize + bodySize)
+			} else if err == nil {
 				// Hiding ReadFrom keeps small messages in the buffer, so that they share a write.
 				_, err = io.CopyN(struct{ io.Writer }{writer}, reader, int64(headerSize+bodySize))
 			}

@@ -55,6 +55,16 @@ type segmentFile struct {
 	start    domain.LSN
 }
 
+func parseSegmentName(name string, segmentSize domain.LSN) (segment segmentFile, isSegment bool) {
+	var timeline, high, low uint32
+	_, err := fmt.Sscanf(name, "%08X%08X%08X", &timeline, &high, &low)
+	return segmentFile{domain.Timeline(timeline), domain.LSN(high)<<32 + domain.LSN(low)*segmentSize}, err == nil && len(name) == segmentFileNameLength
+}
+
+func (s segmentFile) formatName(segmentSize domain.LSN) string {
+	return fmt.Sprintf("%08X%08X%08X", uint64(s.timeline), uint64(s.start>>32), uint64((s.start&0xFFFFFFFF)/segmentSize))
+}
+
 // listSegments returns the segment files in directory, in ascending order, and their size.
 func listSegments(directory string) (segments []segmentFile, segmentSize domain.LSN, err error) {
 	entries, err := os.ReadDir(directory)
@@ -68,9 +78,8 @@ func listSegments(directory string) (segments []segmentFile, segmentSize domain.
 		}
 	}
 	for _, entry := range entries {
-		var timeline, high, low uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%08X%08X%08X", &timeline, &high, &low); err == nil && segmentSize > 0 {
-			segments = append(segments, segmentFile{domain.Timeline(timeline), domain.LSN(high)<<32 + domain.LSN(low)*segmentSize})
+		if segment, isSegment := parseSegmentName(entry.Name(), segmentSize); isSegment && segmentSize > 0 {
+			segments = append(segments, segment)
 		}
 	}
 	return segments, segmentSize, nil
@@ -177,8 +186,7 @@ func (r *walReader) loadPage(lsn domain.LSN) bool {
 	r.pageLSN = 0
 	if segment := lsn - lsn%r.segmentSize; r.file == nil || r.fileSegment != segment {
 		r.closeFile()
-		name := fmt.Sprintf("%08X%08X%08X", uint64(r.timeline), uint64(lsn>>32), uint64((lsn&0xFFFFFFFF)/r.segmentSize))
-		file, err := os.Open(filepath.Join(r.directory, name))
+		file, err := os.Open(filepath.Join(r.directory, segmentFile{r.timeline, segment}.formatName(r.segmentSize)))
 		if err != nil {
 			return false
 		}
