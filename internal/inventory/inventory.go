@@ -26,8 +26,11 @@ type Inventory struct {
 	Services   []Service  `yaml:"services"`
 	Resources  []Resource `yaml:"resources"`
 	Ingress    Ingress    `yaml:"ingress,omitempty"`
+	Routing    Routing    `yaml:"routing,omitempty"`
 	Planning   Planning   `yaml:"planning,omitempty"`
 	Analysis   Analysis   `yaml:"analysis,omitempty"`
+	// Path is the file that Load read.
+	Path string `yaml:"-"`
 }
 
 // Analysis configures the traffic analysis that follows each weight change.
@@ -124,6 +127,7 @@ type Service struct {
 	HealthPath string `yaml:"health_path,omitempty"`
 	// RunsAtBothSites keeps the service out of every batch. Calls to it stay at the caller's site.
 	RunsAtBothSites bool `yaml:"runs_at_both_sites,omitempty"`
+	ServiceRouting  `yaml:",inline"`
 }
 
 // Resource is a PostgreSQL instance or a Redis, with replicas at both sites and one writing site.

@@ -47,7 +47,7 @@ func DecodeYAMLFile(path string, destination any) error {
 // Load reads the inventory at path. It accepts an inventory that describes no nodes, which is
 // enough for planning.
 func Load(path string) (*Inventory, error) {
-	inv := &Inventory{FormatVersion: FormatVersion}
+	inv := &Inventory{FormatVersion: FormatVersion, Path: path}
 	if err := DecodeYAMLFile(path, inv); err != nil {
 		return nil, err
 	}

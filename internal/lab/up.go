@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 )
@@ -27,6 +28,8 @@ type Options struct {
 	Executable string
 	// HasBackupPath gives every cross-site listener a second remote address, which can be cut separately.
 	HasBackupPath bool
+	// EditInventory, if set, changes the inventory before any node reads it.
+	EditInventory func(*inventory.Inventory)
 	// Environment holds NAME=value pairs that every process gets, also when it is restarted.
 	Environment []string
 	// ReportProgress, if set, receives one line for each completed phase.
@@ -142,7 +145,7 @@ func (l *Lab) startCluster(parent context.Context, options Options, tools server
 		run    func() error
 	}
 	phases := []phase{
-		{"link emulator started", func() error { return l.startLink(ctx, tools, options.HasBackupPath, fail) }},
+		{"link emulator started", func() error { return l.startLink(ctx, tools, options, fail) }},
 		// The control nodes elect their leaders while initdb runs.
 		{"databases initialized", func() error {
 			return errors.Join(spawnRoles(RoleControl), l.initializeDatabases(ctx, tools.postgresBinDirectory))
@@ -183,7 +186,7 @@ func (l *Lab) startCluster(parent context.Context, options Options, tools server
 
 // startLink claims a loopback range, writes the configuration for it, and passes the claim to the
 // link emulator, which holds it from then on.
-func (l *Lab) startLink(ctx context.Context, tools serverTools, hasBackupPath bool, reportExit func(error)) error {
+func (l *Lab) startLink(ctx context.Context, tools serverTools, options Options, reportExit func(error)) error {
 	loopback, claim, err := toolchain.ClaimLoopbackRange()
 	if err != nil {
 		return err
@@ -195,7 +198,11 @@ func (l *Lab) startLink(ctx context.Context, tools serverTools, hasBackupPath bo
 	}
 	defer claimFile.Close()
 	l.state.Loopback = loopback
-	if err := l.writeConfiguration(l.buildTopology(tools, hasBackupPath)); err != nil {
+	inv := l.buildTopology(tools, options.HasBackupPath)
+	if options.EditInventory != nil {
+		options.EditInventory(inv)
+	}
+	if err := l.writeConfiguration(inv); err != nil {
 		return err
 	}
 	if err := l.spawnProcess(l.listSpecs(RoleLink)[0], claimFile, reportExit); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
 )
@@ -34,6 +35,8 @@ type Options struct {
 	// Executable is the siteshift binary. The default is the running executable.
 	Executable string
 	Load       load.Options
+	// EditInventory is as in lab.Options.
+	EditInventory func(*inventory.Inventory)
 	// StateDuration is the time for which each state is sampled. The default depends on the scenario.
 	StateDuration  time.Duration
 	ReportProgress func(format string, values ...any)

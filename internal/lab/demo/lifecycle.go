@@ -39,7 +39,7 @@ func runScenario(ctx context.Context, options Options, skipAnalysis bool, scenar
 	}
 
 	options.ReportProgress("Starting a two-site lab in %s", options.Directory)
-	l, err := lab.Up(ctx, lab.Options{Directory: options.Directory, Executable: options.Executable, ReportProgress: options.ReportProgress})
+	l, err := lab.Up(ctx, lab.Options{Directory: options.Directory, Executable: options.Executable, EditInventory: options.EditInventory, ReportProgress: options.ReportProgress})
 	if err != nil {
 		return nil, err
 	}

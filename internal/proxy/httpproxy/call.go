@@ -104,7 +104,7 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 			Service: c.service.name, Method: request.Method, Path: request.URL.EscapedPath(),
 			Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch,
 		})
-		if resource := c.decision.Resource; resource != "" {
+		if resource := c.decision.Resource; resource != "" && !p.inv.Routing.DisableHandoffHold {
 			c.pinned = p.pinned[resource]
 			c.pinned.startWatch.Do(func() { go p.watchResource(p.lifetime, resource) })
 			if released := c.pinned.startCall(c.baggage.resource == resource); released != nil {

@@ -79,6 +79,9 @@ func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snaps
 			steering.services[service.Name] = servicePolicy{runsAtBothSites: true}
 		}
 	}
+	if inv.Routing.Affinity == inventory.AffinityOff {
+		return steering
+	}
 	for _, rule := range plan.Affinity {
 		policy, isMovable := steering.services[rule.Service]
 		if resource, found := inv.FindResource(rule.Store); found && isMovable {

@@ -1,0 +1,126 @@
+package inventory
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// MaxTrialPercent is the first stage's weight, so that a trial's sessions are within the shifted ones.
+	MaxTrialPercent = 5
+	minTrialPercent = 0.01
+	minDNSInterval  = time.Second
+)
+
+// AffinityMode selects the affinity rules that proxies follow.
+type AffinityMode string
+
+// The affinity modes.
+const (
+	// AffinityLive corrects the plan's rules from recent traffic. It is the default.
+	AffinityLive AffinityMode = "live"
+	// AffinityPlan follows the plan's rules unchanged.
+	AffinityPlan AffinityMode = "plan"
+	// AffinityOff steers every call by weight, which gives every operation its full share at the
+	// target. It is not the default because each sequential store call of a shifted operation then
+	// costs one RTT. Use it to measure that cost; see journal/steering-and-affinity.md.
+	AffinityOff AffinityMode = "off"
+)
+
+// StreamPolicy says when a proxy closes an open stream that would now be steered to the other site.
+type StreamPolicy string
+
+// The stream policies.
+const (
+	// CloseOnRollback closes the streams at the target site. It is the default.
+	CloseOnRollback StreamPolicy = "on_rollback"
+	CloseAlways     StreamPolicy = "always"
+	CloseNever      StreamPolicy = "never"
+)
+
+// Routing configures HTTP routing for all services.
+type Routing struct {
+	Affinity AffinityMode `yaml:"affinity,omitempty"`
+	// DisableHandoffHold lets pinned calls start during a handoff, which spares each proxy one
+	// connection to each gate. It is off because those calls then finish across the link. Turn it on
+	// to measure that cost; see journal/steering-and-affinity.md.
+	DisableHandoffHold bool `yaml:"disable_handoff_hold,omitempty"`
+	// StreamDrainTimeout is the longest time between a routing change and the closing of a stream.
+	// The default is 20 seconds.
+	StreamDrainTimeout time.Duration `yaml:"stream_drain_timeout,omitempty"`
+	// DNSServers maps a site to the host:port that resolves Service.DNS. The default is the resolver
+	// of the control node's host.
+	DNSServers map[domain.Site]string `yaml:"dns_servers,omitempty"`
+	// DNSInterval separates two lookups of a name. The default is 5 seconds.
+	DNSInterval time.Duration `yaml:"dns_interval,omitempty"`
+}
+
+// ServiceRouting configures the routing of one service.
+type ServiceRouting struct {
+	// DNS lists the names whose records are instances at each site: a host:port for A and AAAA
+	// records, or a name that starts with an underscore for SRV records.
+	DNS map[domain.Site][]string `yaml:"dns,omitempty"`
+	// SafeOperations have no side effect, so their pinned calls may be mirrored to the target site.
+	SafeOperations []string `yaml:"safe_operations,omitempty"`
+	// TrialPercent is the share of sessions whose pinned calls run at the target site before the
+	// cutover. That tests operations that cannot be mirrored. It is 0 by default because those calls
+	// pay one RTT for each store call; see journal/live-affinity.md.
+	TrialPercent float64      `yaml:"trial_percent,omitempty"`
+	CloseStreams StreamPolicy `yaml:"close_streams,omitempty"`
+}
+
+var (
+	operationPattern = regexp.MustCompile(`^[A-Z]+ (/(\{\w+\}|[^/{}*\s]*))+$`)
+	srvNamePattern   = regexp.MustCompile(`^_[A-Za-z0-9_.-]{1,252}$`)
+)
+
+// IsSRVName reports whether an entry of ServiceRouting.DNS names SRV records.
+func IsSRVName(name string) bool { return srvNamePattern.MatchString(name) }
+
+// CheckInstanceAddress returns an error unless other hosts can connect to address.
+func CheckInstanceAddress(address string) error {
+	if v := (validator{}); !v.checkAddress("", address) || isWildcard(address) {
+		return fmt.Errorf("address is %.300q, expected host:port with a port from 1 to 65535 and a host that proxies can connect to", address)
+	}
+	return nil
+}
+
+// FindService returns the service called name.
+func (inv *Inventory) FindService(name string) (Service, bool) {
+	return findFirst(inv.Services, func(service Service) bool { return service.Name == name })
+}
+
+func (v *validator) checkRouting() {
+	routing := v.inv.Routing
+	v.checkValue("routing.affinity", string(routing.Affinity), slices.Contains([]AffinityMode{"", AffinityLive, AffinityPlan, AffinityOff}, routing.Affinity), "live, plan or off")
+	v.checkValue("routing.stream_drain_timeout", routing.StreamDrainTimeout.String(), routing.StreamDrainTimeout >= 0, "a positive duration")
+	v.checkValue("routing.dns_interval", routing.DNSInterval.String(), routing.DNSInterval == 0 || routing.DNSInterval >= minDNSInterval, "at least 1s")
+	for _, site := range slices.Sorted(maps.Keys(routing.DNSServers)) {
+		v.checkSite("routing.dns_servers", site)
+		v.checkAddress("routing.dns_servers."+string(site), routing.DNSServers[site])
+	}
+	for index, service := range v.inv.Services {
+		v.checkServiceRouting(fmt.Sprintf("services[%d]", index), service.ServiceRouting)
+	}
+}
+
+func (v *validator) checkServiceRouting(field string, routing ServiceRouting) {
+	for _, site := range slices.Sorted(maps.Keys(routing.DNS)) {
+		v.checkSite(field+".dns", site)
+		for index, name := range routing.DNS[site] {
+			v.checkValue(fmt.Sprintf("%s.dns.%s[%d]", field, site, index), name, IsSRVName(name) || CheckInstanceAddress(name) == nil, "host:port, or an SRV name such as _http._tcp.example.internal")
+		}
+	}
+	for index, operation := range routing.SafeOperations {
+		v.checkValue(fmt.Sprintf("%s.safe_operations[%d]", field, index), operation, operationPattern.MatchString(operation), `a method and a route template, such as "GET /orders/{id}"`)
+	}
+	trial := routing.TrialPercent
+	v.checkValue(field+".trial_percent", strconv.FormatFloat(trial, 'g', -1, 64), trial == 0 || trial >= minTrialPercent && trial <= MaxTrialPercent, "0, or 0.01 to 5")
+	v.checkValue(field+".close_streams", string(routing.CloseStreams), slices.Contains([]StreamPolicy{"", CloseOnRollback, CloseAlways, CloseNever}, routing.CloseStreams), "on_rollback, always or never")
+}
