@@ -18,11 +18,7 @@ func printProgress(format string, values ...any) { fmt.Fprintf(os.Stderr, format
 
 func main() {
 	options := demo.Options{Load: load.GetDefaultOptions(), ReportProgress: printProgress}
-	flag.StringVar(&options.Executable, "siteshift", "bin/siteshift", "siteshift binary to measure")
-	flag.StringVar(&options.Directory, "directory", "", "directory of the lab (default: a temporary one, kept only after a failure)")
-	flag.IntVar(&options.Load.Rate, "rate", options.Load.Rate, "HTTP requests a second, over both ingresses")
-	flag.Uint64Var(&options.Load.Seed, "seed", options.Load.Seed, "seed of the arrival times and keys")
-	flag.DurationVar(&options.StateDuration, "state-duration", 0, "how long to sample each state (default: 800 checkouts, within 3s to 30s)")
+	options.AddFlags(flag.CommandLine)
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

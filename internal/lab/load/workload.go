@@ -58,6 +58,8 @@ var requestMix = []struct {
 
 const sessionCount = 10000
 
+func formatSessionID(index int) string { return fmt.Sprintf("session-%d", index) }
+
 func (o Operation) isWrite() bool { return o.Kind == KindProbe || requestTypes[o.Kind].readBack != "" }
 
 func (o Operation) getTable() tableName {
@@ -108,7 +110,7 @@ func (w *workload) drawOperation() Operation {
 	return Operation{
 		Kind:          w.kinds[w.random.IntN(len(w.kinds))],
 		Site:          w.sites[sessionIndex%len(w.sites)],
-		SessionID:     fmt.Sprintf("session-%d", sessionIndex),
+		SessionID:     formatSessionID(sessionIndex),
 		ProductID:     int(w.products.Uint64()) + 1,
 		IntendedStart: w.elapsed,
 	}

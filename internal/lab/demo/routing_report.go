@@ -1,0 +1,104 @@
+package demo
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/estate"
+	"siteshift.example/siteshift/internal/lab/load"
+)
+
+// RoutingReport is the result of RunRoutingBench. Times are in milliseconds.
+type RoutingReport struct {
+	*Report
+	Cutovers []Cutover
+	Shares   []SessionShare
+}
+
+// Cutover describes the checkouts that overlapped a command that moved the orders database.
+type Cutover struct {
+	Destination domain.Site
+	// WriteStall is the longest stall of the command's databases.
+	WriteStall, SlowestCheckout float64
+	// Excess is SlowestCheckout minus WriteStall and the checkout p99 before the move.
+	Excess float64
+}
+
+// SessionShare describes the sessions of an unpinned read in one state.
+type SessionShare struct {
+	State string
+	// Percent is the share of all sessions that the target site served.
+	Percent float64
+	// FlapCount is the number of the load's ReadCount reads that ran at another site than their
+	// session's, plus the sessions that have left the target since the previous state.
+	FlapCount, ReadCount int
+}
+
+func buildRoutingReport(base *Report, t timeline, history *load.History, sweeps []sweep) *RoutingReport {
+	report := &RoutingReport{Report: base}
+	for _, c := range t.commands {
+		var cutover Cutover
+		for _, handoff := range measureHandoffs(c, history) {
+			if cutover.WriteStall = max(cutover.WriteStall, handoff.WriteStall); handoff.Database == estate.OrdersDatabase {
+				cutover.Destination = handoff.Destination
+			}
+		}
+		if cutover.Destination != "" {
+			cutover.SlowestCheckout = history.MeasureLatency(func(operation load.Operation) bool {
+				return operation.Kind == load.KindCheckout && operation.End >= c.start && operation.IntendedStart <= c.end
+			}).Max
+			cutover.Excess = cutover.SlowestCheckout - cutover.WriteStall - base.States[0].Checkout.P99
+			report.Cutovers = append(report.Cutovers, cutover)
+		}
+	}
+	var previous sweep
+	for _, current := range sweeps {
+		report.Shares, previous = append(report.Shares, measureShare(previous, current, history)), current
+	}
+	return report
+}
+
+func measureShare(previous, current sweep, history *load.History) SessionShare {
+	share := SessionShare{State: current.name}
+	for session, site := range current.sites {
+		if site == lab.Ridge {
+			share.Percent += 100 / float64(len(current.sites))
+		} else if previous.sites[session] == lab.Ridge {
+			share.FlapCount++
+		}
+	}
+	for _, operation := range history.Operations {
+		if operation.Kind == load.KindReadOrders && operation.Start >= current.start && operation.End < current.end {
+			if share.ReadCount++; operation.ServedBy != current.sites[operation.SessionID] {
+				share.FlapCount++
+			}
+		}
+	}
+	return share
+}
+
+// WriteText prints the report for a person. The last line holds the figures as name=value pairs.
+func (r *RoutingReport) WriteText(writer io.Writer) {
+	r.Report.WriteText(writer)
+	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nCUTOVER TO\tWRITE STALL\tSLOWEST CHECKOUT\tBEYOND STALL AND P99")
+	var excesses []float64
+	for _, cutover := range r.Cutovers {
+		fmt.Fprintf(table, "%s\t%.1f ms\t%.1f ms\t%+.1f ms\n", cutover.Destination, cutover.WriteStall, cutover.SlowestCheckout, cutover.Excess)
+		excesses = append(excesses, cutover.Excess)
+	}
+	_ = table.Flush() // Like the other writes, it has nowhere to report an error.
+	for _, share := range r.Shares {
+		fmt.Fprintf(writer, "Sessions with %s: %.2f%% at %s, %d flaps in %d reads\n", share.State, share.Percent, lab.Ridge, share.FlapCount, share.ReadCount)
+	}
+	var slowestRouting float64
+	for _, rollback := range r.Rollbacks {
+		slowestRouting = max(slowestRouting, rollback.Routing)
+	}
+	excess := load.SummarizeLatencies(excesses)
+	fmt.Fprintf(writer, "checkout_p99_added_ms=%.1f handoff_excess_median_ms=%.1f handoff_excess_max_ms=%.1f rollback_routing_max_ms=%.1f violation_count=%d\n",
+		r.CheckoutP99Added, excess.Median, excess.Max, slowestRouting, r.Load.ViolationCount)
+}
