@@ -145,6 +145,19 @@ type Resource struct {
 	// Settings are server settings that every replica starts with.
 	Settings map[string]string `yaml:"settings,omitempty"`
 	Replicas []Replica         `yaml:"replicas,omitempty"`
+	// AutoAdopt lets the agents take over the replicas without the adopt command, and stop any server
+	// that runs in their data directories. It saves a step for a new resource. It is off because it
+	// interrupts a live one; see journal/adoption.md.
+	AutoAdopt bool `yaml:"auto_adopt,omitempty"`
+	// AllowedDirectClients may connect to the servers without a proxy.
+	AllowedDirectClients []DirectClient `yaml:"allowed_direct_clients,omitempty"`
+}
+
+// DirectClient names connections, such as those for monitoring and backups.
+type DirectClient struct {
+	User string `yaml:"user"`
+	// Application is PostgreSQL's application_name or Redis's client name. The default is any.
+	Application string `yaml:"application,omitempty"`
 }
 
 // Replica is one server process of a resource.
@@ -153,6 +166,12 @@ type Replica struct {
 	// Address is the host:port that PostgreSQL or Redis listens on.
 	Address       string `yaml:"address"`
 	DataDirectory string `yaml:"data_directory"`
+	// WALDirectory holds the WAL of a PostgreSQL copy. By default a copy keeps the link pg_wal of the
+	// data that it replaces, or else has its WAL in the data directory.
+	WALDirectory string `yaml:"wal_directory,omitempty"`
+	// TablespaceDirectory holds the tablespaces of a PostgreSQL copy, each in a directory named by its
+	// OID. By default they have the same locations as on the upstream.
+	TablespaceDirectory string `yaml:"tablespace_directory,omitempty"`
 }
 
 // GetOtherSite returns the site that is not site.

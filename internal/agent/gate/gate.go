@@ -27,6 +27,8 @@ type Config struct {
 	Barrier func(ctx context.Context) error
 	// LookupPassword returns a role's pg_authid.rolpassword, or "" if it has none.
 	LookupPassword func(ctx context.Context, user string) (string, error)
+	// ObserveDial, if set, receives the local address of each server connection before its first use.
+	ObserveDial func(local net.Addr)
 }
 
 type mode int

@@ -38,6 +38,9 @@ func (g *Gate) dialServer(ctx context.Context) (*serverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if g.config.ObserveDial != nil {
+		g.config.ObserveDial(connection.LocalAddr())
+	}
 	_ = connection.SetDeadline(time.Now().Add(serverTimeout))
 	return &serverConnection{
 		Conn: connection, reader: bufio.NewReaderSize(connection, bufferSize),

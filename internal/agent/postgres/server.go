@@ -100,8 +100,8 @@ func (e *Engine) buildConnectionString(port, database string) string {
 	return fmt.Sprintf("host='%s' port=%s user='%s' dbname='%s' sslmode=disable", quote(e.socketDirectory), port, quote(e.Resource.AdminUser), quote(database))
 }
 
-// buildServerArguments passes every setting on the command line, which ALTER SYSTEM cannot override.
-func (e *Engine) buildServerArguments() []string {
+// buildSettings returns the settings that every server of the resource runs with.
+func (e *Engine) buildSettings() map[string]string {
 	standbyNames := make([]string, len(e.LocalPeers))
 	for index, peer := range e.LocalPeers {
 		standbyNames[index] = pgx.Identifier{peer}.Sanitize()
@@ -133,6 +133,12 @@ func (e *Engine) buildServerArguments() []string {
 		"wal_receiver_timeout":         "5s",
 		"wal_sender_timeout":           "10s",
 	})
+	return settings
+}
+
+// buildServerArguments passes every setting on the command line, which ALTER SYSTEM cannot override.
+func (e *Engine) buildServerArguments() []string {
+	settings := e.buildSettings()
 	arguments := []string{"-D", e.dataDirectory}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		arguments = append(arguments, "-c", name+"="+settings[name])
