@@ -28,6 +28,7 @@ type HandoffRequest struct {
 // ReplicaList is the response of ListReplicas.
 type ReplicaList struct {
 	Replicas []ReplicaStatus `json:"replicas"`
+	Link     LinkLoad        `json:"link"`
 }
 
 // ReplicaStatus describes one replica.
@@ -46,6 +47,8 @@ type ReplicaStatus struct {
 	KeyCount uint64 `json:"key_count,omitempty"`
 	// Blocker says what the replica is waiting for.
 	Blocker string `json:"blocker,omitempty"`
+	// Replication is set on the owner's primary only.
+	Replication *ReplicationStatus `json:"replication,omitempty"`
 }
 
 // ExportRecordRequest is the request of ExportRecord.

@@ -74,10 +74,12 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 		return err
 	}
 	s.downstreams.Admit(true, true)
+	s.outbound.resetLag()
 	for failureCount, answeredAt := 0, time.Now(); engine.Sleep(ctx, pingInterval) == nil; {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
 			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
+			s.outbound.observePosition(progress.Position)
 		}
 		err := s.engine.Ping(pingContext)
 		cancel()

@@ -87,6 +87,7 @@ func (r *replica) updateNode(update func(node *ownership.Node, now time.Duration
 
 func (r *replica) observeStatus(status ownership.Status) {
 	r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveStatus(now, status) })
+	r.supervisor.outbound.observeStatus(status)
 }
 
 func (r *replica) observeRecord(record ownership.Record) {
@@ -113,10 +114,14 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	status, blocker := r.node.GetStatus(), r.node.GetBlocker()
 	r.mutex.Unlock()
 	report := r.supervisor.getReport()
+	var replication *api.ReplicationStatus
+	if status.Writable {
+		replication = r.supervisor.getReplicationStatus()
+	}
 	return api.ReplicaStatus{
 		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, PID: r.supervisor.process.GetPID(),
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
-		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
+		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "), Replication: replication,
 	}
 }
 

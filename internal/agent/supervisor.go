@@ -27,11 +27,13 @@ const (
 type supervisor struct {
 	agent       *agent
 	resource    string
+	kind        domain.ResourceKind
 	isCache     bool
 	logger      *slog.Logger
 	engine      engine.Engine
 	process     *engine.Process
 	downstreams engine.Downstreams
+	outbound    outbound
 	onChange    func()
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
@@ -57,7 +59,7 @@ type serverReport struct {
 
 func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange func()) (s *supervisor, err error) {
 	s = &supervisor{
-		agent: a, resource: config.Resource.Name, isCache: config.Resource.Cache, logger: logger, onChange: onChange,
+		agent: a, resource: config.Resource.Name, kind: config.Resource.Kind, isCache: config.Resource.Cache, logger: logger, onChange: onChange,
 		goalChanged: make(chan struct{}, 1), trackingChanged: make(chan struct{}, 1), cancelGoal: func() {},
 	}
 	s.report.Incarnation = ownership.Incarnation(rand.Uint64())

@@ -25,6 +25,7 @@ type Inventory struct {
 	Proxies    []Proxy    `yaml:"proxies"`
 	Services   []Service  `yaml:"services"`
 	Resources  []Resource `yaml:"resources"`
+	Link       Link       `yaml:"link,omitempty"`
 	Ingress    Ingress    `yaml:"ingress,omitempty"`
 	Routing    Routing    `yaml:"routing,omitempty"`
 	Planning   Planning   `yaml:"planning,omitempty"`

@@ -61,6 +61,7 @@ func validateDeployment(inv *Inventory, path string) error {
 	v.checkProxies()
 	v.checkServices()
 	v.checkIngress()
+	v.checkLink()
 	v.checkRouting()
 	if omittedCount := len(v.problems) - maxReportedProblems; omittedCount > 0 {
 		v.problems = append(v.problems[:maxReportedProblems], fmt.Errorf("%s: %d more problems", path, omittedCount))

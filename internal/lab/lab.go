@@ -56,7 +56,7 @@ const (
 // The link's settings at the start.
 const (
 	DefaultRTT       = 9 * time.Millisecond
-	DefaultBandwidth = linkemulator.Gbit
+	DefaultBandwidth = domain.Gbit
 )
 
 // The entries of a lab's directory.

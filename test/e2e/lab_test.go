@@ -239,7 +239,7 @@ func TestLabCommandsControlProcessesDisksAndTheLink(t *testing.T) {
 		require.Error(t, checkReplicated())
 		var state linkemulator.State
 		runLabCommand(t, l, "link", "heal", "--json").DecodeJSON(t, &state)
-		require.Equal(t, []any{12.0, 100 * linkemulator.Mbit, 0}, []any{state.RTTMilliseconds, state.Bandwidth, len(state.Cuts)})
+		require.Equal(t, []any{12.0, 100 * domain.Mbit, 0}, []any{state.RTTMilliseconds, state.Bandwidth, len(state.Cuts)})
 		labtest.WaitUntil(t, checkReplicated)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
-	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/test/fault/history"
 )
 
@@ -83,7 +82,7 @@ func listFaultKinds() (kinds []faultKind) {
 		faultKind{"cut_link", groupLink, func(e *experiment, _ domain.Site) fault { return e.buildCutFault("") }},
 		faultKind{"cut_one_way", groupLink, (*experiment).buildCutFault},
 		faultKind{"slow_link", groupLink, func(e *experiment, _ domain.Site) fault {
-			return e.buildSlowLinkFault(400*time.Millisecond, linkemulator.Gbit/200)
+			return e.buildSlowLinkFault(400*time.Millisecond, domain.Gbit/200)
 		}},
 		faultKind{"second_operator", groupOperator, func(e *experiment, _ domain.Site) fault {
 			return fault{

@@ -187,8 +187,8 @@ func (e *experiment) buildCutFault(site domain.Site) fault {
 	}
 }
 
-func (e *experiment) buildSlowLinkFault(rtt time.Duration, bandwidth linkemulator.Bandwidth) fault {
-	changeLink := func(rtt time.Duration, bandwidth linkemulator.Bandwidth) func(context.Context) error {
+func (e *experiment) buildSlowLinkFault(rtt time.Duration, bandwidth domain.Bandwidth) fault {
+	changeLink := func(rtt time.Duration, bandwidth domain.Bandwidth) func(context.Context) error {
 		return func(ctx context.Context) error {
 			_, err := e.ChangeLink(ctx, linkemulator.Change{RTT: &rtt, Bandwidth: bandwidth})
 			return err

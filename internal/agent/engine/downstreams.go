@@ -25,6 +25,7 @@ type Downstream struct {
 	registry        *Downstreams
 	cancel          context.CancelFunc
 	acknowledgedLSN domain.LSN
+	replayedLSN     domain.LSN
 }
 
 // Admit sets which sites may open connections.
@@ -65,6 +66,30 @@ func (d *Downstreams) HasReplicaInRepair() bool {
 		}
 	}
 	return false
+}
+
+// HasRemoteStream reports whether the other site has a connection that is not for copying.
+func (d *Downstreams) HasRemoteStream() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		if downstream.IsRemote && !downstream.IsCopy {
+			return true
+		}
+	}
+	return false
+}
+
+// GetRemoteReplay returns the LSN that the other site has replayed, if it is streaming.
+func (d *Downstreams) GetRemoteReplay() (lsn domain.LSN, isStreaming bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		if downstream.IsRemote {
+			lsn = max(lsn, downstream.replayedLSN)
+		}
+	}
+	return lsn, lsn > 0
 }
 
 // Register admits a connection, which cancel must close. It returns nil if the connection is refused.
@@ -126,6 +151,13 @@ func (d *Downstream) Acknowledge(lsn domain.LSN) {
 			registry.advanced = nil
 		}
 	}
+}
+
+// ReportReplay records that the downstream has replayed this replica's log up to lsn.
+func (d *Downstream) ReportReplay(lsn domain.LSN) {
+	d.registry.mutex.Lock()
+	defer d.registry.mutex.Unlock()
+	d.replayedLSN = lsn
 }
 
 // Unregister removes the connection from its registry.

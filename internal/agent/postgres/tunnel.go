@@ -20,8 +20,8 @@ const (
 	maxInspectedSize = 256
 	// walHeaderSize is the part of an XLogData message that precedes the WAL.
 	walHeaderSize = 25
-	// feedbackSize is the part of a standby status update that ends with the flush position.
-	feedbackSize = 17
+	// feedbackSize is the part of a standby status update that ends with the replay position.
+	feedbackSize = 25
 )
 
 // errOmitMessage makes an inspector's message disappear from the connection.
@@ -89,6 +89,7 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 		if isStreaming.Load() && messageType == 'd' && len(prefix) >= feedbackSize && prefix[0] == 'r' {
 			// A standby first reports its own replay position, which may lie on an abandoned branch.
 			downstream.Acknowledge(domain.LSN(min(binary.BigEndian.Uint64(prefix[9:]), sentLSN.Load())))
+			downstream.ReportReplay(domain.LSN(binary.BigEndian.Uint64(prefix[17:])))
 		}
 		return nil
 	}

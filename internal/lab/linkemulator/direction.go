@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
@@ -42,7 +44,7 @@ func (d *direction) scheduleBytes(byteCount int) (departure, arrival time.Time) 
 	if now := time.Now(); now.After(d.idleTime) {
 		d.idleTime = now
 	}
-	d.idleTime = d.idleTime.Add(Bandwidth(d.emulator.bandwidth.Load()).computeTransmissionTime(byteCount))
+	d.idleTime = d.idleTime.Add(domain.Bandwidth(d.emulator.bandwidth.Load()).ComputeTransmissionTime(byteCount))
 	return d.idleTime, d.idleTime.Add(d.emulator.getRTT() / 2)
 }
 

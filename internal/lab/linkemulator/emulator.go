@@ -44,10 +44,10 @@ type Route struct {
 
 // Config describes the link at its start.
 type Config struct {
-	Sites     [2]domain.Site `json:"sites"`
-	RTT       time.Duration  `json:"rtt"`
-	Bandwidth Bandwidth      `json:"bandwidth"`
-	Routes    []Route        `json:"routes"`
+	Sites     [2]domain.Site   `json:"sites"`
+	RTT       time.Duration    `json:"rtt"`
+	Bandwidth domain.Bandwidth `json:"bandwidth"`
+	Routes    []Route          `json:"routes"`
 }
 
 // Selector selects what one site sends on one path. An empty field matches every value.
@@ -58,16 +58,16 @@ type Selector struct {
 
 // Change lists the settings to change. Absent fields keep their values.
 type Change struct {
-	Cut       *Selector      `json:"cut,omitempty"`
-	Heal      *Selector      `json:"heal,omitempty"`
-	RTT       *time.Duration `json:"rtt,omitempty"`
-	Bandwidth Bandwidth      `json:"bandwidth,omitempty"`
+	Cut       *Selector        `json:"cut,omitempty"`
+	Heal      *Selector        `json:"heal,omitempty"`
+	RTT       *time.Duration   `json:"rtt,omitempty"`
+	Bandwidth domain.Bandwidth `json:"bandwidth,omitempty"`
 }
 
 // State holds the link's settings and counters. The counters count delivered payload bytes.
 type State struct {
-	RTTMilliseconds float64   `json:"rtt_ms"`
-	Bandwidth       Bandwidth `json:"bandwidth_bits_per_second"`
+	RTTMilliseconds float64          `json:"rtt_ms"`
+	Bandwidth       domain.Bandwidth `json:"bandwidth_bits_per_second"`
 	// Cuts lists the directions that drop traffic.
 	Cuts []Selector `json:"cuts"`
 	// SentBytes is keyed by the sending site.
@@ -167,7 +167,7 @@ func (s *Selector) matchesDirection(from domain.Site, path Path) bool {
 
 func (e *emulator) getState() *State {
 	state := &State{
-		RTTMilliseconds: float64(e.getRTT()) / float64(time.Millisecond), Bandwidth: Bandwidth(e.bandwidth.Load()),
+		RTTMilliseconds: float64(e.getRTT()) / float64(time.Millisecond), Bandwidth: domain.Bandwidth(e.bandwidth.Load()),
 		Cuts: []Selector{}, SentBytes: map[domain.Site]uint64{}, RouteBytes: map[string]uint64{},
 	}
 	for index, site := range e.sites {

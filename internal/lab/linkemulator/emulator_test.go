@@ -71,7 +71,7 @@ func startTestLink(t testing.TB) *testLink {
 		}
 	})
 	servers.Go(func() {
-		assert.NoError(t, Serve(t.Context(), claim, testSecret, Config{Sites: [2]domain.Site{"north", "ridge"}, RTT: testRTT, Bandwidth: Gbit, Routes: []Route{
+		assert.NoError(t, Serve(t.Context(), claim, testSecret, Config{Sites: [2]domain.Site{"north", "ridge"}, RTT: testRTT, Bandwidth: domain.Gbit, Routes: []Route{
 			{Name: "echo", Path: PathPrimary, ClientSite: "north", ListenAddress: l.primaryAddress, ServerAddress: serverAddress},
 			{Name: "echo", Path: PathBackup, ClientSite: "north", ListenAddress: l.backupAddress, ServerAddress: serverAddress},
 			{Name: "refused", Path: PathPrimary, ClientSite: "north", ListenAddress: l.refusedAddress, ServerAddress: loopback.GetAddress(2, 21001)},
@@ -159,7 +159,7 @@ func TestConnectionSetupAndEachExchangeCostOneRoundTrip(t *testing.T) {
 func TestFlowsShareOneBandwidthCapAndAreCounted(t *testing.T) {
 	const flowCount, byteCount = 4, 250_000
 	l := startTestLink(t)
-	l.applyChange(Change{Bandwidth: 16 * Mbit})
+	l.applyChange(Change{Bandwidth: 16 * domain.Mbit})
 	startTime := time.Now()
 	var flows sync.WaitGroup
 	for range flowCount {
@@ -173,7 +173,7 @@ func TestFlowsShareOneBandwidthCapAndAreCounted(t *testing.T) {
 
 func TestReceiverThatDoesNotReadBlocksTheSender(t *testing.T) {
 	l := startTestLink(t)
-	l.applyChange(Change{Bandwidth: 100 * Gbit})
+	l.applyChange(Change{Bandwidth: 100 * domain.Gbit})
 	connection := l.openConnection("tcp", l.primaryAddress)
 	var err error
 	for megabyteCount := 0; err == nil; megabyteCount++ {
@@ -245,7 +245,7 @@ func TestInvalidChangeNamesTheValueAndChangesNothing(t *testing.T) {
 	l := startTestLink(t)
 	before := l.applyChange(Change{})
 	for expected, change := range map[string]Change{
-		`"south"`:     {Cut: &Selector{From: "south"}, Bandwidth: Mbit},
+		`"south"`:     {Cut: &Selector{From: "south"}, Bandwidth: domain.Mbit},
 		`"satellite"`: {Cut: &Selector{Path: "satellite"}},
 		"-1ms":        {RTT: new(-time.Millisecond), Cut: &Selector{}},
 	} {
@@ -254,17 +254,6 @@ func TestInvalidChangeNamesTheValueAndChangesNothing(t *testing.T) {
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	}
 	require.Equal(t, before, l.applyChange(Change{}))
-}
-
-func TestBandwidthAcceptsOnlyBitRates(t *testing.T) {
-	var actual Bandwidth
-	for text, expected := range map[string]Bandwidth{"1Gbit": Gbit, "2.5mbit": 2500 * Kbit, "100 Mbit/s": 100 * Mbit, "64kbps": 64 * Kbit} {
-		require.NoError(t, actual.Set(text))
-		require.Equal(t, expected, actual)
-	}
-	for _, text := range []string{"", "100", "1GB", "10MBps", "0Mbit", "-1Mbit", "1.2.3Mbit"} {
-		require.Error(t, actual.Set(text), text)
-	}
 }
 
 func BenchmarkRoundTrip(b *testing.B) {

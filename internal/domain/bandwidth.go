@@ -1,4 +1,4 @@
-package linkemulator
+package domain
 
 import (
 	"fmt"
@@ -42,9 +42,27 @@ func (b Bandwidth) String() string {
 	if b == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%gMbit", float64(b)/float64(Mbit))
+	return strconv.FormatFloat(float64(b)/float64(Mbit), 'f', -1, 64) + "Mbit"
 }
 
-func (b Bandwidth) computeTransmissionTime(byteCount int) time.Duration {
-	return time.Duration(uint64(byteCount) * 8 * uint64(time.Second) / uint64(b))
+// UnmarshalYAML parses the text that Set accepts.
+func (b *Bandwidth) UnmarshalYAML(decode func(any) error) error {
+	var text string
+	if err := decode(&text); err != nil {
+		return err
+	}
+	return b.Set(text)
+}
+
+// MarshalYAML returns the text that Set accepts.
+func (b Bandwidth) MarshalYAML() (any, error) { return b.String(), nil }
+
+// ComputeTransmissionTime returns the time that byteCount bytes take at this rate.
+func (b Bandwidth) ComputeTransmissionTime(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount) * 8 * float64(time.Second) / float64(b))
+}
+
+// ComputeBandwidth returns the rate of byteCount bytes in a positive duration.
+func ComputeBandwidth(byteCount uint64, duration time.Duration) Bandwidth {
+	return Bandwidth(float64(byteCount) * 8 / duration.Seconds())
 }
