@@ -119,6 +119,8 @@ func (n *Node) GetBlocker() string {
 		return blocker
 	case !n.record.isVerified():
 		return "the site store has not answered"
+	case n.record.Detached:
+		return "the detach is incomplete; run it again"
 	case n.record.IsElecting():
 		_, blocker := n.findElectionWinner()
 		return blocker

@@ -87,7 +87,8 @@ func (s *simulation) injectFault() {
 
 // canLoseDisk keeps the faults within the model: one disk of a site is lost at a time.
 func (s *simulation) canLoseDisk(m *machine) bool {
-	return !slices.ContainsFunc(s.machines, func(peer *machine) bool { return peer.site == m.site && peer != m && !peer.state.CaughtUp })
+	// Until it is adopted, a primary may hold the only copy of a write.
+	return m.adoption.Primary != m.name && !slices.ContainsFunc(s.machines, func(peer *machine) bool { return peer.site == m.site && peer != m && !peer.state.CaughtUp })
 }
 
 func (s *simulation) restoreStore(site domain.Site) {
@@ -104,9 +105,14 @@ func (s *simulation) restoreStore(site domain.Site) {
 // lets every fault end, and requires the cluster to recover by itself.
 func runFaultSchedule(seed uint64) *simulation {
 	s := newSimulation(seed)
+	s.runFaultRounds(6)
+	return s
+}
+
+func (s *simulation) runFaultRounds(roundCount int) {
 	s.lossRate = []float64{0, 0.02, 0.2}[s.random.IntN(3)]
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond}[s.random.IntN(2)]
-	for round := range 6 {
+	for round := range roundCount {
 		if round%3 == 0 {
 			for _, m := range s.machines {
 				m.oldDisk, s.stores[m.site].backup = m.log, s.stores[m.site].record
@@ -132,7 +138,6 @@ func runFaultSchedule(seed uint64) *simulation {
 		}
 		s.reportViolation("the cluster has not recovered within 30 s")
 	}
-	return s
 }
 
 func TestSavedWritesSurviveAndTheClusterRecoversUnderRandomFaults(t *testing.T) {

@@ -14,6 +14,8 @@ func (n *Node) updateGoal() {
 func (n *Node) chooseGoal() Goal {
 	record := n.record
 	switch {
+	case n.isAttaching():
+		return n.chooseAttachGoal()
 	case n.needsSurvey():
 		return Goal{Mode: ModeFreeze}
 	case !record.isVerified():
@@ -71,7 +73,7 @@ func (n *Node) getBestRoute() domain.Route {
 
 func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	policy := TunnelPolicy{DialEpoch: n.record.Epoch}
-	if n.record.Primary == n.config.Agent {
+	if n.record.Primary == n.config.Agent || n.goal.Mode == ModeAttach {
 		policy = TunnelPolicy{DialEpoch: n.remoteRecord.Epoch, Accepts: true, AcceptEpoch: n.record.Epoch}
 	}
 	return policy

@@ -46,6 +46,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Ready:       n.hasReached(n.goal.Mode),
 		Writable:    n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
 		Suspects:    n.suspectsPrimary(),
+		Adopting:    n.adoption.Primary != "",
 		Leaving:     n.leaving,
 		Promise:     n.buildPromise(),
 		Recovery:    Recovery{Active: n.unverified != Record{}},

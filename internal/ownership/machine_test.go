@@ -37,6 +37,9 @@ type machine struct {
 	site domain.Site
 	// log is the disk. Entries are never changed in place, so slices of it can be shared.
 	log, oldDisk []logEntry
+	// adoption and hasQuorum survive a restart.
+	adoption  ownership.Adoption
+	hasQuorum bool
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
@@ -51,6 +54,7 @@ type machine struct {
 	// goal is what the server has begun to pursue.
 	goal         ownership.Goal
 	primaryEpoch domain.Epoch
+	timeline     domain.Timeline
 	markerLength int
 	majorityLSN  int
 	isStreaming  bool
@@ -70,6 +74,7 @@ func (m *machine) startAgent() {
 			config.LocalPeers = append(config.LocalPeers, peer.name)
 		}
 	}
+	config.Adoption = m.adoption
 	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
 	m.crashServer()
 }
@@ -116,6 +121,7 @@ func (m *machine) runStep() {
 	m.node.ObserveReplica(m.state)
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
+	m.adoption = output.Adoption
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
 		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
@@ -185,7 +191,7 @@ func (m *machine) submitTransition(transition ownership.Transition) {
 
 func (m *machine) appendEntry() {
 	m.lastWriteID++
-	m.log = append(m.log, logEntry{timeline: domain.Timeline(m.primaryEpoch), id: m.lastWriteID})
+	m.log = append(m.log, logEntry{timeline: m.timeline, id: m.lastWriteID})
 }
 
 func (m *machine) replaceLog(log []logEntry) { m.log = slices.Clip(log) }
@@ -194,17 +200,28 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	if goal != m.output.Goal || goal.Incarnation != m.state.Incarnation {
 		return
 	}
-	if goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
+	isAttached := m.goal.Mode == ownership.ModeAttach && goal.Mode == ownership.ModeLead
+	if !isAttached && goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
 		m.majorityLSN = 0
 	}
 	m.goal, m.isStreaming, m.needsOperator = goal, false, false
 	switch goal.Mode {
+	case ownership.ModeAttach:
+		m.timeline = getPosition(m.log).Timeline
+		m.appendEntry()
+		m.markerLength = len(m.log)
+		return
 	case ownership.ModeLead:
+		if isAttached {
+			m.primaryEpoch = goal.Epoch
+		}
 		if len(m.log) == 0 || m.primaryEpoch != goal.Epoch && getPosition(m.log).Timeline >= domain.Timeline(goal.Epoch) {
 			m.crashServer()
 			return
 		}
-		m.primaryEpoch = goal.Epoch
+		if m.primaryEpoch != goal.Epoch {
+			m.primaryEpoch, m.timeline = goal.Epoch, domain.Timeline(goal.Epoch)
+		}
 		m.appendEntry()
 		m.markerLength = len(m.log)
 		return
@@ -241,7 +258,7 @@ func (m *machine) admitsDownstream(downstream *machine) bool {
 	if m.primaryEpoch != 0 {
 		return downstream.site == m.site || m.majorityLSN >= m.markerLength
 	}
-	return m.goal.Mode == ownership.ModeFollow && downstream.site == m.site && len(m.log) > 0
+	return (m.goal.Mode == ownership.ModeFollow || m.goal.Mode == ownership.ModeAttach) && downstream.site == m.site && len(m.log) > 0
 }
 
 func (m *machine) streamFrom(upstream *machine) {
@@ -276,6 +293,9 @@ func (m *machine) canReply() bool {
 
 // serveClient acknowledges what is on a majority, answers a read, and takes a new write.
 func (m *machine) serveClient() {
+	if m.goal.Mode == ownership.ModeAttach {
+		m.serveDirectClient()
+	}
 	if m.goal.Mode != ownership.ModeLead {
 		return
 	}

@@ -30,6 +30,8 @@ type Config struct {
 	Seed uint64
 	// StartTime is the wall clock at the agent's start. It only orders reconstructed records.
 	StartTime time.Time
+	// Adoption is the last Output.Adoption of the previous run, or else the operator's order.
+	Adoption Adoption
 }
 
 type receivedStatus struct {
@@ -67,6 +69,7 @@ type Node struct {
 	// unverified is the store's record while that is new or restored.
 	unverified Record
 	recovery   recoveryState
+	adoption   Adoption
 
 	store              storeState
 	replica            ReplicaState
@@ -86,7 +89,7 @@ type Node struct {
 // NewNode returns the node of a replica whose agent starts at now.
 func NewNode(config Config, now time.Duration) *Node {
 	return &Node{
-		config: config,
+		config: config, adoption: config.Adoption,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 		now:    now,
 		store:  storeState{requestedReads: 1},
@@ -172,10 +175,12 @@ func (n *Node) adoptRecord(record Record) {
 // Step advances the node to now and returns what the caller must do.
 func (n *Node) Step(now time.Duration) Output {
 	n.now = now
+	n.advanceAdoption()
 	n.advanceHandoff()
 	n.advanceStepDown()
 	n.updateGoal()
 	output := Output{
+		Adoption:      n.adoption,
 		Gate:          n.chooseGateGoal(),
 		Goal:          n.goal,
 		Tunnel:        n.chooseTunnelPolicy(),
@@ -219,6 +224,7 @@ func (n *Node) chooseTransition() *Transition {
 			return &Transition{Kind: Verify, Basis: record}
 		}
 	case !n.record.isVerified():
+	case n.record.Detached && n.handoff == nil:
 	case n.record.Role == RoleReleased:
 		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release); decided {
 			transition = &Transition{Kind: SettleRelease, Verdict: verdict}

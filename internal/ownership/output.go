@@ -9,11 +9,13 @@ import (
 // Output is the result of one Step. Lease, Gate, Goal, Sample and Tunnel describe a desired state,
 // and are repeated until they change.
 type Output struct {
-	Lease  Lease
-	Gate   GateGoal
-	Goal   Goal
-	Sample SampleRequest
-	Tunnel TunnelPolicy
+	// Adoption must be durable before the rest is carried out.
+	Adoption Adoption
+	Lease    Lease
+	Gate     GateGoal
+	Goal     Goal
+	Sample   SampleRequest
+	Tunnel   TunnelPolicy
 	// TrackPosition asks for ReplicaState.Position to be refreshed as often as possible.
 	TrackPosition bool
 	Messages      []Message
@@ -70,6 +72,9 @@ const (
 	ModeFollow Mode = "follow"
 	// ModeFreeze ends replication in both directions and all writes, then measures the log.
 	ModeFreeze Mode = "freeze"
+	// ModeAttach serves the site's standbys from a primary that was running before the adoption, and
+	// never stops it. It is reached when commits wait for a majority, and a marker is on one.
+	ModeAttach Mode = "attach"
 	// ModeLead makes the server the primary of Epoch. It is reached when the epoch marker is on a
 	// majority.
 	ModeLead Mode = "lead"

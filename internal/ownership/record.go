@@ -55,6 +55,8 @@ type Record struct {
 	Release     Release      `json:"release,omitzero"`
 	// Verdict is this site's latest decision on a release.
 	Verdict Verdict `json:"verdict,omitzero"`
+	// Detached marks a resource that siteshift has given back. Its primary never changes again.
+	Detached bool `json:"detached,omitempty"`
 	// Unverified marks a record that was restored from a backup and may be out of date. It admits
 	// no change until the agents have verified it.
 	Unverified bool `json:"unverified,omitempty"`

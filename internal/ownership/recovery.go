@@ -62,6 +62,9 @@ func (n *Node) buildRecovery() Recovery {
 
 // reconstructRecord returns the record that replaces a new or restored one.
 func (n *Node) reconstructRecord() (record Record, blocker string) {
+	if n.isAttaching() {
+		return n.buildAttachedRecord()
+	}
 	recovering := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Recovery.Active })
 	if len(recovering) < n.getReplicaCount() {
 		return record, fmt.Sprintf("the site store's record is new or restored, and needs a report from %v", n.listMissingAgents(recovering))
@@ -79,7 +82,7 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	known := slices.MaxFunc(recovering, func(a, b Status) int { return cmp.Compare(a.Record.Version, b.Record.Version) }).Record
 	record = Record{
 		FormatVersion: RecordFormatVersion,
-		Version:       max(known.Version, n.unverified.Version, uint64(n.config.StartTime.UnixMilli())*versionsPerMillisecond) + versionsPerMillisecond,
+		Version:       n.getVersionAbove(known.Version),
 		Generation:    known.Generation,
 		Role:          RoleFollower,
 	}
@@ -87,11 +90,16 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	isOwner, blocker := n.decideOwnership(survey.Position, ownEpoch)
 	if isOwner {
 		record.Role, record.MinPosition = RoleOwner, survey.Position
-		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch())
+		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch(), n.adoption.Epoch+1, n.unverified.BurnedEpoch+1)
 	} else {
 		record.Epoch, record.BurnedEpoch = n.remoteRecord.Epoch, n.remoteRecord.getNextEpoch()-1
 	}
 	return record, blocker
+}
+
+// getVersionAbove returns the version of a reconstructed record.
+func (n *Node) getVersionAbove(known uint64) uint64 {
+	return max(known, n.unverified.Version, uint64(n.config.StartTime.UnixMilli())*versionsPerMillisecond) + versionsPerMillisecond
 }
 
 // decideOwnership reports whether this site, whose log ends at position and which has written in

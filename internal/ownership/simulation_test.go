@@ -69,6 +69,15 @@ func (q *eventQueue) Pop() any {
 
 // newSimulation returns a cluster in which north owns the resource and all replicas are current.
 func newSimulation(seed uint64) *simulation {
+	s := newStoppedSimulation(seed)
+	s.machines[0].log = []logEntry{{timeline: 1}}
+	s.startAgents()
+	s.runUntil(10*time.Second, s.isHealthy)
+	s.longestStall = 0
+	return s
+}
+
+func newStoppedSimulation(seed uint64) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 1)), now: time.Hour, maxDelay: time.Millisecond,
 		stores: map[domain.Site]*siteStore{}, isCutFrom: map[domain.Site]bool{}, epochWriters: map[domain.Epoch]string{},
@@ -79,14 +88,14 @@ func newSimulation(seed uint64) *simulation {
 			s.machines = append(s.machines, &machine{simulation: s, name: fmt.Sprintf("%s-%d", site, number), site: site})
 		}
 	}
-	s.machines[0].log = []logEntry{{timeline: 1}}
+	return s
+}
+
+func (s *simulation) startAgents() {
 	for _, m := range s.machines {
 		m.startAgent()
 		m.runTicks()
 	}
-	s.runUntil(10*time.Second, s.isHealthy)
-	s.longestStall = 0
-	return s
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {

@@ -33,6 +33,8 @@ type Announcement struct {
 	Writable bool `json:"writable,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.
 	Suspects bool `json:"suspects,omitempty"`
+	// Adopting is set while the sender has an Adoption.Primary.
+	Adopting bool `json:"adopting,omitempty"`
 	// Leaving is set while the sender's agent shuts down.
 	Leaving bool           `json:"leaving,omitempty"`
 	Promise Promise        `json:"promise,omitzero"`

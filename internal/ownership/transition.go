@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"siteshift.example/siteshift/internal/domain"
 )
@@ -35,6 +36,10 @@ const (
 	SettleRelease TransitionKind = "settle"
 	// Verify replaces a new or restored record with Basis.
 	Verify TransitionKind = "verify"
+	// Detach is the commit point of giving a resource back.
+	Detach TransitionKind = "detach"
+	// Reset makes a detached record new again, for another adoption.
+	Reset TransitionKind = "reset"
 )
 
 // Transition is a requested change to a Record. Each kind reads only the fields that it needs.
@@ -65,6 +70,9 @@ func (r Record) Apply(transition Transition) (Record, error) {
 	if r.Unverified && transition.Kind != Verify {
 		return r, errors.New("the record was restored from a backup, and the agents have not verified it yet")
 	}
+	if r.Detached && slices.Contains([]TransitionKind{StartElection, ReleaseOwnership, ArmEpoch}, transition.Kind) {
+		return r, errDetached
+	}
 	next := r
 	if err := apply(&next, transition); err != nil {
 		return r, fmt.Errorf("%s rejected: %w", transition.Kind, err)
@@ -86,6 +94,8 @@ var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	RefuseRelease:    (*Record).refuseRelease,
 	SettleRelease:    (*Record).settleRelease,
 	Verify:           (*Record).verifyRecord,
+	Detach:           (*Record).detachResource,
+	Reset:            (*Record).resetRecord,
 }
 
 // checkBasis requires role, and the same epoch and primary as the requester saw.
