@@ -57,6 +57,21 @@ The catalogs are not enough in four cases:
   change made while a redirected session stays idle. The restore now compares a checksum of the columns. Adding that
   Describe broke a protocol-level `EXECUTE` of a `PREPARE` statement, until those were restored first.
 
+## State that no catalog lists
+
+The first version lost computed setting names in functions, seeds, `LOAD` and `dblink` connections without a trace.
+
+- Modules: searching the SQL for `LOAD` and `dblink_connect` misses dynamic SQL and every other extension. The gate
+  shares a host and a user with the server, so it reads `/proc/PID/maps`, which is exact and costs a query nothing.
+- Functions: closing every session of a database that has one such function is safe but harsh, and the server records
+  calls only under `track_functions`, until its next flush. Each session keeps a Bloom filter of the names that its SQL
+  calls, and the capture compares it with the callers of the function.
+- `currval`: only `setval`, or `ALTER SEQUENCE ... RESTART` in a transaction that is rolled back, can set it. One writes
+  to the sequence, and the other needs ownership and a lock inside the stall. Closing every session that has used
+  `nextval` would close all writers. The gate instead turns the error of a later `currval` into a close.
+- Another loss needed two handoffs: a module's setting is restored as a placeholder, which `pg_settings`
+  omits at the second capture.
+
 ## Restore
 
 Idle sessions reconnect at their next request, so that they do not compete with held ones. Held sessions reach the

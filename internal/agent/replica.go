@@ -63,7 +63,8 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	server := r.supervisor.engine
 	r.gate = gate.New(gate.Config{
 		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address, LookupPassword: server.LookupPassword,
-		Barrier: func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
+		StatelessModules: resource.StatelessModules,
+		Barrier:          func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
 	})
 	return r, nil
 }

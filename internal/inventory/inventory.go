@@ -143,6 +143,9 @@ type Resource struct {
 	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
 	// default is postgres.
 	AdminUser string `yaml:"admin_user,omitempty"`
+	// StatelessModules name PostgreSQL libraries whose functions keep no state in a session. A session
+	// that has loaded an unknown library is closed at a handoff.
+	StatelessModules []string `yaml:"stateless_modules,omitempty"`
 	// Settings are server settings that every replica starts with.
 	Settings map[string]string `yaml:"settings,omitempty"`
 	Replicas []Replica         `yaml:"replicas,omitempty"`

@@ -169,9 +169,9 @@ type postgresFixture struct {
 	server *testserver.Postgres
 }
 
-func startPostgresFixture(t testing.TB, server *testserver.Postgres) postgresFixture {
+func startPostgresFixture(t testing.TB, server *testserver.Postgres, statelessModules ...string) postgresFixture {
 	return postgresFixture{server: server, fixture: startFixture(t, gate.Config{
-		Kind: domain.KindPostgres, BackendAddress: server.Address,
+		Kind: domain.KindPostgres, BackendAddress: server.Address, StatelessModules: statelessModules,
 		LookupPassword: func(ctx context.Context, user string) (verifier string, err error) {
 			admin, err := pgx.Connect(ctx, server.SocketURL)
 			if err != nil {

@@ -25,6 +25,8 @@ type Config struct {
 	// on a majority and the lease is still valid. After an error the pending reply is dropped and
 	// its session is closed.
 	Barrier func(ctx context.Context) error
+	// StatelessModules is pgwire.Config.StatelessModules.
+	StatelessModules []string
 	// LookupPassword returns a role's pg_authid.rolpassword, or "" if it has none.
 	LookupPassword func(ctx context.Context, user string) (string, error)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.

@@ -28,7 +28,11 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 	server := testserver.StartPostgres(t)
 	startPostgresFixture(t, server).connectDirectly(`CREATE ROLE reader; CREATE ROLE auditor IN ROLE reader;
 		CREATE SCHEMA sales; CREATE TABLE sales.items AS SELECT 7 AS id; CREATE TABLE log (id int);
-		CREATE FUNCTION enter_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.hidden', 'h', false); END $$`)
+		CREATE FUNCTION enter_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.hidden', 'h', false); END $$;
+		CREATE EXTENSION dblink; CREATE EXTENSION pg_trgm; CREATE SEQUENCE ids;
+		CREATE FUNCTION set_any(name text) RETURNS text LANGUAGE sql AS $$ SELECT set_config(name, '1', false) $$;
+		CREATE FUNCTION set_for_transaction(text) RETURNS text LANGUAGE sql AS $$ SELECT set_config($1, '1', true) $$;
+		CREATE FUNCTION set_quoted() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET "app"."quoted" = %L', 5); END $$`)
 	for _, test := range []struct{ name, setup, query, expected string }{
 		{"startup parameter after RESET", "SET application_name = other; RESET application_name", "SHOW application_name", "client"},
 		{"setting with a unit", "SET work_mem = '7MB'", "SHOW work_mem", "7MB"},
@@ -42,6 +46,11 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 		{"custom setting in a function", "SELECT enter_tenant()", "SHOW app.hidden", "h"},
 		{"custom setting after a long statement", "SELECT length('" + strings.Repeat("x", 3<<20) + "'); SET app.late = 1", "SHOW app.late", "1"},
 		{"transaction-local computed name", "SELECT set_config('app.' || 'x', (1)::text, true)", "SELECT 'kept'", "kept"},
+		{"transaction-local computed name in a function", "SELECT set_for_transaction('app.x')", "SELECT 'kept'", "kept"},
+		{"custom setting in a dynamic statement", "SELECT set_quoted()", "SHOW app.quoted", "5"},
+		{"setting of a module that is not loaded again", "SELECT set_limit(0.5)", "SHOW pg_trgm.similarity_threshold", "0.5"},
+		{"LOAD", "LOAD 'auto_explain'; SET auto_explain.log_min_duration = 7000", "SHOW auto_explain.log_min_duration", "7s"},
+		{"LOAD with a computed name", "DO $$ BEGIN EXECUTE 'LO' || 'AD ' || quote_literal('auto_explain'); END $$", "SHOW auto_explain.log_analyze", "off"},
 		{"value in a client encoding", "SET client_encoding = LATIN1; SELECT set_config('app.city', 'K' || chr(246), false)", "SELECT ascii(substr(current_setting('app.city'), 2))::text", "246"},
 		{"role after a privileged setting", "SET log_statement = ddl; SET ROLE reader", "SELECT current_user || current_setting('log_statement')", "readerddl"},
 		{"session authorization", "SET SESSION AUTHORIZATION auditor; SET ROLE reader", "SELECT session_user || ' ' || current_user", "auditor reader"},
@@ -70,6 +79,37 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 			require.Equal(t, "value", f.queryText(connection, "SHOW "+name))
 		}
 	})
+
+	t.Run("defaults that have changed since the login", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		f.connectDirectly("CREATE USER tuned PASSWORD 'pw'; ALTER USER tuned SET work_mem = '7MB'; ALTER USER tuned SET deadlock_timeout = 2000")
+		connection := f.connectTo(f.getURL("tuned", "pw"))
+		const query = "SELECT current_setting('work_mem') || current_setting('TimeZone')"
+		expected := f.queryText(connection, query)
+		f.connectDirectly("ALTER USER tuned SET work_mem = '9MB'; ALTER USER tuned SET TimeZone = 'Asia/Tokyo'")
+		f.handOff()
+		require.Equal(t, expected, f.queryText(connection, query))
+	})
+
+	t.Run("a module that the inventory declares stateless", func(t *testing.T) {
+		f := startPostgresFixture(t, server, "dblink")
+		connection := f.connect("SELECT dblink_get_connections()")
+		f.handOff()
+		require.Equal(t, "kept", f.queryText(connection, "SELECT 'kept'"))
+	})
+
+	for _, function := range []string{"currval('ids')", "lastval()"} {
+		t.Run(function+" is current or closes the connection", func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			stale, current := f.connect(), f.connect()
+			requireSQLState(t, f.execute(stale, "SELECT "+function), "55000")
+			f.queryText(stale, "SELECT nextval('ids')::text")
+			f.handOff()
+			require.Equal(t, f.queryText(current, "SELECT nextval('ids')::text"), f.queryText(current, "SELECT "+function+"::text"))
+			requireSQLState(t, f.execute(stale, "SELECT "+function), "57P03")
+			require.True(t, stale.IsClosed())
+		})
+	}
 
 	t.Run("named and unnamed statements", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
@@ -117,16 +157,38 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
-	for reason, setup := range map[string]string{
-		"temporary objects": "CREATE TEMP TABLE scratch (id int)",
-		"advisory locks":    "SELECT pg_advisory_lock(1)",
-		"LISTEN channels":   "LISTEN events",
-		"held cursors":      "DECLARE page CURSOR WITH HOLD FOR SELECT 1",
-		"custom settings":   "SELECT set_config('app.' || 'x', '1', false)",
+	startPostgresFixture(t, server).connectDirectly(`CREATE EXTENSION dblink; CREATE SEQUENCE ids; CREATE TABLE log (id int);
+		CREATE FUNCTION set_any(name text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.' || name, '1', false) $$;
+		CREATE FUNCTION log_in() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN Set_Any('user_id'); END $$;
+		CREATE PROCEDURE set_dynamic(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.%I = 1', name); END $$;
+		CREATE FUNCTION reseed() RETURNS void BEGIN ATOMIC SELECT setseed(0.5); END;
+		CREATE FUNCTION get_id() RETURNS bigint LANGUAGE plpgsql AS $$
+			BEGIN RETURN currval('ids'); EXCEPTION WHEN OTHERS THEN RETURN nextval('ids'); END $$`)
+	// The trigger makes every later session immovable, so its case is the last.
+	const trigger = `CREATE FUNCTION on_insert() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM log_in(); RETURN NEW; END $$;
+		CREATE TRIGGER on_insert BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION on_insert()`
+	for _, test := range []struct{ reason, schema, setup string }{
+		{reason: "temporary objects", setup: "CREATE TEMP TABLE scratch (id int)"},
+		{reason: "advisory locks", setup: "SELECT pg_advisory_lock(1)"},
+		{reason: "LISTEN channels", setup: "LISTEN events"},
+		{reason: "held cursors", setup: "DECLARE page CURSOR WITH HOLD FOR SELECT 1"},
+		{reason: "custom settings", setup: "SELECT set_config('app.' || 'x', '1', false)"},
+		{reason: "custom settings", setup: "DO $$ BEGIN EXECUTE 'SET app.' || 'x = 1'; END $$"},
+		{reason: "set_any(text)", setup: `SELECT public."set_any" ('x')`},
+		{reason: "set_any(text)", setup: "SELECT LOG_IN()"},
+		{reason: "set_dynamic(text)", setup: "CALL set_dynamic('x')"},
+		{reason: "seeded random", setup: "SELECT setseed(0.5)"},
+		{reason: "seeded random", setup: "SET seed = 0.5"},
+		{reason: "seeded random", setup: "SELECT reseed()"},
+		{reason: "sequence values", setup: "SELECT get_id()"},
+		{reason: "started a backup", setup: "SELECT pg_backup_start('label', true)"},
+		{reason: `module "dblink"`, setup: "SELECT dblink_connect('" + server.URL + "')"},
+		{reason: "set_any(text)", schema: trigger, setup: "INSERT INTO log VALUES (1)"},
 	} {
-		t.Run(reason, func(t *testing.T) {
-			f := startPostgresFixture(t, server)
-			connection := f.connect(setup)
+		t.Run(test.reason, func(t *testing.T) {
+			f, reason := startPostgresFixture(t, server), test.reason
+			f.connectDirectly(test.schema)
+			connection := f.connect(test.setup)
 			require.NoError(t, f.drain(testTimeout))
 			f.getPrimary().Open(f.epoch)
 			require.NoError(t, f.execute(connection, "SELECT"), "a released hold must keep the connection")

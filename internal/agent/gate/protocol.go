@@ -36,11 +36,11 @@ type protocol interface {
 func (g *Gate) newProtocol(ctx context.Context, encodedState []byte) (protocol, error) {
 	switch g.config.Kind {
 	case domain.KindPostgres:
-		return pgwire.NewSession(encodedState, func(user string) (string, error) {
+		return pgwire.NewSession(encodedState, pgwire.Config{StatelessModules: g.config.StatelessModules, LookupPassword: func(user string) (string, error) {
 			ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 			defer cancel()
 			return g.config.LookupPassword(ctx, user)
-		})
+		}})
 	case domain.KindRedis:
 		return resp.NewSession(encodedState)
 	}

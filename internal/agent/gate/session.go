@@ -226,6 +226,9 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) erro
 		}
 		if err == nil {
 			err = s.releaseReply(reply, revealsData)
+		} else if final, isFinal := errors.AsType[*gatewire.FinalReplyError](err); isFinal {
+			server.close()
+			err = errors.Join(err, s.releaseReply(final.Reply, true))
 		}
 		if err != nil {
 			return err

@@ -37,3 +37,11 @@ func DecodeState(encoded []byte, destination any) error {
 type ImmovableError struct{ Reason string }
 
 func (e *ImmovableError) Error() string { return "the session has " + e.Reason }
+
+// FinalReplyError ends a session in flight, after Reply has been sent to its client.
+type FinalReplyError struct {
+	Reason string
+	Reply  []byte
+}
+
+func (e *FinalReplyError) Error() string { return e.Reason }

@@ -20,25 +20,32 @@ const (
 	maxCaptureAttempts = 3
 )
 
-// The capture queries return rows of (kind, name, value, parameter types). The first runs under the
-// client's search_path, so it qualifies every name.
+// The capture queries return rows of (kind, name, value, detail). The first runs under the client's
+// search_path, so it qualifies every name. It includes the defaults that may differ at a later login.
 const (
 	captureSettingsQuery = `
-SELECT 'setting', name, setting, '' FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
+SELECT 'setting', name, pg_catalog.current_setting(name), source FROM pg_catalog.pg_settings
+	WHERE source OPERATOR(pg_catalog.=) ANY ('{session,global,database,user,database user}')
+	OR name OPERATOR(pg_catalog.=) ANY ('{DateStyle,IntervalStyle,TimeZone,search_path,standard_conforming_strings}')
 UNION ALL SELECT 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), ''
 UNION ALL SELECT 'setting', 'role', pg_catalog.current_setting('role'), ''`
 
 	isolateCaptureQuery = `SET LOCAL search_path = pg_catalog, pg_temp`
 
 	// Custom setting names come from the client's SQL ($1) and from the bodies of user-defined
-	// functions, whose OIDs start at 16384.
+	// functions, whose OIDs start at 16384. The bodies that may hide state are returned for a scan.
 	captureObjectsQuery = `
-SELECT 'custom', name, current_setting(name, true), '' FROM (
+WITH functions AS MATERIALIZED (
+	SELECT oid, coalesce(pg_get_function_sqlbody(oid), prosrc) AS body FROM pg_proc
+	WHERE oid >= 16384 AND probin IS NULL AND (prosqlbody IS NOT NULL OR lower(prosrc) LIKE ANY ('{%set%,%rval%,%tval%,%pg_backup%}')))
+SELECT 'custom', name::text, current_setting(name, true), '' FROM (
 	SELECT unnest(string_to_array($1, ' '))
-	UNION SELECT (regexp_matches(coalesce(pg_get_function_sqlbody(oid), prosrc),
-		$$(?:\mset\s+(?:session\s+)?|(?:set_config|current_setting)\s*\(\s*'+)(\w+(?:\.\w+)+)$$, 'gi'))[1]
-	FROM pg_proc WHERE oid >= 16384 AND (prosrc ILIKE '%set%' OR prosqlbody IS NOT NULL)) AS candidates(name)
-UNION ALL SELECT CASE WHEN from_sql THEN 'sql' ELSE 'protocol' END, name, statement, parameter_types::oid[]::text
+	UNION SELECT (regexp_matches(body, $$(?:\mset\s+(?:session\s+)?|(?:set_config|current_setting)"?\s*\(\s*e?'+)([\w"]+(?:\.[\w"]+)+)$$, 'gi'))[1]
+	FROM functions) AS candidates(quoted), replace(quoted, '"', '') AS name
+UNION ALL SELECT 'function', oid::text, body, '' FROM functions
+	WHERE lower(body) LIKE ANY ('{%set_config%,%seed%,%execute%set%,%currval%,%lastval%,%pg_backup%,%session_setup%}')
+UNION ALL SELECT DISTINCT 'library', probin, '', '' FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL
+UNION ALL SELECT CASE WHEN from_sql THEN 'sql' ELSE 'protocol' END, name::text, statement, parameter_types::oid[]::text
 	FROM pg_prepared_statement()
 UNION ALL SELECT 'immovable', 'temporary objects', '', '' WHERE pg_my_temp_schema() <> 0 AND EXISTS (
 	SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())
@@ -49,7 +56,7 @@ UNION ALL SELECT 'immovable', 'held cursors', '', '' FROM pg_cursor() WHERE is_h
 
 type setting struct {
 	Name, Value string
-	// IsImplicit marks a value that may be a default, since the server does not report its source.
+	// IsImplicit marks a value that may be a default. It is set only if the next server's differs.
 	IsImplicit bool
 }
 
@@ -69,12 +76,56 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 	if err := s.captureTrackedState(); err != nil {
 		return nil, err
 	}
+	rows, err := s.runCaptureQueries(server, func(requests *batch) {
+		requests.addQuery(captureSettingsQuery)
+		requests.addQuery(isolateCaptureQuery)
+		requests.addQuery(captureObjectsQuery, strings.Join(slices.Collect(maps.Keys(s.state.Effects.Names)), " "))
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.state.Settings, s.state.Statements = nil, nil
+	var libraries []string
+	hiddenStateByOID := map[string]string{}
+	for _, row := range rows {
+		switch row.kind {
+		case "library":
+			libraries = append(libraries, row.name)
+		case "function":
+			var effects sqlEffects
+			if effects.observeQuery(row.value); effects.HiddenState != "" {
+				hiddenStateByOID[row.name] = effects.HiddenState
+			}
+		default:
+			if err := s.state.addRow(row); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := s.checkFunctionCalls(server, hiddenStateByOID); err != nil {
+		return nil, err
+	}
+	if err := s.captureModules(libraries); err != nil {
+		return nil, err
+	}
+	if err := s.describeStatements(server); err != nil {
+		return nil, err
+	}
+	return gatewire.EncodeState(s.state)
+}
+
+// captureRow is a row of a capture query. value is nil for NULL.
+type captureRow struct {
+	kind, name, detail string
+	value              []byte
+}
+
+// runCaptureQueries runs one transaction of capture queries.
+func (s *Session) runCaptureQueries(server io.ReadWriter, addQueries func(*batch)) (rows []captureRow, err error) {
 	var result transactionResult
 	for range maxCaptureAttempts {
 		var requests batch
-		requests.addQuery(captureSettingsQuery)
-		requests.addQuery(isolateCaptureQuery)
-		requests.addQuery(captureObjectsQuery, strings.Join(slices.Collect(maps.Keys(s.state.CustomSettings.Names)), " "))
+		addQueries(&requests)
 		requests.endTransaction()
 		results, err := s.runBatch(server, &requests)
 		if err != nil {
@@ -87,16 +138,14 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 	if result.err != nil {
 		return nil, &gatewire.ImmovableError{Reason: "state that could not be read: " + result.err.Error()}
 	}
-	s.state.Settings, s.state.Statements = nil, nil
 	for _, row := range result.rows {
-		if err := s.state.addRow(row); err != nil {
-			return nil, err
+		const columnCount = 4
+		if len(row) != columnCount {
+			return nil, fmt.Errorf("capture query returned %d columns, expected %d", len(row), columnCount)
 		}
+		rows = append(rows, captureRow{kind: string(row[0]), name: string(row[1]), value: row[2], detail: string(row[3])})
 	}
-	if err := s.describeStatements(server); err != nil {
-		return nil, err
-	}
-	return gatewire.EncodeState(s.state)
+	return rows, nil
 }
 
 // captureTrackedState completes the part of the state that comes from observed messages.
@@ -112,26 +161,25 @@ func (s *Session) captureTrackedState() error {
 	switch {
 	case s.state.Unnamed != nil && s.state.Unnamed.ParseBody == nil:
 		return &gatewire.ImmovableError{Reason: fmt.Sprintf("an unnamed statement of more than %d bytes", maxInspectedSize)}
-	case s.state.CustomSettings.HasUnknownNames:
-		return &gatewire.ImmovableError{Reason: "custom settings whose names are computed or too many"}
+	case s.state.Effects.HiddenState != "":
+		return &gatewire.ImmovableError{Reason: s.state.Effects.HiddenState}
 	}
 	return nil
 }
 
-func (state *sessionState) addRow(row [][]byte) error {
-	const columnCount = 4
-	if len(row) != columnCount {
-		return fmt.Errorf("capture query returned %d columns, expected %d", len(row), columnCount)
-	}
-	kind, name, value := string(row[0]), string(row[1]), row[2]
+func (state *sessionState) addRow(row captureRow) error {
+	kind, name, value := row.kind, row.name, row.value
 	switch {
 	case kind == "immovable":
 		return &gatewire.ImmovableError{Reason: name}
 	case value == nil || name == internalStatement:
 	case kind == "setting" && slices.Contains([]string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}, name):
 	case kind == "setting" || kind == "custom":
-		isImplicit := kind == "custom" || name == "role" || name == "session_authorization"
-		state.Settings = append(state.Settings, setting{Name: name, Value: string(value), IsImplicit: isImplicit})
+		state.Settings = append(state.Settings, setting{Name: name, Value: string(value), IsImplicit: row.detail != "session"})
+		// The next server does not list the setting of a module until it has loaded that module.
+		if strings.Contains(name, ".") {
+			state.Effects.addName([]byte(name))
+		}
 	case kind == "sql":
 		text, isFound := findPrepareStatement(value, name)
 		if !isFound {
@@ -141,7 +189,7 @@ func (state *sessionState) addRow(row [][]byte) error {
 		state.Statements = slices.Insert(state.Statements, 0, preparedStatement{Name: name, Text: text, IsSQL: true})
 	default:
 		statement := preparedStatement{Name: name, Text: string(value)}
-		for field := range strings.FieldsFuncSeq(string(row[3]), func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
+		for field := range strings.FieldsFuncSeq(row.detail, func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
 			oid, err := strconv.ParseUint(field, 10, 32)
 			if err != nil {
 				return err

@@ -12,7 +12,7 @@ import (
 
 // startSession returns a session that has logged in by trust.
 func startSession(t *testing.T) *Session {
-	session, err := NewSession(nil, nil)
+	session, err := NewSession(nil, Config{})
 	require.NoError(t, err)
 	_, _, err = session.ScanRequest(encodeMessages(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "u"}}))
 	require.NoError(t, err)
@@ -59,11 +59,19 @@ func TestCustomSettingNamesAreFoundInSQL(t *testing.T) {
 		"select set_config(k, v, false) FROM t":          unknown,
 		"select set_config('a.' || k, f(v, true), flag)": unknown,
 		"PREPARE p AS select set_config($1, $2, false)":  unknown,
+		"PREPARE p AS select set_config($1, $2, true)":   "",
+		"EXECUTE 'SET ' || k || ' = 1'":                  unknown,
+		"EXECUTE format($$SET SESSION a.%I = 1$$, k)":    unknown,
+		"EXECUTE format('SET a.b = %L', v)":              "a.b",
+		"EXECUTE format('SET LOCAL %s = 1', k)":          "",
+		"EXECUTE format('UPDATE %I SET %I = 1', t, c)":   "",
+		"INSERT INTO t VALUES ('set ', 'setseed')":       "",
+		"UPDATE t SET seed = 1":                          "",
 	} {
-		var settings customSettings
+		var settings sqlEffects
 		settings.observeQuery([]byte(text))
 		actual := strings.Join(slices.Sorted(maps.Keys(settings.Names)), " ")
-		if settings.HasUnknownNames {
+		if settings.HiddenState != "" {
 			actual = unknown
 		}
 		require.Equal(t, expected, actual, text)

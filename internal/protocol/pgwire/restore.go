@@ -26,7 +26,11 @@ func (s *Session) Restore(server io.ReadWriter) error {
 	if err := s.repeatLogin(server); err != nil {
 		return fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
 	}
+	s.isRestored = true
 	var requests batch
+	if err := s.loadMissingModules(&requests); err != nil {
+		return err
+	}
 	slices.SortStableFunc(s.state.Settings, func(left, right setting) int {
 		return cmp.Compare(settingOrder[left.Name], settingOrder[right.Name])
 	})
@@ -56,7 +60,7 @@ func (s *Session) Restore(server io.ReadWriter) error {
 		return err
 	}
 	if results[0].err != nil {
-		return fmt.Errorf("restore settings: %w", results[0].err)
+		return fmt.Errorf("restore modules and settings: %w", results[0].err)
 	}
 	s.hasOmittedStatements = false
 	for _, result := range results[1:] {

@@ -28,15 +28,26 @@ type sessionState struct {
 	StartupPacket []byte
 	Credential    credential
 	// CancelKey is the BackendKeyData of the first server, which the client keeps using.
-	CancelKey      []byte
-	CustomSettings customSettings
-	Settings       []setting
-	Statements     []preparedStatement
-	Unnamed        *unnamedStatement
+	CancelKey  []byte
+	Effects    sqlEffects
+	Settings   []setting
+	Statements []preparedStatement
+	Unnamed    *unnamedStatement
+	// Modules are the libraries to LOAD.
+	Modules []string
+}
+
+// Config describes the server of a Session.
+type Config struct {
+	// LookupPassword returns a role's pg_authid.rolpassword.
+	LookupPassword func(user string) (string, error)
+	// StatelessModules name further libraries whose functions keep no state in a session.
+	StatelessModules []string
 }
 
 // Session tracks one client session. Its methods must not be called concurrently.
 type Session struct {
+	config   Config
 	state    sessionState
 	pipeline pipeline
 	login    login
@@ -44,6 +55,8 @@ type Session struct {
 	serverKey []byte
 	// hasOmittedStatements is true if the last Restore could not recreate every prepared statement.
 	hasOmittedStatements bool
+	// isRestored is true once the session has left its first server.
+	isRestored bool
 	// notifications arrived during Capture and have not been sent to the client.
 	notifications []byte
 
@@ -55,9 +68,8 @@ type Session struct {
 }
 
 // NewSession continues the session that Capture encoded, or starts one if encodedState is empty.
-// lookupPassword returns a role's pg_authid.rolpassword.
-func NewSession(encodedState []byte, lookupPassword func(user string) (string, error)) (*Session, error) {
-	session := &Session{login: login{lookupPassword: lookupPassword}}
+func NewSession(encodedState []byte, config Config) (*Session, error) {
+	session := &Session{config: config, login: login{lookupPassword: config.LookupPassword}}
 	return session, gatewire.DecodeState(encodedState, &session.state)
 }
 
@@ -93,8 +105,10 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	switch part.kind {
 	case requestQuery, requestParse, requestPassword:
 		s.inspectRequest(part)
+	case requestFunctionCall:
+		s.state.Effects.Calls.MatchesAll = true
 	case requestBind:
-		if len(s.state.CustomSettings.NameParameters) > 0 {
+		if len(s.state.Effects.NameParameters) > 0 {
 			s.inspectRequest(part)
 		}
 	}
@@ -131,15 +145,15 @@ func (s *Session) inspectRequest(part fragment) {
 	if !part.isLast && len(s.requestBody) < maxInspectedSize {
 		return
 	}
-	body, settings := s.requestBody, &s.state.CustomSettings
+	body, effects := s.requestBody, &s.state.Effects
 	switch part.kind {
 	case requestPassword:
 		s.login.observeResponse(body)
 	case requestQuery:
-		settings.observeQuery(body)
+		effects.observeQuery(body)
 	case requestBind:
 		if !s.isRequestTruncated {
-			settings.observeBind(body)
+			effects.observeBind(body)
 		}
 	case requestParse:
 		s.inspectParse(body, part.isLast)
@@ -160,9 +174,9 @@ func (s *Session) inspectParse(body []byte, isLast bool) {
 		var name []byte
 		name, text, _ = bytes.Cut(body, []byte{0})
 		s.statementName = string(name)
-		delete(s.state.CustomSettings.NameParameters, s.statementName)
+		delete(s.state.Effects.NameParameters, s.statementName)
 	}
-	s.state.CustomSettings.observeParse(s.statementName, text)
+	s.state.Effects.observeParse(s.statementName, text)
 	if isLast && s.statementName == "" {
 		statement := &unnamedStatement{}
 		if !s.isRequestTruncated {
@@ -173,17 +187,28 @@ func (s *Session) inspectParse(body []byte, isLast bool) {
 }
 
 // ScanReplies observes bytes from the server, and reports whether they can reveal data or confirm
-// a commit.
+// a commit. After a *gatewire.FinalReplyError the client gets that reply in place of input.
 func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
-	for len(input) > 0 {
-		consumedCount, part, err := s.replies.scanFragment(input)
+	for offset := 0; offset < len(input); {
+		startOffset, isWhole := offset, s.replies.isAtBoundary()
+		consumedCount, part, err := s.replies.scanFragment(input[offset:])
 		if err != nil {
 			return true, err
 		}
-		input = input[consumedCount:]
+		offset += consumedCount
 		switch part.kind {
 		case replyAuthentication, replyBackendKey, replyCommandComplete, replyReadyForQuery:
 			s.replyBody = append(s.replyBody, part.body...)
+		case replyError:
+			if s.isRestored && len(s.replyBody) < maxReusedSize {
+				s.replyBody = append(s.replyBody, part.body...)
+			}
+			if s.isRestored && part.isLast && isSequenceValueMissing(s.replyBody) {
+				if !isWhole {
+					startOffset = offset
+				}
+				return true, &gatewire.FinalReplyError{Reason: lostSequenceValue, Reply: slices.Concat(input[:startOffset], EncodeRetryableError(lostSequenceValue))}
+			}
 		}
 		revealsData = revealsData || !s.login.isRunning && (!part.isLast || !isFreeOfData(part.kind, s.replyBody))
 		if part.isLast {
@@ -194,6 +219,16 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 		}
 	}
 	return revealsData, nil
+}
+
+const lostSequenceValue = "the primary changed, and the session's currval and lastval could not follow it"
+
+// isSequenceValueMissing recognizes the error of currval or lastval before any nextval. Only a write
+// to the sequence could restore their values, so the connection is closed when one is missed.
+func isSequenceValueMissing(errorBody []byte) bool {
+	const codeObjectNotInPrerequisiteState = "55000"
+	failure := decodeError(errorBody)
+	return failure.Code == codeObjectNotInPrerequisiteState && (failure.Routine == "currval_oid" || failure.Routine == "lastval")
 }
 
 func isFreeOfData(kind byte, body []byte) bool {

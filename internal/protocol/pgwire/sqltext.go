@@ -26,12 +26,18 @@ func cutWord(text []byte) (word, rest []byte) {
 // skipSpace removes leading white space and comments.
 func skipSpace(text []byte) []byte {
 	for {
-		text = bytes.TrimLeft(text, " \t\r\n\f\v")
-		if !bytes.HasPrefix(text, []byte("--")) && !bytes.HasPrefix(text, []byte("/*")) {
+		for len(text) > 0 && text[0] <= ' ' {
+			text = text[1:]
+		}
+		if !isCommentStart(text) {
 			return text
 		}
 		text = text[getTokenSize(text):]
 	}
+}
+
+func isCommentStart(text []byte) bool {
+	return len(text) >= 2 && (string(text[:2]) == "--" || string(text[:2]) == "/*")
 }
 
 // getTokenSize returns the size of the comment, quoted text, identifier or single byte at the start
