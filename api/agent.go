@@ -6,17 +6,17 @@ import (
 )
 
 // Procedures that agents serve.
-const (
+var (
 	// Handoff hands a resource from the called agent, which must be its primary, to the other site.
 	// It returns within 45 s. A call during a running handoff waits for that handoff's result. The
 	// handoff continues if the caller disconnects.
-	Handoff Unary[HandoffRequest, ownership.HandoffResult] = "/siteshift.v1.Agent/Handoff"
+	Handoff = NewUnary[HandoffRequest, ownership.HandoffResult]("/siteshift.v1.Agent/Handoff", Control)
 	// ListReplicas reports the replicas on the called agent.
-	ListReplicas Unary[Empty, ReplicaList] = "/siteshift.v1.Agent/ListReplicas"
+	ListReplicas = NewUnary[Empty, ReplicaList]("/siteshift.v1.Agent/ListReplicas", Viewer, Control)
 	// ExportRecord returns the called agent's signed record, with its open release or latest verdict.
-	ExportRecord Unary[ExportRecordRequest, SignedRecord] = "/siteshift.v1.Agent/ExportRecord"
+	ExportRecord = NewUnary[ExportRecordRequest, SignedRecord]("/siteshift.v1.Agent/ExportRecord", Operator)
 	// ImportRecord delivers a record that an agent of the other site exported.
-	ImportRecord Unary[SignedRecord, Empty] = "/siteshift.v1.Agent/ImportRecord"
+	ImportRecord = NewUnary[SignedRecord, Empty]("/siteshift.v1.Agent/ImportRecord", Operator)
 )
 
 // HandoffRequest is the request of Handoff.

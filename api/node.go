@@ -8,16 +8,16 @@ import (
 )
 
 // Procedures that control nodes serve to the agents and proxies of their own site.
-const (
+var (
 	// UpdateRecord applies a transition to the site's record of a resource, linearizably. A record
 	// that is absent from the store counts as ownership.NewRecord.
-	UpdateRecord Unary[UpdateRecordRequest, UpdateRecordResponse] = "/siteshift.v1.Control/UpdateRecord"
+	UpdateRecord = NewUnary[UpdateRecordRequest, UpdateRecordResponse]("/siteshift.v1.Control/UpdateRecord", Agent)
 	// WatchSnapshot sends a full snapshot, then a delta for each change, and an empty delta at least
 	// every SnapshotHeartbeatInterval. A control node that has lost its quorum ends the stream.
-	WatchSnapshot Stream[WatchSnapshotRequest, Snapshot] = "/siteshift.v1.Control/WatchSnapshot"
+	WatchSnapshot = NewStream[WatchSnapshotRequest, Snapshot]("/siteshift.v1.Control/WatchSnapshot", Agent, Proxy)
 	// ReportProxy acknowledges a routing version and reports traffic. A proxy calls it at once when
 	// its RoutingVersion changes, and every SnapshotHeartbeatInterval.
-	ReportProxy Unary[ProxyReport, Empty] = "/siteshift.v1.Control/ReportProxy"
+	ReportProxy = NewUnary[ProxyReport, Empty]("/siteshift.v1.Control/ReportProxy", Proxy)
 )
 
 // SnapshotHeartbeatInterval is the longest silence on a healthy WatchSnapshot stream.

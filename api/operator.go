@@ -10,13 +10,13 @@ import (
 
 // Procedures that control nodes serve to operators. A node outside the home site of the migration
 // state forwards commands and status requests while the link is up.
-const (
+var (
 	// SubmitCommand stores a command and returns its progress. It is idempotent by Command.ID.
-	SubmitCommand Unary[SubmitCommandRequest, Progress] = "/siteshift.v1.Operator/SubmitCommand"
+	SubmitCommand = NewUnary[SubmitCommandRequest, Progress]("/siteshift.v1.Operator/SubmitCommand", Operator, Control)
 	// GetProgress returns the progress of a submitted command.
-	GetProgress Unary[GetProgressRequest, Progress] = "/siteshift.v1.Operator/GetProgress"
+	GetProgress = NewUnary[GetProgressRequest, Progress]("/siteshift.v1.Operator/GetProgress", Viewer)
 	// GetStatus returns the state of every batch and resource.
-	GetStatus Unary[GetStatusRequest, Status] = "/siteshift.v1.Operator/GetStatus"
+	GetStatus = NewUnary[GetStatusRequest, Status]("/siteshift.v1.Operator/GetStatus", Viewer, Control)
 )
 
 // CommandKind selects what a Command does.

@@ -5,15 +5,11 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"net"
 	"net/http"
-	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/identity"
 )
 
 // MaxMessageSize is the largest request or response, in bytes.
@@ -29,56 +25,17 @@ func (jsonCodec) Unmarshal(data []byte, destination any) error {
 
 var sharedOptions = connect.WithOptions(connect.WithCodec(jsonCodec{}), connect.WithReadMaxBytes(MaxMessageSize), connect.WithCompressMinBytes(4096))
 
-// Client calls procedures with the cluster's bearer token. It is safe for concurrent use.
-type Client struct {
-	transport *http.Transport
-	token     string
+// Unary is a procedure with one request and one response.
+type Unary[Request, Response any] struct{ Procedure }
+
+// NewUnary declares the procedure at path, which only callers may call.
+func NewUnary[Request, Response any](path string, callers ...identity.Role) Unary[Request, Response] {
+	return Unary[Request, Response]{Procedure{path, callers}}
 }
-
-// NewClient returns a client that authenticates with secret.
-func NewClient(secret link.Secret) *Client {
-	return &Client{token: secret.DeriveToken(), transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     time.Minute,
-	}}
-}
-
-// Do implements connect.HTTPClient.
-func (c *Client) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	return c.transport.RoundTrip(request)
-}
-
-// Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
-
-// Serve serves handler on listener until ctx ends. It rejects requests without the bearer token.
-func Serve(ctx context.Context, listener net.Listener, secret link.Secret, handler http.Handler) error {
-	server := &http.Server{
-		ReadHeaderTimeout: 10 * time.Second,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if !secret.MatchesToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")) {
-				http.Error(writer, "the bearer token does not match the cluster secret", http.StatusUnauthorized)
-				return
-			}
-			handler.ServeHTTP(writer, request)
-		}),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
-
-// Unary is the URL path of a procedure with one request and one response.
-type Unary[Request, Response any] string
 
 // Call calls the procedure at address, which is a host:port.
 func (p Unary[Request, Response]) Call(ctx context.Context, client *Client, address string, request *Request) (*Response, error) {
-	response, err := connect.NewClient[Request, Response](client, "http://"+address+string(p), sharedOptions).CallUnary(ctx, connect.NewRequest(request))
+	response, err := connect.NewClient[Request, Response](client, "http://"+address+p.Path, sharedOptions).CallUnary(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -87,18 +44,23 @@ func (p Unary[Request, Response]) Call(ctx context.Context, client *Client, addr
 
 // Register serves the procedure on mux.
 func (p Unary[Request, Response]) Register(mux *http.ServeMux, handle func(context.Context, *Request) (*Response, error)) {
-	mux.Handle(string(p), connect.NewUnaryHandlerSimple(string(p), handle, sharedOptions))
+	p.registerHandler(mux, connect.NewUnaryHandlerSimple(p.Path, handle, sharedOptions))
 }
 
-// Stream is the URL path of a procedure with one request and a stream of responses.
-type Stream[Request, Response any] string
+// Stream is a procedure with one request and a stream of responses.
+type Stream[Request, Response any] struct{ Procedure }
+
+// NewStream declares the procedure at path, which only callers may call.
+func NewStream[Request, Response any](path string, callers ...identity.Role) Stream[Request, Response] {
+	return Stream[Request, Response]{Procedure{path, callers}}
+}
 
 // Call calls the procedure at address and passes each response to receive, until the stream ends
 // or receive fails.
 func (p Stream[Request, Response]) Call(ctx context.Context, client *Client, address string, request *Request, receive func(*Response) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := connect.NewClient[Request, Response](client, "http://"+address+string(p), sharedOptions).CallServerStream(ctx, connect.NewRequest(request))
+	stream, err := connect.NewClient[Request, Response](client, "http://"+address+p.Path, sharedOptions).CallServerStream(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
@@ -116,7 +78,7 @@ func (p Stream[Request, Response]) Call(ctx context.Context, client *Client, add
 
 // Register serves the procedure on mux.
 func (p Stream[Request, Response]) Register(mux *http.ServeMux, handle func(ctx context.Context, request *Request, send func(*Response) error) error) {
-	mux.Handle(string(p), connect.NewServerStreamHandlerSimple(string(p), func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
+	p.registerHandler(mux, connect.NewServerStreamHandlerSimple(p.Path, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
 		return handle(ctx, request, stream.Send)
 	}, sharedOptions))
 }

@@ -2,7 +2,7 @@ package api
 
 // ReadTraffic streams the recent traffic that one control node holds in memory. Nodes do not share
 // it, so a reader calls every node of both sites.
-const ReadTraffic Stream[ReadTrafficRequest, TrafficChunk] = "/siteshift.v1.Operator/ReadTraffic"
+var ReadTraffic = NewStream[ReadTrafficRequest, TrafficChunk]("/siteshift.v1.Operator/ReadTraffic", Viewer, Control)
 
 // ReadTrafficRequest is the request of ReadTraffic.
 type ReadTrafficRequest struct {

@@ -1,7 +1,6 @@
 format_version: 1
 source_site: north
 target_site: ridge
-secret_file: secret
 
 controls:
   - {name: north-control-1, site: north, state_directory: /var/lib/siteshift, api: {address: "10.1.0.1:7400"}, peer_address: "10.1.0.1:7401"}

@@ -14,23 +14,24 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/snapshot"
 )
 
 type agent struct {
-	inventory *inventory.Inventory
-	config    inventory.Agent
-	secret    link.Secret
-	store     *storeClient
-	datagrams *datagramSocket
-	replicas  map[string]*replica
+	inventory  *inventory.Inventory
+	config     inventory.Agent
+	credential *identity.Identity
+	store      *storeClient
+	datagrams  *datagramSocket
+	replicas   map[string]*replica
 }
 
 // Run runs the agent called name. When ctx ends, each primary passes its duties to another replica,
 // and the servers are stopped.
-func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) error {
 	config, found := inv.FindAgent(name)
 	if !found {
 		return fmt.Errorf("the inventory has no agent %q", name)
@@ -52,12 +53,12 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 		defer listener.Close()
 		listeners[index] = listener
 	}
-	datagrams, err := listenForDatagrams(inv, config, secret)
+	datagrams, err := listenForDatagrams(inv, config, credential)
 	if err != nil {
 		return err
 	}
 	defer datagrams.Close()
-	a := &agent{inventory: inv, config: config, secret: secret, store: newStoreClient(inv, config.Site, secret), datagrams: datagrams}
+	a := &agent{inventory: inv, config: config, credential: credential, store: newStoreClient(inv, config.Site, credential), datagrams: datagrams}
 	defer a.store.client.Close()
 	if err := a.createReplicas(); err != nil {
 		return err
@@ -97,10 +98,12 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 	}
 	servers.Go(func() {
 		defer leave()
-		err = api.Serve(serveContext, apiListener, a.secret, a.buildHandler())
+		err = api.Serve(serveContext, apiListener, a.credential, a.buildHandler())
 	})
-	servers.Go(func() { gate.Serve(serveContext, gateListener, a.secret, gates) })
-	servers.Go(func() { link.ServeConnections(serveContext, replicationListener, a.serveReplication) })
+	servers.Go(func() { gate.Serve(serveContext, gateListener, a.credential, gates) })
+	servers.Go(func() {
+		link.ServeConnections(serveContext, link.AcceptPeers(replicationListener, a.credential, link.Policy{Roles: []identity.Role{identity.RoleAgent}}), a.serveReplication)
+	})
 	servers.Go(func() { a.datagrams.receiveDatagrams(serveContext, a.deliverDatagram) })
 	servers.Go(func() {
 		snapshot.Watch(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot)

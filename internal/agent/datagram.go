@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"net"
 
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -28,12 +28,12 @@ type datagram struct {
 // that has failed in one direction.
 type datagramSocket struct {
 	*net.UDPConn
-	secret       link.Secret
+	credential   *identity.Identity
 	destinations map[string][]*net.UDPAddr
 }
 
-func listenForDatagrams(inv *inventory.Inventory, config inventory.Agent, secret link.Secret) (*datagramSocket, error) {
-	socket := &datagramSocket{secret: secret, destinations: map[string][]*net.UDPAddr{}}
+func listenForDatagrams(inv *inventory.Inventory, config inventory.Agent, credential *identity.Identity) (*datagramSocket, error) {
+	socket := &datagramSocket{credential: credential, destinations: map[string][]*net.UDPAddr{}}
 	for _, peer := range inv.Agents {
 		for _, address := range peer.API.GetAddresses(config.Site, peer.Site) {
 			resolved, err := net.ResolveUDPAddr("udp", address)
@@ -51,7 +51,7 @@ func listenForDatagrams(inv *inventory.Inventory, config inventory.Agent, secret
 }
 
 func (s *datagramSocket) encodeStatus(resource string, status ownership.Status) ([]byte, error) {
-	return s.secret.SignMessage(datagram{FormatVersion: datagramFormatVersion, Resource: resource, Status: status})
+	return s.credential.SignMessage(datagram{FormatVersion: datagramFormatVersion, Resource: resource, Status: status})
 }
 
 // sendMessages sends the messages of one step, which all carry the same status. A send that fails
@@ -91,11 +91,15 @@ func (s *datagramSocket) receiveDatagrams(ctx context.Context, deliver func([]by
 
 func (a *agent) deliverDatagram(signed []byte) error {
 	var received datagram
-	if err := a.secret.VerifyMessage(signed, &received); err != nil {
+	signer, err := a.credential.VerifyMessage(signed, &received)
+	if err != nil {
 		return err
 	}
 	if received.FormatVersion != datagramFormatVersion {
 		return fmt.Errorf("the record has format version %d, expected %d", received.FormatVersion, datagramFormatVersion)
+	}
+	if resource, _ := a.inventory.FindResource(received.Resource); signer.Name != received.Status.Agent || !resource.IsReplicaAgent(signer.Subject) {
+		return fmt.Errorf("%s may not sign the status of agent %q for resource %q", signer.Subject, received.Status.Agent, received.Resource)
 	}
 	replica, err := a.findReplica(received.Resource)
 	if err == nil {

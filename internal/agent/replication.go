@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 )
 
@@ -16,9 +17,7 @@ const handshakeTimeout = 2 * time.Second
 
 // replicationHello opens a connection to an upstream's server.
 type replicationHello struct {
-	Token    string       `json:"token"`
 	Resource string       `json:"resource"`
-	Site     domain.Site  `json:"site"`
 	Epoch    domain.Epoch `json:"epoch"`
 	IsCopy   bool         `json:"is_copy,omitempty"`
 }
@@ -34,10 +33,9 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 	if !found {
 		return nil, engine.Description{}, errors.New("no primary is known to replicate from")
 	}
-	hello.Token, hello.Site = a.secret.DeriveToken(), a.config.Site
 	var failures error
 	for _, address := range upstream.Replication.GetAddresses(a.config.Site, upstream.Site) {
-		connection, reply, err := exchangeHello(ctx, address, hello)
+		connection, reply, err := a.exchangeHello(ctx, address, hello)
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
@@ -54,10 +52,10 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 	return nil, engine.Description{}, fmt.Errorf("upstream %s is unreachable: %w", upstreamName, failures)
 }
 
-func exchangeHello(ctx context.Context, address string, hello replicationHello) (connection net.Conn, reply replicationReply, err error) {
+func (a *agent) exchangeHello(ctx context.Context, address string, hello replicationHello) (connection net.Conn, reply replicationReply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if connection, err = link.Dial(ctx, []string{address}); err != nil {
+	if connection, err = link.DialNode(ctx, a.credential, identity.RoleAgent, []string{address}); err != nil {
 		return nil, reply, err
 	}
 	closeConnection := connection.Close
@@ -84,7 +82,7 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	if link.ReadFrame(connection, &hello) != nil {
 		return
 	}
-	server, downstream, err := a.admitDownstream(hello, cancel)
+	server, downstream, err := a.admitDownstream(link.GetPeer(connection), hello, cancel)
 	var reply replicationReply
 	if err == nil {
 		defer downstream.Unregister()
@@ -104,9 +102,9 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	_ = server.ServeDownstream(ctx, stream, downstream)
 }
 
-func (a *agent) admitDownstream(hello replicationHello, cancel context.CancelFunc) (engine.Engine, *engine.Downstream, error) {
-	if !a.secret.MatchesToken(hello.Token) {
-		return nil, nil, errors.New("the token does not match the cluster secret")
+func (a *agent) admitDownstream(peer identity.Peer, hello replicationHello, cancel context.CancelFunc) (engine.Engine, *engine.Downstream, error) {
+	if resource, _ := a.inventory.FindResource(hello.Resource); !resource.IsReplicaAgent(peer.Subject) {
+		return nil, nil, fmt.Errorf("%s holds no replica of resource %q", peer.Subject, hello.Resource)
 	}
 	replica, err := a.findReplica(hello.Resource)
 	if err != nil {
@@ -116,7 +114,7 @@ func (a *agent) admitDownstream(hello replicationHello, cancel context.CancelFun
 	if policy := supervisor.getTunnelPolicy(); !policy.Accepts || policy.AcceptEpoch != hello.Epoch {
 		return nil, nil, fmt.Errorf("it is not the primary of epoch %d", hello.Epoch)
 	}
-	downstream := supervisor.downstreams.Register(hello.Site != a.config.Site, hello.IsCopy, cancel)
+	downstream := supervisor.downstreams.Register(peer.Site != a.config.Site, hello.IsCopy, cancel)
 	if downstream == nil {
 		return nil, nil, fmt.Errorf("it has not opened epoch %d yet", hello.Epoch)
 	}

@@ -7,8 +7,8 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -22,8 +22,8 @@ type storeClient struct {
 	preferred atomic.Int32
 }
 
-func newStoreClient(inv *inventory.Inventory, site domain.Site, secret link.Secret) *storeClient {
-	return &storeClient{client: api.NewClient(secret), addresses: inv.ListControlAddresses(site, site)}
+func newStoreClient(inv *inventory.Inventory, site domain.Site, credential *identity.Identity) *storeClient {
+	return &storeClient{client: api.NewClient(credential), addresses: inv.ListControlAddresses(site, site)}
 }
 
 // submitTransition returns the record after the transition, or the zero record if the call failed.

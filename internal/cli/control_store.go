@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/store"
 )
@@ -90,11 +91,15 @@ func newControlRestoreCommand(output *printer) *cobra.Command {
 		Short: "Prepare a stopped control node to start from a backup; run it on every control node of the site",
 		Args:  cobra.ExactArgs(1),
 		RunE: output.bindAction(func(ctx context.Context, arguments []string) (report, error) {
-			inv, secret, err := inventory.LoadDeployment(inventoryPath)
+			inv, err := inventory.LoadDeployment(inventoryPath)
 			if err != nil {
 				return nil, err
 			}
-			backup, err := store.StageRestore(ctx, inv, secret, name, arguments[0])
+			credential, err := identity.Load(inv.GetCredentialDirectory(name))
+			if err != nil {
+				return nil, err
+			}
+			backup, err := store.StageRestore(ctx, inv, credential, name, arguments[0])
 			if err != nil {
 				return nil, err
 			}

@@ -12,22 +12,20 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control"
-	"siteshift.example/siteshift/internal/control/client"
-	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
 func TestBackupAndRestoreBringBackASiteStore(t *testing.T) {
 	d := newLoopbackDeployment(t)
 	northNodes, addresses := d.inv.Controls[:3], d.inv.ListControlAddresses("north", "north")
-	t.Setenv(configVariable, d.writeYAML("client.yaml", client.Config{
-		FormatVersion: client.FormatVersion, SecretFile: "secret", Controls: map[domain.Site][]string{"north": addresses, "ridge": addresses},
-	}))
 	startSite := func() (stopSite func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var nodes sync.WaitGroup
 		for _, node := range northNodes {
-			nodes.Go(func() { assert.NoError(t, control.Run(ctx, d.inv, d.secret, node.Name)) })
+			nodes.Go(func() {
+				assert.NoError(t, control.Run(ctx, d.inv, identitytest.ForNode(t, d.inv, node.Name), node.Name))
+			})
 		}
 		t.Cleanup(nodes.Wait)
 		return func() {
@@ -35,7 +33,7 @@ func TestBackupAndRestoreBringBackASiteStore(t *testing.T) {
 			nodes.Wait()
 		}
 	}
-	apiClient := api.NewClient(d.secret)
+	apiClient := api.NewClient(identitytest.ForNode(t, d.inv, "north-data-1"))
 	defer apiClient.Close()
 	waitForRecord := func(transition ownership.Transition) (record ownership.Record) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {

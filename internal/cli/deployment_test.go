@@ -12,8 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 )
 
 // loopbackDeployment is the example inventory, moved to loopback addresses and a temporary directory.
@@ -22,7 +25,6 @@ type loopbackDeployment struct {
 	directory     string
 	inventoryPath string
 	inv           *inventory.Inventory
-	secret        link.Secret
 }
 
 func newLoopbackDeployment(t *testing.T) *loopbackDeployment {
@@ -32,13 +34,18 @@ func newLoopbackDeployment(t *testing.T) *loopbackDeployment {
 	network := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
 	example = regexp.MustCompile(`10\.(\d)\.(\d)\.(\d)`).ReplaceAll(example, []byte(network+"$1$2$3"))
 	example = bytes.ReplaceAll(example, []byte("192.0.2."), []byte(network))
-	d.writeFile("secret", []byte("0123456789abcdef"))
-	d.inv, d.secret, err = inventory.LoadDeployment(d.writeFile("inventory.yaml", example))
+	d.inv, err = inventory.LoadDeployment(d.writeFile("inventory.yaml", example))
 	require.NoError(t, err)
 	for index, node := range d.inv.Controls {
 		d.inv.Controls[index].StateDirectory = filepath.Join(d.directory, node.Name)
 	}
 	d.inventoryPath = d.writeYAML("inventory.yaml", d.inv)
+	identitytest.Install(t, filepath.Join(d.directory, "operator"), identity.Subject{Role: identity.RoleOperator, Name: "alice"})
+	// Both sites have north's addresses.
+	addresses := d.inv.ListControlAddresses("north", "north")
+	t.Setenv(configVariable, d.writeYAML("client.yaml", client.Config{
+		FormatVersion: client.FormatVersion, CredentialDirectory: "operator", Controls: map[domain.Site][]string{"north": addresses, "ridge": addresses},
+	}))
 	return d
 }
 

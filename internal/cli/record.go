@@ -130,7 +130,7 @@ type replicaAgents struct {
 
 // loadReplicaAgents reads the inventory, which must contain resourceName and site.
 func loadReplicaAgents(inventoryPath, resourceName string, site domain.Site) (replicaAgents, error) {
-	inv, secret, err := inventory.LoadDeployment(inventoryPath)
+	inv, err := inventory.LoadDeployment(inventoryPath)
 	if err != nil {
 		return replicaAgents{}, err
 	}
@@ -141,7 +141,11 @@ func loadReplicaAgents(inventoryPath, resourceName string, site domain.Site) (re
 	if site != inv.SourceSite && site != inv.TargetSite {
 		return replicaAgents{}, fmt.Errorf("site %q is not in %s, expected %q or %q", site, inventoryPath, inv.SourceSite, inv.TargetSite)
 	}
-	return replicaAgents{inv: inv, resource: resource, client: api.NewClient(secret)}, nil
+	operator, err := loadClient()
+	if err != nil {
+		return replicaAgents{}, err
+	}
+	return replicaAgents{inv: inv, resource: resource, client: operator.API()}, nil
 }
 
 // callAgents calls the agents at site concurrently, at their local addresses, and lists them in

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 )
 
 // serveRecordProcedures stands in for an agent. It exports its name, and reports what it imports.
@@ -31,7 +33,9 @@ func (d *loopbackDeployment) serveRecordProcedures(name string) <-chan api.Signe
 	listener, err := net.Listen("tcp", agent.API.Address)
 	require.NoError(d.t, err)
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(d.t, api.Serve(d.t.Context(), listener, d.secret, mux)) })
+	server.Go(func() {
+		assert.NoError(d.t, api.Serve(d.t.Context(), listener, identitytest.NewNode(identity.RoleAgent, name, agent.Site), mux))
+	})
 	d.t.Cleanup(server.Wait)
 	return imported
 }

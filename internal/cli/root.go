@@ -36,6 +36,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newResourceCommand(output),
 		newMigrateCommand(output),
 		newControlCommand(output),
+		newCredentialCommand(output),
 		newLabCommand(output),
 		newDemoCommand(output),
 	)

@@ -3,18 +3,20 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/agent"
 	"siteshift.example/siteshift/internal/control"
+	"siteshift.example/siteshift/internal/enrolment"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy"
 )
 
 // nodeRunner runs the node called name until ctx ends, and then shuts it down gracefully.
-type nodeRunner func(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error
+type nodeRunner func(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) error
 
 func newServeCommand(output *printer) *cobra.Command {
 	return newCommandGroup("serve", "Run one node of the inventory",
@@ -31,12 +33,21 @@ func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunn
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
-			inv, secret, err := inventory.LoadDeployment(inventoryPath)
+			inv, err := inventory.LoadDeployment(inventoryPath)
 			if err != nil {
 				return nil, err
 			}
 			slog.SetDefault(slog.New(slog.NewTextHandler(output.stderr, nil)))
-			return nil, runNode(ctx, inv, secret, name)
+			credential, err := enrolment.OpenNode(ctx, inv, name)
+			if err != nil {
+				return nil, err
+			}
+			var maintenance sync.WaitGroup
+			defer maintenance.Wait()
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			maintenance.Go(func() { enrolment.Maintain(ctx, inv, credential) })
+			return nil, runNode(ctx, inv, credential, name)
 		}),
 	}
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "inventory file")

@@ -18,10 +18,11 @@ import (
 	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/snapshot"
 )
@@ -30,9 +31,8 @@ const (
 	north domain.Site = "north"
 	ridge domain.Site = "ridge"
 
-	testSecret   link.Secret = "0123456789abcdef0123456789abcdef"
-	waitTimeout              = time.Minute
-	pollInterval             = 10 * time.Millisecond
+	waitTimeout  = time.Minute
+	pollInterval = 10 * time.Millisecond
 )
 
 var (
@@ -43,9 +43,10 @@ var (
 // testCluster runs real control nodes on embedded etcd behind the link emulator. Each site has one
 // proxy and one agent, which speak the real procedures but carry no traffic and no data.
 type testCluster struct {
-	t           *testing.T
-	inv         *inventory.Inventory
-	api         *api.Client
+	t   *testing.T
+	inv *inventory.Inventory
+	// clients is keyed by node name.
+	clients     map[string]*api.Client
 	linkAddress string
 	stops       map[string]func()
 	snapshots   map[domain.Site]*atomic.Pointer[api.Snapshot]
@@ -58,20 +59,23 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 	addresses, claim, err := toolchain.ClaimLoopbackRange()
 	require.NoError(t, err)
 	c := &testCluster{
-		t: t, api: api.NewClient(testSecret), linkAddress: addresses.GetClaimAddress(), stops: map[string]func(){},
+		t: t, clients: map[string]*api.Client{}, linkAddress: addresses.GetClaimAddress(), stops: map[string]func(){},
 		snapshots: map[domain.Site]*atomic.Pointer[api.Snapshot]{north: {}, ridge: {}},
 	}
 	routes := c.buildInventory(addresses, nodeCount)
+	for _, node := range c.inv.ListSubjects() {
+		c.clients[node.Name] = api.NewClient(identitytest.NewNode(node.Role, node.Name, node.Site))
+		t.Cleanup(c.clients[node.Name].Close)
+	}
 	t.Cleanup(func() {
 		var stopping sync.WaitGroup
 		for _, stop := range c.stops {
 			stopping.Go(stop)
 		}
 		stopping.Wait()
-		c.api.Close()
 	})
 	c.startTask("link", func(ctx context.Context) error {
-		return linkemulator.Serve(ctx, claim, testSecret, linkemulator.Config{Sites: [2]domain.Site{north, ridge}, RTT: 9 * time.Millisecond, Bandwidth: 1e9, Routes: routes})
+		return linkemulator.Serve(ctx, claim, identitytest.NewNode(identity.RoleControl, "link", north), linkemulator.Config{Sites: [2]domain.Site{north, ridge}, RTT: 9 * time.Millisecond, Bandwidth: 1e9, Routes: routes})
 	})
 	for index, site := range bothSites {
 		c.startControls(site)
@@ -139,7 +143,8 @@ func (c *testCluster) listControlNames(site domain.Site) (names []string) {
 }
 
 func (c *testCluster) startControl(name string) {
-	c.startTask(name, func(ctx context.Context) error { return control.Run(ctx, c.inv, testSecret, name) })
+	credential := identitytest.ForNode(c.t, c.inv, name)
+	c.startTask(name, func(ctx context.Context) error { return control.Run(ctx, c.inv, credential, name) })
 }
 
 func (c *testCluster) startControls(site domain.Site) {
@@ -155,17 +160,17 @@ func (c *testCluster) stopControls(site domain.Site) {
 }
 
 func (c *testCluster) changeLink(change linkemulator.Change) {
-	_, err := linkemulator.ApplyChange.Call(c.t.Context(), c.api, c.linkAddress, &change)
+	_, err := linkemulator.ApplyChange.Call(c.t.Context(), c.clients[c.inv.Controls[0].Name], c.linkAddress, &change)
 	require.NoError(c.t, err)
 }
 
 // runProxy acknowledges each snapshot of site.
 func (c *testCluster) runProxy(ctx context.Context, site domain.Site) error {
 	name := string(site) + "-proxy"
-	snapshot.WatchWithAddress(ctx, c.api, c.inv.ListControlAddresses(site, site), name, func(address string, current api.Snapshot) {
+	snapshot.WatchWithAddress(ctx, c.clients[name], c.inv.ListControlAddresses(site, site), name, func(address string, current api.Snapshot) {
 		c.snapshots[site].Store(&current)
 		// If the control node has stopped, the next stream repeats the snapshot.
-		_, _ = api.ReportProxy.Call(ctx, c.api, address, &api.ProxyReport{Proxy: name, RoutingVersion: current.RoutingVersion})
+		_, _ = api.ReportProxy.Call(ctx, c.clients[name], address, &api.ProxyReport{Proxy: name, RoutingVersion: current.RoutingVersion})
 	})
 	return nil
 }
@@ -185,7 +190,7 @@ func (c *testCluster) runAgent(ctx context.Context, agent inventory.Agent) error
 	if err != nil {
 		return err
 	}
-	return api.Serve(ctx, listener, testSecret, mux)
+	return api.Serve(ctx, listener, identitytest.NewNode(identity.RoleAgent, agent.Name, agent.Site), mux)
 }
 
 // exchangeRecords makes the record transitions of a handoff.
@@ -208,7 +213,7 @@ func (c *testCluster) exchangeRecords(origin domain.Site, request *api.HandoffRe
 
 // applyTransition retries until a control node of site answers, or the test ends.
 func (c *testCluster) applyTransition(site domain.Site, resource string, transition ownership.Transition) ownership.Record {
-	nodes := client.NewAddressGroup(c.api, c.inv.ListControlAddresses(site, site))
+	nodes := client.NewAddressGroup(c.clients[string(site)+"-agent"], c.inv.ListControlAddresses(site, site))
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
@@ -238,7 +243,7 @@ func (c *testCluster) newClient(sites ...domain.Site) *client.Client {
 	for _, site := range sites {
 		controls[site] = c.inv.ListControlAddresses(site, site)
 	}
-	operator := client.New(controls, testSecret)
+	operator := client.New(controls, identitytest.NewUser(identity.RoleOperator))
 	c.t.Cleanup(operator.Close)
 	return operator
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/cli"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 )
 
 func writeFile(t *testing.T, directory, name, content string) (path string) {
@@ -32,8 +34,8 @@ func runJSONCommand(t *testing.T, expectedCode int, arguments ...string) (docume
 func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	c := startCluster(t, 1)
 	directory := t.TempDir()
-	writeFile(t, directory, "secret", string(testSecret)+"\r\n")
-	config := fmt.Sprintf("format_version: 1\nsecret_file: secret\ncontrols: {north: [%q], ridge: [%q]}\n", c.inv.Controls[0].API.Address, c.inv.Controls[1].API.Address)
+	identitytest.Install(t, filepath.Join(directory, "credential"), identity.Subject{Role: identity.RoleOperator, Name: "alice"})
+	config := fmt.Sprintf("format_version: 1\ncredential_directory: credential\ncontrols: {north: [%q], ridge: [%q]}\n", c.inv.Controls[0].API.Address, c.inv.Controls[1].API.Address)
 	t.Setenv("SITESHIFT_CONFIG", writeFile(t, directory, "client.yaml", config))
 
 	plan := "\uFEFF{\"summary\": {},\r\n\"batches\": [{\"name\": \"first\", \"members\": [\"checkout\", \"orders\"], \"cost\": 1}, {\"name\": \"second\", \"members\": [\"users\"]}]}\r\n"
@@ -58,12 +60,12 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	require.Subset(t, status["batches"].([]any)[0], map[string]any{"name": "first", "weight": 100.0, "state": "moved"})
 	require.Subset(t, status["resources"].([]any)[0], map[string]any{"name": "orders", "kind": "postgres", "owner": "ridge", "epoch": 3.0})
 
-	writeFile(t, directory, "secret", "the secret of another cluster")
-	require.Contains(t, runJSONCommand(t, 1, "status")["error"], "rejected the secret")
+	identitytest.InstallStranger(t, filepath.Join(directory, "credential"))
+	require.Contains(t, runJSONCommand(t, 1, "status")["error"], "belongs to another cluster")
 	for expectedError, content := range map[string]string{
 		"line 4: field control not found": config + "control: {}\n",
-		"controls.north: address host":    "secret_file: secret\ncontrols: {north: [host]}",
-		"secret_file is missing":          "controls: {}",
+		"controls.north: address host":    "credential_directory: credential\ncontrols: {north: [host]}",
+		"credential_directory is missing": "controls: {}",
 	} {
 		writeFile(t, directory, "client.yaml", content)
 		require.Contains(t, runJSONCommand(t, 1, "status")["error"], expectedError)

@@ -11,6 +11,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/store"
@@ -158,7 +159,7 @@ func TestRestoredSiteAdoptsTheMirrorAndNeverRoutesByItsBackup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	node := c.inv.Controls[0]
-	backup, err := api.BackupStore.Call(t.Context(), c.api, node.API.Address, &api.Empty{})
+	backup, err := api.BackupStore.Call(t.Context(), c.newClient().API(), node.API.Address, &api.Empty{})
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, store.WriteBackupFile(path, *backup))
@@ -167,7 +168,7 @@ func TestRestoredSiteAdoptsTheMirrorAndNeverRoutesByItsBackup(t *testing.T) {
 	c.stopControls(north)
 	c.changeLink(cutLink)
 	require.NoError(t, os.RemoveAll(node.StateDirectory))
-	_, err = store.StageRestore(t.Context(), c.inv, testSecret, node.Name, path)
+	_, err = store.StageRestore(t.Context(), c.inv, identitytest.ForNode(t, c.inv, node.Name), node.Name, path)
 	require.NoError(t, err)
 	c.startControls(north)
 	c.waitForStatus(c.newClient(north), func(t *assert.CollectT, status *api.Status) {
@@ -185,10 +186,10 @@ func TestAgentSnapshotHoldsOnlyRecordsAndEndsWithTheQuorum(t *testing.T) {
 	defer cancel()
 	address := c.inv.Controls[0].API.Address
 	ignore := func(*api.Snapshot) error { return nil }
-	require.ErrorContains(t, api.WatchSnapshot.Call(ctx, c.api, address, &api.WatchSnapshotRequest{Node: "ridge-agent"}, ignore), `no proxy or agent "ridge-agent"`)
+	require.ErrorContains(t, api.WatchSnapshot.Call(ctx, c.clients["ridge-agent"], address, &api.WatchSnapshotRequest{Node: "ridge-agent"}, ignore), `no proxy or agent "ridge-agent"`)
 
 	var first *api.Snapshot
-	err := api.WatchSnapshot.Call(ctx, c.api, address, &api.WatchSnapshotRequest{Node: "north-agent"}, func(delta *api.Snapshot) error {
+	err := api.WatchSnapshot.Call(ctx, c.clients["north-agent"], address, &api.WatchSnapshotRequest{Node: "north-agent"}, func(delta *api.Snapshot) error {
 		if first == nil {
 			first = delta
 			c.stops["north-control-1"]()

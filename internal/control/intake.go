@@ -7,7 +7,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/intake"
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/rollout"
 )
 
@@ -20,11 +22,11 @@ const (
 )
 
 // receiveTraces serves OTLP at address until ctx ends. No failure of it stops the node.
-func receiveTraces(ctx context.Context, receiver *intake.Receiver, address string) {
+func receiveTraces(ctx context.Context, receiver *intake.Receiver, address string, credential *identity.Identity, hostNames []string) {
 	for {
 		listener, err := net.Listen("tcp", address)
 		if err == nil {
-			err = receiver.Serve(ctx, listener)
+			err = receiver.Serve(ctx, link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleExporter}, HostNames: hostNames}))
 		}
 		if err != nil {
 			slog.Error("the OTLP receiver is not serving", "address", address, "error", err)

@@ -28,7 +28,7 @@ const (
 
 // watchSiteProcedure streams a site's state to the leader of the other site: everything in the
 // first message, then the changes.
-const watchSiteProcedure api.Stream[api.Empty, siteDelta] = "/siteshift.v1.Control/WatchSite"
+var watchSiteProcedure = api.NewStream[api.Empty, siteDelta]("/siteshift.v1.Control/WatchSite", api.Control)
 
 // siteDelta is one message of watchSiteProcedure.
 type siteDelta struct {

@@ -20,9 +20,10 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/enrolment"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/store"
 )
@@ -48,22 +49,31 @@ type node struct {
 }
 
 // Run runs the control node called name until ctx ends.
-func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) error {
 	self, found := inv.FindControl(name)
 	if !found {
 		return fmt.Errorf("control node %q is not in the inventory", name)
 	}
+	listener, err := net.Listen("tcp", self.API.Address)
+	if err != nil {
+		return err
+	}
 	traffic := intake.NewWindow(name, inv.Analysis.TraceWindow)
 	receiver := intake.NewReceiver(traffic)
-	var receivers sync.WaitGroup
-	defer receivers.Wait()
-	receiverContext, stopReceivers := context.WithCancel(ctx)
-	defer stopReceivers()
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	serverContext, stopServers := context.WithCancel(ctx)
+	defer stopServers()
+	mux, router := http.NewServeMux(), &memberRouter{}
+	mux.Handle("/", router)
+	enrolment.RegisterProcedures(mux, inv, self, credential)
+	// Serve fails only when the listener is closed, which only the end of serverContext causes.
+	servers.Go(func() { _ = api.Serve(serverContext, listener, credential, mux) })
 	for _, address := range self.OTLPAddresses {
-		receivers.Go(func() { receiveTraces(receiverContext, receiver, address) })
+		servers.Go(func() { receiveTraces(serverContext, receiver, address, credential, self.ListHostNames()) })
 	}
 	for {
-		err := runMember(ctx, inv, secret, self, traffic)
+		err := runMember(ctx, inv, credential, self, traffic, router)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -74,8 +84,8 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	}
 }
 
-func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret, self inventory.Control, traffic *intake.Window) error {
-	member, err := store.Open(ctx, inv, secret, self.Name)
+func runMember(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, self inventory.Control, traffic *intake.Window, router *memberRouter) error {
+	member, err := store.Open(ctx, inv, credential, self.Name)
 	if err != nil {
 		return err
 	}
@@ -83,21 +93,17 @@ func runMember(ctx context.Context, inv *inventory.Inventory, secret link.Secret
 	n := &node{
 		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
-		client:  api.NewClient(secret), reports: newReportTable(inv, self), clock: newMonotonicClock(),
+		client:  api.NewClient(credential), reports: newReportTable(inv, self), clock: newMonotonicClock(),
 	}
 	defer n.client.Close()
 	n.peerControls = client.NewAddressGroup(n.client, inv.ListControlAddresses(self.Site, n.otherSite))
 	if n.views, err = loadViewCache(ctx, member.Client(), n.machine); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", self.API.Address)
-	if err != nil {
-		return err
-	}
 	slog.Info("control node is serving", "name", self.Name, "address", self.API.Address)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return api.Serve(ctx, listener, secret, n.buildHandler()) })
+	router.current.Store(&memberHandler{Handler: n.buildHandler(), ctx: ctx})
 	group.Go(func() error { return n.views.followStore(ctx) })
 	group.Go(func() error { return n.monitorQuorum(ctx) })
 	group.Go(func() error { return n.runWhileLeader(ctx) })

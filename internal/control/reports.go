@@ -25,7 +25,7 @@ const (
 
 // shareReportsProcedure passes reports to another control node of the same site. Reports are too
 // frequent for the store, and losing one costs only a heartbeat interval.
-const shareReportsProcedure api.Unary[sharedReports, api.Empty] = "/siteshift.v1.Control/ShareReports"
+var shareReportsProcedure = api.NewUnary[sharedReports, api.Empty]("/siteshift.v1.Control/ShareReports", api.Control)
 
 type sharedReports struct {
 	Proxies map[string]api.ProxyReport `json:"proxies,omitempty"`
@@ -144,7 +144,10 @@ func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport 
 }
 
 // receiveProxyReport serves api.ReportProxy.
-func (n *node) receiveProxyReport(_ context.Context, report *api.ProxyReport) (*api.Empty, error) {
+func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) (*api.Empty, error) {
+	if caller := api.GetCaller(ctx); caller.Name != report.Proxy || caller.Site != n.self.Site {
+		return nil, api.DenyCaller(ctx, "report for proxy %q at site %s", report.Proxy, n.self.Site)
+	}
 	n.traffic.AddEdges(report.Edges)
 	report.Edges = nil
 	return &api.Empty{}, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)

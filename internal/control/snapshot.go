@@ -19,6 +19,9 @@ var errQuorumLost = errors.New("the control node has lost its quorum")
 
 // streamSnapshots serves api.WatchSnapshot.
 func (n *node) streamSnapshots(ctx context.Context, request *api.WatchSnapshotRequest, send func(*api.Snapshot) error) error {
+	if request.Node != api.GetCaller(ctx).Name {
+		return api.DenyCaller(ctx, "watch the snapshot of %q", request.Node)
+	}
 	buildSnapshot, err := n.selectSnapshotBuilder(request.Node)
 	if err != nil {
 		return err

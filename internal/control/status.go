@@ -22,7 +22,7 @@ const (
 )
 
 // checkQuorumProcedure fails unless the called control node has a quorum.
-const checkQuorumProcedure api.Unary[api.Empty, api.Empty] = "/siteshift.v1.Control/CheckQuorum"
+var checkQuorumProcedure = api.NewUnary[api.Empty, api.Empty]("/siteshift.v1.Control/CheckQuorum", api.Control)
 
 // getStatus serves api.GetStatus. It answers from the mirror if the home site does not.
 func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*api.Status, error) {

@@ -16,11 +16,10 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/callgraph"
 	"siteshift.example/siteshift/internal/callgraph/tracetest"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 )
-
-const testSecret link.Secret = "0123456789abcdef0123456789abcdef"
 
 // testNode is the part of a control node that receives and serves traffic.
 type testNode struct {
@@ -42,7 +41,7 @@ func startNode(t *testing.T, name string) *testNode {
 	api.ReadTraffic.Register(mux, node.window.StreamTraffic)
 	node.otlpAddress = startServer(t, node.Serve)
 	node.apiAddress = startServer(t, func(ctx context.Context, listener net.Listener) error {
-		return api.Serve(ctx, listener, testSecret, mux)
+		return api.Serve(ctx, listener, identitytest.NewNode(identity.RoleControl, name, "north"), mux)
 	})
 	return node
 }
@@ -68,7 +67,7 @@ func (n *testNode) exportTrees(t *testing.T, trees ...string) {
 }
 
 func gatherSample(t *testing.T, maxByteCount int, addresses ...string) *Sample {
-	client := api.NewClient(testSecret)
+	client := api.NewClient(identitytest.NewUser(identity.RoleViewer))
 	defer client.Close()
 	return GatherSample(t.Context(), client, addresses, maxByteCount)
 }

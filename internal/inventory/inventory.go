@@ -18,18 +18,17 @@ type Inventory struct {
 	// SourceSite owns every resource at the start, and TargetSite at the end.
 	SourceSite domain.Site `yaml:"source_site"`
 	TargetSite domain.Site `yaml:"target_site"`
-	// SecretFile holds the cluster secret. A relative path starts at the inventory's directory.
-	SecretFile string     `yaml:"secret_file"`
-	Controls   []Control  `yaml:"controls"`
-	Agents     []Agent    `yaml:"agents"`
-	Proxies    []Proxy    `yaml:"proxies"`
-	Services   []Service  `yaml:"services"`
-	Resources  []Resource `yaml:"resources"`
-	Link       Link       `yaml:"link,omitempty"`
-	Ingress    Ingress    `yaml:"ingress,omitempty"`
-	Routing    Routing    `yaml:"routing,omitempty"`
-	Planning   Planning   `yaml:"planning,omitempty"`
-	Analysis   Analysis   `yaml:"analysis,omitempty"`
+	Controls   []Control   `yaml:"controls"`
+	Agents     []Agent     `yaml:"agents"`
+	Proxies    []Proxy     `yaml:"proxies"`
+	Services   []Service   `yaml:"services"`
+	Resources  []Resource  `yaml:"resources"`
+	Link       Link        `yaml:"link,omitempty"`
+	Ingress    Ingress     `yaml:"ingress,omitempty"`
+	Routing    Routing     `yaml:"routing,omitempty"`
+	Planning   Planning    `yaml:"planning,omitempty"`
+	Analysis   Analysis    `yaml:"analysis,omitempty"`
+	Security   Security    `yaml:"security,omitempty"`
 	// Path is the file that Load read.
 	Path string `yaml:"-"`
 }

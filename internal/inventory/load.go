@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,6 @@ import (
 	"path/filepath"
 
 	"go.yaml.in/yaml/v3"
-
-	"siteshift.example/siteshift/internal/link"
 )
 
 const maxYAMLFileSize = 16 << 20
@@ -54,22 +53,21 @@ func Load(path string) (*Inventory, error) {
 	if inv.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("%s: format_version is %d, but this build reads version %d", path, inv.FormatVersion, FormatVersion)
 	}
-	if inv.SecretFile != "" && !filepath.IsAbs(inv.SecretFile) {
-		inv.SecretFile = filepath.Join(filepath.Dir(path), inv.SecretFile)
+	if directory := inv.Security.CredentialsDirectory; !filepath.IsAbs(directory) {
+		inv.Security.CredentialsDirectory = filepath.Join(filepath.Dir(path), cmp.Or(directory, defaultCredentialsDirectory))
 	}
 	return inv, nil
 }
 
-// LoadDeployment reads the inventory at path and the cluster secret that it names. It rejects a
-// deployment that cannot work, and names the field of each problem.
-func LoadDeployment(path string) (*Inventory, link.Secret, error) {
+// LoadDeployment reads the inventory at path. It rejects a deployment that cannot work, and names
+// the field of each problem.
+func LoadDeployment(path string) (*Inventory, error) {
 	inv, err := Load(path)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	if err := validateDeployment(inv, path); err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	secret, err := link.ReadSecret(inv.SecretFile)
-	return inv, secret, err
+	return inv, nil
 }

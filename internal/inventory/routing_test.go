@@ -9,7 +9,7 @@ import (
 
 func loadWithRouting(t *testing.T, routing, serviceKey string) (*Inventory, error) {
 	content := strings.Replace(readExample(t), "- name: checkout\n", "- name: checkout\n    "+serviceKey+"\n", 1) + "\nrouting: {" + routing + "}\n"
-	inv, _, err := LoadDeployment(writeDeployment(t, t.TempDir(), content))
+	inv, err := LoadDeployment(writeDeployment(t, t.TempDir(), content))
 	return inv, err
 }
 

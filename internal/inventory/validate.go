@@ -52,9 +52,7 @@ func validateDeployment(inv *Inventory, path string) error {
 	v := &validator{inv: inv, path: path, claims: map[claim]string{}, agentSites: map[string]domain.Site{}}
 	v.checkName("source_site", "sites", string(inv.SourceSite))
 	v.checkName("target_site", "sites", string(inv.TargetSite))
-	if inv.SecretFile == "" {
-		v.addProblem("secret_file", "is missing")
-	}
+	v.checkSecurity()
 	v.checkControls()
 	v.checkAgents()
 	v.checkResources()

@@ -15,23 +15,22 @@ func readExample(t *testing.T) string {
 	return string(content)
 }
 
-// writeDeployment writes content and a secret into directory, and returns the inventory's path.
+// writeDeployment writes content into directory, and returns the inventory's path.
 func writeDeployment(t *testing.T, directory, content string) string {
 	path := filepath.Join(directory, "inventory.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "secret"), []byte("\uFEFF0123456789abcdef\r\n"), 0o600))
 	return path
 }
 
 func TestByteOrderMarkAndLineEndingsDoNotChangeTheDeployment(t *testing.T) {
 	example, directory := readExample(t), t.TempDir()
-	expected, secret, err := LoadDeployment(writeDeployment(t, directory, example))
+	expected, err := LoadDeployment(writeDeployment(t, directory, example))
 	require.NoError(t, err)
-	require.Equal(t, "0123456789abcdef", string(secret))
+	require.Equal(t, filepath.Join(directory, "credentials", "north-data-1"), expected.GetCredentialDirectory("north-data-1"))
 	require.Len(t, expected.Resources, 2)
 	withCRLF := strings.ReplaceAll(example, "\n", "\r\n")
 	for _, content := range []string{"\uFEFF" + example, withCRLF, "\uFEFF" + withCRLF, "\n\n---\n" + example + "\n---\n"} {
-		actual, _, err := LoadDeployment(writeDeployment(t, directory, content))
+		actual, err := LoadDeployment(writeDeployment(t, directory, content))
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
@@ -40,10 +39,10 @@ func TestByteOrderMarkAndLineEndingsDoNotChangeTheDeployment(t *testing.T) {
 func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 	// Each case replaces the first occurrence of a text in the example.
 	for name, test := range map[string]struct{ original, replacement, expected string }{
-		"unknown key":                  {"secret_file:", "secrets_file:", "line 4: field secrets_file not found"},
+		"unknown key":                  {"target_site:", "target_sites:", "line 3: field target_sites not found"},
 		"newer format":                 {"format_version: 1", "format_version: 2", "format_version is 2"},
 		"second document":              {"ingress:", "---\ningress:", "more than one YAML document"},
-		"missing secret file":          {"secret_file: secret", "", "secret_file: is missing"},
+		"short certificate lifetime":   {"ingress:", "security: {certificate_lifetime: 30s}\ningress:", "security.certificate_lifetime: is"},
 		"one site":                     {"target_site: ridge", "target_site: north", `target_site: is "north", which source_site already uses`},
 		"unknown site":                 {"site: north,", "site: North,", `controls[0].site: names the site "North", expected "north" or "ridge"`},
 		"four control nodes":           {"site: ridge,", "site: north,", `controls: site "north" has 4 control nodes, expected 3 or 5`},
@@ -82,7 +81,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 			example := readExample(t)
 			require.Contains(t, example, test.original)
 			path := writeDeployment(t, t.TempDir(), strings.Replace(example, test.original, test.replacement, 1))
-			_, _, err := LoadDeployment(path)
+			_, err := LoadDeployment(path)
 			require.ErrorContains(t, err, test.expected)
 			require.ErrorContains(t, err, path+": ")
 		})
@@ -90,7 +89,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 }
 
 func TestValidationErrorIsLimitedInLength(t *testing.T) {
-	_, _, err := LoadDeployment(writeDeployment(t, t.TempDir(), strings.ReplaceAll(readExample(t), ":74", "/74")))
+	_, err := LoadDeployment(writeDeployment(t, t.TempDir(), strings.ReplaceAll(readExample(t), ":74", "/74")))
 	require.ErrorContains(t, err, "more problems")
 	require.Len(t, strings.Split(err.Error(), "\n"), maxReportedProblems+1)
 }

@@ -15,7 +15,6 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/internal/link"
 )
 
 // socketParentDirectory is short, so that Unix socket paths stay under 107 bytes for any lab.
@@ -41,7 +40,7 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 	}
 	l = &Lab{directory: directory, state: state{
 		FormatVersion: stateFormatVersion, ID: rand.Text(), Size: options.Size, Executable: executable, Environment: options.Environment,
-		Account: account, Secret: link.Secret(rand.Text()), Password: rand.Text(),
+		Account: account, Password: rand.Text(),
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}
 	return l, tools, nil
@@ -90,11 +89,10 @@ func (l *Lab) writeConfiguration(inv *inventory.Inventory) error {
 	}
 	controls := map[domain.Site][]string{North: inv.ListControlAddresses(North, North), Ridge: inv.ListControlAddresses(Ridge, Ridge)}
 	err := errors.Join(
-		os.WriteFile(inv.SecretFile, []byte(l.state.Secret+"\n"), 0o600),
-		l.state.Account.GrantReadAccess(inv.SecretFile),
+		l.createCredentials(inv),
 		writeYAMLFile(l.GetInventoryPath(), inv),
 		l.state.Account.GrantReadAccess(l.GetInventoryPath()),
-		writeYAMLFile(l.GetClientConfigPath(), client.Config{FormatVersion: client.FormatVersion, SecretFile: inv.SecretFile, Controls: controls}))
+		writeYAMLFile(l.GetClientConfigPath(), client.Config{FormatVersion: client.FormatVersion, CredentialDirectory: l.GetCredentialDirectory(AdminName), Controls: controls}))
 	for _, path := range []string{l.getSocketDirectory(), l.getPath(disksEntry)} {
 		err = errors.Join(err, l.state.Account.GrantOwnership(path))
 	}

@@ -17,7 +17,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/internal/link"
 )
 
 // The lab's sites. North owns everything at the start.
@@ -61,18 +60,18 @@ const (
 
 // The entries of a lab's directory.
 const (
-	stateFile      = "lab.json"
-	secretFile     = "secret"
-	inventoryFile  = "inventory.yaml"
-	clientFile     = "client.yaml"
-	planFile       = "plan.json"
-	disksEntry     = "disks"
-	logsEntry      = "logs"
-	pidsEntry      = "pids"
-	savedDiskEntry = "saved-disks"
+	stateFile        = "lab.json"
+	credentialsEntry = "credentials"
+	inventoryFile    = "inventory.yaml"
+	clientFile       = "client.yaml"
+	planFile         = "plan.json"
+	disksEntry       = "disks"
+	logsEntry        = "logs"
+	pidsEntry        = "pids"
+	savedDiskEntry   = "saved-disks"
 )
 
-var directoryEntries = []string{secretFile, inventoryFile, clientFile, planFile, disksEntry, logsEntry, pidsEntry, savedDiskEntry}
+var directoryEntries = []string{credentialsEntry, inventoryFile, clientFile, planFile, disksEntry, logsEntry, pidsEntry, savedDiskEntry}
 
 const stateFormatVersion = 1
 
@@ -97,7 +96,6 @@ type state struct {
 	Environment []string                `json:"environment,omitempty"`
 	Account     toolchain.Account       `json:"account"`
 	Loopback    toolchain.LoopbackRange `json:"loopback"`
-	Secret      link.Secret             `json:"secret"`
 	Password    string                  `json:"password"`
 	Link        linkemulator.Config     `json:"link"`
 	Processes   []processSpec           `json:"processes"`

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 )
 
@@ -23,7 +23,10 @@ const (
 func (l *Lab) ChangeLink(ctx context.Context, change linkemulator.Change) (*linkemulator.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, linkCallTimeout)
 	defer cancel()
-	client := api.NewClient(l.state.Secret)
+	client, err := l.NewAPIClient(string(RoleLink))
+	if err != nil {
+		return nil, err
+	}
 	defer client.Close()
 	linkState, err := linkemulator.ApplyChange.Call(ctx, client, l.state.Loopback.GetClaimAddress(), &change)
 	if err != nil {
@@ -55,5 +58,9 @@ func (l *Lab) ServeLink(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return linkemulator.Serve(ctx, listener, l.state.Secret, l.state.Link)
+	credential, err := identity.Load(l.GetCredentialDirectory(string(RoleLink)))
+	if err != nil {
+		return err
+	}
+	return linkemulator.Serve(ctx, listener, credential, l.state.Link)
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// processTimeout bounds the wait for a process to exit, or for an agent to restart a server.
 	processTimeout = time.Minute
-	// controlListenTimeout is short, because a control node listens only once it has a quorum.
+	// controlListenTimeout is short, because a control node serves only once it has a quorum.
 	controlListenTimeout = time.Second
 	logTailLineCount     = 10
 )
@@ -219,6 +219,9 @@ func (l *Lab) spawnProcess(spec processSpec, claim *os.File, reportExit func(err
 func (l *Lab) waitForListeners(ctx context.Context, specs ...processSpec) error {
 	for _, spec := range specs {
 		if err := waitUntil(ctx, pollInterval, func() error {
+			if spec.Role == RoleControl {
+				return l.checkControl(ctx, spec.Address)
+			}
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", spec.Address)
 			if err != nil {
 				return fmt.Errorf("%s is not listening; see %s: %w", spec.Name, l.getLogPath(spec.Name), err)

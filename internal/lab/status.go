@@ -115,7 +115,10 @@ func (l *Lab) GetStatus(ctx context.Context) (*Status, error) {
 			status.Caches = append(status.Caches, store)
 		}
 	}
-	client := api.NewClient(l.state.Secret)
+	client, err := l.NewAPIClient(AdminName)
+	if err != nil {
+		return nil, err
+	}
 	defer client.Close()
 	replicas := l.queryReplicas(ctx, client)
 	members, err := l.listMembers()
@@ -202,7 +205,10 @@ func (l *Lab) queryReplicas(ctx context.Context, client *api.Client) map[string]
 // WaitUntilHealthy returns when every resource has exactly one writable replica and all its
 // replicas are healthy. If ctx ends first, the error names a replica and its blocker.
 func (l *Lab) WaitUntilHealthy(ctx context.Context) error {
-	client := api.NewClient(l.state.Secret)
+	client, err := l.NewAPIClient(AdminName)
+	if err != nil {
+		return err
+	}
 	defer client.Close()
 	return waitUntil(ctx, 10*pollInterval, func() error {
 		callCtx, cancel := context.WithTimeout(ctx, statusCallTimeout)

@@ -64,7 +64,7 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 		Lab: l, tools: tools, paths: []linkemulator.Path{linkemulator.PathPrimary},
 		nextHosts: map[domain.Site]int{North: firstNorthHost, Ridge: firstRidgeHost},
 		inventory: inventory.Inventory{
-			FormatVersion: inventory.FormatVersion, SourceSite: North, TargetSite: Ridge, SecretFile: l.getPath(secretFile),
+			FormatVersion: inventory.FormatVersion, SourceSite: North, TargetSite: Ridge, Security: inventory.Security{CredentialsDirectory: l.getPath(credentialsEntry)},
 			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, load.GetDefaultOptions().Rate/20))},
 		},
 	}
@@ -204,13 +204,13 @@ func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 		config := estate.Config{
 			Service: service.Name, Site: string(site), ListenAddress: b.allocateHost(site)(servicePort),
 			ProxyURL:     "http://" + b.inventory.Proxies[index].EgressAddress,
-			OTLPEndpoint: "http://" + b.inventory.Controls[siteIndex*controlCount+serviceIndex%controlCount].OTLPAddresses[0],
+			OTLPEndpoint: "https://" + b.inventory.Controls[siteIndex*controlCount+serviceIndex%controlCount].OTLPAddresses[0],
 			StoreURLs:    b.listSpecs(RoleProxy)[index].URLs,
 		}
 		instances[site] = []string{config.ListenAddress}
 		b.state.Processes = append(b.state.Processes, processSpec{
 			Name: fmt.Sprintf("%s-%s", site, service.Name), Role: RoleService, Site: site, Address: config.ListenAddress,
-			Arguments: []string{"lab", "service"}, Environment: config.BuildEnvironment(),
+			Arguments: []string{"lab", "service"}, Environment: append(config.BuildEnvironment(), b.buildExporterEnvironment()...),
 		})
 	}
 	b.inventory.Services = append(b.inventory.Services, inventory.Service{Name: service.Name, Instances: instances, RunsAtBothSites: service.RunsAtBothSites})

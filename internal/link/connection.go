@@ -1,3 +1,5 @@
+// Package link is the transport between siteshift nodes, within a site and across the link: mutual
+// TLS, length-prefixed frames and dialing over several paths.
 package link
 
 import (
@@ -36,6 +38,17 @@ func ServeConnections(ctx context.Context, listener net.Listener, handle func(co
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
+	acceptConnections(listener, func(connection net.Conn) {
+		handlers.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+			handle(ctx, connection)
+		})
+	})
+}
+
+// acceptConnections passes each connection to start, until listener is closed.
+func acceptConnections(listener net.Listener, start func(net.Conn)) {
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -46,11 +59,7 @@ func ServeConnections(ctx context.Context, listener net.Listener, handle func(co
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		handlers.Go(func() {
-			defer connection.Close()
-			limitRetransmitBackoff(connection)
-			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-			handle(ctx, connection)
-		})
+		limitRetransmitBackoff(connection)
+		start(connection)
 	}
 }

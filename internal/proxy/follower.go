@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/routing"
 	"siteshift.example/siteshift/internal/snapshot"
@@ -49,12 +49,12 @@ type receivedSnapshot struct {
 }
 
 // newFollower returns a follower that has applied the saved snapshot, if there is a readable one.
-func newFollower(inv *inventory.Inventory, node inventory.Proxy, secret link.Secret, table *routing.Table, httpProxy *httpproxy.Proxy) *follower {
+func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity, table *routing.Table, httpProxy *httpproxy.Proxy) *follower {
 	f := &follower{
 		name:             node.Name,
 		snapshotPath:     filepath.Join(node.StateDirectory, snapshotFileName),
 		controlAddresses: inv.ListControlAddresses(node.Site, node.Site),
-		client:           api.NewClient(secret),
+		client:           api.NewClient(credential),
 		table:            table,
 		httpProxy:        httpProxy,
 		latestChanged:    make(chan struct{}, 1),

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/handover"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
@@ -47,7 +47,7 @@ type endpoint struct {
 }
 
 // Run runs the proxy called name until ctx ends, and then drains it.
-func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) error {
+func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) error {
 	node, found := inv.FindProxy(name)
 	if !found {
 		return fmt.Errorf("the inventory has no proxy called %q", name)
@@ -61,11 +61,11 @@ func Run(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name
 	}
 	defer stateDirectory.Close()
 	table := routing.NewTable(inv, node.Site)
-	httpProxy := httpproxy.New(inv, node, table, secret)
+	httpProxy := httpproxy.New(inv, node, table, credential)
 	defer httpProxy.Close()
-	follower := newFollower(inv, node, secret, table, httpProxy)
+	follower := newFollower(inv, node, credential, table, httpProxy)
 	defer follower.client.Close()
-	endpoints, err := openResourceEndpoints(inv, node, stateDirectory, table, secret)
+	endpoints, err := openResourceEndpoints(inv, node, stateDirectory, table, credential)
 	if err != nil {
 		return err
 	}
@@ -103,13 +103,15 @@ func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, followe
 		}
 	}
 	addHTTPEndpoint(node.IngressAddress, stageInbound, follower.awaitFirstSnapshot(httpProxy.ServeIngress))
-	addHTTPEndpoint(node.Peer.Address, stageInbound, httpProxy.ServePeer)
+	endpoints = append(endpoints, endpoint{node.Peer.Address, stageInbound, func(ctx context.Context, listener net.Listener) error {
+		return httpproxy.Serve(ctx, httpProxy.AcceptPeers(listener), httpProxy.ServePeer)
+	}})
 	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.awaitFirstSnapshot(httpProxy.ServeEgress))
 	return endpoints
 }
 
 // openResourceEndpoints binds the sockets on which a predecessor passes on its sessions.
-func openResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, stateDirectory *os.File, table *routing.Table, secret link.Secret) ([]endpoint, error) {
+func openResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, stateDirectory *os.File, table *routing.Table, credential *identity.Identity) ([]endpoint, error) {
 	var endpoints []endpoint
 	for _, resource := range inv.Resources {
 		address, found := node.ResourceAddresses[resource.Name]
@@ -126,7 +128,7 @@ func openResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, state
 			return nil, fmt.Errorf("create the session socket of %s in %s: %w", resource.Name, stateDirectory.Name(), err)
 		}
 		endpoints = append(endpoints, endpoint{address, stageResources, func(ctx context.Context, listener net.Listener) error {
-			serveResource(ctx, listener, relay.Config{Resource: resource.Name, Table: table, Secret: secret, Handover: predecessors})
+			serveResource(ctx, listener, relay.Config{Resource: resource.Name, Table: table, Credential: credential, Handover: predecessors})
 			return nil
 		}})
 	}

@@ -19,16 +19,16 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy"
 )
 
 const (
-	secret       link.Secret = "a secret of sufficient length"
-	testTimeout              = 20 * time.Second
-	pollInterval             = 5 * time.Millisecond
+	testTimeout  = 20 * time.Second
+	pollInterval = 5 * time.Millisecond
 )
 
 // deployment is the inventory of a proxy at each site, whose service answers with its site's name.
@@ -87,7 +87,9 @@ func (d *deployment) startProxy(name string) (stopProxy func()) {
 	node, _ := d.inv.FindProxy(name)
 	socketPath := filepath.Join(node.StateDirectory, "handover-v1.sock")
 	previous, _ := os.Stat(socketPath)
-	stopProxy = d.startTask(func(ctx context.Context) error { return proxy.Run(ctx, d.inv, secret, name) })
+	stopProxy = d.startTask(func(ctx context.Context) error {
+		return proxy.Run(ctx, d.inv, identitytest.NewNode(identity.RoleProxy, name, node.Site), name)
+	})
 	require.Eventually(d.t, func() bool {
 		current, err := os.Stat(socketPath)
 		return err == nil && (previous == nil || !current.ModTime().Equal(previous.ModTime()))
@@ -112,7 +114,9 @@ func (d *deployment) startControl(snapshot api.Snapshot) (getReport func() *api.
 	})
 	listener, err := net.Listen("tcp", d.inv.Controls[0].API.Address)
 	require.NoError(d.t, err)
-	return lastReport.Load, d.startTask(func(ctx context.Context) error { return api.Serve(ctx, listener, secret, mux) })
+	return lastReport.Load, d.startTask(func(ctx context.Context) error {
+		return api.Serve(ctx, listener, identitytest.NewNode(identity.RoleControl, "control", "north"), mux)
+	})
 }
 
 func newSnapshot(weight domain.Weight) api.Snapshot {
@@ -238,5 +242,5 @@ func TestDrainFinishesOpenRequestAndItsNestedCalls(t *testing.T) {
 }
 
 func TestUnknownProxyNameIsAnError(t *testing.T) {
-	require.ErrorContains(t, proxy.Run(t.Context(), &inventory.Inventory{}, secret, "edge-9"), `no proxy called "edge-9"`)
+	require.ErrorContains(t, proxy.Run(t.Context(), &inventory.Inventory{}, nil, "edge-9"), `no proxy called "edge-9"`)
 }

@@ -4,17 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"net"
 	"net/http"
-	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/snapshot"
 )
@@ -83,11 +87,16 @@ func TestWatchMergesDeltasAndLeavesSilentControlNode(t *testing.T) {
 	})
 	var addresses []string
 	for range 2 {
-		server := httptest.NewServer(mux)
-		defer server.Close()
-		addresses = append(addresses, server.Listener.Addr().String())
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		var server sync.WaitGroup
+		server.Go(func() {
+			assert.NoError(t, api.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), mux))
+		})
+		t.Cleanup(server.Wait)
+		addresses = append(addresses, listener.Addr().String())
 	}
-	client := api.NewClient("a secret of sufficient length")
+	client := api.NewClient(identitytest.NewNode(identity.RoleProxy, "proxy-1", "north"))
 	defer client.Close()
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

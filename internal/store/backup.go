@@ -17,8 +17,8 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/durable"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -106,8 +106,8 @@ func computeChecksum(content []byte) string {
 // StageRestore prepares the stopped control node called name to start from the backup at path, and
 // returns the staged content. The site creates a new cluster from it once every node has staged the
 // same backup and started. The node's previous member directory is kept as etcd.before-restore.
-func StageRestore(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name, path string) (api.StoreBackup, error) {
-	s, err := newStore(inv, secret, name)
+func StageRestore(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name, path string) (api.StoreBackup, error) {
+	s, err := newStore(inv, credential, name)
 	if err != nil {
 		return api.StoreBackup{}, err
 	}

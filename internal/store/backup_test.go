@@ -10,12 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
 func (s *testSite) writeBackup() (path string) {
-	backup, err := api.BackupStore.Call(s.t.Context(), s.client, s.inv.Controls[0].API.Address, &api.Empty{})
+	operator := api.NewClient(identitytest.NewUser(identity.RoleOperator))
+	defer operator.Close()
+	backup, err := api.BackupStore.Call(s.t.Context(), operator, s.inv.Controls[0].API.Address, &api.Empty{})
 	require.NoError(s.t, err)
 	path = filepath.Join(s.t.TempDir(), "backup.json")
 	require.NoError(s.t, WriteBackupFile(path, *backup))
@@ -24,7 +28,7 @@ func (s *testSite) writeBackup() (path string) {
 
 func (s *testSite) stageRestore(path string, indexes ...int) {
 	for _, index := range indexes {
-		_, err := StageRestore(s.t.Context(), s.inv, testSecret, s.inv.Controls[index].Name, path)
+		_, err := StageRestore(s.t.Context(), s.inv, identitytest.NewNode(identity.RoleControl, s.inv.Controls[index].Name, "north"), s.inv.Controls[index].Name, path)
 		require.NoError(s.t, err)
 	}
 }
@@ -120,7 +124,7 @@ func TestRestoreRefusesARunningSite(t *testing.T) {
 	site := startTestSite(t, 3)
 	path := site.writeBackup()
 	site.killNodes(0)
-	_, err := StageRestore(t.Context(), site.inv, testSecret, "control-0", path)
+	_, err := StageRestore(t.Context(), site.inv, identitytest.NewNode(identity.RoleControl, "control-0", "north"), "control-0", path)
 	require.ErrorContains(t, err, "control node control-1 is running")
 }
 
@@ -143,7 +147,7 @@ func TestRestoreRefusesABadFile(t *testing.T) {
 		`"orders" has format_version 9`: encodeBackup(api.StoreBackup{Site: "north", Entries: map[string][]byte{RecordPrefix + "orders": []byte(`{"format_version": 9}`)}}),
 	} {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		_, err := StageRestore(t.Context(), site.inv, testSecret, "control-0", path)
+		_, err := StageRestore(t.Context(), site.inv, identitytest.NewNode(identity.RoleControl, "control-0", "north"), "control-0", path)
 		require.ErrorContains(t, err, expected)
 		require.ErrorContains(t, err, path)
 		require.NoDirExists(t, site.inv.Controls[0].StateDirectory)

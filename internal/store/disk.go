@@ -37,21 +37,16 @@ func (p logPosition) compare(other logPosition) int {
 
 func (d disk) getMemberDirectory() string { return filepath.Join(d.stateDirectory, "etcd") }
 func (d disk) getVoterMarkerPath() string { return filepath.Join(d.getMemberDirectory(), "voter") }
-func (d disk) getCertificatePath() string { return filepath.Join(d.stateDirectory, "peer.crt") }
-func (d disk) getKeyPath() string         { return filepath.Join(d.stateDirectory, "peer.key") }
 func (d disk) getStagedBackupPath() string {
 	return filepath.Join(d.stateDirectory, "staged-backup.json")
 }
 
-func (d disk) writeCredentials(credentials peerCredentials) error {
+func (d disk) prepareDirectory() error {
 	if err := os.MkdirAll(d.stateDirectory, 0o700); err != nil {
 		return err
 	}
 	// A voter that is about to fail must not start: the others would discard their disks to join it.
-	if err := durable.CheckFreeSpace(d.stateDirectory); err != nil {
-		return err
-	}
-	return errors.Join(durable.WriteFile(d.getCertificatePath(), credentials.certificatePEM), durable.WriteFile(d.getKeyPath(), credentials.keyPEM))
+	return durable.CheckFreeSpace(d.stateDirectory)
 }
 
 // markVoter records that the member may vote from now on. The log of an unmarked member has never

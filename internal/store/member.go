@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"siteshift.example/siteshift/internal/identity"
 )
 
 const (
@@ -57,13 +59,14 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 	for _, address := range origin.peerAddresses {
 		initialMembers[address] = buildPeerURLs(address)
 	}
-	certificatePath := s.disk.getCertificatePath()
+	// etcd reads the credential for each connection, and the CAs once.
+	credentialPath, authoritiesPath := s.credential.GetPath(identity.CredentialFile), s.credential.GetPath(identity.AuthoritiesFile)
 	defaults := embed.NewConfig()
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name:                s.self.PeerAddress,
 		DataDir:             s.disk.getMemberDirectory(),
 		PeerURLs:            buildPeerURLs(s.self.PeerAddress),
-		PeerTLSInfo:         transport.TLSInfo{CertFile: certificatePath, KeyFile: s.disk.getKeyPath(), TrustedCAFile: certificatePath, ServerName: peerServerName},
+		PeerTLSInfo:         transport.TLSInfo{CertFile: credentialPath, KeyFile: credentialPath, TrustedCAFile: authoritiesPath, ServerName: identity.ControlHostName},
 		InitialPeerURLsMap:  initialMembers,
 		InitialClusterToken: origin.bootstrapToken,
 		NewCluster:          origin.bootstrapToken != "",

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,20 +13,19 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/link"
 )
 
 // Procedures that control nodes serve on their peer address, also while their member is stopped.
-const (
-	reportStatusProcedure api.Unary[statusRequest, nodeStatus]   = "/siteshift.v1.Store/ReportStatus"
-	startMemberProcedure  api.Unary[startOrder, api.Empty]       = "/siteshift.v1.Store/StartMember"
-	admitNodeProcedure    api.Unary[admissionRequest, admission] = "/siteshift.v1.Store/AdmitNode"
+var (
+	reportStatusProcedure = api.NewUnary[statusRequest, nodeStatus]("/siteshift.v1.Store/ReportStatus", api.Control)
+	startMemberProcedure  = api.NewUnary[startOrder, api.Empty]("/siteshift.v1.Store/StartMember", api.Control)
+	admitNodeProcedure    = api.NewUnary[admissionRequest, admission]("/siteshift.v1.Store/AdmitNode", api.Control)
 )
 
-const (
-	// peerCallTimeout limits the calls that need no consensus.
-	peerCallTimeout   = 2 * time.Second
-	peerHeaderTimeout = 10 * time.Second
-)
+// peerCallTimeout limits the calls that need no consensus.
+const peerCallTimeout = 2 * time.Second
 
 // startPeerServer serves the store's procedures and etcd's Raft traffic until ctx ends. Holding the
 // peer address also keeps a second process out of the state directory.
@@ -36,7 +34,7 @@ func (s *Store) startPeerServer(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen on peer_address of control node %s: %w", s.self.Name, err)
 	}
-	if err := s.disk.writeCredentials(s.credentials); err != nil {
+	if err := s.disk.prepareDirectory(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	mux := http.NewServeMux()
@@ -44,10 +42,9 @@ func (s *Store) startPeerServer(ctx context.Context) error {
 	startMemberProcedure.Register(mux, s.acceptStartOrder)
 	admitNodeProcedure.Register(mux, s.admitNode)
 	mux.HandleFunc("/", s.serveEtcdPeer)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: peerHeaderTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
+	policy := link.Policy{Roles: []identity.Role{identity.RoleControl}, IsSiteLocal: true, HostNames: []string{identity.ControlHostName}}
 	s.background.Go(func() {
-		if err := server.Serve(tls.NewListener(listener, s.credentials.config)); !errors.Is(err, http.ErrServerClosed) {
+		if err := api.ServePeers(ctx, link.AcceptPeers(listener, s.credential, policy), mux); err != nil {
 			slog.Error("the site store's peer listener failed", "address", s.self.PeerAddress, "error", err)
 		}
 	})

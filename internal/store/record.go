@@ -26,7 +26,7 @@ var (
 // A request that was in flight when the leader changed is sent again at once, where etcd would wait
 // for 6 s. If the first request was committed, the second has the effect of a repeated call.
 func (s *Store) UpdateRecord(ctx context.Context, resource string, transition ownership.Transition) (api.UpdateRecordResponse, error) {
-	if !s.resources[resource] {
+	if _, found := s.resources[resource]; !found {
 		return api.UpdateRecordResponse{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("resource %q is not in the inventory", resource))
 	}
 	for {

@@ -20,22 +20,22 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
-	testSecret   link.Secret = "0123456789abcdef0123456789abcdef"
-	testResource             = "orders"
-	waitTimeout              = 30 * time.Second
-	pollInterval             = 10 * time.Millisecond
+	testResource = "orders"
+	waitTimeout  = 30 * time.Second
+	pollInterval = 10 * time.Millisecond
 
 	inventoryVariable = "STORE_TEST_INVENTORY"
 	nameVariable      = "STORE_TEST_NAME"
-
-	listVotersProcedure api.Unary[api.Empty, voterList] = "/test/ListVoters"
 )
+
+var listVotersProcedure = api.NewUnary[api.Empty, voterList]("/test/ListVoters", api.Agent)
 
 type voterList struct {
 	// IDs maps the peer address of each voter to its member id.
@@ -57,7 +57,11 @@ func runTestNode(inventoryPath, name string) error {
 	if err != nil {
 		return err
 	}
-	s, err := Open(context.Background(), inv, testSecret, name)
+	credential, err := identity.Load(inv.GetCredentialDirectory(name))
+	if err != nil {
+		return err
+	}
+	s, err := Open(context.Background(), inv, credential, name)
 	if err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func runTestNode(inventoryPath, name string) error {
 	if err != nil {
 		return err
 	}
-	return api.Serve(context.Background(), listener, testSecret, mux)
+	return api.Serve(context.Background(), listener, credential, mux)
 }
 
 // testSite runs each control node of one site as a process.
@@ -101,10 +105,11 @@ func newTestSite(t testing.TB, nodeCount int) *testSite {
 		directory: t.TempDir(),
 		// On an address of its own, no other socket takes a port while its node is down.
 		host:      fmt.Sprintf("127.%d.%d.%d", 100+rand.IntN(100), rand.IntN(256), 1+rand.IntN(250)),
-		inv:       &inventory.Inventory{FormatVersion: inventory.FormatVersion, SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: testResource}}},
-		client:    api.NewClient(testSecret),
+		inv:       &inventory.Inventory{FormatVersion: inventory.FormatVersion, SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: testResource, Replicas: []inventory.Replica{{Agent: "agent"}}}}},
+		client:    api.NewClient(identitytest.NewNode(identity.RoleAgent, "agent", "north")),
 		processes: make([]*exec.Cmd, nodeCount),
 	}
+	site.inv.Security.CredentialsDirectory = filepath.Join(site.directory, "credentials")
 	for index := range nodeCount {
 		site.inv.Controls = append(site.inv.Controls, site.describeNode(index))
 	}
@@ -165,6 +170,7 @@ func (s *testSite) startNodes(indexes ...int) {
 	require.NoError(s.t, os.WriteFile(inventoryPath, encoded, 0o600))
 	for _, index := range indexes {
 		node := s.inv.Controls[index]
+		identitytest.ForNode(s.t, s.inv, node.Name)
 		log, err := os.OpenFile(node.StateDirectory+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		require.NoError(s.t, err)
 		process := exec.Command(os.Args[0])

@@ -17,8 +17,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 )
 
 // Store is one control node's member of the site store. It is safe for concurrent use.
@@ -26,10 +26,10 @@ type Store struct {
 	self inventory.Control
 	// nodes lists the site's control nodes by name. The first is the coordinator.
 	nodes        []inventory.Control
-	resources    map[string]bool
+	resources    map[string]inventory.Resource
 	isSourceSite bool
 	disk         disk
-	credentials  peerCredentials
+	credential   *identity.Identity
 	peerClient   *api.Client
 
 	stopBackground context.CancelFunc
@@ -49,8 +49,8 @@ type Store struct {
 
 // Open starts the member of the control node called name. It returns once the member is a voter of
 // a quorum, has caught up, and every resource has a record. Until then it logs what it waits for.
-func Open(ctx context.Context, inv *inventory.Inventory, secret link.Secret, name string) (*Store, error) {
-	s, err := newStore(inv, secret, name)
+func Open(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) (*Store, error) {
+	s, err := newStore(inv, credential, name)
 	if err != nil {
 		return nil, err
 	}
@@ -70,14 +70,16 @@ func Open(ctx context.Context, inv *inventory.Inventory, secret link.Secret, nam
 	return s, nil
 }
 
-func newStore(inv *inventory.Inventory, secret link.Secret, name string) (*Store, error) {
+func newStore(inv *inventory.Inventory, credential *identity.Identity, name string) (*Store, error) {
 	self, found := inv.FindControl(name)
 	if !found {
 		return nil, fmt.Errorf("control node %q is not in the inventory", name)
 	}
 	s := &Store{
 		self:         self,
-		resources:    map[string]bool{},
+		resources:    map[string]inventory.Resource{},
+		credential:   credential,
+		peerClient:   api.NewClient(credential),
 		isSourceSite: self.Site == inv.SourceSite,
 		disk:         disk{stateDirectory: self.StateDirectory},
 		startOrders:  make(chan startOrder, 1),
@@ -87,13 +89,8 @@ func newStore(inv *inventory.Inventory, secret link.Secret, name string) (*Store
 	s.nodes = slices.DeleteFunc(slices.Clone(inv.Controls), func(control inventory.Control) bool { return control.Site != self.Site })
 	slices.SortFunc(s.nodes, func(a, b inventory.Control) int { return strings.Compare(a.Name, b.Name) })
 	for _, resource := range inv.Resources {
-		s.resources[resource.Name] = true
+		s.resources[resource.Name] = resource
 	}
-	var err error
-	if s.credentials, err = derivePeerCredentials(secret, self.Site); err != nil {
-		return nil, err
-	}
-	s.peerClient = api.NewTLSClient(s.credentials.config)
 	return s, nil
 }
 
@@ -120,6 +117,9 @@ func (s *Store) Close() {
 // RegisterProcedures serves api.UpdateRecord and api.BackupStore on the control node's API.
 func (s *Store) RegisterProcedures(mux *http.ServeMux) {
 	api.UpdateRecord.Register(mux, func(ctx context.Context, request *api.UpdateRecordRequest) (*api.UpdateRecordResponse, error) {
+		if caller := api.GetCaller(ctx); caller.Site != s.self.Site || !s.resources[request.Resource].IsReplicaAgent(caller.Subject) {
+			return nil, api.DenyCaller(ctx, "change the record of resource %q at site %s, where it holds no replica", request.Resource, s.self.Site)
+		}
 		response, err := s.UpdateRecord(ctx, request.Resource, request.Transition)
 		return &response, err
 	})

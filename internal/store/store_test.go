@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/tls"
 	"errors"
 	"sync"
 	"testing"
@@ -11,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -22,7 +21,7 @@ func openStores(t testing.TB, site *testSite) (stores []*Store, closeStores func
 	var group errgroup.Group
 	for index, node := range site.inv.Controls {
 		group.Go(func() (err error) {
-			stores[index], err = Open(t.Context(), site.inv, testSecret, node.Name)
+			stores[index], err = Open(t.Context(), site.inv, identitytest.ForNode(t, site.inv, node.Name), node.Name)
 			return err
 		})
 	}
@@ -97,25 +96,20 @@ func TestOpenStore(t *testing.T) {
 	})
 
 	t.Run("a second process for a running node fails", func(t *testing.T) {
-		_, err := Open(ctx, site.inv, testSecret, "control-1")
+		_, err := Open(ctx, site.inv, stores[1].credential, "control-1")
 		require.ErrorContains(t, err, "listen on peer_address of control node control-1")
 	})
 
-	t.Run("the peer address requires the certificate of this secret and site", func(t *testing.T) {
-		callWithCredentials := func(secret link.Secret, siteName domain.Site) error {
-			credentials, err := derivePeerCredentials(secret, siteName)
-			require.NoError(t, err)
-			config := stores[0].credentials.config.Clone()
-			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-				return &credentials.config.Certificates[0], nil
-			}
-			client := api.NewTLSClient(config)
+	t.Run("the peer address admits only the control nodes of this cluster and site", func(t *testing.T) {
+		callAs := func(credential *identity.Identity) error {
+			client := api.NewClient(credential)
 			defer client.Close()
-			_, err = reportStatusProcedure.Call(ctx, client, stores[0].self.PeerAddress, &statusRequest{})
+			_, err := reportStatusProcedure.Call(ctx, client, stores[0].self.PeerAddress, &statusRequest{})
 			return err
 		}
-		require.NoError(t, callWithCredentials(testSecret, "north"))
-		require.Error(t, callWithCredentials(testSecret, "ridge"))
-		require.Error(t, callWithCredentials("the secret of another cluster", "north"))
+		require.NoError(t, callAs(identitytest.NewNode(identity.RoleControl, "control-9", "north")))
+		require.Error(t, callAs(identitytest.NewNode(identity.RoleControl, "control-9", "ridge")))
+		require.Error(t, callAs(identitytest.NewNode(identity.RoleAgent, "agent", "north")))
+		require.Error(t, callAs(identitytest.InstallStranger(t, t.TempDir())))
 	})
 }

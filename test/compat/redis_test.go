@@ -15,7 +15,9 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -68,10 +70,9 @@ func testGoRedis(t *testing.T, cluster *labtest.Lab) {
 // requireKeyCountAtEveryReplica waits until the agents of both sites report the same number of keys,
 // and at least minKeyCount.
 func requireKeyCountAtEveryReplica(t *testing.T, cluster *labtest.Lab, minKeyCount uint64) {
-	inv, secret := loadDeployment(t, cluster)
+	inv := loadInventory(t, cluster)
 	resource, _ := inv.FindResource(cacheName)
-	client := api.NewClient(secret)
-	defer client.Close()
+	client := cluster.NewClient(t, lab.AdminName)
 	labtest.WaitUntil(t, func() error {
 		var keyCounts []uint64
 		for _, replica := range resource.Replicas {
@@ -88,27 +89,25 @@ func requireKeyCountAtEveryReplica(t *testing.T, cluster *labtest.Lab, minKeyCou
 	})
 }
 
-func loadDeployment(t *testing.T, cluster *labtest.Lab) (*inventory.Inventory, link.Secret) {
+func loadInventory(t *testing.T, cluster *labtest.Lab) *inventory.Inventory {
 	inv, err := inventory.Load(cluster.GetInventoryPath())
 	require.NoError(t, err)
-	secret, err := link.ReadSecret(inv.SecretFile)
-	require.NoError(t, err)
-	return inv, secret
+	return inv
 }
 
 // testStaleEpoch sends a write with the epoch before a handoff to every gate, as a stale proxy would.
 func testStaleEpoch(t *testing.T, cluster *labtest.Lab) {
-	inv, secret := loadDeployment(t, cluster)
+	inv := loadInventory(t, cluster)
 	resource, _ := inv.FindResource(cacheName)
 	// callGates requires a redirect that consumed nothing from each gate, and returns the newest route.
 	callGates := func(purpose gatewire.Purpose, epoch domain.Epoch, requests string) (newest domain.Route) {
 		for _, replica := range resource.Replicas {
 			agent, _ := inv.FindAgent(replica.Agent)
-			gate, err := link.Dial(t.Context(), []string{agent.Gate.Address})
+			gate, err := link.DialNode(t.Context(), cluster.LoadCredential(t, inv.Proxies[0].Name), identity.RoleAgent, []string{agent.Gate.Address})
 			require.NoError(t, err)
 			defer gate.Close()
 			hello := gatewire.Hello{Purpose: purpose, Resource: cacheName, Route: domain.Route{Epoch: epoch, Site: agent.Site, Agent: agent.Name}}
-			require.NoError(t, gatewire.WriteHello(gate, secret, hello, []byte(requests)))
+			require.NoError(t, gatewire.WriteHello(gate, hello, []byte(requests)))
 			frame, err := gatewire.ReadFrame(gate)
 			require.NoError(t, err)
 			redirect, err := gatewire.ReadRedirect(gate, frame)

@@ -51,7 +51,7 @@ func TestNewDependencyDeclinesAnAdvanceUntilTheClusterIsReplanned(t *testing.T) 
 
 	otherSiteControl := inv.Controls[len(inv.Controls)-1]
 	for line := range bytes.Lines(tracetest.EncodeTraces("10x checkout/refund(profile/lookup*9)")) {
-		response, err := http.Post("http://"+otherSiteControl.OTLPAddresses[0]+"/v1/traces", "application/json", bytes.NewReader(line))
+		response, err := l.NewHTTPSClient(t, lab.ExporterName).Post("https://"+otherSiteControl.OTLPAddresses[0]+"/v1/traces", "application/json", bytes.NewReader(line))
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusOK, response.StatusCode)

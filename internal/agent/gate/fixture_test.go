@@ -14,9 +14,10 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/relay"
@@ -24,11 +25,15 @@ import (
 )
 
 const (
-	secret       link.Secret = "secret of the gate tests"
-	resourceName             = "orders"
-	testTimeout              = 30 * time.Second
+	resourceName = "orders"
+	testTimeout  = 30 * time.Second
 	// observationTime is how long a test watches for something that must not happen.
 	observationTime = 100 * time.Millisecond
+)
+
+var (
+	agentCredential = identitytest.NewNode(identity.RoleAgent, "agent", "north")
+	proxyCredential = identitytest.NewNode(identity.RoleProxy, "proxy", "north")
 )
 
 // fixture is a proxy and two gates in front of one real server. A handoff between the gates replaces
@@ -61,7 +66,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 		})
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
 		servers.Go(func() {
-			gate.Serve(t.Context(), f.gateListeners[index], secret, map[string]*gate.Gate{resourceName: f.gates[index]})
+			gate.Serve(t.Context(), f.gateListeners[index], agentCredential, map[string]*gate.Gate{resourceName: f.gates[index]})
 		})
 	}
 	f.table = routing.NewTable(inv, "north")
@@ -71,7 +76,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 		serveProxy = redisproxy.Serve
 	}
 	servers.Go(func() {
-		serveProxy(t.Context(), f.proxyListener, relay.Config{Resource: resourceName, Table: f.table, Secret: secret})
+		serveProxy(t.Context(), f.proxyListener, relay.Config{Resource: resourceName, Table: f.table, Credential: proxyCredential})
 		close(f.proxyStopped)
 	})
 	return f

@@ -14,7 +14,9 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
@@ -57,11 +59,19 @@ func (f redisFixture) exchange(connection net.Conn, request, expectedReply strin
 	require.Equal(f, expectedReply, string(reply), "read error: %v", err)
 }
 
+func (f redisFixture) dialGate(index domain.Epoch, credential *identity.Identity) net.Conn {
+	connection, err := link.DialNode(context.Background(), credential, identity.RoleAgent, []string{f.gateListeners[index].Addr().String()})
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = connection.Close() })
+	require.NoError(f, connection.SetDeadline(time.Now().Add(time.Minute)))
+	return connection
+}
+
 // openSession acts as a proxy that follows route.
 func (f redisFixture) openSession(route domain.Route, requests string) net.Conn {
-	connection := f.dial(f.gateListeners[f.epoch%2].Addr().String())
+	connection := f.dialGate(f.epoch%2, proxyCredential)
 	hello := gatewire.Hello{Purpose: gatewire.PurposeSession, Resource: resourceName, Route: route}
-	require.NoError(f, gatewire.WriteHello(connection, secret, hello, []byte(requests)))
+	require.NoError(f, gatewire.WriteHello(connection, hello, []byte(requests)))
 	return connection
 }
 
@@ -244,15 +254,12 @@ func TestPausedProxyNeitherDelaysAHandoffNorWritesAfterIt(t *testing.T) {
 	require.Zero(t, f.countKeys())
 }
 
-func TestGateRefusesAnIncorrectSecretAndAnUnknownResource(t *testing.T) {
+func TestGateRefusesAnotherRoleAndAnUnknownResource(t *testing.T) {
 	f := startRedisFixture(t)
-	address := f.gateListeners[0].Addr().String()
-	connection := f.dial(address)
-	require.NoError(t, gatewire.WriteHello(connection, "another secret", gatewire.Hello{Resource: resourceName}, nil))
-	_, _, err := f.readRedirect(connection)
-	require.ErrorContains(t, err, "does not match the cluster secret")
-	connection = f.dial(address)
-	require.NoError(t, gatewire.WriteHello(connection, secret, gatewire.Hello{Resource: "stock"}, nil))
+	_, err := gatewire.ReadFrame(f.dialGate(0, agentCredential))
+	require.ErrorContains(t, err, "bad certificate")
+	connection := f.dialGate(0, proxyCredential)
+	require.NoError(t, gatewire.WriteHello(connection, gatewire.Hello{Resource: "stock"}, nil))
 	_, _, err = f.readRedirect(connection)
 	require.ErrorContains(t, err, `no replica of resource "stock"`)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
@@ -22,10 +23,11 @@ const (
 
 // Serve accepts proxy connections for gates, which is keyed by resource name. It returns after ctx
 // has ended and every session is closed.
-func Serve(ctx context.Context, listener net.Listener, secret link.Secret, gates map[string]*Gate) {
+func Serve(ctx context.Context, listener net.Listener, credential *identity.Identity, gates map[string]*Gate) {
+	listener = link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
 	link.ServeConnections(ctx, listener, func(ctx context.Context, proxy net.Conn) {
 		_ = proxy.SetDeadline(time.Now().Add(helloTimeout))
-		hello, err := gatewire.ReadHello(proxy, secret)
+		hello, err := gatewire.ReadHello(proxy)
 		gate := gates[hello.Resource]
 		if err == nil && gate == nil {
 			err = fmt.Errorf("this agent has no replica of resource %q", hello.Resource)

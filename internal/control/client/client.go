@@ -4,6 +4,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,8 +16,9 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/enrolment"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 )
 
 // FormatVersion is the client configuration format that this build reads.
@@ -25,20 +27,22 @@ const FormatVersion = 1
 // Config is the content of a client configuration file.
 type Config struct {
 	FormatVersion int `yaml:"format_version"`
-	// SecretFile holds the cluster secret. A relative path starts at the file's directory.
-	SecretFile string `yaml:"secret_file"`
+	// CredentialDirectory holds the credential. A relative path starts at the file's directory.
+	CredentialDirectory string `yaml:"credential_directory"`
 	// Controls lists the API addresses of each site's control nodes.
 	Controls map[domain.Site][]string `yaml:"controls"`
 }
 
 // Client calls the control nodes. It is safe for concurrent use.
 type Client struct {
+	self      *identity.Identity
 	api       *api.Client
 	siteNodes map[domain.Site]*AddressGroup
 	allNodes  *AddressGroup
 }
 
-// Load reads the client configuration at path and the secret that it names.
+// Load reads the client configuration at path and the credential that it names. It redeems the
+// credential's token, if there is one.
 func Load(path string) (*Client, error) {
 	config := Config{FormatVersion: FormatVersion}
 	if err := inventory.DecodeYAMLFile(path, &config); err != nil {
@@ -47,22 +51,24 @@ func Load(path string) (*Client, error) {
 	if err := config.checkFields(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if !filepath.IsAbs(config.SecretFile) {
-		config.SecretFile = filepath.Join(filepath.Dir(path), config.SecretFile)
+	if !filepath.IsAbs(config.CredentialDirectory) {
+		config.CredentialDirectory = filepath.Join(filepath.Dir(path), config.CredentialDirectory)
 	}
-	secret, err := link.ReadSecret(config.SecretFile)
+	ctx, cancel := context.WithTimeout(context.Background(), credentialCallTimeout)
+	defer cancel()
+	credential, err := enrolment.Open(ctx, config.CredentialDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return New(config.Controls, secret), nil
+	return New(config.Controls, credential), nil
 }
 
 func (c Config) checkFields() error {
 	switch {
 	case c.FormatVersion != FormatVersion:
 		return fmt.Errorf("format_version is %d, but this build reads version %d", c.FormatVersion, FormatVersion)
-	case c.SecretFile == "":
-		return errors.New("secret_file is missing")
+	case c.CredentialDirectory == "":
+		return errors.New("credential_directory is missing")
 	case len(c.Controls) == 0 || len(c.Controls) > 2:
 		return fmt.Errorf("controls lists %d sites, expected 1 or 2", len(c.Controls))
 	}
@@ -80,8 +86,8 @@ func (c Config) checkFields() error {
 }
 
 // New returns a client of the control nodes at the given API addresses.
-func New(controls map[domain.Site][]string, secret link.Secret) *Client {
-	c := &Client{api: api.NewClient(secret), siteNodes: map[domain.Site]*AddressGroup{}}
+func New(controls map[domain.Site][]string, credential *identity.Identity) *Client {
+	c := &Client{self: credential, api: api.NewClient(credential), siteNodes: map[domain.Site]*AddressGroup{}}
 	var allAddresses []string
 	for _, site := range slices.Sorted(maps.Keys(controls)) {
 		c.siteNodes[site] = NewAddressGroup(c.api, controls[site])
@@ -107,13 +113,8 @@ func (c *Client) Close() { c.api.Close() }
 
 // describeCallError returns the error that an operator sees for a failed call.
 func describeCallError(err error) error {
-	connectError, found := errors.AsType[*connect.Error](err)
-	switch {
-	case found && connectError.Code() == connect.CodeUnauthenticated:
-		return errors.New("the control node rejected the secret in secret_file")
-	case found && isPermanent(err):
+	if connectError, found := errors.AsType[*connect.Error](err); found && isPermanent(err) {
 		return errors.New(connectError.Message())
-	default:
-		return fmt.Errorf("no control node could answer: %w", err)
 	}
+	return fmt.Errorf("no control node could answer: %w", err)
 }

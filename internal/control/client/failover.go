@@ -57,7 +57,8 @@ func CallFirst[Request, Response any](ctx context.Context, group *AddressGroup, 
 		select {
 		case <-time.After(hedgeDelay):
 		case result := <-answers:
-			if result.err == nil || isPermanent(result.err) {
+			// A node with a wrong clock may refuse a credential that the others accept.
+			if result.err == nil || isPermanent(result.err) && connect.CodeOf(result.err) != connect.CodeUnauthenticated {
 				group.preferredIndex.Store(int64(result.index))
 				return result.response, result.err
 			}
@@ -74,5 +75,5 @@ func CallFirst[Request, Response any](ctx context.Context, group *AddressGroup, 
 // isPermanent reports whether every node would answer with err.
 func isPermanent(err error) bool {
 	code := connect.CodeOf(err)
-	return code == connect.CodeInvalidArgument || code == connect.CodeUnauthenticated || code == connect.CodeResourceExhausted
+	return code == connect.CodeInvalidArgument || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || code == connect.CodeResourceExhausted
 }

@@ -16,11 +16,12 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 )
 
 // ApplyChange applies a Change and returns the resulting state. The zero Change only reads.
-const ApplyChange api.Unary[Change, State] = "/siteshift.v1.LabLink/ApplyChange"
+var ApplyChange = api.NewUnary[Change, State]("/siteshift.v1.LabLink/ApplyChange", api.Control)
 
 const maxRTT = 10 * time.Second
 
@@ -88,7 +89,7 @@ type emulator struct {
 }
 
 // Serve relays config.Routes and serves ApplyChange on apiListener until ctx ends.
-func Serve(ctx context.Context, apiListener net.Listener, secret link.Secret, config Config) error {
+func Serve(ctx context.Context, apiListener net.Listener, credential *identity.Identity, config Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -116,7 +117,7 @@ func Serve(ctx context.Context, apiListener net.Listener, secret link.Secret, co
 	}
 	mux := http.NewServeMux()
 	ApplyChange.Register(mux, e.applyChange)
-	return api.Serve(ctx, apiListener, secret, mux)
+	return api.Serve(ctx, apiListener, credential, mux)
 }
 
 func (e *emulator) getRTT() time.Duration { return time.Duration(e.rtt.Load()) }

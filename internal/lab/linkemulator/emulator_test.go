@@ -18,13 +18,14 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/link"
 )
 
 const (
-	testRTT    = 9 * time.Millisecond
-	testSecret = link.Secret("link emulator test secret")
+	testRTT = 9 * time.Millisecond
 	// silenceDuration is how long a test listens to conclude that nothing arrives.
 	silenceDuration = 300 * time.Millisecond
 	testTimeout     = time.Minute
@@ -71,7 +72,7 @@ func startTestLink(t testing.TB) *testLink {
 		}
 	})
 	servers.Go(func() {
-		assert.NoError(t, Serve(t.Context(), claim, testSecret, Config{Sites: [2]domain.Site{"north", "ridge"}, RTT: testRTT, Bandwidth: domain.Gbit, Routes: []Route{
+		assert.NoError(t, Serve(t.Context(), claim, identitytest.NewNode(identity.RoleControl, "link", "north"), Config{Sites: [2]domain.Site{"north", "ridge"}, RTT: testRTT, Bandwidth: domain.Gbit, Routes: []Route{
 			{Name: "echo", Path: PathPrimary, ClientSite: "north", ListenAddress: l.primaryAddress, ServerAddress: serverAddress},
 			{Name: "echo", Path: PathBackup, ClientSite: "north", ListenAddress: l.backupAddress, ServerAddress: serverAddress},
 			{Name: "refused", Path: PathPrimary, ClientSite: "north", ListenAddress: l.refusedAddress, ServerAddress: loopback.GetAddress(2, 21001)},
@@ -82,7 +83,7 @@ func startTestLink(t testing.TB) *testLink {
 }
 
 func (l *testLink) tryChange(change Change) (*State, error) {
-	client := api.NewClient(testSecret)
+	client := api.NewClient(identitytest.NewNode(identity.RoleControl, "link", "north"))
 	defer client.Close()
 	return ApplyChange.Call(l.Context(), client, l.apiAddress, &change)
 }

@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -48,7 +48,6 @@ const (
 // Hello is the first message on a connection to a gate.
 type Hello struct {
 	Version  int     `json:"version"`
-	Token    string  `json:"token"`
 	Purpose  Purpose `json:"purpose"`
 	Resource string  `json:"resource"`
 	// RelayID identifies the proxy's listener for as long as it runs.
@@ -98,23 +97,20 @@ type Frame struct {
 }
 
 // WriteHello sends hello, followed by the first bytes of the client's requests, in one write.
-func WriteHello(writer io.Writer, secret link.Secret, hello Hello, requests []byte) error {
-	hello.Version, hello.Token = Version, secret.DeriveToken()
+func WriteHello(writer io.Writer, hello Hello, requests []byte) error {
+	hello.Version = Version
 	message, err := encodeWithState(hello, hello.State)
 	if err != nil {
 		return err
 	}
-	_, err = (&net.Buffers{message, requests}).WriteTo(writer)
+	_, err = writer.Write(append(message, requests...))
 	return err
 }
 
-// ReadHello reads a Hello and checks its token and version.
-func ReadHello(reader io.Reader, secret link.Secret) (hello Hello, err error) {
+// ReadHello reads a Hello and checks its version.
+func ReadHello(reader io.Reader) (hello Hello, err error) {
 	if err := link.ReadFrame(reader, &hello); err != nil {
 		return hello, err
-	}
-	if !secret.MatchesToken(hello.Token) {
-		return hello, link.ErrBadSignature
 	}
 	if hello.Version != Version {
 		return hello, fmt.Errorf("gate protocol version is %d, expected %d", hello.Version, Version)
@@ -123,12 +119,15 @@ func ReadHello(reader io.Reader, secret link.Secret) (hello Hello, err error) {
 	return hello, err
 }
 
-// WriteFrame sends one frame. On a TCP connection, concurrent calls do not interleave.
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// WriteFrame sends one frame in one write, so concurrent calls do not interleave.
 func WriteFrame(writer io.Writer, kind FrameKind, consumedCount uint64, payload []byte) error {
-	header := append(make([]byte, 0, frameHeaderSize), byte(kind))
-	header = binary.BigEndian.AppendUint64(header, consumedCount)
-	header = binary.BigEndian.AppendUint32(header, uint32(len(payload)))
-	_, err := (&net.Buffers{header, payload}).WriteTo(writer)
+	buffer := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(buffer)
+	header := binary.BigEndian.AppendUint64(append((*buffer)[:0], byte(kind)), consumedCount)
+	*buffer = append(binary.BigEndian.AppendUint32(header, uint32(len(payload))), payload...)
+	_, err := writer.Write(*buffer)
 	return err
 }
 

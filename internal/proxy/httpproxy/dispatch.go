@@ -63,7 +63,7 @@ func (p *Proxy) sendToSite(request *http.Request, site domain.Site, options atte
 	if isRemote {
 		request = request.WithContext(request.Context())
 		request.Header = request.Header.Clone()
-		setPeerHeaders(request.Header, p.token, c.service.name, options.hasFallback)
+		setPeerHeaders(request.Header, c.service.name, options.hasFallback)
 	}
 	lastError := errNotSent
 	for upstream := range p.getUpstreamGroup(c.service, site).iterateUpstreams(options.isLastResort) {

@@ -17,13 +17,14 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 const (
-	secret       = "a secret of sufficient length"
 	testTimeout  = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
@@ -76,10 +77,10 @@ func newFixture(t testing.TB, northInstances, ridgeInstances []string, options .
 	t.Cleanup(f.client.CloseIdleConnections)
 	for index, proxy := range proxies {
 		proxy.table = routing.NewTable(inv, inv.Proxies[index].Site)
-		proxy.Proxy = httpproxy.New(inv, inv.Proxies[index], proxy.table, secret)
+		proxy.Proxy = httpproxy.New(inv, inv.Proxies[index], proxy.table, identitytest.NewNode(identity.RoleProxy, inv.Proxies[index].Name, inv.Proxies[index].Site))
 		t.Cleanup(proxy.Close)
 		running.Go(func() { proxy.MonitorPeers(t.Context()) })
-		for listener, handler := range map[net.Listener]http.HandlerFunc{proxy.ingress: proxy.ServeIngress, proxy.egress: proxy.ServeEgress, proxy.peer: proxy.ServePeer} {
+		for listener, handler := range map[net.Listener]http.HandlerFunc{proxy.ingress: proxy.ServeIngress, proxy.egress: proxy.ServeEgress, proxy.AcceptPeers(proxy.peer): proxy.ServePeer} {
 			running.Go(func() { assert.NoError(t, httpproxy.Serve(t.Context(), listener, handler)) })
 		}
 	}

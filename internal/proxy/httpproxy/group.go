@@ -20,7 +20,7 @@ type upstreamGroup [][]*upstream
 func newInstanceGroup(service inventory.Service, site domain.Site) upstreamGroup {
 	var instances []*upstream
 	for _, address := range service.Instances[site] {
-		instance := newUpstream(address, false)
+		instance := newUpstream(address, nil)
 		if service.HealthPath != "" {
 			instance.probeRequest = func(ctx context.Context) (*http.Request, error) {
 				return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+service.HealthPath, nil)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
@@ -94,13 +95,13 @@ func (p *Proxy) watchResource(ctx context.Context, resource string) {
 
 // watchGate holds pinned calls as the gate of route asks, until ctx ends or the connection fails.
 func (p *Proxy) watchGate(ctx context.Context, resource string, route domain.Route) error {
-	gate, err := link.Dial(ctx, p.table.GetGateAddresses(route.Agent))
+	gate, err := link.DialNode(ctx, p.credential, identity.RoleAgent, p.table.GetGateAddresses(route.Agent))
 	if err != nil {
 		return err
 	}
 	defer gate.Close()
 	defer context.AfterFunc(ctx, func() { _ = gate.Close() })()
-	if err := gatewire.WriteHello(gate, p.secret, gatewire.Hello{Purpose: gatewire.PurposeWatch, Resource: resource, Route: route}, nil); err != nil {
+	if err := gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeWatch, Resource: resource, Route: route}, nil); err != nil {
 		return err
 	}
 	var holdID uint64

@@ -12,6 +12,8 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 )
 
@@ -23,7 +25,9 @@ func startHandoffFixture(t *testing.T, handler http.HandlerFunc) (f *fixture, no
 	ctx, stopGate := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { gate.Serve(ctx, listener, secret, map[string]*gate.Gate{"orders-db": northGate}) })
+	running.Go(func() {
+		gate.Serve(ctx, listener, identitytest.NewNode(identity.RoleAgent, "agent", "north"), map[string]*gate.Gate{"orders-db": northGate})
+	})
 
 	f = newFixtureWithHandler(t, handler, func(inv *inventory.Inventory) {
 		inv.Agents = []inventory.Agent{{Node: inventory.Node{Name: "agent", Site: "north"}, Gate: inventory.Endpoint{Address: listener.Addr().String()}}}

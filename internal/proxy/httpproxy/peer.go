@@ -2,18 +2,19 @@ package httpproxy
 
 import (
 	"context"
-	"crypto/subtle"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
 )
 
 // The headers between proxies. No service or client receives them.
 const (
-	tokenHeader = "Siteshift-Token"
 	// serviceHeader names the called service. A request without it is a health probe.
 	serviceHeader = "Siteshift-Service"
 	// fallbackHeader says that the sender has another site to try.
@@ -27,7 +28,7 @@ const (
 const preferredPeerCount = 4
 
 // newPeerGroup returns one tier for each path to the preferred peers, then one of all other peers.
-func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, token string) upstreamGroup {
+func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity) upstreamGroup {
 	var peers []inventory.Proxy
 	var ownIndex int
 	for index, proxy := range inv.Proxies {
@@ -42,9 +43,9 @@ func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, token string) 
 	for rank := range peers {
 		peer := peers[(ownIndex*preferredPeerCount+rank)%len(peers)]
 		for pathIndex, address := range peer.Peer.GetAddresses(node.Site, peer.Site) {
-			path := newUpstream(address, true)
+			path := newUpstream(address, credential)
 			path.probeRequest = func(ctx context.Context) (*http.Request, error) {
-				request := &http.Request{URL: &url.URL{Scheme: "http", Host: address, Path: "/"}, Header: http.Header{tokenHeader: {token}}}
+				request := &http.Request{URL: &url.URL{Scheme: "http", Host: address, Path: "/"}, Header: http.Header{}}
 				return request.WithContext(ctx), nil
 			}
 			if rank >= preferredPeerCount {
@@ -78,14 +79,14 @@ func (p *Proxy) MonitorPeers(ctx context.Context) {
 	}
 }
 
+// AcceptPeers returns the listener for ServePeer, which admits only proxies.
+func (p *Proxy) AcceptPeers(listener net.Listener) net.Listener {
+	return link.AcceptPeers(listener, p.credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
+}
+
 // ServePeer delivers a call that a proxy of the other site has steered here. It never sends the call
 // back: if no instance takes it, the sender decides on spill-over and counts it.
 func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
-	if subtle.ConstantTimeCompare([]byte(request.Header.Get(tokenHeader)), []byte(p.token)) != 1 {
-		writer.Header().Set(notSentHeader, "true")
-		writeError(writer, http.StatusUnauthorized, "header %s does not match the cluster secret", tokenHeader)
-		return
-	}
 	serviceName := request.Header.Get(serviceHeader)
 	if serviceName == "" {
 		writer.WriteHeader(http.StatusNoContent)
@@ -94,8 +95,7 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 	p.serveCall(writer, request, serviceName, &call{origin: originPeer, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
 }
 
-func setPeerHeaders(header http.Header, token, serviceName string, hasFallback bool) {
-	header.Set(tokenHeader, token)
+func setPeerHeaders(header http.Header, serviceName string, hasFallback bool) {
 	header.Set(serviceHeader, serviceName)
 	if hasFallback {
 		header.Set(fallbackHeader, "true")
@@ -103,7 +103,6 @@ func setPeerHeaders(header http.Header, token, serviceName string, hasFallback b
 }
 
 func deletePeerHeaders(header http.Header) {
-	delete(header, tokenHeader)
 	delete(header, serviceHeader)
 	delete(header, fallbackHeader)
 }

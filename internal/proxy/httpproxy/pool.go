@@ -40,7 +40,7 @@ type connectionPool struct {
 }
 
 type pooledConnection struct {
-	*net.TCPConn
+	net.Conn
 	pool       *connectionPool
 	client     *http.ClientConn
 	hasWritten atomic.Bool
@@ -81,7 +81,7 @@ func (p *connectionPool) openConnection(ctx context.Context) (*pooledConnection,
 	if err != nil {
 		return nil, err
 	}
-	connection := &pooledConnection{TCPConn: socket.(*net.TCPConn), pool: p}
+	connection := &pooledConnection{Conn: socket, pool: p}
 	transport := &http.Transport{
 		DialContext:            func(context.Context, string, string) (net.Conn, error) { return connection, nil },
 		DisableCompression:     true,
@@ -153,9 +153,14 @@ func (p *connectionPool) closeIdleConnections(idleTime time.Duration) {
 	p.scheduleSweepLocked()
 }
 
+// CloseWrite passes on the half-close of an upgraded connection.
+func (c *pooledConnection) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
 // Read observes the upstream's idle timeout: the HTTP client keeps reading an idle connection.
 func (c *pooledConnection) Read(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		c.pool.mutex.Lock()
 		defer c.pool.mutex.Unlock()
@@ -169,7 +174,7 @@ func (c *pooledConnection) Read(buffer []byte) (int, error) {
 func (c *pooledConnection) Write(buffer []byte) (int, error) {
 	// The flag is set first, so that it is visible whenever the upstream can have seen a byte.
 	hadWritten := c.hasWritten.Swap(true)
-	count, err := c.TCPConn.Write(buffer)
+	count, err := c.Conn.Write(buffer)
 	if count == 0 {
 		c.hasWritten.Store(hadWritten)
 	}

@@ -13,19 +13,18 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 // Proxy is the HTTP part of one proxy node. It is safe for concurrent use.
 type Proxy struct {
-	inv     *inventory.Inventory
-	node    inventory.Proxy
-	table   *routing.Table
-	secret  link.Secret
-	token   string
-	ingress ingressRouter
+	inv        *inventory.Inventory
+	node       inventory.Proxy
+	table      *routing.Table
+	credential *identity.Identity
+	ingress    ingressRouter
 	// services is keyed by the lowercase name, since host names ignore case.
 	services     map[string]*service
 	peers        upstreamGroup
@@ -57,9 +56,9 @@ type routingState struct {
 }
 
 // New returns the HTTP proxy of node. Until the first Update it knows no plan.
-func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, secret link.Secret) *Proxy {
+func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, credential *identity.Identity) *Proxy {
 	proxy := &Proxy{
-		inv: inv, node: node, table: table, secret: secret, token: secret.DeriveToken(),
+		inv: inv, node: node, table: table, credential: credential,
 		ingress:  newIngressRouter(inv.Ingress),
 		services: map[string]*service{},
 		pinned:   map[string]*pinnedCalls{},
@@ -75,7 +74,7 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, s
 			hasRemoteInstance: len(definition.Instances[inv.GetOtherSite(node.Site)]) > 0,
 		}
 	}
-	proxy.peers = newPeerGroup(inv, node, proxy.token)
+	proxy.peers = newPeerGroup(inv, node, credential)
 	proxy.reverseProxy = newReverseProxy(proxy)
 	proxy.Update(api.Snapshot{})
 	return proxy

@@ -125,10 +125,11 @@ func TestPinnedOperationFlipsWithHandoff(t *testing.T) {
 	require.EqualValues(t, 1, f.waitForTraffic(3).PinnedCount)
 }
 
-func TestPeerListenerRequiresTokenAndServicesNeverSeeIt(t *testing.T) {
-	f := newFixtureWithHandler(t, echoHeader("Siteshift-Token"))
+func TestPeerListenerRefusesCleartextAndServicesNeverSeeItsHeaders(t *testing.T) {
+	f := newFixtureWithHandler(t, echoHeader("Siteshift-Service"))
 	f.setWeight(100)
-	require.Equal(t, http.StatusUnauthorized, f.sendRequest(newRequest(t, f.ridge.peer, "GET /", nil, "Siteshift-Service", "orders", "Siteshift-Token", "wrong")).status)
+	_, err := f.client.Do(newRequest(t, f.ridge.peer, "GET /", nil, "Siteshift-Service", "orders")) //nolint:bodyclose // There is no response.
+	require.Error(t, err)
 	received := f.callIngress("GET /", "")
 	require.Equal(t, "ridge", received.instance)
 	require.Empty(t, received.body)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 )
 
@@ -50,10 +51,11 @@ func getUptime() int64 { return int64(time.Since(processStart)) }
 
 // upstream is a service instance, or one path to a proxy of the other site.
 type upstream struct {
-	address string
-	isPeer  bool
-	http1   *connectionPool
-	http2   *http.Transport
+	address    string
+	isPeer     bool
+	credential *identity.Identity
+	http1      *connectionPool
+	http2      *http.Transport
 	// probeRequest is the health check. Without one, only an ejected upstream is probed, by a dial.
 	probeRequest func(ctx context.Context) (*http.Request, error)
 
@@ -64,8 +66,9 @@ type upstream struct {
 	outlierExpiry atomic.Int64
 }
 
-func newUpstream(address string, isPeer bool) *upstream {
-	u := &upstream{address: address, isPeer: isPeer}
+// newUpstream returns a path to a peer, or a service instance if credential is nil.
+func newUpstream(address string, credential *identity.Identity) *upstream {
+	u := &upstream{address: address, isPeer: credential != nil, credential: credential}
 	u.lastProbeTime.Store(-int64(probeInterval))
 	u.http1 = &connectionPool{dial: u.dialConnection}
 	u.http2 = &http.Transport{
@@ -76,7 +79,7 @@ func newUpstream(address string, isPeer bool) *upstream {
 		MaxResponseHeaderBytes: maxResponseHeaderSize,
 	}
 	u.http2.Protocols.SetUnencryptedHTTP2(true)
-	if isPeer {
+	if u.isPeer {
 		// gRPC servers close connections that ping this often, so only peers are pinged.
 		u.http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
 		u.http2.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return u.dialPeerConnection(ctx) }
@@ -85,8 +88,14 @@ func newUpstream(address string, isPeer bool) *upstream {
 }
 
 // dialConnection ejects the upstream if it does not accept the connection.
-func (u *upstream) dialConnection(ctx context.Context) (net.Conn, error) {
-	connection, err := link.Dial(ctx, []string{u.address})
+func (u *upstream) dialConnection(ctx context.Context) (connection net.Conn, err error) {
+	if u.isPeer {
+		handshakeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		connection, err = link.DialNode(handshakeContext, u.credential, identity.RoleProxy, []string{u.address})
+	} else {
+		connection, err = link.Dial(ctx, []string{u.address})
+	}
 	if err == nil || ctx.Err() != nil {
 		return connection, err
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/proxy/routing"
@@ -28,9 +29,9 @@ const (
 
 // Config describes the resource that a Relay serves.
 type Config struct {
-	Resource string
-	Table    *routing.Table
-	Secret   link.Secret
+	Resource   string
+	Table      *routing.Table
+	Credential *identity.Identity
 	// Handover, if set, receives the sessions of a predecessor. A successor takes its address over.
 	Handover *net.UnixListener
 }
@@ -142,12 +143,12 @@ func (r *Relay) observeRoute(gate io.Reader) {
 func (r *Relay) callGate(hello gatewire.Hello, timeout time.Duration, readAnswer func(gate io.Reader)) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	gate, err := link.Dial(ctx, r.Table.GetGateAddresses(hello.Route.Agent))
+	gate, err := link.DialNode(ctx, r.Credential, identity.RoleAgent, r.Table.GetGateAddresses(hello.Route.Agent))
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
-	if hello.Resource = r.Resource; gatewire.WriteHello(gate, r.Secret, hello, nil) == nil {
+	if hello.Resource = r.Resource; gatewire.WriteHello(gate, hello, nil) == nil {
 		readAnswer(gate)
 	}
 }

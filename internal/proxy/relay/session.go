@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
@@ -147,7 +148,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
 
 	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
-	gate, err := link.Dial(dialCtx, s.Table.GetGateAddresses(route.Agent))
+	gate, err := link.DialNode(dialCtx, s.Credential, identity.RoleAgent, s.Table.GetGateAddresses(route.Agent))
 	cancelDial()
 	if err != nil {
 		return err
@@ -223,7 +224,7 @@ func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan
 // uploadRequests returns an error only if the client's connection has failed. After a failed write,
 // a redirect may still be waiting to be read.
 func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
-	for writeErr := gatewire.WriteHello(gate, s.Secret, hello, s.unsent.Bytes()); writeErr == nil; {
+	for writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes()); writeErr == nil; {
 		requests, err := s.readClient()
 		switch {
 		case errors.Is(err, io.EOF):

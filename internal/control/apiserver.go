@@ -1,0 +1,34 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"siteshift.example/siteshift/api"
+)
+
+// memberRouter passes calls to the node's current store member. The API address is served before
+// there is one, since the other control nodes enrol there before they can form a quorum.
+type memberRouter struct{ current atomic.Pointer[memberHandler] }
+
+type memberHandler struct {
+	http.Handler
+	// ctx ends when the member stops, and cancels its calls.
+	ctx context.Context
+}
+
+func (r *memberRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	member := r.current.Load()
+	if member == nil || member.ctx.Err() != nil {
+		api.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("the control node has not joined its site store")))
+		return
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(member.ctx, cancel)()
+	member.ServeHTTP(writer, request.WithContext(ctx))
+}

@@ -1,0 +1,89 @@
+// Package identity holds a node's or a person's credential: a private key that never leaves its
+// directory, a certificate that states a role and a name, and a copy of the cluster's trust store. It
+// verifies peers from that copy alone, and checks no node's certificate against the wall clock, so
+// neither an outage of the control nodes nor a clock step can stop a connection. It opens no socket.
+package identity
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Role determines what a credential may do.
+type Role string
+
+// The roles.
+const (
+	RoleControl Role = "control"
+	RoleAgent   Role = "agent"
+	RoleProxy   Role = "proxy"
+	// RoleViewer reads, RoleOperator also gives commands, and RoleAdmin also manages credentials.
+	RoleViewer   Role = "viewer"
+	RoleOperator Role = "operator"
+	RoleAdmin    Role = "admin"
+	// RoleExporter sends traces.
+	RoleExporter Role = "exporter"
+	// RoleToken is the role of every enrolment token, whatever role it enrols.
+	RoleToken Role = "token"
+)
+
+// Roles lists the roles that a credential can have.
+var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter}
+
+// IsNode reports whether the role is that of a siteshift server.
+func (r Role) IsNode() bool { return r == RoleControl || r == RoleAgent || r == RoleProxy }
+
+// Includes reports whether the role may do everything that other may.
+func (r Role) Includes(other Role) bool {
+	return r == other || r == RoleAdmin && other == RoleOperator || (r == RoleAdmin || r == RoleOperator) && other == RoleViewer
+}
+
+// Subject is the holder of a credential. Only a node has a Site.
+type Subject struct {
+	Role Role        `json:"role"`
+	Name string      `json:"name"`
+	Site domain.Site `json:"site,omitempty"`
+}
+
+func (s Subject) String() string { return fmt.Sprintf("%s %q", s.Role, s.Name) }
+
+// HasRole reports whether the subject's role includes one of roles.
+func (s Subject) HasRole(roles ...Role) bool { return slices.ContainsFunc(roles, s.Role.Includes) }
+
+// Peer is the content of a certificate.
+type Peer struct {
+	Subject
+	// CredentialID is the same in a token and in every certificate that descends from it.
+	CredentialID string
+	// Generation is 0 in a token, and increases with each renewal.
+	Generation      uint64
+	AuthorityNumber int
+}
+
+func (p Peer) encodeName() pkix.Name {
+	name := pkix.Name{CommonName: p.Name, OrganizationalUnit: []string{string(p.Role)}, SerialNumber: fmt.Sprintf("%s.%d", p.CredentialID, p.Generation)}
+	if p.Site != "" {
+		name.Locality = []string{string(p.Site)}
+	}
+	return name
+}
+
+func decodePeer(certificate *x509.Certificate) (Peer, error) {
+	name := certificate.Subject
+	credentialID, generationText, _ := strings.Cut(name.SerialNumber, ".")
+	generation, generationError := strconv.ParseUint(generationText, 10, 64)
+	authorityNumber, authorityError := strconv.Atoi(certificate.Issuer.SerialNumber)
+	if generationError != nil || authorityError != nil || len(name.OrganizationalUnit) != 1 {
+		return Peer{}, fmt.Errorf("the certificate of %.100q is not a siteshift credential", name.CommonName)
+	}
+	return Peer{
+		Subject:      Subject{Role: Role(name.OrganizationalUnit[0]), Name: name.CommonName, Site: domain.Site(strings.Join(name.Locality, ""))},
+		CredentialID: credentialID, Generation: generation, AuthorityNumber: authorityNumber,
+	}, nil
+}

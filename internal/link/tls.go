@@ -1,0 +1,83 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/identity"
+)
+
+// clientHandshakeTimeout ends a dial to a paused node, or through a relay whose path is cut.
+const clientHandshakeTimeout = 2 * time.Second
+
+// Connection is a mutual TLS connection. It is closed when the peer's credential is revoked, but not
+// when its certificate is renewed. It hides the TLS state, so net/http treats it as cleartext.
+type Connection struct {
+	net.Conn
+	Peer    identity.Peer
+	socket  net.Conn
+	release func()
+}
+
+// completeHandshake closes the socket if it fails.
+func (c *Connection) completeHandshake(ctx context.Context, self *identity.Identity, secured *tls.Conn) error {
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = c.socket.Close()
+		return err
+	}
+	c.Conn, c.release = secured, self.WatchRevocation(c.Peer, func() { _ = c.socket.Close() })
+	return nil
+}
+
+// Close sends no TLS alert, which could block behind unsent data. Every protocol between nodes
+// delimits its own messages.
+func (c *Connection) Close() error {
+	c.release()
+	return c.socket.Close()
+}
+
+// CloseWrite ends the peer's input and keeps the other direction open.
+func (c *Connection) CloseWrite() error {
+	if socket, isSupported := c.socket.(interface{ CloseWrite() error }); isSupported {
+		return socket.CloseWrite()
+	}
+	return c.Close()
+}
+
+// NetConn returns the socket, for setting its options.
+func (c *Connection) NetConn() net.Conn { return c.socket }
+
+// GetPeer returns the peer of a connection from DialNode or AcceptPeers, and otherwise the zero value,
+// which has no role.
+func GetPeer(connection net.Conn) identity.Peer {
+	if secured, isSecured := connection.(*Connection); isSecured {
+		return secured.Peer
+	}
+	return identity.Peer{}
+}
+
+// DialNode opens a mutual TLS connection to the first of addresses at which a node of role answers.
+func DialNode(ctx context.Context, self *identity.Identity, role identity.Role, addresses []string) (net.Conn, error) {
+	var failures error
+	for _, address := range addresses {
+		socket, err := Dial(ctx, []string{address})
+		if err == nil {
+			connection := &Connection{socket: socket}
+			handshakeContext, cancel := context.WithTimeout(ctx, clientHandshakeTimeout)
+			err = connection.completeHandshake(handshakeContext, self, tls.Client(socket, self.BuildClientConfig(role, address, &connection.Peer)))
+			if cancel(); err == nil {
+				return connection, nil
+			}
+			err = fmt.Errorf("TLS handshake with %s: %w", address, err)
+		}
+		failures = errors.Join(failures, err)
+	}
+	if failures == nil {
+		failures = errors.New("no address is known")
+	}
+	return nil, failures
+}
