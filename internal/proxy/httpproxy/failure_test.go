@@ -243,7 +243,7 @@ func TestCallIsNotWrittenToPathThatIsKnownToBeCut(t *testing.T) {
 	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) {
 		inv.Proxies[0].Peer.RemoteAddresses = []string{path.Addr().String()}
 	})
-	go func() { _ = httpproxy.Serve(t.Context(), path, f.north.ServePeer) }()
+	go func() { _ = httpproxy.Serve(t.Context(), f.north.AcceptPeers(path), f.north.ServePeer) }()
 	request := newRequest(t, f.ridge.ingress, "POST /", nil, "X-Session-Id", findSessionKey(50))
 	f.setWeight(5)
 	require.Equal(t, "north", f.sendRequest(request).instance)
