@@ -175,7 +175,9 @@ func (u upstream) IsRemote() bool {
 
 func (u upstream) Dial(ctx context.Context, isCopy bool) (net.Conn, engine.Description, error) {
 	s := u.supervisor
-	return s.agent.dialUpstream(ctx, u.goal.Upstream, replicationHello{Resource: s.resource, Epoch: s.getTunnelPolicy().DialEpoch, IsCopy: isCopy})
+	connection, description, err := s.agent.dialUpstream(ctx, u.goal.Upstream, replicationHello{Resource: s.resource, Epoch: s.getTunnelPolicy().DialEpoch, IsCopy: isCopy})
+	s.updateReport(u.goal, func(report *serverReport) { report.Disconnected = err != nil && ctx.Err() == nil })
+	return connection, description, err
 }
 
 func (u upstream) ReportStreaming(position domain.Position) {

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/internal/domain"
 )
+
+// disconnectionTimeout is how long a follower's primary may fail to connect to a reachable owner.
+const disconnectionTimeout = 5 * time.Second
 
 // hasPrimaryFailed reports whether the owner needs an election.
 func (n *Node) hasPrimaryFailed() bool {
@@ -81,13 +85,23 @@ func (n *Node) listMissingAgents(present []Status) []string {
 	})
 }
 
+// checkUpstreamConnection times how long the follower's primary has failed to connect to an owner
+// that this node hears. While the whole link is cut, another replica would do no better.
+func (n *Node) checkUpstreamConnection() {
+	owner := n.peers[n.remoteRecord.Primary]
+	isOwnerHeard := owner.Writable && !owner.Record.Finalized && n.now-owner.receivedAt < 2*remoteHeartbeatInterval
+	if !isOwnerHeard || !n.peers[n.record.Primary].Disconnected {
+		n.upstreamCheckedAt = n.now
+	}
+}
+
 // chooseFollowerPrimary replaces the replica that takes the stream from the other site. The choice
 // does not affect safety. It rotates within a timeline, because the longest log there may be a former
 // primary's unsaved one, which the other site's history lacks.
 func (n *Node) chooseFollowerPrimary() *Transition {
 	statuses := filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Record.hasSamePrimary(n.record) })
 	primaryIndex := slices.IndexFunc(statuses, func(status Status) bool { return status.Agent == n.record.Primary })
-	if !n.isPrimarySuspected() && (primaryIndex < 0 || !statuses[primaryIndex].Leaving) {
+	if !n.isPrimarySuspected() && n.now-n.upstreamCheckedAt < disconnectionTimeout && (primaryIndex < 0 || !statuses[primaryIndex].Leaving) {
 		return nil
 	}
 	best := slices.MaxFunc(statuses, func(a, b Status) int {
@@ -126,6 +140,8 @@ func (n *Node) GetBlocker() string {
 		return blocker
 	case n.record.Role == RoleReleased:
 		return fmt.Sprintf("epoch %d is released, and site %s has not sent its verdict", n.record.Release.Epoch, n.config.RemoteSite)
+	case n.remoteRecord.Finalized:
+		return fmt.Sprintf("the resource is finalized at site %s, which no longer replicates it", n.config.RemoteSite)
 	case n.isOwnerPrimary() && !n.hasLease():
 		return fmt.Sprintf("the primary needs a lease from one of %v", n.config.LocalPeers)
 	}

@@ -24,6 +24,8 @@ func (n *Node) chooseGoal() Goal {
 		return Goal{Mode: ModeFreeze, Epoch: record.Epoch}
 	case record.Primary != n.config.Agent:
 		return Goal{Mode: ModeFollow, Upstream: record.Primary}
+	case record.Role == RoleFollower && n.remoteRecord.Finalized:
+		return Goal{Mode: ModeFollow}
 	case record.Role == RoleFollower:
 		return Goal{Mode: ModeFollow, Upstream: n.remoteRecord.GetRoute(n.config.RemoteSite).Agent}
 	case !n.isOwnerPrimary():
@@ -76,5 +78,6 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	if n.record.Primary == n.config.Agent || n.goal.Mode == ModeAttach {
 		policy = TunnelPolicy{DialEpoch: n.remoteRecord.Epoch, Accepts: true, AcceptEpoch: n.record.Epoch}
 	}
+	policy.IsFinalized = n.isFinalized()
 	return policy
 }

@@ -39,17 +39,18 @@ func (s *sentAnnouncement) markIfDue(announcement Announcement, now, interval ti
 // buildLocalAnnouncement returns the fields that depend on no survey of the peers.
 func (n *Node) buildLocalAnnouncement() Announcement {
 	return Announcement{
-		Incarnation: n.replica.Incarnation,
-		Record:      n.record,
-		Leased:      n.hasLease(),
-		Renewed:     n.hasRenewedLease(),
-		Ready:       n.hasReached(n.goal.Mode),
-		Writable:    n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
-		Suspects:    n.suspectsPrimary(),
-		Adopting:    n.adoption.Primary != "",
-		Leaving:     n.leaving,
-		Promise:     n.buildPromise(),
-		Recovery:    Recovery{Active: n.unverified != Record{}},
+		Incarnation:  n.replica.Incarnation,
+		Record:       n.record,
+		Leased:       n.hasLease(),
+		Renewed:      n.hasRenewedLease(),
+		Ready:        n.hasReached(n.goal.Mode),
+		Writable:     n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
+		Suspects:     n.suspectsPrimary(),
+		Adopting:     n.adoption.Primary != "",
+		Leaving:      n.leaving,
+		Promise:      n.buildPromise(),
+		Recovery:     Recovery{Active: n.unverified != Record{}, Finalized: n.isFinalized()},
+		Disconnected: n.replica.Disconnected,
 	}
 }
 

@@ -194,6 +194,8 @@ func (n *Node) findAbortReason() string {
 		return ""
 	case !n.isOwnerPrimary() || !n.record.hasSamePrimary(h.basis) || n.leaving:
 		return fmt.Sprintf("agent %s is no longer the primary of epoch %d", n.config.Agent, h.basis.Epoch)
+	case n.record.Finalized:
+		return finalizedReason
 	case h.order.Generation < n.record.Generation:
 		return fmt.Sprintf("the handoff was ordered in generation %d, but the generation is now %d", h.order.Generation, n.record.Generation)
 	case h.isHoldingWrites() && n.isReleaseOverdue():

@@ -44,8 +44,11 @@ type machine struct {
 	node                 *ownership.Node
 	isPaused, isIsolated bool
 	// dropsInbound keeps the statuses that the machine does not receive in droppedStatuses.
-	dropsInbound         bool
-	droppedStatuses      []ownership.Status
+	dropsInbound            bool
+	droppedStatuses         []ownership.Status
+	cannotConnectAcrossLink bool
+	// isFinalized is the marker on the agent's disk.
+	isFinalized          bool
 	hasLongTransaction   bool
 	output               ownership.Output
 	state, observedState ownership.ReplicaState
@@ -75,6 +78,7 @@ func (m *machine) startAgent() {
 		}
 	}
 	config.Adoption = m.adoption
+	config.IsFinalized = m.isFinalized
 	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
 	m.crashServer()
 }
@@ -122,6 +126,7 @@ func (m *machine) runStep() {
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
 	m.adoption = output.Adoption
+	m.isFinalized = output.Tunnel.IsFinalized
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
 		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
@@ -239,11 +244,15 @@ func (m *machine) replicateLog() {
 		return
 	}
 	upstream := m.findMachine(m.goal.Upstream)
+	if upstream != nil && upstream.site != m.site && m.cannotConnectAcrossLink {
+		upstream = nil
+	}
 	if upstream == nil || !upstream.isActive() || !m.canSend(m, upstream) || !m.canSend(upstream, m) || !upstream.admitsDownstream(m) {
 		m.isStreaming = false
 	} else {
 		m.streamFrom(upstream)
 	}
+	m.state.Disconnected = !m.isStreaming && !m.needsOperator
 	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.majorityLSN), 0
 	if len(m.log) > 0 && !m.needsOperator {
 		m.state.ReachedGoalID = m.goal.ID
@@ -252,6 +261,9 @@ func (m *machine) replicateLog() {
 
 func (m *machine) admitsDownstream(downstream *machine) bool {
 	policy := m.output.Tunnel
+	if policy.IsFinalized && downstream.site != m.site {
+		return false
+	}
 	if !downstream.isStreaming && (!policy.Accepts || policy.AcceptEpoch != downstream.output.Tunnel.DialEpoch) {
 		return false
 	}

@@ -24,6 +24,9 @@ type Config struct {
 	Site, RemoteSite domain.Site
 	// IsSourceSite breaks the tie when neither site has a record or any data.
 	IsSourceSite bool
+	// IsFinalized is set if an earlier run of the agent has seen TunnelPolicy.IsFinalized. A site that
+	// loses its store then recovers without the other site.
+	IsFinalized bool
 	// LocalPeers are the other agents of this site, and RemotePeers the agents of the other site.
 	LocalPeers, RemotePeers []string
 	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.
@@ -84,6 +87,8 @@ type Node struct {
 	leaving            bool
 	leavingAt          time.Duration
 	stepDown           stepDown
+	// upstreamCheckedAt is the last time that nothing spoke against the connection of the follower's primary.
+	upstreamCheckedAt time.Duration
 }
 
 // NewNode returns the node of a replica whose agent starts at now.
@@ -161,7 +166,7 @@ func (n *Node) mergeRecord(record Record) {
 
 func (n *Node) adoptRecord(record Record) {
 	if !record.hasSamePrimary(n.record) {
-		n.lease.expiry, n.lease.primarySeenAt = 0, n.now
+		n.lease.expiry, n.lease.primarySeenAt, n.upstreamCheckedAt = 0, n.now, n.now
 	}
 	if record.Arm != n.record.Arm {
 		n.armedAt = n.now
@@ -178,6 +183,7 @@ func (n *Node) Step(now time.Duration) Output {
 	n.advanceAdoption()
 	n.advanceHandoff()
 	n.advanceStepDown()
+	n.checkUpstreamConnection()
 	n.updateGoal()
 	output := Output{
 		Adoption:      n.adoption,

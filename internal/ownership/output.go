@@ -120,6 +120,8 @@ type TunnelPolicy struct {
 	// Accepts is set if this node is an upstream, for connections that present AcceptEpoch.
 	Accepts     bool
 	AcceptEpoch domain.Epoch
+	// IsFinalized is set once no connection of the other site is to be served.
+	IsFinalized bool
 }
 
 // ReplicaState is the supervisor's report on the server.
@@ -134,6 +136,8 @@ type ReplicaState struct {
 	// CaughtUp is set once this incarnation has reached a position that its upstream sampled after
 	// the incarnation began, or has been promoted.
 	CaughtUp bool
+	// Disconnected is set in ModeFollow while the last attempt to connect to the upstream has failed.
+	Disconnected bool
 	// Empty is set while the replica holds no usable data.
 	Empty bool
 }

@@ -57,6 +57,8 @@ type Record struct {
 	Verdict Verdict `json:"verdict,omitzero"`
 	// Detached marks a resource that siteshift has given back. Its primary never changes again.
 	Detached bool `json:"detached,omitempty"`
+	// Finalized is set at the owner once the other site is closed. It is never cleared.
+	Finalized bool `json:"finalized,omitempty"`
 	// Unverified marks a record that was restored from a backup and may be out of date. It admits
 	// no change until the agents have verified it.
 	Unverified bool `json:"unverified,omitempty"`

@@ -51,8 +51,13 @@ func (n *Node) needsSurvey() bool {
 	})
 }
 
+// isFinalized reports whether the other site is closed. That is never undone, so an old source counts too.
+func (n *Node) isFinalized() bool {
+	return n.config.IsFinalized || n.record.Finalized || n.unverified.Finalized
+}
+
 func (n *Node) buildRecovery() Recovery {
-	recovery := Recovery{Active: true, Nonce: n.recovery.nonce}
+	recovery := Recovery{Active: true, Finalized: n.isFinalized(), Nonce: n.recovery.nonce}
 	if promises := n.listPromises(0); n.needsSurvey() && len(promises) == n.getReplicaCount() {
 		recovery.Surveyed = true
 		recovery.Position = slices.MaxFunc(promises, func(a, b Status) int { return a.Promise.Position.Compare(b.Promise.Position) }).Promise.Position
@@ -87,7 +92,11 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		Role:          RoleFollower,
 	}
 	ownEpoch := max(domain.Epoch(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
-	isOwner, blocker := n.decideOwnership(survey.Position, ownEpoch)
+	record.Finalized = slices.ContainsFunc(recovering, func(status Status) bool { return status.Recovery.Finalized })
+	isOwner := record.Finalized
+	if !isOwner {
+		isOwner, blocker = n.decideOwnership(survey.Position, ownEpoch)
+	}
 	if isOwner {
 		record.Role, record.MinPosition = RoleOwner, survey.Position
 		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch(), n.adoption.Epoch+1, n.unverified.BurnedEpoch+1)

@@ -31,6 +31,8 @@ type Announcement struct {
 	// Ready is set while the sender's server has reached its goal.
 	Ready    bool `json:"ready,omitempty"`
 	Writable bool `json:"writable,omitempty"`
+	// Disconnected is set while the sender fails to connect to its upstream.
+	Disconnected bool `json:"disconnected,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.
 	Suspects bool `json:"suspects,omitempty"`
 	// Adopting is set while the sender has an Adoption.Primary.
@@ -78,6 +80,8 @@ type HandoffRequest struct {
 // Recovery describes a site whose store holds a new or restored record.
 type Recovery struct {
 	Active bool `json:"active"`
+	// Finalized is set if the sender knows that the other site is closed.
+	Finalized bool `json:"finalized,omitempty"`
 	// Nonce is sent by the agent that reconstructs the record, and returned as Echo.
 	Nonce uint64 `json:"nonce,omitempty"`
 	// Surveyed is set once every replica of the site has promised. Position is then the highest.

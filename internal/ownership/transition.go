@@ -9,15 +9,19 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+const finalizedReason = "the resource is finalized, and stays at its site"
+
 // TransitionKind selects the change that a Transition requests.
 type TransitionKind string
 
-// The transition kinds. Control nodes request RaiseGeneration; agents request the others.
+// The transition kinds. Control nodes request RaiseGeneration and Finalize; agents request the others.
 const (
 	// Read changes nothing, and returns the current record.
 	Read TransitionKind = "read"
 	// RaiseGeneration stops handoffs that were ordered under a lower generation from releasing.
 	RaiseGeneration TransitionKind = "raise_generation"
+	// Finalize keeps the resource at the owning site for good, and ends replication to the other.
+	Finalize TransitionKind = "finalize"
 	// StartElection removes the owner's primary and takes a new epoch of at least Epoch.
 	StartElection TransitionKind = "start_election"
 	// Appoint ends an election, or replaces the primary of a follower.
@@ -85,6 +89,7 @@ func (r Record) Apply(transition Transition) (Record, error) {
 
 var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	RaiseGeneration:  (*Record).raiseGeneration,
+	Finalize:         (*Record).finalizeOwnership,
 	StartElection:    (*Record).startElection,
 	Appoint:          (*Record).appointPrimary,
 	ArmEpoch:         (*Record).armEpoch,
@@ -111,6 +116,14 @@ func (r *Record) checkBasis(role Role, basis Record) error {
 
 func (r *Record) raiseGeneration(t Transition) error {
 	r.Generation = max(r.Generation, t.Generation)
+	return nil
+}
+
+func (r *Record) finalizeOwnership(Transition) error {
+	if r.Role != RoleOwner || !r.isVerified() {
+		return fmt.Errorf("role is %s, expected a verified %s", r.Role, RoleOwner)
+	}
+	r.Finalized = true
 	return nil
 }
 
@@ -158,6 +171,9 @@ func (r *Record) armEpoch(t Transition) error {
 func (r *Record) releaseOwnership(t Transition) error {
 	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
 		return err
+	}
+	if r.Finalized {
+		return errors.New(finalizedReason)
 	}
 	if t.Generation < r.Generation {
 		return fmt.Errorf("the handoff was ordered in generation %d, but the generation is now %d", t.Generation, r.Generation)
@@ -220,6 +236,7 @@ func (r *Record) verifyRecord(t Transition) error {
 		return fmt.Errorf("the record is verified at version %d", r.Version)
 	}
 	generation := max(r.Generation, t.Basis.Generation)
+	t.Basis.Finalized = t.Basis.Finalized || r.Finalized
 	*r = t.Basis
 	r.Generation, r.Unverified, r.Initialized = generation, false, true
 	return nil

@@ -1,0 +1,48 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
+	s := newSimulation(1)
+	disconnected := s.findMachine(s.stores["ridge"].record.Primary)
+	disconnected.cannotConnectAcrossLink = true
+	s.runFor(time.Second)
+	require.True(t, s.runUntil(10*time.Second, s.isHealthy))
+	require.NotEqual(t, disconnected.name, s.stores["ridge"].record.Primary)
+}
+
+func TestAFollowerKeepsItsPrimaryThroughACutOfTheWholeLink(t *testing.T) {
+	s := newSimulation(1)
+	record := s.stores["ridge"].record
+	s.isCutFrom["north"], s.isCutFrom["ridge"] = true, true
+	s.runFor(20 * time.Second)
+	clear(s.isCutFrom)
+	s.runFor(10 * time.Second)
+	require.Equal(t, record, s.stores["ridge"].record)
+}
+
+func TestAFinalizedResourceStaysAndSurvivesTheLossOfItsStoreWithoutTheOtherSite(t *testing.T) {
+	finalize := ownership.Transition{Kind: ownership.Finalize}
+	s := startHandoff(t, 1, isSealing)
+	require.False(t, s.applyTransition("ridge", "control", finalize).Finalized)
+	require.True(t, s.applyTransition("north", "control", finalize).Finalized)
+	require.Equal(t, ownership.OutcomeAborted, s.waitForResult(t).Outcome)
+	s.runFor(2 * time.Second)
+	require.Less(t, len(s.machines[3].log), len(s.savedLog)-50, "the log of a replica at ridge")
+
+	for _, m := range s.machines {
+		if m.node = nil; m.site == "north" {
+			m.startAgent()
+		}
+	}
+	s.replaceRecord("north", ownership.NewRecord(false))
+	s.requireOwner(t, "north")
+	require.True(t, s.stores["north"].record.Finalized)
+}
