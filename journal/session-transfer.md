@@ -96,6 +96,14 @@ socket buffer. The suspicion came from one unexplained EOF in the handoff test o
 further runs did not repeat. Stopping the test process for 1.1 s at a time gave the same symptom: three of four
 processes failed within 4 to 20 pauses. Counting the second in ten steps gave no failure in 88 pauses.
 
+## Transactions of a silent proxy
+
+A fault run (one-way cut, then an aborted handoff) left three transactions of unreachable proxies holding row locks
+until the heal, and every reachable client waited 6.3 s behind them. An idle-in-transaction timeout would also end the
+transactions of live clients, and a probe on the session's own connection queues behind a slow client's replies. Each
+relay therefore echoes heartbeats on a connection of its own. The first version had the proxy speak first, so each
+redial counted as a heartbeat although the proxy heard nothing.
+
 ## Blocking Redis commands
 
 Closing a connection in `BLPOP` can lose an element that was just popped. Reissuing `XREAD ... $` skips entries

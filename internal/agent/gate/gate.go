@@ -11,8 +11,10 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 // Config describes the server behind a gate.
@@ -83,6 +85,9 @@ type Gate struct {
 	// hold waits for.
 	watchers, unacknowledged map[net.Conn]struct{}
 	lastHoldID               uint64
+	// silentSweepCounts maps a relay to the number of sweeps since its last heartbeat. It is nil while
+	// no sweep is scheduled.
+	silentSweepCounts map[string]int
 }
 
 // New returns a gate that redirects to the zero route.
@@ -195,6 +200,10 @@ func (g *Gate) addSession(s *session) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}
+	if g.silentSweepCounts == nil {
+		g.silentSweepCounts = map[string]int{}
+		time.AfterFunc(gatewire.HeartbeatInterval, g.sweepSessions)
+	}
 }
 
 func (g *Gate) removeSession(s *session) {

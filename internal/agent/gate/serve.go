@@ -64,6 +64,9 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, hello gatewi
 	case gatewire.PurposeWatch:
 		g.serveWatch(ctx, proxy, hello.Route)
 		return nil
+	case gatewire.PurposeHeartbeat:
+		g.serveHeartbeats(proxy, hello.RelayID)
+		return nil
 	case gatewire.PurposeCancel:
 		g.cancelQuery(ctx, hello.CancelKey)
 		return nil

@@ -55,12 +55,13 @@ func (c *serverConnection) close() {
 	_ = c.Close()
 }
 
-// abortIfInFlight closes the session without a reply if the outcome of a request is open.
-func (s *session) abortIfInFlight() {
+// abortIfInFlight closes the session without a reply if the outcome of a request is open, and
+// reports whether it did.
+func (s *session) abortIfInFlight() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isInFlightLocked() || s.ctx.Err() != nil {
-		return
+		return false
 	}
 	s.stop(errAborted)
 	_ = s.server.SetDeadline(gatewire.ExpiredDeadline) // no admitted request is written after this returns
@@ -68,6 +69,7 @@ func (s *session) abortIfInFlight() {
 		// PostgreSQL does not notice a closed connection while it runs a query.
 		go s.gate.sendCancelRequest(context.WithoutCancel(s.ctx), postgres.EncodeCancelRequest())
 	}
+	return true
 }
 
 // cancelQuery cancels the running query of the PostgreSQL session whose client knows key.

@@ -45,6 +45,8 @@ type session struct {
 
 	consumedCount       atomic.Uint64
 	isReportingProgress atomic.Bool
+	// sweptCount is consumedCount at the last sweep. The gate's mutex guards it.
+	sweptCount uint64
 	// isClosing is set when the proxy is stopping.
 	isClosing atomic.Bool
 

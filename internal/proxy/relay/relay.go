@@ -47,6 +47,7 @@ type Relay struct {
 	// isQuerying has a flag for each agent, which is set while a route query to it is running.
 	isQuerying map[string]*atomic.Bool
 	background sync.WaitGroup
+	heartbeats heartbeats
 }
 
 // Serve calls handle for each client connection. Closing listener passes each session to the
@@ -105,7 +106,7 @@ func (r *Relay) announceShutdown() {
 	}
 }
 
-func awaitClose(gate io.Reader) { _, _ = io.Copy(io.Discard, gate) }
+func awaitClose(gate net.Conn) { _, _ = io.Copy(io.Discard, gate) }
 
 // CancelQuery asks the primary's gate to cancel the query of the PostgreSQL session with key, and
 // returns once the server has received the request. Cancellation is best effort.
@@ -129,7 +130,7 @@ func (r *Relay) discoverRoute() {
 	}
 }
 
-func (r *Relay) observeRoute(gate io.Reader) {
+func (r *Relay) observeRoute(gate net.Conn) {
 	frame, err := gatewire.ReadFrame(gate)
 	if err != nil {
 		return
@@ -140,7 +141,7 @@ func (r *Relay) observeRoute(gate io.Reader) {
 }
 
 // callGate sends hello to the gate that hello.Route names, and calls readAnswer if that succeeds.
-func (r *Relay) callGate(hello gatewire.Hello, timeout time.Duration, readAnswer func(gate io.Reader)) {
+func (r *Relay) callGate(hello gatewire.Hello, timeout time.Duration, readAnswer func(gate net.Conn)) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	gate, err := link.DialNode(ctx, r.Credential, identity.RoleAgent, r.Table.GetGateAddresses(hello.Route.Agent))

@@ -144,6 +144,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
+	defer s.beginHeartbeats(route.Agent)()
 	var hasAnswered atomic.Bool
 	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
 

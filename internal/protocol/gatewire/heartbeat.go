@@ -1,0 +1,14 @@
+package gatewire
+
+import "time"
+
+// PurposeHeartbeat shows that the relay Hello.RelayID is running and can hear the gate. While it has
+// sessions at a gate, it echoes one byte from the gate each HeartbeatInterval.
+const PurposeHeartbeat Purpose = "heartbeat"
+
+const (
+	// HeartbeatInterval separates the heartbeats of one relay.
+	HeartbeatInterval = 250 * time.Millisecond
+	// SilenceTimeout is the time without a heartbeat after which a gate ends the relay's transactions.
+	SilenceTimeout = 2 * time.Second
+)
