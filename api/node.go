@@ -63,6 +63,8 @@ type ProxyReport struct {
 	RoutingVersion uint64 `json:"routing_version"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
+	// Strata maps a batch name to the recent calls to its services under RoutingVersion.
+	Strata map[string]Strata `json:"strata,omitempty"`
 	// Edges counts the calls since the previous report, whether or not that one arrived.
 	Edges []EdgeCount `json:"edges,omitempty"`
 	// Instances maps each service that this proxy probes to its instances at the proxy's site.

@@ -29,6 +29,18 @@ const (
 	CommandRollback    CommandKind = "rollback"
 	CommandHandoff     CommandKind = "handoff"
 	CommandMoveControl CommandKind = "move_control"
+	CommandPause       CommandKind = "pause"
+	CommandResume      CommandKind = "resume"
+	CommandAbort       CommandKind = "abort"
+)
+
+// Mode says why no advance may take its next step. It is empty while they may.
+type Mode string
+
+// The modes.
+const (
+	ModePaused  Mode = "paused"
+	ModeAborted Mode = "aborted"
 )
 
 // Command is an operator's order. Each kind reads only the fields that it needs.
@@ -45,6 +57,8 @@ type Command struct {
 	Site         domain.Site `json:"site,omitempty"`
 	DryRun       bool        `json:"dry_run,omitempty"`
 	SkipAnalysis bool        `json:"skip_analysis,omitempty"`
+	// ContinuesMigration is set on each advance of `migrate` but the first. An abort ends these.
+	ContinuesMigration bool `json:"continues_migration,omitempty"`
 	// Force lets Site take the migration state without a release from an unreachable home site.
 	Force bool `json:"force,omitempty"`
 }
@@ -133,25 +147,6 @@ type HandoffReport struct {
 	ownership.HandoffResult
 }
 
-// Verdict is the conclusion of an analysis.
-type Verdict string
-
-// The verdicts.
-const (
-	VerdictPass             Verdict = "pass"
-	VerdictFail             Verdict = "fail"
-	VerdictInsufficientData Verdict = "insufficient_data"
-)
-
-// Analysis compares the cohorts of one stage.
-type Analysis struct {
-	Weight  domain.Weight `json:"weight"`
-	Verdict Verdict       `json:"verdict"`
-	// Basis says which calls the verdict is based on.
-	Basis   string       `json:"basis"`
-	Traffic BatchTraffic `json:"traffic"`
-}
-
 // Event is an entry of the audit log.
 type Event struct {
 	Sequence    uint64         `json:"sequence"`
@@ -178,6 +173,7 @@ type Status struct {
 	Site     domain.Site `json:"site"`
 	HomeSite domain.Site `json:"home_site"`
 	IsLinkUp bool        `json:"link_up"`
+	Mode     Mode        `json:"mode,omitempty"`
 	// Blocker says why no site can write the migration state.
 	Blocker  string       `json:"blocker,omitempty"`
 	AuditLog []Event      `json:"audit_log,omitempty"`

@@ -38,6 +38,7 @@ func newMigrateCommand(output *printer) *cobra.Command {
 				if result != nil {
 					migration.Batches = append(migration.Batches, result)
 				}
+				order.ContinuesMigration = true
 				if err != nil {
 					return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
 				}
@@ -46,7 +47,24 @@ func newMigrateCommand(output *printer) *cobra.Command {
 		}),
 	}
 	addSkipAnalysisFlag(command, &order)
+	command.AddCommand(
+		output.newPlainCommand(api.CommandPause, "Start no further step; a running analysis continues, and can still roll back"),
+		output.newPlainCommand(api.CommandResume, "Continue a paused migration"),
+		output.newPlainCommand(api.CommandAbort, "End the migration, and roll back the batch that is moving"),
+	)
 	return command
+}
+
+// newPlainCommand returns a command without arguments that submits an order of kind.
+func (p *printer) newPlainCommand(kind api.CommandKind, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use:   string(kind),
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: p.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
+			return p.runOperatorCommand(ctx, controls, api.Command{Kind: kind})
+		}),
+	}
 }
 
 // migrateReport holds the result of each batch that the command advanced.

@@ -46,6 +46,7 @@ func (r statusReport) writeText(writer io.Writer) {
 		}
 	}
 	addNote("control", r.Blocker)
+	addNote("migration", string(r.Mode))
 	for _, name := range r.UnavailableControls {
 		addNote(name, "is down, cut off or rejoining; its site store has less redundancy")
 	}

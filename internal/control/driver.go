@@ -73,6 +73,7 @@ func (l *leader) stepRollout(ctx context.Context) error {
 	err := l.updateState(ctx, func(current *view) (rollout.SiteState, error) {
 		observation := l.buildObservation(current)
 		observation.LeaderSince, observation.Calls, observation.Drift = l.startedAt, l.calls.copyResults(), *l.drift.Load()
+		observation.Queries, observation.Health = *l.queries.Load(), *l.health.Load()
 		// The peer's state is loaded after its report, so it is at least as new.
 		if peer := l.peer.Load(); peer != nil && len(observation.Reports) > 1 {
 			observation.Peer = &peer.state

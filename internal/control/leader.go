@@ -21,6 +21,8 @@ type leader struct {
 	peerChanged signal
 	calls       *callTable
 	drift       atomic.Pointer[rollout.DriftResult]
+	queries     atomic.Pointer[rollout.QueryResult]
+	health      atomic.Pointer[rollout.Health]
 	callEnded   signal
 	tasks       sync.WaitGroup
 }
@@ -39,10 +41,12 @@ func (n *node) runTerm(ctx context.Context) {
 	slog.Info("leading the site")
 	l := &leader{node: n, startedAt: n.clock.readTime(), calls: newCallTable()}
 	l.drift.Store(&rollout.DriftResult{})
+	l.queries.Store(&rollout.QueryResult{})
+	l.health.Store(&rollout.Health{})
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks} {
+	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.pollHealth, l.evaluateQueries} {
 		l.tasks.Go(func() { task(ctx) })
 	}
 	for n.store.IsLeader() {

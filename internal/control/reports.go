@@ -125,9 +125,16 @@ func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	summary := rollout.SiteReport{Version: state.Migration.Version, Traffic: map[string]api.BatchTraffic{}}
+	summary.Strata = map[string]api.Strata{}
+	for _, batch := range state.Migration.ListAnalyzedBatches() {
+		summary.Strata[batch] = api.Strata{}
+	}
 	for name, proxy := range t.proxies {
 		switch {
 		case proxy.report.RoutingVersion == state.RoutingVersion:
+			for batch, strata := range summary.Strata {
+				strata.AddStrata(proxy.report.Strata[batch])
+			}
 			for batch, traffic := range proxy.report.Traffic {
 				summary.Traffic[batch] = rollout.AddTraffic(summary.Traffic[batch], traffic)
 			}

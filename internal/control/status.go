@@ -1,24 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
-)
-
-const (
-	// replicaListTimeout limits the wait for all agents' answers to one status request.
-	replicaListTimeout = 700 * time.Millisecond
-	// maxConcurrentAgentCalls limits the connections that one status request opens.
-	maxConcurrentAgentCalls = 256
 )
 
 // checkQuorumProcedure fails unless the called control node has a quorum.
@@ -34,12 +26,14 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	}
 	unavailableControls := make(chan []string, 1)
 	go func() { unavailableControls <- n.listUnavailableControls(ctx) }()
-	replicas := n.listReplicas(ctx)
+	health, answers := n.pollAgents(ctx, n.inv.Resources)
 	current, err := n.views.readCurrent(ctx)
 	if err != nil {
 		return nil, err
 	}
-	status := n.machine.GetStatus(current.state, n.buildObservation(current))
+	observation := n.buildObservation(current)
+	observation.Health = health
+	status := n.machine.GetStatus(current.state, observation)
 	status.UnavailableControls = <-unavailableControls
 	if request.IncludePlan {
 		status.Plan = current.state.Migration.Plan
@@ -49,38 +43,10 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	}
 	for index, resource := range n.inv.Resources {
 		for _, replica := range resource.Replicas {
-			addReplicaStatus(&status.Resources[index], replica.Agent, replicas[replica.Agent])
+			addReplicaStatus(&status.Resources[index], replica.Agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
 		}
 	}
 	return &status, nil
-}
-
-// listReplicas maps the name of each agent that answers in time to its replicas.
-func (n *node) listReplicas(ctx context.Context) map[string][]api.ReplicaStatus {
-	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
-	defer cancel()
-	_, isLinkUp := n.reports.getPeerReport()
-	lists := make([][]api.ReplicaStatus, len(n.inv.Agents))
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentAgentCalls)
-	for index, agent := range n.inv.Agents {
-		if agent.Site != n.self.Site && !isLinkUp {
-			continue
-		}
-		calls.Go(func() error {
-			paths := client.NewAddressGroup(n.client, agent.API.GetAddresses(n.self.Site, agent.Site))
-			if list, err := client.CallFirst(ctx, paths, api.ListReplicas, &api.Empty{}); err == nil {
-				lists[index] = list.Replicas
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait() // An agent that does not answer is part of the status, not an error.
-	replicas := map[string][]api.ReplicaStatus{}
-	for index, agent := range n.inv.Agents {
-		replicas[agent.Name] = lists[index]
-	}
-	return replicas
 }
 
 // checkQuorum serves checkQuorumProcedure from the result of monitorQuorum, without a store read.

@@ -4,7 +4,6 @@ package inventory
 
 import (
 	"slices"
-	"time"
 
 	"siteshift.example/siteshift/internal/domain"
 )
@@ -31,16 +30,6 @@ type Inventory struct {
 	Security   Security    `yaml:"security,omitempty"`
 	// Path is the file that Load read.
 	Path string `yaml:"-"`
-}
-
-// Analysis configures the traffic analysis that follows each weight change.
-type Analysis struct {
-	// Soak is the shortest time for which a stage is observed. The default is 1 minute.
-	Soak time.Duration `yaml:"soak,omitempty"`
-	// MinRequestCount is the number of shifted calls that a verdict needs. The default is 20.
-	MinRequestCount uint64 `yaml:"min_request_count,omitempty"`
-	// TraceWindow is the time for which control nodes keep traces and edge counts. The default is 1 hour.
-	TraceWindow time.Duration `yaml:"trace_window,omitempty"`
 }
 
 // Endpoint is a listener that both sites may connect to.

@@ -59,6 +59,7 @@ func validateDeployment(inv *Inventory, path string) error {
 	v.checkProxies()
 	v.checkServices()
 	v.checkIngress()
+	v.checkAnalysis()
 	v.checkLink()
 	v.checkRouting()
 	if omittedCount := len(v.problems) - maxReportedProblems; omittedCount > 0 {

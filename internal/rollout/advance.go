@@ -27,13 +27,15 @@ func (c *change) stepPreflight(operation *Operation) {
 		}
 	case operation.Command.Kind == api.CommandMoveControl:
 		c.releaseState(operation)
-	case operation.Command.Kind == api.CommandHandoff:
-		c.startCutover(operation, operation.Command.Site)
-	case !operation.Command.DryRun:
+	case operation.Command.Kind == api.CommandAdvance && !operation.Command.DryRun:
 		c.warnAboutPlanOrder(operation)
 		c.startNextStage(operation)
-	case c.needsDriftCheck(operation):
+	case operation.Command.Kind == api.CommandAdvance && c.needsDriftCheck(operation):
 		c.enterPhase(operation, PhaseDriftCheck)
+	case c.needsReadinessCheck(operation):
+		c.enterPhase(operation, PhaseReadiness)
+	case operation.Command.Kind == api.CommandHandoff:
+		c.startCutover(operation, operation.Command.Site)
 	case *operation.Command.Weight == fullWeight:
 		c.startCutover(operation, c.Inventory.TargetSite)
 	default:
@@ -63,22 +65,27 @@ func (c *change) startNextStage(operation *Operation) {
 	switch next := getNextStage(batch.Weight); {
 	case batch.NeedsAnalysis:
 		c.enterPhase(operation, PhaseAnalysis)
-		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak())
+		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak(batch.Weight))
+	case batch.Weight == *command.Weight && !isCutoverDue:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d", command.Batch, batch.Weight))
+	case c.state.Mode == api.ModePaused:
+		c.enterPhase(operation, PhasePaused)
 	case c.needsDriftCheck(operation):
 		c.enterPhase(operation, PhaseDriftCheck)
-	case batch.Weight < *command.Weight && next < fullWeight:
+	case c.needsReadinessCheck(operation):
+		c.enterPhase(operation, PhaseReadiness)
+	case next < fullWeight:
 		c.raiseWeight(operation, next)
 		c.enterPhase(operation, PhaseRouting)
-	case isCutoverDue:
-		c.startCutover(operation, c.Inventory.TargetSite)
 	default:
-		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d", command.Batch, batch.Weight))
+		c.captureBaseline(operation)
+		c.startCutover(operation, c.Inventory.TargetSite)
 	}
 }
 
 func (c *change) raiseWeight(operation *Operation, weight domain.Weight) {
 	name := operation.Command.Batch
-	c.setBatch(operation, Batch{Weight: weight, NeedsAnalysis: !operation.Command.SkipAnalysis && c.hasRoutedService(name), Baseline: c.state.Batches[name].Baseline})
+	c.setBatch(operation, Batch{Weight: weight, NeedsAnalysis: !operation.Command.SkipAnalysis && len(c.listRoutedServices(c.state.Plan, name)) > 0})
 }
 
 // setBatch replaces the operation's batch, and starts the wait for acknowledgements.

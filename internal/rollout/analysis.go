@@ -3,28 +3,49 @@ package rollout
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/canary"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
-	defaultSoak            = time.Minute
-	defaultMinRequestCount = 20
-	// maxSoakFactor is the number of soak periods for which an analysis waits for enough calls.
+	defaultSoak                 = time.Minute
+	defaultMinRequestCount      = 200
+	defaultMaxErrorRateIncrease = 0.01
+	defaultMaxLatencyRatio      = 1.25
+	minLatencyMargin            = 10 * time.Millisecond
+	// maxSoakFactor is the number of soak periods for which an analysis waits for a verdict.
 	maxSoakFactor = 10
-	// errorRateTolerance is the amount by which the target's error rate may exceed the source's.
-	errorRateTolerance = 0.01
 	// maxSpilloverShare is the ratio of spilled to shifted calls above which a stage cannot pass.
 	maxSpilloverShare = 0.05
-	// A fail needs minFailureErrorCount errors, and a rate that is too high by confidenceZ standard
-	// errors. Both are high because the verdict is evaluated repeatedly during the soak.
-	minFailureErrorCount = 5
-	confidenceZ          = 3.0
+	// warmUpPeriod is the time before latency can fail a stage. The first calls open connections.
+	warmUpPeriod = 5 * time.Second
+	// maxBaselineStrata limits the size of the stored baseline.
+	maxBaselineStrata = 500
 )
 
-func (m Machine) getSoak() time.Duration { return cmp.Or(m.Inventory.Analysis.Soak, defaultSoak) }
+// getSoak returns the shortest time for which weight is observed.
+func (m Machine) getSoak(weight domain.Weight) time.Duration {
+	if watch := m.Inventory.Analysis.Watch; weight == fullWeight && watch > 0 {
+		return watch
+	}
+	return cmp.Or(m.Inventory.Analysis.Soak, defaultSoak)
+}
+
+// ListAnalyzedBatches returns the batches whose strata a SiteReport must hold.
+func (s State) ListAnalyzedBatches() (names []string) {
+	for _, operation := range s.listRunning() {
+		if operation.Command.Kind == api.CommandAdvance && !operation.Command.SkipAnalysis {
+			names = append(names, operation.Command.Batch)
+		}
+	}
+	return names
+}
 
 // sumTraffic returns the calls that entered a batch at both sites since their last routing change.
 func (c *change) sumTraffic(batchName string) api.BatchTraffic {
@@ -35,55 +56,107 @@ func (c *change) sumTraffic(batchName string) api.BatchTraffic {
 	return total
 }
 
-func (c *change) analyzeBatch(batchName string) api.Analysis {
-	batch, traffic := c.state.Batches[batchName], c.sumTraffic(batchName)
-	if !c.isLinkUp() {
-		return api.Analysis{Weight: batch.Weight, Verdict: api.VerdictInsufficientData, Basis: c.describeUnreachableSite(), Traffic: traffic}
+func (c *change) sumStrata(batchName string) api.Strata {
+	total := api.Strata{}
+	for _, report := range c.Reports {
+		total.AddStrata(report.Strata[batchName])
 	}
-	source := traffic.Source
-	if batch.Weight == fullWeight {
-		source = batch.Baseline
-	}
-	verdict, basis := judgeTraffic(traffic, source, cmp.Or(c.Inventory.Analysis.MinRequestCount, defaultMinRequestCount))
-	return api.Analysis{Weight: batch.Weight, Verdict: verdict, Basis: basis, Traffic: traffic}
+	return total
 }
 
-// judgeTraffic compares the target cohort of traffic with source. Pinned calls count toward
-// minRequestCount, because no weight can send them to the target before the cutover.
-func judgeTraffic(traffic api.BatchTraffic, source api.CohortTraffic, minRequestCount uint64) (verdict api.Verdict, basis string) {
-	target := traffic.Target
-	basis = fmt.Sprintf("target: %s; source: %s", describeCohort(target), describeCohort(source))
+// captureBaseline keeps the source site's busiest strata, because it serves no call at weight 100.
+func (c *change) captureBaseline(operation *Operation) {
+	strata := c.sumStrata(operation.Command.Batch)
+	names := slices.SortedFunc(maps.Keys(strata), func(first, second string) int {
+		return cmp.Or(cmp.Compare(strata[first].Source.CallCount, strata[second].Source.CallCount), cmp.Compare(first, second))
+	})
+	operation.Baseline = map[string]api.CallSample{}
+	for _, name := range keepLast(names, maxBaselineStrata) {
+		operation.Baseline[name] = strata[name].Source
+	}
+}
+
+// computeLimits allows a shifted call its route's latency budget, and a crossing at each end.
+func (c *change) computeLimits() canary.Limits {
+	roundTripTime := c.Health.Link.RTT
+	if basis := c.state.Plan.Basis; basis != nil {
+		roundTripTime = max(roundTripTime, basis.RoundTripTime)
+	}
+	planning, analysis := c.Inventory.Planning, c.Inventory.Analysis
+	budget := *cmp.Or(planning.DefaultBudget, new(2*roundTripTime))
+	for _, route := range planning.Routes {
+		budget = max(budget, *cmp.Or(route.Budget, &budget))
+	}
+	return canary.Limits{
+		ErrorRateIncrease: cmp.Or(analysis.MaxErrorRateIncrease, defaultMaxErrorRateIncrease),
+		LatencyRatio:      cmp.Or(analysis.MaxLatencyRatio, defaultMaxLatencyRatio),
+		LatencyMargin:     cmp.Or(analysis.LatencyMargin, max(budget+2*roundTripTime, minLatencyMargin)),
+	}
+}
+
+func (c *change) analyzeBatch(operation *Operation) api.Analysis {
+	name := operation.Command.Batch
+	weight, strata, limits := c.state.Batches[name].Weight, c.sumStrata(name), c.computeLimits()
+	if weight == fullWeight {
+		for name, stratum := range strata {
+			strata[name] = api.Stratum{Source: operation.Baseline[name], Target: stratum.Target}
+		}
+	}
+	analysis := api.Analysis{Weight: weight, Traffic: c.sumTraffic(name)}
+	elapsed, latency := c.Now.Sub(operation.PhaseStartedAt), canary.CompareLatency(strata, limits)
+	if latency.Verdict == api.VerdictFail && elapsed < warmUpPeriod {
+		latency.Verdict, latency.Detail = api.VerdictInsufficientData, latency.Detail+", during the warm-up"
+	}
+	analysis.Checks = slices.Concat([]api.Check{
+		c.checkSample(analysis, elapsed), canary.CompareErrors(strata, limits), latency,
+		buildCheck("capacity", "the target site has enough healthy instances", c.findCapacityProblems(name, c.Inventory.TargetSite, weight)),
+	}, c.checkHealth(operation), c.checkQueries(operation))
+	for _, analysis.Verdict = range []api.Verdict{api.VerdictFail, api.VerdictInsufficientData} {
+		var details []string
+		for _, check := range analysis.Checks {
+			if check.Verdict == analysis.Verdict {
+				details = append(details, check.Detail)
+			}
+		}
+		if analysis.Basis = strings.Join(details, "; "); len(details) > 0 {
+			return analysis
+		}
+	}
+	analysis.Verdict, analysis.Basis = api.VerdictPass, analysis.Checks[0].Detail
+	return analysis
+}
+
+// buildCheck returns a check that blocks while there are problems.
+func buildCheck(name, passDetail string, problems []string) api.Check {
+	if len(problems) > 0 {
+		return api.Check{Name: name, Verdict: api.VerdictInsufficientData, Detail: joinNames(problems)}
+	}
+	return api.Check{Name: name, Verdict: api.VerdictPass, Detail: passDetail}
+}
+
+// checkSample requires enough shifted calls. No weight can shift a pinned call before the cutover, so
+// those count too if the others arrive too slowly to reach the minimum before the timeout.
+func (c *change) checkSample(analysis api.Analysis, elapsed time.Duration) api.Check {
+	traffic, minCount := analysis.Traffic, cmp.Or(c.Inventory.Analysis.MinRequestCount, defaultMinRequestCount)
+	detail := fmt.Sprintf("target: %s; source: %s", describeCohort(traffic.Target), describeCohort(traffic.Source))
 	if traffic.PinnedCount > 0 {
-		basis += fmt.Sprintf("; %d calls were pinned to their store's owner and are untested at the other site", traffic.PinnedCount)
+		detail += fmt.Sprintf("; %d calls were pinned to their store's owner and are untested at the other site", traffic.PinnedCount)
 	}
-	if traffic.SpilloverCount > 0 {
-		basis += fmt.Sprintf("; %d calls spilled over for lack of a healthy instance", traffic.SpilloverCount)
+	callCount := traffic.Target.RequestCount
+	// Half of the timeout, so that a rate that falls a little cannot end the analysis without a verdict.
+	if float64(callCount)*(maxSoakFactor*c.getSoak(analysis.Weight)).Seconds()/2 < float64(minCount)*elapsed.Seconds() {
+		callCount += traffic.PinnedCount
 	}
-	maxErrorRate := computeErrorRate(source) + errorRateTolerance
+	var problems []string
 	switch {
-	case target.ErrorCount >= minFailureErrorCount && computeErrorRateLowerBound(target) > maxErrorRate:
-		return api.VerdictFail, basis
-	case target.RequestCount+traffic.PinnedCount < minRequestCount:
-		return api.VerdictInsufficientData, fmt.Sprintf("%s; a verdict needs %d shifted calls", basis, minRequestCount)
-	case float64(traffic.SpilloverCount) > maxSpilloverShare*float64(target.RequestCount+traffic.PinnedCount):
-		return api.VerdictInsufficientData, basis
-	case computeErrorRate(target) > maxErrorRate && (target.ErrorCount > 1 || target.RequestCount < minRequestCount):
-		return api.VerdictInsufficientData, basis + "; the target's error rate is higher, but not significantly"
-	default:
-		return api.VerdictPass, basis
+	case !c.isLinkUp():
+		problems = append(problems, c.describeUnreachableSite())
+	case callCount < minCount:
+		problems = append(problems, fmt.Sprintf("%s; a verdict needs %d shifted calls", detail, minCount))
+	case float64(traffic.SpilloverCount) > maxSpilloverShare*float64(traffic.Target.RequestCount+traffic.PinnedCount):
+		problems = append(problems, fmt.Sprintf("%s; %d calls spilled over for lack of a healthy instance", detail, traffic.SpilloverCount))
 	}
-}
-
-func computeErrorRate(cohort api.CohortTraffic) float64 {
-	return min(1, float64(cohort.ErrorCount)/float64(max(cohort.RequestCount, 1)))
-}
-
-// computeErrorRateLowerBound returns the lower end of the Wilson score interval.
-func computeErrorRateLowerBound(cohort api.CohortTraffic) float64 {
-	const zSquared = confidenceZ * confidenceZ
-	rate, count := computeErrorRate(cohort), float64(max(cohort.RequestCount, 1))
-	margin := confidenceZ * math.Sqrt(rate*(1-rate)/count+zSquared/(4*count*count))
-	return (rate + zSquared/(2*count) - margin) / (1 + zSquared/count)
+	return buildCheck("sample", detail, problems)
 }
 
 func describeCohort(cohort api.CohortTraffic) string {
@@ -94,21 +167,34 @@ func describeCohort(cohort api.CohortTraffic) string {
 	return fmt.Sprintf("%d errors in %d calls, mean latency %s", cohort.ErrorCount, cohort.RequestCount, meanLatency.Round(10*time.Microsecond))
 }
 
-// stepAnalysis fails at once, passes after the soak, and otherwise waits for more calls while any arrive.
+// stepAnalysis fails at once, passes after the soak, and otherwise waits for a verdict while calls arrive.
 func (c *change) stepAnalysis(operation *Operation) {
-	name := operation.Command.Batch
-	analysis, elapsed := c.analyzeBatch(name), c.Now.Sub(operation.PhaseStartedAt)
+	analysis := c.analyzeBatch(operation)
+	soak := c.getSoak(analysis.Weight)
 	switch waited := c.measureSince(operation.PhaseStartedAt); {
 	case analysis.Verdict == api.VerdictFail:
-	case analysis.Verdict == api.VerdictPass && elapsed >= c.getSoak():
-	case waited >= maxSoakFactor*c.getSoak():
-	case waited >= max(c.getSoak(), linkGracePeriod) && analysis.Traffic == api.BatchTraffic{}:
+	case c.state.Mode == api.ModePaused && analysis.Weight < *operation.Command.Weight:
+		c.reportWait(operation, fmt.Sprintf("%s; the analysis at weight %d continues", pausedReason, analysis.Weight))
+		return
+	case analysis.Verdict == api.VerdictPass && c.Now.Sub(operation.PhaseStartedAt) >= soak:
+	case waited >= max(maxSoakFactor*soak, warmUpPeriod+time.Second):
+	case waited >= max(soak, linkGracePeriod) && analysis.Traffic == api.BatchTraffic{}:
 	default:
+		c.reportWait(operation, fmt.Sprintf("the analysis at weight %d is running (%s)", analysis.Weight, analysis.Basis))
 		return
 	}
+	c.concludeAnalysis(operation, analysis)
+}
+
+func (c *change) concludeAnalysis(operation *Operation, analysis api.Analysis) {
+	name := operation.Command.Batch
 	summary := fmt.Sprintf("analysis at weight %d: %s (%s)", analysis.Weight, analysis.Verdict, analysis.Basis)
 	c.logEvent(operation, "%s", summary).Analysis = &analysis
-	switch {
+	switch stopped := c.listStoppedServices(name); {
+	case analysis.Verdict == api.VerdictFail && len(stopped) > 0:
+		operation.Result.NextAction = "start the instances, then run " + describeCommand(buildSettlingCommand(name, 0))
+		c.finishOperation(operation, api.CommandIncomplete, fmt.Sprintf("%s; not rolled back, because site %s has no healthy instance of %s", summary, c.Inventory.SourceSite, joinNames(stopped)))
+		return
 	case analysis.Verdict == api.VerdictFail:
 		operation.Result.Reason = summary
 		c.startRollback(operation, 0)
@@ -118,12 +204,12 @@ func (c *change) stepAnalysis(operation *Operation) {
 		// No later stage is left to block.
 		addWarning(operation, summary)
 	default:
-		operation.Result.NextAction = fmt.Sprintf("send traffic to the batch and repeat %s, or add --skip-analysis", describeCommand(operation.Command))
+		operation.Result.NextAction = fmt.Sprintf("remove the cause or send traffic to the batch, and repeat %s; or add --skip-analysis", describeCommand(operation.Command))
 		c.finishOperation(operation, api.CommandIncomplete, summary)
 		return
 	}
 	batch := c.state.Batches[name]
-	batch.NeedsAnalysis, batch.Baseline = false, analysis.Traffic.Source
+	batch.NeedsAnalysis = false
 	c.state.Batches[name] = batch
 	c.startNextStage(operation)
 }

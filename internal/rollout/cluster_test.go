@@ -33,7 +33,7 @@ var (
 
 func buildInventory() *inventory.Inventory {
 	inv := &inventory.Inventory{
-		SourceSite: north, TargetSite: ridge, Analysis: inventory.Analysis{Soak: time.Second},
+		SourceSite: north, TargetSite: ridge, Analysis: inventory.Analysis{Soak: time.Second, MinRequestCount: 20},
 		Services:  []inventory.Service{{Name: "checkout"}, {Name: "login"}, {Name: "gateway", RunsAtBothSites: true}},
 		Resources: []inventory.Resource{{Name: "carts"}, {Name: "orders", GraphNodes: []string{"orders/main", "orders/archive"}}, {Name: "users"}},
 	}
@@ -86,6 +86,11 @@ type modelCluster struct {
 	faultRate float64
 	// trafficPerTick is added to every batch whose weight is above 0.
 	trafficPerTick api.BatchTraffic
+	// lag is that of orders, and instanceCounts holds the healthy instances of checkout at each site.
+	lag            time.Duration
+	instanceCounts map[domain.Site]int
+	// editObservation, if set, changes what the leaders see.
+	editObservation func(*Observation)
 	// forcedOutcomes maps an origin site and a resource, as "north/orders", to the result of every order.
 	forcedOutcomes map[string]ownership.Outcome
 	// answerDriftCheck is nil if no check gets a result.
@@ -101,7 +106,7 @@ func startCluster(t *testing.T, seed uint64) *modelCluster {
 	c := &modelCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0).UTC(), inv: buildInventory(), sites: map[domain.Site]*modelSite{},
 		trafficPerTick: api.BatchTraffic{Source: api.CohortTraffic{RequestCount: 100}, Target: api.CohortTraffic{RequestCount: 10}},
-		forcedOutcomes: map[string]ownership.Outcome{}, history: newModelHistory(),
+		forcedOutcomes: map[string]ownership.Outcome{}, history: newModelHistory(), instanceCounts: map[domain.Site]int{north: 10, ridge: 10},
 	}
 	for _, name := range bothSites {
 		site := &modelSite{machine: Machine{Inventory: c.inv, Site: name}, records: SiteRecords{north: {}, ridge: {}}}
@@ -135,11 +140,43 @@ func (c *modelCluster) crashLeader(name domain.Site) {
 	require.NoError(c.t, json.Unmarshal(encoded, &site.state))
 }
 
-func (s *modelSite) buildReport() SiteReport {
+func (c *modelCluster) buildReport(s *modelSite) SiteReport {
 	if s.acknowledgedVersion != s.state.RoutingVersion {
 		return SiteReport{Version: s.state.Migration.Version, PendingProxies: []string{"proxy"}}
 	}
-	return SiteReport{Version: s.state.Migration.Version, Traffic: maps.Clone(s.traffic)}
+	report := SiteReport{Version: s.state.Migration.Version, Traffic: maps.Clone(s.traffic), Strata: map[string]api.Strata{}}
+	report.Instances = map[string]api.InstanceCount{"checkout": {Total: 10, Healthy: c.instanceCounts[s.machine.Site]}}
+	for _, batch := range s.state.Migration.ListAnalyzedBatches() {
+		report.Strata[batch] = api.Strata{api.EntryStratum: {Source: buildSample(s.traffic[batch].Source), Target: buildSample(s.traffic[batch].Target)}}
+	}
+	return report
+}
+
+// buildSample gives every call of cohort its mean latency.
+func buildSample(cohort api.CohortTraffic) api.CallSample {
+	counts := make([]uint64, 1+api.FindLatencyBucket(cohort.TotalLatency/time.Duration(max(cohort.RequestCount, 1))))
+	counts[len(counts)-1] = cohort.RequestCount - cohort.ErrorCount
+	return api.CallSample{CallCount: cohort.RequestCount, ErrorCount: cohort.ErrorCount, LatencyCounts: counts}
+}
+
+// pollAgents returns the answers of the agents that the site can reach.
+func (c *modelCluster) pollAgents(name domain.Site, now time.Time) Health {
+	health := Health{PolledAt: now, Replicas: map[string][]api.ReplicaStatus{}}
+	for _, resource := range resourceNames {
+		for _, agent := range c.inv.Agents {
+			replica := api.ReplicaStatus{Resource: resource, Agent: agent.Name, Site: agent.Site, Healthy: true, KeyCount: 1000}
+			if record := c.getRecord(agent.Site, resource); record.Role == ownership.RoleOwner && record.Primary == agent.Name {
+				replica.Writable, replica.Replication = true, &api.ReplicationStatus{IsStreaming: !c.isCut}
+				if resource == "orders" {
+					replica.Replication.Lag, replica.Replication.LagBytes = c.lag, uint64(c.lag/time.Microsecond)
+				}
+			}
+			if agent.Site == name || !c.isCut {
+				health.Replicas[resource] = append(health.Replicas[resource], replica)
+			}
+		}
+	}
+	return health
 }
 
 func (c *modelCluster) observeSite(name domain.Site) Observation {
@@ -147,13 +184,17 @@ func (c *modelCluster) observeSite(name domain.Site) Observation {
 	observation := Observation{
 		Now: c.now.Add(site.clockOffset), ClockID: site.clockOffset.String(), WallTime: c.now.Add(site.wallOffset),
 		LeaderSince: site.leaderSince.Add(site.clockOffset), RestoreID: site.restoreID, Records: site.records, Calls: site.calls,
-		Reports: map[domain.Site]SiteReport{name: site.buildReport()},
+		Reports: map[domain.Site]SiteReport{name: c.buildReport(site)},
 	}
 	if c.now.Sub(site.peerHeardAt) < modelLinkTimeout {
 		observation.Peer, observation.Reports[c.inv.GetOtherSite(name)] = site.peer, site.peerReport
 	}
 	if check, found := site.machine.GetDriftCheck(site.state); found && c.answerDriftCheck != nil {
 		observation.Drift = c.answerDriftCheck(check)
+	}
+	observation.Health = c.pollAgents(name, observation.Now)
+	if c.editObservation != nil {
+		c.editObservation(&observation)
 	}
 	return observation
 }
@@ -178,7 +219,7 @@ func (c *modelCluster) mirrorPeer(name domain.Site) {
 		migration = MergeState(site.peer.Migration, DiffState(site.peer.Migration, migration))
 		require.Len(c.t, migration.AuditLog, len(other.state.Migration.AuditLog))
 	}
-	site.peer, site.peerReport, site.peerHeardAt = &PeerState{Migration: migration, LocalRollbacks: other.state.LocalRollbacks}, other.buildReport(), c.now
+	site.peer, site.peerReport, site.peerHeardAt = &PeerState{Migration: migration, LocalRollbacks: other.state.LocalRollbacks}, c.buildReport(other), c.now
 	if !c.drawFault() {
 		site.records[other.machine.Site] = maps.Clone(other.records[other.machine.Site])
 	}

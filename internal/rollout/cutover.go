@@ -32,8 +32,9 @@ func (c *change) startCutover(operation *Operation, destination domain.Site) {
 func (c *change) stepCutover(operation *Operation) {
 	command := operation.Command
 	arrivedCount, isComplete := c.observeTransfers(operation)
-	for index := range operation.Transfers {
-		if failure := c.findForwardFailure(operation, &operation.Transfers[index]); failure != "" {
+	transfers := c.selectDueTransfers(operation)
+	for _, transfer := range transfers {
+		if failure := c.findForwardFailure(operation, transfer); failure != "" {
 			if command.DryRun {
 				c.finishOperation(operation, api.CommandDeclined, failure)
 			} else {
@@ -42,8 +43,9 @@ func (c *change) stepCutover(operation *Operation) {
 			return
 		}
 	}
-	for index := range operation.Transfers {
-		if transfer := &operation.Transfers[index]; c.hasForwardAttemptLeft(operation, transfer) {
+	c.reportHandoffWaits(operation)
+	for _, transfer := range transfers {
+		if c.hasForwardAttemptLeft(operation, transfer) {
 			c.orderHandoff(operation, transfer)
 		}
 	}
@@ -99,6 +101,7 @@ func (c *change) startUndo(operation *Operation, reason string) {
 
 // startRollback lowers the weight at once, and brings every resource of the batch to the source site.
 func (c *change) startRollback(operation *Operation, weight domain.Weight) {
+	c.warnAboutSourceCapacity(operation, weight)
 	previous := operation.Transfers
 	operation.Transfers, operation.TerminatesStragglers = nil, true
 	for _, resource := range operation.Resources {

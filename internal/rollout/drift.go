@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 )
@@ -13,15 +12,9 @@ import (
 // driftTimeout is the wait for a DriftResult, after which an advance continues with a warning.
 const driftTimeout = 5 * time.Second
 
-// DriftCheckID identifies the check before one step of an advance.
-type DriftCheckID struct {
-	CommandID string
-	Weight    domain.Weight
-}
-
 // DriftCheck asks the caller whether recent traffic allows Batch to go from Weights through Stages.
 type DriftCheck struct {
-	ID      DriftCheckID
+	ID      StepID
 	Plan    domain.Plan
 	Weights map[string]domain.Weight
 	Batch   string
@@ -31,24 +24,23 @@ type DriftCheck struct {
 
 // DriftResult answers a DriftCheck. Reason is empty unless a new dependency breaks a budget.
 type DriftResult struct {
-	ID       DriftCheckID
+	ID       StepID
 	Reason   string
 	Warnings []string
 }
 
 // GetDriftCheck returns the check that an advance is waiting for, if this site is the home site.
 func (m Machine) GetDriftCheck(site SiteState) (check DriftCheck, found bool) {
-	state := site.Migration
-	for _, operation := range state.listRunning() {
-		if command := operation.Command; operation.Phase == PhaseDriftCheck && m.GetHomeSite(state) == m.Site {
-			weight := state.Batches[command.Batch].Weight
-			return DriftCheck{
-				ID: DriftCheckID{command.ID, weight}, Plan: *state.Plan, Weights: site.GetWeights(), Batch: command.Batch,
-				Stages: stages[slices.Index(stages, weight)+1 : slices.Index(stages, *command.Weight)+1],
-			}, true
-		}
+	operation := m.findOperationInPhase(site.Migration, PhaseDriftCheck)
+	if operation == nil {
+		return check, false
 	}
-	return check, false
+	command := operation.Command
+	weight := site.Migration.Batches[command.Batch].Weight
+	return DriftCheck{
+		ID: StepID{command.ID, weight}, Plan: *site.Migration.Plan, Weights: site.GetWeights(), Batch: command.Batch,
+		Stages: stages[slices.Index(stages, weight)+1 : slices.Index(stages, *command.Weight)+1],
+	}, true
 }
 
 // needsDriftCheck reports whether an advance has yet to check its next step. A cluster that receives
@@ -62,7 +54,7 @@ func (c *change) needsDriftCheck(operation *Operation) bool {
 func (c *change) stepDriftCheck(operation *Operation) {
 	weight := c.state.Batches[operation.Command.Batch].Weight
 	result := c.Drift
-	if result.ID != (DriftCheckID{operation.Command.ID, weight}) {
+	if result.ID != (StepID{operation.Command.ID, weight}) {
 		if c.measureSince(operation.PhaseStartedAt) < driftTimeout {
 			return
 		}
@@ -72,17 +64,9 @@ func (c *change) stepDriftCheck(operation *Operation) {
 		addWarning(operation, warning)
 	}
 	operation.CheckedWeight = getNextStage(weight)
-	switch {
-	case result.Reason != "":
-		outcome := api.CommandDeclined
-		if operation.HasEffect {
-			outcome = api.CommandIncomplete
-		}
-		operation.Result.NextAction = "run `siteshift plan @cluster`, review and apply the new plan, and repeat the command"
-		c.finishOperation(operation, outcome, result.Reason)
-	case operation.Command.DryRun:
-		c.enterPhase(operation, PhasePreflight)
-	default:
-		c.startNextStage(operation)
+	if result.Reason != "" {
+		c.stopAdvance(operation, result.Reason, "run `siteshift plan @cluster`, review and apply the new plan, and repeat the command")
+		return
 	}
+	c.continueAfterCheck(operation)
 }

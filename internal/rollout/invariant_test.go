@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -48,10 +49,21 @@ func (c *modelCluster) storeState(name domain.Site, next SiteState) {
 		}
 	}
 	require.True(c.t, writerCount <= 1 || c.history.allowsTwoWriters, "both sites write the migration state")
+	c.checkPause(previous.Migration, next.Migration, site.machine.GetHomeSite(previous.Migration) == name)
 	for _, operation := range next.Migration.Operations {
 		if _, isKnown := c.history.preemptedBy[operation.Command.ID]; !isKnown && operation.Phase == PhaseFinished {
 			c.history.preemptedBy[operation.Command.ID] = operation.PreemptedBy
 			c.checkResult(name, operation)
+		}
+	}
+}
+
+// checkPause requires that a pause lets no weight rise, except in a cutover that had begun.
+func (c *modelCluster) checkPause(previous, next State, isHome bool) {
+	isCuttingOver := slices.ContainsFunc(previous.Operations, func(operation Operation) bool { return operation.Phase == PhaseCutover })
+	for name, batch := range next.Batches {
+		if isHome && previous.Mode == api.ModePaused && next.Mode == api.ModePaused && !isCuttingOver {
+			require.LessOrEqual(c.t, batch.Weight, previous.Batches[name].Weight, "batch %s advanced during a pause", name)
 		}
 	}
 }

@@ -89,6 +89,10 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepPreflight(operation)
 		case PhaseDriftCheck:
 			c.stepDriftCheck(operation)
+		case PhaseReadiness:
+			c.stepReadiness(operation)
+		case PhasePaused:
+			c.stepPaused(operation)
 		case PhaseRouting:
 			c.stepRouting(operation)
 		case PhaseAnalysis:
@@ -106,12 +110,13 @@ func (c *change) stepOperation(operation *Operation) {
 
 func (c *change) enterPhase(operation *Operation, phase Phase) {
 	operation.Phase, operation.PhaseStartedAt, operation.PhaseWallTime = phase, c.Now, c.WallTime
+	operation.Wait = Wait{}
 }
 
 func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcome, reason string) {
 	c.enterPhase(operation, PhaseFinished)
 	operation.Result.Outcome, operation.Result.Reason = outcome, reason
-	operation.Resources, operation.Transfers = nil, nil
+	operation.Resources, operation.Transfers, operation.Baseline = nil, nil, nil
 	if batch, found := c.state.Batches[operation.Command.Batch]; found {
 		operation.Result.Weight = &batch.Weight
 		if outcome == api.CommandIncomplete {

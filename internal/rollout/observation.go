@@ -35,6 +35,9 @@ type Observation struct {
 	Calls map[OrderID]*CallResult
 	// Drift is the caller's latest answer to Machine.GetDriftCheck.
 	Drift DriftResult
+	// Queries is the caller's latest answer to Machine.GetQueryRequest.
+	Queries QueryResult
+	Health  Health
 }
 
 // SiteRecords maps a site and a resource name to that site's record.
@@ -54,11 +57,19 @@ type SiteReport struct {
 	PendingProxies []string `json:"pending_proxies,omitempty"`
 	// SilentProxies have stopped reporting.
 	SilentProxies []string `json:"silent_proxies,omitempty"`
+	// Strata has an entry for each batch of State.ListAnalyzedBatches.
+	Strata map[string]api.Strata `json:"strata,omitempty"`
 	// Traffic maps a batch name to its calls under the site's routing version.
 	Traffic map[string]api.BatchTraffic `json:"traffic,omitempty"`
 	// Instances maps a service name to its instances at the site. It lacks a service that no reachable
 	// proxy has probed yet.
 	Instances map[string]api.InstanceCount `json:"instances,omitempty"`
+}
+
+// StepID identifies the work of an advance at one weight.
+type StepID struct {
+	CommandID string
+	Weight    domain.Weight
 }
 
 // OrderID identifies one attempt to hand a resource over.

@@ -9,7 +9,6 @@ import (
 	"unicode"
 
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/inventory"
 )
 
 const (
@@ -148,12 +147,18 @@ func (c *change) listBatchResources(batchName string) []string {
 	return names
 }
 
-// hasRoutedService reports whether the batch's weight steers any service.
-func (c *change) hasRoutedService(batchName string) bool {
-	members := listMembers(c.state.Plan, batchName)
-	return slices.ContainsFunc(c.Inventory.Services, func(service inventory.Service) bool {
-		return !service.RunsAtBothSites && slices.Contains(members, service.Name)
-	})
+// listRoutedServices returns the services that the batch's weight steers.
+func (m Machine) listRoutedServices(plan *domain.Plan, batchName string) (names []string) {
+	isMember := map[string]bool{}
+	for _, member := range listMembers(plan, batchName) {
+		isMember[member] = true
+	}
+	for _, service := range m.Inventory.Services {
+		if isMember[service.Name] && !service.RunsAtBothSites {
+			names = append(names, service.Name)
+		}
+	}
+	return names
 }
 
 func joinNames(names []string) string {

@@ -3,6 +3,7 @@ package rollout
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -89,6 +90,30 @@ func (c *change) describeStallAction() string {
 	return restoreLinkAction
 }
 
+const (
+	// The reason of a wait is stored every waitUpdateInterval at most, and logged at every
+	// waitLogPeriod-th of these updates, up to maxLoggedWaits times in a phase.
+	waitUpdateInterval = 2 * time.Second
+	waitLogPeriod      = 5
+	maxLoggedWaits     = 6
+	// minReportedWait keeps the waits of a healthy step out of the audit log.
+	minReportedWait = time.Second
+)
+
+// reportWait publishes reason to status and to the command's progress.
+func (c *change) reportWait(operation *Operation, reason string) {
+	wait := &operation.Wait
+	switch {
+	case wait.UpdatedAt.IsZero():
+		wait.UpdatedAt = c.Now.Add(minReportedWait - waitUpdateInterval)
+	case reason != wait.Reason && c.Now.Sub(wait.UpdatedAt) >= waitUpdateInterval:
+		if wait.UpdateCount%waitLogPeriod == 0 && wait.UpdateCount < maxLoggedWaits*waitLogPeriod {
+			c.logEvent(operation, "waiting: %s", reason)
+		}
+		*wait = Wait{Reason: reason, UpdateCount: wait.UpdateCount + 1, UpdatedAt: c.Now}
+	}
+}
+
 // findBlocker says what a running operation is waiting for.
 func (c *change) findBlocker(operation *Operation) string {
 	var blockers []string
@@ -98,13 +123,12 @@ func (c *change) findBlocker(operation *Operation) string {
 		}
 	}
 	switch {
+	case operation.Wait.Reason != "":
+		return operation.Wait.Reason
 	case len(blockers) > 0:
 		return joinNames(blockers)
 	case operation.Phase == PhaseDriftCheck:
 		return "the plan is being checked against recent traffic"
-	case operation.Phase == PhaseAnalysis:
-		analysis := c.analyzeBatch(operation.Command.Batch)
-		return fmt.Sprintf("the analysis at weight %d is running (%s)", analysis.Weight, analysis.Basis)
 	case len(operation.Result.UnroutedSites) > 0:
 		return c.describeUnroutedSites(operation)
 	case operation.Phase == PhasePreflight || operation.Phase == PhaseReleased:

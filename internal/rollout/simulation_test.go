@@ -33,7 +33,7 @@ func TestRandomSchedulesReachEveryOutcome(t *testing.T) {
 			outcomeCounts[outcome] += count
 		}
 	}
-	for _, outcome := range []string{"advance done", "advance declined", "advance aborted", "advance incomplete", "rollback done", "rollback declined", "handoff done", "handoff aborted", "move_control done", "move_control declined"} {
+	for _, outcome := range []string{"advance done", "advance declined", "advance aborted", "advance incomplete", "rollback done", "rollback declined", "handoff done", "handoff aborted", "move_control done", "move_control declined", "pause done", "abort done"} {
 		require.Positive(t, outcomeCounts[outcome], outcome)
 	}
 }
@@ -64,6 +64,12 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 			c.startElection(site, resourceNames[c.random.IntN(len(resourceNames))])
 		case draw == 15, draw == 16:
 			c.sites[site].wallOffset = c.drawClockOffset()
+		case draw == 17:
+			c.lag = []time.Duration{0, 0, time.Minute, c.lag / 2}[c.random.IntN(4)]
+		case draw == 18:
+			c.instanceCounts[site] = []int{10, 10, 1, 0}[c.random.IntN(4)]
+		case draw == 19:
+			_, _ = c.trySubmit(c.getHomeSite(), api.Command{Kind: []api.CommandKind{api.CommandPause, api.CommandResume, api.CommandAbort}[c.random.IntN(3)]})
 		case draw == 14:
 			c.trafficPerTick = []api.BatchTraffic{healthyTraffic, {}, {Target: api.CohortTraffic{RequestCount: 10, ErrorCount: 5}}}[c.random.IntN(3)]
 		}
@@ -71,6 +77,11 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 	}
 
 	c.isCut, c.faultRate, c.trafficPerTick = false, 0, healthyTraffic
+	c.lag, c.instanceCounts = 0, map[domain.Site]int{north: 10, ridge: 10}
+	c.runUntil("a site accepts the resume", func() bool {
+		_, err := c.trySubmit(c.getHomeSite(), api.Command{Kind: api.CommandResume})
+		return err == nil
+	})
 	c.runUntil("both sites are idle and equal", func() bool {
 		first, second := c.sites[north].state, c.sites[ridge].state
 		return first.Migration.Version == second.Migration.Version && len(first.Migration.listRunning())+len(first.LocalRollbacks)+len(second.LocalRollbacks)+len(c.handoffs) == 0

@@ -53,6 +53,7 @@ type State struct {
 	// Batches has an entry for each batch of Plan.
 	Batches    map[string]Batch  `json:"batches,omitempty"`
 	Generation domain.Generation `json:"generation"`
+	Mode       api.Mode          `json:"mode,omitempty"`
 	// Operations holds the running operations and the most recently finished ones, oldest first.
 	Operations []Operation `json:"operations,omitempty"`
 	AuditLog   []api.Event `json:"audit_log,omitempty"`
@@ -63,8 +64,6 @@ type Batch struct {
 	Weight domain.Weight `json:"weight"`
 	// NeedsAnalysis is set while the analysis of Weight has neither passed nor been skipped.
 	NeedsAnalysis bool `json:"needs_analysis,omitempty"`
-	// Baseline is the source cohort of the last analysis. The stage at 100 has none of its own.
-	Baseline api.CohortTraffic `json:"baseline,omitzero"`
 	// Blocker and NextAction come from the last operation, if that ended incomplete.
 	Blocker    string `json:"blocker,omitempty"`
 	NextAction string `json:"next_action,omitempty"`
@@ -79,6 +78,10 @@ const (
 	PhasePreflight Phase = "preflight"
 	// PhaseDriftCheck waits for recent traffic to be compared with the plan, before a step of an advance.
 	PhaseDriftCheck Phase = "drift_check"
+	// PhaseReadiness waits for capacity before a step, and for the lag to fall before a cutover.
+	PhaseReadiness Phase = "readiness"
+	// PhasePaused waits for a resume, before a step of an advance.
+	PhasePaused Phase = "paused"
 	// PhaseRouting waits for the proxies to acknowledge a plan or a weight.
 	PhaseRouting Phase = "routing"
 	// PhaseAnalysis observes the traffic at one stage.
@@ -112,6 +115,15 @@ type Operation struct {
 	Initial Batch `json:"initial,omitzero"`
 	// CheckedWeight is the highest stage whose drift check has ended.
 	CheckedWeight domain.Weight `json:"checked_weight,omitempty"`
+	// ReadyWeight is the highest stage whose PhaseReadiness has ended.
+	ReadyWeight domain.Weight `json:"ready_weight,omitempty"`
+	// LagBytes is the lag at its last decrease in PhaseReadiness.
+	LagBytes uint64 `json:"lag_bytes,omitempty"`
+	// LaggingResources are handed over first. The others follow once these have caught up.
+	LaggingResources []string `json:"lagging_resources,omitempty"`
+	// Baseline holds the source site's strata before the cutover.
+	Baseline map[string]api.CallSample `json:"baseline,omitempty"`
+	Wait     Wait                      `json:"wait,omitzero"`
 	// HasEffect is set once the operation has changed a weight or may have held a write.
 	HasEffect bool `json:"has_effect,omitempty"`
 	// RoutedVersion is the state that holds the operation's last routing change, made at RoutedAt.
@@ -127,6 +139,14 @@ type Operation struct {
 	PreemptedBy string `json:"preempted_by,omitempty"`
 	// Result omits the handoffs and analyses, which are in the audit log.
 	Result api.CommandResult `json:"result"`
+}
+
+// Wait is what a phase is waiting for, as far as only the leader knows it.
+type Wait struct {
+	Reason string `json:"reason,omitempty"`
+	// UpdateCount is the number of times that Reason was set, and UpdatedAt the last of them.
+	UpdateCount int       `json:"update_count"`
+	UpdatedAt   time.Time `json:"updated_at"`
 }
 
 // Transfer is the move of one resource to Destination within one phase.
@@ -190,6 +210,15 @@ func (s State) findOperation(commandID string) *Operation {
 		}
 	}
 	return nil
+}
+
+// findOperationInPhase returns the first operation in phase if this site is the home site, or nil.
+func (m Machine) findOperationInPhase(state State, phase Phase) *Operation {
+	index := slices.IndexFunc(state.Operations, func(operation Operation) bool { return operation.Phase == phase })
+	if index < 0 || m.GetHomeSite(state) != m.Site {
+		return nil
+	}
+	return &state.Operations[index]
 }
 
 // listRunning returns the operations that have not finished.

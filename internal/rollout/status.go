@@ -17,7 +17,7 @@ const splitDelay = 3 * time.Second
 // GetStatus returns this site's knowledge of the migration, without the replicas' health.
 func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	c := m.beginChange(site, observation)
-	status := api.Status{Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp()}
+	status := api.Status{Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp(), Mode: c.state.Mode}
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()
 	}
@@ -86,7 +86,7 @@ func (c *change) describeRunningBatch(operation *Operation, status *api.BatchSta
 		status.State = api.BatchRollingBack
 	case operation.Phase == PhaseCutover || status.Weight == fullWeight:
 		status.State = api.BatchCuttingOver
-	case operation.Phase != PhasePreflight && operation.Phase != PhaseDriftCheck:
+	case operation.HasEffect:
 		status.State = api.BatchShifting
 	}
 }

@@ -66,6 +66,9 @@ func (m Machine) checkCommand(command *api.Command) error {
 	if command.Kind == api.CommandRollback && command.Weight == nil {
 		command.Weight = new(domain.Weight(0))
 	}
+	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Batch != "" {
+		return fmt.Errorf("%s takes no batch", command.Kind)
+	}
 	if command.DryRun && command.Kind != api.CommandAdvance && command.Kind != api.CommandHandoff {
 		return fmt.Errorf("%s has no dry run", command.Kind)
 	}
@@ -74,6 +77,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 		if command.Plan == nil {
 			return errors.New("apply needs a plan")
 		}
+	case api.CommandPause, api.CommandResume, api.CommandAbort:
 	case api.CommandAdvance, api.CommandRollback:
 		if command.Weight != nil {
 			return CheckWeight(command.Kind, *command.Weight)
@@ -103,6 +107,8 @@ func (c *change) submitToWriter(command api.Command) error {
 		c.submitHandoff(command)
 	case api.CommandMoveControl:
 		c.submitMove(command)
+	case api.CommandPause, api.CommandResume, api.CommandAbort:
+		c.submitMode(command)
 	default:
 		if c.state.Plan == nil {
 			return errors.New("no plan has been applied; run siteshift apply")
@@ -167,7 +173,7 @@ func (c *change) submitAdvance(command api.Command) {
 	}
 	operation := c.createOperation(command)
 	switch {
-	case c.declineOnConflict(operation):
+	case c.rejectAfterAbort(operation), c.declineOnConflict(operation):
 	case *command.Weight < batch.Weight:
 		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("batch %s is at weight %d, above %d; only a rollback lowers a weight", command.Batch, batch.Weight, *command.Weight))
 	case *command.Weight == batch.Weight && !batch.NeedsAnalysis && (batch.Weight < fullWeight || len(c.listResourcesAwayFrom(c.Inventory.TargetSite, operation.Resources)) == 0):
@@ -289,6 +295,8 @@ func describeCommand(command api.Command) string {
 		line = fmt.Sprintf("resource handoff %s --to %s", command.Resource, command.Site)
 	case api.CommandMoveControl:
 		line = fmt.Sprintf("control move --to %s", command.Site)
+	case api.CommandPause, api.CommandResume, api.CommandAbort:
+		line = "migrate " + string(command.Kind)
 	case api.CommandApply:
 	}
 	if command.DryRun {

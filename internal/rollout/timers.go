@@ -19,6 +19,7 @@ func (c *change) adoptTimers(operation *Operation) {
 			*timer = value
 		}
 	}
+	resetTimer(&operation.Wait.UpdatedAt, c.Now.Add(-waitUpdateInterval))
 	for index := range operation.Transfers {
 		transfer := &operation.Transfers[index]
 		resetTimer(&transfer.ArrivedAt, c.Now)

@@ -83,7 +83,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 			// The deferred call also counts a response that ReverseProxy aborts with a panic.
 			defer func() {
 				isTruncated := !isComplete && request.Context().Err() == nil
-				counters.recordCall(c, c.servingSite == p.inv.TargetSite, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
+				counters.recordCall(c, request.Method, c.servingSite == p.inv.TargetSite, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
 			}()
 		}
 	}

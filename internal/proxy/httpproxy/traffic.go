@@ -21,9 +21,11 @@ var grpcServerErrors = []codes.Code{codes.Unknown, codes.DeadlineExceeded, codes
 type batchCounters struct {
 	mutex   sync.Mutex
 	traffic api.BatchTraffic
+	strata  strataCounters
 }
 
-func (b *batchCounters) recordCall(c *call, isAtTarget, isError bool, latency time.Duration) {
+func (b *batchCounters) recordCall(c *call, method string, isAtTarget, isError bool, latency time.Duration) {
+	b.strata.recordCall(c, method, isAtTarget, isError, latency)
 	isSpillover := c.servingSite != c.decision.Site
 	if !c.decision.EntersBatch && !isSpillover {
 		return
@@ -65,7 +67,7 @@ func isServerError(response *http.Response) bool {
 // BuildReport returns the routing version in effect and the traffic that has been counted under it.
 func (p *Proxy) BuildReport() api.ProxyReport {
 	state := p.state.Load()
-	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Traffic: map[string]api.BatchTraffic{}}
+	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Traffic: map[string]api.BatchTraffic{}, Strata: map[string]api.Strata{}}
 	if counts := p.instanceCounts.Load(); counts != nil {
 		report.Instances = *counts
 	}
@@ -75,6 +77,9 @@ func (p *Proxy) BuildReport() api.ProxyReport {
 			report.Traffic[batch] = counters.traffic
 		}
 		counters.mutex.Unlock()
+		if strata := counters.strata.buildStrata(); len(strata) > 0 {
+			report.Strata[batch] = strata
+		}
 	}
 	return report
 }

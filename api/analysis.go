@@ -1,0 +1,111 @@
+package api
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Verdict is the conclusion of an analysis or of one of its checks.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictPass             Verdict = "pass"
+	VerdictFail             Verdict = "fail"
+	VerdictInsufficientData Verdict = "insufficient_data"
+)
+
+// Analysis is the judgement of one stage.
+type Analysis struct {
+	Weight  domain.Weight `json:"weight"`
+	Verdict Verdict       `json:"verdict"`
+	// Basis holds the details of the checks that decided the verdict.
+	Basis   string       `json:"basis"`
+	Checks  []Check      `json:"checks"`
+	Traffic BatchTraffic `json:"traffic"`
+}
+
+// Check is one criterion of an analysis.
+type Check struct {
+	Name    string  `json:"name"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+}
+
+// EntryStratum names the calls that enter a batch and that no affinity rule matches. Every other
+// stratum holds one kind of call to one service.
+const EntryStratum = "calls into the batch"
+
+// Strata maps the name of a group of comparable calls to its recent samples.
+type Strata map[string]Stratum
+
+// Stratum holds the recent calls of one kind, by the site that served them.
+type Stratum struct {
+	Source CallSample `json:"source,omitzero"`
+	Target CallSample `json:"target,omitzero"`
+}
+
+// CallSample summarizes completed calls.
+type CallSample struct {
+	CallCount  uint64 `json:"call_count"`
+	ErrorCount uint64 `json:"error_count,omitempty"`
+	// LatencyCounts is a histogram of the calls without an error. See GetLatencyBound.
+	LatencyCounts []uint64 `json:"latency_counts,omitempty"`
+}
+
+const (
+	// LatencyBucketCount buckets reach from 1 ms to about a minute.
+	LatencyBucketCount = 64
+	bucketsPerDoubling = 4
+)
+
+// GetLatencyBound returns the upper bound of a latency bucket. The last bucket also holds longer calls.
+func GetLatencyBound(bucket int) time.Duration {
+	return time.Duration(float64(time.Millisecond) * math.Exp2(float64(bucket)/bucketsPerDoubling))
+}
+
+// FindLatencyBucket returns the bucket that holds latency.
+func FindLatencyBucket(latency time.Duration) int {
+	doublings := math.Log2(max(1, float64(latency)/float64(time.Millisecond)))
+	return min(int(math.Ceil(doublings*bucketsPerDoubling)), LatencyBucketCount-1)
+}
+
+// RecordCall adds one call.
+func (s *CallSample) RecordCall(isError bool, latency time.Duration) {
+	s.CallCount++
+	if isError {
+		s.ErrorCount++
+		return
+	}
+	bucket := FindLatencyBucket(latency)
+	for len(s.LatencyCounts) <= bucket {
+		s.LatencyCounts = append(s.LatencyCounts, 0)
+	}
+	s.LatencyCounts[bucket]++
+}
+
+func addSamples(first, second CallSample) CallSample {
+	if len(first.LatencyCounts) < len(second.LatencyCounts) {
+		first, second = second, first
+	}
+	counts := slices.Clone(first.LatencyCounts)
+	for bucket, count := range second.LatencyCounts {
+		counts[bucket] += count
+	}
+	return CallSample{CallCount: first.CallCount + second.CallCount, ErrorCount: first.ErrorCount + second.ErrorCount, LatencyCounts: counts}
+}
+
+// AddStratum adds a copy of stratum to the entry called name.
+func (s Strata) AddStratum(name string, stratum Stratum) {
+	s[name] = Stratum{Source: addSamples(s[name].Source, stratum.Source), Target: addSamples(s[name].Target, stratum.Target)}
+}
+
+// AddStrata adds a copy of each entry of other.
+func (s Strata) AddStrata(other Strata) {
+	for name, stratum := range other {
+		s.AddStratum(name, stratum)
+	}
+}

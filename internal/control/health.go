@@ -1,0 +1,90 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+const (
+	// replicaListTimeout limits the wait for all agents' answers to one poll.
+	replicaListTimeout = 700 * time.Millisecond
+	// maxConcurrentAgentCalls limits the connections that one poll opens.
+	maxConcurrentAgentCalls = 256
+	// healthPollInterval separates the polls while an operation depends on them.
+	healthPollInterval = 500 * time.Millisecond
+)
+
+// pollAgents asks the agents of resources for their replicas. It also returns each answer by agent.
+func (n *node) pollAgents(ctx context.Context, resources []inventory.Resource) (rollout.Health, map[string]*api.ReplicaList) {
+	health := rollout.Health{PolledAt: n.clock.readTime(), Replicas: map[string][]api.ReplicaStatus{}}
+	isPolled := map[string]bool{}
+	for _, resource := range resources {
+		health.Replicas[resource.Name] = nil
+		for _, replica := range resource.Replicas {
+			isPolled[replica.Agent] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
+	defer cancel()
+	_, isLinkUp := n.reports.getPeerReport()
+	lists := make([]*api.ReplicaList, len(n.inv.Agents))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentAgentCalls)
+	for index, agent := range n.inv.Agents {
+		if isPolled[agent.Name] && (agent.Site == n.self.Site || isLinkUp) {
+			calls.Go(func() error {
+				paths := client.NewAddressGroup(n.client, agent.API.GetAddresses(n.self.Site, agent.Site))
+				lists[index], _ = client.CallFirst(ctx, paths, api.ListReplicas, &api.Empty{})
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // An agent that does not answer is part of the result, not an error.
+	answers := map[string]*api.ReplicaList{}
+	var links []api.LinkLoad
+	for index, list := range lists {
+		if list == nil {
+			continue
+		}
+		answers[n.inv.Agents[index].Name], links = list, append(links, list.Link)
+		for _, replica := range list.Replicas {
+			if replicas, found := health.Replicas[replica.Resource]; found {
+				health.Replicas[replica.Resource] = append(replicas, replica)
+			}
+		}
+	}
+	slices.SortFunc(links, func(first, second api.LinkLoad) int { return cmp.Compare(first.QueueDelay, second.QueueDelay) })
+	if len(links) > 0 {
+		health.Link = links[len(links)/2]
+	}
+	return health, answers
+}
+
+// pollHealth gives the state machine the health of the running operations' resources, until ctx ends.
+func (l *leader) pollHealth(ctx context.Context) {
+	var polledPhaseStart time.Time
+	for {
+		current := l.views.latest.Load()
+		names, phaseStartedAt := l.machine.ListPolledResources(current.state.Migration)
+		isDue := !phaseStartedAt.Equal(polledPhaseStart) || l.clock.readTime().Sub(l.health.Load().PolledAt) >= healthPollInterval
+		if len(names) > 0 && isDue {
+			resources := slices.DeleteFunc(slices.Clone(l.inv.Resources), func(resource inventory.Resource) bool { return !slices.Contains(names, resource.Name) })
+			health, _ := l.pollAgents(ctx, resources)
+			l.health.Store(&health)
+			polledPhaseStart = phaseStartedAt
+			l.callEnded.notifyAll()
+		}
+		if !waitForChange(ctx, healthPollInterval, current.superseded) {
+			return
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package httpproxy
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+func TestStrataSeparatePinnedCallsAndDropOldWindows(t *testing.T) {
+	var counters strataCounters
+	c := &call{service: &service{name: "cart"}, decision: routing.Decision{EntersBatch: true}, responseTime: time.Now()}
+	for _, isError := range []bool{true, false, false} {
+		for range minWindowCallCount {
+			counters.recordCall(c, http.MethodGet, true, isError, time.Millisecond)
+		}
+		c.responseTime = c.responseTime.Add(minWindowAge)
+	}
+	c.decision.Resource = "orders"
+	counters.recordCall(c, http.MethodPost, false, true, time.Millisecond)
+	recent := api.Stratum{Target: api.CallSample{CallCount: 2 * minWindowCallCount, LatencyCounts: []uint64{2 * minWindowCallCount}}}
+	expected := api.Strata{api.EntryStratum: recent, "reads from cart": recent, "pinned writes to cart": {Source: api.CallSample{CallCount: 1, ErrorCount: 1}}}
+	require.Equal(t, expected, counters.buildStrata())
+}

@@ -1,0 +1,134 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// healthTimeout limits the wait for the agents' answers. The handoff checks the lag again.
+	healthTimeout = 2 * time.Second
+	// capacityTimeout is the wait for instances that are starting.
+	capacityTimeout = 5 * time.Second
+	// A cutover waits for as long as the lag falls to lagProgressRatio of its value within
+	// lagProgressTimeout. It then starts with the lagging resources, whose logs get priority on the link.
+	lagProgressTimeout = 10 * time.Second
+	lagProgressRatio   = 0.95
+)
+
+// getComingWeight returns the weight of the operation's next step. A handoff counts as a step to 100.
+func (c *change) getComingWeight(operation *Operation) domain.Weight {
+	switch command := operation.Command; {
+	case command.Kind == api.CommandHandoff:
+		return fullWeight
+	case command.DryRun:
+		return *command.Weight
+	default:
+		return getNextStage(c.state.Batches[command.Batch].Weight)
+	}
+}
+
+func (c *change) needsReadinessCheck(operation *Operation) bool {
+	return operation.ReadyWeight < c.getComingWeight(operation)
+}
+
+// stepReadiness waits, with writes flowing, until the receiving site can take the next step.
+func (c *change) stepReadiness(operation *Operation) {
+	command, weight := operation.Command, c.getComingWeight(operation)
+	if problems := c.findCapacityProblems(command.Batch, c.Inventory.TargetSite, weight); len(problems) > 0 {
+		if c.measureSince(operation.PhaseStartedAt) < capacityTimeout {
+			c.reportWait(operation, joinNames(problems))
+		} else {
+			c.stopAdvance(operation, joinNames(problems), "start the instances or set analysis.required_instances, and repeat the command")
+		}
+		return
+	}
+	if weight == fullWeight && !command.DryRun && c.waitForLag(operation) {
+		return
+	}
+	operation.ReadyWeight = weight
+	c.continueAfterCheck(operation)
+}
+
+// waitForLag reports whether the lag is above its limit and still falling.
+func (c *change) waitForLag(operation *Operation) bool {
+	if !c.hasCurrentHealth(operation) {
+		return operation.LagBytes > 0 || c.measureSince(operation.PhaseStartedAt) < healthTimeout
+	}
+	var lagBytes uint64
+	operation.LaggingResources = nil
+	for _, resource := range operation.Resources {
+		if c.isLagging(resource) {
+			operation.LaggingResources, lagBytes = append(operation.LaggingResources, resource), lagBytes+c.getReplication(resource).LagBytes
+		}
+	}
+	if len(operation.LaggingResources) == 0 {
+		return false
+	}
+	if lagBytes > 0 && (operation.LagBytes == 0 || float64(lagBytes) <= lagProgressRatio*float64(operation.LagBytes)) {
+		operation.LagBytes, operation.PhaseStartedAt = lagBytes, c.Now
+	}
+	c.reportWait(operation, "the cutover waits, with writes flowing, because "+joinNames(collectProblems(operation.LaggingResources, c.findReplicationProblem)))
+	return c.measureSince(operation.PhaseStartedAt) < lagProgressTimeout
+}
+
+func (c *change) isLagging(resource string) bool {
+	replication := c.getReplication(resource)
+	return replication != nil && replication.IsStreaming && c.findReplicationProblem(resource) != ""
+}
+
+// selectDueTransfers leaves out the resources that would split the batch while a lagging one catches up.
+func (c *change) selectDueTransfers(operation *Operation) (due []*Transfer) {
+	var all []*Transfer
+	for index := range operation.Transfers {
+		transfer := &operation.Transfers[index]
+		all = append(all, transfer)
+		if slices.Contains(operation.LaggingResources, transfer.Resource) && transfer.ArrivedAt.IsZero() && (!c.hasCurrentHealth(operation) || c.isLagging(transfer.Resource)) {
+			due = append(due, transfer)
+		}
+	}
+	if len(due) > 0 {
+		return due
+	}
+	if operation.LaggingResources != nil {
+		operation.LaggingResources, operation.PhaseStartedAt = nil, c.Now
+	}
+	return all
+}
+
+// reportHandoffWaits passes on what the agents' running handoffs are waiting for.
+func (c *change) reportHandoffWaits(operation *Operation) {
+	waits := collectProblems(operation.Resources, func(resource string) string {
+		if replication := c.getReplication(resource); replication != nil && replication.HandoffBlocker != "" {
+			return resource + ": " + replication.HandoffBlocker
+		}
+		return ""
+	})
+	if len(waits) > 0 {
+		c.reportWait(operation, joinNames(waits))
+	} else {
+		operation.Wait = Wait{}
+	}
+}
+
+// continueAfterCheck leaves a phase that precedes a step.
+func (c *change) continueAfterCheck(operation *Operation) {
+	if operation.Command.DryRun || operation.Command.Kind == api.CommandHandoff {
+		c.enterPhase(operation, PhasePreflight)
+	} else {
+		c.startNextStage(operation)
+	}
+}
+
+// stopAdvance ends an advance at its current stage.
+func (c *change) stopAdvance(operation *Operation, reason, nextAction string) {
+	outcome := api.CommandDeclined
+	if operation.HasEffect {
+		outcome = api.CommandIncomplete
+	}
+	operation.Result.NextAction = nextAction
+	c.finishOperation(operation, outcome, reason)
+}
