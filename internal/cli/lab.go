@@ -25,6 +25,7 @@ func newLabCommand(output *printer) *cobra.Command {
 		newLabProcessCommand(output, "restore-disk", "Kill a process and restore its saved data directory", (*lab.Lab).RestoreDisk),
 		bindLabAction(output, &cobra.Command{Use: "down", Short: "End every process of the lab", Args: cobra.NoArgs},
 			func(ctx context.Context, l *lab.Lab, _ []string) (report, error) { return nil, l.Down(ctx) }),
+		newLabDegradeCommand(output),
 		newLabFindToolCommand(output),
 		newLabServiceCommand(output),
 		newLabSupportCommand(output, lab.RoleLink, (*lab.Lab).ServeLink),

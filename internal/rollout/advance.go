@@ -59,7 +59,7 @@ func (c *change) warnAboutPlanOrder(operation *Operation) {
 func (c *change) startNextStage(operation *Operation) {
 	command := operation.Command
 	batch := c.state.Batches[command.Batch]
-	batch.NeedsAnalysis, batch.Blocker, batch.NextAction = batch.NeedsAnalysis && !command.SkipAnalysis, "", ""
+	batch.NeedsAnalysis, batch.Blocker, batch.NextAction = (batch.NeedsAnalysis || c.lacksBaseline(operation)) && !command.SkipAnalysis, "", ""
 	c.state.Batches[command.Batch] = batch
 	isCutoverDue := *command.Weight == fullWeight && (batch.Weight < fullWeight || operation.Generation == 0)
 	switch next := getNextStage(batch.Weight); {

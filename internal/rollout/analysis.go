@@ -37,6 +37,15 @@ func (m Machine) getSoak(weight domain.Weight) time.Duration {
 	return cmp.Or(m.Inventory.Analysis.Soak, defaultSoak)
 }
 
+// getAnalysisTimeout returns the time after which an analysis of weight ends without a verdict.
+func (m Machine) getAnalysisTimeout(weight domain.Weight) time.Duration {
+	return max(m.getSoak(weight)+(maxSoakFactor-1)*m.getSoak(0), warmUpPeriod+time.Second)
+}
+
+func (m Machine) getMinRequestCount() uint64 {
+	return cmp.Or(m.Inventory.Analysis.MinRequestCount, defaultMinRequestCount)
+}
+
 // ListAnalyzedBatches returns the batches whose strata a SiteReport must hold.
 func (s State) ListAnalyzedBatches() (names []string) {
 	for _, operation := range s.listRunning() {
@@ -62,6 +71,15 @@ func (c *change) sumStrata(batchName string) api.Strata {
 		total.AddStrata(report.Strata[batchName])
 	}
 	return total
+}
+
+// lacksBaseline reports whether the step to 100 is next, and the source site has served too few calls
+// since the last routing change for the watch to compare with.
+func (c *change) lacksBaseline(operation *Operation) bool {
+	name := operation.Command.Batch
+	weight := c.state.Batches[name].Weight
+	return weight < *operation.Command.Weight && getNextStage(weight) == fullWeight && operation.AnalyzedWeight < weight &&
+		len(c.listRoutedServices(c.state.Plan, name)) > 0 && c.sumTraffic(name).Source.RequestCount < c.getMinRequestCount()
 }
 
 // captureBaseline keeps the source site's busiest strata, because it serves no call at weight 100.
@@ -137,14 +155,14 @@ func buildCheck(name, passDetail string, problems []string) api.Check {
 // checkSample requires enough shifted calls. No weight can shift a pinned call before the cutover, so
 // those count too if the others arrive too slowly to reach the minimum before the timeout.
 func (c *change) checkSample(analysis api.Analysis, elapsed time.Duration) api.Check {
-	traffic, minCount := analysis.Traffic, cmp.Or(c.Inventory.Analysis.MinRequestCount, defaultMinRequestCount)
+	traffic, minCount := analysis.Traffic, c.getMinRequestCount()
 	detail := fmt.Sprintf("target: %s; source: %s", describeCohort(traffic.Target), describeCohort(traffic.Source))
 	if traffic.PinnedCount > 0 {
 		detail += fmt.Sprintf("; %d calls were pinned to their store's owner and are untested at the other site", traffic.PinnedCount)
 	}
 	callCount := traffic.Target.RequestCount
 	// Half of the timeout, so that a rate that falls a little cannot end the analysis without a verdict.
-	if float64(callCount)*(maxSoakFactor*c.getSoak(analysis.Weight)).Seconds()/2 < float64(minCount)*elapsed.Seconds() {
+	if float64(callCount)*c.getAnalysisTimeout(analysis.Weight).Seconds()/2 < float64(minCount)*elapsed.Seconds() {
 		callCount += traffic.PinnedCount
 	}
 	var problems []string
@@ -177,7 +195,7 @@ func (c *change) stepAnalysis(operation *Operation) {
 		c.reportWait(operation, fmt.Sprintf("%s; the analysis at weight %d continues", pausedReason, analysis.Weight))
 		return
 	case analysis.Verdict == api.VerdictPass && c.Now.Sub(operation.PhaseStartedAt) >= soak:
-	case waited >= max(maxSoakFactor*soak, warmUpPeriod+time.Second):
+	case waited >= c.getAnalysisTimeout(analysis.Weight):
 	case waited >= max(soak, linkGracePeriod) && analysis.Traffic == api.BatchTraffic{}:
 	default:
 		c.reportWait(operation, fmt.Sprintf("the analysis at weight %d is running (%s)", analysis.Weight, analysis.Basis))
@@ -209,7 +227,7 @@ func (c *change) concludeAnalysis(operation *Operation, analysis api.Analysis) {
 		return
 	}
 	batch := c.state.Batches[name]
-	batch.NeedsAnalysis = false
+	batch.NeedsAnalysis, operation.AnalyzedWeight = false, analysis.Weight
 	c.state.Batches[name] = batch
 	c.startNextStage(operation)
 }

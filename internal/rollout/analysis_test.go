@@ -81,6 +81,13 @@ func TestSlowCallsLateInTheWatchRollBackAgainstTheBaseline(t *testing.T) {
 	c.requireShop(api.BatchPending, 0, north)
 }
 
+func TestCutoverWithoutABaselineAnalyzesTheStageBeforeIt(t *testing.T) {
+	c := startClusterAt(t, 100)
+	c.trafficPerTick = api.BatchTraffic{}
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 20))
+	require.Contains(t, c.requireOutcome(api.CommandIncomplete, buildAdvance("shop", 100)).Reason, "analysis at weight 20")
+}
+
 func TestEachStepNeedsItsShareOfTheInstances(t *testing.T) {
 	c := startCluster(t, 1)
 	c.instanceCounts[ridge] = 0

@@ -121,6 +121,8 @@ type Operation struct {
 	LagBytes uint64 `json:"lag_bytes,omitempty"`
 	// LaggingResources are handed over first. The others follow once these have caught up.
 	LaggingResources []string `json:"lagging_resources,omitempty"`
+	// AnalyzedWeight is the last stage that the operation has analyzed.
+	AnalyzedWeight domain.Weight `json:"analyzed_weight,omitempty"`
 	// Baseline holds the source site's strata before the cutover.
 	Baseline map[string]api.CallSample `json:"baseline,omitempty"`
 	Wait     Wait                      `json:"wait,omitzero"`

@@ -9,11 +9,12 @@ import (
 
 // The exit codes of the command-line contract.
 const (
-	exitDone     = 0
-	exitError    = 1
-	exitUsage    = 2
-	exitDeclined = 3
-	exitAborted  = 4
+	exitDone       = 0
+	exitError      = 1
+	exitUsage      = 2
+	exitDeclined   = 3
+	exitAborted    = 4
+	exitIncomplete = 5
 )
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }

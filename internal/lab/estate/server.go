@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -36,6 +37,7 @@ type server struct {
 	database        *pgxpool.Pool
 	cache           *redis.Client
 	backgroundCalls sync.WaitGroup
+	degradation     atomic.Pointer[Degradation]
 }
 
 // Run serves the service that config names at config.ListenAddress until ctx ends.
@@ -131,6 +133,7 @@ func (s *server) closeStores() {
 func (s *server) buildHandler(options []otelhttp.Option) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+HealthPath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("POST "+DegradationPath, s.setDegradation)
 	options = append(options, otelhttp.WithSpanNameFormatter(func(route string, _ *http.Request) string { return route }))
 	for _, d := range definitions {
 		switch {
@@ -178,6 +181,9 @@ func (s *server) serveOperation(writer http.ResponseWriter, incoming *http.Reque
 }
 
 func (s *server) runOperation(ctx context.Context, r *request) (answer Answer, err error) {
+	if err := s.applyDegradation(); err != nil {
+		return answer, err
+	}
 	for _, stage := range s.definition.stages {
 		if err := s.callServices(ctx, r, stage...); err != nil {
 			return answer, err

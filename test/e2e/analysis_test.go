@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+var (
+	analysisRate         = flag.Int("analysis-rate", 0, "requests a second; above 0, bad builds are tested at weight 5 and default settings")
+	healthyAnalysisCount = flag.Int("healthy-analyses", 3, "number of consecutive analyses of a healthy batch")
+)
+
+// findBatch returns the batch of the lab's plan that has member.
+func findBatch(t *testing.T, l *labtest.Lab, member string) domain.Batch {
+	content, err := os.ReadFile(l.GetPlanPath())
+	require.NoError(t, err)
+	var plan domain.Plan
+	require.NoError(t, json.Unmarshal(content, &plan))
+	return plan.Batches[slices.IndexFunc(plan.Batches, func(batch domain.Batch) bool { return slices.Contains(batch.Members, member) })]
+}
+
+// startLoad sends sample traffic. The test ends by checking every answer that was not an error.
+func startLoad(t *testing.T, l *labtest.Lab, rate int, allowErrors bool) (stopAndCheck func()) {
+	target, err := l.GetLoadTarget()
+	require.NoError(t, err)
+	generator, err := load.Start(t.Context(), target, load.Options{Rate: rate, Seed: load.DefaultSeed, ProbeInterval: time.Second})
+	require.NoError(t, err)
+	return func() {
+		report, err := load.Check(t.Context(), target, generator.Stop(), l.GetDirectory(), allowErrors)
+		require.NoError(t, err)
+		require.NoError(t, report.GetError())
+	}
+}
+
+// advanceUntilJudged repeats an advance while its analysis has insufficient data.
+func advanceUntilJudged(t *testing.T, l *labtest.Lab, batch, weight string, expectedExitCode int) (result api.CommandResult) {
+	for deadline := time.Now().Add(labtest.Timeout); ; {
+		run := l.RunCommand(t, "batch", "advance", batch, "--to", weight, "--json")
+		if run.ExitCode != exitIncomplete || time.Now().After(deadline) {
+			run.RequireExitCode(t, expectedExitCode).DecodeJSON(t, &result)
+			return result
+		}
+	}
+}
+
+// Without -analysis-rate, the builds are worse and the load is lower, so that two cores suffice.
+func TestBadBuildReachesFullWeightOnlyWithoutAnalysis(t *testing.T) {
+	t.Parallel()
+	rate, minRequestCount, errorRate, startWeight := *analysisRate, uint64(200), "0.05", "0"
+	if rate == 0 {
+		rate, minRequestCount, errorRate, startWeight = 40, 50, "0.5", "20"
+	}
+	l := labtest.StartLab(t, lab.Options{EditInventory: func(inv *inventory.Inventory) {
+		inv.Analysis = inventory.Analysis{Soak: 10 * time.Second, MinRequestCount: minRequestCount}
+	}})
+	batch := findBatch(t, l, "browse")
+	defer startLoad(t, l, rate, true)()
+	for _, flags := range [][]string{{"--error-rate", errorRate}, {"--delay", "150ms"}} {
+		l.MustRunCommand(t, append([]string{"lab", "degrade", "--directory", l.GetDirectory(), "ridge-browse"}, flags...)...)
+		l.MustRunCommand(t, "batch", "advance", batch.Name, "--to", "100", "--skip-analysis")
+		l.MustRunCommand(t, "batch", "rollback", batch.Name, "--to", startWeight)
+		startedAt := time.Now()
+		result := advanceUntilJudged(t, l, batch.Name, "100", exitAborted)
+		analysis := result.Analyses[len(result.Analyses)-1]
+		t.Logf("%v: rolled back from %d after %s and %d shifted calls: %s", flags, analysis.Weight, time.Since(startedAt).Round(100*time.Millisecond), analysis.Traffic.Target.RequestCount, analysis.Basis)
+		require.Equal(t, api.VerdictFail, analysis.Verdict)
+		require.Zero(t, *result.Weight)
+		if *analysisRate > 0 {
+			require.EqualValues(t, 5, analysis.Weight)
+		}
+	}
+}
+
+func TestHealthyBatchPassesConsecutiveAnalyses(t *testing.T) {
+	t.Parallel()
+	l := labtest.StartLab(t, lab.Options{})
+	batch := findBatch(t, l, "browse").Name
+	defer startLoad(t, l, max(40, *analysisRate), false)()
+	for index := range *healthyAnalysisCount {
+		weight := []string{"5", "20", "100"}[index%3]
+		for _, analysis := range advanceUntilJudged(t, l, batch, weight, exitDone).Analyses {
+			t.Logf("analysis %d at %s: %s: %s", index+1, weight, analysis.Verdict, analysis.Basis)
+		}
+		if weight == "100" {
+			l.MustRunCommand(t, "batch", "rollback", batch)
+		}
+	}
+}
