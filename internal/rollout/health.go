@@ -52,20 +52,19 @@ func (c *change) hasCurrentHealth(operation *Operation) bool {
 	})
 }
 
-// findPrimary returns the status of the replica that is the primary of resource at site.
-func (c *change) findPrimary(resource string, site domain.Site) (primary api.ReplicaStatus, found bool) {
+// findPrimary returns the status of the replica that is the primary of resource at site, or zero.
+func (c *change) findPrimary(resource string, site domain.Site) api.ReplicaStatus {
 	for _, replica := range c.Health.Replicas[resource] {
 		if replica.Agent == c.Records[site][resource].Primary {
-			return replica, true
+			return replica
 		}
 	}
-	return primary, false
+	return api.ReplicaStatus{}
 }
 
 // getReplication returns the owner's view of the stream to the other site, or nil.
 func (c *change) getReplication(resource string) *api.ReplicationStatus {
-	primary, _ := c.findPrimary(resource, c.GetRoute(c.Records, resource).Site)
-	return primary.Replication
+	return c.findPrimary(resource, c.GetRoute(c.Records, resource).Site).Replication
 }
 
 // findReplicationProblem says why the other site's copy of resource is not current, or returns "".
@@ -86,8 +85,8 @@ func (c *change) findReplicationProblem(resource string) string {
 // findWarmthProblem compares the key counts of a Redis at its two sites.
 func (c *change) findWarmthProblem(resource string) string {
 	ownerSite := c.GetRoute(c.Records, resource).Site
-	owner, _ := c.findPrimary(resource, ownerSite)
-	follower, _ := c.findPrimary(resource, c.Inventory.GetOtherSite(ownerSite))
+	owner := c.findPrimary(resource, ownerSite)
+	follower := c.findPrimary(resource, c.Inventory.GetOtherSite(ownerSite))
 	if follower.KeyCount+maxMissingKeyCount >= owner.KeyCount || float64(follower.KeyCount) >= minCacheWarmth*float64(owner.KeyCount) {
 		return ""
 	}
