@@ -32,6 +32,8 @@ type replica struct {
 	mutex         sync.Mutex
 	node          *ownership.Node
 	resultWaiters []chan ownership.HandoffResult
+	// followerPrimary is the agent that a handoff would promote.
+	followerPrimary string
 
 	// The run loop owns the remaining fields.
 	previous    ownership.Output
@@ -87,7 +89,12 @@ func (r *replica) updateNode(update func(node *ownership.Node, now time.Duration
 }
 
 func (r *replica) observeStatus(status ownership.Status) {
-	r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveStatus(now, status) })
+	r.updateNode(func(node *ownership.Node, now time.Duration) {
+		node.ObserveStatus(now, status)
+		if status.Record.Role == ownership.RoleFollower && status.Record.Primary == status.Agent {
+			r.followerPrimary = status.Agent
+		}
+	})
 	r.supervisor.outbound.observeStatus(status)
 }
 
@@ -165,8 +172,13 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if output.Result != nil {
 		waiters, r.resultWaiters = r.resultWaiters, nil
 	}
+	var handoffTarget string
+	if output.Phase != "" {
+		handoffTarget = r.followerPrimary
+	}
 	r.mutex.Unlock()
 
+	r.gate.SetHandoffTarget(handoffTarget)
 	if output.Phase != r.previous.Phase && output.Phase != "" {
 		r.logger.Info("handoff phase", "phase", output.Phase)
 	}

@@ -35,7 +35,7 @@ func (n *Node) chooseElectionResult() *Transition {
 	if timeline := domain.Epoch(winner.Promise.Position.Timeline); timeline >= n.record.Epoch {
 		return &Transition{Kind: StartElection, Epoch: timeline + 1}
 	}
-	return &Transition{Kind: Appoint, Agent: winner.Agent, Incarnation: winner.Incarnation}
+	return &Transition{Kind: Appoint, Agent: winner.Agent, Incarnation: winner.Incarnation, Position: winner.Promise.Position}
 }
 
 // findElectionWinner returns the most advanced replica of a set that intersects every majority that

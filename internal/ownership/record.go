@@ -42,6 +42,8 @@ type Record struct {
 	Incarnation Incarnation `json:"incarnation,omitempty"`
 	// LastPrimary is the primary before the running election.
 	LastPrimary string `json:"last_primary,omitempty"`
+	// ElectedPosition is where the log of the last election's winner ended. Only the audit log reads it.
+	ElectedPosition domain.Position `json:"elected_position,omitzero"`
 	// SealedIncarnation is the primary whose release was refused, in the epoch that follows the refusal.
 	// Nobody has written since it did, so it may keep a cache's contents if it is elected.
 	SealedIncarnation Incarnation `json:"sealed_incarnation,omitempty"`

@@ -55,6 +55,7 @@ type Transition struct {
 	Agent       string            `json:"agent,omitempty"`
 	Incarnation Incarnation       `json:"incarnation,omitempty"`
 	Generation  domain.Generation `json:"generation,omitempty"`
+	Position    domain.Position   `json:"position,omitzero"`
 	Arm         Arm               `json:"arm,omitzero"`
 	Release     Release           `json:"release,omitzero"`
 	Verdict     Verdict           `json:"verdict,omitzero"`
@@ -148,7 +149,7 @@ func (r *Record) appointPrimary(t Transition) error {
 	if err := r.checkBasis(t.Basis.Role, t.Basis); err != nil {
 		return err
 	}
-	r.Primary, r.Incarnation = t.Agent, t.Incarnation
+	r.Primary, r.Incarnation, r.ElectedPosition = t.Agent, t.Incarnation, t.Position
 	return nil
 }
 

@@ -41,7 +41,7 @@ var (
 type fixture struct {
 	testing.TB
 	gates         [2]*gate.Gate
-	gateListeners [2]net.Listener
+	gateListeners [2]*recordingListener
 	// replyCut blocks what the gates send while it is locked.
 	replyCut      sync.RWMutex
 	proxyListener net.Listener
@@ -60,7 +60,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 	t.Cleanup(servers.Wait)
 	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: resourceName}}}
 	for index := range f.gates {
-		f.gates[index], f.gateListeners[index] = gate.New(config), cuttableListener{listen(t), &f.replyCut}
+		f.gates[index], f.gateListeners[index] = gate.New(config), &recordingListener{Listener: cuttableListener{listen(t), &f.replyCut}}
 		route := getRoute(domain.Epoch(index))
 		inv.Agents = append(inv.Agents, inventory.Agent{
 			Node: inventory.Node{Name: route.Agent, Site: route.Site},

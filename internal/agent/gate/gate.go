@@ -85,6 +85,7 @@ type Gate struct {
 	// hold waits for.
 	watchers, unacknowledged map[net.Conn]struct{}
 	lastHoldID               uint64
+	handoffTarget            string
 	// silentSweepCounts maps a relay to the number of sweeps since its last heartbeat. It is nil while
 	// no sweep is scheduled.
 	silentSweepCounts map[string]int
@@ -200,6 +201,7 @@ func (g *Gate) addSession(s *session) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}
+	g.announceTargetLocked(s)
 	if g.silentSweepCounts == nil {
 		g.silentSweepCounts = map[string]int{}
 		time.AfterFunc(gatewire.HeartbeatInterval, g.sweepSessions)

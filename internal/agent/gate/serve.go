@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	helloTimeout = 5 * time.Second
+	answerTimeout = 5 * time.Second
 	// lingerTimeout is how long a finished connection waits for a paused proxy to read the last frame.
 	lingerTimeout = 10 * time.Minute
 )
@@ -26,8 +26,9 @@ const (
 func Serve(ctx context.Context, listener net.Listener, credential *identity.Identity, gates map[string]*Gate) {
 	listener = link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
 	link.ServeConnections(ctx, listener, func(ctx context.Context, proxy net.Conn) {
-		_ = proxy.SetDeadline(time.Now().Add(helloTimeout))
+		_ = proxy.SetDeadline(time.Now().Add(gatewire.HelloTimeout))
 		hello, err := gatewire.ReadHello(proxy)
+		_ = proxy.SetDeadline(time.Now().Add(answerTimeout))
 		gate := gates[hello.Resource]
 		if err == nil && gate == nil {
 			err = fmt.Errorf("this agent has no replica of resource %q", hello.Resource)
@@ -38,7 +39,7 @@ func Serve(ctx context.Context, listener net.Listener, credential *identity.Iden
 		if err != nil {
 			slog.Debug("gate refused a connection", "address", proxy.RemoteAddr(), "error", err)
 			_ = gatewire.WriteFrame(proxy, gatewire.FrameRefusal, 0, []byte(err.Error()))
-			defer time.AfterFunc(helloTimeout, func() { _ = proxy.Close() }).Stop()
+			defer time.AfterFunc(answerTimeout, func() { _ = proxy.Close() }).Stop()
 		}
 		awaitProxyClose(proxy)
 	})

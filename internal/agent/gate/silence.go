@@ -16,7 +16,7 @@ const maxSilentSweepCount = int(gatewire.SilenceTimeout / gatewire.HeartbeatInte
 func (g *Gate) serveHeartbeats(proxy net.Conn, relayID string) {
 	defer proxy.Close()
 	for heartbeat := make([]byte, 1); ; {
-		_ = proxy.SetDeadline(time.Now().Add(helloTimeout))
+		_ = proxy.SetDeadline(time.Now().Add(answerTimeout))
 		if _, err := proxy.Write(heartbeat); err != nil {
 			return
 		}

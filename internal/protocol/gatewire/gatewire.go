@@ -24,6 +24,9 @@ const (
 	// HoldTimeout is the longest time that a request waits for a primary, summed over all gates
 	// and the proxy. The rest of the stall limit is for delivering the error.
 	HoldTimeout = ownership.StallLimit - 200*time.Millisecond
+	// HelloTimeout is how long a gate waits for the Hello of an authenticated proxy, which connects
+	// to a handoff's target in advance.
+	HelloTimeout = 2 * time.Minute
 	// MaxStateSize is the largest encoded session state, in bytes.
 	MaxStateSize = 16 << 20
 
@@ -83,6 +86,8 @@ const (
 	FrameReply FrameKind = 'D'
 	// FrameRedirect holds a Redirect, and is the last frame of a connection.
 	FrameRedirect FrameKind = 'R'
+	// FrameNextGate names the agent that a running handoff will probably redirect the session to.
+	FrameNextGate FrameKind = 'N'
 	// FrameRefusal holds the reason why the gate does not accept the Hello, as text.
 	FrameRefusal FrameKind = 'E'
 )

@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/identity"
-	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
@@ -42,6 +40,7 @@ type session struct {
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
 	readCount *atomic.Int64
+	spare     *spareConnection
 }
 
 // RunSession relays client until either side closes. startup is a packet that the caller has
@@ -57,6 +56,7 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize,
 		clientName: moved.ClientName, readCount: r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, r.Resource),
 	}
+	defer s.discardSpare()
 	s.unsent.append(moved.Unsent)
 	for {
 		var err error
@@ -149,7 +149,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
 
 	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
-	gate, err := link.DialNode(dialCtx, s.Credential, identity.RoleAgent, s.Table.GetGateAddresses(route.Agent))
+	gate, err := s.dialGate(dialCtx, route.Agent)
 	cancelDial()
 	if err != nil {
 		return err
@@ -246,6 +246,11 @@ func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, h
 	reader := bufio.NewReaderSize(gate, bufferSize)
 	for {
 		frame, err := gatewire.ReadFrame(reader)
+		if err == nil && frame.Kind == gatewire.FrameNextGate {
+			if err = s.prepareNextGate(reader, frame.PayloadSize); err == nil {
+				continue
+			}
+		}
 		if err == nil {
 			consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
 			hasAnswered.Store(true)
