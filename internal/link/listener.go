@@ -20,9 +20,9 @@ import (
 
 // The limits of every listener between nodes.
 const (
-	// A connection beyond maxHandshakeCount replaces the oldest unfinished handshake, so that idle
+	// MaxHandshakeCount limits the unfinished handshakes. A further one replaces the oldest, so that idle
 	// connections cannot lock out a node.
-	maxHandshakeCount      = 4096
+	MaxHandshakeCount      = 4096
 	serverHandshakeTimeout = 5 * time.Second
 	// maxPeerConnectionCount limits the authenticated connections.
 	maxPeerConnectionCount = 32768
@@ -69,7 +69,7 @@ func AcceptPeers(listener net.Listener, self *identity.Identity, policy Policy) 
 func (l *peerListener) addHandshake(socket net.Conn) *list.Element {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.handshakes.Len() == maxHandshakeCount {
+	if l.handshakes.Len() == MaxHandshakeCount {
 		_ = l.handshakes.Remove(l.handshakes.Front()).(net.Conn).Close()
 	}
 	return l.handshakes.PushBack(socket)
