@@ -3,10 +3,13 @@ package api
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/internal/identity"
 )
@@ -29,6 +32,8 @@ type Procedure struct {
 
 type callerKey struct{}
 
+var denialLog = rate.Sometimes{Interval: time.Second}
+
 // GetCaller returns the authenticated client of the call that ctx belongs to.
 func GetCaller(ctx context.Context) identity.Peer {
 	caller, _ := ctx.Value(callerKey{}).(identity.Peer)
@@ -37,15 +42,21 @@ func GetCaller(ctx context.Context) identity.Peer {
 
 // DenyCaller returns the error for a call that the caller's role permits, but not with this request.
 func DenyCaller(ctx context.Context, format string, values ...any) error {
-	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not %s", GetCaller(ctx).Subject, fmt.Sprintf(format, values...)))
+	err := fmt.Errorf("%s may not %.500s", GetCaller(ctx).Subject, fmt.Sprintf(format, values...))
+	denialLog.Do(func() { slog.Warn("denied a call", "error", err) })
+	return connect.NewError(connect.CodePermissionDenied, err)
 }
 
 // registerHandler checks the caller's role before handler reads the request.
 func (p Procedure) registerHandler(mux *http.ServeMux, handler http.Handler) {
 	mux.HandleFunc(p.Path, func(writer http.ResponseWriter, request *http.Request) {
-		if ctx := request.Context(); !GetCaller(ctx).HasRole(p.Callers...) {
-			WriteError(writer, request, DenyCaller(ctx, "call %s, which needs a role of %v", p.Path, p.Callers))
+		caller := GetCaller(request.Context())
+		if !caller.HasRole(p.Callers...) {
+			WriteError(writer, request, DenyCaller(request.Context(), "call %s, which needs a role of %v", p.Path, p.Callers))
 			return
+		}
+		if caller.HasRole(Operator) && !(identity.Subject{Role: Viewer}).HasRole(p.Callers...) {
+			slog.Info("privileged call", "procedure", p.Path, "actor", caller.Name)
 		}
 		handler.ServeHTTP(writer, request)
 	})

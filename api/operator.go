@@ -61,6 +61,9 @@ type Command struct {
 	ContinuesMigration bool `json:"continues_migration,omitempty"`
 	// Force lets Site take the migration state without a release from an unreachable home site.
 	Force bool `json:"force,omitempty"`
+	// ApprovedActor turns the command into the approval that this operator runs it.
+	ApprovedActor string `json:"approved_actor,omitempty"`
+	Attribution
 }
 
 // SubmitCommandRequest is the request of SubmitCommand.
@@ -155,6 +158,8 @@ type Event struct {
 	Message     string         `json:"message"`
 	Handoff     *HandoffReport `json:"handoff,omitempty"`
 	Analysis    *Analysis      `json:"analysis,omitempty"`
+	// Attribution is set if it differs from that of the operation.
+	Attribution
 }
 
 // GetStatusRequest is the request of GetStatus.

@@ -46,6 +46,7 @@ func (p *printer) bindClientAction(action func(ctx context.Context, controls *cl
 // runOperatorCommand follows command to its result, and prints its events as progress. Every outcome
 // but api.CommandDone is an error that selects the exit code.
 func (p *printer) runOperatorCommand(ctx context.Context, controls *client.Client, command api.Command) (report, error) {
+	command.Reason, command.ApprovedActor = p.reason, p.approvedActor
 	result, err := controls.RunCommand(ctx, command, func(event api.Event) { p.printProgress("%s", formatEvent(event)) })
 	if err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type report interface {
 type printer struct {
 	stdout, stderr io.Writer
 	useJSON        bool
+	// reason and approvedActor apply to each operator command that is submitted.
+	reason, approvedActor string
 	// started is set once the arguments are parsed. An error before that is a usage error.
 	started bool
 	result  report

@@ -46,7 +46,7 @@ func (n *node) runTerm(ctx context.Context) {
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.pollHealth, l.evaluateQueries} {
+	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.pollHealth, l.evaluateQueries, l.writeAuditLog} {
 		l.tasks.Go(func() { task(ctx) })
 	}
 	for n.store.IsLeader() {

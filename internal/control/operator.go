@@ -18,6 +18,9 @@ const forwardTimeout = 1500 * time.Millisecond
 
 // submitCommand serves api.SubmitCommand.
 func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequest) (*api.Progress, error) {
+	if err := n.attributeCommand(ctx, request); err != nil {
+		return nil, err
+	}
 	if _, err := n.views.readCurrent(ctx); err != nil {
 		return nil, err
 	}

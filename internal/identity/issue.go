@@ -23,10 +23,16 @@ func (s Subject) checkFields() error {
 	switch {
 	case !slices.Contains(Roles, s.Role):
 		return fmt.Errorf("role is %q, expected one of %v", s.Role, Roles)
-	case !namePattern.MatchString(s.Name):
-		return fmt.Errorf("name is %q, expected a match of %s", s.Name, namePattern)
 	case s.Role.IsNode() != (s.Site != ""):
 		return fmt.Errorf("site is %q for role %s, expected a site for a node and none otherwise", s.Site, s.Role)
+	}
+	return CheckName(s.Name)
+}
+
+// CheckName returns an error unless a credential can have name.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name is %.200q, expected a match of %s", name, namePattern)
 	}
 	return nil
 }

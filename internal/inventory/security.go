@@ -25,6 +25,10 @@ type Security struct {
 	CredentialsDirectory string `yaml:"credentials_directory,omitempty"`
 	// CertificateLifetime defaults to 90 days. A node renews its certificate after a third of it.
 	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
+	// RequireApproval makes every command that moves forward wait for a second operator, so that one
+	// mistaken or stolen credential cannot move the estate. It is off because it needs two people on
+	// duty; turn it on where change control demands them. See journal/credentials-and-audit.md.
+	RequireApproval bool `yaml:"require_approval,omitempty"`
 }
 
 // GetCredentialDirectory returns the directory of the credential called name.

@@ -57,6 +57,8 @@ type State struct {
 	// Operations holds the running operations and the most recently finished ones, oldest first.
 	Operations []Operation `json:"operations,omitempty"`
 	AuditLog   []api.Event `json:"audit_log,omitempty"`
+	// Approvals is replaced, and never modified.
+	Approvals []Approval `json:"approvals,omitempty"`
 }
 
 // Batch is the stage of one batch.

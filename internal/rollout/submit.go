@@ -28,12 +28,15 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	if err := m.checkCommand(&command); err != nil {
 		return site, err
 	}
+	if err := m.checkApprovalRequest(command); err != nil {
+		return site, err
+	}
 	c := m.beginChange(site, observation)
 	_, isBatchKnown := c.state.Batches[command.Batch]
 	switch {
 	case c.state.findOperation(command.ID) != nil:
 	case c.isWriter():
-		if err := c.submitToWriter(command); err != nil {
+		if err := c.submitWithApproval(command); err != nil {
 			return site, err
 		}
 	case command.Kind == api.CommandRollback && isBatchKnown:
@@ -240,6 +243,7 @@ func (c *change) attachCommand(command api.Command, isEquivalent func(running ap
 	for _, running := range c.state.listRunning() {
 		if running.Command.Kind == command.Kind && running.Command.DryRun == command.DryRun && isEquivalent(running.Command) {
 			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
+			c.logEvent(running, "received %s again", describeCommand(command)).Attribution = command.Attribution
 			return true
 		}
 	}
@@ -285,12 +289,14 @@ func getNextStage(weight domain.Weight) domain.Weight {
 	return stages[min(slices.Index(stages, weight)+1, len(stages)-1)]
 }
 
-// describeCommand returns the command line that submits command, whose weight must be resolved.
+// describeCommand returns the command line that submits command.
 func describeCommand(command api.Command) string {
 	line := "apply"
 	switch command.Kind {
 	case api.CommandAdvance, api.CommandRollback:
-		line = fmt.Sprintf("batch %s %s --to %d", command.Kind, command.Batch, *command.Weight)
+		if line = fmt.Sprintf("batch %s %s", command.Kind, command.Batch); command.Weight != nil {
+			line += fmt.Sprintf(" --to %d", *command.Weight)
+		}
 	case api.CommandHandoff:
 		line = fmt.Sprintf("resource handoff %s --to %s", command.Resource, command.Site)
 	case api.CommandMoveControl:

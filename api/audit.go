@@ -1,0 +1,56 @@
+package api
+
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// ReadAuditLog streams the audit log of the called control node's site.
+var ReadAuditLog = NewStream[Empty, AuditPage]("/siteshift.v1.Operator/ReadAuditLog", Viewer)
+
+// Attribution says who gave a command and why.
+type Attribution struct {
+	// Actor is the name in the caller's certificate. Control nodes overwrite what a client sends.
+	Actor  string `json:"actor,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// Approver is the second operator, if the command needed one.
+	Approver string `json:"approver,omitempty"`
+}
+
+// AuditPage is one response of ReadAuditLog.
+type AuditPage struct {
+	Entries []AuditEntry `json:"entries"`
+}
+
+// AuditKind classifies an AuditEntry.
+type AuditKind string
+
+// The audit kinds.
+const (
+	// AuditCommand is a step or the result of a command, its automatic undo or rollback included.
+	AuditCommand AuditKind = "command"
+	// AuditFailover is an election within the owning site, and AuditOwnership any other change of a record.
+	AuditFailover   AuditKind = "failover"
+	AuditOwnership  AuditKind = "ownership"
+	AuditCredential AuditKind = "credential"
+)
+
+// AuditEntry is one entry of the audit log.
+type AuditEntry struct {
+	// ID is the same at both sites.
+	ID   string    `json:"id"`
+	Time time.Time `json:"time"`
+	Kind AuditKind `json:"kind"`
+	Attribution
+	Message   string `json:"message"`
+	CommandID string `json:"command_id,omitempty"`
+	Batch     string `json:"batch,omitempty"`
+	Resource  string `json:"resource,omitempty"`
+	// Site and Primary hold the resource in Epoch, whose log starts or ends at Position.
+	Site          domain.Site     `json:"site,omitempty"`
+	Primary       string          `json:"primary,omitempty"`
+	PreviousEpoch domain.Epoch    `json:"previous_epoch,omitempty"`
+	Epoch         domain.Epoch    `json:"epoch,omitempty"`
+	Position      domain.Position `json:"position,omitzero"`
+}

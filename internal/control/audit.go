@@ -1,0 +1,95 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/audit"
+	"siteshift.example/siteshift/internal/identity"
+)
+
+const (
+	// auditInterval batches the appends, so that few of them share the disk with a handoff's writes.
+	auditInterval = time.Second
+	// maxUnloggedViews bounds the memory while appends fail. Later views include the older ones' events.
+	maxUnloggedViews = 1024
+	auditPageLength  = 1000
+)
+
+// attributeCommand names the authenticated caller in the command. Only another control node, which
+// has done the same, may name someone else.
+func (n *node) attributeCommand(ctx context.Context, request *api.SubmitCommandRequest) error {
+	caller, command := api.GetCaller(ctx), &request.Command
+	if caller.Role == identity.RoleControl && request.IsForwarded {
+		return nil
+	}
+	command.Actor, command.Approver = caller.Name, ""
+	if command.Kind == api.CommandMoveControl && command.Force && n.inv.Security.RequireApproval && !caller.HasRole(api.Admin) {
+		return api.DenyCaller(ctx, "force a move, which cannot wait for an approval and therefore needs role %s", api.Admin)
+	}
+	if !caller.HasRole(api.Operator) {
+		return api.DenyCaller(ctx, "give a command of its own")
+	}
+	if err := api.CheckReason(command.Reason); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+func (n *node) getAuditLog() audit.Log {
+	return audit.Log{Store: n.store.Client(), MaxByteCount: audit.DefaultMaxByteCount}
+}
+
+func (v *view) observeForAudit() audit.Observation {
+	return audit.Observation{Time: time.Now().UTC(), RestoreID: v.restoreID, Revision: v.revision, State: v.state, Records: v.records}
+}
+
+// writeAuditLog appends the changes of every view to the audit log, until ctx ends.
+func (l *leader) writeAuditLog(ctx context.Context) {
+	ticker := time.NewTicker(auditInterval)
+	defer ticker.Stop()
+	current := l.views.latest.Load()
+	for unlogged := []audit.Observation{current.observeForAudit()}; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-current.superseded:
+			current = l.views.latest.Load()
+			unlogged = append(unlogged[:min(len(unlogged), maxUnloggedViews)], current.observeForAudit())
+		case <-ticker.C:
+			if len(unlogged) == 0 {
+				continue
+			}
+			appendContext, cancel := context.WithTimeout(ctx, storeTimeout)
+			if err := l.getAuditLog().Append(appendContext, unlogged); err == nil {
+				unlogged = nil
+			} else if ctx.Err() == nil {
+				slog.Warn("appending to the audit log failed, and will be repeated", "error", err)
+			}
+			cancel()
+		}
+	}
+}
+
+// streamAuditLog serves api.ReadAuditLog.
+func (n *node) streamAuditLog(ctx context.Context, _ *api.Empty, send func(*api.AuditPage) error) error {
+	current, err := n.views.readCurrent(ctx)
+	if err != nil {
+		return err
+	}
+	entries, err := n.getAuditLog().ReadEntries(ctx, current.observeForAudit())
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(entries, auditPageLength) {
+		if err := send(&api.AuditPage{Entries: page}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

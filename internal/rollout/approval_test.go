@@ -1,0 +1,71 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+)
+
+func startClusterWithApproval(t *testing.T) *modelCluster {
+	c := startCluster(t, 1)
+	for _, site := range c.sites {
+		site.machine.Inventory.Security.RequireApproval = true
+	}
+	return c
+}
+
+func attributeTo(actor string, command api.Command) api.Command {
+	command.Actor = actor
+	return command
+}
+
+func buildApproval(approver, actor string, command api.Command) api.Command {
+	command.ApprovedActor = actor
+	return attributeTo(approver, command)
+}
+
+func TestApprovalCoversOneRunOfOneCommandByOneOperator(t *testing.T) {
+	c := startClusterWithApproval(t)
+	advance := attributeTo("alice", buildAdvance("shop", 5))
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, advance).NextAction, "--approve-for alice")
+	_, err := c.trySubmit(north, buildApproval("alice", "alice", advance))
+	require.ErrorContains(t, err, "cannot approve their own")
+
+	c.requireOutcome(api.CommandDone, buildApproval("bob", "alice", advance))
+	c.requireShop(api.BatchPending, 0, north)
+	unanalyzed := advance
+	unanalyzed.SkipAnalysis = true
+	for _, other := range []api.Command{attributeTo("bob", advance), attributeTo("alice", buildAdvance("shop", 100)), unanalyzed} {
+		c.requireOutcome(api.CommandDeclined, other)
+	}
+	firstID := c.submitCommand(north, advance)
+	c.requireOutcome(api.CommandDone, advance)
+	require.Equal(t, "bob", c.sites[north].state.Migration.findOperation(firstID).Command.Approver)
+	c.requireShop(api.BatchShifting, 5, north)
+
+	c.requireOutcome(api.CommandDone, attributeTo("alice", buildRollback("shop", 0)))
+	c.requireOutcome(api.CommandDeclined, advance)
+}
+
+func TestApprovalExpires(t *testing.T) {
+	c := startClusterWithApproval(t)
+	advance := attributeTo("alice", buildAdvance("shop", 5))
+	c.requireOutcome(api.CommandDone, buildApproval("bob", "alice", advance))
+	observation := c.observeSite(north)
+	observation.WallTime, advance.ID = observation.WallTime.Add(approvalLifetime+time.Second), "late"
+	state, err := c.sites[north].machine.Submit(c.sites[north].state, advance, observation)
+	require.NoError(t, err)
+	require.Equal(t, api.CommandDeclined, state.Migration.findOperation("late").Result.Outcome)
+}
+
+func TestApprovalOfACommandThatNeedsNoneDoesNotRunIt(t *testing.T) {
+	c := startClusterAt(t, 5)
+	for _, command := range []api.Command{buildAdvance("shop", 20), buildRollback("shop", 0)} {
+		_, err := c.trySubmit(north, buildApproval("bob", "alice", command))
+		require.ErrorContains(t, err, "needs no approval")
+	}
+	c.requireShop(api.BatchShifting, 5, north)
+}
