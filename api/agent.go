@@ -33,9 +33,10 @@ type ReplicaList struct {
 
 // ReplicaStatus describes one replica.
 type ReplicaStatus struct {
-	Resource string      `json:"resource"`
-	Agent    string      `json:"agent"`
-	Site     domain.Site `json:"site"`
+	Resource   string          `json:"resource"`
+	Agent      string          `json:"agent"`
+	Site       domain.Site     `json:"site"`
+	Management ManagementState `json:"management"`
 	// PID is the server's process id, or 0 if it is not running.
 	PID int `json:"pid"`
 	// Writable is set on the one replica whose gate is open.

@@ -8,9 +8,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
+	"os/signal"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/gate"
@@ -26,11 +31,17 @@ type agent struct {
 	credential *identity.Identity
 	store      *storeClient
 	datagrams  *datagramSocket
-	replicas   map[string]*replica
+	// keepsStandbys is set when the agent exits for a restart.
+	keepsStandbys atomic.Bool
+
+	// mutex guards replicas, which grows with the inventory, and startReplica.
+	mutex        sync.RWMutex
+	replicas     map[string]*replica
+	startReplica func(*replica)
 }
 
 // Run runs the agent called name. When ctx ends, each primary passes its duties to another replica,
-// and the servers are stopped.
+// and the servers are stopped. SIGUSR2 does the same, but leaves the standbys running for the next run.
 func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, name string) error {
 	config, found := inv.FindAgent(name)
 	if !found {
@@ -60,17 +71,16 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	defer datagrams.Close()
 	a := &agent{inventory: inv, config: config, credential: credential, store: newStoreClient(inv, config.Site, credential), datagrams: datagrams}
 	defer a.store.client.Close()
-	if err := a.createReplicas(); err != nil {
-		return err
-	}
 	return a.serve(ctx, listeners[0], listeners[1], listeners[2])
 }
 
-func (a *agent) createReplicas() error {
-	a.replicas = map[string]*replica{}
-	for _, resource := range a.inventory.Resources {
+// addReplicas starts this agent's replicas of the resources that it does not have yet.
+func (a *agent) addReplicas(resources []inventory.Resource) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, resource := range resources {
 		for _, placement := range resource.Replicas {
-			if placement.Agent != a.config.Name {
+			if placement.Agent != a.config.Name || a.replicas[resource.Name] != nil || a.startReplica == nil {
 				continue
 			}
 			created, err := newReplica(a, resource, placement)
@@ -78,6 +88,7 @@ func (a *agent) createReplicas() error {
 				return fmt.Errorf("resource %s: %w", resource.Name, err)
 			}
 			a.replicas[resource.Name] = created
+			a.startReplica(created)
 		}
 	}
 	return nil
@@ -91,16 +102,23 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 	defer leave()
 
 	var servers, replicas sync.WaitGroup
-	gates := map[string]*gate.Gate{}
-	for name, replica := range a.replicas {
-		gates[name] = replica.gate
-		replicas.Go(func() { replica.run(serveContext, leaveContext.Done()) })
+	restart := make(chan os.Signal, 1)
+	signal.Notify(restart, syscall.SIGUSR2)
+	a.replicas = map[string]*replica{}
+	var pending []*replica
+	a.startReplica = func(r *replica) { pending = append(pending, r) }
+	if err := a.addReplicas(a.inventory.Resources); err != nil {
+		return err
+	}
+	a.startReplica = func(r *replica) { replicas.Go(func() { r.run(serveContext, leaveContext.Done()) }) }
+	for _, r := range pending {
+		a.startReplica(r)
 	}
 	servers.Go(func() {
 		defer leave()
 		err = api.Serve(serveContext, apiListener, a.credential, a.buildHandler())
 	})
-	servers.Go(func() { gate.Serve(serveContext, gateListener, a.credential, gates) })
+	servers.Go(func() { gate.Serve(serveContext, gateListener, a.credential, a.findGate) })
 	servers.Go(func() {
 		link.ServeConnections(serveContext, link.AcceptPeers(replicationListener, a.credential, link.Policy{Roles: []identity.Role{identity.RoleAgent}}), a.serveReplication)
 	})
@@ -109,7 +127,15 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 		snapshot.Watch(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot)
 	})
 
-	<-leaveContext.Done()
+	select {
+	case <-leaveContext.Done():
+	case <-restart:
+		a.keepsStandbys.Store(true)
+		leave()
+	}
+	a.mutex.Lock()
+	a.startReplica = nil
+	a.mutex.Unlock()
 	replicas.Wait()
 	stopServing()
 	servers.Wait()
@@ -118,16 +144,40 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 
 func (a *agent) deliverSnapshot(state api.Snapshot) {
 	for name, record := range state.Records {
-		if replica, found := a.replicas[name]; found {
+		if replica, err := a.findReplica(name); err == nil {
 			replica.observeRecord(record)
 		}
 	}
 }
 
 func (a *agent) findReplica(resource string) (*replica, error) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
 	replica, found := a.replicas[resource]
 	if !found {
 		return nil, fmt.Errorf("agent %s has no replica of resource %q", a.config.Name, resource)
 	}
 	return replica, nil
+}
+
+// listAllReplicas returns the replicas in the order of their names.
+func (a *agent) listAllReplicas() []*replica {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(a.replicas), func(first, second *replica) int { return cmp.Compare(first.resource, second.resource) })
+}
+
+func (a *agent) findGate(resource string) *gate.Gate {
+	if replica, err := a.findReplica(resource); err == nil {
+		return replica.gate
+	}
+	return nil
+}
+
+// findResource returns the zero value unless the agent has a replica of the resource called name.
+func (a *agent) findResource(name string) inventory.Resource {
+	if replica, err := a.findReplica(name); err == nil {
+		return replica.config
+	}
+	return inventory.Resource{}
 }

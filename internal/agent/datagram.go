@@ -98,7 +98,7 @@ func (a *agent) deliverDatagram(signed []byte) error {
 	if received.FormatVersion != datagramFormatVersion {
 		return fmt.Errorf("the record has format version %d, expected %d", received.FormatVersion, datagramFormatVersion)
 	}
-	if resource, _ := a.inventory.FindResource(received.Resource); signer.Name != received.Status.Agent || !resource.IsReplicaAgent(signer.Subject) {
+	if resource := a.findResource(received.Resource); signer.Name != received.Status.Agent || !resource.IsReplicaAgent(signer.Subject) {
 		return fmt.Errorf("%s may not sign the status of agent %q for resource %q", signer.Subject, received.Status.Agent, received.Resource)
 	}
 	replica, err := a.findReplica(received.Resource)

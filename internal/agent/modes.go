@@ -30,13 +30,16 @@ const (
 // pursueGoal reaches goal and maintains it until ctx ends. An error ends the incarnation.
 func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previousMode ownership.Mode) error {
 	// Streams outlive the steps of a handoff that keep the server running, and nothing else.
-	keepsStreams := goal.Mode == ownership.ModeSeal || previousMode == ownership.ModeFollow && goal.Mode != ownership.ModeFreeze
+	keepsStreams := goal.Mode == ownership.ModeSeal || previousMode == ownership.ModeFollow && goal.Mode != ownership.ModeFreeze ||
+		previousMode == ownership.ModeAttach && goal.Mode == ownership.ModeLead
 	if !keepsStreams {
 		s.downstreams.Reset()
 	}
 	switch goal.Mode {
 	case ownership.ModeFollow:
 		return s.followUpstream(ctx, goal)
+	case ownership.ModeAttach:
+		return s.attachPrimary(ctx, goal)
 	case ownership.ModeLead:
 		return s.leadEpoch(ctx, goal)
 	case ownership.ModeFreeze:
@@ -57,9 +60,33 @@ func (s *supervisor) reportMeasurement(ctx context.Context, goal ownership.Goal,
 	isEmpty := goal.Mode == ownership.ModeFreeze && s.engine.IsEmpty()
 	s.updateReport(goal, func(report *serverReport) {
 		report.ReachedGoalID, report.Position, report.Empty, report.blocker = goal.ID, position, isEmpty, ""
-		report.CaughtUp = !isEmpty && (report.CaughtUp || goal.Mode == ownership.ModeLead)
+		report.CaughtUp = !isEmpty && (report.CaughtUp || goal.Mode == ownership.ModeLead || goal.Mode == ownership.ModeAttach)
 	})
 	return nil
+}
+
+// attachPrimary serves the site's standbys until the primary's commits wait for them. A failure is
+// retried, since the end of an incarnation must not stop a server that the agent does not own yet.
+func (s *supervisor) attachPrimary(ctx context.Context, goal ownership.Goal) error {
+	setBlocker := func(blocker string) { s.updateReport(goal, func(report *serverReport) { report.blocker = blocker }) }
+	for {
+		err := s.engine.AttachPrimary(ctx)
+		if err == nil {
+			s.downstreams.Admit(true, false)
+			setBlocker("the quorum waits until the standbys of this site have caught up")
+			err = s.engine.EnableQuorum(ctx)
+		}
+		if err == nil {
+			err = s.reportMeasurement(ctx, goal, s.engine.WriteMarker)
+		}
+		if err == nil {
+			return nil
+		}
+		setBlocker(err.Error())
+		if err := engine.Sleep(ctx, restartDelay); err != nil {
+			return err
+		}
+	}
 }
 
 // leadEpoch promotes the server. Local standbys attach only after the promotion, when the fork is

@@ -3,9 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
@@ -17,6 +15,10 @@ func (a *agent) buildHandler() http.Handler {
 	api.ListReplicas.Register(mux, a.listReplicas)
 	api.ExportRecord.Register(mux, a.exportRecord)
 	api.ImportRecord.Register(mux, a.importRecord)
+	api.InspectReplica.Register(mux, a.inspectReplica)
+	api.AdoptReplica.Register(mux, a.adoptReplica)
+	api.DetachReplica.Register(mux, a.detachReplica)
+	api.OnboardReplica.Register(mux, a.onboardReplica)
 	return mux
 }
 
@@ -35,8 +37,8 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 
 func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, error) {
 	list := &api.ReplicaList{}
-	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
-		list.Replicas = append(list.Replicas, a.replicas[name].getReplicaStatus())
+	for _, replica := range a.listAllReplicas() {
+		list.Replicas = append(list.Replicas, replica.getReplicaStatus())
 	}
 	return list, nil
 }

@@ -26,6 +26,11 @@ type replica struct {
 	gate       *gate.Gate
 	supervisor *supervisor
 	lease      leaseHolder
+	config     inventory.Resource
+	placement  inventory.Replica
+	nodeConfig ownership.Config
+	management *engine.ManagementFile
+	adoption   adoptionState
 	// wake asks the run loop for a step.
 	wake chan struct{}
 
@@ -56,9 +61,13 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	r := &replica{
 		agent: a, resource: resource.Name, logger: slog.With("resource", resource.Name),
 		wake: make(chan struct{}, 1), node: ownership.NewNode(config, readClock()), cancelDrain: func() {},
+		config: resource, placement: placement, nodeConfig: config,
 	}
-	var err error
-	r.supervisor, err = newSupervisor(a, engine.Config{Resource: resource, Replica: placement, Agent: a.config, LocalPeers: config.LocalPeers}, r.logger, r.requestStep)
+	err := r.openManagement()
+	if err != nil {
+		return nil, err
+	}
+	r.supervisor, err = newSupervisor(a, engine.Config{Resource: resource, Replica: placement, Agent: a.config, LocalPeers: config.LocalPeers, Management: r.management}, r.logger, r.requestStep)
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +75,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	r.gate = gate.New(gate.Config{
 		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address, LookupPassword: server.LookupPassword,
 		StatelessModules: resource.StatelessModules,
+		ObserveDial:      r.supervisor.directClients.observeGateDial,
 		Barrier:          func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
 	})
 	return r, nil
@@ -89,6 +99,9 @@ func (r *replica) updateNode(update func(node *ownership.Node, now time.Duration
 }
 
 func (r *replica) observeStatus(status ownership.Status) {
+	if status.IsManaged() {
+		sendSignal(r.adoption.hasManagedPeer)
+	}
 	r.updateNode(func(node *ownership.Node, now time.Duration) {
 		node.ObserveStatus(now, status)
 		if status.Record.Role == ownership.RoleFollower && status.Record.Primary == status.Agent {
@@ -105,6 +118,10 @@ func (r *replica) observeRecord(record ownership.Record) {
 func (r *replica) startHandoff(order ownership.HandoffOrder) <-chan ownership.HandoffResult {
 	waiter := make(chan ownership.HandoffResult, 1)
 	r.updateNode(func(node *ownership.Node, now time.Duration) {
+		if state := r.management.Get().GetState(); state != api.ManagementManaged {
+			waiter <- ownership.HandoffResult{Outcome: ownership.OutcomeDeclined, Reason: "the resource is " + string(state)}
+			return
+		}
 		r.resultWaiters = append(r.resultWaiters, waiter)
 		node.StartHandoff(now, order)
 	})
@@ -118,6 +135,10 @@ func (r *replica) getNodeStatus() ownership.Status {
 }
 
 func (r *replica) getReplicaStatus() api.ReplicaStatus {
+	state := r.management.Get().GetState()
+	if !state.IsAdopted() {
+		return r.describeUnadopted(state)
+	}
 	r.mutex.Lock()
 	status, blocker := r.node.GetStatus(), r.node.GetBlocker()
 	r.mutex.Unlock()
@@ -127,19 +148,21 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		replication = r.supervisor.getReplicationStatus()
 	}
 	return api.ReplicaStatus{
-		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, PID: r.supervisor.process.GetPID(),
+		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, PID: r.supervisor.process.GetPID(),
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
 		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "), Replication: replication,
 	}
 }
 
-// run steps the node until leave is closed and the node has passed on its duties.
-func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
+// runNode steps the node until ctx ends, or until leave is closed and the node has passed on its duties.
+func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
+	defer r.lease.publishLease(ownership.Lease{})
 	tasks.Go(func() { r.supervisor.run(ctx) })
+	tasks.Go(func() { r.monitorClients(ctx) })
 	ticker := time.NewTicker(ownership.TickInterval)
 	defer ticker.Stop()
 	var exit <-chan time.Time
@@ -156,7 +179,8 @@ func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
 			leave = nil
 			r.updateNode((*ownership.Node).Leave)
 		case <-exit:
-			r.lease.publishLease(ownership.Lease{})
+			return
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -178,6 +202,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	}
 	r.mutex.Unlock()
 
+	r.storeAdoption(ctx, output.Adoption)
 	r.gate.SetHandoffTarget(handoffTarget)
 	if output.Phase != r.previous.Phase && output.Phase != "" {
 		r.logger.Info("handoff phase", "phase", output.Phase)

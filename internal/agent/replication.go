@@ -103,7 +103,7 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 }
 
 func (a *agent) admitDownstream(peer identity.Peer, hello replicationHello, cancel context.CancelFunc) (engine.Engine, *engine.Downstream, error) {
-	if resource, _ := a.inventory.FindResource(hello.Resource); !resource.IsReplicaAgent(peer.Subject) {
+	if resource := a.findResource(hello.Resource); !resource.IsReplicaAgent(peer.Subject) {
 		return nil, nil, fmt.Errorf("%s holds no replica of resource %q", peer.Subject, hello.Resource)
 	}
 	replica, err := a.findReplica(hello.Resource)

@@ -25,16 +25,17 @@ const (
 // supervisor drives one server toward the node's goal, and begins a new incarnation whenever the
 // server fails.
 type supervisor struct {
-	agent       *agent
-	resource    string
-	kind        domain.ResourceKind
-	isCache     bool
-	logger      *slog.Logger
-	engine      engine.Engine
-	process     *engine.Process
-	downstreams engine.Downstreams
-	outbound    outbound
-	onChange    func()
+	agent         *agent
+	resource      string
+	kind          domain.ResourceKind
+	isCache       bool
+	logger        *slog.Logger
+	engine        engine.Engine
+	process       *engine.Process
+	downstreams   engine.Downstreams
+	outbound      outbound
+	onChange      func()
+	directClients directClientTracker
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
 
@@ -66,6 +67,7 @@ func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange
 	logPath := filepath.Join(a.config.StateDirectory, s.resource+".log")
 	s.process = engine.NewProcess(config.Replica.DataDirectory, logPath, func() { s.endIncarnation(errors.New("the server exited; see " + logPath)) })
 	config.Process, config.Downstreams = s.process, &s.downstreams
+	s.directClients.allowed = config.Resource.AllowedDirectClients
 	if config.Resource.Kind == domain.KindRedis {
 		s.engine, err = redis.New(config)
 	} else {
@@ -126,9 +128,8 @@ func (s *supervisor) endIncarnation(cause error) {
 	s.onChange()
 }
 
-// run pursues one goal after another until ctx ends, and then stops the server.
+// run pursues one goal after another until ctx ends.
 func (s *supervisor) run(ctx context.Context) {
-	defer s.engine.Close()
 	defer s.downstreams.Reset()
 	var previous ownership.Goal
 	var lastResetAt time.Time
@@ -145,7 +146,15 @@ func (s *supervisor) run(ctx context.Context) {
 		s.cancelGoal = cancel
 		s.mutex.Unlock()
 		if isCurrent {
-			if goal.Incarnation != previous.Incarnation {
+			s.process.SetOwned(goal.Mode != ownership.ModeAttach)
+			wasAttached := previous.Mode == ownership.ModeAttach && goal.Incarnation == previous.Incarnation
+			switch {
+			case wasAttached && goal.Mode == ownership.ModeLead:
+				s.engine.AssumeEpoch(goal.Epoch)
+			case goal.Mode == ownership.ModeAttach:
+			case previous.Mode == "" && s.engine.ReattachStandby(ctx):
+				s.logger.Info("attached to the running standby", "pid", s.process.GetPID())
+			case wasAttached || goal.Incarnation != previous.Incarnation:
 				s.downstreams.Reset()
 				s.engine.Reset()
 				_ = engine.Sleep(ctx, time.Until(lastResetAt.Add(restartDelay)))
@@ -168,7 +177,9 @@ func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleReq
 	sample := ownership.Sample{ID: request.ID}
 	var err error
 	if request.Preflight {
-		err = s.engine.Preflight(ctx)
+		if err = s.checkDirectClients(ctx); err == nil {
+			err = s.engine.Preflight(ctx)
+		}
 	}
 	if err == nil {
 		sample.Position, err = s.engine.WriteMarker(ctx)

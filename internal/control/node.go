@@ -122,6 +122,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, credential *identi
 func (n *node) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	n.store.RegisterProcedures(mux)
+	n.newAdoptionCoordinator().RegisterProcedures(mux)
 	api.WatchSnapshot.Register(mux, n.streamSnapshots)
 	api.ReportProxy.Register(mux, n.receiveProxyReport)
 	api.SubmitCommand.Register(mux, n.submitCommand)

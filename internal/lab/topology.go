@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
 const (
@@ -107,6 +108,11 @@ func listResources(size Size) []inventory.Resource {
 	}
 	for _, name := range caches {
 		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindRedis, Cache: true})
+	}
+	// Process.DirectURL holds these users.
+	directUsers := map[domain.ResourceKind]string{domain.KindPostgres: toolchain.PostgresSuperuser, domain.KindRedis: "default"}
+	for index, resource := range resources {
+		resources[index].AutoAdopt, resources[index].AllowedDirectClients = true, []inventory.DirectClient{{User: directUsers[resource.Kind]}}
 	}
 	return resources
 }

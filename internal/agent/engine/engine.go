@@ -30,11 +30,14 @@ type Config struct {
 	LocalPeers  []string
 	Process     *Process
 	Downstreams *Downstreams
+	Management  *ManagementFile
 }
 
 // Engine drives one server. The first group of methods changes the server's mode, and only one of
 // them runs at a time. The others may run concurrently with anything.
 type Engine interface {
+	Adopter
+
 	// Follow makes the server a standby, copying it first if necessary, and replicates over one
 	// connection to upstream until that connection or ctx ends.
 	Follow(ctx context.Context, upstream Upstream) error

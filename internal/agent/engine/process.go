@@ -10,15 +10,17 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// Process is the server of one replica, as a child of the agent. It has its own session, so that a
-// signal to the agent's process group does not reach it.
+// Process is the server of one replica: a child of the agent, or an attached process. A child has its
+// own session, so that a signal to the agent's process group does not reach it.
 type Process struct {
 	dataDirectory, logPath string
 	onCrash                func()
+	isOwned                atomic.Bool
 
 	mutex sync.Mutex
 	child *child
@@ -38,17 +40,25 @@ func NewProcess(dataDirectory, logPath string, onCrash func()) *Process {
 
 // Start starts the server.
 func (p *Process) Start(path string, arguments []string) error {
+	if !p.isOwned.Load() {
+		return errors.New("the replica is not adopted")
+	}
 	command := exec.Command(path, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := p.startCommand(command); err != nil {
+	if err := p.startCommand(command, p.logPath); err != nil {
 		return err
 	}
-	started := &child{process: command.Process, exited: make(chan struct{})}
+	p.watchProcess(command.Process, func() { _ = command.Wait() })
+	return nil
+}
+
+func (p *Process) watchProcess(process *os.Process, waitForExit func()) {
+	started := &child{process: process, exited: make(chan struct{})}
 	p.mutex.Lock()
 	p.child = started
 	p.mutex.Unlock()
 	go func() {
-		_ = command.Wait()
+		waitForExit()
 		p.mutex.Lock()
 		crashed := !started.isExitExpected
 		p.mutex.Unlock()
@@ -58,7 +68,6 @@ func (p *Process) Start(path string, arguments []string) error {
 		}
 		close(started.exited)
 	}()
-	return nil
 }
 
 // RunTool runs a program to its end, with its output in the server's log.
@@ -66,7 +75,7 @@ func (p *Process) RunTool(ctx context.Context, path string, arguments ...string)
 	command := exec.CommandContext(ctx, path, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	err := p.startCommand(command)
+	err := p.startCommand(command, p.logPath)
 	if err == nil {
 		err = command.Wait()
 	}
@@ -76,8 +85,8 @@ func (p *Process) RunTool(ctx context.Context, path string, arguments ...string)
 	return nil
 }
 
-func (p *Process) startCommand(command *exec.Cmd) error {
-	logFile, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (p *Process) startCommand(command *exec.Cmd, logPath string) error {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -121,8 +130,8 @@ func (p *Process) Signal(signal syscall.Signal) error {
 // whether the server has exited.
 func (p *Process) Stop(signal syscall.Signal, timeout time.Duration) bool {
 	running := p.getRunningChild()
-	if running == nil {
-		return true
+	if running == nil || !p.isOwned.Load() {
+		return running == nil
 	}
 	p.mutex.Lock()
 	running.isExitExpected = true
@@ -140,6 +149,9 @@ func (p *Process) Stop(signal syscall.Signal, timeout time.Duration) bool {
 // the server's children, and what an earlier run of the agent left.
 func (p *Process) Kill(names ...string) {
 	const exitTimeout = 5 * time.Second
+	if !p.isOwned.Load() {
+		return
+	}
 	p.Stop(syscall.SIGKILL, exitTimeout)
 	for deadline := time.Now().Add(exitTimeout); p.killLeftovers(names) && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)

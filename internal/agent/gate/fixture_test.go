@@ -68,7 +68,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 		})
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
 		servers.Go(func() {
-			gate.Serve(t.Context(), f.gateListeners[index], agentCredential, map[string]*gate.Gate{resourceName: f.gates[index]})
+			gate.Serve(t.Context(), f.gateListeners[index], agentCredential, func(name string) *gate.Gate { return map[string]*gate.Gate{resourceName: f.gates[index]}[name] })
 		})
 	}
 	f.table = routing.NewTable(inv, "north")

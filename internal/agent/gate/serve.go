@@ -21,15 +21,15 @@ const (
 	lingerTimeout = 10 * time.Minute
 )
 
-// Serve accepts proxy connections for gates, which is keyed by resource name. It returns after ctx
+// Serve accepts proxy connections for the gates that findGate returns by resource name. It returns after ctx
 // has ended and every session is closed.
-func Serve(ctx context.Context, listener net.Listener, credential *identity.Identity, gates map[string]*Gate) {
+func Serve(ctx context.Context, listener net.Listener, credential *identity.Identity, findGate func(resource string) *Gate) {
 	listener = link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
 	link.ServeConnections(ctx, listener, func(ctx context.Context, proxy net.Conn) {
 		_ = proxy.SetDeadline(time.Now().Add(gatewire.HelloTimeout))
 		hello, err := gatewire.ReadHello(proxy)
 		_ = proxy.SetDeadline(time.Now().Add(answerTimeout))
-		gate := gates[hello.Resource]
+		gate := findGate(hello.Resource)
 		if err == nil && gate == nil {
 			err = fmt.Errorf("this agent has no replica of resource %q", hello.Resource)
 		}

@@ -31,7 +31,9 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if err != nil {
 		return err
 	}
-	return e.resetBarrier(domain.Timeline(goal.Epoch))
+	// An attached primary writes a timeline below its epoch.
+	timeline, _, err := readNewestHistory(e.walDirectory)
+	return errors.Join(err, e.resetBarrier(timeline))
 }
 
 func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error {
@@ -40,6 +42,9 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 		return err
 	}
 	if err := e.startStandby(); err != nil {
+		return err
+	}
+	if err := removeIfPresent(e.getStandbyRecordPath()); err != nil {
 		return err
 	}
 	e.primaryEpoch = goal.Epoch

@@ -29,6 +29,9 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	if e.isRewound.Load() {
 		return e.copyFromUpstream(ctx, upstream, "the rewind did not remove the divergence")
 	}
+	if !e.canRewind(description.History) {
+		return e.copyFromUpstream(ctx, upstream, "the server ran without wal_log_hints or data checksums, so it cannot be rewound")
+	}
 	slog.Info("rewinding the replica to its upstream", "resource", e.Resource.Name)
 	position := e.highestPosition
 	ancestors, err := readHistory(e.walDirectory, position.Timeline)

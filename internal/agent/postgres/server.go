@@ -1,6 +1,6 @@
-// Package postgres is the engine for stock PostgreSQL 15 to 18. The server always starts as a
-// standby and becomes a primary only by a promotion onto the timeline whose number is the epoch. All
-// replication passes through the agents, which read the acknowledgements in it.
+// Package postgres is the engine for stock PostgreSQL 15 to 18. The agent starts a server as a
+// standby, and makes it a primary by a promotion onto the timeline whose number is the epoch. An adopted
+// primary keeps running, on its own timeline. All replication passes through the agents, which read the acknowledgements in it.
 package postgres
 
 import (
@@ -45,6 +45,7 @@ type Engine struct {
 	socketDirectory             string
 	pool                        *pgxpool.Pool
 	barrier                     barrier
+	attachment                  attachment
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.
 	lastMarkerLSN atomic.Uint64
 	// isRewound is set from the end of a rewind until the server is consistent.
@@ -123,7 +124,7 @@ func (e *Engine) buildSettings() map[string]string {
 		// A crash must end the incarnation, since commits that were still waiting become visible.
 		"restart_after_crash":          "off",
 		"hot_standby":                  "on",
-		"primary_conninfo":             e.buildConnectionString(streamTunnelPort, "replication"),
+		"primary_conninfo":             e.buildConnectionString(streamTunnelPort, "replication") + " application_name=" + e.Agent.Name,
 		"primary_slot_name":            "",
 		"restore_command":              "",
 		"recovery_min_apply_delay":     "0",
@@ -139,6 +140,11 @@ func (e *Engine) buildSettings() map[string]string {
 // buildServerArguments passes every setting on the command line, which ALTER SYSTEM cannot override.
 func (e *Engine) buildServerArguments() []string {
 	settings := e.buildSettings()
+	e.addOriginalSettings(settings)
+	return e.formatArguments(settings)
+}
+
+func (e *Engine) formatArguments(settings map[string]string) []string {
 	arguments := []string{"-D", e.dataDirectory}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		arguments = append(arguments, "-c", name+"="+settings[name])
@@ -160,20 +166,27 @@ func (e *Engine) startStandby() error {
 			return err
 		}
 	}
-	if err := e.writeStandbySignal(); err != nil {
+	if err := errors.Join(e.writeStandbySignal(), e.noteHintLogging(position.Timeline)); err != nil {
 		return err
 	}
-	return e.startServer()
+	if err := e.startServer(); err != nil {
+		return err
+	}
+	// Without the record, the next run of the agent restarts this standby.
+	_ = e.recordStandby(e.Process.GetID())
+	return nil
 }
 
-func (e *Engine) startServer() (err error) {
+func (e *Engine) listenForReceiver() (err error) {
 	if e.streamListener != nil {
 		_ = e.streamListener.Close()
 	}
-	if e.streamListener, err = e.listenOnSocket(streamTunnelPort); err != nil {
-		return err
-	}
-	if err := e.removeLockFiles(); err != nil {
+	e.streamListener, err = e.listenOnSocket(streamTunnelPort)
+	return err
+}
+
+func (e *Engine) startServer() error {
+	if err := errors.Join(e.listenForReceiver(), e.installConfiguration(), e.removeLockFiles()); err != nil {
 		return err
 	}
 	e.pool.Reset()
@@ -187,7 +200,16 @@ func (e *Engine) startServer() (err error) {
 // removeLockFiles removes the lock files of a killed server. It may linger as a zombie, which
 // PostgreSQL takes for a running server.
 func (e *Engine) removeLockFiles() error {
-	return errors.Join(removeIfPresent(filepath.Join(e.dataDirectory, "postmaster.pid")), removeIfPresent(e.getSocketPath(e.port)+".lock"))
+	err := errors.Join(removeIfPresent(filepath.Join(e.dataDirectory, "postmaster.pid")), removeIfPresent(e.getSocketPath(e.port)+".lock"))
+	if original := e.Management.Get().Original; original != nil {
+		for directory := range strings.SplitSeq(original.Locations["unix_socket_directories"], ",") {
+			path := filepath.Join(strings.Trim(directory, `" `), ".s.PGSQL."+e.port+".lock")
+			if content, _ := readOptionalFile(path); strings.Contains(content, "\n"+e.dataDirectory+"\n") {
+				err = errors.Join(err, removeIfPresent(path))
+			}
+		}
+	}
+	return err
 }
 
 func (e *Engine) listenOnSocket(port string) (*net.UnixListener, error) {

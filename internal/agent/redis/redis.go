@@ -55,7 +55,7 @@ func New(config engine.Config) (*Engine, error) {
 		serverPath:     cmp.Or(config.Agent.RedisServerPath, "redis-server"),
 		tunnelListener: listener,
 		client: goredis.NewClient(&goredis.Options{
-			Addr: config.Replica.Address, Password: config.Resource.Settings["requirepass"], Protocol: 2, DisableIdentity: true,
+			Addr: config.Replica.Address, Password: config.Resource.Settings["requirepass"], Protocol: 2, DisableIdentity: true, ClientName: agentClientName,
 			ReadTimeout: commandTimeout, ContextTimeoutEnabled: true, MaxRetries: 1,
 		}),
 	}, nil
@@ -66,11 +66,9 @@ func (e *Engine) getTunnelAddress() (host, port string) {
 	return address.IP.String(), strconv.Itoa(address.Port)
 }
 
-func (e *Engine) startServer(ctx context.Context) error {
-	host, port, err := net.SplitHostPort(e.Replica.Address)
-	if err != nil {
-		return err
-	}
+// buildSettings returns the settings that every server of the resource runs with.
+func (e *Engine) buildSettings() map[string]string {
+	host, port, _ := net.SplitHostPort(e.Replica.Address)
 	settings := map[string]string{"repl-backlog-size": "16mb"}
 	maps.Copy(settings, e.Resource.Settings)
 	maps.Copy(settings, map[string]string{
@@ -78,6 +76,11 @@ func (e *Engine) startServer(ctx context.Context) error {
 		"save": "", "appendonly": "no", "repl-backlog-ttl": "0", "masterauth": settings["requirepass"], "replica-read-only": "yes",
 		"repl-diskless-sync": "yes", "repl-diskless-sync-delay": "0", "repl-diskless-load": "swapdb",
 	})
+	return settings
+}
+
+func (e *Engine) startServer(ctx context.Context) error {
+	settings := e.buildSettings()
 	tunnelHost, tunnelPort := e.getTunnelAddress()
 	arguments := []string{"--replicaof", tunnelHost, tunnelPort}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {

@@ -26,7 +26,7 @@ func startHandoffFixture(t *testing.T, handler http.HandlerFunc) (f *fixture, no
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		gate.Serve(ctx, listener, identitytest.NewNode(identity.RoleAgent, "agent", "north"), map[string]*gate.Gate{"orders-db": northGate})
+		gate.Serve(ctx, listener, identitytest.NewNode(identity.RoleAgent, "agent", "north"), func(string) *gate.Gate { return northGate })
 	})
 
 	f = newFixtureWithHandler(t, handler, func(inv *inventory.Inventory) {

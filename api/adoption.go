@@ -1,0 +1,242 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// Procedures that control nodes serve. Each is idempotent.
+var (
+	// Adopt inspects every replica of a resource and, unless it finds a problem, orders the adoption.
+	Adopt = NewUnary[AdoptRequest, AdoptionPlan]("/siteshift.v1.Control/Adopt", Operator)
+	// Detach gives a resource back.
+	Detach = NewUnary[DetachRequest, DetachResult]("/siteshift.v1.Control/Detach", Operator)
+	// Onboard lists the clients that bypass the proxies, and closes or opens direct access.
+	Onboard = NewUnary[OnboardRequest, OnboardResult]("/siteshift.v1.Control/Onboard", Operator)
+)
+
+// Procedures that agents serve. Each is idempotent.
+var (
+	// InspectReplica describes a replica and changes nothing.
+	InspectReplica = NewUnary[InspectReplicaRequest, Inspection]("/siteshift.v1.Agent/InspectReplica", Control)
+	// AdoptReplica makes the agent manage a replica.
+	AdoptReplica = NewUnary[AdoptReplicaRequest, Empty]("/siteshift.v1.Agent/AdoptReplica", Control)
+	// DetachReplica runs one step of a detach.
+	DetachReplica = NewUnary[DetachReplicaRequest, DetachedReplica]("/siteshift.v1.Agent/DetachReplica", Control)
+	// OnboardReplica applies Access, if that is set, and lists the replica's direct clients.
+	OnboardReplica = NewUnary[OnboardRequest, OnboardResult]("/siteshift.v1.Agent/OnboardReplica", Control)
+)
+
+// ManagementState is an agent's relation to a replica.
+type ManagementState string
+
+// The management states. An agent changes nothing of an observed or a detached replica.
+const (
+	ManagementObserved ManagementState = "observed"
+	ManagementAdopting ManagementState = "adopting"
+	ManagementManaged  ManagementState = "managed"
+	ManagementDetached ManagementState = "detached"
+)
+
+// IsAdopted reports whether the agent acts on the replica.
+func (s ManagementState) IsAdopted() bool { return s == ManagementAdopting || s == ManagementManaged }
+
+// ServerState is what an agent finds in a data directory.
+type ServerState string
+
+// The server states.
+const (
+	ServerEmpty   ServerState = "empty"
+	ServerStopped ServerState = "stopped"
+	ServerPrimary ServerState = "primary"
+	ServerStandby ServerState = "standby"
+	// ServerUnknown is a server that the agent cannot query, or the server of an unreachable agent.
+	ServerUnknown ServerState = "unknown"
+)
+
+// ChangeEffect says when a changed setting takes effect.
+type ChangeEffect string
+
+// The effects.
+const (
+	EffectReload ChangeEffect = "reload"
+	// EffectRestart needs a restart before the adoption.
+	EffectRestart ChangeEffect = "restart"
+	// EffectNextStart waits for the first handoff or failover that restarts the server.
+	EffectNextStart ChangeEffect = "next_start"
+)
+
+// SettingChange is one line of a configuration diff.
+type SettingChange struct {
+	Name     string       `json:"name"`
+	Current  string       `json:"current"`
+	Required string       `json:"required"`
+	Effect   ChangeEffect `json:"effect"`
+}
+
+// Inspection describes one replica, and what its adoption would change.
+type Inspection struct {
+	Agent      string          `json:"agent"`
+	Site       domain.Site     `json:"site"`
+	Management ManagementState `json:"management"`
+	// AdoptedPrimary is the agent that a replica in ManagementAdopting waits for.
+	AdoptedPrimary string          `json:"adopted_primary,omitempty"`
+	Server         ServerState     `json:"server"`
+	PID            int             `json:"pid,omitempty"`
+	Version        string          `json:"version,omitempty"`
+	SystemID       uint64          `json:"system_id,omitempty,string"`
+	Position       domain.Position `json:"position,omitzero"`
+	Changes        []SettingChange `json:"changes,omitempty"`
+	// Slot is the replication slot that a standby uses on its upstream.
+	Slot string `json:"slot,omitempty"`
+	// RequiredFiles are outside the data directory, and needed by every copy of the server.
+	RequiredFiles []string `json:"required_files,omitempty"`
+	// Problems block the adoption. Each names its remedy.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// DescribeServer returns a phrase that says what the agent has found.
+func (i Inspection) DescribeServer() string {
+	switch i.Server {
+	case ServerPrimary, ServerStandby:
+		return fmt.Sprintf("a running %s (version %s, pid %d)", i.Server, i.Version, i.PID)
+	case ServerEmpty:
+		return "no data"
+	case ServerStopped:
+		return "the data of a stopped server"
+	default:
+		return "a server or directory that cannot be inspected"
+	}
+}
+
+// ListRestartSettings returns the names of the settings that need a restart.
+func (i Inspection) ListRestartSettings() (names []string) {
+	for _, change := range i.Changes {
+		if change.Effect == EffectRestart {
+			names = append(names, change.Name)
+		}
+	}
+	return names
+}
+
+// InspectReplicaRequest is the request of InspectReplica.
+type InspectReplicaRequest struct {
+	Resource string `json:"resource"`
+	// Primary, if set, is the server that the replica must be able to follow.
+	Primary *Inspection `json:"primary,omitempty"`
+}
+
+// AdoptRequest is the request of Adopt.
+type AdoptRequest struct {
+	Resource     string `json:"resource"`
+	DryRun       bool   `json:"dry_run,omitempty"`
+	AllowRestart bool   `json:"allow_restart,omitempty"`
+}
+
+// AdoptionPlan is the response of Adopt. Nothing has changed if it has Problems.
+type AdoptionPlan struct {
+	Resource string `json:"resource"`
+	// Primary is the agent of the running primary, if there is one to attach to.
+	Primary  string       `json:"primary,omitempty"`
+	Replicas []Inspection `json:"replicas"`
+	Problems []string     `json:"problems,omitempty"`
+}
+
+// AdoptReplicaRequest is the request of AdoptReplica.
+type AdoptReplicaRequest struct {
+	AdoptRequest
+	Primary string `json:"primary,omitempty"`
+	// Slots are the replication slots that the adopted standbys stop using.
+	Slots []string `json:"slots,omitempty"`
+}
+
+// DetachRequest is the request of Detach.
+type DetachRequest struct {
+	Resource string `json:"resource"`
+	DryRun   bool   `json:"dry_run,omitempty"`
+	// StandbyUpstream is the primary_conninfo, or Redis's host:port, with which the standbys of the owning
+	// site keep replicating.
+	StandbyUpstream string `json:"standby_upstream,omitempty"`
+}
+
+// DetachStep is a part of a detach.
+type DetachStep string
+
+// The steps, in order.
+const (
+	// DetachPlan changes nothing.
+	DetachPlan DetachStep = "plan"
+	// DetachRelease marks the site's record as detached, and gives the server back.
+	DetachRelease DetachStep = "release"
+	// DetachConfirm makes a released primary writable if its original synchronous standbys stay away.
+	DetachConfirm DetachStep = "confirm"
+)
+
+// DetachReplicaRequest is the request of DetachReplica.
+type DetachReplicaRequest struct {
+	DetachRequest
+	Step DetachStep `json:"step"`
+	// Primary is the agent that keeps the writable server. DetachPlan does not need it.
+	Primary string `json:"primary,omitempty"`
+}
+
+// DetachedReplica says what a detach does, or has done, to one replica.
+type DetachedReplica struct {
+	Agent string      `json:"agent"`
+	Site  domain.Site `json:"site"`
+	// Primary is the agent that keeps the writable server, if this agent knows it.
+	Primary string `json:"primary,omitempty"`
+	Address string `json:"address,omitempty"`
+	Outcome string `json:"outcome,omitempty"`
+	// Error is set if the agent is unreachable or has failed.
+	Error string `json:"error,omitempty"`
+}
+
+// DetachResult is the response of Detach. Nothing has changed if it has a Problem.
+type DetachResult struct {
+	Resource string            `json:"resource"`
+	Replicas []DetachedReplica `json:"replicas"`
+	Problem  string            `json:"problem,omitempty"`
+}
+
+// DirectAccess says whether clients may bypass the proxies.
+type DirectAccess string
+
+// The values of DirectAccess. Unless it is set, access closes once the target site owns the resource.
+const (
+	DirectAccessOpen   DirectAccess = "open"
+	DirectAccessClosed DirectAccess = "closed"
+)
+
+// OnboardRequest is the request of Onboard and OnboardReplica.
+type OnboardRequest struct {
+	Resource string       `json:"resource"`
+	Access   DirectAccess `json:"access,omitempty"`
+}
+
+// OnboardResult is the response of Onboard and OnboardReplica.
+type OnboardResult struct {
+	Resource string `json:"resource"`
+	// Access is closed if it is closed on every replica that has answered.
+	Access  DirectAccess   `json:"direct_access"`
+	Clients []DirectClient `json:"clients"`
+	// Failures name the agents that have not answered.
+	Failures []string `json:"failures,omitempty"`
+}
+
+// DirectClient is a group of connections that have bypassed the proxies.
+type DirectClient struct {
+	Agent string `json:"agent"`
+	// Address is the client's IP address, or "local" for a Unix socket.
+	Address         string    `json:"address"`
+	User            string    `json:"user"`
+	Application     string    `json:"application"`
+	ConnectionCount int       `json:"connection_count"`
+	LastSeen        time.Time `json:"last_seen"`
+	// IsAllowed is set if the inventory names the client.
+	IsAllowed bool `json:"allowed"`
+	// IsBlocking is set if the client keeps direct access from closing.
+	IsBlocking bool `json:"blocking"`
+}

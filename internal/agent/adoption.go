@@ -1,0 +1,265 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	observationInterval = 30 * time.Second
+	// joinCheckInterval limits how often a replica that its peers expect is inspected.
+	joinCheckInterval = time.Second
+	inspectionTimeout = 10 * time.Second
+	// commandTimeout limits an adoption or a detach of one replica, which may include a restart.
+	commandTimeout    = 10 * time.Minute
+	storeAttemptCount = 10
+	storeRetryDelay   = 200 * time.Millisecond
+)
+
+// adoptionState lets the operator's commands start and stop a replica's node.
+type adoptionState struct {
+	changed, hasManagedPeer chan struct{}
+	lastInspection          atomic.Pointer[api.Inspection]
+
+	// mutex serializes the commands, and guards stopNode, which returns once the node has stopped.
+	mutex    sync.Mutex
+	stopNode func()
+}
+
+func (r *replica) openManagement() (err error) {
+	r.adoption.changed, r.adoption.hasManagedPeer, r.adoption.stopNode = make(chan struct{}, 1), make(chan struct{}, 1), func() {}
+	if r.management, err = engine.OpenManagementFile(r.config.Kind, r.placement); err != nil {
+		return err
+	}
+	if r.config.AutoAdopt && r.management.Get().GetState() == api.ManagementObserved {
+		return r.management.Update(func(m *engine.Management) { m.IsAdopted = true })
+	}
+	return nil
+}
+
+// run manages the replica while it is adopted and observes it otherwise, until leave is closed.
+func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
+	defer r.supervisor.engine.Close()
+	for isExpected := false; ; {
+		if nodeContext, finish := r.prepareNode(ctx, isExpected); finish != nil {
+			r.runNode(nodeContext, leave)
+			if r.agent.keepsStandbys.Load() && r.previous.Goal.Mode == ownership.ModeFollow {
+				r.supervisor.process.SetOwned(false)
+			}
+			finish()
+		}
+		hasManagedPeer, timeout := r.adoption.hasManagedPeer, observationInterval
+		if isExpected {
+			hasManagedPeer, timeout = nil, joinCheckInterval
+		}
+		select {
+		case <-leave:
+			return
+		default:
+		}
+		select {
+		case <-leave:
+			return
+		case <-r.adoption.changed:
+		case <-hasManagedPeer:
+			isExpected = true
+		case <-time.After(timeout):
+			isExpected = false
+		}
+	}
+}
+
+// prepareNode creates a new node if the replica is adopted. An empty replica that its peers expect
+// adopts itself, since it has nothing to lose.
+func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext context.Context, finish func()) {
+	r.adoption.mutex.Lock()
+	defer r.adoption.mutex.Unlock()
+	if r.management.Get().GetState() == api.ManagementObserved {
+		if inspection := r.inspectServer(ctx, nil); isExpected && inspection.Server == api.ServerEmpty && len(inspection.Problems) == 0 {
+			if err := r.management.Update(func(m *engine.Management) { m.IsAdopted = true }); err != nil {
+				r.logger.Warn("cannot join the resource", "error", err)
+			}
+		}
+	}
+	management := r.management.Get()
+	if !management.GetState().IsAdopted() {
+		return nil, nil
+	}
+	config := r.nodeConfig
+	config.Adoption, config.Seed, config.StartTime = management.Adoption, rand.Uint64(), time.Now()
+	r.mutex.Lock()
+	r.node, r.previous = ownership.NewNode(config, readClock()), ownership.Output{}
+	r.mutex.Unlock()
+	r.supervisor.forgetServer()
+	nodeContext, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	r.adoption.stopNode = func() { cancel(); <-stopped }
+	return nodeContext, func() { cancel(); close(stopped) }
+}
+
+// storeAdoption returns once adoption is durable, or ctx has ended.
+func (r *replica) storeAdoption(ctx context.Context, adoption ownership.Adoption) {
+	for r.management.Get().Adoption != adoption {
+		if err := r.management.Update(func(m *engine.Management) { m.Adoption = adoption }); err != nil {
+			r.logger.Warn("cannot store the state of the adoption", "error", err)
+			// Only the end of an attachment is needed for safety.
+			if r.management.Get().Adoption.Primary == adoption.Primary || engine.Sleep(ctx, storeRetryDelay) != nil {
+				return
+			}
+		}
+	}
+}
+
+// inspectServer needs adoption.mutex.
+func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) api.Inspection {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	var inspection api.Inspection
+	management := r.management.Get()
+	switch state := management.GetState(); {
+	case state.IsAdopted():
+		inspection.AdoptedPrimary, inspection.PID = management.Adoption.Primary, r.supervisor.process.GetPID()
+	case management.IsAdopted:
+		inspection.Server, inspection.Problems = api.ServerUnknown, []string{"its detach is incomplete; run it again"}
+	default:
+		inspection = r.supervisor.engine.Inspect(ctx, primary)
+		if err := r.management.CheckWritable(); err != nil {
+			inspection.Problems = append(inspection.Problems, err.Error())
+		}
+	}
+	inspection.Agent, inspection.Site, inspection.Management = r.agent.config.Name, r.agent.config.Site, management.GetState()
+	r.adoption.lastInspection.Store(&inspection)
+	return inspection
+}
+
+func (r *replica) describeUnadopted(state api.ManagementState) api.ReplicaStatus {
+	status := api.ReplicaStatus{Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, Blocker: string(state)}
+	if seen := r.adoption.lastInspection.Load(); seen != nil && state == api.ManagementObserved {
+		status.PID, status.Position, status.Blocker = seen.PID, seen.Position, "not adopted; found "+seen.DescribeServer()
+	}
+	return status
+}
+
+// findOrAddReplica reads the inventory again if the agent does not know resource.
+func (a *agent) findOrAddReplica(resource string) (*replica, error) {
+	if replica, err := a.findReplica(resource); err == nil {
+		return replica, nil
+	}
+	current, err := inventory.LoadDeployment(a.inventory.Path)
+	if err != nil {
+		return nil, err
+	}
+	added, found := current.FindResource(resource)
+	if !found {
+		return nil, fmt.Errorf("%s on the host of agent %s has no resource %q", a.inventory.Path, a.config.Name, resource)
+	}
+	for _, placement := range added.Replicas {
+		if _, isKnown := a.inventory.FindAgent(placement.Agent); !isKnown {
+			return nil, fmt.Errorf("agent %s was added to the inventory after agent %s had started; restart the latter", placement.Agent, a.config.Name)
+		}
+	}
+	if err := a.addReplicas([]inventory.Resource{added}); err != nil {
+		return nil, err
+	}
+	return a.findReplica(resource)
+}
+
+// lockReplica finds a replica and excludes other commands until unlock is called.
+func (a *agent) lockReplica(resource string) (r *replica, unlock func(), err error) {
+	if r, err = a.findOrAddReplica(resource); err != nil {
+		return nil, nil, err
+	}
+	r.adoption.mutex.Lock()
+	return r, r.adoption.mutex.Unlock, nil
+}
+
+func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaRequest) (*api.Inspection, error) {
+	r, unlock, err := a.lockReplica(request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	return new(r.inspectServer(ctx, request.Primary)), nil
+}
+
+func (a *agent) adoptReplica(ctx context.Context, request *api.AdoptReplicaRequest) (*api.Empty, error) {
+	r, unlock, err := a.lockReplica(request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandTimeout)
+	defer cancel()
+	return &api.Empty{}, r.adoptServer(ctx, request)
+}
+
+// adoptServer checks the plan again, since the server may have changed after its inspection.
+func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequest) error {
+	inspection := r.inspectServer(ctx, nil)
+	isPrimary, restartNames := request.Primary == r.agent.config.Name, inspection.ListRestartSettings()
+	switch {
+	case inspection.Management.IsAdopted():
+		return nil
+	case len(inspection.Problems) > 0:
+		return errors.New(strings.Join(inspection.Problems, "; "))
+	case isPrimary != (inspection.Server == api.ServerPrimary):
+		return fmt.Errorf("found %s, but the primary is to be on agent %q", inspection.DescribeServer(), request.Primary)
+	case len(restartNames) > 0 && !request.AllowRestart:
+		return fmt.Errorf("the settings %v need a restart", restartNames)
+	}
+	record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Reset})
+	if err != nil {
+		return err
+	}
+	if isPrimary && record.Initialized {
+		return fmt.Errorf("the site store has a record of epoch %d, so this primary may be outdated; detach the resource first, or stop the server", record.Epoch)
+	}
+	var original *engine.OriginalServer
+	if inspection.PID != 0 {
+		if original, err = r.supervisor.engine.DescribeOriginal(ctx, restartNames); err != nil {
+			return err
+		}
+		if original.Primary = request.Primary; isPrimary {
+			original.Slots = slices.Clone(request.Slots)
+		}
+	}
+	defer sendSignal(r.adoption.changed)
+	r.logger.Info("adopting the replica", "found", inspection.DescribeServer(), "primary", request.Primary)
+	return r.management.Update(func(m *engine.Management) {
+		*m = engine.Management{IsAdopted: true, Adoption: ownership.Adoption{Primary: request.Primary}, Original: original}
+	})
+}
+
+// submitUntilAnswered returns the record after transition, accepted or not.
+func (r *replica) submitUntilAnswered(ctx context.Context, transition ownership.Transition) (ownership.Record, error) {
+	for range storeAttemptCount {
+		if record := r.agent.store.submitTransition(ctx, r.resource, transition); record != (ownership.Record{}) {
+			return record, nil
+		}
+		if engine.Sleep(ctx, storeRetryDelay) != nil {
+			break
+		}
+	}
+	return ownership.Record{}, fmt.Errorf("the store of site %s has not answered; its control nodes need a quorum, and resource %q in their inventory", r.agent.config.Site, r.resource)
+}
+
+// forgetServer prepares the supervisor for a new node, and leaves any server running.
+func (s *supervisor) forgetServer() {
+	s.process.Forget()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.goal, s.tunnelPolicy = ownership.Goal{}, ownership.TunnelPolicy{}
+	s.report = serverReport{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}}
+}

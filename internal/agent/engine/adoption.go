@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const managementFormatVersion = 1
+
+// Adopter is the part of an Engine that takes over a running server and gives it back.
+type Adopter interface {
+	// Inspect describes a replica that is not adopted, and changes nothing. primary may be nil.
+	Inspect(ctx context.Context, primary *api.Inspection) api.Inspection
+	// DescribeOriginal returns what Release needs to restore the running server. It first restarts the
+	// server if the settings called restartNames must change.
+	DescribeOriginal(ctx context.Context, restartNames []string) (*OriginalServer, error)
+	// ReattachStandby takes over a running server that is certain to be a standby with the right
+	// settings, and reports whether there was one.
+	ReattachStandby(ctx context.Context) bool
+	// AttachPrimary applies the settings to the running primary, except for the quorum.
+	AttachPrimary(ctx context.Context) error
+	// EnableQuorum makes the commits of an attached primary wait for a majority, once they can.
+	EnableQuorum(ctx context.Context) error
+	// AssumeEpoch makes an attached primary the primary of epoch, without a promotion.
+	AssumeEpoch(epoch domain.Epoch)
+	// EnforceSettings undoes changes to an attached server's settings, and opens or closes direct access.
+	EnforceSettings(ctx context.Context, isAccessClosed bool) error
+	// Release runs one step of a detach while no other method runs, and describes the outcome.
+	Release(ctx context.Context, order ReleaseOrder) (string, error)
+	// ListConnections returns the server's client connections, except those of the engine.
+	ListConnections(ctx context.Context) ([]Connection, error)
+	// TerminateConnection closes a connection that ListConnections has returned.
+	TerminateConnection(ctx context.Context, connection Connection) error
+}
+
+// ReleaseOrder is one step of a detach, for one replica.
+type ReleaseOrder struct {
+	api.DetachReplicaRequest
+	IsPrimary, IsAtOwningSite bool
+}
+
+// Connection is a client connection of a server.
+type Connection struct {
+	ID int64
+	// Address is the client's host:port, or "" for a Unix socket.
+	Address           string
+	User, Application string
+	StartedAt         time.Time
+}
+
+// Management is what an agent must remember of one replica.
+type Management struct {
+	FormatVersion int                `json:"format_version"`
+	IsAdopted     bool               `json:"adopted"`
+	Adoption      ownership.Adoption `json:"adoption,omitzero"`
+	// DetachedPrimary is the agent that has kept the writable server of a detached resource.
+	DetachedPrimary string           `json:"detached_primary,omitempty"`
+	DirectAccess    api.DirectAccess `json:"direct_access,omitempty"`
+	// Original is nil unless a server was running at the adoption.
+	Original *OriginalServer `json:"original,omitempty"`
+}
+
+// GetState returns the agent's relation to the replica.
+func (m Management) GetState() api.ManagementState {
+	switch {
+	case m.DetachedPrimary != "":
+		return api.ManagementDetached
+	case !m.IsAdopted:
+		return api.ManagementObserved
+	case m.Adoption.Primary != "":
+		return api.ManagementAdopting
+	default:
+		return api.ManagementManaged
+	}
+}
+
+// OriginalServer describes a server as the adoption found it.
+type OriginalServer struct {
+	Process ProcessID `json:"process"`
+	// Primary is the agent of the primary at the time.
+	Primary string `json:"primary"`
+	// CommandLine holds the settings of the command line, and Locations those of files and sockets.
+	CommandLine map[string]string `json:"command_line,omitempty"`
+	Locations   map[string]string `json:"locations,omitempty"`
+	LogPath     string            `json:"log_path,omitempty"`
+	// Replaced maps each setting that the agent has changed to the text that restores it.
+	Replaced map[string]string `json:"replaced,omitempty"`
+	// Slots are the replication slots that the adopted standbys used.
+	Slots []string `json:"slots,omitempty"`
+	// MinRewindTimeline is the first timeline on which the server has logged all its hint bits.
+	MinRewindTimeline domain.Timeline `json:"min_rewind_timeline,omitempty"`
+}
+
+// ManagementFile stores a Management. It is safe for concurrent use.
+type ManagementFile struct {
+	path    string
+	mutex   sync.Mutex
+	current Management
+}
+
+// OpenManagementFile reads the file of replica, if there is one. It lies beside a PostgreSQL data
+// directory, which copies and rewinds replace, and inside that of a Redis.
+func OpenManagementFile(kind domain.ResourceKind, replica inventory.Replica) (*ManagementFile, error) {
+	file := &ManagementFile{path: filepath.Clean(replica.DataDirectory) + ".siteshift.json"}
+	if kind == domain.KindRedis {
+		file.path = filepath.Join(replica.DataDirectory, "siteshift.json")
+	}
+	content, err := os.ReadFile(file.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &file.current)
+	}
+	if err == nil && file.current.FormatVersion != managementFormatVersion {
+		err = fmt.Errorf("format_version is %d, but this build reads version %d", file.current.FormatVersion, managementFormatVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.path, err)
+	}
+	return file, nil
+}
+
+// CheckWritable returns an error if Update would lack the permission to create the file.
+func (f *ManagementFile) CheckWritable() error {
+	directory := filepath.Dir(f.path)
+	err := unix.Access(directory, unix.W_OK)
+	for ; errors.Is(err, fs.ErrNotExist); err = unix.Access(directory, unix.W_OK) {
+		directory = filepath.Dir(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("the agent cannot create %s; let its user write to %s: %w", f.path, directory, err)
+	}
+	return nil
+}
+
+// Get returns the stored value, which the caller must not change.
+func (f *ManagementFile) Get() Management {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.current
+}
+
+// Update passes a deep copy of the stored value to change, and stores the result durably if it differs.
+func (f *ManagementFile) Update(change func(*Management)) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var next Management
+	previous, err := json.MarshalIndent(f.current, "", "  ")
+	if err := errors.Join(err, json.Unmarshal(previous, &next)); err != nil {
+		return err
+	}
+	change(&next)
+	next.FormatVersion = managementFormatVersion
+	content, err := json.MarshalIndent(next, "", "  ")
+	if err != nil || string(content) == string(previous) {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), durable.WriteFile(f.path, content)); err != nil {
+		return err
+	}
+	f.current = next
+	return nil
+}
