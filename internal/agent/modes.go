@@ -171,7 +171,7 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 				return
 			}
 			report.ReachedGoalID, report.Position, report.MajorityLSN = goal.ID, progress.Position, progress.MajorityLSN
-			hasCaughtUp := progress.IsSynchronized || !s.isCache && progress.Position.Compare(report.streamTarget) >= 0
+			hasCaughtUp := progress.IsSynchronized || s.kind != domain.KindRedis && progress.Position.Compare(report.streamTarget) >= 0
 			if report.streamTarget != (domain.Position{}) && hasCaughtUp {
 				report.CaughtUp, report.isStreaming, report.blocker = true, true, ""
 			}

@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -50,6 +51,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		Agent: a.config.Name, Site: a.config.Site, RemoteSite: a.inventory.GetOtherSite(a.config.Site),
 		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(),
 	}
+	config.IsAsynchronous = resource.IsAsynchronous()
 	for _, peer := range a.inventory.ListReplicaAgents(resource, config.Site) {
 		if peer.Name != config.Agent {
 			config.LocalPeers = append(config.LocalPeers, peer.Name)
@@ -72,12 +74,16 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		return nil, err
 	}
 	server := r.supervisor.engine
-	r.gate = gate.New(gate.Config{
+	gateConfig := gate.Config{
 		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address, LookupPassword: server.LookupPassword,
-		StatelessModules: resource.StatelessModules,
-		ObserveDial:      r.supervisor.directClients.observeGateDial,
-		Barrier:          func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
-	})
+		StatelessModules: resource.StatelessModules, RefillRate: resource.RefillRate,
+		ObserveDial: r.supervisor.directClients.observeGateDial,
+		Barrier:     func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
+	}
+	if cache, isRedis := server.(*redis.Engine); isRedis {
+		gateConfig.Scripts, cache.OnEmptied = &cache.Scripts, func() { r.gate.LimitRefill() }
+	}
+	r.gate = gate.New(gateConfig)
 	return r, nil
 }
 

@@ -22,5 +22,5 @@ func newResourceCommand(output *printer) *cobra.Command {
 	}
 	addDestinationFlag(handoff, &order)
 	addDryRunFlag(handoff, &order)
-	return newCommandGroup("resource", "Move one database or cache", handoff)
+	return newCommandGroup("resource", "Move one database or cache", newFailoverCommand(output), handoff)
 }

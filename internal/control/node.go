@@ -127,6 +127,7 @@ func (n *node) buildHandler() http.Handler {
 	api.ReportProxy.Register(mux, n.receiveProxyReport)
 	api.SubmitCommand.Register(mux, n.submitCommand)
 	api.GetProgress.Register(mux, n.getProgress)
+	api.AllowFailover.Register(mux, n.allowFailover)
 	api.GetStatus.Register(mux, n.getStatus)
 	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)
 	checkQuorumProcedure.Register(mux, n.checkQuorum)

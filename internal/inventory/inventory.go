@@ -128,6 +128,8 @@ type Resource struct {
 	GraphNodes []string `yaml:"graph_nodes,omitempty"`
 	// Cache declares that a Redis may be emptied after an unplanned restart or promotion.
 	Cache bool `yaml:"cache,omitempty"`
+	// RefillRate is the number of misses a second that an emptied cache allows. The default is 1,000.
+	RefillRate int `yaml:"refill_rate,omitempty"`
 	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
 	// default is postgres.
 	AdminUser string `yaml:"admin_user,omitempty"`
@@ -151,6 +153,10 @@ type DirectClient struct {
 	// Application is PostgreSQL's application_name or Redis's client name. The default is any.
 	Application string `yaml:"application,omitempty"`
 }
+
+// IsAsynchronous reports whether the resource is a Redis that holds data. Its replicas may lack
+// confirmed writes, so it is never emptied, and fails over only on the operator's order.
+func (r Resource) IsAsynchronous() bool { return r.Kind == domain.KindRedis && !r.Cache }
 
 // Replica is one server process of a resource.
 type Replica struct {

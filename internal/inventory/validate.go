@@ -115,8 +115,8 @@ func (v *validator) checkResources() {
 		switch {
 		case resource.Kind != domain.KindPostgres && resource.Kind != domain.KindRedis:
 			v.addProblem(field+".kind", "is %q, expected %q or %q", resource.Kind, domain.KindPostgres, domain.KindRedis)
-		case resource.Kind == domain.KindRedis && !resource.Cache:
-			v.addProblem(field+".cache", "must be true for Redis %q, because a failover empties it; a Redis that holds other data is not supported", resource.Name)
+		case resource.RefillRate < 0 || resource.RefillRate > 0 && !resource.Cache:
+			v.addProblem(field+".refill_rate", "is %d, expected a positive number, and only for a cache", resource.RefillRate)
 		case resource.Kind == domain.KindPostgres && resource.Cache:
 			v.addProblem(field+".cache", "applies only to a Redis, but %q is a PostgreSQL instance", resource.Name)
 		}

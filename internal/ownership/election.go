@@ -42,6 +42,9 @@ func (n *Node) chooseElectionResult() *Transition {
 // may have saved a write: a majority that has caught up since its last restart, or all replicas.
 func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	promises := n.listPromises(n.record.Epoch)
+	if n.config.IsAsynchronous {
+		return n.findAsynchronousWinner(promises)
+	}
 	voters := filterStatuses(promises, func(status Status) bool { return status.Promise.CaughtUp })
 	hasMinPosition := slices.ContainsFunc(voters, func(status Status) bool { return n.hasMinPosition(status.Promise.Position) })
 	if len(voters) < n.getMajorityCount() || !hasMinPosition {

@@ -27,6 +27,8 @@ type Config struct {
 	// IsFinalized is set if an earlier run of the agent has seen TunnelPolicy.IsFinalized. A site that
 	// loses its store then recovers without the other site.
 	IsFinalized bool
+	// IsAsynchronous marks data whose replicas may lack confirmed writes. It fails over only on order.
+	IsAsynchronous bool
 	// LocalPeers are the other agents of this site, and RemotePeers the agents of the other site.
 	LocalPeers, RemotePeers []string
 	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.

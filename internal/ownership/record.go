@@ -47,6 +47,8 @@ type Record struct {
 	// SealedIncarnation is the primary whose release was refused, in the epoch that follows the refusal.
 	// Nobody has written since it did, so it may keep a cache's contents if it is elected.
 	SealedIncarnation Incarnation `json:"sealed_incarnation,omitempty"`
+	// FailoverEpoch is the election in which the operator has accepted the loss of confirmed writes.
+	FailoverEpoch domain.Epoch `json:"failover_epoch,omitempty"`
 	// MinPosition is the position that the site had when it last accepted the resource. No replica
 	// behind it may be promoted.
 	MinPosition domain.Position   `json:"min_position,omitzero"`

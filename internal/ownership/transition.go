@@ -24,6 +24,8 @@ const (
 	Finalize TransitionKind = "finalize"
 	// StartElection removes the owner's primary and takes a new epoch of at least Epoch.
 	StartElection TransitionKind = "start_election"
+	// AllowFailover lets the running election of asynchronous data appoint any replica.
+	AllowFailover TransitionKind = "allow_failover"
 	// Appoint ends an election, or replaces the primary of a follower.
 	Appoint TransitionKind = "appoint"
 	// ArmEpoch reserves an epoch of at least Arm.Epoch at a follower.
@@ -92,6 +94,7 @@ var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	RaiseGeneration:  (*Record).raiseGeneration,
 	Finalize:         (*Record).finalizeOwnership,
 	StartElection:    (*Record).startElection,
+	AllowFailover:    (*Record).allowFailover,
 	Appoint:          (*Record).appointPrimary,
 	ArmEpoch:         (*Record).armEpoch,
 	ReleaseOwnership: (*Record).releaseOwnership,

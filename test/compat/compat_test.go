@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -25,18 +26,26 @@ const (
 	north        domain.Site = "north"
 	ridge        domain.Site = "ridge"
 	workerCount              = 4
+	refillRate               = 10
 )
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
 
 func TestClientsKeepTheirConnectionsThroughHandoffs(t *testing.T) {
-	cluster := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal})
+	cluster := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
+		for index, resource := range inv.Resources {
+			if resource.Cache {
+				inv.Resources[index].RefillRate = refillRate
+			}
+		}
+	}})
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *labtest.Lab)
 	}{
 		{"psql", testPsql}, {"pgbench", testPgbench}, {"pgxpool", testPgxPool},
-		{"redis-cli", testRedisCLI}, {"go-redis", testGoRedis}, {"stale epoch", testStaleEpoch},
+		{"redis-cli", testRedisCLI}, {"go-redis", testGoRedis}, {"scripts", testScripts}, {"warm cache", testWarmCache},
+		{"stale epoch", testStaleEpoch}, {"refill after a failover", testRefillAfterFailover},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, cluster) })
 	}

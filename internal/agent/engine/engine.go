@@ -79,7 +79,7 @@ type Progress struct {
 	Position domain.Position
 	// MajorityLSN is the highest LSN that needs no further replica of this site to be safe.
 	MajorityLSN domain.LSN
-	// IsSynchronized is set by a cache whose replication link is up. Its timelines have no order, so
+	// IsSynchronized is set by a Redis whose replication link is up. Its timelines have no order, so
 	// its position cannot tell.
 	IsSynchronized bool
 	// KeyCount is the number of keys in a Redis.

@@ -15,6 +15,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
 // Config describes the server behind a gate.
@@ -27,6 +28,10 @@ type Config struct {
 	// on a majority and the lease is still valid. After an error the pending reply is dropped and
 	// its session is closed.
 	Barrier func(ctx context.Context) error
+	// Scripts, if set, collects the scripts that the clients of a Redis load.
+	Scripts *resp.ScriptCache
+	// RefillRate is the number of misses a second after LimitRefill. Zero selects the default.
+	RefillRate int
 	// StatelessModules is pgwire.Config.StatelessModules.
 	StatelessModules []string
 	// LookupPassword returns a role's pg_authid.rolpassword, or "" if it has none.
@@ -74,6 +79,7 @@ func (s *status) getRoute(dialed domain.Route) domain.Route {
 type Gate struct {
 	config Config
 	status atomic.Pointer[status]
+	refill atomic.Pointer[refill]
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}

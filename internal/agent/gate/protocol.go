@@ -42,7 +42,9 @@ func (g *Gate) newProtocol(ctx context.Context, encodedState []byte) (protocol, 
 			return g.config.LookupPassword(ctx, user)
 		}})
 	case domain.KindRedis:
-		return resp.NewSession(encodedState)
+		session, err := resp.NewSession(encodedState)
+		session.Scripts = g.config.Scripts
+		return session, err
 	}
 	return nil, fmt.Errorf("resource %q has unknown kind %q", g.config.Resource, g.config.Kind)
 }

@@ -26,9 +26,14 @@ type redisFixture struct {
 }
 
 func startRedisFixture(t *testing.T, arguments ...string) redisFixture {
+	return startConfiguredRedisFixture(t, gate.Config{}, arguments...)
+}
+
+func startConfiguredRedisFixture(t *testing.T, config gate.Config, arguments ...string) redisFixture {
 	t.Parallel()
 	server := testserver.StartRedis(t, arguments...)
-	return redisFixture{startFixture(t, gate.Config{Kind: domain.KindRedis, BackendAddress: server.Address}), server}
+	config.Kind, config.BackendAddress = domain.KindRedis, server.Address
+	return redisFixture{startFixture(t, config), server}
 }
 
 // connect returns a client that never retries, so that a lost connection fails the test.

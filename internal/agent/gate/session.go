@@ -56,6 +56,7 @@ type session struct {
 	encodedState         []byte
 	stateErr             error
 	hasTriedEarlyRestore bool
+	refill               refillWait
 
 	mutex    sync.Mutex
 	protocol protocol
@@ -136,6 +137,9 @@ func (s *session) forwardRequests() error {
 		return err
 	case s.gate.status.Load().mode == modeHolding && s.unblockCommand():
 		return nil
+	case s.refill.hasTicket:
+		s.awaitTicket()
+		return nil
 	case isHeld:
 		if s.heldSince.IsZero() {
 			s.heldSince = time.Now()
@@ -157,10 +161,16 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
 	s.output = s.output[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.gate.status.Load()
+	current, limit := s.gate.status.Load(), s.gate.refill.Load()
+	if limit == nil || !current.admitsEpoch(s.route.Epoch) || s.isClosing.Load() {
+		limit, s.refill.hasTicket = nil, false
+	}
 	for consumedCount < len(input) && err == nil {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest())
 		if isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest(); isHeld {
+			break
+		}
+		if limit != nil && s.isDelayedLocked(limit, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)) {
 			break
 		}
 		var size int
@@ -221,6 +231,9 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) erro
 		if isActive && err == nil {
 			s.isReplying = true
 			revealsData, err = s.protocol.ScanReplies(reply)
+			if len(s.refill.filled) > 0 {
+				s.finishFillsLocked()
+			}
 		}
 		s.mutex.Unlock()
 		if !isActive {

@@ -29,8 +29,11 @@ var (
 	secretSettingNames      = []string{"requirepass", "masterauth"}
 	// portableDefaults are the settings that clients depend on. A server that the agent starts has only
 	// the inventory's values.
-	portableDefaults = map[string]string{"maxmemory": "0", "maxmemory-policy": "noeviction", "databases": "16", "notify-keyspace-events": "", "aclfile": ""}
-	memoryUnits      = map[string]int64{"k": 1e3, "kb": 1 << 10, "m": 1e6, "mb": 1 << 20, "g": 1e9, "gb": 1 << 30}
+	portableDefaults = map[string]string{
+		"maxmemory": "0", "maxmemory-policy": "noeviction", "databases": "16", "notify-keyspace-events": "", "aclfile": "",
+		"appenddirname": "appendonlydir", "appendfilename": "appendonly.aof",
+	}
+	memoryUnits = map[string]int64{"k": 1e3, "kb": 1 << 10, "m": 1e6, "mb": 1 << 20, "g": 1e9, "gb": 1 << 30}
 )
 
 // findServer returns the server at the replica's address and its INFO fields, or an error that wraps

@@ -1,6 +1,7 @@
-// Package redis is the engine for a Redis or Valkey cache. The server keeps nothing on disk and
-// always starts as a replica. A planned handoff keeps its contents; any other promotion empties it,
-// since it may have missed an invalidation.
+// Package redis is the engine for Redis and Valkey. The server always starts as a replica, and a
+// planned handoff keeps its contents and scripts. A cache keeps nothing on disk, and any other
+// promotion empties it, since it may have missed an invalidation. A Redis that holds data keeps an
+// append-only file, is never emptied, and ranks its copy for an election by a marker in the data.
 package redis
 
 import (
@@ -15,6 +16,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +26,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
 const (
@@ -33,15 +37,32 @@ const (
 	sealDuration = 365 * 24 * time.Hour
 )
 
+var pauseCommand = []any{"CLIENT", "PAUSE", sealDuration.Milliseconds(), "WRITE"}
+
 // Engine drives one Redis or Valkey server.
 type Engine struct {
 	engine.Config
+	// Scripts is filled by the gate.
+	Scripts resp.ScriptCache
+	// OnEmptied is called when a promotion has emptied a cache that had been in use.
+	OnEmptied func()
+
 	serverPath string
 	client     *goredis.Client
 	// tunnelListener is the address that the server replicates from.
 	tunnelListener *net.TCPListener
 	// primaryEpoch is owned by the mode-changing methods.
 	primaryEpoch domain.Epoch
+	// isEmpty is the result of the last Freeze.
+	isEmpty atomic.Bool
+	// isPersisted is set once the append-only file is known to hold what the current stream brought.
+	isPersisted atomic.Bool
+
+	scriptMutex      sync.Mutex
+	publishedScripts []string
+	markerMutex      sync.Mutex
+	// marker is the last one that this primary has written. It stays zero for a cache.
+	marker marker
 }
 
 // New returns the engine of one replica. It does not start the server.
@@ -54,6 +75,7 @@ func New(config engine.Config) (*Engine, error) {
 		Config:         config,
 		serverPath:     cmp.Or(config.Agent.RedisServerPath, "redis-server"),
 		tunnelListener: listener,
+		OnEmptied:      func() {},
 		client: goredis.NewClient(&goredis.Options{
 			Addr: config.Replica.Address, Password: config.Resource.Settings["requirepass"], Protocol: 2, DisableIdentity: true, ClientName: agentClientName,
 			ReadTimeout: commandTimeout, ContextTimeoutEnabled: true, MaxRetries: 1,
@@ -68,19 +90,28 @@ func (e *Engine) getTunnelAddress() (host, port string) {
 
 // buildSettings returns the settings that every server of the resource runs with.
 func (e *Engine) buildSettings() map[string]string {
-	host, port, _ := net.SplitHostPort(e.Replica.Address)
+	host, port, _ := net.SplitHostPort(e.Replica.Address) // the inventory has validated it
 	settings := map[string]string{"repl-backlog-size": "16mb"}
+	if !e.Resource.Cache {
+		maps.Copy(settings, map[string]string{"appendfsync": "always", "appenddirname": "appendonlydir", "appendfilename": "appendonly.aof"})
+	}
 	maps.Copy(settings, e.Resource.Settings)
 	maps.Copy(settings, map[string]string{
 		"bind": host, "port": port, "dir": e.Replica.DataDirectory, "pidfile": "redis.pid", "daemonize": "no",
 		"save": "", "appendonly": "no", "repl-backlog-ttl": "0", "masterauth": settings["requirepass"], "replica-read-only": "yes",
-		"repl-diskless-sync": "yes", "repl-diskless-sync-delay": "0", "repl-diskless-load": "swapdb",
+		"repl-diskless-sync": "yes", "repl-diskless-sync-delay": "0", "repl-diskless-load": "swapdb", "replica-serve-stale-data": "yes",
 	})
+	if !e.Resource.Cache {
+		settings["appendonly"] = "yes"
+	}
 	return settings
 }
 
 func (e *Engine) startServer(ctx context.Context) error {
 	settings := e.buildSettings()
+	if !e.Resource.Cache && !e.hasAppendOnlyFile(settings) {
+		settings["appendonly"] = "no" // until enablePersistence
+	}
 	tunnelHost, tunnelPort := e.getTunnelAddress()
 	arguments := []string{"--replicaof", tunnelHost, tunnelPort}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
@@ -129,6 +160,11 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.ensureReplica(ctx); err != nil {
 		return err
 	}
+	if !e.Resource.Cache {
+		if err := errors.Join(e.checkReplaceable(ctx), e.enablePersistence(ctx)); err != nil {
+			return err
+		}
+	}
 	connection, description, err := upstream.Dial(ctx, false)
 	if err != nil {
 		return err
@@ -138,37 +174,66 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err != nil {
 		return err
 	}
+	e.isPersisted.Store(false)
 	upstream.ReportStreaming(description.Position)
 	return engine.Relay(ctx, replica, connection, engine.CopyBytes, engine.CopyBytes)
 }
 
-// Freeze implements engine.Engine. All replicas rank the same, since an election empties the cache.
+// Freeze implements engine.Engine. All replicas of a cache rank the same, since an election empties it.
 func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	if err := e.ensureReplica(ctx); err != nil {
 		return domain.Position{}, err
 	}
-	_, err := e.ReadProgress(ctx)
-	return domain.Position{}, err
+	if e.Resource.Cache {
+		_, err := e.ReadProgress(ctx)
+		return domain.Position{}, err
+	}
+	position, err := e.measureData(ctx)
+	e.isEmpty.Store(position == domain.Position{})
+	return position, err
 }
 
 // Promote implements engine.Engine.
 func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	if err := e.enableWrites(ctx, goal); err != nil || e.Resource.Cache {
+		return err
+	}
+	if !e.isPersisted.Load() {
+		if err := e.awaitPersistence(ctx); err != nil {
+			return err
+		}
+		e.isPersisted.Store(true)
+	}
+	return e.beginMarkers(ctx, goal.Epoch)
+}
+
+func (e *Engine) enableWrites(ctx context.Context, goal ownership.Goal) error {
 	if e.primaryEpoch == goal.Epoch {
 		return e.client.ClientUnpause(ctx).Err()
 	}
 	if err := e.ensureReplica(ctx); err != nil {
 		return err
 	}
+	e.restoreScripts(ctx)
 	e.primaryEpoch = goal.Epoch
-	if err := e.client.Do(ctx, "REPLICAOF", "NO", "ONE").Err(); err != nil || goal.Lossless {
+	if err := e.client.Do(ctx, "REPLICAOF", "NO", "ONE").Err(); err != nil || goal.Lossless || !e.Resource.Cache {
 		return err
+	}
+	if goal.Epoch > ownership.FirstEpoch {
+		e.OnEmptied()
 	}
 	return e.client.FlushAllAsync(ctx).Err()
 }
 
 // Seal implements engine.Engine. The pause also stops expiry, eviction and direct clients.
 func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
-	if err := e.client.Do(ctx, "CLIENT", "PAUSE", sealDuration.Milliseconds(), "WRITE").Err(); err != nil {
+	err := e.publishScripts(ctx)
+	if err == nil && e.Resource.Cache {
+		err = e.client.Do(ctx, pauseCommand...).Err()
+	} else if err == nil {
+		err = e.appendMarker(ctx, true)
+	}
+	if err != nil {
 		return domain.Position{}, err
 	}
 	return e.WriteMarker(ctx)
@@ -178,6 +243,7 @@ func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
 func (e *Engine) Reset() {
 	e.Process.Kill(filepath.Base(e.serverPath))
 	e.primaryEpoch = 0
+	e.isPersisted.Store(false)
 }
 
 // Close implements engine.Engine.
@@ -189,18 +255,22 @@ func (e *Engine) Close() {
 }
 
 // IsEmpty implements engine.Engine. A cache without contents is still usable.
-func (*Engine) IsEmpty() bool { return false }
+func (e *Engine) IsEmpty() bool { return e.isEmpty.Load() }
 
-// WriteMarker implements engine.Engine. A cache needs no majority, so it returns the current offset.
+// WriteMarker implements engine.Engine. Redis replicates asynchronously, so it waits for no majority.
 func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
+	if err := e.appendMarker(ctx, false); err != nil {
+		return domain.Position{}, err
+	}
 	progress, err := e.ReadProgress(ctx)
 	return progress.Position, err
 }
 
-// Preflight implements engine.Engine. Replication carries everything that a cache holds.
-func (*Engine) Preflight(context.Context) error { return nil }
+// Preflight implements engine.Engine. It sends the scripts ahead, so that Seal seldom has to.
+func (e *Engine) Preflight(ctx context.Context) error { return e.publishScripts(ctx) }
 
-// Barrier implements engine.Engine. A write that a failover loses is lost with the whole cache.
+// Barrier implements engine.Engine. The server logs a write before it replies, and a failover either
+// empties a cache or is ordered by the operator.
 func (*Engine) Barrier(context.Context) error { return nil }
 
 // LookupPassword implements engine.Engine.
@@ -230,6 +300,13 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	position := strings.Join([]string{fields["master_repl_offset"], fields["master_replid"]}, " ")
 	if _, err := fmt.Sscanf(position, "%d %12x", &progress.Position.LSN, &progress.Position.Timeline); err != nil {
 		return progress, fmt.Errorf("INFO replication has offset and ID %q: %w", position, err)
+	}
+	if !e.Resource.Cache && progress.IsStandby && !e.isPersisted.Load() {
+		// A copy that exists only in memory must not confirm a handoff.
+		progress.IsSynchronized = progress.IsSynchronized && e.checkPersistence(ctx) == nil
+		if e.isPersisted.Store(progress.IsSynchronized); !progress.IsSynchronized {
+			return progress, nil //nolint:nilerr // The failed check is the result.
+		}
 	}
 	progress.MajorityLSN = progress.Position.LSN
 	return progress, nil

@@ -15,6 +15,8 @@ const (
 	effectWatch
 	effectUnwatch
 	effectReset
+	// effectScript loads the script in the argument after the name.
+	effectScript
 	// effectUntrack ends the one-to-one match of replies to commands.
 	effectUntrack
 	// The effects from here on need all of the command's arguments.
@@ -46,6 +48,7 @@ var commandEffects = indexCommands(map[effect]string{
 	effectWatch:     "WATCH",
 	effectUnwatch:   "UNWATCH",
 	effectReset:     "RESET",
+	effectScript:    "EVAL,EVAL_RO,SCRIPT LOAD",
 	effectUntrack:   "SUBSCRIBE,PSUBSCRIBE,SSUBSCRIBE,UNSUBSCRIBE,PUNSUBSCRIBE,SUNSUBSCRIBE,MONITOR,CLIENT REPLY",
 	effectConfigure: "AUTH,SELECT,CLIENT SETNAME,CLIENT SETINFO,CLIENT NO-EVICT,CLIENT NO-TOUCH",
 	effectHello:     commandHello,
@@ -53,19 +56,19 @@ var commandEffects = indexCommands(map[effect]string{
 	effectReject:    "REPLICAOF,SLAVEOF,FAILOVER,SYNC,PSYNC,REPLCONF,SHUTDOWN,CLIENT PAUSE,CLIENT UNPAUSE",
 })
 
-func indexCommands(namesByEffect map[effect]string) map[string]effect {
-	effects := map[string]effect{}
-	for effect, names := range namesByEffect {
+func indexCommands[Class comparable](namesByClass map[Class]string) map[string]Class {
+	classes := map[string]Class{}
+	for class, names := range namesByClass {
 		for name := range strings.SplitSeq(names, ",") {
-			effects[name] = effect
+			classes[name] = class
 		}
 	}
-	return effects
+	return classes
 }
 
 // command is a request whose reply the gate has to observe.
 type command struct {
-	// name is in upper case, and includes the subcommand of CLIENT.
+	// name is in upper case, and includes the subcommand of CLIENT or SCRIPT.
 	name   string
 	effect effect
 	// arguments include the name. They are set if effect.needsArguments.
@@ -78,7 +81,7 @@ type command struct {
 // more of the argumentCount arguments.
 func classifyCommand(leading [][]byte, argumentCount int) (result command, isClassified bool) {
 	result.name = strings.ToUpper(string(leading[0]))
-	if result.name == commandClient && argumentCount > 1 {
+	if (result.name == commandClient || result.name == "SCRIPT") && argumentCount > 1 {
 		if len(leading) < 2 {
 			return result, false
 		}

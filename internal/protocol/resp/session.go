@@ -14,6 +14,9 @@ import (
 
 // Session tracks one client session. Its methods must not be called concurrently.
 type Session struct {
+	// Scripts, if set, receives the scripts that the session loads.
+	Scripts *ScriptCache
+
 	state sessionState
 	// immovableReason is set once the connection has state that cannot be transferred.
 	immovableReason string
@@ -31,6 +34,9 @@ type Session struct {
 	// argumentCount and skipCount are what remains of the current command and its current argument.
 	argumentCount, skipCount int
 	replies                  replyScanner
+	// isInScript is set until the end of the current command's script, which encodedScript collects.
+	isInScript    bool
+	encodedScript []byte
 }
 
 // NewSession continues the session that Capture encoded, or starts one if encodedState is empty.
@@ -104,6 +110,9 @@ func (s *Session) scanArguments(input []byte) (consumedCount int, err error) {
 		}
 		size := min(s.skipCount, len(input)-consumedCount)
 		s.skipCount, consumedCount = s.skipCount-size, consumedCount+size
+		if s.isInScript {
+			s.collectScript(input[consumedCount-size : consumedCount])
+		}
 	}
 	return consumedCount, nil
 }
@@ -122,6 +131,7 @@ func (s *Session) scanCommand(input []byte) (int, []byte, error) {
 		leading, consumedCount = append(leading, argument), consumedCount+size
 		if command, isClassified := classifyCommand(leading, argumentCount); isClassified {
 			s.argumentCount = argumentCount - len(leading)
+			s.isInScript = command.effect == effectScript && s.argumentCount > 0
 			return consumedCount, s.observeCommand(command, input[:consumedCount]), nil
 		}
 	}
@@ -141,7 +151,11 @@ func (s *Session) scanInlineCommand(input []byte) (int, []byte, error) {
 		return len(line) + 1, nil, nil
 	}
 	command, _ := classifyCommand(arguments, len(arguments))
-	return len(line) + 1, s.observeCommand(command, encodeCommand(arguments...)), nil
+	output := s.observeCommand(command, encodeCommand(arguments...))
+	if index := 1 + strings.Count(command.name, " "); command.effect == effectScript && index < len(arguments) {
+		s.observeScript(arguments[index])
+	}
+	return len(line) + 1, output, nil
 }
 
 // observeCommand records a command and returns the bytes to send in its position.
@@ -154,7 +168,7 @@ func (s *Session) observeCommand(command command, encoded []byte) []byte {
 		return encodeCommand(command.name + " is rejected: siteshift manages this server")
 	case command.effect == effectUntrack:
 		s.isUntracked, s.observed, s.immovableReason = true, nil, "used "+command.name
-	case command.effect != effectNone && !s.isUntracked:
+	case command.effect != effectNone && command.effect != effectScript && !s.isUntracked:
 		s.observed = append(s.observed, command)
 	}
 	return encoded
@@ -184,6 +198,8 @@ func (s *Session) applyCommand(command command, hasFailed bool) {
 	case command.effect == effectExec && s.isInMulti, command.effect == effectDiscard && !hasFailed:
 		s.isInMulti, s.isWatching = false, false
 	case hasFailed:
+	case command.effect == effectScript:
+		s.Scripts.AddScript(command.arguments[0])
 	case command.effect == effectReset:
 		s.isInMulti, s.isWatching, s.isCaching, s.immovableReason = false, false, false, ""
 		clear(s.state.Commands)
