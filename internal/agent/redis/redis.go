@@ -305,7 +305,7 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 		// A copy that exists only in memory must not confirm a handoff.
 		progress.IsSynchronized = progress.IsSynchronized && e.checkPersistence(ctx) == nil
 		if e.isPersisted.Store(progress.IsSynchronized); !progress.IsSynchronized {
-			return progress, nil //nolint:nilerr // The failed check is the result.
+			return progress, nil
 		}
 	}
 	progress.MajorityLSN = progress.Position.LSN
