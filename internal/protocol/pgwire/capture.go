@@ -30,7 +30,9 @@ SELECT 'setting', name, pg_catalog.current_setting(name), source FROM pg_catalog
 UNION ALL SELECT 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), ''
 UNION ALL SELECT 'setting', 'role', pg_catalog.current_setting('role'), ''`
 
-	isolateCaptureQuery = `SET LOCAL search_path = pg_catalog, pg_temp`
+	// These return no row. SET LOCAL would log a warning in an implicit transaction.
+	isolateCaptureQuery = `SELECT WHERE pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true) IS NULL`
+	limitLockWaitQuery  = `SELECT WHERE pg_catalog.set_config('lock_timeout', '10ms', true) IS NULL`
 
 	// Custom setting names come from the client's SQL ($1) and from the bodies of user-defined
 	// functions, whose OIDs start at 16384. The bodies that may hide state are returned for a scan.
@@ -207,7 +209,7 @@ func (state *sessionState) addRow(row captureRow) error {
 func (s *Session) describeStatements(server io.ReadWriter) error {
 	for index := 0; index < len(s.state.Statements); {
 		var requests batch
-		requests.addQuery(`SET LOCAL lock_timeout = '10ms'`)
+		requests.addQuery(limitLockWaitQuery)
 		for _, statement := range s.state.Statements[index:] {
 			requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: statement.Name})
 		}
