@@ -53,6 +53,11 @@ type Snapshot struct {
 	Weights map[string]domain.Weight `json:"weights,omitempty"`
 	// Routes maps a resource name to the newest route that the site knows.
 	Routes map[string]domain.Route `json:"routes,omitempty"`
+	// Affinity corrects the rules of Plan. It changes without a new RoutingVersion.
+	Affinity *AffinityCorrections `json:"affinity,omitempty"`
+	// Instances maps a service name to the sorted addresses of its instances at this site. A proxy
+	// keeps the instances that it knows of a service without an entry.
+	Instances map[string][]string `json:"instances,omitempty"`
 	// Records maps a resource name to this site's record.
 	Records map[string]ownership.Record `json:"records,omitempty"`
 }
@@ -69,6 +74,7 @@ type ProxyReport struct {
 	Edges []EdgeCount `json:"edges,omitempty"`
 	// Instances maps each service that this proxy probes to its instances at the proxy's site.
 	Instances map[string]InstanceCount `json:"instances,omitempty"`
+	Routing   RoutingReport            `json:"routing,omitzero"`
 }
 
 // BatchTraffic counts the calls that entered a batch, by the site that served them.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// MaxTrialPercent is the first stage's weight, so that a trial's sessions are within the shifted ones.
-	MaxTrialPercent = 5
+	// maxTrialPercent leaves most of the first stage's sessions to the analysis, which omits a trial's.
+	maxTrialPercent = 1
 	minTrialPercent = 0.01
 	minDNSInterval  = time.Second
 )
@@ -121,6 +121,6 @@ func (v *validator) checkServiceRouting(field string, routing ServiceRouting) {
 		v.checkValue(fmt.Sprintf("%s.safe_operations[%d]", field, index), operation, operationPattern.MatchString(operation), `a method and a route template, such as "GET /orders/{id}"`)
 	}
 	trial := routing.TrialPercent
-	v.checkValue(field+".trial_percent", strconv.FormatFloat(trial, 'g', -1, 64), trial == 0 || trial >= minTrialPercent && trial <= MaxTrialPercent, "0, or 0.01 to 5")
+	v.checkValue(field+".trial_percent", strconv.FormatFloat(trial, 'g', -1, 64), trial == 0 || trial >= minTrialPercent && trial <= maxTrialPercent, "0, or 0.01 to 1")
 	v.checkValue(field+".close_streams", string(routing.CloseStreams), slices.Contains([]StreamPolicy{"", CloseOnRollback, CloseAlways, CloseNever}, routing.CloseStreams), "on_rollback, always or never")
 }

@@ -70,6 +70,8 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *ide
 }
 
 func (f *follower) applySnapshot(current api.Snapshot) {
+	// A new site store lists a service only once its leader has looked the instances up.
+	current.Instances = snapshot.Merge(api.Snapshot{Instances: f.applied.Instances}, current).Instances
 	f.table.Update(current)
 	if current.RoutingVersion == 0 {
 		// The site does not know the plan and weights, as after the loss of its store.
@@ -126,7 +128,7 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 				saved = latest
 			}
 		}
-		report.Edges = f.table.Edges.TakeCounts()
+		report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
 		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		if _, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err != nil {
 			slog.Debug("report failed", "address", latest.controlAddress, "error", err)

@@ -4,19 +4,28 @@
 package snapshot
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
+	"slices"
 
 	"siteshift.example/siteshift/api"
 )
 
 // Diff returns the delta that Merge applies to previous to obtain next. A delta cannot remove the
-// plan, a route or a record, nor a weight while there is no plan.
+// plan, the affinity corrections, a service, a route or a record, nor a weight while there is no plan.
 func Diff(previous, next api.Snapshot) api.Snapshot {
 	delta := api.Snapshot{
 		Weights: diffEntries(previous.Weights, next.Weights),
 		Routes:  diffEntries(previous.Routes, next.Routes),
 		Records: diffEntries(previous.Records, next.Records),
+	}
+	// Most changes of the store leave the map of instances itself unchanged.
+	if reflect.ValueOf(previous.Instances).UnsafePointer() != reflect.ValueOf(next.Instances).UnsafePointer() {
+		delta.Instances = diffEntriesFunc(previous.Instances, next.Instances, slices.Equal)
+	}
+	if !reflect.DeepEqual(previous.Affinity, next.Affinity) {
+		delta.Affinity = next.Affinity
 	}
 	if !reflect.DeepEqual(previous.Plan, next.Plan) || hasRemovedKey(previous.Weights, next.Weights) {
 		delta.Plan, delta.Weights = next.Plan, next.Weights
@@ -35,6 +44,8 @@ func Merge(base, delta api.Snapshot) api.Snapshot {
 	if delta.Plan != nil {
 		base.Plan, base.Weights = delta.Plan, nil
 	}
+	base.Affinity = cmp.Or(delta.Affinity, base.Affinity)
+	base.Instances = mergeEntries(base.Instances, delta.Instances)
 	base.Weights = mergeEntries(base.Weights, delta.Weights)
 	base.Routes = mergeEntries(base.Routes, delta.Routes)
 	base.Records = mergeEntries(base.Records, delta.Records)
@@ -43,13 +54,17 @@ func Merge(base, delta api.Snapshot) api.Snapshot {
 
 // IsEmpty reports whether delta changes nothing, as a heartbeat does.
 func IsEmpty(delta api.Snapshot) bool {
-	return delta.RoutingVersion == 0 && delta.Plan == nil && len(delta.Weights)+len(delta.Routes)+len(delta.Records) == 0
+	return delta.RoutingVersion == 0 && delta.Plan == nil && delta.Affinity == nil && len(delta.Instances)+len(delta.Weights)+len(delta.Routes)+len(delta.Records) == 0
 }
 
 func diffEntries[Value comparable](previous, next map[string]Value) map[string]Value {
+	return diffEntriesFunc(previous, next, func(first, second Value) bool { return first == second })
+}
+
+func diffEntriesFunc[Value any](previous, next map[string]Value, isEqual func(first, second Value) bool) map[string]Value {
 	var changed map[string]Value
 	for key, value := range next {
-		if previousValue, found := previous[key]; found && previousValue == value {
+		if previousValue, found := previous[key]; found && isEqual(previousValue, value) {
 			continue
 		}
 		if changed == nil {

@@ -16,6 +16,8 @@ const (
 	batchKey      = baggagePrefix + "batch"
 	serviceKey    = baggagePrefix + "service"
 	resourceKey   = baggagePrefix + "resource"
+	trialKey      = baggagePrefix + "trial"
+	mirrorKey     = baggagePrefix + "mirror"
 
 	// W3C Baggage lets a propagator drop whatever exceeds these limits, and some then drop all of it.
 	maxBaggageSize        = 8192
@@ -24,12 +26,15 @@ const (
 
 // baggage is a request's W3C baggage.
 type baggage struct {
-	bucket routing.Bucket
-	batch  string
+	bucket    routing.Bucket
+	trialRank routing.TrialRank
+	batch     string
 	// service received the request, and is therefore the caller of those that it causes.
 	service string
 	// resource is what the nearest pinned call among the request's callers is pinned to.
 	resource string
+	// isMirror is set on a mirror and on the calls that it causes.
+	isMirror bool
 	// foreignMembers are the members that do not belong to siteshift, verbatim.
 	foreignMembers []string
 }
@@ -50,6 +55,11 @@ func parseBaggage(header http.Header) baggage {
 				if bucket, err := strconv.Atoi(decodeBaggageText(value)); err == nil && bucket >= 0 && bucket < routing.BucketCount {
 					parsed.bucket = routing.Bucket(bucket)
 				}
+			case key == trialKey:
+				rank, _ := strconv.Atoi(decodeBaggageText(value))
+				parsed.trialRank = routing.TrialRank(rank)
+			case key == mirrorKey:
+				parsed.isMirror = true
 			case key == batchKey:
 				parsed.batch = decodeBaggageText(value)
 			case key == serviceKey:
@@ -64,6 +74,10 @@ func parseBaggage(header http.Header) baggage {
 	return parsed
 }
 
+func (b *baggage) setSession(key string) {
+	b.bucket, b.trialRank = routing.HashSessionKey(key), routing.ComputeTrialRank(key)
+}
+
 func decodeBaggageText(text string) string {
 	if decoded, err := url.PathUnescape(text); err == nil {
 		text = decoded
@@ -76,6 +90,12 @@ func (b baggage) writeHeader(header http.Header) {
 	var members []string
 	if b.bucket != routing.NoBucket {
 		members = append(members, bucketKey+"="+strconv.Itoa(int(b.bucket)))
+	}
+	if b.trialRank > 0 {
+		members = append(members, trialKey+"="+strconv.Itoa(int(b.trialRank)))
+	}
+	if b.isMirror {
+		members = append(members, mirrorKey+"=true")
 	}
 	if b.batch != "" {
 		members = append(members, batchKey+"="+url.PathEscape(b.batch))

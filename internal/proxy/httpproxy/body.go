@@ -54,15 +54,33 @@ func (b requestBody) attachTo(request *http.Request) {
 // isIntact reports whether another attempt would send the complete body.
 func (b requestBody) isIntact() bool { return b.stream == nil || !b.stream.isStarted.Load() }
 
+// copyBody returns a body that can be sent again, if all of it has been kept.
+func (b requestBody) copyBody() (body requestBody, isComplete bool) {
+	if b.stream == nil {
+		return b, true
+	}
+	if !b.stream.isFinished.Load() || !b.stream.isCopied || len(b.stream.copied) > maxBufferedBodySize {
+		return body, false
+	}
+	return requestBody{buffered: b.stream.copied}, true
+}
+
 // streamedBody records how far a request body has been read, and survives a failed attempt's Close.
 type streamedBody struct {
 	source                io.Reader
 	isStarted, isFinished atomic.Bool
+	// isCopied keeps the first bytes in copied, until they exceed maxBufferedBodySize. Other
+	// goroutines than the reader may use them once isFinished is set.
+	isCopied bool
+	copied   []byte
 }
 
 func (b *streamedBody) Read(buffer []byte) (int, error) {
 	b.isStarted.Store(true)
 	count, err := b.source.Read(buffer)
+	if b.isCopied && len(b.copied) <= maxBufferedBodySize && count > 0 {
+		b.copied = append(b.copied, buffer[:count]...)
+	}
 	if err == io.EOF {
 		b.isFinished.Store(true)
 	}

@@ -31,12 +31,19 @@ type call struct {
 
 	service  *service
 	body     requestBody
+	steered  routing.Call
 	decision routing.Decision
 	// pinned counts the call until it is answered, if an affinity rule matched.
 	pinned *pinnedCalls
 	writer http.ResponseWriter
 	// cancel ends the outbound request.
 	cancel context.CancelFunc
+	// outbound is the request as instances receive it.
+	outbound *http.Request
+	// isRetry is set while the call uses the retry budget, which each attempt after the first needs.
+	hasFailedAttempt, isRetry bool
+	// isStream is set if the call is in the proxy's streamTable.
+	isStream bool
 
 	// servingSite is the site that received the call, or decision.Site if none did.
 	servingSite domain.Site
@@ -70,22 +77,20 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	}
 
 	if c.origin == originEgress {
-		p.table.Edges.GetCounter(request.RemoteAddr, c.baggage.service, c.service.name).Add(1)
+		p.countEgressCall(request.RemoteAddr, c)
 	}
-	c.baggage.service = c.service.name
+	c.baggage.service = c.service.Name
 
 	isComplete := false
 	c.decision = routing.Decision{Site: p.node.Site}
 	if c.origin != originPeer {
 		state := p.steerCall(request, c)
-		if counters := state.traffic[c.decision.Batch]; counters != nil {
-			startTime := time.Now()
-			// The deferred call also counts a response that ReverseProxy aborts with a panic.
-			defer func() {
-				isTruncated := !isComplete && request.Context().Err() == nil
-				counters.recordCall(c, request.Method, c.servingSite == p.inv.TargetSite, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
-			}()
-		}
+		startTime := time.Now()
+		// The deferred call also counts a response that ReverseProxy aborts with a panic.
+		defer func() {
+			isTruncated := !isComplete && request.Context().Err() == nil
+			p.finishCall(c, state, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
+		}()
 	}
 
 	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), callContextKey{}, c))
@@ -95,15 +100,25 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	isComplete = true
 }
 
+// countEgressCall counts the edge of c, and identifies the caller of a call without baggage.
+func (p *Proxy) countEgressCall(remoteAddress string, c *call) {
+	p.table.Edges.GetCounter(remoteAddress, c.baggage.service, c.service.Name).Add(1)
+	if c.baggage.service == "" && c.baggage.batch == "" {
+		c.steered.Caller = p.table.Edges.FindCaller(remoteAddress)
+		p.droppedBaggage.recordCall(c.steered.Caller, c.service.Name)
+	}
+}
+
 // steerCall sets the decision and the outbound baggage of c, and returns the state that it used. It
 // waits out a hold of the resource that c is pinned to.
 func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
+	c.steered = routing.Call{
+		Service: c.service.Name, Method: request.Method, Path: request.URL.EscapedPath(),
+		Bucket: c.baggage.bucket, TrialRank: c.baggage.trialRank, CallerBatch: c.baggage.batch, Caller: c.steered.Caller,
+	}
 	for {
 		state := p.state.Load()
-		c.decision = state.steering.SteerCall(routing.Call{
-			Service: c.service.name, Method: request.Method, Path: request.URL.EscapedPath(),
-			Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch,
-		})
+		c.decision = state.steering.SteerCall(c.steered)
 		if resource := c.decision.Resource; resource != "" && !p.inv.Routing.DisableHandoffHold {
 			c.pinned = p.pinned[resource]
 			c.pinned.startWatch.Do(func() { go p.watchResource(p.lifetime, resource) })
@@ -114,8 +129,27 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 			}
 			c.baggage.resource = resource
 		}
-		c.baggage.batch = c.decision.Batch
+		if c.baggage.batch = c.decision.Batch; c.body.stream != nil {
+			c.body.stream.isCopied = c.decision.IsMirrored
+		}
 		return state
+	}
+}
+
+// finishCall counts a call that this proxy has steered under state. The cohorts omit mirrors and trial
+// sessions, whose store calls cross the link on purpose.
+func (p *Proxy) finishCall(c *call, state *routingState, isError bool, latency time.Duration) {
+	if c.isStream {
+		p.streams.removeStream(c)
+	}
+	if c.baggage.isMirror {
+		return
+	}
+	if counters := state.operations[c.decision.Rule]; counters != nil {
+		p.finishPinnedCall(c, counters, isError)
+	}
+	if counters := state.traffic[c.decision.Batch]; counters != nil && !c.decision.IsTrialSession {
+		counters.recordCall(c, c.steered.Method, c.servingSite == p.inv.TargetSite, isError, latency)
 	}
 }
 
@@ -134,7 +168,7 @@ func newReverseProxy(proxy *Proxy) *httputil.ReverseProxy {
 	return &httputil.ReverseProxy{
 		Rewrite:        rewriteRequest,
 		Transport:      roundTripFunc(proxy.dispatchRequest),
-		ModifyResponse: prepareResponse,
+		ModifyResponse: proxy.prepareResponse,
 		ErrorHandler:   writeDispatchError,
 		BufferPool:     &bufferPool{},
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -169,7 +203,7 @@ func rewriteRequest(request *httputil.ProxyRequest) {
 	deletePeerHeaders(header)
 }
 
-func prepareResponse(response *http.Response) error {
+func (p *Proxy) prepareResponse(response *http.Response) error {
 	c := getCall(response.Request)
 	c.response = response
 	c.markAnswered()
@@ -178,16 +212,19 @@ func prepareResponse(response *http.Response) error {
 		// A nil entry stops the server from guessing a type.
 		c.writer.Header()["Content-Type"] = nil
 	}
-	if c.body.stream == nil || response.StatusCode == http.StatusSwitchingProtocols {
-		return nil
+	if c.body.stream != nil && response.StatusCode != http.StatusSwitchingProtocols {
+		c.closeIfUploading(response.Request)
+		// Closing an HTTP/2 response waits for the upload, which the client may never end.
+		body := response.Body
+		response.Body = responseBody{Reader: body, closeBody: func() error {
+			c.cancel()
+			return body.Close()
+		}}
 	}
-	c.closeIfUploading(response.Request)
-	// Closing an HTTP/2 response waits for the upload, which the client may never end.
-	body := response.Body
-	response.Body = responseBody{Reader: body, closeBody: func() error {
-		c.cancel()
-		return body.Close()
-	}}
+	if body := newStreamBody(response, c.cancel); body != nil && c.origin != originPeer {
+		response.Body, c.isStream = body, true
+		p.addStream(c, body)
+	}
 	return nil
 }
 
@@ -203,15 +240,15 @@ func writeDispatchError(writer http.ResponseWriter, request *http.Request, err e
 	c.markAnswered()
 	c.closeIfUploading(request)
 	// The error holds internal addresses, so it goes to the log and not to the client.
-	slog.Debug("call failed", "service", c.service.name, "error", err)
+	slog.Debug("call failed", "service", c.service.Name, "error", err)
 	if !errors.Is(err, errNotSent) {
-		writeError(writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.name)
+		writeError(writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.Name)
 		return
 	}
 	if c.origin == originPeer {
 		writer.Header().Set(notSentHeader, "true")
 	}
-	writeError(writer, http.StatusServiceUnavailable, "no instance of service %q is available; the request was not sent", c.service.name)
+	writeError(writer, http.StatusServiceUnavailable, "no instance of service %q is available; the request was not sent", c.service.Name)
 }
 
 type roundTripFunc func(*http.Request) (*http.Response, error)

@@ -1,14 +1,9 @@
 package httpproxy
 
 import (
-	"context"
 	"iter"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/inventory"
 )
 
 // maxLastResortCount is the number of upstreams that a call tries without regard to their health.
@@ -16,20 +11,6 @@ const maxLastResortCount = 2
 
 // upstreamGroup holds interchangeable upstreams in tiers, the preferred tier first.
 type upstreamGroup [][]*upstream
-
-func newInstanceGroup(service inventory.Service, site domain.Site) upstreamGroup {
-	var instances []*upstream
-	for _, address := range service.Instances[site] {
-		instance := newUpstream(address, nil)
-		if service.HealthPath != "" {
-			instance.probeRequest = func(ctx context.Context) (*http.Request, error) {
-				return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+service.HealthPath, nil)
-			}
-		}
-		instances = append(instances, instance)
-	}
-	return upstreamGroup{instances}
-}
 
 // iterateUpstreams yields the upstreams to try, by health and then by tier, from a random index
 // within each tier. A last resort yields at most maxLastResortCount, ejected ones included.
@@ -63,7 +44,11 @@ func (g upstreamGroup) hasUsableUpstream() bool {
 
 func (g upstreamGroup) closeIdleConnections() {
 	for _, upstream := range slices.Concat(g...) {
-		upstream.http1.closeIdleConnections(0)
-		upstream.http2.CloseIdleConnections()
+		upstream.closeIdleConnections()
 	}
+}
+
+func (u *upstream) closeIdleConnections() {
+	u.http1.closeIdleConnections(0)
+	u.http2.CloseIdleConnections()
 }

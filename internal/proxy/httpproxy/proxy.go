@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/routing"
@@ -33,26 +34,20 @@ type Proxy struct {
 	// instanceCounts is the result of the latest survey.
 	instanceCounts atomic.Pointer[map[string]api.InstanceCount]
 	// pinned is keyed by resource name.
-	pinned map[string]*pinnedCalls
+	pinned         map[string]*pinnedCalls
+	streams        streamTable
+	droppedBaggage droppedBaggageTable
 	// lifetime ends with Close, and limits the gate watches.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 }
 
-type service struct {
-	name string
-	// instances are those of the proxy's own site.
-	instances         upstreamGroup
-	hasRemoteInstance bool
-	// spilloverCount is the number of spilled calls that await their response headers.
-	spilloverCount atomic.Int32
-}
-
-// routingState is everything that changes with the routing version.
+// routingState is everything that changes with a snapshot.
 type routingState struct {
-	version  uint64
-	steering *routing.Steering
-	traffic  map[string]*batchCounters
+	version    uint64
+	steering   *routing.Steering
+	traffic    map[string]*batchCounters
+	operations map[domain.OperationKey]*operationCounters
 }
 
 // New returns the HTTP proxy of node. Until the first Update it knows no plan.
@@ -63,16 +58,14 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 		services: map[string]*service{},
 		pinned:   map[string]*pinnedCalls{},
 	}
+	proxy.streams.streams, proxy.droppedBaggage.entries = map[*call]*streamState{}, map[[2]string]droppedBaggageEntry{}
+	proxy.state.Store(&routingState{})
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
 	for _, resource := range inv.Resources {
 		proxy.pinned[resource.Name] = &pinnedCalls{}
 	}
 	for _, definition := range inv.Services {
-		proxy.services[strings.ToLower(definition.Name)] = &service{
-			name:              definition.Name,
-			instances:         newInstanceGroup(definition, node.Site),
-			hasRemoteInstance: len(definition.Instances[inv.GetOtherSite(node.Site)]) > 0,
-		}
+		proxy.services[strings.ToLower(definition.Name)] = newService(definition, definition.Instances[node.Site])
 	}
 	proxy.peers = newPeerGroup(inv, node, credential)
 	proxy.reverseProxy = newReverseProxy(proxy)
@@ -80,16 +73,22 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 	return proxy
 }
 
-// Update applies the plan and weights of snapshot. A new routing version resets the traffic
-// counters. Calls of Update must be sequential.
+// Update applies the plan, weights and instances of snapshot. A new routing version resets the
+// traffic counters. Calls of Update must be sequential.
 func (p *Proxy) Update(snapshot api.Snapshot) {
 	next := &routingState{
 		version:  snapshot.RoutingVersion,
 		steering: routing.NewSteering(p.inv, p.node.Site, p.table, snapshot),
 		traffic:  map[string]*batchCounters{},
 	}
+	previous := p.state.Load()
+	next.operations = carryOperationCounters(previous.operations, next.steering.ListShiftingOperations())
+	for name, addresses := range snapshot.Instances {
+		if service := p.findService(name); service != nil {
+			service.setInstances(addresses)
+		}
+	}
 	if snapshot.Plan != nil {
-		previous := p.state.Load()
 		for _, batch := range snapshot.Plan.Batches {
 			counters := previous.traffic[batch.Name]
 			if counters == nil || previous.version != next.version {
@@ -99,6 +98,7 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 		}
 	}
 	p.state.Store(next)
+	p.reviewStreams()
 }
 
 // findService returns the service called name, in any letter case, or nil.
@@ -109,7 +109,7 @@ func (p *Proxy) Close() {
 	p.endLifetime()
 	p.peers.closeIdleConnections()
 	for _, service := range p.services {
-		service.instances.closeIdleConnections()
+		service.getInstances().closeIdleConnections()
 	}
 }
 
@@ -124,7 +124,8 @@ func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) 
 	if sessionKey == "" {
 		sessionKey = getClientAddress(request)
 	}
-	carried := baggage{bucket: routing.HashSessionKey(sessionKey), foreignMembers: parseBaggage(request.Header).foreignMembers}
+	carried := baggage{foreignMembers: parseBaggage(request.Header).foreignMembers}
+	carried.setSession(sessionKey)
 	p.serveCall(writer, request, serviceName, &call{origin: originIngress, baggage: carried})
 }
 
@@ -133,7 +134,7 @@ func (p *Proxy) ServeEgress(writer http.ResponseWriter, request *http.Request) {
 	carried := parseBaggage(request.Header)
 	if carried.bucket == routing.NoBucket {
 		if sessionKey := p.ingress.getSessionKey(request); sessionKey != "" {
-			carried.bucket = routing.HashSessionKey(sessionKey)
+			carried.setSession(sessionKey)
 		}
 	}
 	host := strings.TrimSuffix(stripPort(request.Host), ".")

@@ -86,7 +86,7 @@ func TestEgressWorksAsHTTPProxyAndKeepsCallsInsideBatchLocal(t *testing.T) {
 	require.Equal(t, "ridge", callService("Orders:8080", "siteshift.bucket=3,siteshift.batch=browse").instance)
 	require.Equal(t, "north", callService("orders", "siteshift.bucket=3,siteshift.batch=check%20out").instance)
 	require.Equal(t, "north", callService("orders", "").instance)
-	require.EqualValues(t, 1, f.waitForTraffic(2).MissingBaggageCount)
+	require.EqualValues(t, 1, f.waitForTraffic(1).Target.RequestCount)
 	require.Contains(t, callService("unknown", "").body, `service "unknown" is not in the inventory`)
 }
 

@@ -47,7 +47,7 @@ type strataCounters struct {
 }
 
 func (s *strataCounters) recordCall(c *call, method string, isAtTarget, isError bool, latency time.Duration) {
-	key := stratumKey{service: c.service.name, isRead: method == http.MethodGet || method == http.MethodHead, isPinned: c.decision.Resource != ""}
+	key := stratumKey{service: c.service.Name, isRead: method == http.MethodGet || method == http.MethodHead, isPinned: c.decision.Resource != ""}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.getSampleLocked(key, isAtTarget, c.responseTime).RecordCall(isError, latency)

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 func TestStrataSeparatePinnedCallsAndDropOldWindows(t *testing.T) {
 	var counters strataCounters
-	c := &call{service: &service{name: "cart"}, decision: routing.Decision{EntersBatch: true}, responseTime: time.Now()}
+	c := &call{service: &service{Service: inventory.Service{Name: "cart"}}, decision: routing.Decision{EntersBatch: true}, responseTime: time.Now()}
 	for _, isError := range []bool{true, false, false} {
 		for range minWindowCallCount {
 			counters.recordCall(c, http.MethodGet, true, isError, time.Millisecond)

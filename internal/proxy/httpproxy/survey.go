@@ -52,7 +52,7 @@ func (p *Proxy) countInstances(names []string) map[string]api.InstanceCount {
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbeCount)
 	for index, name := range names {
-		for _, instance := range slices.Concat(p.findService(name).instances...) {
+		for _, instance := range *p.findService(name).instances.Load() {
 			totals[index]++
 			probes.Go(func() error {
 				instance.lastProbeTime.Store(getUptime())

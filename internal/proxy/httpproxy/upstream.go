@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -132,9 +131,7 @@ func (u *upstream) sendRequest(request *http.Request, body requestBody) (*http.R
 // selectTransport uses HTTP/2 for gRPC, and to peers, where one warm connection spares each burst of
 // calls a handshake across the link. Upgrades exist only in HTTP/1.1.
 func (u *upstream) selectTransport(request *http.Request) http.RoundTripper {
-	contentType := request.Header.Get("Content-Type")
-	isGRPC := strings.HasPrefix(contentType, "application/grpc") && !strings.HasPrefix(contentType, "application/grpc-web")
-	if (u.isPeer || isGRPC) && request.Header.Get("Upgrade") == "" {
+	if (u.isPeer || isGRPC(request.Header)) && request.Header.Get("Upgrade") == "" {
 		return u.http2
 	}
 	return u.http1

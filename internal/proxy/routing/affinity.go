@@ -2,56 +2,54 @@ package routing
 
 import (
 	"net/url"
+	"slices"
 	"strings"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
-// affinityRule is a compiled domain.AffinityRule. An empty method or template matches every call.
-type affinityRule struct {
+// operationPattern is a compiled operation. An empty method or template matches every call.
+type operationPattern struct {
 	method   string
 	template []string
-	resource string
 }
 
-func newAffinityRule(operation, resource string) affinityRule {
-	rule := affinityRule{resource: resource}
+// affinityRule is a compiled domain.AffinityRule.
+type affinityRule struct {
+	operationPattern
+	key      domain.OperationKey
+	resource string
+	// batch is the service's batch, or the resource's if the service runs at both sites.
+	batch string
+}
+
+func newOperationPattern(operation string) (pattern operationPattern) {
 	for field := range strings.FieldsSeq(operation) {
 		if strings.Contains(field, "/") {
-			rule.template = splitPath(field)
+			pattern.template = splitPath(field)
 		} else {
-			rule.method = strings.ToUpper(field)
+			pattern.method = strings.ToUpper(field)
 		}
 	}
-	return rule
+	return pattern
 }
 
-// findAffinityResource returns the resource of the first rule that matches call.
-func findAffinityResource(rules []affinityRule, call Call) (resource string, found bool) {
-	if len(rules) == 0 {
-		return "", false
+// findMatch returns the index of the first of patterns that matches call, or -1.
+func findMatch[Pattern interface{ matchesCall(string, []string) bool }](patterns []Pattern, call Call) int {
+	if len(patterns) == 0 {
+		return -1
 	}
 	segments := splitPath(call.Path)
-	for _, rule := range rules {
-		if (rule.method == "" || rule.method == call.Method) && rule.matchesSegments(segments) {
-			return rule.resource, true
-		}
-	}
-	return "", false
+	return slices.IndexFunc(patterns, func(pattern Pattern) bool { return pattern.matchesCall(call.Method, segments) })
 }
 
-func (r affinityRule) matchesSegments(segments []string) bool {
-	if r.template == nil {
-		return true
-	}
-	if len(segments) != len(r.template) {
+func (p operationPattern) matchesCall(method string, segments []string) bool {
+	if p.method != "" && p.method != method {
 		return false
 	}
-	for index, expected := range r.template {
-		isParameter := strings.HasPrefix(expected, "{") && strings.HasSuffix(expected, "}")
-		if segments[index] != expected && (!isParameter || segments[index] == "") {
-			return false
-		}
-	}
-	return true
+	return p.template == nil || slices.EqualFunc(p.template, segments, func(expected, actual string) bool {
+		return actual == expected || actual != "" && strings.HasPrefix(expected, "{") && strings.HasSuffix(expected, "}")
+	})
 }
 
 // splitPath returns the decoded segments of a path. An encoded slash stays within its segment.

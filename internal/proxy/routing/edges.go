@@ -2,6 +2,7 @@ package routing
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +15,8 @@ import (
 // inventory, which bounds its size. It is safe for concurrent use.
 type EdgeCounters struct {
 	// serviceOfHost maps the host of an instance to its service, or to "" if several services share it.
-	serviceOfHost map[string]string
+	serviceOfHost atomic.Pointer[map[string]string]
+	instances     map[string][]string
 	isService     map[string]bool
 	// counters maps an api.EdgeCount without a count to an *atomic.Int64.
 	counters sync.Map
@@ -22,29 +24,61 @@ type EdgeCounters struct {
 
 // NewEdgeCounters returns the counters of a proxy at site.
 func NewEdgeCounters(inv *inventory.Inventory, site domain.Site) *EdgeCounters {
-	e := &EdgeCounters{serviceOfHost: map[string]string{}, isService: map[string]bool{}}
+	e := &EdgeCounters{instances: map[string][]string{}, isService: map[string]bool{}}
 	for _, service := range inv.Services {
-		e.isService[service.Name] = true
-		for _, address := range service.Instances[site] {
+		e.instances[service.Name], e.isService[service.Name] = service.Instances[site], true
+	}
+	e.indexHosts()
+	return e
+}
+
+// setInstances replaces the instances of each service that instances lists.
+func (e *EdgeCounters) setInstances(instances map[string][]string) {
+	isChanged := false
+	for service, addresses := range instances {
+		if e.isService[service] && !slices.Equal(e.instances[service], addresses) {
+			e.instances[service], isChanged = addresses, true
+		}
+	}
+	if isChanged {
+		e.indexHosts()
+	}
+}
+
+func (e *EdgeCounters) indexHosts() {
+	serviceOfHost := map[string]string{}
+	for service, addresses := range e.instances {
+		for _, address := range addresses {
 			host, _, _ := net.SplitHostPort(address)
-			if other, found := e.serviceOfHost[host]; found && other != service.Name {
-				e.serviceOfHost[host] = ""
+			if other, found := serviceOfHost[host]; found && other != service {
+				serviceOfHost[host] = ""
 			} else {
-				e.serviceOfHost[host] = service.Name
+				serviceOfHost[host] = service
 			}
 		}
 	}
-	return e
+	e.serviceOfHost.Store(&serviceOfHost)
+}
+
+// FindCaller returns the only service with an instance on the host of remoteAddress, or "".
+func (e *EdgeCounters) FindCaller(remoteAddress string) string {
+	host, _, _ := net.SplitHostPort(remoteAddress)
+	return (*e.serviceOfHost.Load())[host]
 }
 
 // GetCounter returns the counter of the calls from remoteAddress to callee. The caller is the only
 // service with an instance on that host, else claimedCaller if that is a service, else unknown.
 func (e *EdgeCounters) GetCounter(remoteAddress, claimedCaller, callee string) *atomic.Int64 {
-	host, _, _ := net.SplitHostPort(remoteAddress)
-	key := api.EdgeCount{From: e.serviceOfHost[host], To: callee}
-	if key.From == "" && e.isService[claimedCaller] {
-		key.From = claimedCaller
+	caller := e.FindCaller(remoteAddress)
+	if caller == "" && e.isService[claimedCaller] {
+		caller = claimedCaller
 	}
+	return e.GetEdgeCounter(caller, callee)
+}
+
+// GetEdgeCounter returns the counter of the calls from caller to callee.
+func (e *EdgeCounters) GetEdgeCounter(caller, callee string) *atomic.Int64 {
+	key := api.EdgeCount{From: caller, To: callee}
 	counter, found := e.counters.Load(key)
 	if !found {
 		counter, _ = e.counters.LoadOrStore(key, new(atomic.Int64))

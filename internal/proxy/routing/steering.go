@@ -1,35 +1,26 @@
 package routing
 
 import (
-	"github.com/cespare/xxhash/v2"
+	"cmp"
+	"math"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 )
 
-// Bucket is the percentile of a session, from 0 to BucketCount-1.
-type Bucket int
-
-const (
-	// BucketCount is the number of buckets, so that a weight is a percentage.
-	BucketCount = 100
-	// NoBucket marks a call that belongs to no known session.
-	NoBucket Bucket = -1
-)
-
-// HashSessionKey returns the bucket of a session. Proxies of all versions must agree on it.
-func HashSessionKey(key string) Bucket { return Bucket(xxhash.Sum64String(key) % BucketCount) }
-
 // Call is one HTTP request to a service.
 type Call struct {
 	Service string
 	Method  string
 	// Path is the percent-encoded URL path.
-	Path   string
-	Bucket Bucket
-	// CallerBatch is the batch of the calling service, if it has one.
+	Path      string
+	Bucket    Bucket
+	TrialRank TrialRank
+	// CallerBatch is the batch that the call's baggage names.
 	CallerBatch string
+	// Caller is the calling service of a call without baggage, if its address identifies it.
+	Caller string
 }
 
 // Decision says where a call runs.
@@ -39,81 +30,117 @@ type Decision struct {
 	Batch string
 	// EntersBatch is set if the caller is outside Batch.
 	EntersBatch bool
-	// Resource is the resource whose owner selected Site, if an affinity rule matched.
+	// Rule is the affinity rule that matched, and Resource the resource whose owner selected Site.
+	// Resource is empty for a trial call.
+	Rule     domain.OperationKey
 	Resource string
 	// IsPinned is set if owner affinity overrode the site that the call would have run at.
 	IsPinned bool
+	// IsMirrored is set if the target site should get a copy of the call.
+	IsMirrored bool
+	// IsTrialSession is set if some of the session's calls in Batch run away from their store's owner.
+	IsTrialSession bool
 	// AllowsSpillover is set if the other site may serve the call when Site cannot.
 	AllowsSpillover bool
 }
 
-// Steering selects the site of each call under one routing version. It is immutable.
+// Steering selects the site of each call under one snapshot. It is immutable.
 type Steering struct {
 	site, sourceSite, targetSite domain.Site
 	table                        *Table
 	services                     map[string]servicePolicy
+	weights                      map[string]domain.Weight
+	// trialLimits maps a batch to the highest trialLimit of its affinity rules.
+	trialLimits map[string]TrialRank
 }
 
 type servicePolicy struct {
 	batch           string
-	weight          domain.Weight
 	runsAtBothSites bool
 	rules           []affinityRule
+	safeOperations  []operationPattern
+	trialLimit      TrialRank
 }
 
 // NewSteering compiles the plan and weights of snapshot for a proxy at site. Owner affinity reads
 // the routes from table, so it follows a handoff without a new Steering.
 func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snapshot api.Snapshot) *Steering {
-	steering := &Steering{site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table, services: map[string]servicePolicy{}}
-	var plan domain.Plan
-	if snapshot.Plan != nil {
-		plan = *snapshot.Plan
+	s := &Steering{
+		site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table,
+		services: map[string]servicePolicy{}, weights: snapshot.Weights, trialLimits: map[string]TrialRank{},
 	}
-	for _, batch := range plan.Batches {
-		for _, member := range batch.Members {
-			steering.services[member] = servicePolicy{batch: batch.Name, weight: snapshot.Weights[batch.Name]}
-		}
-	}
+	plan := *cmp.Or(snapshot.Plan, &domain.Plan{})
+	batchOf := inv.IndexBatches(plan)
 	for _, service := range inv.Services {
-		if service.RunsAtBothSites {
-			steering.services[service.Name] = servicePolicy{runsAtBothSites: true}
+		policy := servicePolicy{batch: batchOf[service.Name], runsAtBothSites: service.RunsAtBothSites, trialLimit: TrialRank(math.Round(service.TrialPercent * BucketCount))}
+		for _, operation := range service.SafeOperations {
+			policy.safeOperations = append(policy.safeOperations, newOperationPattern(operation))
+		}
+		s.services[service.Name] = policy
+	}
+	for _, rule := range inv.ListAffinityRules(plan, cmp.Or(snapshot.Affinity, &api.AffinityCorrections{}).Entries) {
+		policy := s.services[rule.Service]
+		policy.rules = append(policy.rules, affinityRule{newOperationPattern(rule.Operation), rule.GetKey(), rule.Resource, rule.Batch})
+		s.services[rule.Service], s.trialLimits[rule.Batch] = policy, max(s.trialLimits[rule.Batch], policy.trialLimit)
+	}
+	return s
+}
+
+// ListShiftingOperations returns the pinned operations whose batch is between weight 0 and 100.
+func (s *Steering) ListShiftingOperations() (keys []domain.OperationKey) {
+	for _, policy := range s.services {
+		for _, rule := range policy.rules {
+			if s.isShifting(rule.batch) {
+				keys = append(keys, rule.key)
+			}
 		}
 	}
-	if inv.Routing.Affinity == inventory.AffinityOff {
-		return steering
-	}
-	for _, rule := range plan.Affinity {
-		policy, isMovable := steering.services[rule.Service]
-		if resource, found := inv.FindResource(rule.Store); found && isMovable {
-			policy.rules = append(policy.rules, newAffinityRule(rule.Operation, resource.Name))
-			steering.services[rule.Service] = policy
-		}
-	}
-	return steering
+	return keys
+}
+
+func (s *Steering) isShifting(batch string) bool {
+	return s.weights[batch] > 0 && s.weights[batch] < BucketCount
 }
 
 // SteerCall selects the site that serves call.
 func (s *Steering) SteerCall(call Call) Decision {
 	policy := s.services[call.Service]
-	decision := Decision{Batch: policy.batch, EntersBatch: policy.batch != "" && policy.batch != call.CallerBatch}
+	weight := s.weights[policy.batch]
+	if call.Caller != "" && s.isShifting(policy.batch) {
+		call.CallerBatch = s.services[call.Caller].batch
+	}
+	decision := Decision{
+		Batch: policy.batch, EntersBatch: policy.batch != "" && policy.batch != call.CallerBatch,
+		IsTrialSession: s.isShifting(policy.batch) && call.TrialRank.isWithin(s.trialLimits[policy.batch]),
+	}
 	switch {
 	case decision.EntersBatch:
-		decision.Site = s.selectCohortSite(call.Bucket, policy.weight)
+		decision.Site = s.selectCohortSite(call.Bucket, weight)
 	case policy.batch != "" || policy.runsAtBothSites:
 		decision.Site = s.site
 	default:
 		decision.Site = s.sourceSite
 	}
-	if resource, found := findAffinityResource(policy.rules, call); found {
-		owner := s.sourceSite
-		if route, _ := s.table.GetRoute(resource); route.Site != "" {
-			owner = route.Site
-		}
-		decision.Resource, decision.IsPinned, decision.Site = resource, owner != decision.Site, owner
+	if index := findMatch(policy.rules, call); index >= 0 {
+		s.applyRule(policy, policy.rules[index], call, &decision)
 	}
 	// At weight 0 the target's instances are untested or were rolled back, so they get no spill-over.
-	decision.AllowsSpillover = decision.Site == s.targetSite || policy.runsAtBothSites || policy.weight > 0
+	decision.AllowsSpillover = decision.Site == s.targetSite || policy.runsAtBothSites || weight > 0
 	return decision
+}
+
+// applyRule sends call to the owner of the rule's resource, unless its session is in the trial.
+func (s *Steering) applyRule(policy servicePolicy, rule affinityRule, call Call, decision *Decision) {
+	route, _ := s.table.GetRoute(rule.resource)
+	owner := cmp.Or(route.Site, s.sourceSite)
+	awaitsCutover := owner == s.sourceSite && s.isShifting(rule.batch)
+	if decision.Rule = rule.key; awaitsCutover && call.TrialRank.isWithin(policy.trialLimit) {
+		decision.Site = s.targetSite
+		return
+	}
+	decision.Resource, decision.IsPinned, decision.Site = rule.resource, owner != decision.Site, owner
+	isShifted := call.Bucket != NoBucket && int(call.Bucket) < int(s.weights[rule.batch])
+	decision.IsMirrored = awaitsCutover && isShifted && findMatch(policy.safeOperations, call) >= 0
 }
 
 func (s *Steering) selectCohortSite(bucket Bucket, weight domain.Weight) domain.Site {

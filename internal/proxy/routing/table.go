@@ -51,8 +51,10 @@ func NewTable(inv *inventory.Inventory, site domain.Site) *Table {
 	return table
 }
 
-// Update observes every route of snapshot, so a stale snapshot never takes a route back.
+// Update observes every route of snapshot, so a stale snapshot never takes a route back. Calls of
+// Update must be sequential.
 func (t *Table) Update(snapshot api.Snapshot) {
+	defer t.Edges.setInstances(snapshot.Instances)
 	for resource, route := range snapshot.Routes {
 		t.ObserveRoute(resource, route)
 	}

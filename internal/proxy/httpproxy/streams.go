@@ -1,0 +1,86 @@
+package httpproxy
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+// defaultStreamDrainTimeout keeps a rollback of streams within the 30 s that every rollback has.
+const defaultStreamDrainTimeout = 20 * time.Second
+
+// streamTable holds the open WebSockets, gRPC streams and event streams that this proxy has steered.
+type streamTable struct {
+	mutex   sync.Mutex
+	streams map[*call]*streamState
+}
+
+type streamState struct {
+	body *streamBody
+	// isRemaining is set while a new call would go to the other site.
+	isRemaining bool
+	// drainTimer is non-nil while the stream is due to be closed.
+	drainTimer *time.Timer
+}
+
+// addStream follows the routing of c until removeStream.
+func (p *Proxy) addStream(c *call, body *streamBody) {
+	p.streams.mutex.Lock()
+	defer p.streams.mutex.Unlock()
+	p.streams.streams[c] = &streamState{body: body}
+	p.reviewStreamLocked(c, p.streams.streams[c])
+}
+
+func (t *streamTable) removeStream(c *call) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.streams[c].cancelDrain()
+	delete(t.streams, c)
+}
+
+// reviewStreams applies the current routing to every open stream.
+func (p *Proxy) reviewStreams() {
+	p.streams.mutex.Lock()
+	defer p.streams.mutex.Unlock()
+	for c, stream := range p.streams.streams {
+		p.reviewStreamLocked(c, stream)
+	}
+}
+
+func (p *Proxy) reviewStreamLocked(c *call, stream *streamState) {
+	decision := p.state.Load().steering.SteerCall(c.steered)
+	isSpillover := c.servingSite != c.decision.Site && decision.Site == c.decision.Site && decision.AllowsSpillover
+	stream.isRemaining = decision.Site != c.servingSite && !isSpillover
+	policy := cmp.Or(c.service.CloseStreams, inventory.CloseOnRollback)
+	isDue := stream.isRemaining && (policy == inventory.CloseAlways || policy == inventory.CloseOnRollback && c.servingSite == p.inv.TargetSite)
+	if !isDue {
+		stream.cancelDrain()
+	} else if stream.drainTimer == nil {
+		// Short streams end by themselves in the first half, and the reconnections spread over the second.
+		half := cmp.Or(p.inv.Routing.StreamDrainTimeout, defaultStreamDrainTimeout) / 2
+		stream.drainTimer = time.AfterFunc(half+rand.N(half+1), stream.body.startDrain)
+	}
+}
+
+func (s *streamState) cancelDrain() {
+	if s.drainTimer != nil {
+		s.drainTimer.Stop()
+		s.drainTimer = nil
+	}
+}
+
+// countRemainingStreams maps a batch to its streams that a new call would not follow.
+func (t *streamTable) countRemainingStreams() map[string]int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	counts := map[string]int{}
+	for c, stream := range t.streams {
+		if stream.isRemaining && c.decision.Batch != "" {
+			counts[c.decision.Batch]++
+		}
+	}
+	return counts
+}
