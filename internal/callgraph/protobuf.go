@@ -23,7 +23,7 @@ const (
 
 // readProtobuf reads concatenated export requests, each with or without the 4-byte length prefix
 // that the Collector's file exporter writes.
-func (b *Builder) readProtobuf(reader *bufio.Reader) error {
+func (b *Builder) readProtobuf(reader *bufio.Reader, isInFrame bool) error {
 	for {
 		tag, err := reader.ReadByte()
 		if errors.Is(err, io.EOF) {
@@ -36,7 +36,7 @@ func (b *Builder) readProtobuf(reader *bufio.Reader) error {
 			if err = (protodelim.UnmarshalOptions{MaxSize: maxMessageSize}).UnmarshalFrom(reader, &message); err == nil {
 				err = b.AddResourceSpans(&message)
 			}
-		case tag <= maxMessageSize>>24:
+		case tag <= maxMessageSize>>24 && !isInFrame:
 			var length [4]byte
 			if _, err = io.ReadFull(reader, length[1:]); err == nil {
 				length[0] = tag
@@ -60,7 +60,7 @@ func (b *Builder) readProtobufFrame(reader io.Reader, length uint32) error {
 	if first, _ := buffered.Peek(1); len(first) == 1 && first[0] != resourceSpansTag {
 		return ErrUnknownFormat
 	}
-	if err := b.readProtobuf(buffered); err != nil || frame.N == 0 {
+	if err := b.readProtobuf(buffered, true); err != nil || frame.N == 0 {
 		return err
 	}
 	return errTruncated

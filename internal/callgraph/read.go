@@ -39,7 +39,7 @@ func (b *Builder) ReadSpans(input io.Reader) error {
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 	case len(prefix) > 0 && prefix[0] <= '\n' && slices.ContainsFunc(prefix, isBinaryByte):
-		err = b.readProtobuf(reader)
+		err = b.readProtobuf(reader, false)
 	default:
 		err = b.readJSON(reader)
 	}

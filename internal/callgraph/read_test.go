@@ -60,7 +60,7 @@ const (
 {"traceId":"aa","id":"b2","parentId":"b1","kind":"CLIENT","localEndpoint":{"serviceName":"shop"},"remoteEndpoint":{"serviceName":"orders"},"tags":{"sql.query":"SELECT 1"}}]`
 )
 
-func encodeProtobufDocument(t *testing.T) string {
+func encodeProtobufDocument(t testing.TB) string {
 	newAttribute := func(key, value string) *commonpb.KeyValue {
 		return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}}
 	}

@@ -8,12 +8,15 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	dialTimeout      = time.Second
-	acceptRetryDelay = 50 * time.Millisecond
+	// maxConnectionCount limits the connections that one listener serves.
+	maxConnectionCount = 32768
+	dialTimeout        = time.Second
+	acceptRetryDelay   = 50 * time.Millisecond
 )
 
 // Dial opens a TCP connection to the first of addresses that accepts one.
@@ -38,8 +41,15 @@ func ServeConnections(ctx context.Context, listener net.Listener, handle func(co
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	acceptConnections(listener, func(connection net.Conn) {
+	var openCount atomic.Int32
+	AcceptConnections(listener, func(connection net.Conn) {
+		if openCount.Load() >= maxConnectionCount {
+			_ = connection.Close()
+			return
+		}
+		openCount.Add(1)
 		handlers.Go(func() {
+			defer openCount.Add(-1)
 			defer connection.Close()
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 			handle(ctx, connection)
@@ -47,8 +57,8 @@ func ServeConnections(ctx context.Context, listener net.Listener, handle func(co
 	})
 }
 
-// acceptConnections passes each connection to start, until listener is closed.
-func acceptConnections(listener net.Listener, start func(net.Conn)) {
+// AcceptConnections passes each connection to start, until listener is closed.
+func AcceptConnections(listener net.Listener, start func(net.Conn)) {
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

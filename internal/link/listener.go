@@ -24,8 +24,6 @@ const (
 	// connections cannot lock out a node.
 	MaxHandshakeCount      = 4096
 	serverHandshakeTimeout = 5 * time.Second
-	// maxPeerConnectionCount limits the authenticated connections.
-	maxPeerConnectionCount = 32768
 	refusalLogInterval     = 10 * time.Second
 )
 
@@ -61,7 +59,7 @@ func AcceptPeers(listener net.Listener, self *identity.Identity, policy Policy) 
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go func() {
 		defer l.cancel()
-		acceptConnections(listener, func(socket net.Conn) { go l.authenticateClient(socket, l.addHandshake(socket)) })
+		AcceptConnections(listener, func(socket net.Conn) { go l.authenticateClient(socket, l.addHandshake(socket)) })
 	}()
 	return l
 }
@@ -110,8 +108,8 @@ func (l *peerListener) authorizePeer(peer identity.Peer) error {
 		return fmt.Errorf("%s may not connect, expected a role of %v", peer.Subject, l.policy.Roles)
 	case l.policy.IsSiteLocal && peer.Site != site:
 		return fmt.Errorf("%s is at site %s, expected %s", peer.Subject, peer.Site, site)
-	case l.connectionCount.Load() >= maxPeerConnectionCount:
-		return fmt.Errorf("%d connections are open, which is the limit", maxPeerConnectionCount)
+	case l.connectionCount.Load() >= maxConnectionCount:
+		return fmt.Errorf("%d connections are open, which is the limit", maxConnectionCount)
 	}
 	return nil
 }

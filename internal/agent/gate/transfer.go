@@ -222,7 +222,7 @@ func (s *session) failImmovableSession() error {
 
 // failIdleSession ends a parked session with a retryable error.
 func (s *session) failIdleSession(reason error) error {
-	slog.Info("closing session", "resource", s.gate.config.Resource, "reason", reason)
+	slog.Info("closing session", "resource", s.gate.config.Resource, "reason", redactServerError(reason))
 	s.leaveGate(reason)
 	return errors.Join(reason, s.writeReply(s.protocol.EncodeError(reason.Error())))
 }

@@ -3,7 +3,6 @@ package resp
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -79,6 +78,11 @@ func (r *replyScanner) finishLine() error {
 	return nil
 }
 
+// ServerError is an error reply.
+type ServerError string
+
+func (e ServerError) Error() string { return string(e) }
+
 // runCommands sends the gate's own commands in one write, and returns the raw last reply or the
 // first error reply. The server must send nothing but the replies.
 func runCommands(server io.ReadWriter, commands [][]byte) (lastReply []byte, err error) {
@@ -100,7 +104,7 @@ func runCommands(server io.ReadWriter, commands [][]byte) (lastReply []byte, err
 			}
 		}
 		if isErrorMarker(lastReply[0]) {
-			return nil, errors.New(string(bytes.TrimSpace(lastReply[1:])))
+			return nil, ServerError(bytes.TrimSpace(lastReply[1:]))
 		}
 	}
 	return lastReply, nil
