@@ -24,6 +24,8 @@ var (
 	durationLimit   = flag.Duration("duration", 10*time.Minute, "with -long, the time after which the aimed and the random test each start no further scenario")
 	scenarioPattern = flag.String("scenario", "", "run only the scenarios whose names match this regular expression, from the long set")
 	maxLabCount     = flag.Int("labs", 3, "greatest number of labs at once")
+	shardIndex      = flag.Int("shard", 0, "index, from 0, of the shard to run")
+	shardCount      = flag.Int("shards", 1, "number of disjoint shards into which each test divides its selected scenarios")
 	operationRate   = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
 )
 
@@ -60,7 +62,13 @@ func selectScenarios(t *testing.T, scenarios []scenario) []scenario {
 // runScenarios spreads the selected scenarios over several labs, and replaces a lab after a failure.
 // In the long set it starts none after timeLimit, unless that is 0.
 func runScenarios(t *testing.T, timeLimit time.Duration, scenarios []scenario) {
-	selected := selectScenarios(t, scenarios)
+	require.True(t, 0 <= *shardIndex && *shardIndex < *shardCount, "-shard is %d, expected 0 to %d", *shardIndex, *shardCount-1)
+	var selected []scenario
+	for index, s := range selectScenarios(t, scenarios) {
+		if index%*shardCount == *shardIndex {
+			selected = append(selected, s)
+		}
+	}
 	queue, startedAt := make(chan scenario, len(selected)), time.Now()
 	for _, s := range selected {
 		queue <- s
