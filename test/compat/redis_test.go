@@ -110,9 +110,9 @@ func testStaleEpoch(t *testing.T, cluster *labtest.Lab) {
 			require.NoError(t, gatewire.WriteHello(gate, hello, []byte(requests)))
 			frame, err := gatewire.ReadFrame(gate)
 			require.NoError(t, err)
+			require.Zero(t, frame.ConsumedCount, "%s executed a request of a stale epoch", agent.Name)
 			redirect, err := gatewire.ReadRedirect(gate, frame)
 			require.NoError(t, err, agent.Name)
-			require.Zero(t, frame.ConsumedCount)
 			if redirect.Route.Supersedes(newest) {
 				newest = redirect.Route
 			}

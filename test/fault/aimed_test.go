@@ -68,7 +68,7 @@ func TestPromisesHoldWithAFaultAtEachStepBoundary(t *testing.T) {
 		})
 	}
 	for _, a := range aims {
-		for _, kind := range listFaultKinds() {
+		for _, kind := range slices.Concat(listFaultKinds(), listSocketFaultKinds()) {
 			if kind.isSymmetric() {
 				addScenario(a, kind.name, kind, "")
 			} else {

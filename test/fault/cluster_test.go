@@ -45,7 +45,8 @@ type cluster struct {
 
 // startCluster starts a lab of executable, or of the current sources if that is empty.
 func startCluster(t *testing.T, executable string) *cluster {
-	c := &cluster{Lab: labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, Executable: executable})}
+	// Go listens with Multipath TCP by default, whose sockets accept no packet filter. No client uses it.
+	c := &cluster{Lab: labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, Executable: executable, Environment: []string{"GODEBUG=multipathtcp=0"}})}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.keepServerLogs(t)
@@ -168,9 +169,13 @@ func (e *experiment) waitForRecovery() {
 		return nil
 	})
 	e.RequireHealthy(e.t)
-	for _, process := range e.MustGetStatus(e.t).Processes {
-		require.NotZero(e.t, process.PID, "%s has exited; see %s", process.Name, process.Log)
-	}
+	// A rollback that a fault has blocked resumes by itself, and its handoffs restart servers.
+	labtest.WaitUntil(e.t, func() error {
+		if exited := e.selectProcesses(func(p lab.Process) bool { return p.PID == 0 }); len(exited) > 0 {
+			return fmt.Errorf("%s has exited; see %s", exited[0].Name, exited[0].Log)
+		}
+		return nil
+	})
 	e.waitForStoreMembers()
 	e.waitForAllProxies()
 	for _, endFault := range e.faultEnders {

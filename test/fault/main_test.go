@@ -29,8 +29,12 @@ var (
 	operationRate   = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
 )
 
-// coresPerLab keeps a small machine to one lab.
-const coresPerLab = 8
+const (
+	// coresPerLab keeps a small machine to one lab.
+	coresPerLab = 8
+	// maxScenariosPerLab bounds a lab's disk use, which grows by a WAL segment on each replica in each epoch.
+	maxScenariosPerLab = 25
+)
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
 
@@ -59,7 +63,7 @@ func selectScenarios(t *testing.T, scenarios []scenario) []scenario {
 	return selected
 }
 
-// runScenarios spreads the selected scenarios over several labs, and replaces a lab after a failure.
+// runScenarios spreads the selected scenarios over several labs, and replaces a lab that has failed or is old.
 // In the long set it starts none after timeLimit, unless that is 0.
 func runScenarios(t *testing.T, timeLimit time.Duration, scenarios []scenario) {
 	require.True(t, 0 <= *shardIndex && *shardIndex < *shardCount, "-shard is %d, expected 0 to %d", *shardIndex, *shardCount-1)
@@ -82,9 +86,10 @@ func runScenarios(t *testing.T, timeLimit time.Duration, scenarios []scenario) {
 				hasStarted = false
 				t.Run(fmt.Sprintf("lab%d", index+1), func(t *testing.T) {
 					c := startCluster(t, "")
+					remainingCount := maxScenariosPerLab
 					for s := range queue {
-						hasStarted = true
-						if !t.Run(s.name, func(t *testing.T) { c.requireScenario(t, s) }) || !hasTime() {
+						hasStarted, remainingCount = true, remainingCount-1
+						if !t.Run(s.name, func(t *testing.T) { c.requireScenario(t, s) }) || !hasTime() || remainingCount == 0 {
 							return
 						}
 					}

@@ -75,6 +75,25 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	}
 }
 
+// TestStaleSessionIsDetectedWithoutTheEpochCheck removes only the gate's comparison of epochs. No client
+// history shows that, because only the current primary's gate is open and a write through it is correct.
+// The closest black-box check sends a stale epoch to the gates of a running lab.
+func TestStaleSessionIsDetectedWithoutTheEpochCheck(t *testing.T) {
+	overlay := mutant.WriteOverlay(t,
+		mutant.Edit{File: "internal/agent/gate/gate.go", Old: "s.mode == modeOpen && s.epoch == epoch", New: "s.mode == modeOpen"},
+		mutant.Edit{File: "internal/agent/gate/transfer.go", Old: "current.mode != modeRedirecting && current.epoch == s.route.Epoch", New: "current.mode != modeRedirecting"},
+	)
+	selectScenarios(t, []scenario{{name: "mutant/no_epoch_check"}})
+	command := exec.Command("go", "test", "-count=1", "-run", "/^stale_epoch$", "../compat")
+	// The failing test keeps its lab's logs, and the lab's account must reach them.
+	directory := labtest.CreateDirectory(t)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	command.Env = append(os.Environ(), "SITESHIFT_TEST_EXECUTABLE="+buildExecutable(t, overlay), "TMPDIR="+directory)
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "executed a request of a stale epoch")
+}
+
 // buildExecutable builds siteshift with overlay, in a directory that the lab's account can read.
 func buildExecutable(t *testing.T, overlay string) string {
 	path := labtest.GetExecutable(t) + "-" + filepath.Base(t.Name())
