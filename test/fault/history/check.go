@@ -52,7 +52,8 @@ type Report struct {
 	MaxWriteGap time.Duration `json:"max_write_gap"`
 }
 
-// Check checks histories of one cluster. Only the rule on shared epochs spans several of them.
+// Check checks histories of one cluster. Two rules span several of them: the one on shared epochs, and
+// the one on stalls, which aligns them by History.StartedAt.
 func Check(histories ...*History) *Report {
 	report := &Report{ViolationCounts: map[Rule]int{}, Examples: map[Rule][]string{}, OutcomeCounts: map[Outcome]int{}}
 	epochWriters := map[resourceEpoch]*Operation{}
@@ -69,7 +70,7 @@ func Check(histories ...*History) *Report {
 			report.addViolation(RuleIncomplete, "%s has no operations", h.ID)
 		}
 		for _, name := range slices.Sorted(maps.Keys(resources)) {
-			c := &resourceChecker{Report: report, history: h, name: name, operations: resources[name]}
+			c := &resourceChecker{Report: report, history: h, histories: histories, name: name, operations: resources[name]}
 			slices.SortStableFunc(c.operations, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 			c.checkResource(epochWriters)
 		}
@@ -106,6 +107,7 @@ func (r *Report) String() string {
 type resourceChecker struct {
 	*Report
 	history    *History
+	histories  []*History
 	name       string
 	operations []*Operation
 }

@@ -159,6 +159,15 @@ func TestCheckerComparesEpochsAcrossHistories(t *testing.T) {
 	require.Equal(t, map[Rule]int{RuleSharedEpoch: 1}, Check(buildValidHistory(), other).ViolationCounts)
 }
 
+func TestStallEndsWithAWriteOfAnyRecorder(t *testing.T) {
+	for offset, expected := range map[time.Duration]map[Rule]int{3 * time.Second: {}, time.Minute: {RuleStall: 1}} {
+		stalled, other := buildValidHistory(), buildValidHistory()
+		stalled.Commands, stalled.ListsAllFaults, other.StartedAt = nil, false, stalled.StartedAt.Add(offset)
+		delayOperations(stalled, secondAppend, 6*time.Second)
+		require.Equal(t, expected, Check(stalled, other).ViolationCounts, "offset %s", offset)
+	}
+}
+
 func TestHistorySurvivesItsFile(t *testing.T) {
 	path, expected := filepath.Join(t.TempDir(), "history.jsonl.gz"), buildValidHistory()
 	require.NoError(t, expected.WriteFile(path))

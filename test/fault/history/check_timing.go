@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,9 +27,9 @@ type cutover struct {
 }
 
 // checkStalls adds up, for each cutover, the times in which the database acknowledged no write through
-// any proxy. If the cluster was healthy, it also limits the longest such time at each single proxy.
+// any proxy, to any recorder. If the cluster was healthy, it also limits the longest such time at each single proxy.
 func (c *resourceChecker) checkStalls() {
-	writes := c.selectOperations(isAcknowledged, KindAppend, KindTransfer)
+	writes := c.addOtherRecordersWrites(c.selectOperations(isAcknowledged, KindAppend, KindTransfer))
 	gaps, proxyWrites := c.listGaps(writes), map[string][]*Operation{}
 	for _, gap := range gaps {
 		c.MaxWriteGap = max(c.MaxWriteGap, gap.getDuration())
@@ -59,6 +60,23 @@ func (c *resourceChecker) checkStalls() {
 			}
 		}
 	}
+}
+
+// addOtherRecordersWrites returns writes together with those that other recorders saw acknowledged during
+// this history, ordered by their end. A recorder that is cut off from the owner sees a gap, although the
+// database has none.
+func (c *resourceChecker) addOtherRecordersWrites(writes []*Operation) []*Operation {
+	for _, other := range c.histories {
+		offset := other.StartedAt.Sub(c.history.StartedAt)
+		for index := 0; other != c.history && index < len(other.Operations); index++ {
+			o := &other.Operations[index]
+			if end := o.End + offset; o.Resource == c.name && isAcknowledged(o) && (o.Kind == KindAppend || o.Kind == KindTransfer) && 0 <= end && end <= c.history.Duration {
+				writes = append(writes, &Operation{Interval: Interval{End: end}, Server: o.Server})
+			}
+		}
+	}
+	slices.SortStableFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
+	return writes
 }
 
 func (c *resourceChecker) listGaps(writes []*Operation) (gaps []Interval) {
