@@ -68,10 +68,10 @@ func (e *experiment) buildSocketFilterFault(description string, process lab.Proc
 	filtered := map[string]bool{}
 	attachFilters := func() error {
 		return visitSockets(process.PID, processDescriptor, filtered, func(socket int, name string) error {
-			local, localError := unix.Getsockname(socket)
-			peer, peerError := unix.Getpeername(socket)
+			local, _ := unix.Getsockname(socket)
+			peer, _ := unix.Getpeername(socket)
 			// A TCP socket that has not connected yet is left for the next scan.
-			if localError != nil || peerError != nil && isConnecting(socket) {
+			if peer == nil && isConnecting(socket) {
 				return nil
 			}
 			if filtered[name] = true; !getIPv4(local).IsValid() || !selects(getIPv4(peer)) {
