@@ -51,6 +51,8 @@ type Snapshot struct {
 	Plan           *domain.Plan `json:"plan,omitempty"`
 	// Weights maps a batch name to its requested weight.
 	Weights map[string]domain.Weight `json:"weights,omitempty"`
+	// IsDark makes a proxy refuse all traffic. It is valid whenever RoutingVersion is not 0.
+	IsDark bool `json:"is_dark,omitempty"`
 	// Routes maps a resource name to the newest route that the site knows.
 	Routes map[string]domain.Route `json:"routes,omitempty"`
 	// Affinity corrects the rules of Plan. It changes without a new RoutingVersion.
@@ -68,6 +70,8 @@ type ProxyReport struct {
 	RoutingVersion uint64 `json:"routing_version"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
+	// InboundCalls counts, like Edges, the calls from CallerOutside and CallerOtherSite at the source site.
+	InboundCalls []EdgeCount `json:"inbound_calls,omitempty"`
 	// Strata maps a batch name to the recent calls to its services under RoutingVersion.
 	Strata map[string]Strata `json:"strata,omitempty"`
 	// Edges counts the calls since the previous report, whether or not that one arrived.

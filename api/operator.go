@@ -24,14 +24,17 @@ type CommandKind string
 
 // The command kinds.
 const (
-	CommandApply       CommandKind = "apply"
-	CommandAdvance     CommandKind = "advance"
-	CommandRollback    CommandKind = "rollback"
-	CommandHandoff     CommandKind = "handoff"
-	CommandMoveControl CommandKind = "move_control"
-	CommandPause       CommandKind = "pause"
-	CommandResume      CommandKind = "resume"
-	CommandAbort       CommandKind = "abort"
+	CommandApply        CommandKind = "apply"
+	CommandAdvance      CommandKind = "advance"
+	CommandRollback     CommandKind = "rollback"
+	CommandHandoff      CommandKind = "handoff"
+	CommandMoveControl  CommandKind = "move_control"
+	CommandPause        CommandKind = "pause"
+	CommandResume       CommandKind = "resume"
+	CommandAbort        CommandKind = "abort"
+	CommandRehearse     CommandKind = "rehearse"
+	CommandEndRehearsal CommandKind = "end_rehearsal"
+	CommandFinalize     CommandKind = "finalize"
 )
 
 // Mode says why no advance may take its next step. It is empty while they may.
@@ -57,6 +60,8 @@ type Command struct {
 	Site         domain.Site `json:"site,omitempty"`
 	DryRun       bool        `json:"dry_run,omitempty"`
 	SkipAnalysis bool        `json:"skip_analysis,omitempty"`
+	// Duration is the length of a rehearsal.
+	Duration time.Duration `json:"duration,omitempty"`
 	// ContinuesMigration is set on each advance of `migrate` but the first. An abort ends these.
 	ContinuesMigration bool `json:"continues_migration,omitempty"`
 	// Force lets Site take the migration state without a release from an unreachable home site.
@@ -165,6 +170,7 @@ type Event struct {
 // GetStatusRequest is the request of GetStatus.
 type GetStatusRequest struct {
 	IncludeAuditLog bool `json:"include_audit_log,omitempty"`
+	IncludeClosing  bool `json:"include_closing,omitempty"`
 	IncludePlan     bool `json:"include_plan,omitempty"`
 	IsForwarded     bool `json:"is_forwarded,omitempty"`
 }
@@ -179,6 +185,11 @@ type Status struct {
 	HomeSite domain.Site `json:"home_site"`
 	IsLinkUp bool        `json:"link_up"`
 	Mode     Mode        `json:"mode,omitempty"`
+	// IsSourceDark is set during a rehearsal, and IsFinalized once the source site is closed.
+	IsSourceDark bool        `json:"source_dark,omitempty"`
+	IsFinalized  bool        `json:"finalized,omitempty"`
+	Jobs         []JobStatus `json:"jobs,omitempty"`
+	Closing      *Closing    `json:"closing,omitempty"`
 	// Blocker says why no site can write the migration state.
 	Blocker  string       `json:"blocker,omitempty"`
 	AuditLog []Event      `json:"audit_log,omitempty"`
@@ -198,6 +209,7 @@ const (
 	BatchCuttingOver BatchState = "cutting_over"
 	BatchMoved       BatchState = "moved"
 	BatchRollingBack BatchState = "rolling_back"
+	BatchFinalized   BatchState = "finalized"
 	// BatchSplit means that a resource is not at the site that the batch's weight implies.
 	BatchSplit BatchState = "split"
 )
@@ -207,6 +219,9 @@ type BatchStatus struct {
 	Name   string        `json:"name"`
 	Weight domain.Weight `json:"weight"`
 	State  BatchState    `json:"state"`
+	// IsReversible is set if nothing is known that would keep a rollback to 0 from completing now.
+	IsReversible        bool     `json:"reversible"`
+	IrreversibleReasons []string `json:"irreversible_reasons,omitempty"`
 	// EffectiveWeight is the percentage of calls that the target site served since the last routing
 	// change. It is nil if there was no call.
 	EffectiveWeight       *float64 `json:"effective_weight,omitempty"`

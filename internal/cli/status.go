@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -38,7 +39,11 @@ func (r statusReport) writeText(writer io.Writer) {
 	if r.IsLinkUp {
 		linkState = "up"
 	}
-	fmt.Fprintf(writer, "migration state at %s, link %s\n\n", r.HomeSite, linkState)
+	if r.IsFinalized {
+		fmt.Fprintf(writer, "finalized at %s\n\n", r.HomeSite)
+	} else {
+		fmt.Fprintf(writer, "migration state at %s, link %s\n\n", r.HomeSite, linkState)
+	}
 	var notes []string
 	addNote := func(subject, note string) {
 		if note != "" {
@@ -47,18 +52,24 @@ func (r statusReport) writeText(writer io.Writer) {
 	}
 	addNote("control", r.Blocker)
 	addNote("migration", string(r.Mode))
+	if r.IsSourceDark {
+		addNote("rehearsal", "the source site refuses all traffic; `siteshift rehearse stop` ends that")
+	}
 	for _, name := range r.UnavailableControls {
 		addNote(name, "is down, cut off or rejoining; its site store has less redundancy")
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "BATCH\tSTATE\tWEIGHT\tEFFECTIVE\tNEXT ACTION")
+	fmt.Fprintln(table, "BATCH\tSTATE\tWEIGHT\tEFFECTIVE\tREVERSIBLE\tNEXT ACTION")
 	for _, batch := range r.Batches {
 		effectiveWeight := "-"
 		if batch.EffectiveWeight != nil {
 			effectiveWeight = fmt.Sprintf("%.1f%%", *batch.EffectiveWeight)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d%%\t%s\t%s\n", batch.Name, batch.State, batch.Weight, effectiveWeight, cmp.Or(batch.NextAction, "-"))
+		fmt.Fprintf(table, "%s\t%s\t%d%%\t%s\t%t\t%s\n", batch.Name, batch.State, batch.Weight, effectiveWeight, batch.IsReversible, cmp.Or(batch.NextAction, "-"))
 		addNote(batch.Name, batch.Blocker)
+		if !r.IsFinalized {
+			addNote(batch.Name+" is not reversible", strings.Join(batch.IrreversibleReasons, "; "))
+		}
 		addNote(batch.Name, batch.EffectiveWeightReason)
 	}
 	fmt.Fprintln(table, "\nRESOURCE\tKIND\tOWNER\tEPOCH\tPRIMARY\tHEALTHY")
@@ -67,6 +78,12 @@ func (r statusReport) writeText(writer io.Writer) {
 		for _, blocker := range resource.Blockers {
 			addNote(resource.Name, blocker)
 		}
+	}
+	if len(r.Jobs) > 0 {
+		fmt.Fprintln(table, "\nJOB\tACTIVE SITE\tEPOCH")
+	}
+	for _, job := range r.Jobs {
+		fmt.Fprintf(table, "%s\t%s\t%d\n", job.Name, cmp.Or(job.ActiveSite, "-"), job.Epoch)
 	}
 	table.Flush()
 	for _, event := range r.AuditLog {

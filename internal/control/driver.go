@@ -74,6 +74,7 @@ func (l *leader) stepRollout(ctx context.Context) error {
 		observation := l.buildObservation(current)
 		observation.LeaderSince, observation.Calls, observation.Drift = l.startedAt, l.calls.copyResults(), *l.drift.Load()
 		observation.Queries, observation.Health = *l.queries.Load(), *l.health.Load()
+		observation.TermID, observation.HookResults = l.termID, l.hooks.copyResults()
 		// The peer's state is loaded after its report, so it is at least as new.
 		if peer := l.peer.Load(); peer != nil && len(observation.Reports) > 1 {
 			observation.Peer = &peer.state
@@ -123,27 +124,36 @@ func (l *leader) sendOrder(ctx context.Context, order rollout.Order) *rollout.Ca
 	return &rollout.CallResult{Result: *result}
 }
 
-// raiseFences keeps this site's records at the generations of the running operations, until ctx ends.
+// raiseFences keeps this site's records at the generations of the running operations, and finalizes
+// them with the migration, until ctx ends.
 func (l *leader) raiseFences(ctx context.Context) {
 	for {
 		current := l.views.latest.Load()
 		var updates sync.WaitGroup
 		for resource, generation := range current.state.ListFences() {
-			if record := current.records[l.self.Site][resource]; record.Generation >= generation || record.Unverified {
-				continue
+			if record := current.records[l.self.Site][resource]; record.Generation < generation && !record.Unverified {
+				updates.Go(func() {
+					l.updateRecord(ctx, resource, ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation})
+				})
 			}
-			updates.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-				defer cancel()
-				if _, err := l.store.UpdateRecord(ctx, resource, ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation}); err != nil {
-					slog.Warn("raising the generation failed", "resource", resource, "error", err)
-				}
-			})
+		}
+		for resource, record := range current.records[l.self.Site] {
+			if current.state.Migration.IsFinalized && record.Role == ownership.RoleOwner && !record.Finalized && !record.Unverified {
+				updates.Go(func() { l.updateRecord(ctx, resource, ownership.Transition{Kind: ownership.Finalize}) })
+			}
 		}
 		updates.Wait()
 		if !waitForChange(ctx, stepInterval, current.superseded) {
 			return
 		}
+	}
+}
+
+func (l *leader) updateRecord(ctx context.Context, resource string, transition ownership.Transition) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if _, err := l.store.UpdateRecord(ctx, resource, transition); err != nil {
+		slog.Warn("updating a record failed", "resource", resource, "transition", transition.Kind, "error", err)
 	}
 }
 

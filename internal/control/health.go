@@ -40,7 +40,7 @@ func (n *node) pollAgents(ctx context.Context, resources []inventory.Resource) (
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentAgentCalls)
 	for index, agent := range n.inv.Agents {
-		if isPolled[agent.Name] && (agent.Site == n.self.Site || isLinkUp) {
+		if isPolled[agent.Name] && !n.isClosed(agent.Site) && (agent.Site == n.self.Site || isLinkUp) {
 			calls.Go(func() error {
 				paths := client.NewAddressGroup(n.client, agent.API.GetAddresses(n.self.Site, agent.Site))
 				lists[index], _ = client.CallFirst(ctx, paths, api.ListReplicas, &api.Empty{})

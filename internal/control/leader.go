@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ type leader struct {
 	drift       atomic.Pointer[rollout.DriftResult]
 	queries     atomic.Pointer[rollout.QueryResult]
 	health      atomic.Pointer[rollout.Health]
+	termID      string
+	hooks       hookResults
 	callEnded   signal
 	tasks       sync.WaitGroup
 }
@@ -39,14 +42,18 @@ func (n *node) runWhileLeader(ctx context.Context) error {
 
 func (n *node) runTerm(ctx context.Context) {
 	slog.Info("leading the site")
-	l := &leader{node: n, startedAt: n.clock.readTime(), calls: newCallTable()}
+	l := &leader{node: n, startedAt: n.clock.readTime(), calls: newCallTable(), termID: rand.Text()}
+	l.hooks.failures = map[uint64]string{}
 	l.drift.Store(&rollout.DriftResult{})
 	l.queries.Store(&rollout.QueryResult{})
 	l.health.Store(&rollout.Health{})
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.pollHealth, l.evaluateQueries, l.writeAuditLog} {
+	for _, task := range []func(context.Context){
+		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks,
+		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility,
+	} {
 		l.tasks.Go(func() { task(ctx) })
 	}
 	for n.store.IsLeader() {

@@ -22,6 +22,7 @@ const (
 	// mirrorSilenceTimeout is the time without a message after which the leader tries the next path.
 	mirrorSilenceTimeout = time.Second
 	mirrorRetryDelay     = 50 * time.Millisecond
+	closedSiteRetryDelay = 5 * time.Second
 	// maxWritesPerTransaction is below etcd's limit of 128.
 	maxWritesPerTransaction = 100
 )
@@ -94,7 +95,11 @@ func (l *leader) followPeer(ctx context.Context) {
 				isOutageLogged = true
 			}
 		}
-		if !waitForChange(ctx, mirrorRetryDelay) {
+		delay := mirrorRetryDelay
+		if l.isClosed(l.otherSite) {
+			delay = closedSiteRetryDelay
+		}
+		if !waitForChange(ctx, delay) {
 			return
 		}
 	}

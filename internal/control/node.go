@@ -44,6 +44,7 @@ type node struct {
 	reports      *reportTable
 	traffic      *intake.Window
 	clock        monotonicClock
+	watchers     trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 }
@@ -130,6 +131,8 @@ func (n *node) buildHandler() http.Handler {
 	api.AllowFailover.Register(mux, n.allowFailover)
 	api.GetStatus.Register(mux, n.getStatus)
 	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)
+	api.GetJobSignal.Register(mux, n.getJobSignal)
+	api.WatchProxyTraffic.Register(mux, n.watchers.streamTraffic)
 	checkQuorumProcedure.Register(mux, n.checkQuorum)
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)

@@ -156,7 +156,8 @@ func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) 
 		return nil, api.DenyCaller(ctx, "report for proxy %q at site %s", report.Proxy, n.self.Site)
 	}
 	n.traffic.AddEdges(report.Edges)
-	report.Edges = nil
+	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: slices.Concat(report.Edges, report.InboundCalls)})
+	report.Edges, report.InboundCalls = nil, nil
 	return &api.Empty{}, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)
 }
 

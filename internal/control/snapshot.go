@@ -68,7 +68,7 @@ func (n *node) streamChanges(ctx context.Context, heartbeatInterval time.Duratio
 // selectSnapshotBuilder returns the function that builds the snapshot of the proxy or agent called name.
 func (n *node) selectSnapshotBuilder(name string) (func(*view) api.Snapshot, error) {
 	if proxy, found := n.inv.FindProxy(name); found && proxy.Site == n.self.Site {
-		return buildProxySnapshot, nil
+		return n.buildProxySnapshot, nil
 	}
 	if agent, found := n.inv.FindAgent(name); !found || agent.Site != n.self.Site {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s has no proxy or agent %q", n.self.Site, name))
@@ -92,7 +92,7 @@ func (n *node) selectSnapshotBuilder(name string) (func(*view) api.Snapshot, err
 
 // buildProxySnapshot omits the plan and weights of an unverified state, which may be older than
 // those that the proxy has.
-func buildProxySnapshot(current *view) api.Snapshot {
+func (n *node) buildProxySnapshot(current *view) api.Snapshot {
 	if !current.state.IsVerified(current.restoreID) {
 		return api.Snapshot{Routes: current.routes}
 	}
@@ -101,5 +101,6 @@ func buildProxySnapshot(current *view) api.Snapshot {
 		Plan:           current.state.Migration.Plan,
 		Weights:        current.state.GetWeights(),
 		Routes:         current.routes,
+		IsDark:         n.self.Site == n.inv.SourceSite && current.state.IsSourceDark(),
 	}
 }

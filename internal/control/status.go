@@ -11,6 +11,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // checkQuorumProcedure fails unless the called control node has a quorum.
@@ -35,6 +36,9 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	observation.Health = health
 	status := n.machine.GetStatus(current.state, observation)
 	status.UnavailableControls = <-unavailableControls
+	if request.IncludeClosing {
+		status.Closing = n.machine.GetClosing(current.state, observation)
+	}
 	if request.IncludePlan {
 		status.Plan = current.state.Migration.Plan
 	}
@@ -43,10 +47,16 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	}
 	for index, resource := range n.inv.Resources {
 		for _, replica := range resource.Replicas {
-			addReplicaStatus(&status.Resources[index], replica.Agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
+			if agent, _ := n.inv.FindAgent(replica.Agent); !n.isClosed(agent.Site) {
+				addReplicaStatus(&status.Resources[index], replica.Agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
+			}
 		}
 	}
 	return &status, nil
+}
+
+func (n *node) isClosed(site domain.Site) bool {
+	return n.machine.IsClosed(n.views.latest.Load().state.Migration, site)
 }
 
 // checkQuorum serves checkQuorumProcedure from the result of monitorQuorum, without a store read.
@@ -65,6 +75,9 @@ func (n *node) listUnavailableControls(ctx context.Context) []string {
 	names := make([]string, len(n.inv.Controls))
 	var calls sync.WaitGroup
 	for index, control := range n.inv.Controls {
+		if n.isClosed(control.Site) {
+			continue
+		}
 		names[index] = control.Name
 		if control.Site == n.self.Site || isLinkUp {
 			calls.Go(func() {

@@ -27,6 +27,8 @@ type Inventory struct {
 	Routing    Routing     `yaml:"routing,omitempty"`
 	Planning   Planning    `yaml:"planning,omitempty"`
 	Analysis   Analysis    `yaml:"analysis,omitempty"`
+	Hooks      []Hook      `yaml:"hooks,omitempty"`
+	Jobs       []Job       `yaml:"jobs,omitempty"`
 	Security   Security    `yaml:"security,omitempty"`
 	// Path is the file that Load read.
 	Path string `yaml:"-"`

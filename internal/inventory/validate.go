@@ -60,6 +60,8 @@ func validateDeployment(inv *Inventory, path string) error {
 	v.checkServices()
 	v.checkIngress()
 	v.checkAnalysis()
+	v.checkHooks()
+	v.checkJobs()
 	v.checkLink()
 	v.checkRouting()
 	if omittedCount := len(v.problems) - maxReportedProblems; omittedCount > 0 {

@@ -129,6 +129,7 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 			}
 		}
 		report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
+		report.InboundCalls = f.table.Inbound.TakeCounts()
 		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		if _, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err != nil {
 			slog.Debug("report failed", "address", latest.controlAddress, "error", err)

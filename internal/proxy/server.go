@@ -106,7 +106,7 @@ func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, followe
 	endpoints = append(endpoints, endpoint{node.Peer.Address, stageInbound, func(ctx context.Context, listener net.Listener) error {
 		return httpproxy.Serve(ctx, httpProxy.AcceptPeers(listener), httpProxy.ServePeer)
 	}})
-	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.awaitFirstSnapshot(httpProxy.ServeEgress))
+	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.serveJobSignals(follower.awaitFirstSnapshot(httpProxy.ServeEgress)))
 	return endpoints
 }
 

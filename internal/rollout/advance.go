@@ -20,13 +20,20 @@ const (
 // works in both directions, and that every earlier local rollback has been executed.
 func (c *change) stepPreflight(operation *Operation) {
 	switch {
+	case operation.Command.Kind == api.CommandFinalize && c.Site == c.Inventory.TargetSite && c.isLinkDown():
+		// The source site may be gone already.
+		c.startFinalize(operation)
 	case c.Peer == nil || c.Reports[c.getOtherSite()].Version.Compare(operation.RoutedVersion) < 0:
 		if c.measureSince(operation.PhaseStartedAt) >= preflightTimeout {
 			operation.Result.NextAction = "restore the link and repeat the command"
 			c.finishOperation(operation, api.CommandDeclined, c.describeUnreachableSite())
 		}
 	case operation.Command.Kind == api.CommandMoveControl:
-		c.releaseState(operation)
+		c.releaseState(operation, operation.Command.Site)
+	case operation.Command.Kind == api.CommandFinalize:
+		c.startFinalize(operation)
+	case operation.Command.Kind == api.CommandRehearse:
+		c.startRehearsal(operation)
 	case operation.Command.Kind == api.CommandAdvance && !operation.Command.DryRun:
 		c.warnAboutPlanOrder(operation)
 		c.startNextStage(operation)
@@ -63,6 +70,9 @@ func (c *change) startNextStage(operation *Operation) {
 	c.state.Batches[command.Batch] = batch
 	isCutoverDue := *command.Weight == fullWeight && (batch.Weight < fullWeight || operation.Generation == 0)
 	switch next := getNextStage(batch.Weight); {
+	case batch.Weight == fullWeight && !operation.HasAwaitedJobs && len(c.describeMovingJobs(command.Batch)) > 0:
+		c.enterPhase(operation, PhaseJobs)
+	case c.enterHooksIfDue(operation, getHookLevel(batch.Weight)):
 	case batch.NeedsAnalysis:
 		c.enterPhase(operation, PhaseAnalysis)
 		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak(batch.Weight))
@@ -72,6 +82,7 @@ func (c *change) startNextStage(operation *Operation) {
 		c.enterPhase(operation, PhasePaused)
 	case c.needsDriftCheck(operation):
 		c.enterPhase(operation, PhaseDriftCheck)
+	case c.enterHooksIfDue(operation, getHookLevel(next)-1):
 	case c.needsReadinessCheck(operation):
 		c.enterPhase(operation, PhaseReadiness)
 	case next < fullWeight:
@@ -152,11 +163,14 @@ func (c *change) stepRouting(operation *Operation) {
 		}
 		addWarning(operation, c.describeUnroutedSites(operation))
 	}
-	if isAdvance {
+	switch {
+	case isAdvance:
 		c.startNextStage(operation)
-		return
+	case operation.Command.Kind == api.CommandRehearse:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("the rehearsal has ended, and site %s serves again", c.Inventory.SourceSite))
+	default:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("applied a plan of %d batches", len(c.state.Plan.Batches)))
 	}
-	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("applied a plan of %d batches", len(c.state.Plan.Batches)))
 }
 
 func addWarning(operation *Operation, warning string) {

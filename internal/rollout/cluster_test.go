@@ -40,6 +40,10 @@ func buildInventory() *inventory.Inventory {
 	for _, site := range bothSites {
 		for index := range 2 {
 			inv.Agents = append(inv.Agents, inventory.Agent{Node: inventory.Node{Name: fmt.Sprintf("%s-%d", site, index), Site: site}})
+			for resourceIndex := range inv.Resources {
+				resource := &inv.Resources[resourceIndex]
+				resource.Replicas = append(resource.Replicas, inventory.Replica{Agent: inv.Agents[len(inv.Agents)-1].Name})
+			}
 		}
 	}
 	return inv
@@ -66,6 +70,7 @@ type modelSite struct {
 	calls                   map[OrderID]*CallResult
 	peer                    *PeerState
 	peerReport              SiteReport
+	hookResults             map[uint64]string
 	peerHeardAt             time.Time
 	// The proxy.
 	acknowledgedVersion uint64
@@ -97,6 +102,7 @@ type modelCluster struct {
 	answerDriftCheck func(DriftCheck) DriftResult
 
 	handoffs     []*modelHandoff
+	effects      modelEffects
 	commandCount int
 	history      modelHistory
 }
@@ -112,7 +118,7 @@ func startCluster(t *testing.T, seed uint64) *modelCluster {
 		site := &modelSite{machine: Machine{Inventory: c.inv, Site: name}, records: SiteRecords{north: {}, ridge: {}}}
 		for _, resource := range resourceNames {
 			record := ownership.NewRecord(name == north)
-			record.Primary = string(name) + "-0"
+			record.Primary, record.Initialized = string(name)+"-0", true
 			site.records[name][resource] = record
 		}
 		c.sites[name] = site
@@ -133,7 +139,7 @@ func (c *modelCluster) drawClockOffset() time.Duration {
 func (c *modelCluster) crashLeader(name domain.Site) {
 	site := c.sites[name]
 	site.leaderSince, site.calls, site.peer, site.peerHeardAt = c.now, map[OrderID]*CallResult{}, nil, time.Time{}
-	site.clockOffset = c.drawClockOffset()
+	site.clockOffset, site.hookResults = c.drawClockOffset(), map[uint64]string{}
 	encoded, err := json.Marshal(site.state)
 	require.NoError(c.t, err)
 	site.state = SiteState{}
@@ -192,6 +198,7 @@ func (c *modelCluster) observeSite(name domain.Site) Observation {
 	if check, found := site.machine.GetDriftCheck(site.state); found && c.answerDriftCheck != nil {
 		observation.Drift = c.answerDriftCheck(check)
 	}
+	observation.TermID, observation.HookResults = observation.ClockID, site.hookResults
 	observation.Health = c.pollAgents(name, observation.Now)
 	if c.editObservation != nil {
 		c.editObservation(&observation)
@@ -204,9 +211,12 @@ func (c *modelCluster) runTick() {
 	for _, name := range bothSites {
 		c.mirrorPeer(name)
 		c.stepLeader(name)
+		c.finalizeRecords(name)
 		c.stepProxy(c.sites[name])
 	}
 	c.stepAgents()
+	c.stepEffects()
+	c.checkFinalized()
 }
 
 func (c *modelCluster) mirrorPeer(name domain.Site) {

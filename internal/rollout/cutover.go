@@ -146,7 +146,7 @@ func (c *change) stepReturn(operation *Operation) {
 	case len(exhausted) > 0:
 		operation.Result.NextAction = "remove the cause, then run " + describeCommand(c.buildReturnCommand(operation))
 		c.finishOperation(operation, api.CommandIncomplete, "the stall limit allows no further attempt: "+joinNames(exhausted))
-	case !isComplete:
+	case !isComplete || c.waitForSideEffects(operation):
 	case operation.Command.Kind == api.CommandRollback:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d, and site %s owns its resources", operation.Command.Batch, *operation.Command.Weight, c.Inventory.SourceSite))
 	case operation.HasEffect:

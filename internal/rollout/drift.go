@@ -65,7 +65,7 @@ func (c *change) stepDriftCheck(operation *Operation) {
 	}
 	operation.CheckedWeight = getNextStage(weight)
 	if result.Reason != "" {
-		c.stopAdvance(operation, result.Reason, "run `siteshift plan @cluster`, review and apply the new plan, and repeat the command")
+		c.stopOperation(operation, result.Reason, "run `siteshift plan @cluster`, review and apply the new plan, and repeat the command")
 		return
 	}
 	c.continueAfterCheck(operation)

@@ -15,7 +15,8 @@ const maxLocalRollbackRepeats = 8
 // state continues in a new epoch, so that it never reuses a version.
 func (c *change) adoptPeerState() {
 	hasLostState := !c.site.IsVerified(c.RestoreID)
-	if peer := c.Peer.Migration; peer.Version.Compare(c.state.Version) > 0 {
+	// A finalized state outranks one that a site took by force without knowing of it.
+	if peer := c.Peer.Migration; peer.IsFinalized && !c.state.IsFinalized || peer.IsFinalized == c.state.IsFinalized && peer.Version.Compare(c.state.Version) > 0 {
 		hasLostState = hasLostState || c.GetHomeSite(*c.state) == c.Site
 		c.keepRollbacksAfterForcedMove(peer)
 		c.base, *c.state = peer, peer.clone()
@@ -54,10 +55,19 @@ func (c *change) startEpoch(home domain.Site) {
 
 // releaseState is the commit point of a move. This site's last write names the other site as the
 // writer, and the other site accepts when the mirror delivers it. No timeout takes a release back.
-func (c *change) releaseState(operation *Operation) {
+func (c *change) releaseState(operation *Operation, destination domain.Site) {
 	c.logEvent(operation, "site %s has released the migration state", c.Site)
 	c.enterPhase(operation, PhaseReleased)
-	c.startEpoch(operation.Command.Site)
+	c.startEpoch(destination)
+}
+
+// acceptState continues the operation that released the state to this site.
+func (c *change) acceptState(operation *Operation) {
+	if operation.Command.Kind == api.CommandFinalize {
+		c.startFinalize(operation)
+		return
+	}
+	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has accepted the migration state", c.Site))
 }
 
 // takeStateByForce makes this site the writer of its own copy. The other site adopts that copy, and
@@ -93,7 +103,7 @@ func (c *change) submitLocalRollbacks() {
 		commands = slices.Concat(commands, c.Peer.LocalRollbacks)
 	}
 	for _, command := range commands {
-		if c.state.findOperation(command.ID) == nil {
+		if c.state.findOperation(command.ID) == nil && !c.declineAfterFinalize(command) {
 			c.submitRollback(command)
 		}
 	}

@@ -41,7 +41,7 @@ func (c *modelCluster) storeState(name domain.Site, next SiteState) {
 	if next.Migration.Version == previous.Migration.Version {
 		return
 	}
-	require.Positive(c.t, next.Migration.Version.Compare(previous.Migration.Version), "the version fell")
+	require.True(c.t, next.Migration.Version.Compare(previous.Migration.Version) > 0 || c.history.allowsTwoWriters && next.Migration.IsFinalized, "the version fell")
 	writerCount := 0
 	for name, site := range c.sites {
 		if site.state.IsVerified(site.restoreID) && site.machine.GetHomeSite(site.state.Migration) == name {

@@ -28,6 +28,8 @@ type change struct {
 	state  *State
 	base   State
 	orders []Order
+	// batchOfMember is built on first use.
+	batchOfMember map[string]string
 }
 
 // Step advances every running operation as far as observation allows. The caller sends the orders
@@ -41,8 +43,15 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.submitLocalRollbacks()
 		for _, operation := range c.state.listRunning() {
 			c.adoptTimers(operation)
+		}
+		c.endHookCalls()
+		c.stepJobs()
+		for _, operation := range c.state.listRunning() {
 			c.stepOperation(operation)
 		}
+	}
+	if c.isWriter() {
+		c.startHookCalls()
 	}
 	return c.finishChange(), c.orders
 }
@@ -69,7 +78,7 @@ func (c *change) finishChange() SiteState {
 		c.state.AuditLog = keepLast(c.state.AuditLog, maxAuditLogLength)
 		c.state.Version.Counter++
 	}
-	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) ||
+	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) || c.site.IsSourceDark() != c.previous.IsSourceDark() ||
 		!reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) || !maps.Equal(c.site.GetWeights(), c.previous.GetWeights()) {
 		// The clock keeps the version from repeating after a restore from a backup.
 		c.site.RoutingVersion = max(c.site.RoutingVersion+1, uint64(c.WallTime.UnixMilli()))
@@ -101,8 +110,18 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepCutover(operation)
 		case PhaseReturn:
 			c.stepReturn(operation)
+		case PhaseHooks:
+			c.stepHooksPhase(operation)
+		case PhaseJobs:
+			c.stepJobsPhase(operation)
+		case PhaseDark:
+			c.stepDark(operation)
+		case PhaseFence:
+			c.stepFence(operation)
+		case PhaseFinalize:
+			c.stepFinalize(operation)
 		case PhaseReleased:
-			c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has accepted the migration state", c.Site))
+			c.acceptState(operation)
 		case PhaseFinished:
 		}
 	}

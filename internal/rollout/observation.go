@@ -20,6 +20,8 @@ type Observation struct {
 	// Now is read from the monotonic clock ClockID. Values of different clocks are not comparable.
 	Now     time.Time
 	ClockID string
+	// TermID identifies the caller's term as the leader.
+	TermID string
 	// WallTime dates the audit log and the reported durations.
 	WallTime time.Time
 	// LeaderSince is when the caller became the leader. Timeouts restart from it.
@@ -35,6 +37,8 @@ type Observation struct {
 	Calls map[OrderID]*CallResult
 	// Drift is the caller's latest answer to Machine.GetDriftCheck.
 	Drift DriftResult
+	// HookResults maps the Sequence of each ended call of Machine.ListHookCalls to its failure, or to "".
+	HookResults map[uint64]string
 	// Queries is the caller's latest answer to Machine.GetQueryRequest.
 	Queries QueryResult
 	Health  Health
@@ -104,8 +108,9 @@ func (m Machine) GetHomeSite(state State) domain.Site {
 }
 
 // IsVerified reports whether the site has heard the other site since its store was created or restored.
+// A finalized state is final, and needs no comparison.
 func (s SiteState) IsVerified(restoreID string) bool {
-	return s.HasHeardPeer && s.RestoreID == restoreID
+	return s.HasHeardPeer && s.RestoreID == restoreID || s.Migration.IsFinalized
 }
 
 // GetRoute returns the newest route of resource that the records of the two sites imply.

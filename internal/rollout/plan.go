@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,6 +54,18 @@ func (m Machine) checkPlan(plan domain.Plan) (warnings []string, err error) {
 			unplanned = append(unplanned, service.Name)
 		}
 	}
+	var unbound []string
+	for _, job := range m.Inventory.Jobs {
+		known[job.GetMember()] = true
+		if batchOf[job.GetMember()] == "" && !m.isPlannedResource(job.GetMember(), batchOf) {
+			unplanned = append(unplanned, job.Name)
+		}
+	}
+	for _, hook := range m.Inventory.Hooks {
+		if hook.Member != "" && batchOf[hook.Member] == "" && !m.isPlannedResource(hook.Member, batchOf) {
+			unbound = append(unbound, hook.Name)
+		}
+	}
 	for member := range batchOf {
 		if !known[member] {
 			unknown = append(unknown, member)
@@ -74,10 +87,17 @@ func (m Machine) checkPlan(plan domain.Plan) (warnings []string, err error) {
 		}
 	}
 	addWarning("members that are not in the inventory, and that siteshift will not move", unknown)
-	addWarning("services and resources that are in no batch, and stay where they are", unplanned)
+	addWarning("services, resources and jobs that are in no batch, and stay where they are", unplanned)
+	addWarning("hooks whose member is in no batch, and that never run", unbound)
 	addWarning("members that run at both sites, and that weights do not affect", pinned)
 	addWarning("stores of affinity rules that are not in the inventory", unknownStores)
 	return warnings, nil
+}
+
+// isPlannedResource reports whether name is a resource with a graph node in batchOf.
+func (m Machine) isPlannedResource(name string, batchOf map[string]string) bool {
+	resource, _ := m.Inventory.FindResource(name)
+	return resource.Name == name && slices.ContainsFunc(resource.GraphNodes, func(node string) bool { return batchOf[node] != "" })
 }
 
 // indexPlanMembers validates the structure of plan, and maps each member to its batch.
@@ -135,6 +155,24 @@ func listMembers(plan *domain.Plan, batchName string) []string {
 		}
 	}
 	return nil
+}
+
+// findBatchOf returns the name of the batch that has member, or the resource of that name, or "".
+func (c *change) findBatchOf(member string) string {
+	if c.batchOfMember == nil && c.state.Plan != nil {
+		c.batchOfMember = map[string]string{}
+		for _, batch := range c.state.Plan.Batches {
+			for _, name := range batch.Members {
+				c.batchOfMember[name] = batch.Name
+			}
+		}
+		for _, resource := range c.Inventory.Resources {
+			for _, name := range resource.GraphNodes {
+				c.batchOfMember[resource.Name] = cmp.Or(c.batchOfMember[resource.Name], c.batchOfMember[name])
+			}
+		}
+	}
+	return c.batchOfMember[member]
 }
 
 func (c *change) listBatchResources(batchName string) []string {

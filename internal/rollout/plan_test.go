@@ -60,7 +60,7 @@ func TestInvalidCommandsNameTheValue(t *testing.T) {
 		"weight 100":       buildRollback("shop", 100),
 		`resource "order"`: {Kind: api.CommandHandoff, Resource: "order", Site: ridge},
 		`site "south"`:     {Kind: api.CommandHandoff, Resource: "orders", Site: "south"},
-		`kind "finalize"`:  {Kind: "finalize"},
+		`kind "reboot"`:    {Kind: "reboot"},
 	} {
 		_, err := c.trySubmit(north, command)
 		require.ErrorContains(t, err, expectedError)

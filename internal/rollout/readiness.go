@@ -42,7 +42,7 @@ func (c *change) stepReadiness(operation *Operation) {
 		if c.measureSince(operation.PhaseStartedAt) < capacityTimeout {
 			c.reportWait(operation, joinNames(problems))
 		} else {
-			c.stopAdvance(operation, joinNames(problems), "start the instances or set analysis.required_instances, and repeat the command")
+			c.stopOperation(operation, joinNames(problems), "start the instances or set analysis.required_instances, and repeat the command")
 		}
 		return
 	}
@@ -123,8 +123,8 @@ func (c *change) continueAfterCheck(operation *Operation) {
 	}
 }
 
-// stopAdvance ends an advance at its current stage.
-func (c *change) stopAdvance(operation *Operation, reason, nextAction string) {
+// stopOperation ends an operation at a blocker, without an undo.
+func (c *change) stopOperation(operation *Operation, reason, nextAction string) {
 	outcome := api.CommandDeclined
 	if operation.HasEffect {
 		outcome = api.CommandIncomplete

@@ -48,6 +48,9 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 		}
 	})
 	c.faultRate = []float64{0, 0.03, 0.15}[seed%3]
+	if seed%2 == 1 {
+		c.addHooksAndJob()
+	}
 	healthyTraffic := c.trafficPerTick
 	// weightLimits holds the weight of each batch's rollbacks since its last advance was submitted.
 	weightLimits := map[string]domain.Weight{}
@@ -82,10 +85,8 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 		_, err := c.trySubmit(c.getHomeSite(), api.Command{Kind: api.CommandResume})
 		return err == nil
 	})
-	c.runUntil("both sites are idle and equal", func() bool {
-		first, second := c.sites[north].state, c.sites[ridge].state
-		return first.Migration.Version == second.Migration.Version && len(first.Migration.listRunning())+len(first.LocalRollbacks)+len(second.LocalRollbacks)+len(c.handoffs) == 0
-	})
+	c.waitUntilIdle()
+	c.waitForEffects()
 	require.Equal(t, c.sites[north].state.GetWeights(), c.sites[ridge].state.GetWeights())
 	for batch, limit := range weightLimits {
 		require.LessOrEqual(t, c.sites[north].state.GetWeights()[batch], limit, "a rollback of %s was lost", batch)
@@ -122,4 +123,11 @@ func (c *modelCluster) submitRandomCommand(site domain.Site, weightLimits map[st
 	default:
 		_, _ = c.trySubmit(c.getHomeSite(), api.Command{Kind: api.CommandMoveControl, Site: site})
 	}
+}
+
+func (c *modelCluster) waitUntilIdle() {
+	c.runUntil("both sites are idle and equal", func() bool {
+		first, second := c.sites[north].state, c.sites[ridge].state
+		return first.Migration.Version == second.Migration.Version && len(first.Migration.listRunning())+len(first.LocalRollbacks)+len(second.LocalRollbacks)+len(c.handoffs) == 0
+	})
 }

@@ -3,6 +3,8 @@
 // caller repeats these steps in order: observe the site; call Machine.Step or Machine.Submit; store
 // the returned SiteState by compare-and-swap; only then send the returned orders to the agents; and
 // raise the site's records to SiteState.ListFences. The caller may crash between any two steps.
+// Beside these, it makes the calls of Machine.ListHookCalls, polls Machine.ListPolledResources, and
+// finalizes the target site's records once State.IsFinalized is set.
 package rollout
 
 import (
@@ -54,6 +56,13 @@ type State struct {
 	Batches    map[string]Batch  `json:"batches,omitempty"`
 	Generation domain.Generation `json:"generation"`
 	Mode       api.Mode          `json:"mode,omitempty"`
+	// IsFinalized is never cleared.
+	IsFinalized bool `json:"is_finalized,omitempty"`
+	// Hooks has an entry for each batch with an applied hook. HookSequence counts the hook calls.
+	Hooks        map[string]HookState `json:"hooks,omitempty"`
+	HookSequence uint64               `json:"hook_sequence,omitempty"`
+	// Jobs has an entry for each job that has begun to move.
+	Jobs map[string]JobState `json:"jobs,omitempty"`
 	// Operations holds the running operations and the most recently finished ones, oldest first.
 	Operations []Operation `json:"operations,omitempty"`
 	AuditLog   []api.Event `json:"audit_log,omitempty"`
@@ -84,6 +93,10 @@ const (
 	PhaseReadiness Phase = "readiness"
 	// PhasePaused waits for a resume, before a step of an advance.
 	PhasePaused Phase = "paused"
+	// PhaseHooks waits for the hooks before or after a step.
+	PhaseHooks Phase = "hooks"
+	// PhaseJobs waits for the jobs to follow a cutover.
+	PhaseJobs Phase = "jobs"
 	// PhaseRouting waits for the proxies to acknowledge a plan or a weight.
 	PhaseRouting Phase = "routing"
 	// PhaseAnalysis observes the traffic at one stage.
@@ -94,6 +107,11 @@ const (
 	PhaseReturn Phase = "return"
 	// PhaseReleased waits for the new home site to accept the migration state.
 	PhaseReleased Phase = "released"
+	// PhaseDark lasts for as long as the source site's proxies refuse all traffic.
+	PhaseDark Phase = "dark"
+	// PhaseFence precedes the commit point of a finalize, and PhaseFinalize follows it.
+	PhaseFence    Phase = "fence"
+	PhaseFinalize Phase = "finalize"
 	// PhaseFinished is final.
 	PhaseFinished Phase = "finished"
 )
@@ -123,6 +141,10 @@ type Operation struct {
 	LagBytes uint64 `json:"lag_bytes,omitempty"`
 	// LaggingResources are handed over first. The others follow once these have caught up.
 	LaggingResources []string `json:"lagging_resources,omitempty"`
+	// HookLevel is the number of hook stages that the advance has reached, and HookSequence its last call.
+	HookLevel      int    `json:"hook_level,omitempty"`
+	HookSequence   uint64 `json:"hook_sequence,omitempty"`
+	HasAwaitedJobs bool   `json:"has_awaited_jobs,omitempty"`
 	// AnalyzedWeight is the last stage that the operation has analyzed.
 	AnalyzedWeight domain.Weight `json:"analyzed_weight,omitempty"`
 	// Baseline holds the source site's strata before the cutover.
@@ -177,7 +199,7 @@ func (s SiteState) GetWeights() map[string]domain.Weight {
 		weights[name] = batch.Weight
 	}
 	for _, command := range s.LocalRollbacks {
-		if weight, found := weights[command.Batch]; found {
+		if weight, found := weights[command.Batch]; found && !s.Migration.IsFinalized {
 			weights[command.Batch] = min(weight, *command.Weight)
 		}
 	}
@@ -198,6 +220,7 @@ func (s SiteState) ListFences() map[string]domain.Generation {
 // clone returns a copy that a change may modify. The plan and the logged events are immutable.
 func (s State) clone() State {
 	s.Batches, s.AuditLog, s.Operations = maps.Clone(s.Batches), slices.Clip(s.AuditLog), slices.Clone(s.Operations)
+	s.Hooks, s.Jobs = maps.Clone(s.Hooks), maps.Clone(s.Jobs)
 	for index := range s.Operations {
 		operation := &s.Operations[index]
 		operation.Transfers, operation.AttachedIDs = slices.Clone(operation.Transfers), slices.Clip(operation.AttachedIDs)

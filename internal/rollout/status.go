@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -14,10 +15,14 @@ import (
 // splitDelay is the time after which a stalled rollback or undo shows its batch as split.
 const splitDelay = 3 * time.Second
 
-// GetStatus returns this site's knowledge of the migration, without the replicas' health.
+// GetStatus returns this site's knowledge of the migration, without the list of replicas.
 func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	c := m.beginChange(site, observation)
 	status := api.Status{Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp(), Mode: c.state.Mode}
+	status.IsSourceDark, status.IsFinalized = site.IsSourceDark(), c.state.IsFinalized
+	for _, job := range m.Inventory.Jobs {
+		status.Jobs = append(status.Jobs, m.describeJob(*c.state, job.Name))
+	}
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()
 	}
@@ -30,6 +35,9 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	for _, resource := range m.Inventory.Resources {
 		route := m.GetRoute(c.Records, resource.Name)
 		entry := api.ResourceStatus{Name: resource.Name, Kind: resource.Kind, Owner: route.Site, Epoch: route.Epoch, Primary: route.Agent, ReplicaCount: len(resource.Replicas)}
+		if c.state.IsFinalized {
+			entry.ReplicaCount = len(m.Inventory.ListReplicaAgents(resource, m.Inventory.TargetSite))
+		}
 		if record := c.Records[route.Site][resource.Name]; record.Role != ownership.RoleFollower {
 			if blocker := findRecordBlocker(record, 0); blocker != "" {
 				entry.Blockers = append(entry.Blockers, fmt.Sprintf("site %s %s", route.Site, blocker))
@@ -43,6 +51,15 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 func (c *change) describeBatch(name string, weight domain.Weight) api.BatchStatus {
 	batch := c.state.Batches[name]
 	status := api.BatchStatus{Name: name, Weight: weight, State: api.BatchShifting, Resources: c.listBatchResources(name), Blocker: batch.Blocker, NextAction: batch.NextAction}
+	status.IrreversibleReasons = c.listRollbackObstacles(name, status.Resources)
+	status.IsReversible = len(status.IrreversibleReasons) == 0
+	if c.state.IsFinalized {
+		status.State, status.Blocker, status.NextAction = api.BatchFinalized, "", ""
+		return status
+	}
+	if status.Blocker == "" {
+		status.Blocker = cmp.Or(c.describeDueUndo(name), joinNames(c.describeMovingJobs(name)))
+	}
 	status.EffectiveWeight, status.EffectiveWeightReason = describeEffectiveWeight(c.sumTraffic(name))
 	expectedOwner := c.Inventory.SourceSite
 	switch weight {

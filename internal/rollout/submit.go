@@ -35,10 +35,13 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	_, isBatchKnown := c.state.Batches[command.Batch]
 	switch {
 	case c.state.findOperation(command.ID) != nil:
+	case c.isWriter() && c.declineAfterFinalize(command):
 	case c.isWriter():
 		if err := c.submitWithApproval(command); err != nil {
 			return site, err
 		}
+	case c.state.IsFinalized:
+		return site, fmt.Errorf("%w: %s", ErrNotWriter, finalizedReason)
 	case command.Kind == api.CommandRollback && isBatchKnown:
 		c.storeLocalRollback(command)
 	case command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp():
@@ -72,7 +75,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Batch != "" {
 		return fmt.Errorf("%s takes no batch", command.Kind)
 	}
-	if command.DryRun && command.Kind != api.CommandAdvance && command.Kind != api.CommandHandoff {
+	if command.DryRun && command.Kind != api.CommandAdvance && command.Kind != api.CommandHandoff && command.Kind != api.CommandFinalize {
 		return fmt.Errorf("%s has no dry run", command.Kind)
 	}
 	switch command.Kind {
@@ -80,7 +83,11 @@ func (m Machine) checkCommand(command *api.Command) error {
 		if command.Plan == nil {
 			return errors.New("apply needs a plan")
 		}
-	case api.CommandPause, api.CommandResume, api.CommandAbort:
+	case api.CommandPause, api.CommandResume, api.CommandAbort, api.CommandEndRehearsal, api.CommandFinalize:
+	case api.CommandRehearse:
+		if command.Duration <= 0 || command.Duration > MaxRehearsalDuration {
+			return fmt.Errorf("the rehearsal's duration is %s, expected at most %s", command.Duration, MaxRehearsalDuration)
+		}
 	case api.CommandAdvance, api.CommandRollback:
 		if command.Weight != nil {
 			return CheckWeight(command.Kind, *command.Weight)
@@ -112,6 +119,10 @@ func (c *change) submitToWriter(command api.Command) error {
 		c.submitMove(command)
 	case api.CommandPause, api.CommandResume, api.CommandAbort:
 		c.submitMode(command)
+	case api.CommandRehearse, api.CommandFinalize:
+		c.submitClosing(command)
+	case api.CommandEndRehearsal:
+		c.submitRehearsalEnd(command)
 	default:
 		if c.state.Plan == nil {
 			return errors.New("no plan has been applied; run siteshift apply")
@@ -202,7 +213,7 @@ func (c *change) submitRollback(command api.Command) {
 		case running == operation:
 		case running.Command.Kind == api.CommandMoveControl && running.Phase == PhasePreflight:
 			c.finishOperation(running, api.CommandDeclined, "a rollback has started")
-		case running.Command.Batch == command.Batch || sharesResource(running, operation):
+		case running.Command.Batch == command.Batch || sharesResource(running, operation) || running.Command.Kind == api.CommandRehearse || running.Command.Kind == api.CommandFinalize:
 			preempted, running.PreemptedBy = append(preempted, running.Transfers...), command.ID
 			c.finishOperation(running, api.CommandAborted, fmt.Sprintf("a rollback of batch %s preempted it", command.Batch))
 		}
@@ -303,6 +314,12 @@ func describeCommand(command api.Command) string {
 		line = fmt.Sprintf("control move --to %s", command.Site)
 	case api.CommandPause, api.CommandResume, api.CommandAbort:
 		line = "migrate " + string(command.Kind)
+	case api.CommandRehearse:
+		line = fmt.Sprintf("rehearse --duration %s", command.Duration)
+	case api.CommandEndRehearsal:
+		line = "rehearse stop"
+	case api.CommandFinalize:
+		line = "finalize"
 	case api.CommandApply:
 	}
 	if command.DryRun {

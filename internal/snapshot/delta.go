@@ -31,7 +31,7 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 		delta.Plan, delta.Weights = next.Plan, next.Weights
 	}
 	if next.RoutingVersion != previous.RoutingVersion || delta.Plan != nil || len(delta.Weights) > 0 {
-		delta.RoutingVersion = next.RoutingVersion
+		delta.RoutingVersion, delta.IsDark = next.RoutingVersion, next.IsDark
 	}
 	return delta
 }
@@ -39,7 +39,7 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 // Merge returns base with delta applied. It modifies neither argument.
 func Merge(base, delta api.Snapshot) api.Snapshot {
 	if delta.RoutingVersion != 0 {
-		base.RoutingVersion = delta.RoutingVersion
+		base.RoutingVersion, base.IsDark = delta.RoutingVersion, delta.IsDark
 	}
 	if delta.Plan != nil {
 		base.Plan, base.Weights = delta.Plan, nil

@@ -10,13 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
 
 // startLabWithTable starts a minimal lab whose one batch, orders, holds the database with the table entries.
-func startLabWithTable(t *testing.T) *labtest.Lab {
-	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal})
+func startLabWithTable(t *testing.T) *labtest.Lab { return startLabWithInventory(t, nil) }
+
+// startLabWithInventory is startLabWithTable with a change to the inventory.
+func startLabWithInventory(t *testing.T, editInventory func(*inventory.Inventory)) *labtest.Lab {
+	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: editInventory})
 	planPath := filepath.Join(t.TempDir(), "plan.json")
 	require.NoError(t, os.WriteFile(planPath, []byte(`{"batches": [{"name": "orders", "members": ["orders-db", "payments-db", "catalog-cache"]}]}`), 0o600))
 	l.MustRunCommand(t, "apply", planPath)

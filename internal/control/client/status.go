@@ -33,7 +33,7 @@ func (c *Client) QueryStatus(ctx context.Context, request api.GetStatusRequest) 
 		}
 		status, err = callWithTimeout(ctx, callTimeout, c.allNodes, api.GetStatus, &request)
 	}
-	if status.IsLinkUp && status.Site == status.HomeSite {
+	if (status.IsLinkUp || status.IsFinalized) && status.Site == status.HomeSite {
 		return status, nil
 	}
 	request.IsForwarded = true
@@ -52,6 +52,9 @@ func (c *Client) QueryStatus(ctx context.Context, request api.GetStatusRequest) 
 // the home site, unless the other site has rolled one back locally. A resource comes from the site
 // that knows its highest epoch, and otherwise from its owner.
 func mergeStatuses(home, other *api.Status) *api.Status {
+	if other.IsFinalized && other.Site == other.HomeSite {
+		return other
+	}
 	if other.Site == other.HomeSite && home.Site != home.HomeSite {
 		home, other = other, home
 	}

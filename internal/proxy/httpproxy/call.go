@@ -79,6 +79,9 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	if c.origin == originEgress {
 		p.countEgressCall(request.RemoteAddr, c)
 	}
+	if !p.admitCall(writer, c) {
+		return
+	}
 	c.baggage.service = c.service.Name
 
 	isComplete := false

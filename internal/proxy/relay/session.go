@@ -15,6 +15,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 const (
@@ -57,6 +58,12 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		clientName: moved.ClientName, readCount: r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, r.Resource),
 	}
 	defer s.discardSpare()
+	if r.Table.Darkness.IsDark() {
+		s.readCount.Add(1)
+		_, _ = client.Write(r.encodeError(routing.DarkReason))
+		return
+	}
+	defer r.Table.Darkness.CallWhenDark(func() { _ = client.Close() })()
 	s.unsent.append(moved.Unsent)
 	for {
 		var err error

@@ -16,6 +16,9 @@ import (
 type Table struct {
 	// Edges counts the calls of all the proxy's listeners.
 	Edges *EdgeCounters
+	// Inbound counts the calls that come from no service of this site.
+	Inbound  EdgeCounters
+	Darkness Darkness
 	// The maps are read-only after NewTable.
 	resources     map[string]*resourceEntry
 	gateAddresses map[string][]string

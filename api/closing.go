@@ -1,0 +1,27 @@
+package api
+
+import "siteshift.example/siteshift/internal/domain"
+
+// WatchProxyTraffic streams the calls in each report that a proxy sends to the called control node.
+var WatchProxyTraffic = NewStream[Empty, ProxyTraffic]("/siteshift.v1.Operator/WatchProxyTraffic", Viewer)
+
+// The callers of an inbound call. No service can have these names.
+const (
+	CallerOutside   = "outside clients"
+	CallerOtherSite = "the other site"
+)
+
+// ProxyTraffic holds the calls that one proxy received since its previous report.
+type ProxyTraffic struct {
+	Proxy string      `json:"proxy"`
+	Calls []EdgeCount `json:"calls,omitempty"`
+}
+
+// Closing describes the source site's part in the deployment.
+type Closing struct {
+	SourceSite domain.Site `json:"source_site"`
+	// Blockers lists what still depends on the source site.
+	Blockers []string `json:"blockers,omitempty"`
+	// Proxies are the source site's proxies.
+	Proxies []string `json:"proxies"`
+}

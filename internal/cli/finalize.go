@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+)
+
+func newFinalizeCommand(output *printer) *cobra.Command {
+	order := api.Command{Kind: api.CommandFinalize}
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "finalize",
+		Short: "Stop replicating to the source site, for good; no batch can be rolled back afterwards",
+		Args:  cobra.NoArgs,
+		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
+			if !isConfirmed && !order.DryRun {
+				if err := output.confirmFinalize(ctx, controls); err != nil {
+					return nil, err
+				}
+			}
+			return output.runOperatorCommand(ctx, controls, order)
+		}),
+	}
+	addDryRunFlag(command, &order)
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
+}
+
+// confirmFinalize shows the residual traffic, and requires the source site's name on standard input.
+func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client) error {
+	residual, err := p.measureResidual(ctx, controls, 2*minMeasurementDuration)
+	if err != nil {
+		return err
+	}
+	if len(residual.Blockers) > 0 {
+		return withExitCode(exitDeclined, fmt.Errorf("finalize declined: %s", strings.Join(residual.Blockers, "; ")))
+	}
+	residual.writeText(p.stderr)
+	p.printProgress("This cannot be undone: site %[1]s stops receiving writes, and no batch can be rolled back. No data is deleted.\nType %[1]s to continue:", residual.SourceSite)
+	answers := make(chan string, 1)
+	go func() {
+		var answer string
+		_, _ = fmt.Fscanln(io.LimitReader(os.Stdin, 1<<10), &answer) // No answer is a refusal.
+		answers <- answer
+	}()
+	select {
+	case answer := <-answers:
+		if strings.EqualFold(answer, string(residual.SourceSite)) {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return withExitCode(exitDeclined, fmt.Errorf("finalize was not confirmed: type %s, or add --yes", residual.SourceSite))
+}

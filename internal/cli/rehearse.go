@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+)
+
+func newRehearseCommand(output *printer) *cobra.Command {
+	order := api.Command{Kind: api.CommandRehearse}
+	command := &cobra.Command{
+		Use:   "rehearse --duration DURATION",
+		Short: "Make the source site's proxies refuse all traffic for a time, and report what they refused",
+		Args:  cobra.NoArgs,
+		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
+			closing, err := readClosing(ctx, controls)
+			if err != nil {
+				return nil, err
+			}
+			rehearsal := rehearsalReport{Residual: residualReport{Closing: closing}}
+			measurementContext, stopMeasuring := context.WithCancel(ctx)
+			var measurement sync.WaitGroup
+			var measurementError error
+			measurement.Go(func() {
+				rehearsal.Residual.Traffic, measurementError = controls.MeasureResidualTraffic(measurementContext, closing)
+			})
+			result, err := output.runOperatorCommand(ctx, controls, order)
+			stopMeasuring()
+			measurement.Wait()
+			if err != nil {
+				return result, err
+			}
+			rehearsal.commandReport = result.(commandReport)
+			return rehearsal, measurementError
+		}),
+	}
+	addMeasurementFlag(command, &order.Duration, 0, "how long the site stays dark")
+	stop := output.newPlainCommand(api.CommandEndRehearsal, "End the running rehearsal")
+	stop.Use = "stop"
+	command.AddCommand(stop)
+	return command
+}
+
+type rehearsalReport struct {
+	commandReport
+	Residual residualReport `json:"residual"`
+}
+
+func (r rehearsalReport) writeText(writer io.Writer) {
+	r.commandReport.writeText(writer)
+	r.Residual.writeText(writer)
+}

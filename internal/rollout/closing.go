@@ -1,0 +1,205 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// MaxRehearsalDuration limits a rehearsal.
+	MaxRehearsalDuration = 7 * 24 * time.Hour
+	// fenceTimeout limits the wait for the target's records and replicas, before the commit of a finalize.
+	fenceTimeout = 10 * time.Second
+
+	finalizedReason = "the migration is finalized, and nothing returns to the closed site"
+)
+
+// IsSourceDark reports whether the source site's proxies must refuse all traffic. A rollback that
+// this site has accepted ends that at once.
+func (s SiteState) IsSourceDark() bool {
+	return len(s.LocalRollbacks) == 0 && slices.ContainsFunc(s.Migration.Operations, func(operation Operation) bool { return operation.Phase == PhaseDark })
+}
+
+// IsClosed reports whether site has left the deployment.
+func (m Machine) IsClosed(state State, site domain.Site) bool {
+	return state.IsFinalized && site == m.Inventory.SourceSite
+}
+
+// listClosingBlockers names everything that the migration state leaves at the source site.
+func (c *change) listClosingBlockers() (blockers []string) {
+	var batches, services, jobs []string
+	if c.state.Plan != nil {
+		for _, batch := range c.state.Plan.Batches {
+			if c.state.Batches[batch.Name].Weight < fullWeight {
+				batches = append(batches, batch.Name)
+			}
+		}
+	}
+	for _, service := range c.Inventory.Services {
+		if !service.RunsAtBothSites && c.findBatchOf(service.Name) == "" {
+			services = append(services, service.Name)
+		}
+	}
+	for _, job := range c.Inventory.Jobs {
+		if c.describeJob(*c.state, job.Name).ActiveSite != c.Inventory.TargetSite {
+			jobs = append(jobs, job.Name)
+		}
+	}
+	addBlocker := func(message string, names []string) {
+		if len(names) > 0 {
+			blockers = append(blockers, message+": "+joinNames(names))
+		}
+	}
+	addBlocker("batches that have not moved", batches)
+	addBlocker("services that are in no batch", services)
+	addBlocker(fmt.Sprintf("resources that site %s does not own", c.Inventory.TargetSite), c.listResourcesAwayFrom(c.Inventory.TargetSite, c.listAllResources()))
+	addBlocker(fmt.Sprintf("jobs that do not run at site %s", c.Inventory.TargetSite), jobs)
+	return blockers
+}
+
+// GetClosing describes what depends on the source site.
+func (m Machine) GetClosing(site SiteState, observation Observation) *api.Closing {
+	closing := &api.Closing{SourceSite: m.Inventory.SourceSite, Blockers: m.beginChange(site, observation).listClosingBlockers()}
+	for _, proxy := range m.Inventory.Proxies {
+		if proxy.Site == closing.SourceSite {
+			closing.Proxies = append(closing.Proxies, proxy.Name)
+		}
+	}
+	return closing
+}
+
+func (m Machine) listAllResources() (names []string) {
+	for _, resource := range m.Inventory.Resources {
+		names = append(names, resource.Name)
+	}
+	return names
+}
+
+// submitClosing starts a rehearsal or a finalize. Holding every resource excludes all other operations.
+func (c *change) submitClosing(command api.Command) {
+	if c.attachCommand(command, func(api.Command) bool { return true }) {
+		return
+	}
+	operation := c.createOperation(command)
+	operation.Resources = c.listAllResources()
+	if c.state.IsFinalized {
+		c.finishOperation(operation, api.CommandDone, "the migration is already finalized")
+		return
+	}
+	if !c.declineOnConflict(operation) {
+		c.declineOnClosingBlockers(operation)
+	}
+}
+
+func (c *change) declineOnClosingBlockers(operation *Operation) bool {
+	blockers := c.listClosingBlockers()
+	if len(blockers) > 0 {
+		operation.Result.NextAction = "add what is in no batch to the plan, and run `siteshift migrate`"
+		c.finishOperation(operation, api.CommandDeclined, strings.Join(blockers, "; "))
+	}
+	return len(blockers) > 0
+}
+
+func (c *change) startRehearsal(operation *Operation) {
+	operation.HasEffect = true
+	c.logEvent(operation, "the proxies of site %s refuse all traffic for %s", c.Inventory.SourceSite, operation.Command.Duration)
+	c.markRoutingChange(operation)
+	c.enterPhase(operation, PhaseDark)
+}
+
+// stepDark also reads the wall clock, so that a change of leader cannot prolong the refusals.
+func (c *change) stepDark(operation *Operation) {
+	c.collectAcknowledgements(operation)
+	if max(c.Now.Sub(operation.PhaseStartedAt), c.measureWallTime(operation.PhaseWallTime)) >= operation.Command.Duration {
+		c.endRehearsal(operation)
+	}
+}
+
+func (c *change) endRehearsal(operation *Operation) {
+	if slices.Contains(operation.Result.UnroutedSites, c.Inventory.SourceSite) {
+		addWarning(operation, fmt.Sprintf("site %s did not confirm that it was dark", c.Inventory.SourceSite))
+	}
+	c.markRoutingChange(operation)
+	c.enterPhase(operation, PhaseRouting)
+}
+
+// submitRehearsalEnd ends the running rehearsal, and shares its result.
+func (c *change) submitRehearsalEnd(command api.Command) {
+	for _, running := range c.state.listRunning() {
+		if running.Command.Kind == api.CommandRehearse {
+			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
+			c.logEvent(running, "received %s", describeCommand(command))
+			c.endRehearsal(running)
+			return
+		}
+	}
+	c.finishOperation(c.createOperation(command), api.CommandDone, "no rehearsal is running")
+}
+
+// startFinalize first takes the migration state to the target site, where the operation continues.
+func (c *change) startFinalize(operation *Operation) {
+	if c.Site != c.Inventory.TargetSite && !operation.Command.DryRun {
+		operation.HasEffect = true
+		c.releaseState(operation, c.Inventory.TargetSite)
+		return
+	}
+	for _, resource := range operation.Resources {
+		operation.Transfers = append(operation.Transfers, Transfer{Resource: resource, Destination: c.Inventory.TargetSite})
+	}
+	c.raiseGeneration(operation)
+	c.enterPhase(operation, PhaseFence)
+}
+
+// stepFence commits once no earlier order can release a resource, and the target site can stand alone.
+func (c *change) stepFence(operation *Operation) {
+	c.observeTransfers(operation)
+	var problems []string
+	for _, transfer := range operation.Transfers {
+		if transfer.ArrivedAt.IsZero() {
+			problems = append(problems, fmt.Sprintf("the record of %s at site %s has not settled", transfer.Resource, transfer.Destination))
+		} else if problem := c.findRedundancyProblem(transfer.Resource, transfer.Destination); problem != "" {
+			problems = append(problems, problem)
+		}
+	}
+	switch {
+	case len(problems) > 0 && c.measureSince(operation.PhaseStartedAt) >= fenceTimeout:
+		c.stopOperation(operation, joinNames(problems), "repair the replicas and repeat the command")
+	case len(problems) > 0 || !c.hasCurrentHealth(operation):
+		c.reportWait(operation, joinNames(problems))
+	case c.declineOnClosingBlockers(operation):
+	case operation.Command.DryRun:
+		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+	default:
+		c.state.IsFinalized, operation.RoutedVersion = true, c.getNextVersion()
+		c.logEvent(operation, "finalized the migration; site %s receives no further writes", c.Inventory.SourceSite)
+		c.enterPhase(operation, PhaseFinalize)
+	}
+}
+
+// stepFinalize waits for the records, which the caller finalizes, and briefly for the source site's mirror.
+func (c *change) stepFinalize(operation *Operation) {
+	open := slices.DeleteFunc(slices.Clone(operation.Resources), func(resource string) bool { return c.Records[c.Site][resource].Finalized })
+	isMirrorBehind := c.isLinkUp() && c.Reports[c.getOtherSite()].Version.Compare(operation.RoutedVersion) < 0
+	switch {
+	case len(open) > 0:
+		c.reportWait(operation, "the records of "+joinNames(open)+" are not finalized yet")
+	case !isMirrorBehind || c.measureSince(operation.PhaseStartedAt) >= preflightTimeout:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s can be switched off; its data was not deleted", c.Inventory.SourceSite))
+	}
+}
+
+// declineAfterFinalize declines a command that would change a finalized migration.
+func (c *change) declineAfterFinalize(command api.Command) bool {
+	isHarmless := command.Kind == api.CommandAdvance || command.Kind == api.CommandFinalize ||
+		command.Site == c.Inventory.TargetSite && (command.Kind == api.CommandHandoff || command.Kind == api.CommandMoveControl)
+	if !c.state.IsFinalized || isHarmless {
+		return false
+	}
+	c.finishOperation(c.createOperation(command), api.CommandDeclined, finalizedReason)
+	return true
+}

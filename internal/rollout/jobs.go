@@ -1,0 +1,107 @@
+package rollout
+
+import (
+	"fmt"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+// leaseSafetyFactor covers clocks that run at different rates, and the time to kill a process.
+const leaseSafetyFactor = 1.25
+
+// JobState is the right of one site to run a job. It moves in three writes: the home site revokes
+// it; it notes that the holder's store has the revocation, so that no new lease can start; and it
+// grants the next epoch once every lease has ended. No timeout replaces the second.
+type JobState struct {
+	Site  domain.Site  `json:"site"`
+	Epoch domain.Epoch `json:"epoch"`
+	// RevokedVersion is the state that revoked the right, or zero.
+	RevokedVersion Version `json:"revoked_version,omitzero"`
+	// LeaseEnd is on the clock of the leader's term TermID, and is zero before the second write.
+	TermID   string    `json:"term_id,omitempty"`
+	LeaseEnd time.Time `json:"lease_end,omitzero"`
+}
+
+func (j JobState) isRevoked() bool { return j.RevokedVersion != Version{} }
+
+func (m Machine) getJobState(state State, name string) JobState {
+	switch job, found := state.Jobs[name]; {
+	case found:
+		return job
+	case state.IsFinalized:
+		return JobState{Site: m.Inventory.TargetSite, Epoch: 1}
+	default:
+		return JobState{Site: m.Inventory.SourceSite, Epoch: 1}
+	}
+}
+
+func (m Machine) describeJob(state State, name string) api.JobStatus {
+	job := m.getJobState(state, name)
+	if job.isRevoked() {
+		return api.JobStatus{Name: name, Epoch: job.Epoch}
+	}
+	return api.JobStatus{Name: name, ActiveSite: job.Site, Epoch: job.Epoch}
+}
+
+// GetJobSignal says whether this site may run job. The caller must have read site linearizably.
+func (m Machine) GetJobSignal(site SiteState, restoreID string, job inventory.Job) api.JobSignal {
+	signal := api.JobSignal{JobStatus: m.describeJob(site.Migration, job.Name), Site: m.Site}
+	switch {
+	case !site.IsVerified(restoreID):
+		signal.ActiveSite = ""
+	case signal.ActiveSite == m.Site:
+		signal.IsActive, signal.LeaseSeconds = true, job.GetLease().Seconds()
+	}
+	return signal
+}
+
+// getJobDestination returns the site at which job belongs.
+func (c *change) getJobDestination(job inventory.Job) domain.Site {
+	if c.state.IsFinalized || c.state.Batches[c.findBatchOf(job.GetMember())].Weight == fullWeight {
+		return c.Inventory.TargetSite
+	}
+	return c.Inventory.SourceSite
+}
+
+func (c *change) stepJobs() {
+	for _, definition := range c.Inventory.Jobs {
+		job, destination := c.getJobState(*c.state, definition.Name), c.getJobDestination(definition)
+		switch isWaiting := !job.LeaseEnd.IsZero(); {
+		case !job.isRevoked() && job.Site != destination:
+			job.RevokedVersion = c.getNextVersion()
+		case isWaiting && job.TermID != c.TermID,
+			job.isRevoked() && !isWaiting && c.Reports[job.Site].Version.Compare(job.RevokedVersion) >= 0:
+			job.TermID, job.LeaseEnd = c.TermID, c.Now.Add(time.Duration(leaseSafetyFactor*float64(definition.GetLease())))
+		case isWaiting && !c.Now.Before(job.LeaseEnd):
+			job = JobState{Site: destination, Epoch: job.Epoch + 1}
+			c.logEvent(c.state.findBatchOperation(c.findBatchOf(definition.GetMember())), "site %s runs job %s from epoch %d", job.Site, definition.Name, job.Epoch)
+		default:
+			continue
+		}
+		if c.state.Jobs == nil {
+			c.state.Jobs = map[string]JobState{}
+		}
+		c.state.Jobs[definition.Name] = job
+	}
+}
+
+// describeMovingJobs names the jobs of a batch that are not active at their destination.
+func (c *change) describeMovingJobs(batchName string) (descriptions []string) {
+	for _, definition := range c.Inventory.Jobs {
+		job := c.getJobState(*c.state, definition.Name)
+		if c.findBatchOf(definition.GetMember()) == batchName && (job.isRevoked() || job.Site != c.getJobDestination(definition)) {
+			descriptions = append(descriptions, fmt.Sprintf("job %s moves to site %s once it has stopped at site %s", definition.Name, c.getJobDestination(definition), job.Site))
+		}
+	}
+	return descriptions
+}
+
+func (c *change) stepJobsPhase(operation *Operation) {
+	if !c.waitForSideEffects(operation) {
+		operation.HasAwaitedJobs = true
+		c.startNextStage(operation)
+	}
+}

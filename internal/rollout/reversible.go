@@ -1,0 +1,43 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// listRollbackObstacles says why a rollback of a batch to 0 would not complete now, or would overload
+// the source site. It needs the Health of the batch's resources.
+func (c *change) listRollbackObstacles(batchName string, resources []string) (obstacles []string) {
+	if c.state.IsFinalized {
+		return []string{finalizedReason}
+	}
+	source := c.Inventory.SourceSite
+	if c.state.Batches[batchName].Weight > 0 {
+		obstacles = c.findCapacityProblems(batchName, source, fullWeight)
+	}
+	moved := c.listResourcesAwayFrom(source, resources)
+	if len(moved) > 0 && !c.isLinkUp() {
+		return append(obstacles, fmt.Sprintf("%s, so %s cannot return", c.describeUnreachableSite(), joinNames(moved)))
+	}
+	return slices.Concat(obstacles,
+		collectProblems(moved, c.findReplicationProblem),
+		collectProblems(moved, func(resource string) string { return c.findRedundancyProblem(resource, source) }),
+	)
+}
+
+// findRedundancyProblem returns "" if a majority of the replicas of resource at site is healthy.
+func (c *change) findRedundancyProblem(resource string, site domain.Site) string {
+	definition, _ := c.Inventory.FindResource(resource)
+	healthyCount, replicaCount := 0, len(c.Inventory.ListReplicaAgents(definition, site))
+	for _, replica := range c.Health.Replicas[resource] {
+		if replica.Site == site && replica.Healthy {
+			healthyCount++
+		}
+	}
+	if 2*healthyCount > replicaCount {
+		return ""
+	}
+	return fmt.Sprintf("%s has %d healthy replicas of %d at site %s", resource, healthyCount, replicaCount, site)
+}
