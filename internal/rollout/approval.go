@@ -20,7 +20,7 @@ const (
 
 // approvalExemptions are the commands that only stop or reverse the migration. They never wait for a
 // second operator.
-var approvalExemptions = []api.CommandKind{api.CommandRollback, api.CommandPause, api.CommandAbort}
+var approvalExemptions = []api.CommandKind{api.CommandRollback, api.CommandPause, api.CommandAbort, api.CommandEndRehearsal}
 
 // Approval lets one operator run one command, once.
 type Approval struct {
