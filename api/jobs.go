@@ -9,7 +9,7 @@ import (
 // GetJobSignal tells a proxy, by a linearizable read, whether its site may run a job.
 var GetJobSignal = NewUnary[GetJobSignalRequest, JobSignal]("/siteshift.v1.Control/GetJobSignal", Proxy)
 
-// JobSignalPath, followed by a job's name, serves its JobSignal at each proxy's egress address.
+// JobSignalPath and a job's name form the path of its JobSignal at each proxy's egress address.
 const JobSignalPath = "/.well-known/siteshift/jobs/"
 
 // GetJobSignalRequest is the request of GetJobSignal.

@@ -130,7 +130,7 @@ func (c *change) findDueUndo(batchName string) int {
 	}
 	for index, applied := range slices.Backward(c.state.Hooks[batchName].Applied) {
 		hook, found := c.Inventory.FindHook(applied.Name)
-		if !found || !isWithinLevel(hook, advanceLevel) && !(applied.IsDone && isWithinLevel(hook, level)) {
+		if !found || !isWithinLevel(hook, advanceLevel) && (!applied.IsDone || !isWithinLevel(hook, level)) {
 			return index
 		}
 	}
