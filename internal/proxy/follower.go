@@ -78,6 +78,7 @@ func (f *follower) applySnapshot(current api.Snapshot) {
 		current = snapshot.Merge(f.applied, current)
 	}
 	f.applied = current
+	f.table.Darkness.SetDark(current.IsDark)
 	f.httpProxy.Update(current)
 	f.endStartup()
 }
