@@ -8,7 +8,7 @@ import (
 // Procedures that agents serve.
 var (
 	// Handoff hands a resource from the called agent, which must be its primary, to the other site.
-	// It returns within 45 s. A call during a running handoff waits for that handoff's result. The
+	// It returns within 2 minutes. A call during a running handoff waits for that handoff's result. The
 	// handoff continues if the caller disconnects.
 	Handoff = NewUnary[HandoffRequest, ownership.HandoffResult]("/siteshift.v1.Agent/Handoff", Control)
 	// ListReplicas reports the replicas on the called agent.
@@ -48,6 +48,8 @@ type ReplicaStatus struct {
 	KeyCount uint64 `json:"key_count,omitempty"`
 	// Blocker says what the replica is waiting for.
 	Blocker string `json:"blocker,omitempty"`
+	// Copies are those that the replica sends.
+	Copies []CopyStatus `json:"copies,omitempty"`
 	// Replication is set on the owner's primary only.
 	Replication *ReplicationStatus `json:"replication,omitempty"`
 }

@@ -6,6 +6,10 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+// ReportLink reports an agent's demand for the link, and returns its share. Only the leading control
+// node of the agent's site answers.
+var ReportLink = NewUnary[LinkReport, LinkGrant]("/siteshift.v1.Control/ReportLink", Agent)
+
 // ReplicationStatus describes the stream from a resource's primary to the other site.
 type ReplicationStatus struct {
 	// IsStreaming is set while the other site is connected and has a copy to apply the stream to.
@@ -33,4 +37,69 @@ type LinkLoad struct {
 	// WALRate and SeedingRate are what this agent sends.
 	WALRate     domain.Bandwidth `json:"wal_bits_per_second"`
 	SeedingRate domain.Bandwidth `json:"seeding_bits_per_second"`
+}
+
+// CopyStatus describes a copy that a replica sends to another one.
+type CopyStatus struct {
+	// Receiver is the agent of the new replica.
+	Receiver string `json:"receiver"`
+	// Reason says why the receiver needs a copy.
+	Reason string `json:"reason"`
+	// CopiedBytes and TotalBytes count uncompressed bytes, earlier attempts included.
+	CopiedBytes uint64 `json:"copied_bytes"`
+	TotalBytes  uint64 `json:"total_bytes"`
+	// Rate is the uncompressed rate.
+	Rate domain.Bandwidth `json:"bits_per_second"`
+	// RemainingTime is an estimate, or 0 if there is none.
+	RemainingTime time.Duration `json:"remaining_time,omitempty"`
+	// Blocker says why the copy is not running.
+	Blocker string `json:"blocker,omitempty"`
+}
+
+// LinkReport is the request of ReportLink. Its WAL rates are those after compression.
+type LinkReport struct {
+	Agent string `json:"agent"`
+	// WALRate is the rate of the agent's streams to the other site.
+	WALRate  domain.Bandwidth `json:"wal_rate,omitempty"`
+	Copies   []CopyDemand     `json:"copies,omitempty"`
+	Handoffs []HandoffDemand  `json:"handoffs,omitempty"`
+	// IsHandoffActive is set while a resource of the agent is being handed over, in either direction.
+	IsHandoffActive bool `json:"handoff_active,omitempty"`
+	// IsSeeding is set while the agent has a copy that is admitted and not paused.
+	IsSeeding bool `json:"seeding,omitempty"`
+}
+
+// CopyDemand asks to copy a resource across the link.
+type CopyDemand struct {
+	Resource string `json:"resource"`
+	// IsStarted is set once the copy has been admitted, also in an earlier attempt.
+	IsStarted      bool             `json:"started,omitempty"`
+	WALRate        domain.Bandwidth `json:"wal_rate,omitempty"`
+	RemainingBytes uint64           `json:"remaining_bytes,omitempty"`
+	// CopyRate is the uncompressed rate of the copy.
+	CopyRate domain.Bandwidth `json:"copy_rate,omitempty"`
+}
+
+// HandoffDemand asks to begin the handoff of a resource.
+type HandoffDemand struct {
+	Resource   string           `json:"resource"`
+	IsAdmitted bool             `json:"admitted,omitempty"`
+	WALRate    domain.Bandwidth `json:"wal_rate,omitempty"`
+}
+
+// LinkGrant is the response of ReportLink. Its maps have one key for each resource of the report.
+type LinkGrant struct {
+	// IsPaused pauses every copy for a handoff.
+	IsPaused bool                 `json:"paused,omitempty"`
+	Copies   map[string]CopyGrant `json:"copies,omitempty"`
+	// HandoffBlockers holds "" for a handoff that is admitted.
+	HandoffBlockers map[string]string `json:"handoff_blockers,omitempty"`
+}
+
+// CopyGrant holds a copy's share of the seeding budget, or the reason that it has none.
+type CopyGrant struct {
+	Limit   domain.Bandwidth `json:"limit,omitempty"`
+	Blocker string           `json:"blocker,omitempty"`
+	// RemainingTime estimates when a copy that waits will end.
+	RemainingTime time.Duration `json:"remaining_time,omitempty"`
 }

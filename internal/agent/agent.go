@@ -31,6 +31,7 @@ type agent struct {
 	credential *identity.Identity
 	store      *storeClient
 	datagrams  *datagramSocket
+	scheduler  *linkScheduler
 	// keepsStandbys is set when the agent exits for a restart.
 	keepsStandbys atomic.Bool
 
@@ -71,6 +72,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	defer datagrams.Close()
 	a := &agent{inventory: inv, config: config, credential: credential, store: newStoreClient(inv, config.Site, credential), datagrams: datagrams}
 	defer a.store.client.Close()
+	a.scheduler = newLinkScheduler(a)
 	return a.serve(ctx, listeners[0], listeners[1], listeners[2])
 }
 
@@ -122,6 +124,8 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 	servers.Go(func() {
 		link.ServeConnections(serveContext, link.AcceptPeers(replicationListener, a.credential, link.Policy{Roles: []identity.Role{identity.RoleAgent}}), a.serveReplication)
 	})
+	servers.Go(func() { a.scheduler.exchangeReports(serveContext) })
+	servers.Go(func() { a.scheduler.probeLink(serveContext) })
 	servers.Go(func() { a.datagrams.receiveDatagrams(serveContext, a.deliverDatagram) })
 	servers.Go(func() {
 		snapshot.Watch(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot)

@@ -62,8 +62,8 @@ func (t *lagTracker) computeLag(asOf time.Time) (byteCount uint64, age time.Dura
 	return 0, 0
 }
 
-func (t *lagTracker) computeWriteRate() domain.Bandwidth {
-	if len(t.recent) < 2 {
+func (t *lagTracker) computeWriteRate(now time.Time) domain.Bandwidth {
+	if len(t.recent) < 2 || now.Sub(t.recent[len(t.recent)-1].time) > writeRateWindow {
 		return 0
 	}
 	first, last := t.recent[0], t.recent[len(t.recent)-1]

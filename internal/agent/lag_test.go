@@ -18,7 +18,7 @@ func TestLagIsTheSizeAndAgeOfTheUnreplayedLog(t *testing.T) {
 	}
 	now := start.Add(sampleCount * time.Second)
 	require.LessOrEqual(t, len(tracker.unreplayed), maxLagSampleCount)
-	require.Equal(t, 8*domain.Kbit, tracker.computeWriteRate())
+	require.Equal(t, 8*domain.Kbit, tracker.computeWriteRate(now))
 	requireLag := func(expectedByteCount uint64, expectedAge time.Duration) {
 		t.Helper()
 		byteCount, age := tracker.computeLag(now)

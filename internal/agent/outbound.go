@@ -1,31 +1,86 @@
 package agent
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/link/pacing"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
 // statusPositionAge is the age that the position in a status from the other site can have.
 const statusPositionAge = 1500 * time.Millisecond
 
-// outbound is the state of what one replica sends to the other site while it is the owner's primary.
+// The values of outbound.handoffState.
+const (
+	handoffNone int32 = iota
+	handoffWaiting
+	handoffAdmitted
+)
+
+// outbound is the state of what one replica sends to others.
 type outbound struct {
-	mutex sync.Mutex
-	lag   lagTracker
-	// remoteStatus is the latest status of the other site's primary.
+	// rawMeter and linkMeter count the stream to the other site before and after compression.
+	rawMeter, linkMeter pacing.Meter
+	// handoffState is the state of this replica's own handoff, and admissionBlocker what it waits for.
+	handoffState     atomic.Int32
+	admissionBlocker atomic.Pointer[string]
+	isCatchingUp     atomic.Bool
+
+	mutex  sync.Mutex
+	lag    lagTracker
+	copies []*copyJob
+	// remoteStatus is the latest status of the other site's primary, while that site follows.
 	remoteStatus ownership.Status
+	// handoffSource is the peer whose status announced a handoff at handoffSeenAt.
+	handoffSource string
+	handoffSeenAt time.Time
 }
 
-func (o *outbound) observeStatus(status ownership.Status) {
+// observeStatus reports whether a peer's handoff has begun or ended.
+func (o *outbound) observeStatus(status ownership.Status) (isChanged bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	if status.Record.Role == ownership.RoleFollower && status.Record.Primary == status.Agent {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
 		o.remoteStatus = status
 	}
+	previousSource := o.handoffSource
+	if status.Request.AttemptID != 0 {
+		o.handoffSource, o.handoffSeenAt = status.Agent, time.Now()
+	} else if status.Agent == o.handoffSource {
+		o.handoffSource = ""
+	}
+	return o.handoffSource != previousSource
+}
+
+// observePhase reports whether this replica's own handoff has begun or ended.
+func (o *outbound) observePhase(phase string) (isChanged bool) {
+	o.isCatchingUp.Store(phase == ownership.CatchUpPhase)
+	if phase == "" {
+		return o.handoffState.Swap(handoffNone) != handoffNone
+	}
+	return o.handoffState.CompareAndSwap(handoffNone, handoffWaiting)
+}
+
+// isHandoffActive reports whether any replica of the resource is handing it over. A handoff that is
+// repeated until the other site has its copy must not pause that copy.
+func (o *outbound) isHandoffActive() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if slices.ContainsFunc(o.copies, func(job *copyJob) bool { return job.isRemote }) {
+		return false
+	}
+	return o.handoffState.Load() != handoffNone || o.handoffSource != "" && time.Since(o.handoffSeenAt) < statusPositionAge
 }
 
 // resetLag forgets the samples of a previous epoch.
@@ -39,6 +94,35 @@ func (o *outbound) observePosition(position domain.Position) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.lag.observePrimary(time.Now(), position.LSN)
+}
+
+// estimateLinkRate returns the rate at which the log is written, times the stream's compression ratio.
+func (o *outbound) estimateLinkRate() domain.Bandwidth {
+	ratio := 1.0
+	if rawRate := o.rawMeter.GetRate(); rawRate > 0 {
+		ratio = min(float64(o.linkMeter.GetRate())/float64(rawRate), 1)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return domain.Bandwidth(ratio * float64(o.lag.computeWriteRate(time.Now())))
+}
+
+// paceWAL returns the connection on which this replica's log goes to the other site.
+func (s *supervisor) paceWAL(ctx context.Context, connection net.Conn) net.Conn {
+	isUrgent := func() bool { return s.outbound.handoffState.Load() == handoffAdmitted }
+	return s.outbound.linkMeter.MeterWrites(s.agent.scheduler.pacer.PaceWAL(ctx, connection, isUrgent))
+}
+
+// wrapRemoteStream compresses and paces a stream to the other site.
+func (s *supervisor) wrapRemoteStream(ctx context.Context, connection net.Conn) net.Conn {
+	return s.outbound.rawMeter.MeterWrites(link.CompressConnection(s.paceWAL(ctx, connection)))
+}
+
+// admitHandoff precedes the checkpoint of a handoff, whose full-page images raise the WAL rate.
+func (s *supervisor) admitHandoff(ctx context.Context) {
+	s.agent.scheduler.waitForHandoffAdmission(ctx, s.resource, &s.outbound.admissionBlocker)
+	s.outbound.handoffState.CompareAndSwap(handoffWaiting, handoffAdmitted)
+	sendSignal(s.agent.scheduler.changed)
 }
 
 // getReplicationStatus reads a PostgreSQL's replay position from its stream, and a Redis's from the
@@ -55,7 +139,13 @@ func (s *supervisor) getReplicationStatus() *api.ReplicationStatus {
 		}
 	}
 	o.lag.observeReplay(replayedLSN)
-	status := &api.ReplicationStatus{IsStreaming: isStreaming, WriteRate: o.lag.computeWriteRate()}
+	status := &api.ReplicationStatus{IsStreaming: isStreaming, WriteRate: o.lag.computeWriteRate(time.Now()), LinkRate: o.linkMeter.GetRate()}
 	status.LagBytes, status.Lag = o.lag.computeLag(asOf)
+	if blocker := o.admissionBlocker.Load(); blocker != nil && *blocker != "" {
+		status.HandoffBlocker = "waiting for the link: " + *blocker
+	} else if o.isCatchingUp.Load() {
+		status.HandoffBlocker = fmt.Sprintf("waiting for the other site to replay %s (lag %s, stream %s, writes %s)",
+			humanize.Bytes(status.LagBytes), status.Lag.Round(100*time.Millisecond), o.rawMeter.GetRate().Round(), status.WriteRate.Round())
+	}
 	return status
 }

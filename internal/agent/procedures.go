@@ -36,7 +36,7 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 }
 
 func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, error) {
-	list := &api.ReplicaList{}
+	list := &api.ReplicaList{Link: a.scheduler.pacer.GetLoad()}
 	for _, replica := range a.listAllReplicas() {
 		list.Replicas = append(list.Replicas, replica.getReplicaStatus())
 	}

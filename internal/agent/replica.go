@@ -114,7 +114,9 @@ func (r *replica) observeStatus(status ownership.Status) {
 			r.followerPrimary = status.Agent
 		}
 	})
-	r.supervisor.outbound.observeStatus(status)
+	if r.supervisor.outbound.observeStatus(status) {
+		sendSignal(r.agent.scheduler.changed)
+	}
 }
 
 func (r *replica) observeRecord(record ownership.Record) {
@@ -156,7 +158,8 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	return api.ReplicaStatus{
 		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, PID: r.supervisor.process.GetPID(),
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
-		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "), Replication: replication,
+		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
+		Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
 	}
 }
 
@@ -212,6 +215,9 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	r.gate.SetHandoffTarget(handoffTarget)
 	if output.Phase != r.previous.Phase && output.Phase != "" {
 		r.logger.Info("handoff phase", "phase", output.Phase)
+	}
+	if r.supervisor.outbound.observePhase(output.Phase) {
+		sendSignal(r.agent.scheduler.changed)
 	}
 	if output.Gate != r.previous.Gate {
 		r.applyGateGoal(ctx, tasks, output.Gate)

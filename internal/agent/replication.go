@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/link/pacing"
 )
 
 const handshakeTimeout = 2 * time.Second
@@ -20,6 +21,10 @@ type replicationHello struct {
 	Resource string       `json:"resource"`
 	Epoch    domain.Epoch `json:"epoch"`
 	IsCopy   bool         `json:"is_copy,omitempty"`
+	// CopyPart asks for a part of a copy instead of a connection to the server.
+	CopyPart engine.CopyPart `json:"copy_part,omitempty"`
+	// IsProbe asks the agent to echo what it receives. It needs no other field.
+	IsProbe bool `json:"is_probe,omitempty"`
 }
 
 type replicationReply struct {
@@ -44,7 +49,7 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 			_ = connection.Close()
 			return nil, engine.Description{}, fmt.Errorf("upstream %s refused: %s", upstreamName, reply.Error)
 		}
-		if upstream.Site != a.config.Site {
+		if upstream.Site != a.config.Site && hello.CopyPart == "" && !hello.IsProbe {
 			connection = link.CompressConnection(connection)
 		}
 		return connection, reply.Description, nil
@@ -82,11 +87,17 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	if link.ReadFrame(connection, &hello) != nil {
 		return
 	}
-	server, downstream, err := a.admitDownstream(link.GetPeer(connection), hello, cancel)
+	if hello.IsProbe {
+		if link.WriteFrame(connection, replicationReply{}) == nil && handshakeTimer.Stop() {
+			_ = pacing.EchoProbes(connection)
+		}
+		return
+	}
+	supervisor, downstream, err := a.admitDownstream(link.GetPeer(connection), hello, cancel)
 	var reply replicationReply
 	if err == nil {
 		defer downstream.Unregister()
-		reply.Description, err = server.Describe(ctx)
+		reply.Description, err = supervisor.engine.Describe(ctx)
 	}
 	if err != nil {
 		reply.Error = err.Error()
@@ -94,15 +105,18 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	if link.WriteFrame(connection, reply) != nil || err != nil || !handshakeTimer.Stop() {
 		return
 	}
-	stream := connection
-	if downstream.IsRemote {
-		stream = link.CompressConnection(connection)
-	}
 	// The downstream reports why its connection ended.
-	_ = server.ServeDownstream(ctx, stream, downstream)
+	switch {
+	case hello.CopyPart != "":
+		_ = supervisor.serveCopy(ctx, connection, downstream, hello.CopyPart)
+	case downstream.IsRemote:
+		_ = supervisor.engine.ServeDownstream(ctx, supervisor.wrapRemoteStream(ctx, connection), downstream)
+	default:
+		_ = supervisor.engine.ServeDownstream(ctx, connection, downstream)
+	}
 }
 
-func (a *agent) admitDownstream(peer identity.Peer, hello replicationHello, cancel context.CancelFunc) (engine.Engine, *engine.Downstream, error) {
+func (a *agent) admitDownstream(peer identity.Peer, hello replicationHello, cancel context.CancelFunc) (*supervisor, *engine.Downstream, error) {
 	if resource := a.findResource(hello.Resource); !resource.IsReplicaAgent(peer.Subject) {
 		return nil, nil, fmt.Errorf("%s holds no replica of resource %q", peer.Subject, hello.Resource)
 	}
@@ -118,5 +132,5 @@ func (a *agent) admitDownstream(peer identity.Peer, hello replicationHello, canc
 	if downstream == nil {
 		return nil, nil, fmt.Errorf("it has not opened epoch %d yet", hello.Epoch)
 	}
-	return supervisor.engine, downstream, nil
+	return supervisor, downstream, nil
 }

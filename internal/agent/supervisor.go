@@ -178,6 +178,7 @@ func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleReq
 	var err error
 	if request.Preflight {
 		if err = s.checkDirectClients(ctx); err == nil {
+			s.admitHandoff(ctx)
 			err = s.engine.Preflight(ctx)
 		}
 	}

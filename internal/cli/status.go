@@ -86,6 +86,7 @@ func (r statusReport) writeText(writer io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\t%d\n", job.Name, cmp.Or(job.ActiveSite, "-"), job.Epoch)
 	}
 	table.Flush()
+	writeLinkTables(writer, r.Resources)
 	for _, event := range r.AuditLog {
 		notes = append(notes, formatEvent(event))
 	}

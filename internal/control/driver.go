@@ -23,7 +23,7 @@ const (
 	// probeTimeout limits the search for a path to an agent.
 	probeTimeout = time.Second
 	// handoffTimeout exceeds the time within which api.Handoff returns.
-	handoffTimeout = 50 * time.Second
+	handoffTimeout = 150 * time.Second
 )
 
 // callTable holds the leader's calls to agents.

@@ -42,6 +42,7 @@ type node struct {
 	peerControls *client.AddressGroup
 	views        *viewCache
 	reports      *reportTable
+	link         linkTable
 	traffic      *intake.Window
 	clock        monotonicClock
 	watchers     trafficWatchers
@@ -125,6 +126,7 @@ func (n *node) buildHandler() http.Handler {
 	n.store.RegisterProcedures(mux)
 	n.newAdoptionCoordinator().RegisterProcedures(mux)
 	api.WatchSnapshot.Register(mux, n.streamSnapshots)
+	api.ReportLink.Register(mux, n.grantBandwidth)
 	api.ReportProxy.Register(mux, n.receiveProxyReport)
 	api.SubmitCommand.Register(mux, n.submitCommand)
 	api.GetProgress.Register(mux, n.getProgress)

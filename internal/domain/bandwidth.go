@@ -66,3 +66,6 @@ func (b Bandwidth) ComputeTransmissionTime(byteCount int) time.Duration {
 func ComputeBandwidth(byteCount uint64, duration time.Duration) Bandwidth {
 	return Bandwidth(float64(byteCount) * 8 / duration.Seconds())
 }
+
+// Round returns b in multiples of 100 kbit/s, for display.
+func (b Bandwidth) Round() Bandwidth { return (b + 50*Kbit) / (100 * Kbit) * (100 * Kbit) }

@@ -80,7 +80,7 @@ type Agent struct {
 	// SocketDirectory holds Unix sockets, whose paths are limited to 107 bytes. The default is
 	// StateDirectory.
 	SocketDirectory string `yaml:"socket_directory,omitempty"`
-	// PostgresBinDirectory holds postgres, pg_basebackup and pg_rewind. The default is PATH.
+	// PostgresBinDirectory holds postgres and pg_rewind. The default is PATH.
 	PostgresBinDirectory string `yaml:"postgres_bin_directory,omitempty"`
 	// RedisServerPath is redis-server or valkey-server. The default is redis-server on PATH.
 	RedisServerPath string `yaml:"redis_server_path,omitempty"`

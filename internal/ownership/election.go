@@ -12,6 +12,9 @@ import (
 // disconnectionTimeout is how long a follower's primary may fail to connect to a reachable owner.
 const disconnectionTimeout = 5 * time.Second
 
+// copyResumeTimeout is how long a site without data waits for the agent that was receiving the copy.
+const copyResumeTimeout = 5 * time.Minute
+
 // hasPrimaryFailed reports whether the owner needs an election.
 func (n *Node) hasPrimaryFailed() bool {
 	if n.record.Primary == n.config.Agent {
@@ -112,6 +115,10 @@ func (n *Node) chooseFollowerPrimary() *Transition {
 			compareBools(a.Agent > n.record.Primary, b.Agent > n.record.Primary), cmp.Compare(b.Agent, a.Agent))
 	})
 	if best.Agent == n.record.Primary || best.Leaving || primaryIndex >= 0 && !best.Ready {
+		return nil
+	}
+	// The primary may hold most of a copy, which a replica without data would take across the link again.
+	if !best.Ready && best.Position == (domain.Position{}) && len(n.listRecentStatuses([]string{n.record.Primary}, copyResumeTimeout)) > 0 {
 		return nil
 	}
 	return &Transition{Kind: Appoint, Agent: best.Agent, Incarnation: best.Incarnation}

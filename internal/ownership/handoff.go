@@ -11,8 +11,6 @@ import (
 const (
 	// preflightTimeout covers the checks and the checkpoint.
 	preflightTimeout = 20 * time.Second
-	// catchUpTimeout is how long an attempt waits, with writes flowing, for the target's lag to fall.
-	catchUpTimeout = 5 * time.Second
 	// maxLag is the longest time that the target may take to confirm a sample for writes to be held.
 	maxLag = 250 * time.Millisecond
 	// responseTimeout is how long the preparation waits for the other site or for a site store.
@@ -68,6 +66,7 @@ type handoff struct {
 	sampleRequest SampleRequest
 	sample        Sample
 	sampledAt     time.Duration
+	lag           lagSample
 	request       HandoffRequest
 	readTicket    uint64
 	arm           Arm

@@ -49,9 +49,10 @@ func (n *Node) runCatchUp(h *handoff) {
 		n.enterPhase(phaseArm)
 	case n.now-h.phaseAt >= responseTimeout && len(n.listRecentStatuses(n.config.RemotePeers, responseTimeout)) == 0:
 		n.abortHandoff(fmt.Sprintf("site %s has not answered for %s", n.config.RemoteSite, responseTimeout))
-	case n.now-h.phaseAt >= catchUpTimeout:
-		n.abortHandoff(fmt.Sprintf("site %s lags by more than %s: its primary %q is at %s, and a majority must reach %s",
-			n.config.RemoteSite, maxLag, n.remoteRecord.Primary, n.peers[n.remoteRecord.Primary].Position, h.sample.Position))
+	case isSampled || n.now-h.phaseAt >= catchUpWindow:
+		if reason := n.findCatchUpFailure(h); reason != "" {
+			n.abortHandoff(reason)
+		}
 	}
 }
 

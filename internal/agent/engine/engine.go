@@ -101,6 +101,8 @@ type Upstream interface {
 	// Dial opens a connection to the upstream's server. The acknowledgements on a connection for
 	// copying do not count toward a majority.
 	Dial(ctx context.Context, isCopy bool) (net.Conn, Description, error)
+	// DialCopy opens a connection to the upstream's CopySource.
+	DialCopy(ctx context.Context, part CopyPart) (net.Conn, Description, error)
 	// ReportStreaming reports that the replica is a prefix of the upstream, which was at position.
 	ReportStreaming(position domain.Position)
 	// ReportRebuild reports that the replica is about to discard data.

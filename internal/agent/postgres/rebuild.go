@@ -3,8 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,16 +11,19 @@ import (
 	"sync"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/seeding"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/link"
 )
 
 // getRebuildFlagPath returns the file that marks the data directory as unusable. It lies beside the
-// directory, because pg_rewind and pg_basebackup allow no foreign file inside.
+// directory, because pg_rewind allows no foreign file inside.
 func (e *Engine) getRebuildFlagPath() string { return filepath.Clean(e.dataDirectory) + ".rebuilding" }
 
-func (e *Engine) isRebuilding() bool { return isPresent(e.getRebuildFlagPath()) }
+func (e *Engine) isRebuilding() bool {
+	return isPresent(e.getRebuildFlagPath()) || seeding.IsUnfinished(e.dataDirectory)
+}
 
 func (e *Engine) isDataDirectory() bool {
 	return isPresent(filepath.Join(e.dataDirectory, "PG_VERSION"))
@@ -62,32 +63,6 @@ func (e *Engine) hasForeignFiles() bool {
 		name := strings.TrimPrefix(entry.Name(), ".")
 		return !slices.ContainsFunc([]string{"standby.signal", "promote", "postmaster.", "lost+found"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
-}
-
-// copyFromUpstream replaces the data directory with a base backup of the upstream.
-func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream, reason string) error {
-	if e.hasForeignFiles() && !e.isDataDirectory() && !e.isRebuilding() {
-		return fmt.Errorf("%w: %s is neither empty nor a PostgreSQL data directory", engine.ErrNeedsOperator, e.dataDirectory)
-	}
-	slog.Info("copying the replica from its upstream", "resource", e.Resource.Name, "reason", reason)
-	if err := e.beginRebuild(upstream); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(e.dataDirectory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(e.dataDirectory, entry.Name())))
-	}
-	if err != nil {
-		return err
-	}
-	err = e.withCopyTunnel(ctx, upstream, engine.CopyBytes, func(connectionString string) error {
-		return e.Process.RunTool(ctx, e.getToolPath("pg_basebackup"), "--dbname", connectionString, "--pgdata", e.dataDirectory,
-			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-password")
-	})
-	if err != nil {
-		return err
-	}
-	return e.finishRebuild()
 }
 
 // withCopyTunnel calls use with a connection string whose connections reach the upstream.

@@ -61,6 +61,8 @@ type Engine struct {
 	// highestPosition is the furthest that this incarnation has seen the log reach.
 	highestPosition domain.Position
 	missingWALCount int
+	// copyReason is set until the copy that it explains is complete.
+	copyReason string
 }
 
 // New returns the engine of one replica. It does not start the server.
@@ -253,7 +255,7 @@ func (e *Engine) demoteServer() error {
 	return e.writeStandbySignal()
 }
 
-func (e *Engine) killServer() { e.Process.Kill("postgres", "postmaster", "pg_basebackup", "pg_rewind") }
+func (e *Engine) killServer() { e.Process.Kill("postgres", "postmaster", "pg_rewind") }
 
 // Freeze implements engine.Engine. A standby keeps running, so that it can be promoted at once.
 func (e *Engine) Freeze(context.Context) (domain.Position, error) {

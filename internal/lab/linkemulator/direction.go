@@ -13,6 +13,9 @@ const (
 	chunkDuration = 250 * time.Microsecond
 	minChunkSize  = 1460
 	maxChunkSize  = 32 << 10
+	// bufferDuration is the size of the transmitter's FIFO queue. Like loss-based TCP at a router, flows
+	// that send without a limit keep it full, and everything else waits behind them.
+	bufferDuration = 50 * time.Millisecond
 )
 
 // direction is the transmitter that every flow from one site shares.

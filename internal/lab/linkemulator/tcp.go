@@ -15,11 +15,8 @@ import (
 
 const (
 	// windowSize and maxQueuedChunkCount bound what one flow has in flight.
-	windowSize          = 4 << 20
-	maxQueuedChunkCount = 512
-	// A flow reads its next chunk once its previous one is within maxReadAhead of leaving. That
-	// keeps the transmitter busy and its queue short.
-	maxReadAhead = 2 * time.Millisecond
+	windowSize          = 16 << 20
+	maxQueuedChunkCount = 1024
 )
 
 // chunk is a part of a TCP stream. The last one holds the error that ended the stream.
@@ -94,7 +91,8 @@ func (f *flow) readChunks(ctx context.Context) {
 		if end != nil {
 			return
 		}
-		time.Sleep(time.Until(departure) - maxReadAhead)
+		// While the queue is full, each flow adds one chunk in turn.
+		time.Sleep(time.Until(departure) - bufferDuration)
 	}
 }
 

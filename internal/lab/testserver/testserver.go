@@ -58,24 +58,33 @@ func StartPostgres(t testing.TB, settings ...string) *Postgres {
 	t.Helper()
 	binDirectory, err := toolchain.FindPostgres()
 	require.NoError(t, err)
-	executable := filepath.Join(binDirectory, "postgres")
-	server := &Postgres{Server: allocateServer(t, executable), BinDirectory: binDirectory, User: toolchain.PostgresSuperuser, Password: rand.Text()}
+	server := allocatePostgres(t, binDirectory, rand.Text())
+	require.NoError(t, toolchain.RunInitdb(t.Context(), server.account, binDirectory, server.GetDataDirectory(), server.Password))
+	server.startPostgres(t, settings)
+	return server
+}
+
+func allocatePostgres(t testing.TB, binDirectory, password string) *Postgres {
+	t.Helper()
+	server := &Postgres{Server: allocateServer(t, filepath.Join(binDirectory, "postgres")), BinDirectory: binDirectory, User: toolchain.PostgresSuperuser, Password: password}
 	server.URL = fmt.Sprintf("postgres://%s:%s@%s/postgres?sslmode=disable", server.User, server.Password, server.Address)
 	server.SocketURL = fmt.Sprintf("postgres:///postgres?user=%s&host=%s&port=%d", server.User, server.Directory, server.Port)
-	dataDirectory := filepath.Join(server.Directory, "data")
-	require.NoError(t, toolchain.RunInitdb(t.Context(), server.account, binDirectory, dataDirectory, server.Password))
-	arguments := []string{"-D", dataDirectory, "-h", server.Host, "-p", strconv.Itoa(server.Port), "-k", server.Directory}
+	return server
+}
+
+func (p *Postgres) startPostgres(t testing.TB, settings []string) {
+	t.Helper()
+	arguments := []string{"-D", p.GetDataDirectory(), "-h", p.Host, "-p", strconv.Itoa(p.Port), "-k", p.Directory}
 	for _, setting := range append([]string{"fsync=off", "shared_buffers=16MB"}, settings...) {
 		arguments = append(arguments, "-c", setting)
 	}
-	server.startProcess(t, exec.Command(executable, arguments...), syscall.SIGQUIT, func(ctx context.Context) error {
-		connection, err := pgconn.Connect(ctx, server.URL)
+	p.startProcess(t, exec.Command(filepath.Join(p.BinDirectory, "postgres"), arguments...), syscall.SIGQUIT, func(ctx context.Context) error {
+		connection, err := pgconn.Connect(ctx, p.URL)
 		if err != nil {
 			return err
 		}
 		return connection.Close(ctx)
 	})
-	return server
 }
 
 // StartRedis starts a Redis or Valkey without persistence or a password. It appends arguments to

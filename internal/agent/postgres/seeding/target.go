@@ -1,0 +1,194 @@
+package seeding
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
+	"siteshift.example/siteshift/internal/filestream"
+	"siteshift.example/siteshift/internal/link"
+)
+
+// Target receives a copy. No server may run on its directory.
+type Target struct {
+	DataDirectory string
+	// Dial opens a connection to a Source.
+	Dial func(context.Context, engine.CopyPart) (net.Conn, engine.Description, error)
+	// ClearDirectory removes the replica's files, and prepares pg_wal if that is a link.
+	ClearDirectory func() error
+	// LinkTablespace creates the link pg_tblspc/oid and its target, unless they exist.
+	LinkTablespace func(oid uint32, sourceLocation string) error
+	// OnComplete is called once the copy is durable, while IsUnfinished still holds.
+	OnComplete func() error
+}
+
+// ReceiveCopy continues the unfinished copy in the directory if it can, and otherwise starts one
+// for reason. After an error, another call loses only the last fraction of a second.
+func (t Target) ReceiveCopy(ctx context.Context, reason string) error {
+	connection, upstream, err := t.Dial(ctx, engine.CopyFiles)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	reader := filestream.NewReader[header](connection)
+	var state *copyState
+	if IsUnfinished(t.DataDirectory) {
+		if state, err = t.recoverState(upstream); errors.Is(err, errUpstreamBehind) {
+			return err
+		} else if err != nil {
+			state, reason = nil, "the previous copy cannot be resumed: "+err.Error()
+		}
+	}
+	if state == nil {
+		slog.Info("starting a copy", "data_directory", t.DataDirectory, "reason", reason)
+		state, err = t.startCopy(connection, reader, reason)
+	} else if !state.files.IsComplete {
+		slog.Info("resuming a copy", "data_directory", t.DataDirectory, "copied_bytes", state.files.ByteCount)
+		err = link.WriteFrame(connection, request{Redo: state.origin.Control.getRedo(), Reason: state.origin.Reason, Files: state.files})
+	}
+	if err != nil {
+		return err
+	}
+
+	var end atomic.Uint64
+	group, groupContext := errgroup.WithContext(ctx)
+	defer context.AfterFunc(groupContext, func() { _ = connection.Close() })()
+	group.Go(func() error { return t.receiveWAL(groupContext, state, &end) })
+	group.Go(func() error {
+		defer connection.Close()
+		err := t.receiveFiles(reader, &state.files)
+		if err == nil {
+			end.Store(uint64(state.files.Bound.LSN))
+		}
+		return err
+	})
+	if err = group.Wait(); errors.Is(err, ErrWALRemoved) {
+		return errors.Join(err, t.abandonCopy())
+	} else if err != nil {
+		return err
+	}
+	return t.completeCopy(state)
+}
+
+// abandonCopy removes the origin durably, before any file that it describes.
+func (t Target) abandonCopy() error {
+	if !IsUnfinished(t.DataDirectory) {
+		return nil
+	}
+	return errors.Join(os.Remove(t.getStatePath(originFileName)), durable.SyncDirectory(t.getStatePath("")))
+}
+
+func (t Target) startCopy(connection net.Conn, reader *filestream.Reader[header], reason string) (*copyState, error) {
+	if err := t.abandonCopy(); err != nil {
+		return nil, err
+	}
+	if err := t.ClearDirectory(); err != nil {
+		return nil, err
+	}
+	if err := link.WriteFrame(connection, request{Reason: reason}); err != nil {
+		return nil, err
+	}
+	first, _, err := readChunk(reader)
+	if err != nil {
+		return nil, err
+	}
+	if first.Origin == nil || first.Progress == nil {
+		return nil, errors.New("the copy does not begin with a checkpoint")
+	}
+	if err := first.Origin.checkValues(); err != nil {
+		return nil, err
+	}
+	state := &copyState{origin: *first.Origin, files: *first.Progress, wal: domain.Position{LSN: first.Origin.getWALStart()}}
+	return state, t.createState(state)
+}
+
+func readChunk(reader *filestream.Reader[header]) (header, []byte, error) {
+	next, data, err := reader.ReadChunk()
+	switch {
+	case err != nil:
+		err = fmt.Errorf("receive the copy: %w", err)
+	case next.IsWALRemoved:
+		err = ErrWALRemoved
+	case next.Error != "":
+		err = fmt.Errorf("the upstream cannot be copied: %s", next.Error)
+	case next.Path != "" && !filepath.IsLocal(next.Path):
+		err = fmt.Errorf("the copy has path %q, expected one inside the data directory", next.Path)
+	}
+	return next, data, err
+}
+
+func (t Target) receiveFiles(reader *filestream.Reader[header], progress *fileProgress) (err error) {
+	syncer := filestream.NewSyncer(t.DataDirectory, func(saved fileProgress) error { return writeStateFile(t.getStatePath(fileProgressFileName), saved) })
+	for err == nil && !progress.IsComplete {
+		var next header
+		var data []byte
+		switch next, data, err = readChunk(reader); {
+		case err != nil:
+		case next.Progress != nil:
+			*progress = *next.Progress
+			err = syncer.MarkProgress(*progress)
+		case next.LinkTarget != "":
+			err = t.createTablespace(next)
+		case next.IsDirectory:
+			err = syncer.CreateDirectory(next.Path)
+		default:
+			err = syncer.WriteAt(next.Path, next.Offset, data, 0)
+		}
+	}
+	return errors.Join(err, syncer.Close())
+}
+
+func (t Target) createTablespace(link header) error {
+	oid, err := strconv.ParseUint(path.Base(link.Path), 10, 32)
+	if err != nil || path.Dir(link.Path) != tablespaceLinksName {
+		return fmt.Errorf("the copy has link %q, expected %s/OID", link.Path, tablespaceLinksName)
+	}
+	return t.LinkTablespace(uint32(oid), link.LinkTarget)
+}
+
+// receiveWAL returns once end is set and the WAL up to it is durable.
+func (t Target) receiveWAL(ctx context.Context, state *copyState, end *atomic.Uint64) error {
+	connection, _, err := t.Dial(ctx, engine.CopyWAL)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	reader, segmentSize := filestream.NewReader[header](connection), state.origin.SegmentSize
+	syncer := filestream.NewSyncer(filepath.Join(t.DataDirectory, walDirectoryName), func(saved domain.Position) error {
+		return writeStateFile(t.getStatePath(walProgressFileName), saved)
+	})
+	err = link.WriteFrame(connection, request{WAL: state.wal})
+	// The history files, which come first, are replaced in each attempt.
+	for hasHistory := false; err == nil && (!hasHistory || end.Load() == 0 || state.wal.LSN < domain.LSN(end.Load())); {
+		var next header
+		var data []byte
+		if next, data, err = readChunk(reader); err != nil {
+			break
+		}
+		start, isSegment := parseSegmentName(next.Path, segmentSize)
+		hasHistory = isSegment || next.Path == ""
+		if isSegment {
+			state.wal = domain.Position{Timeline: start.Timeline, LSN: start.LSN + domain.LSN(next.Offset) + domain.LSN(len(data))}
+			if err = syncer.WriteAt(next.Path, next.Offset, data, int64(segmentSize)); err == nil {
+				err = syncer.MarkProgress(state.wal)
+			}
+		} else if next.Path != "" {
+			err = durable.WriteFile(filepath.Join(t.DataDirectory, walDirectoryName, next.Path), data)
+		}
+	}
+	return errors.Join(err, syncer.Close())
+}

@@ -1,0 +1,140 @@
+package seeding
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	walDirectoryName    = "pg_wal"
+	tablespaceLinksName = "pg_tblspc"
+)
+
+var (
+	// omittedNames are those that a base backup omits, and those of the agent.
+	omittedNames = []string{
+		walDirectoryName, stateDirectoryName, controlPath, "postmaster.pid", "postmaster.opts", "backup_label", "tablespace_map", "backup_manifest",
+		"postgresql.auto.conf.tmp", "current_logfiles.tmp", "standby.signal", "recovery.signal", "promote",
+	}
+	// emptiedDirectories are copied without their contents.
+	emptiedDirectories = []string{"pg_dynshmem", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
+	omittedPattern     = regexp.MustCompile(`^(pgsql_tmp|pg_internal\.init|lost\+found$|t\d+_\d+(_(fsm|vm|init))?(\.\d+)?$)`)
+	dataPattern        = regexp.MustCompile(`^(base|global|pg_(commit_ts|logical|multixact|tblspc|twophase|xact|dynshmem|notify|replslot|serial|snapshots|stat|stat_tmp|subtrans))(/|$)`)
+	// relationPattern captures the path of a relation's main fork, and the file's own fork.
+	relationPattern = regexp.MustCompile(`^((?:global|base/\d+|pg_tblspc/\d+/[^/]+/\d+)/\d+)(_fsm|_vm|_init)?(?:\.\d+)?$`)
+)
+
+// entry is a directory, a tablespace link or a regular file.
+type entry struct {
+	// path is relative to the data directory.
+	path       string
+	size       int64
+	isFile     bool
+	linkTarget string
+	// isUnlogged marks a fork that recovery replaces with the relation's initialization fork.
+	isUnlogged bool
+}
+
+// comparePaths orders paths as walkDataDirectory visits them.
+func comparePaths(x, y string) int {
+	return slices.Compare(strings.Split(x, "/"), strings.Split(y, "/"))
+}
+
+// walkDataDirectory visits what a copy consists of, tablespaces included, and ignores entries that
+// disappear. It holds the listings of one branch in memory.
+func walkDataDirectory(dataDirectory string, visit func(entry) error) error {
+	version, err := os.ReadFile(filepath.Join(dataDirectory, "PG_VERSION"))
+	if ignoreNotExist(err) != nil {
+		return err
+	}
+	w := walker{dataDirectory: dataDirectory, versionPrefix: "PG_" + strings.TrimSpace(string(version)) + "_", visit: visit}
+	return w.walkDirectory(".")
+}
+
+type walker struct {
+	dataDirectory string
+	// versionPrefix selects this server's directory in a tablespace that other versions share.
+	versionPrefix string
+	visit         func(entry) error
+}
+
+func (w walker) walkDirectory(directory string) error {
+	children, err := os.ReadDir(filepath.Join(w.dataDirectory, directory))
+	if err != nil {
+		if directory == "." || path.Dir(directory) == tablespaceLinksName && w.isLink(directory) {
+			// A link without its target is an unmounted disk, not a dropped tablespace.
+			return err
+		}
+		return ignoreNotExist(err)
+	}
+	for _, child := range children {
+		name := path.Join(directory, child.Name())
+		isOtherVersion := path.Dir(directory) == tablespaceLinksName && !strings.HasPrefix(child.Name(), w.versionPrefix)
+		if isOtherVersion || slices.Contains(omittedNames, name) || omittedPattern.MatchString(child.Name()) {
+			continue
+		}
+		found, err := w.describeEntry(name, children)
+		if found == nil || err != nil {
+			if ignoreNotExist(err) != nil {
+				return err
+			}
+			continue
+		}
+		if err = w.visit(*found); err == nil && !found.isFile && !slices.Contains(emptiedDirectories, name) {
+			err = w.walkDirectory(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w walker) isLink(name string) bool {
+	_, err := os.Readlink(filepath.Join(w.dataDirectory, name))
+	return err == nil
+}
+
+// describeEntry returns nil for a socket, a device, or a link to something that is not the server's
+// data, such as a private key or a log directory. Data that was moved to another disk is copied.
+func (w walker) describeEntry(name string, siblings []fs.DirEntry) (*entry, error) {
+	fullPath := filepath.Join(w.dataDirectory, name)
+	if path.Dir(name) == tablespaceLinksName {
+		if target, err := os.Readlink(fullPath); err == nil {
+			return &entry{path: name, linkTarget: target}, nil
+		}
+	}
+	getInfo := os.Lstat
+	if dataPattern.MatchString(name) {
+		getInfo = os.Stat
+	}
+	info, err := getInfo(fullPath)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return &entry{path: name}, nil
+	case !info.Mode().IsRegular():
+		return nil, nil
+	}
+	found := &entry{path: name, size: info.Size(), isFile: true}
+	if match := relationPattern.FindStringSubmatch(name); match != nil && match[2] != "_init" {
+		_, found.isUnlogged = slices.BinarySearchFunc(siblings, path.Base(match[1])+"_init", func(sibling fs.DirEntry, name string) int {
+			return strings.Compare(sibling.Name(), name)
+		})
+	}
+	return found, nil
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

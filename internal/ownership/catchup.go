@@ -1,0 +1,53 @@
+package ownership
+
+import (
+	"fmt"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// CatchUpPhase is the Output.Phase in which a handoff waits for the other site's lag to fall.
+	CatchUpPhase = string(phaseCatchUp)
+	// catchUpWindow is the time over which the fall of the lag is measured.
+	catchUpWindow = 5 * time.Second
+	// catchUpTimeout is the age of an order by which its lag must be gone. Writes flow until then.
+	catchUpTimeout = 90 * time.Second
+)
+
+// lagSample is the other site's lag in bytes at the start of a catchUpWindow.
+type lagSample struct {
+	takenAt   time.Duration
+	byteCount uint64
+	remoteLSN domain.LSN
+	// wasTooSlow describes the window before. One slow window may be a transient.
+	wasTooSlow bool
+}
+
+// findCatchUpFailure returns "" while the lag falls fast enough to be gone by catchUpTimeout.
+func (n *Node) findCatchUpFailure(h *handoff) string {
+	remote := n.peers[n.remoteRecord.Primary].Position
+	current := lagSample{takenAt: n.now, remoteLSN: remote.LSN, byteCount: uint64(max(n.replica.Position.LSN, h.sample.Position.LSN, remote.LSN) - remote.LSN)}
+	if h.lag.takenAt < h.phaseAt {
+		h.lag = current
+	}
+	previous := h.lag
+	if n.now-previous.takenAt < catchUpWindow {
+		return ""
+	}
+	h.lag = current
+	trend := "the lag is not falling"
+	if current.byteCount < previous.byteCount {
+		remainingSeconds := (n.now - previous.takenAt).Seconds() * float64(current.byteCount) / float64(previous.byteCount-current.byteCount)
+		if remainingSeconds < (catchUpTimeout - (n.now - h.startedAt)).Seconds() {
+			return ""
+		}
+		trend = fmt.Sprintf("it needs about %.0f s more", remainingSeconds)
+	}
+	if h.lag.wasTooSlow = true; !previous.wasTooSlow && current.remoteLSN > previous.remoteLSN {
+		return ""
+	}
+	return fmt.Sprintf("site %s lags by more than %s: its primary %q is at %s, a majority must reach %s, and %s",
+		n.config.RemoteSite, maxLag, n.remoteRecord.Primary, remote, h.sample.Position, trend)
+}
