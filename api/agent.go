@@ -50,6 +50,8 @@ type ReplicaStatus struct {
 	Blocker string `json:"blocker,omitempty"`
 	// Copies are those that the replica sends.
 	Copies []CopyStatus `json:"copies,omitempty"`
+	// Findings holds the latest preflight results of the owner's primary.
+	Findings []domain.Finding `json:"findings,omitempty"`
 	// Replication is set on the owner's primary only.
 	Replication *ReplicationStatus `json:"replication,omitempty"`
 }

@@ -131,7 +131,10 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		s.downstreams.Admit(true, false)
 		startedAt := time.Now()
-		err := s.engine.Follow(ctx, upstream{supervisor: s, goal: goal})
+		err := s.maintenance.checkBeforeCopy(ctx, goal.Upstream)
+		if err == nil {
+			err = s.engine.Follow(ctx, upstream{supervisor: s, goal: goal})
+		}
 		s.updateReport(goal, func(report *serverReport) {
 			report.streamTarget, report.isStreaming, report.needsOperator = domain.Position{}, false, errors.Is(err, engine.ErrNeedsOperator)
 			if err != nil {

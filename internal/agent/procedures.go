@@ -19,6 +19,7 @@ func (a *agent) buildHandler() http.Handler {
 	api.AdoptReplica.Register(mux, a.adoptReplica)
 	api.DetachReplica.Register(mux, a.detachReplica)
 	api.OnboardReplica.Register(mux, a.onboardReplica)
+	a.registerMaintenance(mux)
 	return mux
 }
 
@@ -38,7 +39,9 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, error) {
 	list := &api.ReplicaList{Link: a.scheduler.pacer.GetLoad()}
 	for _, replica := range a.listAllReplicas() {
-		list.Replicas = append(list.Replicas, replica.getReplicaStatus())
+		status := replica.getReplicaStatus()
+		status.Findings = replica.supervisor.maintenance.getFindings()
+		list.Replicas = append(list.Replicas, status)
 	}
 	return list, nil
 }

@@ -36,6 +36,8 @@ type supervisor struct {
 	outbound      outbound
 	onChange      func()
 	directClients directClientTracker
+	// maintenance is nil unless the server is a PostgreSQL.
+	maintenance *maintenance
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
 
@@ -73,6 +75,7 @@ func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange
 	} else {
 		s.engine, err = postgres.New(config)
 	}
+	s.maintenance = newMaintenance(s)
 	return s, err
 }
 
@@ -100,6 +103,9 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 	}
 	if output.TrackPosition && !s.trackPosition {
 		sendSignal(s.trackingChanged)
+	}
+	if output.Tunnel.IsFinalized && !s.tunnelPolicy.IsFinalized {
+		s.downstreams.CloseRemote()
 	}
 	s.goal, s.tunnelPolicy, s.trackPosition = output.Goal, output.Tunnel, output.TrackPosition
 }
@@ -131,6 +137,11 @@ func (s *supervisor) endIncarnation(cause error) {
 // run pursues one goal after another until ctx ends.
 func (s *supervisor) run(ctx context.Context) {
 	defer s.downstreams.Reset()
+	if s.maintenance != nil {
+		var task sync.WaitGroup
+		defer task.Wait()
+		task.Go(func() { s.maintenance.runMaintenance(ctx) })
+	}
 	var previous ownership.Goal
 	var lastResetAt time.Time
 	for {
@@ -178,6 +189,9 @@ func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleReq
 	var err error
 	if request.Preflight {
 		if err = s.checkDirectClients(ctx); err == nil {
+			err = s.maintenance.prepareHandoff(ctx)
+		}
+		if err == nil {
 			s.admitHandoff(ctx)
 			err = s.engine.Preflight(ctx)
 		}

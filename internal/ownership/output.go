@@ -120,6 +120,8 @@ type TunnelPolicy struct {
 	// Accepts is set if this node is an upstream, for connections that present AcceptEpoch.
 	Accepts     bool
 	AcceptEpoch domain.Epoch
+	// RemotePrimary is the agent at the other end of the stream between the sites.
+	RemotePrimary string
 	// IsFinalized is set once no connection of the other site is to be served.
 	IsFinalized bool
 }

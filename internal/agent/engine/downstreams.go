@@ -13,6 +13,7 @@ import (
 type Downstreams struct {
 	mutex                     sync.Mutex
 	admitsLocal, admitsRemote bool
+	isRemoteClosed            bool
 	open                      map[*Downstream]struct{}
 	majorityLSN               domain.LSN
 	advanced                  chan struct{}
@@ -51,6 +52,18 @@ func (d *Downstreams) CloseLagging(lsn domain.LSN) {
 	defer d.mutex.Unlock()
 	for downstream := range d.open {
 		if downstream.acknowledgedLSN < lsn {
+			downstream.cancel()
+		}
+	}
+}
+
+// CloseRemote closes the connections of the other site, and admits none of them ever again.
+func (d *Downstreams) CloseRemote() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isRemoteClosed = true
+	for downstream := range d.open {
+		if downstream.IsRemote {
 			downstream.cancel()
 		}
 	}
@@ -96,7 +109,7 @@ func (d *Downstreams) GetRemoteReplay() (lsn domain.LSN, isStreaming bool) {
 func (d *Downstreams) Register(isRemote, isCopy bool, cancel context.CancelFunc) *Downstream {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if isRemote && !d.admitsRemote || !isRemote && !d.admitsLocal {
+	if isRemote && (!d.admitsRemote || d.isRemoteClosed) || !isRemote && !d.admitsLocal {
 		return nil
 	}
 	if d.open == nil {

@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"time"
 
@@ -108,29 +107,8 @@ func (e *Engine) LookupPassword(ctx context.Context, user string) (verifier stri
 	return verifier, err
 }
 
-// Preflight implements engine.Engine. It finds what a physical copy does not carry.
+// Preflight implements engine.Engine.
 func (e *Engine) Preflight(ctx context.Context) error {
-	var databases, slots []string
-	const query = `SELECT array(SELECT datname::text FROM pg_database WHERE datallowconn),
-		array(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'logical')`
-	if err := e.pool.QueryRow(ctx, query).Scan(&databases, &slots); err != nil {
-		return err
-	}
-	if len(slots) > 0 {
-		return fmt.Errorf("the logical replication slots %q would stay behind; drop them first", slots)
-	}
-	for _, database := range databases {
-		var tables []string
-		err := e.withConnection(ctx, e.port, database, func(connection *pgx.Conn) error {
-			return connection.QueryRow(ctx, "SELECT array(SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S'))").Scan(&tables)
-		})
-		if err != nil {
-			return err
-		}
-		if len(tables) > 0 {
-			return fmt.Errorf("the unlogged relations %q of database %q would be emptied; alter them with SET LOGGED first", tables, database)
-		}
-	}
 	// The seal would interrupt a rewind, which then turns into a full copy.
 	for deadline := time.Now().Add(repairWaitTimeout); e.Downstreams.HasReplicaInRepair() && time.Now().Before(deadline); {
 		if err := engine.Sleep(ctx, repairPollInterval); err != nil {

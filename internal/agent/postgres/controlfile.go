@@ -20,6 +20,8 @@ type controlFile struct {
 	CheckpointLSN domain.LSN
 	_             uint64
 	Timeline      uint32
+	_             [128]byte
+	Limits        serverLimits
 }
 
 func readControlFile(dataDirectory string) (control controlFile, err error) {

@@ -52,6 +52,7 @@ type Engine struct {
 	isRewound atomic.Bool
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
+	archiveProgress  archiveProgress
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
@@ -62,7 +63,8 @@ type Engine struct {
 	highestPosition domain.Position
 	missingWALCount int
 	// copyReason is set until the copy that it explains is complete.
-	copyReason string
+	copyReason     string
+	limitOverrides limitOverrides
 }
 
 // New returns the engine of one replica. It does not start the server.
@@ -171,6 +173,7 @@ func (e *Engine) startStandby() error {
 	if err := errors.Join(e.writeStandbySignal(), e.noteHintLogging(position.Timeline)); err != nil {
 		return err
 	}
+	e.releaseArchive()
 	if err := e.startServer(); err != nil {
 		return err
 	}
@@ -196,7 +199,7 @@ func (e *Engine) startServer() error {
 		// A start on a full disk says nothing about the data, even if space is freed a moment later.
 		e.failedStartCount.Store(0)
 	}
-	return e.Process.Start(e.getToolPath("postgres"), e.buildServerArguments())
+	return e.Process.Start(e.getToolPath("postgres"), append(e.buildServerArguments(), e.getLimitArguments()...))
 }
 
 // removeLockFiles removes the lock files of a killed server. It may linger as a zombie, which

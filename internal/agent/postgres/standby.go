@@ -54,7 +54,8 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	upstream.ReportStreaming(description.Position)
-	if err = e.streamWAL(ctx, connection); errors.Is(err, errMissingWAL) {
+	err = e.runUntilLimitRaised(ctx, func(ctx context.Context) error { return e.streamWAL(ctx, connection) })
+	if errors.Is(err, errMissingWAL) {
 		e.missingWALCount++
 	} else {
 		e.missingWALCount = 0

@@ -61,6 +61,10 @@ func parseSegmentName(name string, segmentSize domain.LSN) (segment segmentFile,
 	return segmentFile{domain.Timeline(timeline), domain.LSN(high)<<32 + domain.LSN(low)*segmentSize}, err == nil && len(name) == segmentFileNameLength
 }
 
+func (s segmentFile) getPosition() domain.Position {
+	return domain.Position{Timeline: s.timeline, LSN: s.start}
+}
+
 func (s segmentFile) formatName(segmentSize domain.LSN) string {
 	return fmt.Sprintf("%08X%08X%08X", uint64(s.timeline), uint64(s.start>>32), uint64((s.start&0xFFFFFFFF)/segmentSize))
 }

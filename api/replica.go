@@ -1,0 +1,43 @@
+package api
+
+import (
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/preflight"
+)
+
+// Procedures between the agents of one PostgreSQL resource.
+var (
+	// ReadProfile describes the called replica for the preflight checks.
+	ReadProfile = NewUnary[ProfileRequest, preflight.Profile]("/siteshift.v1.Agent/ReadProfile", Agent)
+	// WarmBuffers makes the called standby read blocks. It goes on if the caller disconnects.
+	WarmBuffers = NewUnary[WarmRequest, Empty]("/siteshift.v1.Agent/WarmBuffers", Agent)
+	// ExchangeArchivedPosition returns the higher of the caller's position and the called replica's.
+	ExchangeArchivedPosition = NewUnary[ArchivedPosition, ArchivedPosition]("/siteshift.v1.Agent/ExchangeArchivedPosition", Agent)
+)
+
+// ProfileRequest is the request of ReadProfile.
+type ProfileRequest struct {
+	Resource  string `json:"resource"`
+	WithUsage bool   `json:"with_usage,omitempty"`
+}
+
+// WarmRequest is the request of WarmBuffers.
+type WarmRequest struct {
+	Resource  string        `json:"resource"`
+	Relations []HotRelation `json:"relations"`
+}
+
+// HotRelation lists the ranges of one relation's blocks that are in the primary's buffers.
+type HotRelation struct {
+	Database    uint32  `json:"database"`
+	Tablespace  uint32  `json:"tablespace"`
+	FileNode    uint32  `json:"file_node"`
+	FirstBlocks []int64 `json:"first_blocks"`
+	Lengths     []int64 `json:"lengths"`
+}
+
+// ArchivedPosition states that all of a resource's WAL before Position is archived.
+type ArchivedPosition struct {
+	Resource string          `json:"resource"`
+	Position domain.Position `json:"position"`
+}

@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+const (
+	// archiveInterval also gives a sealed primary the time to exit before its successor asks what it has archived.
+	archiveInterval     = time.Second
+	readerCheckInterval = 50 * time.Millisecond
+	// peerTimeout limits a call to a replica whose answer is optional.
+	peerTimeout = 500 * time.Millisecond
+)
+
+// maintenance is the work on a PostgreSQL replica that ownership does not depend on: preflight
+// checks, warm buffers at the other site, and the continuity of the WAL archive.
+type maintenance struct {
+	*supervisor
+	server *postgres.Engine
+	config inventory.Resource
+
+	findings atomic.Pointer[[]domain.Finding]
+	// isCopyChecked is set once this host has passed the checks for a copy.
+	isCopyChecked atomic.Bool
+	// warmRequests holds at most the one request that waits behind the running one.
+	warmRequests chan warmRequest
+}
+
+// newMaintenance returns nil for a resource that is not a PostgreSQL.
+func newMaintenance(s *supervisor) *maintenance {
+	server, isPostgres := s.engine.(*postgres.Engine)
+	if !isPostgres {
+		return nil
+	}
+	return &maintenance{supervisor: s, server: server, config: server.Resource, warmRequests: make(chan warmRequest, 1)}
+}
+
+func (a *agent) registerMaintenance(mux *http.ServeMux) {
+	api.ReadProfile.Register(mux, a.readProfile)
+	api.WarmBuffers.Register(mux, a.warmBuffers)
+	api.ExchangeArchivedPosition.Register(mux, a.exchangeArchivedPosition)
+}
+
+// findMaintenance authorizes a call from another agent of resource.
+func (a *agent) findMaintenance(ctx context.Context, resource string) (*maintenance, error) {
+	found, err := a.findReplica(resource)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.supervisor.maintenance == nil:
+		return nil, fmt.Errorf("resource %q is not a PostgreSQL", resource)
+	case !found.supervisor.maintenance.config.IsReplicaAgent(api.GetCaller(ctx).Subject):
+		return nil, api.DenyCaller(ctx, "access resource %q", resource)
+	}
+	return found.supervisor.maintenance, nil
+}
+
+// callPeer calls procedure on the agent called name, over the first path that answers.
+func callPeer[Request, Response any](ctx context.Context, a *agent, name string, procedure api.Unary[Request, Response], request *Request) (response *Response, err error) {
+	peer, found := a.inventory.FindAgent(name)
+	if !found {
+		return nil, errors.New("no primary is known")
+	}
+	for _, address := range peer.API.GetAddresses(a.config.Site, peer.Site) {
+		if response, err = procedure.Call(ctx, a.store.client, address, request); err == nil {
+			break
+		}
+	}
+	return response, err
+}
+
+// runForEachPeer calls visit concurrently for the other replicas, except those of a closed site.
+func (m *maintenance) runForEachPeer(visit func(peer inventory.Agent)) {
+	var calls sync.WaitGroup
+	for _, placement := range m.config.Replicas {
+		peer, _ := m.agent.inventory.FindAgent(placement.Agent)
+		if peer.Name != m.agent.config.Name && (peer.Site == m.agent.config.Site || !m.getTunnelPolicy().IsFinalized) {
+			calls.Go(func() { visit(peer) })
+		}
+	}
+	calls.Wait()
+}
+
+// runMaintenance does the periodic work until ctx ends.
+func (m *maintenance) runMaintenance(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.serveWarmRequests(ctx) })
+	var duties ownership.Goal
+	endDuties := context.CancelFunc(func() {})
+	defer func() { endDuties() }()
+	for engine.Sleep(ctx, readerCheckInterval) == nil {
+		m.mutex.Lock()
+		goal, isReached, isTracking := m.goal, m.report.ReachedGoalID == m.goal.ID, m.trackPosition
+		m.mutex.Unlock()
+		if goal.ID != duties.ID {
+			endDuties()
+		}
+		switch isLeading := goal.Mode == ownership.ModeLead; {
+		case isLeading && isReached && goal.ID != duties.ID:
+			dutyContext, cancel := context.WithCancel(ctx)
+			duties, endDuties = goal, cancel
+			tasks.Go(func() { m.continueArchive(dutyContext) })
+			tasks.Go(func() { m.checkPeriodically(dutyContext) })
+			tasks.Go(func() { m.warmPeriodically(dutyContext) })
+		case isLeading && !isReached || isTracking:
+			// The server is about to be promoted. An error means that it is starting or stopping.
+			queryContext, cancel := context.WithTimeout(ctx, peerTimeout)
+			_ = m.server.EndBlockingReaders(queryContext)
+			cancel()
+		}
+	}
+}
+
+// continueArchive runs on the primary of an open epoch, and tells the other replicas of each advance.
+func (m *maintenance) continueArchive(ctx context.Context) {
+	takeover := m.server.NewArchiveTakeover()
+	var announced domain.Position
+	exchangePositions := func() {
+		m.runForEachPeer(func(peer inventory.Agent) {
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			if reply, err := callPeer(ctx, m.agent, peer.Name, api.ExchangeArchivedPosition, &api.ArchivedPosition{Resource: m.resource, Position: announced}); err == nil {
+				// The next Advance reports an error of the local file.
+				_, _ = m.server.MergeArchivedPosition(reply.Position)
+			}
+		})
+	}
+	for engine.Sleep(ctx, archiveInterval) == nil {
+		archived, err := takeover.Advance(ctx, exchangePositions)
+		if err != nil && ctx.Err() == nil {
+			m.logger.Warn("the progress of WAL archiving is not tracked", "error", err)
+		} else if archived.Compare(announced) > 0 {
+			announced = archived
+			exchangePositions()
+		}
+	}
+}
+
+func (a *agent) exchangeArchivedPosition(ctx context.Context, request *api.ArchivedPosition) (*api.ArchivedPosition, error) {
+	m, err := a.findMaintenance(ctx, request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	position, err := m.server.MergeArchivedPosition(request.Position)
+	return &api.ArchivedPosition{Resource: request.Resource, Position: position}, err
+}

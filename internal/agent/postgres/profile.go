@@ -1,0 +1,150 @@
+package postgres
+
+import (
+	"context"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"siteshift.example/siteshift/internal/preflight"
+)
+
+// comparedSettings change what applications see, or what runs beside them. Custom settings are
+// compared too, by their hash, since they may hold secrets.
+var comparedSettings = []string{
+	"archive_mode", "bytea_output", "datestyle", "default_text_search_config", "default_transaction_isolation",
+	"default_transaction_read_only", "extra_float_digits", "intervalstyle", "lc_monetary", "lc_numeric", "lc_time", "search_path",
+	"session_preload_libraries", "shared_preload_libraries", "standard_conforming_strings", "timezone", "track_commit_timestamp", "wal_level",
+}
+
+var majorVersionPattern = regexp.MustCompile(`\d+`)
+
+// ReadProfile describes the replica. A server that does not answer is an error only if withUsage is set.
+func (e *Engine) ReadProfile(ctx context.Context, withUsage bool) (profile preflight.Profile, err error) {
+	if profile.Host, err = e.inspectHost(ctx); err != nil {
+		return profile, err
+	}
+	configuration, err := e.readConfiguration(ctx)
+	if err == nil {
+		profile.Configuration = &configuration
+	}
+	if !withUsage {
+		return profile, nil
+	}
+	profile.Usage = &preflight.Usage{}
+	return profile, errors.Join(err, e.readUsage(ctx, profile.Usage))
+}
+
+func readOutput(ctx context.Context, path string, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(ctx, path, arguments...).Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+func (e *Engine) inspectHost(ctx context.Context) (preflight.Host, error) {
+	host := preflight.Host{Architecture: runtime.GOARCH}
+	installation, err := readOutput(ctx, e.getToolPath("pg_config"), "--version", "--pkglibdir", "--sharedir")
+	lines := strings.Split(installation, "\n")
+	if err != nil || len(lines) != 3 {
+		return host, fmt.Errorf("pg_config printed %q, expected a version and two directories: %w", installation, err)
+	}
+	host.MajorVersion = majorVersionPattern.FindString(lines[0])
+	for directory, suffix := range map[string]string{lines[1]: ".so", lines[2] + "/extension": ".control"} {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			return host, err
+		}
+		for _, entry := range entries {
+			if strings.HasSuffix(entry.Name(), suffix) {
+				host.Files = append(host.Files, entry.Name())
+			}
+		}
+	}
+	// A libc other than glibc has neither program, and then differs from every glibc.
+	host.LibcVersion, _ = readOutput(ctx, "getconf", "GNU_LIBC_VERSION")
+	locales, _ := readOutput(ctx, "locale", "-a")
+	host.Locales = strings.Fields(locales)
+	host.ICUVersion, err = findICULibrary(e.getToolPath("postgres"))
+	return host, errors.Join(err, ctx.Err())
+}
+
+// findICULibrary returns the versioned name of the ICU library that program is linked with, if any.
+func findICULibrary(program string) (string, error) {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return "", err
+	}
+	executable, err := elf.Open(path)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	defer executable.Close()
+	libraries, err := executable.ImportedLibraries()
+	return strings.Join(slices.DeleteFunc(libraries, func(name string) bool { return !strings.HasPrefix(name, "libicui18n") }), " "), err
+}
+
+func (e *Engine) readConfiguration(ctx context.Context) (configuration preflight.Configuration, err error) {
+	// The last entry of a name wins, also where it awaits a restart.
+	const query = `SELECT
+		(SELECT coalesce(json_object_agg(name, value), '{}') FROM (
+			SELECT DISTINCT ON (1) lower(name) AS name,
+				CASE WHEN name LIKE '%.%' THEN left(encode(sha256(textsend(setting)), 'hex'), 8) ELSE lower(setting) END AS value
+			FROM pg_file_settings WHERE lower(name) = ANY ($1) OR name LIKE '%.%' ORDER BY 1, seqno DESC) AS settings),
+		array(SELECT DISTINCT concat_ws(' ', database, user_name, auth_method) FROM pg_hba_file_rules
+			WHERE type <> 'local' AND auth_method <> 'reject' AND database <> '{replication}' ORDER BY 1)`
+	err = e.pool.QueryRow(ctx, query, comparedSettings).Scan(&configuration.Settings, &configuration.AccessRules)
+	for name := range e.buildSettings() {
+		delete(configuration.Settings, name)
+	}
+	return configuration, err
+}
+
+func (e *Engine) readUsage(ctx context.Context, usage *preflight.Usage) error {
+	const instanceQuery = `SELECT
+		array(SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2),
+		array(SELECT unnest(ARRAY[datcollate, datctype]) FROM pg_database),
+		array(SELECT datcollate FROM pg_database WHERE datlocprovider = 'c'),
+		EXISTS (SELECT FROM pg_database WHERE datlocprovider = 'i'),
+		array(SELECT library || '.so' FROM regexp_split_to_table(
+			concat_ws(',', current_setting('shared_preload_libraries'), current_setting('session_preload_libraries')), '[,\s"]+|\$libdir/') AS library),
+		(SELECT json_agg(json_build_object('name', slot_name, 'is_logical', slot_type = 'logical', 'is_active', active) ORDER BY slot_name)
+			FROM pg_replication_slots WHERE NOT temporary AND slot_name NOT LIKE 'siteshift\_%')`
+	const databaseQuery = `WITH used AS (SELECT * FROM pg_collation WHERE oid IN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass))
+		SELECT array(SELECT collcollate FROM used WHERE collprovider = 'c'),
+			EXISTS (SELECT FROM used WHERE collprovider = 'i'),
+			array(SELECT regexp_replace(probin, '^\$libdir/|\.so$', '', 'g') || '.so' FROM pg_proc WHERE probin IS NOT NULL
+				UNION SELECT extname || '.control' FROM pg_extension),
+			array(SELECT concat_ws('.', current_database(), relnamespace::regnamespace, relname) FROM pg_class
+				WHERE relpersistence = 'u' AND relkind IN ('r', 'S') ORDER BY 1)`
+	var databases []string
+	err := e.pool.QueryRow(ctx, instanceQuery).Scan(&databases, &usage.Locales, &usage.CollationLocales, &usage.UsesICU, &usage.Files, &usage.Slots)
+	if err != nil {
+		return err
+	}
+	for _, database := range databases {
+		var locales, files, relations []string
+		var usesICU bool
+		err := e.withConnection(ctx, e.port, database, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, databaseQuery).Scan(&locales, &usesICU, &files, &relations)
+		})
+		if err != nil {
+			return fmt.Errorf("database %q: %w", database, err)
+		}
+		usage.Locales, usage.CollationLocales = append(usage.Locales, locales...), append(usage.CollationLocales, locales...)
+		usage.Files, usage.UnloggedRelations = append(usage.Files, files...), append(usage.UnloggedRelations, relations...)
+		usage.UsesICU = usage.UsesICU || usesICU
+	}
+	archiver, err := e.readArchiver(ctx)
+	usage.Archive = archiver.Archive
+	return err
+}
