@@ -65,6 +65,18 @@ against 2.55, 2.55 and 2.13 ms with a linearizable read first.
 With the order of the logs reversed in `planRecovery`, 7 of the 16 cases of `TestWriteOnOneRemainingDiskSurvives` failed,
 3 of them with a lost write. The random fault test passed 25 rounds on each of the seeds 2 to 5.
 
+## A disk lost during a rejoin
+
+A restart and a wipe within 200 ms of each other left one usable disk and needed an operator, although only one disk had failed.
+A stock etcd survives that.
+
+- Keeping the old disk until the promotion does not help: its member is removed, so it forms no quorum.
+- Adding the learner before removing the old member only narrows the window.
+- `ForceNewCluster` on the remaining disk needs the commit index raised by hand, and fails if that disk is the learner's.
+- Chosen: the coordinator does what the operator would. The most advanced disk is exported as a backup and staged on every node.
+  The agents verify its records, so it is safe even if that disk is behind. It runs only if a marker shows an unfinished rejoin, or
+  if a disk is empty and every pairing of the others has failed. Two empty disks alone still wait, since one may be unmounted.
+
 ## Cost
 
 A stock etcd restarts with any majority; this store needs every node once the quorum is lost. Each restart copies the

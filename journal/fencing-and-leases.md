@@ -61,8 +61,6 @@ postmaster ended the stall within 11 ms in 6 of 6 cases. The agent now makes tha
 the receiver. The stall is too rare to have been reproduced with the change in place. It may also explain the late replica
 in `separate-machines.md`.
 
-The same check found that the corrected model alone fixes seed 1801, so no test covers the rotation of a follower's primary.
-
 ## A primary that sends but does not receive
 
 Such a primary took 3.2 s to replace on separate machines: 0.9 s until its lease lapsed, 1 s until it was suspected, and 1 s
@@ -85,6 +83,3 @@ under 2.5 s on 50 seeds, and without the rule it shows a stale reply.
 passes through the agent's tunnel, so the agent drops the rows of segments before the fork and beyond the source's position.
 `pg_rewind` then deletes the target's own old segments, which a lagging follower site might still need, so they are hard-linked
 aside and put back.
-
-Keeping a rejoining control node's old disk was considered and dropped. Its member has been removed by then, so it cannot form a
-quorum with the one disk that a second loss leaves.

@@ -40,7 +40,11 @@ type backupFile struct {
 // createBackup reads every key at one revision. Keys with a lease describe running processes, and
 // are omitted.
 func (s *Store) createBackup(ctx context.Context, _ *api.Empty) (*api.StoreBackup, error) {
-	response, err := s.Client().Get(ctx, "", clientv3.WithPrefix())
+	return s.readEntries(ctx, s.member)
+}
+
+func (s *Store) readEntries(ctx context.Context, source *member, options ...clientv3.OpOption) (*api.StoreBackup, error) {
+	response, err := source.client.Get(ctx, "", append(options, clientv3.WithPrefix())...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,14 +140,18 @@ func StageRestore(ctx context.Context, inv *inventory.Inventory, credential *ide
 	if err := os.MkdirAll(s.self.StateDirectory, 0o700); err != nil {
 		return backup, err
 	}
-	// The backup is staged first, so that a crash cannot leave a node that looks new.
+	return backup, s.stageBackup(backup)
+}
+
+// stageBackup writes the backup first, so that a crash cannot leave a node that looks new.
+func (s *Store) stageBackup(backup api.StoreBackup) error {
 	if err := WriteBackupFile(s.disk.getStagedBackupPath(), backup); err != nil {
-		return backup, err
+		return err
 	}
 	if err := inheritOwner(s.disk.getStagedBackupPath()); err != nil {
-		return backup, err
+		return err
 	}
-	return backup, s.disk.moveMember(s.disk.getMemberDirectory() + ".before-restore")
+	return s.disk.moveMember(s.disk.getMemberDirectory() + ".before-restore")
 }
 
 // inheritOwner gives the file at path to the owner of its directory, so that the node can read a

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+
+	"siteshift.example/siteshift/api"
 )
 
 // runCoordinator restores the site's quorum whenever this node sees no leader, until ctx ends.
@@ -49,7 +51,11 @@ func (s *Store) prepareRecovery(ctx context.Context, attemptIndex int) (recovery
 	if !slices.EqualFunc(first, second, func(a, b nodeStatus) bool { return a.RunID == b.RunID }) {
 		return recoveryPlan{}, errElectionPending
 	}
-	return planRecovery(second, attemptIndex)
+	plan, err := planRecovery(second, attemptIndex)
+	if salvage, isNeeded := planSalvage(second, attemptIndex); isNeeded && checkStatuses(second) == nil && !errors.Is(err, errElectionPending) {
+		return salvage, nil
+	}
+	return plan, err
 }
 
 // collectStatuses returns the statuses in the order of s.nodes. A node that fails has the zero status.
@@ -75,15 +81,20 @@ func (s *Store) collectStatuses(ctx context.Context, request statusRequest) ([]n
 func (s *Store) sendStartOrders(ctx context.Context, plan recoveryPlan) error {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	var order startOrder
+	order := plan.order
 	if plan.bootstrap {
 		order.BootstrapToken = rand.Text()
 	}
-	slog.Info("starting voters of the site store", "bootstrap", plan.bootstrap, "disks", describeDisks(plan.nodes))
+	slog.Info("recovering the site store", "bootstrap", plan.bootstrap, "salvage", plan.stopsVoters || plan.order != startOrder{}, "disks", describeDisks(plan.nodes))
 	for _, status := range plan.nodes {
-		order.Ticket = status.Ticket
-		if _, err := startMemberProcedure.Call(ctx, s.peerClient, status.Address, &order); err != nil {
-			return fmt.Errorf("start the voter of %s: %w", status.Name, err)
+		var err error
+		if order.Ticket = status.Ticket; plan.stopsVoters {
+			_, err = stopVoterProcedure.Call(ctx, s.peerClient, status.Address, &api.Empty{})
+		} else {
+			_, err = startMemberProcedure.Call(ctx, s.peerClient, status.Address, &order)
+		}
+		if err != nil {
+			return fmt.Errorf("send an order to %s: %w", status.Name, err)
 		}
 	}
 	return nil

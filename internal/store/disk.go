@@ -61,6 +61,21 @@ func (d disk) markVoter() error {
 	return durable.SyncDirectory(d.stateDirectory)
 }
 
+func (d disk) getRejoinMarkerPath() string { return filepath.Join(d.stateDirectory, "rejoining") }
+
+func (d disk) isRejoining() bool {
+	_, err := os.Stat(d.getRejoinMarkerPath())
+	return err == nil
+}
+
+func (d disk) markRejoining() error {
+	return durable.WriteFile(d.getRejoinMarkerPath(), []byte(voterMarkerContent))
+}
+
+func (d disk) clearRejoining() error {
+	return errors.Join(os.RemoveAll(d.getRejoinMarkerPath()), durable.SyncDirectory(d.stateDirectory))
+}
+
 // discardMember deletes the member directory. The rename keeps a crash from leaving a partial one.
 func (d disk) discardMember() error {
 	discarded := d.getMemberDirectory() + ".discarded"

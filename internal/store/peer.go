@@ -19,9 +19,11 @@ import (
 
 // Procedures that control nodes serve on their peer address, also while their member is stopped.
 var (
-	reportStatusProcedure = api.NewUnary[statusRequest, nodeStatus]("/siteshift.v1.Store/ReportStatus", api.Control)
-	startMemberProcedure  = api.NewUnary[startOrder, api.Empty]("/siteshift.v1.Store/StartMember", api.Control)
-	admitNodeProcedure    = api.NewUnary[admissionRequest, admission]("/siteshift.v1.Store/AdmitNode", api.Control)
+	reportStatusProcedure     = api.NewUnary[statusRequest, nodeStatus]("/siteshift.v1.Store/ReportStatus", api.Control)
+	startMemberProcedure      = api.NewUnary[startOrder, api.Empty]("/siteshift.v1.Store/StartMember", api.Control)
+	stopVoterProcedure        = api.NewUnary[api.Empty, api.Empty]("/siteshift.v1.Store/StopVoter", api.Control)
+	readStagedBackupProcedure = api.NewUnary[api.Empty, api.StoreBackup]("/siteshift.v1.Store/ReadStagedBackup", api.Control)
+	admitNodeProcedure        = api.NewUnary[admissionRequest, admission]("/siteshift.v1.Store/AdmitNode", api.Control)
 )
 
 // peerCallTimeout limits the calls that need no consensus.
@@ -41,6 +43,8 @@ func (s *Store) startPeerServer(ctx context.Context) error {
 	reportStatusProcedure.Register(mux, s.reportStatus)
 	startMemberProcedure.Register(mux, s.acceptStartOrder)
 	admitNodeProcedure.Register(mux, s.admitNode)
+	stopVoterProcedure.Register(mux, s.stopVoter)
+	readStagedBackupProcedure.Register(mux, s.readStagedBackup)
 	mux.HandleFunc("/", s.serveEtcdPeer)
 	policy := link.Policy{Roles: []identity.Role{identity.RoleControl}, IsSiteLocal: true, HostNames: []string{identity.ControlHostName}}
 	s.background.Go(func() {

@@ -19,6 +19,9 @@ type recoveryPlan struct {
 	// bootstrap is set to create a new cluster. Otherwise the nodes restart from their disks.
 	bootstrap bool
 	nodes     []nodeStatus
+	// order is set for a step of a salvage that stages a backup, and stopsVoters for the step before.
+	order       startOrder
+	stopsVoters bool
 }
 
 // planRecovery decides how a site without a leader gets one, or returns the reason to wait. statuses
@@ -31,16 +34,8 @@ type recoveryPlan struct {
 // A selected disk may belong to a member that has been removed, and then no leader is elected.
 // attemptIndex rotates the choice of the nodes that complete the majority.
 func planRecovery(statuses []nodeStatus, attemptIndex int) (recoveryPlan, error) {
-	for _, status := range statuses {
-		if !slices.Equal(status.PeerAddresses, statuses[0].PeerAddresses) {
-			return recoveryPlan{}, fmt.Errorf("%s and %s list different control nodes; restart the one that has the old inventory", statuses[0].Name, status.Name)
-		}
-		if status.HasLeader || status.Phase == phaseStarting {
-			return recoveryPlan{}, errElectionPending
-		}
-		if status.Phase == phaseVoting && status.Log == (logPosition{}) {
-			return recoveryPlan{}, fmt.Errorf("%s is a running voter but cannot read its log; restart it (%s)", status.Name, describeDisks(statuses))
-		}
+	if err := checkStatuses(statuses); err != nil {
+		return recoveryPlan{}, err
 	}
 	if !slices.ContainsFunc(statuses, nodeStatus.mayHoldData) {
 		return planBootstrap(statuses)
@@ -67,6 +62,22 @@ func planRecovery(statuses []nodeStatus, attemptIndex int) (recoveryPlan, error)
 		stopped[0], stopped[index] = stopped[index], stopped[0]
 	}
 	return recoveryPlan{nodes: stopped[:majority-len(running)]}, nil
+}
+
+// checkStatuses returns the reason that nothing can be planned from statuses.
+func checkStatuses(statuses []nodeStatus) error {
+	for _, status := range statuses {
+		if !slices.Equal(status.PeerAddresses, statuses[0].PeerAddresses) {
+			return fmt.Errorf("%s and %s list different control nodes; restart the one that has the old inventory", statuses[0].Name, status.Name)
+		}
+		if status.HasLeader || status.Phase == phaseStarting {
+			return errElectionPending
+		}
+		if status.Phase == phaseVoting && status.Log == (logPosition{}) {
+			return fmt.Errorf("%s is a running voter but cannot read its log; restart it (%s)", status.Name, describeDisks(statuses))
+		}
+	}
+	return nil
 }
 
 func planBootstrap(statuses []nodeStatus) (recoveryPlan, error) {

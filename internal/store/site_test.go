@@ -81,7 +81,13 @@ func runTestNode(inventoryPath, name string) error {
 	if err != nil {
 		return err
 	}
-	return api.Serve(context.Background(), listener, credential, mux)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { <-s.Done(); cancel() }()
+	if err := api.Serve(ctx, listener, credential, mux); err != nil {
+		return err
+	}
+	s.Close()
+	return runTestNode(inventoryPath, name)
 }
 
 // testSite runs each control node of one site as a process.

@@ -61,6 +61,9 @@ func (s *Store) startVoter(ctx context.Context) (err error) {
 		err = s.joinAsNewMember(ctx, admitted)
 	}
 	if err == nil {
+		err = s.disk.clearRejoining()
+	}
+	if err == nil {
 		s.setPhase(phaseVoting, s.member)
 		err = retryWhileRunning(ctx, s.member, catchUpTimeout, s.initializeContent)
 	}
@@ -74,6 +77,9 @@ func (s *Store) startVoter(ctx context.Context) (err error) {
 }
 
 func (s *Store) executeStartOrder(ctx context.Context, order startOrder) error {
+	if order.ExportsBackup || order.BackupAddress != "" {
+		return s.executeSalvageOrder(ctx, order)
+	}
 	var origin memberOrigin
 	if order.BootstrapToken != "" {
 		origin = memberOrigin{peerAddresses: s.listPeerAddresses(), bootstrapToken: order.BootstrapToken}
@@ -100,6 +106,9 @@ func (s *Store) executeStartOrder(ctx context.Context, order startOrder) error {
 // joinAsNewMember discards the disk, catches up as a learner, and only then becomes a voter.
 func (s *Store) joinAsNewMember(ctx context.Context, admitted *admission) error {
 	s.setPhase(phaseLearning, nil)
+	if err := s.disk.markRejoining(); err != nil {
+		return localError{err}
+	}
 	if err := s.disk.discardMember(); err != nil {
 		return localError{err}
 	}

@@ -44,6 +44,8 @@ type nodeStatus struct {
 	Log    logPosition `json:"log,omitzero"`
 	// DiskError is set if the disk is neither empty nor readable.
 	DiskError string `json:"disk_error,omitempty"`
+	// IsRejoining is set from when the node gives up its disk until it is a voter again.
+	IsRejoining bool `json:"is_rejoining,omitempty"`
 	// BackupChecksum identifies the backup that is staged for a restore.
 	BackupChecksum string `json:"backup_checksum,omitempty"`
 }
@@ -53,6 +55,10 @@ type startOrder struct {
 	Ticket string `json:"ticket"`
 	// BootstrapToken is set to create a new cluster. Otherwise the member restarts from its disk.
 	BootstrapToken string `json:"bootstrap_token,omitempty"`
+	// ExportsBackup and BackupAddress start no voter. The node stages its own content as a backup, or
+	// the backup that the node at BackupAddress has staged.
+	ExportsBackup bool   `json:"exports_backup,omitempty"`
+	BackupAddress string `json:"backup_address,omitempty"`
 }
 
 func (s *Store) reportStatus(_ context.Context, request *statusRequest) (*nodeStatus, error) {
@@ -73,7 +79,7 @@ func (s *Store) reportStatus(_ context.Context, request *statusRequest) (*nodeSt
 	if errors.Is(backupError, fs.ErrNotExist) {
 		backupError = nil
 	}
-	status.BackupChecksum = checksum
+	status.BackupChecksum, status.IsRejoining = checksum, s.disk.isRejoining()
 	if err := errors.Join(logError, backupError); err != nil {
 		status.DiskError = err.Error()
 	}
