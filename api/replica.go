@@ -19,6 +19,8 @@ var (
 type ProfileRequest struct {
 	Resource  string `json:"resource"`
 	WithUsage bool   `json:"with_usage,omitempty"`
+	// PrecedesHandoff makes a standby end the readers that delay its replay.
+	PrecedesHandoff bool `json:"precedes_handoff,omitempty"`
 }
 
 // WarmRequest is the request of WarmBuffers.

@@ -20,7 +20,10 @@ import (
 const (
 	// archiveInterval also gives a sealed primary the time to exit before its successor asks what it has archived.
 	archiveInterval     = time.Second
-	readerCheckInterval = 50 * time.Millisecond
+	readerCheckInterval = 100 * time.Millisecond
+	// takeoverDuration is how long after the start of a handoff, or of an epoch, a standby's readers must
+	// not delay its replay. It acknowledges the new timeline only once it has replayed the old one.
+	takeoverDuration = 10 * time.Second
 	// peerTimeout limits a call to a replica whose answer is optional.
 	peerTimeout = 500 * time.Millisecond
 )
@@ -35,6 +38,8 @@ type maintenance struct {
 	findings atomic.Pointer[[]domain.Finding]
 	// isCopyChecked is set once this host has passed the checks for a copy.
 	isCopyChecked atomic.Bool
+	// takeoverEnd is the reading of readClock until which blocking readers are ended.
+	takeoverEnd atomic.Int64
 	// warmRequests holds at most the one request that waits behind the running one.
 	warmRequests chan warmRequest
 }
@@ -94,18 +99,25 @@ func (m *maintenance) runForEachPeer(visit func(peer inventory.Agent)) {
 	calls.Wait()
 }
 
+func (m *maintenance) expectTakeover() { m.takeoverEnd.Store(int64(readClock() + takeoverDuration)) }
+
 // runMaintenance does the periodic work until ctx ends.
 func (m *maintenance) runMaintenance(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.serveWarmRequests(ctx) })
 	var duties ownership.Goal
+	var lastEpoch domain.Epoch
 	endDuties := context.CancelFunc(func() {})
 	defer func() { endDuties() }()
 	for engine.Sleep(ctx, readerCheckInterval) == nil {
 		m.mutex.Lock()
-		goal, isReached, isTracking := m.goal, m.report.ReachedGoalID == m.goal.ID, m.trackPosition
+		goal, isReached, isTracking, epoch := m.goal, m.report.ReachedGoalID == m.goal.ID, m.trackPosition, m.tunnelPolicy.DialEpoch
 		m.mutex.Unlock()
+		if isTracking || epoch != lastEpoch {
+			lastEpoch = epoch
+			m.expectTakeover()
+		}
 		if goal.ID != duties.ID {
 			endDuties()
 		}
@@ -116,8 +128,8 @@ func (m *maintenance) runMaintenance(ctx context.Context) {
 			tasks.Go(func() { m.continueArchive(dutyContext) })
 			tasks.Go(func() { m.checkPeriodically(dutyContext) })
 			tasks.Go(func() { m.warmPeriodically(dutyContext) })
-		case isLeading && !isReached || isTracking:
-			// The server is about to be promoted. An error means that it is starting or stopping.
+		case isLeading && !isReached || goal.Mode == ownership.ModeFollow && isReached && readClock() < time.Duration(m.takeoverEnd.Load()):
+			// An error means that the server is starting or stopping.
 			queryContext, cancel := context.WithTimeout(ctx, peerTimeout)
 			_ = m.server.EndBlockingReaders(queryContext)
 			cancel()

@@ -30,13 +30,16 @@ func (a *agent) readProfile(ctx context.Context, request *api.ProfileRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if request.PrecedesHandoff {
+		m.expectTakeover()
+	}
 	profile, err := m.server.ReadProfile(ctx, request.WithUsage)
 	return &profile, err
 }
 
 // refreshFindings checks the primary and each replica that answers. Only the other site's replicas can
 // block a handoff. It returns an error if the one that would be promoted has not been checked.
-func (m *maintenance) refreshFindings(ctx context.Context) ([]domain.Finding, error) {
+func (m *maintenance) refreshFindings(ctx context.Context, precedesHandoff bool) ([]domain.Finding, error) {
 	source, err := m.server.ReadProfile(ctx, true)
 	if err != nil {
 		return nil, err
@@ -50,7 +53,7 @@ func (m *maintenance) refreshFindings(ctx context.Context) ([]domain.Finding, er
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		profile, callError := callPeer(ctx, m.agent, peer.Name, api.ReadProfile, &api.ProfileRequest{Resource: m.resource})
+		profile, callError := callPeer(ctx, m.agent, peer.Name, api.ReadProfile, &api.ProfileRequest{Resource: m.resource, PrecedesHandoff: precedesHandoff && peer.Site != m.agent.config.Site})
 		mutex.Lock()
 		defer mutex.Unlock()
 		if callError != nil {
@@ -75,7 +78,7 @@ func (m *maintenance) refreshFindings(ctx context.Context) ([]domain.Finding, er
 func (m *maintenance) checkPeriodically(ctx context.Context) {
 	defer m.findings.Store(nil)
 	for delay := firstCheckDelay; engine.Sleep(ctx, delay) == nil; delay = checkInterval {
-		if _, err := m.refreshFindings(ctx); err != nil && ctx.Err() == nil {
+		if _, err := m.refreshFindings(ctx, false); err != nil && ctx.Err() == nil {
 			m.logger.Info("the preflight checks are incomplete", "error", err)
 		}
 	}
@@ -97,7 +100,7 @@ func (m *maintenance) prepareHandoff(ctx context.Context) error {
 	if m == nil {
 		return nil
 	}
-	findings, err := m.refreshFindings(ctx)
+	findings, err := m.refreshFindings(ctx, true)
 	if blocker := preflight.JoinBlocking(findings); blocker != nil {
 		return blocker
 	}

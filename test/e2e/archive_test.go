@@ -77,6 +77,7 @@ func TestTheWALArchiveHasNoGapAcrossHandoffsAndAFailoverWithAStalledArchiver(t *
 		"loss of the primary's disk": func() {
 			primary := l.WaitForPrimary(t, database)
 			runLabCommand(t, l, "wipe", primary.Agent)
+			runLabCommand(t, l, "wipe", primary.Name)
 			l.WaitForPrimary(t, database)
 			runLabCommand(t, l, "start", primary.Agent)
 		},

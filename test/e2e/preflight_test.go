@@ -88,7 +88,8 @@ func TestAHostThatLacksAnExtensionTakesNeitherAHandoffNorACopy(t *testing.T) {
 	require.Contains(t, decodeDocument(t, handOverDatabase(t, l, lab.Ridge).RequireExitCode(t, exitDeclined))["error"], "file:hstore.control")
 
 	emptied := listServers(t, l, lab.Ridge)[2]
-	runLabCommand(t, l, "wipe", emptied.Agent)
+	runLabCommand(t, l, "kill", emptied.Agent)
+	runLabCommand(t, l, "wipe", emptied.Name)
 	runLabCommand(t, l, "start", emptied.Agent)
 	labtest.WaitUntil(t, func() error {
 		if blocker := l.GetProcess(t, emptied.Name).Blocker; !strings.Contains(blocker, "not copied: file:hstore.control") {
