@@ -19,7 +19,7 @@ const (
 	checkInterval = 30 * time.Second
 	// firstCheckDelay keeps the checks away from the clients that reconnect after a handoff.
 	firstCheckDelay = 2 * time.Second
-	// targetTimeout limits the wait for the profile of the replica that a handoff would promote.
+	// targetTimeout limits the wait for the profile of a replica of the other site.
 	targetTimeout = 3 * time.Second
 	// blockedCopyDelay is the time between two checks of a host that cannot take a copy.
 	blockedCopyDelay = 2 * time.Second
@@ -48,7 +48,7 @@ func (m *maintenance) refreshFindings(ctx context.Context, precedesHandoff bool)
 	findings, target := preflight.CheckUsage(*source.Usage), m.getTunnelPolicy().RemotePrimary
 	m.runForEachPeer(func(peer inventory.Agent) {
 		timeout := peerTimeout
-		if peer.Name == target {
+		if peer.Site != m.agent.config.Site {
 			timeout = targetTimeout
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -64,7 +64,7 @@ func TestAHostThatLacksAnExtensionTakesNeitherAHandoffNorACopy(t *testing.T) {
 	t.Parallel()
 	binDirectory, err := toolchain.FindPostgres()
 	require.NoError(t, err)
-	// Ridge has the same programs, but its pg_config names a directory with no extension but plpgsql.
+	// One agent at ridge has the same programs, but its pg_config names a directory with no extension but plpgsql.
 	ridgeDirectory := labtest.CreateSharedDirectory(t)
 	programs, err := filepath.Glob(filepath.Join(binDirectory, "p[og]*"))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestAHostThatLacksAnExtensionTakesNeitherAHandoffNorACopy(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(ridgeDirectory, "extension", "plpgsql.control"), nil, 0o644))
 	l := startLabWithDatabase(t, func(inv *inventory.Inventory, _ *inventory.Resource) {
 		for index := range inv.Agents {
-			if inv.Agents[index].Site == lab.Ridge {
+			if inv.Agents[index].Name == "ridge-agent-3" {
 				inv.Agents[index].PostgresBinDirectory = ridgeDirectory
 			}
 		}
