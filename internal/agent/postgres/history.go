@@ -40,10 +40,11 @@ func (h history) containsPosition(position domain.Position) bool {
 	return slices.ContainsFunc(h, func(end domain.Position) bool { return end.Covers(position) })
 }
 
-// findFork returns the LSN up to which two logs agree. Each history must end with its log's position.
-func (h history) findFork(other history) (fork domain.LSN) {
+// findFork returns the position up to which two logs agree. Each history must end with its log's position.
+func (h history) findFork(other history) (fork domain.Position) {
 	for index := 0; index < min(len(h), len(other)) && h[index].Timeline == other[index].Timeline; index++ {
-		if fork = min(h[index].LSN, other[index].LSN); h[index] != other[index] {
+		fork = domain.Position{Timeline: h[index].Timeline, LSN: min(h[index].LSN, other[index].LSN)}
+		if h[index] != other[index] {
 			break
 		}
 	}

@@ -53,7 +53,7 @@ func TestTwoLogsForkWhereTheFirstLeavesTheirLastCommonTimeline(t *testing.T) {
 		190: {{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 190}, {Timeline: 3, LSN: 300}},
 		100: {{Timeline: 1, LSN: 100}, {Timeline: 3, LSN: 300}},
 	} {
-		require.Equal(t, expected, replica.findFork(upstream))
-		require.Equal(t, expected, upstream.findFork(replica))
+		require.Equal(t, expected, replica.findFork(upstream).LSN)
+		require.Equal(t, expected, upstream.findFork(replica).LSN)
 	}
 }

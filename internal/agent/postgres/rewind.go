@@ -51,7 +51,7 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	if err != nil {
 		return err
 	}
-	defer e.preserveSegments(slices.DeleteFunc(segments, func(segment segmentFile) bool { return segment.start+segmentSize > fork }), segmentSize)()
+	defer e.preserveSegments(slices.DeleteFunc(segments, func(segment segmentFile) bool { return !segment.endsBefore(fork, segmentSize) }), segmentSize)()
 	copyReplies := forwardMessages(false, omitSegmentsOutside(fork, description.Position.LSN, segmentSize))
 	err = e.withCopyTunnel(ctx, upstream, copyReplies, func(connectionString string) error {
 		// pg_rewind 15 reads the source's timeline from its last checkpoint.
@@ -68,10 +68,14 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	return err
 }
 
+func (s segmentFile) endsBefore(position domain.Position, segmentSize domain.LSN) bool {
+	return s.timeline < position.Timeline || s.start+segmentSize <= position.LSN
+}
+
 // omitSegmentsOutside hides from pg_rewind the source's WAL segments that hold nothing between first
 // and last. It would copy all of them, retained and recycled ones too, which takes wal_keep_size plus
 // max_wal_size. The standby streams any that it lacks.
-func omitSegmentsOutside(first, last, segmentSize domain.LSN) inspector {
+func omitSegmentsOutside(first domain.Position, last, segmentSize domain.LSN) inspector {
 	return func(_ context.Context, messageType byte, prefix []byte, _ int) error {
 		if messageType != 'D' || len(prefix) < firstValueOffset || binary.BigEndian.Uint16(prefix) != fileListColumnCount {
 			return nil
@@ -79,7 +83,7 @@ func omitSegmentsOutside(first, last, segmentSize domain.LSN) inspector {
 		path := prefix[firstValueOffset:]
 		path = path[:min(len(path), int(binary.BigEndian.Uint32(prefix[2:])))]
 		name, isInWALDirectory := strings.CutPrefix(string(path), "pg_wal/")
-		if segment, isSegment := parseSegmentName(name, segmentSize); isInWALDirectory && isSegment && (segment.start+segmentSize <= first || segment.start > last) {
+		if segment, isSegment := parseSegmentName(name, segmentSize); isInWALDirectory && isSegment && (segment.endsBefore(first, segmentSize) || segment.start > last) {
 			return errOmitMessage
 		}
 		return nil
