@@ -25,7 +25,7 @@ var comparedSettings = []string{
 	"session_preload_libraries", "shared_preload_libraries", "standard_conforming_strings", "timezone", "track_commit_timestamp", "wal_level",
 }
 
-var majorVersionPattern = regexp.MustCompile(`\d+`)
+var numberPattern = regexp.MustCompile(`\d+`)
 
 // ReadProfile describes the replica. A server that does not answer is an error only if withUsage is set.
 func (e *Engine) ReadProfile(ctx context.Context, withUsage bool) (profile preflight.Profile, err error) {
@@ -58,7 +58,7 @@ func (e *Engine) inspectHost(ctx context.Context) (preflight.Host, error) {
 	if err != nil || len(lines) != 3 {
 		return host, fmt.Errorf("pg_config printed %q, expected a version and two directories: %w", installation, err)
 	}
-	host.MajorVersion = majorVersionPattern.FindString(lines[0])
+	host.MajorVersion = numberPattern.FindString(lines[0])
 	for directory, suffix := range map[string]string{lines[1]: ".so", lines[2] + "/extension": ".control"} {
 		entries, err := os.ReadDir(directory)
 		if err != nil {
