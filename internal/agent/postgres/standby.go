@@ -126,7 +126,7 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
 		return err
 	}
 	var lastQuery string
-	inspectQuery := func(_ context.Context, messageType byte, prefix []byte, _ int) error {
+	inspectQuery := func(ctx context.Context, messageType byte, prefix []byte, _ int) error {
 		if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
 			return nil
 		}
@@ -135,7 +135,12 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
 			return errors.New("the WAL receiver cannot follow the upstream's next timeline")
 		}
 		lastQuery = string(prefix)
-		return nil
+		// The receiver awaits each reply, so no earlier message is still buffered.
+		isSent, err := e.resumeReplication(ctx, lastQuery, upstream)
+		if isSent && err == nil {
+			return errOmitMessage
+		}
+		return err
 	}
 	inspectError := func(_ context.Context, messageType byte, prefix []byte, _ int) error {
 		if messageType == 'E' && bytes.Contains(prefix, undefinedFileField) {

@@ -1,0 +1,97 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/durable"
+)
+
+const (
+	startReplicationFormat = "START_REPLICATION %X/%X TIMELINE %d"
+	resumeQueryTimeout     = 200 * time.Millisecond
+	// temporarySegmentName has the prefix of the files that PostgreSQL removes after a crash.
+	temporarySegmentName = "xlogtemp.siteshift"
+)
+
+// resumeReplication sends upstream a later start than the WAL receiver's query asks for, and reports
+// whether it has. The receiver always asks for the start of a segment, and so would fetch up to a whole
+// one again before it acknowledges anything new. It writes each message at the LSN that the message names.
+func (e *Engine) resumeReplication(ctx context.Context, query string, upstream io.Writer) (isSent bool, err error) {
+	var high, low domain.LSN
+	var requested segmentFile
+	if _, err := fmt.Sscanf(query, startReplicationFormat, &high, &low, &requested.timeline); err != nil {
+		return false, nil
+	}
+	requested.start = high<<32 | low
+	ctx, cancel := context.WithTimeout(ctx, resumeQueryTimeout)
+	defer cancel()
+	progress, err := e.ReadProgress(ctx)
+	if err != nil {
+		// A standby answers only once it is consistent.
+		return false, nil
+	}
+	start := prepareSegment(e.walDirectory, requested, progress.Position)
+	if start == requested.start {
+		return false, nil
+	}
+	message, err := (&pgproto3.Query{String: fmt.Sprintf(startReplicationFormat, uint64(start>>32), uint64(uint32(start)), requested.timeline)}).Encode(nil)
+	if err == nil {
+		_, err = upstream.Write(message)
+	}
+	return true, err
+}
+
+// prepareSegment returns the LSN before which the file of requested is complete, given that the standby
+// has replayed up to replayed. For a new timeline, it copies that part from the parent's file.
+func prepareSegment(walDirectory string, requested segmentFile, replayed domain.Position) domain.LSN {
+	_, segmentSize, err := listSegments(walDirectory)
+	if err != nil || replayed.LSN <= requested.start+pageSize || replayed.LSN > requested.start+segmentSize || replayed.Timeline > requested.timeline {
+		return requested.start
+	}
+	// The last replayed page is sent again, so that the receiver always has something to acknowledge.
+	start := (replayed.LSN - 1) / pageSize * pageSize
+	source := walReader{directory: walDirectory, timeline: replayed.Timeline, segmentSize: segmentSize}
+	defer source.closeFile()
+	if !source.loadPage(requested.start) || !source.loadPage(start) {
+		return requested.start
+	}
+	if replayed.Timeline == requested.timeline {
+		return start
+	}
+	existing := walReader{directory: walDirectory, timeline: requested.timeline, segmentSize: segmentSize}
+	defer existing.closeFile()
+	// Records that are in the file but not replayed yet may have been acknowledged.
+	if existing.scanSegment(requested.start, requested.start) > replayed.LSN ||
+		copySegmentPrefix(source.file, filepath.Join(walDirectory, requested.formatName(segmentSize)), start-requested.start, segmentSize) != nil {
+		return requested.start
+	}
+	return start
+}
+
+func copySegmentPrefix(source *os.File, path string, length, segmentSize domain.LSN) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), temporarySegmentName)
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, info.Mode())
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, source, int64(length))
+	err = errors.Join(err, unix.Fallocate(int(file.Fd()), 0, 0, int64(segmentSize)), file.Sync(), file.Close())
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return errors.Join(os.Rename(temporaryPath, path), durable.SyncDirectory(filepath.Dir(path)))
+}
