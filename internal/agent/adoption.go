@@ -100,6 +100,7 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 	config := r.nodeConfig
 	config.Adoption, config.Seed, config.StartTime = management.Adoption, rand.Uint64(), time.Now()
 	r.mutex.Lock()
+	config.IsFinalized = management.IsFinalized
 	r.node, r.previous = ownership.NewNode(config, readClock()), ownership.Output{}
 	r.mutex.Unlock()
 	r.supervisor.forgetServer()

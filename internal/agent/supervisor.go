@@ -38,6 +38,7 @@ type supervisor struct {
 	directClients directClientTracker
 	// maintenance is nil unless the server is a PostgreSQL.
 	maintenance *maintenance
+	management  *engine.ManagementFile
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
 
@@ -75,7 +76,7 @@ func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange
 	} else {
 		s.engine, err = postgres.New(config)
 	}
-	s.maintenance = newMaintenance(s)
+	s.maintenance, s.management = newMaintenance(s), config.Management
 	return s, err
 }
 
@@ -106,6 +107,9 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 	}
 	if output.Tunnel.IsFinalized && !s.tunnelPolicy.IsFinalized {
 		s.downstreams.CloseRemote()
+		if err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true }); err != nil {
+			s.logger.Warn("the finalization is not recorded on this host", "error", err)
+		}
 	}
 	s.goal, s.tunnelPolicy, s.trackPosition = output.Goal, output.Tunnel, output.TrackPosition
 }

@@ -65,6 +65,8 @@ type Connection struct {
 
 // Management is what an agent must remember of one replica.
 type Management struct {
+	// IsFinalized outlives the site store, which then recovers without the closed site.
+	IsFinalized   bool               `json:"is_finalized,omitempty"`
 	FormatVersion int                `json:"format_version"`
 	IsAdopted     bool               `json:"adopted"`
 	Adoption      ownership.Adoption `json:"adoption,omitzero"`
