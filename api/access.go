@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -30,7 +31,24 @@ type Procedure struct {
 	Callers []identity.Role
 }
 
-type callerKey struct{}
+// reasonHeader carries the reason of a call, percent-encoded.
+const reasonHeader = "Siteshift-Reason"
+
+type (
+	callerKey struct{}
+	reasonKey struct{}
+)
+
+// WithReason returns a context whose calls state reason, for the audit log.
+func WithReason(ctx context.Context, reason string) context.Context {
+	return context.WithValue(ctx, reasonKey{}, reason)
+}
+
+// GetReason returns the reason of the call that ctx belongs to.
+func GetReason(ctx context.Context) string {
+	reason, _ := ctx.Value(reasonKey{}).(string)
+	return reason
+}
 
 var denialLog = rate.Sometimes{Interval: time.Second}
 
@@ -57,6 +75,9 @@ func (p Procedure) registerHandler(mux *http.ServeMux, handler http.Handler) {
 		}
 		if caller.HasRole(Operator) && !(identity.Subject{Role: Viewer}).HasRole(p.Callers...) {
 			slog.Info("privileged call", "procedure", p.Path, "actor", caller.Name)
+		}
+		if reason, _ := url.PathUnescape(request.Header.Get(reasonHeader)); reason != "" {
+			request = request.WithContext(WithReason(request.Context(), reason))
 		}
 		handler.ServeHTTP(writer, request)
 	})

@@ -30,6 +30,8 @@ type AuditKind string
 const (
 	// AuditCommand is a step or the result of a command, its automatic undo or rollback included.
 	AuditCommand AuditKind = "command"
+	// AuditAction is an operator's change outside the migration state, such as an adoption.
+	AuditAction AuditKind = "action"
 	// AuditFailover is an election within the owning site, and AuditOwnership any other change of a record.
 	AuditFailover   AuditKind = "failover"
 	AuditOwnership  AuditKind = "ownership"

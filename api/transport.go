@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,6 +47,9 @@ func NewClient(self *identity.Identity) *Client {
 
 // Do implements connect.HTTPClient.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	if reason := GetReason(request.Context()); reason != "" {
+		request.Header.Set(reasonHeader, url.PathEscape(reason))
+	}
 	response, err := c.transports[getServerRole(request.URL.Path)].RoundTrip(request)
 	if _, isStranger := errors.AsType[x509.UnknownAuthorityError](err); isStranger {
 		err = connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s belongs to another cluster than the credential, or the credential's CA is retired", request.URL.Host))

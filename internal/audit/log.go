@@ -54,14 +54,33 @@ func (l Log) readHead(ctx context.Context) (head, int64, error) {
 // Append stores the entries that observations, oldest first, add to the log. The entries and the
 // cursor change in one compare-and-swap, so a repeated call adds nothing.
 func (l Log) Append(ctx context.Context, observations []Observation) error {
+	return l.appendWithRetries(ctx, func(position *cursor) (entries []api.AuditEntry) {
+		for _, observation := range observations {
+			entries = append(entries, position.collectEntries(observation)...)
+		}
+		return entries
+	})
+}
+
+// AppendEntry stores an entry that no observation implies.
+func (l Log) AppendEntry(ctx context.Context, entry api.AuditEntry) error {
+	return l.appendWithRetries(ctx, func(*cursor) []api.AuditEntry { return []api.AuditEntry{entry} })
+}
+
+func (l Log) appendWithRetries(ctx context.Context, collectEntries func(*cursor) []api.AuditEntry) error {
+	for {
+		if err := l.tryAppend(ctx, collectEntries); !errors.Is(err, errConflict) {
+			return err
+		}
+	}
+}
+
+func (l Log) tryAppend(ctx context.Context, collectEntries func(*cursor) []api.AuditEntry) error {
 	current, revision, err := l.readHead(ctx)
 	if err != nil {
 		return err
 	}
-	var entries []api.AuditEntry
-	for _, observation := range observations {
-		entries = append(entries, current.Cursor.collectEntries(observation)...)
-	}
+	entries := collectEntries(&current.Cursor)
 	if len(entries) == 0 {
 		return nil
 	}

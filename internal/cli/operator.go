@@ -39,7 +39,7 @@ func (p *printer) bindClientAction(action func(ctx context.Context, controls *cl
 			return nil, err
 		}
 		defer controls.Close()
-		return action(ctx, controls, arguments)
+		return action(api.WithReason(ctx, p.reason), controls, arguments)
 	})
 }
 

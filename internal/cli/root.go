@@ -44,9 +44,11 @@ func newRootCommand(output *printer) *cobra.Command {
 		newFinalizeCommand(output),
 		newControlCommand(output),
 		newCredentialCommand(output),
+		newAuditCommand(output),
 		newLabCommand(output),
 		newDemoCommand(output),
 	)
+	addAttributionFlags(root, output)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")
 	return root

@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/audit"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/identity"
 )
 
@@ -37,6 +40,46 @@ func (n *node) attributeCommand(ctx context.Context, request *api.SubmitCommandR
 	}
 	if err := api.CheckReason(command.Reason); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+// appendAuditEntryProcedure copies an action to the other site's log.
+var appendAuditEntryProcedure = api.NewUnary[api.AuditEntry, api.Empty]("/siteshift.v1.Control/AppendAuditEntry", api.Control)
+
+func (n *node) registerAuditProcedures(mux *http.ServeMux) {
+	api.ReadAuditLog.Register(mux, n.streamAuditLog)
+	appendAuditEntryProcedure.Register(mux, func(ctx context.Context, entry *api.AuditEntry) (*api.Empty, error) {
+		return &api.Empty{}, n.getAuditLog().AppendEntry(ctx, *entry)
+	})
+}
+
+// recordAction precedes a change that the caller makes to resource outside the migration state. An
+// error forbids the change. Approvals are part of that state, so a cluster that requires them admits
+// only admins here.
+func (n *node) recordAction(ctx context.Context, resource, message string) error {
+	caller := api.GetCaller(ctx)
+	if n.inv.Security.RequireApproval && !caller.HasRole(api.Admin) {
+		return api.DenyCaller(ctx, "change resource %q directly, which needs role %s while require_approval is set", resource, api.Admin)
+	}
+	entry := api.AuditEntry{
+		ID: rand.Text(), Time: time.Now().UTC(), Kind: api.AuditAction, Message: resource + ": " + message, Resource: resource,
+		Attribution: api.Attribution{Actor: caller.Name, Reason: api.GetReason(ctx)},
+	}
+	if err := api.CheckReason(entry.Reason); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := n.getAuditLog().AppendEntry(storeContext, entry); err != nil {
+		return n.views.wrapStoreError(err)
+	}
+	if _, isLinkUp := n.reports.getPeerReport(); isLinkUp {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		if _, err := client.CallFirst(ctx, n.peerControls, appendAuditEntryProcedure, &entry); err != nil {
+			slog.Warn("only this site's audit log has the action", "resource", resource, "error", err)
+		}
 	}
 	return nil
 }

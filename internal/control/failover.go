@@ -21,6 +21,9 @@ func (n *node) allowFailover(ctx context.Context, request *api.AllowFailoverRequ
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := n.recordAction(api.WithReason(ctx, request.Reason), request.Resource, fmt.Sprintf("asked for a failover of epoch %d that may lose writes", request.Epoch)); err != nil {
+		return nil, err
+	}
 	response, err := n.store.UpdateRecord(ctx, request.Resource, ownership.Transition{Kind: ownership.AllowFailover, Epoch: request.Epoch})
 	if err != nil {
 		return nil, err

@@ -132,6 +132,7 @@ func (n *node) buildHandler() http.Handler {
 	api.GetProgress.Register(mux, n.getProgress)
 	api.AllowFailover.Register(mux, n.allowFailover)
 	api.GetStatus.Register(mux, n.getStatus)
+	n.registerAuditProcedures(mux)
 	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)
 	api.GetJobSignal.Register(mux, n.getJobSignal)
 	api.WatchProxyTraffic.Register(mux, n.watchers.streamTraffic)

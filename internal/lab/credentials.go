@@ -36,6 +36,9 @@ func (l *Lab) createCredentials(inv *inventory.Inventory) error {
 			return err
 		}
 	}
+	if err := first.RevokeCredentials(enrolment.FirstAdminName, identity.NewChange("lab", "replaced by "+AdminName)); err != nil {
+		return err
+	}
 	// The link emulator is not part of the cluster, so it has a CA of its own.
 	bundle, err := identity.CreateCluster(identity.Subject{Role: identity.RoleControl, Name: string(RoleLink)}, inv.GetCertificateLifetime())
 	if err == nil {

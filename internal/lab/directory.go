@@ -40,7 +40,7 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 	}
 	l = &Lab{directory: directory, state: state{
 		FormatVersion: stateFormatVersion, ID: rand.Text(), Size: options.Size, Executable: executable, Environment: options.Environment,
-		Account: account, Password: rand.Text(),
+		Account: account, Password: rand.Text(), HasCachePassword: options.HasCachePassword,
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}
 	return l, tools, nil

@@ -90,15 +90,16 @@ type state struct {
 	// ID is a random value that marks the lab's processes.
 	ID string `json:"id"`
 	// IsReady is set between the end of Up and the start of Down.
-	IsReady     bool                    `json:"is_ready"`
-	Size        Size                    `json:"size"`
-	Executable  string                  `json:"executable"`
-	Environment []string                `json:"environment,omitempty"`
-	Account     toolchain.Account       `json:"account"`
-	Loopback    toolchain.LoopbackRange `json:"loopback"`
-	Password    string                  `json:"password"`
-	Link        linkemulator.Config     `json:"link"`
-	Processes   []processSpec           `json:"processes"`
+	IsReady          bool                    `json:"is_ready"`
+	Size             Size                    `json:"size"`
+	Executable       string                  `json:"executable"`
+	Environment      []string                `json:"environment,omitempty"`
+	Account          toolchain.Account       `json:"account"`
+	Loopback         toolchain.LoopbackRange `json:"loopback"`
+	Password         string                  `json:"password"`
+	HasCachePassword bool                    `json:"has_cache_password,omitempty"`
+	Link             linkemulator.Config     `json:"link"`
+	Processes        []processSpec           `json:"processes"`
 }
 
 // processSpec describes one process. Agents start the servers, and the lab starts the rest.

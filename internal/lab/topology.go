@@ -69,6 +69,11 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, load.GetDefaultOptions().Rate/20))},
 		},
 	}
+	for index, resource := range b.inventory.Resources {
+		if resource.Kind == domain.KindRedis && l.state.HasCachePassword {
+			b.inventory.Resources[index].Settings = map[string]string{"requirepass": l.state.Password}
+		}
+	}
 	if hasBackupPath {
 		b.paths = append(b.paths, linkemulator.PathBackup)
 	}
@@ -224,6 +229,9 @@ func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 
 // formatURL returns the URL of a server with role, or of a proxy's listener for it.
 func (l *Lab) formatURL(role Role, user, address string) string {
+	if role == RoleRedis && l.state.HasCachePassword {
+		address = "default:" + l.state.Password + "@" + address
+	}
 	if role == RoleRedis {
 		return "redis://" + address
 	}

@@ -28,6 +28,8 @@ type Options struct {
 	Executable string
 	// HasBackupPath gives every cross-site listener a second remote address, which can be cut separately.
 	HasBackupPath bool
+	// HasCachePassword makes the caches require the password that their URLs then hold.
+	HasCachePassword bool
 	// EditInventory, if set, changes the inventory before any node reads it.
 	EditInventory func(*inventory.Inventory)
 	// Environment holds NAME=value pairs that every process gets, also when it is restarted.

@@ -22,8 +22,8 @@ func attributeTo(actor string, command api.Command) api.Command {
 	return command
 }
 
-func buildApproval(approver, actor string, command api.Command) api.Command {
-	command.ApprovedActor = actor
+func buildApprovalForAlice(approver string, command api.Command) api.Command {
+	command.ApprovedActor = "alice"
 	return attributeTo(approver, command)
 }
 
@@ -31,10 +31,10 @@ func TestApprovalCoversOneRunOfOneCommandByOneOperator(t *testing.T) {
 	c := startClusterWithApproval(t)
 	advance := attributeTo("alice", buildAdvance("shop", 5))
 	require.Contains(t, c.requireOutcome(api.CommandDeclined, advance).NextAction, "--approve-for alice")
-	_, err := c.trySubmit(north, buildApproval("alice", "alice", advance))
+	_, err := c.trySubmit(north, buildApprovalForAlice("alice", advance))
 	require.ErrorContains(t, err, "cannot approve their own")
 
-	c.requireOutcome(api.CommandDone, buildApproval("bob", "alice", advance))
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", advance))
 	c.requireShop(api.BatchPending, 0, north)
 	unanalyzed := advance
 	unanalyzed.SkipAnalysis = true
@@ -53,7 +53,7 @@ func TestApprovalCoversOneRunOfOneCommandByOneOperator(t *testing.T) {
 func TestApprovalExpires(t *testing.T) {
 	c := startClusterWithApproval(t)
 	advance := attributeTo("alice", buildAdvance("shop", 5))
-	c.requireOutcome(api.CommandDone, buildApproval("bob", "alice", advance))
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", advance))
 	observation := c.observeSite(north)
 	observation.WallTime, advance.ID = observation.WallTime.Add(approvalLifetime+time.Second), "late"
 	state, err := c.sites[north].machine.Submit(c.sites[north].state, advance, observation)
@@ -64,7 +64,7 @@ func TestApprovalExpires(t *testing.T) {
 func TestApprovalOfACommandThatNeedsNoneDoesNotRunIt(t *testing.T) {
 	c := startClusterAt(t, 5)
 	for _, command := range []api.Command{buildAdvance("shop", 20), buildRollback("shop", 0)} {
-		_, err := c.trySubmit(north, buildApproval("bob", "alice", command))
+		_, err := c.trySubmit(north, buildApprovalForAlice("bob", command))
 		require.ErrorContains(t, err, "needs no approval")
 	}
 	c.requireShop(api.BatchShifting, 5, north)

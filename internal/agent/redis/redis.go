@@ -50,7 +50,7 @@ type Engine struct {
 	serverPath string
 	client     *goredis.Client
 	// tunnelListener is the address that the server replicates from.
-	tunnelListener *net.TCPListener
+	tunnelListener *engine.ServerListener
 	// primaryEpoch is owned by the mode-changing methods.
 	primaryEpoch domain.Epoch
 	// isEmpty is the result of the last Freeze.
@@ -67,7 +67,7 @@ type Engine struct {
 
 // New returns the engine of one replica. It does not start the server.
 func New(config engine.Config) (*Engine, error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := engine.ListenForServer(config.Process.GetPID)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	defer connection.Close()
-	replica, err := engine.AcceptConnection(ctx, e.tunnelListener)
+	replica, err := e.tunnelListener.AwaitConnection(ctx)
 	if err != nil {
 		return err
 	}
