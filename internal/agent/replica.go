@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -75,13 +76,16 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	}
 	server := r.supervisor.engine
 	gateConfig := gate.Config{
-		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address, LookupPassword: server.LookupPassword,
+		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address,
 		StatelessModules: resource.StatelessModules, RefillRate: resource.RefillRate,
 		ObserveDial: r.supervisor.directClients.observeGateDial,
 		Barrier:     func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
 	}
-	if cache, isRedis := server.(*redis.Engine); isRedis {
-		gateConfig.Scripts, cache.OnEmptied = &cache.Scripts, func() { r.gate.LimitRefill() }
+	switch server := server.(type) {
+	case *postgres.Engine:
+		gateConfig.ReadPolicy = server.ReadPolicy
+	case *redis.Engine:
+		gateConfig.Scripts, server.OnEmptied = &server.Scripts, func() { r.gate.LimitRefill() }
 	}
 	r.gate = gate.New(gateConfig)
 	return r, nil

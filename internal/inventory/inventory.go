@@ -138,6 +138,8 @@ type Resource struct {
 	// StatelessModules name PostgreSQL libraries whose functions keep no state in a session. A session
 	// that has loaded an unknown library is closed at a handoff.
 	StatelessModules []string `yaml:"stateless_modules,omitempty"`
+	// ClientTLS makes the proxies accept TLS from clients. A Redis then accepts nothing else.
+	ClientTLS *ClientTLS `yaml:"client_tls,omitempty"`
 	// Settings are server settings that every replica starts with.
 	Settings map[string]string `yaml:"settings,omitempty"`
 	Replicas []Replica         `yaml:"replicas,omitempty"`

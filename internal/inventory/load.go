@@ -53,6 +53,9 @@ func Load(path string) (*Inventory, error) {
 	if inv.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("%s: format_version is %d, but this build reads version %d", path, inv.FormatVersion, FormatVersion)
 	}
+	for _, resource := range inv.Resources {
+		resource.ClientTLS.resolvePaths(filepath.Dir(path))
+	}
 	if directory := inv.Security.CredentialsDirectory; !filepath.IsAbs(directory) {
 		inv.Security.CredentialsDirectory = filepath.Join(filepath.Dir(path), cmp.Or(directory, defaultCredentialsDirectory))
 	}

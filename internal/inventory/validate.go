@@ -128,6 +128,7 @@ func (v *validator) checkResources() {
 				v.addProblem(field+".settings."+name, "is %q, expected a single line", value)
 			}
 		}
+		v.checkClientTLS(field+".client_tls", resource.ClientTLS)
 		v.checkReplicas(field+".replicas", resource)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/handover"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
@@ -122,13 +123,17 @@ func openResourceEndpoints(inv *inventory.Inventory, node inventory.Proxy, state
 		if resource.Kind == domain.KindRedis {
 			serveResource = redisproxy.Serve
 		}
+		clientTLS, err := clienttls.NewServer(resource.ClientTLS)
+		if err != nil {
+			return nil, fmt.Errorf("client_tls of %s: %w", resource.Name, err)
+		}
 		// The version in the name covers the encoding of a session.
 		predecessors, err := handover.Listen(handover.BuildAddress("unix", stateDirectory, resource.Name+".sessions-v1.sock"))
 		if err != nil {
 			return nil, fmt.Errorf("create the session socket of %s in %s: %w", resource.Name, stateDirectory.Name(), err)
 		}
 		endpoints = append(endpoints, endpoint{address, stageResources, func(ctx context.Context, listener net.Listener) error {
-			serveResource(ctx, listener, relay.Config{Resource: resource.Name, Table: table, Credential: credential, Handover: predecessors})
+			serveResource(ctx, listener, relay.Config{Resource: resource.Name, Table: table, Credential: credential, TLS: clientTLS, Handover: predecessors})
 			return nil
 		}})
 	}

@@ -64,8 +64,6 @@ type Engine interface {
 	Ping(ctx context.Context) error
 	// Barrier returns once everything that the primary had made visible before the call is saved.
 	Barrier(ctx context.Context) error
-	// LookupPassword returns the stored password verifier of user.
-	LookupPassword(ctx context.Context, user string) (string, error)
 	// Describe returns what a downstream replica needs to decide whether it can follow this one.
 	Describe(ctx context.Context) (Description, error)
 	// ServeDownstream relays connection to the server until either end closes.

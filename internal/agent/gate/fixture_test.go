@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate"
@@ -18,6 +19,8 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/hba"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/relay"
@@ -51,7 +54,9 @@ type fixture struct {
 	barrier       atomic.Pointer[func(context.Context) error]
 }
 
-func startFixture(t testing.TB, config gate.Config) *fixture {
+func startFixture(t testing.TB, config gate.Config) *fixture { return startTLSFixture(t, config, nil) }
+
+func startTLSFixture(t testing.TB, config gate.Config, clientTLS *clienttls.Server) *fixture {
 	f := &fixture{TB: t, epoch: 1, proxyListener: listen(t), proxyStopped: make(chan struct{})}
 	f.setBarrier(func(context.Context) error { return nil })
 	config.Resource = resourceName
@@ -78,7 +83,7 @@ func startFixture(t testing.TB, config gate.Config) *fixture {
 		serveProxy = redisproxy.Serve
 	}
 	servers.Go(func() {
-		serveProxy(t.Context(), f.proxyListener, relay.Config{Resource: resourceName, Table: f.table, Credential: proxyCredential})
+		serveProxy(t.Context(), f.proxyListener, relay.Config{Resource: resourceName, Table: f.table, Credential: proxyCredential, TLS: clientTLS})
 		close(f.proxyStopped)
 	})
 	return f
@@ -177,17 +182,22 @@ type postgresFixture struct {
 }
 
 func startPostgresFixture(t testing.TB, server *testserver.Postgres, statelessModules ...string) postgresFixture {
-	return postgresFixture{server: server, fixture: startFixture(t, gate.Config{
-		Kind: domain.KindPostgres, BackendAddress: server.Address, StatelessModules: statelessModules,
-		LookupPassword: func(ctx context.Context, user string) (verifier string, err error) {
-			admin, err := pgx.Connect(ctx, server.SocketURL)
-			if err != nil {
-				return "", err
-			}
-			defer admin.Close(ctx)
-			return verifier, admin.QueryRow(ctx, "SELECT rolpassword FROM pg_authid WHERE rolname = $1", user).Scan(&verifier)
+	config := buildPostgresConfig(t, server)
+	config.StatelessModules = statelessModules
+	return postgresFixture{server: server, fixture: startFixture(t, config)}
+}
+
+func buildPostgresConfig(t testing.TB, server *testserver.Postgres) gate.Config {
+	admin, err := pgxpool.New(t.Context(), server.SocketURL)
+	require.NoError(t, err)
+	t.Cleanup(admin.Close)
+	var policies hba.Reader
+	return gate.Config{
+		Kind: domain.KindPostgres, BackendAddress: server.Address,
+		ReadPolicy: func(ctx context.Context, user, database string) (hba.Policy, error) {
+			return policies.ReadPolicy(ctx, admin, user, database)
 		},
-	})}
+	}
 }
 
 func (f postgresFixture) getURL(user, password string) string {

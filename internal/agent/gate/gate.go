@@ -15,6 +15,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/hba"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -34,8 +35,8 @@ type Config struct {
 	RefillRate int
 	// StatelessModules is pgwire.Config.StatelessModules.
 	StatelessModules []string
-	// LookupPassword returns a role's pg_authid.rolpassword, or "" if it has none.
-	LookupPassword func(ctx context.Context, user string) (string, error)
+	// ReadPolicy returns what decides a login to a PostgreSQL.
+	ReadPolicy func(ctx context.Context, user, database string) (hba.Policy, error)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
 	ObserveDial func(local net.Addr)
 }
@@ -80,6 +81,8 @@ type Gate struct {
 	config Config
 	status atomic.Pointer[status]
 	refill atomic.Pointer[refill]
+	// usesTLS is set while the server has last admitted the gate only with TLS.
+	usesTLS atomic.Bool
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}

@@ -3,13 +3,10 @@ package gate_test
 import (
 	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
@@ -198,34 +195,6 @@ func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
 			require.ErrorContains(t, err, reason)
 		})
 	}
-}
-
-func TestPostgresLoginIsRepeatedWithEachMethod(t *testing.T) {
-	t.Parallel()
-	f := startPostgresFixture(t, testserver.StartPostgres(t))
-	rules := "local all all trust\nhost all by_trust all trust\nhost all by_md5 all md5\nhost all by_password all password\nhost all by_scram all scram-sha-256\n"
-	require.NoError(t, os.WriteFile(filepath.Join(f.server.Directory, "data", "pg_hba.conf"), []byte(rules), 0o600))
-	f.connectDirectly(`CREATE USER by_trust; CREATE USER by_password PASSWORD 'pw'; CREATE USER by_scram PASSWORD 'pw';
-		CREATE USER unlisted PASSWORD 'pw'; SET password_encryption = md5; CREATE USER by_md5 PASSWORD 'pw'`, "SELECT pg_reload_conf()")
-	require.Eventually(t, func() bool {
-		connection, err := pgx.Connect(t.Context(), f.getURL("by_trust", ""))
-		return err == nil && connection.Close(t.Context()) == nil
-	}, testTimeout, time.Millisecond)
-
-	for _, user := range []string{"by_trust", "by_md5", "by_password", "by_scram"} {
-		connection := f.connectTo(f.getURL(user, "pw"))
-		for range 2 {
-			f.handOff()
-			require.Equal(t, user, f.queryText(connection, "SELECT current_user::text"))
-		}
-	}
-	_, err := pgx.Connect(t.Context(), f.getURL("by_scram", "incorrect"))
-	requireSQLState(t, err, "28P01")
-	_, err = pgx.Connect(t.Context(), f.getURL("unlisted", "pw"))
-	requireSQLState(t, err, "28000")
-	_, err = pgx.Connect(t.Context(), f.getURL("by_scram", "pw")+"&replication=database")
-	requireSQLState(t, err, "08P01")
-	require.ErrorContains(t, err, "replication=database is not supported")
 }
 
 func TestPostgresProtocolFeatures(t *testing.T) {

@@ -1,11 +1,11 @@
 package gate
 
 import (
-	"context"
 	"fmt"
 	"io"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
@@ -23,7 +23,7 @@ type protocol interface {
 	NeedsRequest() bool
 	// Capture encodes an idle session's state. A *gatewire.ImmovableError leaves the session usable.
 	Capture(server io.ReadWriter) ([]byte, error)
-	// TakeDeferredReplies returns the bytes for the client that Capture has read.
+	// TakeDeferredReplies returns the bytes for the client that Capture or Restore has read.
 	TakeDeferredReplies() []byte
 	// Restore recreates the captured state on a new server connection.
 	Restore(server io.ReadWriter) error
@@ -33,14 +33,12 @@ type protocol interface {
 	EncodeRequestError(message string) []byte
 }
 
-func (g *Gate) newProtocol(ctx context.Context, encodedState []byte) (protocol, error) {
+func (g *Gate) newProtocol(client gatewire.Client, encodedState []byte) (protocol, error) {
 	switch g.config.Kind {
 	case domain.KindPostgres:
-		return pgwire.NewSession(encodedState, pgwire.Config{StatelessModules: g.config.StatelessModules, LookupPassword: func(user string) (string, error) {
-			ctx, cancel := context.WithTimeout(ctx, serverTimeout)
-			defer cancel()
-			return g.config.LookupPassword(ctx, user)
-		}})
+		return pgwire.NewSession(encodedState, pgwire.Config{
+			Client: client, ReadPolicy: g.config.ReadPolicy, GetGateAddress: g.getOwnAddress, StatelessModules: g.config.StatelessModules,
+		})
 	case domain.KindRedis:
 		session, err := resp.NewSession(encodedState)
 		session.Scripts = g.config.Scripts

@@ -35,6 +35,7 @@ type session struct {
 	gate    *Gate
 	route   domain.Route
 	relayID string
+	client  gatewire.Client
 	ctx     context.Context
 	// stop ends the session and closes its server connection.
 	stop   context.CancelCauseFunc
@@ -56,6 +57,7 @@ type session struct {
 	encodedState         []byte
 	stateErr             error
 	hasTriedEarlyRestore bool
+	loginTimer           *time.Timer
 	refill               refillWait
 
 	mutex    sync.Mutex
@@ -71,10 +73,11 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, hello gatewire.
 	s := &session{
 		gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, input: bufio.NewReaderSize(proxy, bufferSize),
 		wakeup: make(chan struct{}, 1), heldSince: time.Now().Add(-hello.HeldFor), encodedState: hello.State,
+		client: describeClient(hello.Client, proxy.RemoteAddr()),
 	}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
-	if s.protocol, err = g.newProtocol(s.ctx, hello.State); err != nil {
+	if s.protocol, err = g.newProtocol(s.client, hello.State); err != nil {
 		return err
 	}
 	defer context.AfterFunc(s.ctx, s.wakeUp)()

@@ -121,7 +121,7 @@ func (s *session) returnToProxy(current *status) error {
 // the restore out of the write stall. A failure only postpones the restore until the gate opens.
 func (s *session) restoreEarly(current *status) {
 	s.hasTriedEarlyRestore = true
-	if s.gate.config.Kind != domain.KindPostgres || len(s.encodedState) == 0 {
+	if _, isPending := s.findLogin(); isPending || s.gate.config.Kind != domain.KindPostgres {
 		return
 	}
 	if err := s.connectServer(current); err == nil {
@@ -165,6 +165,9 @@ func (s *session) activate(current *status) error {
 	if err := s.detachIfOrdered(current); err != nil {
 		return err
 	}
+	if login, isPending := s.findLogin(); isPending {
+		return s.continueLogin(login, current)
+	}
 	s.checkEarlyRestore()
 	if s.server == nil {
 		if s.input.Buffered() == 0 {
@@ -177,6 +180,12 @@ func (s *session) activate(current *status) error {
 			return s.failIdleSession(fmt.Errorf("restore the session on the new primary: %w", err))
 		}
 	}
+	s.startReplies()
+	return nil
+}
+
+// startReplies makes the session active.
+func (s *session) startReplies() {
 	_ = s.server.SetDeadline(time.Time{})
 	server, deferred, done := s.server, s.protocol.TakeDeferredReplies(), make(chan struct{})
 	s.mutex.Lock()
@@ -188,19 +197,6 @@ func (s *session) activate(current *status) error {
 			s.stop(err)
 		}
 	}()
-	return nil
-}
-
-func (s *session) connectServer(current *status) (err error) {
-	if s.server, err = s.gate.dialServer(s.ctx); err != nil {
-		return err
-	}
-	s.server.detachCount = current.detachCount
-	if s.heldSince.IsZero() {
-		s.heldSince = time.Now()
-	}
-	_ = s.server.SetDeadline(s.heldSince.Add(gatewire.HoldTimeout))
-	return s.protocol.Restore(s.server)
 }
 
 // redirect hands a parked session back to the proxy.

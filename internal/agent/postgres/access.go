@@ -10,11 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
-// accessRuleSuffix ends each line that closes direct access. The gate ignores these lines when it
-// checks a proxied client's address.
-const accessRuleSuffix = " # siteshift\n"
+const accessRuleSuffix = hba.ManagedRuleSuffix + "\n"
 
 // ListConnections implements engine.Adopter. The admin user on the Unix socket is the agent, one of
 // its tunnels, or an administrator on this host.

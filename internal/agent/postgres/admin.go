@@ -12,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
 const (
@@ -101,10 +102,9 @@ func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
 	return engine.Description{SystemID: control.SystemID, History: ancestors, Position: progress.Position}, err
 }
 
-// LookupPassword implements engine.Engine.
-func (e *Engine) LookupPassword(ctx context.Context, user string) (verifier string, err error) {
-	err = e.pool.QueryRow(ctx, "SELECT coalesce((SELECT rolpassword FROM pg_authid WHERE rolname = $1), '')", user).Scan(&verifier)
-	return verifier, err
+// ReadPolicy returns what decides the login of user to database.
+func (e *Engine) ReadPolicy(ctx context.Context, user, database string) (hba.Policy, error) {
+	return e.policies.ReadPolicy(ctx, e.pool, user, database)
 }
 
 // Preflight implements engine.Engine.

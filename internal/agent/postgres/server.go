@@ -24,6 +24,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/durable"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
 const (
@@ -44,6 +45,7 @@ type Engine struct {
 	dataDirectory, walDirectory string
 	socketDirectory             string
 	pool                        *pgxpool.Pool
+	policies                    hba.Reader
 	barrier                     barrier
 	attachment                  attachment
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.

@@ -273,11 +273,6 @@ func (e *Engine) Preflight(ctx context.Context) error { return e.publishScripts(
 // empties a cache or is ordered by the operator.
 func (*Engine) Barrier(context.Context) error { return nil }
 
-// LookupPassword implements engine.Engine.
-func (*Engine) LookupPassword(context.Context, string) (string, error) {
-	return "", errors.New("a Redis server authenticates its clients itself")
-}
-
 // ReadProgress implements engine.Engine. The timeline is the start of the replication ID.
 func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	sections, err := e.client.InfoMap(ctx, "replication", "keyspace").Result()

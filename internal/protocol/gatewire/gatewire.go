@@ -58,6 +58,7 @@ type Hello struct {
 	// Route is the route that the proxy followed. The gate admits the session only in Route.Epoch.
 	Route     domain.Route `json:"route"`
 	CancelKey []byte       `json:"cancel_key,omitempty"`
+	Client    Client       `json:"client,omitzero"`
 	Transfer
 }
 

@@ -152,13 +152,6 @@ func (s *Session) runCaptureQueries(server io.ReadWriter, addQueries func(*batch
 
 // captureTrackedState completes the part of the state that comes from observed messages.
 func (s *Session) captureTrackedState() error {
-	if s.login.getCredential != nil {
-		credential, err := s.login.getCredential()
-		if err != nil {
-			return &gatewire.ImmovableError{Reason: "a login that cannot be repeated: " + err.Error()}
-		}
-		s.state.Credential = credential
-	}
 	s.state.Unnamed = s.pipeline.unnamed
 	switch {
 	case s.state.Unnamed != nil && s.state.Unnamed.ParseBody == nil:

@@ -73,7 +73,7 @@ func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transaction
 		case replyRowDescription, replyNoData:
 			result.descriptions = append(result.descriptions, computeColumnChecksum(body))
 		case replyNotification:
-			s.notifications = appendMessage(s.notifications, kind, body)
+			s.deferredReplies = appendMessage(s.deferredReplies, kind, body)
 		case replyError:
 			result.err = decodeError(body)
 		case replyReadyForQuery:

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"context"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"strings"
@@ -8,17 +10,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
-// startSession returns a session that has logged in by trust.
 func startSession(t *testing.T) *Session {
 	session, err := NewSession(nil, Config{})
 	require.NoError(t, err)
-	_, _, err = session.ScanRequest(encodeMessages(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "u"}}))
-	require.NoError(t, err)
-	revealsData, err := session.ScanReplies(encodeMessages(&pgproto3.AuthenticationOk{}, &pgproto3.ReadyForQuery{TxStatus: 'I'}))
-	require.NoError(t, err)
-	require.False(t, revealsData)
 	return session
 }
 
@@ -117,6 +115,48 @@ func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
 				require.True(t, revealsData)
 				return
 			}
+		}
+	})
+}
+
+func TestScramRejectsAStrippedOrForeignChannelBinding(t *testing.T) {
+	secret, binding := parseScramSecret("", "user"), []byte("proxy certificate")
+	clientKey := secret.deriveClientKey("pw")
+	storedKey := sha256.Sum256(clientKey)
+	secret.storedKey = storedKey[:]
+	_, err := beginScramExchange(scramMechanism, "y,,n=,r=nonce", binding, secret)
+	require.ErrorContains(t, err, "was not offered")
+	const header = "p=tls-server-end-point,,"
+	exchange, err := beginScramExchange(boundScramMechanism, header+"n=,r=nonce", binding, secret)
+	require.NoError(t, err)
+	nonce, _, _ := strings.Cut(exchange.ServerFirst, ",")
+	for seenCertificate, expected := range map[string][]byte{string(binding): clientKey, "another certificate": nil} {
+		final := "c=" + encodeBase64([]byte(header+seenCertificate)) + "," + nonce
+		proof := maskWithSignature(clientKey, secret.storedKey, "n=,r=nonce", exchange.ServerFirst, final)
+		actual, _ := exchange.verifyProof([]byte(final+",p="+encodeBase64(proof)), secret)
+		require.Equal(t, expected, actual)
+	}
+}
+
+// FuzzLoginAcceptsNobodyWithoutAPassword also checks that no input makes the login panic.
+func FuzzLoginAcceptsNobodyWithoutAPassword(f *testing.F) {
+	startup := &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "u"}}
+	f.Add(encodeMessages(startup, &pgproto3.SASLInitialResponse{AuthMechanism: scramMechanism, Data: []byte("n,,n=,r=a")}, &pgproto3.SASLResponse{Data: []byte("c=biws,r=a,p=")}), uint8(0))
+	f.Add(encodeMessages(startup, &pgproto3.PasswordMessage{}), uint8(2))
+	f.Fuzz(func(t *testing.T, input []byte, methodIndex uint8) {
+		rule := hba.Rule{Type: "host", Address: "all", Method: []string{"scram-sha-256", "md5", "password"}[methodIndex%3]}
+		config := Config{ReadPolicy: func(context.Context, string, string) (hba.Policy, error) {
+			return hba.Policy{Rules: []hba.Rule{rule}}, nil
+		}}
+		for state := []byte(nil); ; {
+			session, err := NewSession(state, config)
+			require.NoError(t, err)
+			step, err := session.Authenticate(t.Context(), input)
+			if err != nil || step.ConsumedCount == 0 {
+				return
+			}
+			require.NotNil(t, step.Challenge)
+			input, state = input[step.ConsumedCount:], step.State
 		}
 	})
 }

@@ -18,13 +18,15 @@ const classSemanticError = "42"
 var settingOrder = map[string]int{"client_encoding": -1, "session_authorization": 1, "role": 2}
 
 // Restore logs in on a new server connection and recreates the captured state, in one round trip
-// after the login. It does nothing for a session that has not started.
+// after the login. A session that Authenticate has just accepted has no state yet.
 func (s *Session) Restore(server io.ReadWriter) error {
-	if s.state.StartupPacket == nil {
-		return nil
-	}
-	if err := s.repeatLogin(server); err != nil {
+	greeting, err := s.logIn(server)
+	if err != nil {
 		return fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
+	}
+	if !s.IsLoggedIn() {
+		s.state.CancelKey, s.deferredReplies = s.serverKey, append(s.deferredReplies, greeting...)
+		return nil
 	}
 	s.isRestored = true
 	var requests batch

@@ -1,18 +1,18 @@
 // Package pgwire follows one PostgreSQL client session as its bytes pass through the gate. It finds
-// the transaction boundaries, keeps what is needed to log in again, captures the session's state
+// the transaction boundaries, authenticates the client, keeps what is needed to log in again, captures the session's state
 // from its server and restores that state on another server.
 package pgwire
 
 import (
 	"bytes"
+	"context"
 	"crypto/subtle"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"net/netip"
 	"slices"
-	"strings"
 
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
 const (
@@ -26,7 +26,10 @@ const (
 // sessionState is everything that is transferred to the next server.
 type sessionState struct {
 	StartupPacket []byte
+	Database      string
 	Credential    credential
+	// Challenge is set while the client authenticates.
+	Challenge *challenge
 	// CancelKey is the BackendKeyData of the first server, which the client keeps using.
 	CancelKey  []byte
 	Effects    sqlEffects
@@ -37,10 +40,13 @@ type sessionState struct {
 	Modules []string
 }
 
-// Config describes the server of a Session.
+// Config describes the client and the server of a Session.
 type Config struct {
-	// LookupPassword returns a role's pg_authid.rolpassword.
-	LookupPassword func(user string) (string, error)
+	Client gatewire.Client
+	// ReadPolicy returns the server's rules and password for a login.
+	ReadPolicy func(ctx context.Context, user, database string) (hba.Policy, error)
+	// GetGateAddress returns the address from which the server sees the gate connect.
+	GetGateAddress func() netip.Addr
 	// StatelessModules name further libraries whose functions keep no state in a session.
 	StatelessModules []string
 }
@@ -50,15 +56,16 @@ type Session struct {
 	config   Config
 	state    sessionState
 	pipeline pipeline
-	login    login
+	policy   *loginPolicy
 	// serverKey is the BackendKeyData of the current server.
 	serverKey []byte
 	// hasOmittedStatements is true if the last Restore could not recreate every prepared statement.
 	hasOmittedStatements bool
 	// isRestored is true once the session has left its first server.
 	isRestored bool
-	// notifications arrived during Capture and have not been sent to the client.
-	notifications []byte
+	// deferredReplies have not been sent to the client: the end of its login, or notifications that
+	// arrived during Capture.
+	deferredReplies []byte
 
 	requests, replies      framer
 	requestBody, replyBody []byte
@@ -69,7 +76,7 @@ type Session struct {
 
 // NewSession continues the session that Capture encoded, or starts one if encodedState is empty.
 func NewSession(encodedState []byte, config Config) (*Session, error) {
-	session := &Session{config: config, login: login{lookupPassword: config.LookupPassword}}
+	session := &Session{config: config}
 	return session, gatewire.DecodeState(encodedState, &session.state)
 }
 
@@ -80,7 +87,7 @@ func (s *Session) IsIdle() bool {
 
 // NeedsRequest reports whether the client's next bytes certainly belong to the open transaction.
 func (s *Session) NeedsRequest() bool {
-	return s.login.isRunning || !s.requests.isAtBoundary() || s.pipeline.needsRequest()
+	return !s.requests.isAtBoundary() || s.pipeline.needsRequest()
 }
 
 // EncodeError returns a retryable error for an idle session.
@@ -94,16 +101,13 @@ func (s *Session) EncodeRequestError(message string) []byte {
 // ScanRequest consumes at most one message from input, and returns the bytes for the server. It
 // consumes nothing if it needs more input.
 func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, err error) {
-	if s.state.StartupPacket == nil {
-		return s.scanStartup(input)
-	}
 	consumedCount, part, err := s.requests.scanFragment(input)
 	if part.isFirst {
 		s.pipeline.observeRequest(part.kind)
 		s.isRequestTruncated = false
 	}
 	switch part.kind {
-	case requestQuery, requestParse, requestPassword:
+	case requestQuery, requestParse:
 		s.inspectRequest(part)
 	case requestFunctionCall:
 		s.state.Effects.Calls.MatchesAll = true
@@ -115,30 +119,6 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	return consumedCount, input[:consumedCount], err
 }
 
-func (s *Session) scanStartup(input []byte) (int, []byte, error) {
-	if len(input) < StartupHeaderSize {
-		return 0, nil, nil
-	}
-	size, err := GetStartupSize(input)
-	if err != nil || len(input) < size {
-		return 0, nil, err
-	}
-	fields := strings.Split(string(input[StartupHeaderSize:size]), "\x00")
-	for index := 0; index+1 < len(fields); index += 2 {
-		name, value := fields[index], fields[index+1]
-		if name == "user" {
-			s.state.Credential.User = value
-		}
-		if name == "replication" && !slices.Contains([]string{"false", "off", "no", "0"}, strings.ToLower(value)) {
-			return 0, nil, fmt.Errorf("replication=%s is not supported through the proxy", value)
-		}
-	}
-	s.state.StartupPacket = bytes.Clone(input[:size])
-	s.login.isRunning = true
-	s.pipeline.observeRequest(requestSync) // the login ends with ReadyForQuery, as a Sync does
-	return size, input[:size], nil
-}
-
 // inspectRequest buffers a message, and records what it means for the session's state.
 func (s *Session) inspectRequest(part fragment) {
 	s.requestBody = append(s.requestBody, part.body...)
@@ -147,8 +127,6 @@ func (s *Session) inspectRequest(part fragment) {
 	}
 	body, effects := s.requestBody, &s.state.Effects
 	switch part.kind {
-	case requestPassword:
-		s.login.observeResponse(body)
 	case requestQuery:
 		effects.observeQuery(body)
 	case requestBind:
@@ -197,7 +175,7 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 		}
 		offset += consumedCount
 		switch part.kind {
-		case replyAuthentication, replyBackendKey, replyCommandComplete, replyReadyForQuery:
+		case replyCommandComplete, replyReadyForQuery:
 			s.replyBody = append(s.replyBody, part.body...)
 		case replyError:
 			if s.isRestored && len(s.replyBody) < maxReusedSize {
@@ -210,9 +188,9 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 				return true, &gatewire.FinalReplyError{Reason: lostSequenceValue, Reply: slices.Concat(input[:startOffset], EncodeRetryableError(lostSequenceValue))}
 			}
 		}
-		revealsData = revealsData || !s.login.isRunning && (!part.isLast || !isFreeOfData(part.kind, s.replyBody))
+		revealsData = revealsData || !part.isLast || !isFreeOfData(part.kind, s.replyBody)
 		if part.isLast {
-			if err := s.observeReply(part.kind, s.replyBody); err != nil {
+			if err := s.pipeline.observeReply(part.kind, s.replyBody); err != nil {
 				return true, err
 			}
 			s.replyBody = s.replyBody[:0]
@@ -243,22 +221,6 @@ func isFreeOfData(kind byte, body []byte) bool {
 	return false
 }
 
-func (s *Session) observeReply(kind byte, body []byte) error {
-	switch kind {
-	case replyAuthentication:
-		if len(body) < 4 {
-			return errors.New("server sent an authentication request without a type")
-		}
-		s.login.observeChallenge(s.state.Credential.User, binary.BigEndian.Uint32(body), body[4:])
-	case replyBackendKey:
-		s.serverKey = bytes.Clone(body)
-		s.state.CancelKey = s.serverKey
-	case replyReadyForQuery:
-		s.login.isRunning = false
-	}
-	return s.pipeline.observeReply(kind, body)
-}
-
 // MatchesCancelKey reports whether key is the one that the client received when it logged in.
 func (s *Session) MatchesCancelKey(key []byte) bool {
 	return len(key) > 0 && subtle.ConstantTimeCompare(key, s.state.CancelKey) == 1
@@ -270,9 +232,9 @@ func (s *Session) EncodeCancelRequest() []byte {
 	return append(binary.BigEndian.AppendUint32(packet, CancelRequestCode), s.serverKey...)
 }
 
-// TakeDeferredReplies returns the notifications that Capture read in the client's stead.
+// TakeDeferredReplies returns what Restore or Capture has read in the client's stead.
 func (s *Session) TakeDeferredReplies() []byte {
-	notifications := s.notifications
-	s.notifications = nil
-	return notifications
+	replies := s.deferredReplies
+	s.deferredReplies = nil
+	return replies
 }

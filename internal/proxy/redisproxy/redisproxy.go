@@ -1,9 +1,12 @@
-// Package redisproxy is the proxy's Redis listener. It relays each session to the gate of the
+// Package redisproxy is the proxy's Redis listener. With TLS configured it accepts nothing else, as
+// Redis's tls-port does. It relays each session to the gate of the
 // current primary.
 package redisproxy
 
 import (
 	"context"
+	"crypto/tls"
+	"log/slog"
 	"net"
 
 	"siteshift.example/siteshift/internal/protocol/resp"
@@ -13,6 +16,21 @@ import (
 // Serve accepts the Redis clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
 	relay.Serve(ctx, listener, config, resp.EncodeRetryableError, func(sessions *relay.Relay, client net.Conn) {
+		if config.TLS != nil {
+			encrypted, err := config.TLS.Accept(client, requireCertificateOfCA)
+			if err != nil {
+				slog.Debug("TLS handshake failed", "resource", config.Resource, "address", client.RemoteAddr(), "error", err)
+				return
+			}
+			defer encrypted.Close()
+			client = encrypted
+		}
 		sessions.RunSession(client, nil, "")
 	})
+}
+
+func requireCertificateOfCA(config *tls.Config) {
+	if config.ClientCAs != nil {
+		config.ClientAuth = tls.RequireAndVerifyClientCert
+	}
 }

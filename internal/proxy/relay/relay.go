@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Resource   string
 	Table      *routing.Table
 	Credential *identity.Identity
+	// TLS, if set, accepts TLS from clients.
+	TLS *clienttls.Server
 	// Handover, if set, receives the sessions of a predecessor. A successor takes its address over.
 	Handover *net.UnixListener
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -85,6 +87,15 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 			return
 		}
 	}
+}
+
+func describeClient(connection net.Conn) (client gatewire.Client) {
+	if encrypted, isTLS := connection.(*clienttls.Connection); isTLS {
+		client = encrypted.Client
+	}
+	address, _ := netip.ParseAddrPort(connection.RemoteAddr().String())
+	client.Address = address.Addr()
+	return client
 }
 
 // awaitRequest returns nil once the client has sent something or the proxy is stopping.
@@ -164,7 +175,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	hello := gatewire.Hello{
-		Purpose: gatewire.PurposeSession, Resource: s.Resource, RelayID: s.id, Route: route,
+		Purpose: gatewire.PurposeSession, Resource: s.Resource, RelayID: s.id, Route: route, Client: describeClient(s.client),
 		Transfer: gatewire.Transfer{State: s.state, HeldFor: time.Since(s.heldSince)},
 	}
 	var consumedCount atomic.Uint64

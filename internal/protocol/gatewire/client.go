@@ -1,0 +1,14 @@
+package gatewire
+
+import "net/netip"
+
+// Client describes a session's connection to the proxy, which the server cannot see.
+type Client struct {
+	Address netip.Addr `json:"address"`
+	IsTLS   bool       `json:"is_tls,omitempty"`
+	// ChannelBinding is the tls-server-end-point of RFC 5929, if the proxy's certificate has one.
+	ChannelBinding []byte `json:"channel_binding,omitempty"`
+	// HasCertificate is set if the proxy has verified a client certificate, which has CommonName.
+	HasCertificate bool   `json:"has_certificate,omitempty"`
+	CommonName     string `json:"common_name,omitempty"`
+}

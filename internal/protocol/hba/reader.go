@@ -1,0 +1,140 @@
+package hba
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// ManagedRuleSuffix ends each line that siteshift adds to close direct access. Such a line does not
+// apply to a client of the proxy.
+const ManagedRuleSuffix = " # siteshift"
+
+// MethodAmbiguous replaces the method of a rule whose meaning pg_hba_file_rules does not show.
+const MethodAmbiguous = "a quoted keyword or clientname"
+
+const codeInvalidEncoding = "22021"
+
+var ambiguousText = regexp.MustCompile(`^[^#]*("(all|sameuser|samerole|samegroup|samehost|samenet|replication)"|"\+|clientname=DN)`)
+
+const (
+	contentQuery = `SELECT pg_read_binary_file(current_setting('hba_file'))`
+	// The view has the column file_name from PostgreSQL 16 on. A line with a fatal error has no type.
+	rulesQuery = `
+WITH rules AS MATERIALIZED (
+	SELECT row_number() OVER () AS ordinal, *, coalesce(to_jsonb(rule) ->> 'file_name', current_setting('hba_file')) AS file
+	FROM pg_hba_file_rules AS rule),
+files AS MATERIALIZED (
+	SELECT file, string_to_array(encode(pg_read_binary_file(file), 'escape'), E'\n') AS lines FROM (SELECT DISTINCT file FROM rules) AS names)
+SELECT line_number, coalesce(type, ''), database, user_name, coalesce(address, ''), coalesce(netmask, ''), coalesce(auth_method, ''),
+	options, coalesce(lines[line_number], '')
+FROM rules JOIN files USING (file) ORDER BY ordinal`
+	// The casts truncate the names as a login does. Membership ignores that a superuser has every role.
+	roleQuery = `
+WITH RECURSIVE memberships(oid) AS (
+	SELECT oid FROM pg_authid WHERE rolname = $1::text::name
+	UNION SELECT roleid FROM pg_auth_members JOIN memberships ON member = memberships.oid),
+patterns(token) AS (SELECT unnest($3::text[]) WHERE current_setting('server_version_num')::int >= 160000)
+SELECT $1::text::name::text, $2::text::name::text,
+	coalesce((SELECT rolpassword FROM pg_authid WHERE rolname = $1::text::name AND coalesce(rolvaliduntil > now(), true)), ''),
+	array(SELECT rolname::text FROM pg_authid JOIN memberships USING (oid)),
+	array(SELECT token FROM patterns WHERE $1::text::name ~ substr(token, 2)),
+	array(SELECT token FROM patterns WHERE $2::text::name ~ substr(token, 2))`
+)
+
+// Reader reads policies from one server. The zero value is ready, and safe for concurrent use.
+type Reader struct {
+	// mutex keeps a burst of logins from taking every connection of the pool.
+	mutex sync.Mutex
+	// lastRules stay in force while the file has an error, as they do in the server.
+	lastRules []Rule
+}
+
+// ReadPolicy returns the policy of user and database. admin connects as a superuser.
+func (r *Reader) ReadPolicy(ctx context.Context, admin *pgxpool.Pool, user, database string) (policy Policy, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	rules, err := r.readRules(ctx, admin)
+	if err != nil {
+		return policy, err
+	}
+	var patterns, roles, userPatterns, databasePatterns []string
+	for _, rule := range rules {
+		for _, token := range slices.Concat(rule.Databases, rule.Users) {
+			if strings.HasPrefix(token, "/") {
+				patterns = append(patterns, token)
+			}
+		}
+	}
+	err = admin.QueryRow(ctx, roleQuery, user, database, patterns).Scan(&user, &database, &policy.Secret, &roles, &userPatterns, &databasePatterns)
+	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == codeInvalidEncoding {
+		return policy, nil
+	} else if err != nil {
+		return policy, err
+	}
+	for _, rule := range rules {
+		// An ambiguous rule applies if either reading does, and then admits nobody.
+		isAmbiguous := rule.Method == MethodAmbiguous
+		matchesDatabase := func(token string) bool {
+			switch {
+			case token == "all" || isAmbiguous && token == database:
+				return true
+			case token == "sameuser":
+				return database == user
+			case token == "samerole" || token == "samegroup":
+				return slices.Contains(roles, database)
+			}
+			return token == database && token != "replication" || slices.Contains(databasePatterns, token)
+		}
+		matchesUser := func(token string) bool {
+			if role, isGroup := strings.CutPrefix(token, "+"); isGroup {
+				return slices.Contains(roles, role) || isAmbiguous && token == user
+			}
+			return token == "all" || token == user || slices.Contains(userPatterns, token)
+		}
+		if slices.ContainsFunc(rule.Databases, matchesDatabase) && slices.ContainsFunc(rule.Users, matchesUser) {
+			policy.Rules = append(policy.Rules, rule)
+		}
+	}
+	return policy, nil
+}
+
+func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Rule, err error) {
+	var before, after []byte
+	var batch pgx.Batch
+	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
+	batch.Queue(rulesQuery).Query(func(rows pgx.Rows) (err error) {
+		rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[Rule])
+		return err
+	})
+	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
+	if err := admin.SendBatch(ctx, &batch).Close(); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(before, after) {
+		return nil, errors.New("pg_hba.conf has changed while it was being read")
+	}
+	if index := slices.IndexFunc(rules, func(rule Rule) bool { return rule.Type == "" }); index >= 0 {
+		if r.lastRules != nil {
+			return r.lastRules, nil
+		}
+		return nil, fmt.Errorf("pg_hba.conf has an error in line %d", rules[index].LineNumber)
+	}
+	rules = slices.DeleteFunc(rules, func(rule Rule) bool { return strings.HasSuffix(rule.Text, ManagedRuleSuffix) })
+	for index, rule := range rules {
+		if ambiguousText.MatchString(rule.Text) {
+			rules[index].Method = MethodAmbiguous
+		}
+	}
+	r.lastRules = rules
+	return rules, nil
+}
