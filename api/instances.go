@@ -1,5 +1,71 @@
 package api
 
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+)
+
+// Procedures that manage the service instances of the called control node's own site.
+var (
+	// RegisterInstance adds an instance until its TTL ends. Repeating the call renews it.
+	RegisterInstance = NewUnary[Registration, Empty]("/siteshift.v1.Instances/Register", identity.RoleRegistrar, Operator)
+	// DeregisterInstance removes a registered instance, if there is one. It ignores the TTL.
+	DeregisterInstance = NewUnary[Registration, Empty]("/siteshift.v1.Instances/Deregister", identity.RoleRegistrar, Operator)
+	// ListInstances returns the instances that the site's proxies receive.
+	ListInstances = NewUnary[Empty, InstanceList]("/siteshift.v1.Instances/List", Viewer)
+	// ReloadInstances makes one node read the services' instances and DNS names from its inventory again.
+	ReloadInstances = NewUnary[Empty, ReloadResult]("/siteshift.v1.Instances/Reload", Operator)
+)
+
+// Registration is the request of RegisterInstance and DeregisterInstance.
+type Registration struct {
+	Service    string      `json:"service"`
+	Site       domain.Site `json:"site"`
+	Address    string      `json:"address"`
+	TTLSeconds int64       `json:"ttl_seconds,omitempty"`
+}
+
+// The limits of a registration's TTL.
+const (
+	MinRegistrationTTL = 2 * time.Second
+	MaxRegistrationTTL = 30 * 24 * time.Hour
+)
+
+// InstanceList is the response of ListInstances.
+type InstanceList struct {
+	Services []ServiceInstances `json:"services"`
+}
+
+// ServiceInstances lists the addresses of one service at one site, by their source.
+type ServiceInstances struct {
+	Service   string      `json:"service"`
+	Site      domain.Site `json:"site"`
+	Inventory []string    `json:"inventory,omitempty"`
+	// DNS maps each DNS name of the service to its latest answer.
+	DNS        map[string]DNSAnswer `json:"dns,omitempty"`
+	Registered []string             `json:"registered,omitempty"`
+	// Count is nil until a proxy has probed the instances.
+	Count *InstanceCount `json:"count,omitempty"`
+}
+
+// DNSAnswer holds the addresses of a name.
+type DNSAnswer struct {
+	Addresses []string `json:"addresses,omitempty"`
+	// IsStale is set if the latest lookup failed, and Addresses come from an earlier one.
+	IsStale bool `json:"stale,omitempty"`
+}
+
+// ReloadResult is the response of ReloadInstances.
+type ReloadResult struct {
+	Node string `json:"node"`
+	// Checksum covers the instances and DNS names that the node has read.
+	Checksum uint64 `json:"checksum"`
+	// NeedsRestart is set if the file has other changes, which the node has ignored.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
+}
+
 // InstanceCount counts the instances of one service at one site.
 type InstanceCount struct {
 	Total int `json:"total"`

@@ -70,7 +70,7 @@ type ProxyReport struct {
 	RoutingVersion uint64 `json:"routing_version"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
-	// InboundCalls counts, like Edges, the calls from CallerOutside and CallerOtherSite at the source site.
+	// InboundCalls counts, like Edges, the calls from CallerOutside and CallerOtherSite.
 	InboundCalls []EdgeCount `json:"inbound_calls,omitempty"`
 	// Strata maps a batch name to the recent calls to its services under RoutingVersion.
 	Strata map[string]Strata `json:"strata,omitempty"`
@@ -89,8 +89,6 @@ type BatchTraffic struct {
 	PinnedCount uint64 `json:"pinned_count"`
 	// SpilloverCount is the number of calls that went to the other site for lack of an instance.
 	SpilloverCount uint64 `json:"spillover_count"`
-	// MissingBaggageCount is the number of calls that carried neither a bucket nor a session key.
-	MissingBaggageCount uint64 `json:"missing_baggage_count,omitempty"`
 }
 
 // CohortTraffic counts the completed calls of one cohort.

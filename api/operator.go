@@ -196,7 +196,8 @@ type Status struct {
 	Plan     *domain.Plan `json:"plan,omitempty"`
 	// UnavailableControls names the control nodes that could not read their site store for the
 	// answering node: they are down, cut off from it, without a quorum, or still rejoining.
-	UnavailableControls []string `json:"unavailable_controls,omitempty"`
+	UnavailableControls []string         `json:"unavailable_controls,omitempty"`
+	DroppedBaggage      []DroppedBaggage `json:"dropped_baggage,omitempty"`
 }
 
 // BatchState summarizes a batch's weight, ownership and running operation.
@@ -226,9 +227,10 @@ type BatchStatus struct {
 	// change. It is nil if there was no call.
 	EffectiveWeight       *float64 `json:"effective_weight,omitempty"`
 	EffectiveWeightReason string   `json:"effective_weight_reason,omitempty"`
-	Resources             []string `json:"resources,omitempty"`
-	Blocker               string   `json:"blocker,omitempty"`
-	NextAction            string   `json:"next_action,omitempty"`
+	BatchRouting
+	Resources  []string `json:"resources,omitempty"`
+	Blocker    string   `json:"blocker,omitempty"`
+	NextAction string   `json:"next_action,omitempty"`
 }
 
 // ResourceStatus describes one resource.

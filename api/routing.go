@@ -27,6 +27,11 @@ type OperationTraffic struct {
 	Mirror OutcomeCount `json:"mirror"`
 }
 
+// GetKey returns what the rule matches.
+func (t OperationTraffic) GetKey() domain.OperationKey {
+	return domain.OperationKey{Service: t.Service, Operation: t.Operation}
+}
+
 // OutcomeCount counts calls, and the transport failures and 5xx responses among them.
 type OutcomeCount struct {
 	RequestCount uint64 `json:"request_count"`
@@ -60,6 +65,6 @@ type PinnedOperation struct {
 	OperationTraffic
 	Store  string `json:"store"`
 	Reason string `json:"reason"`
-	// IsUntested is set while the batch is shifting and no call or mirror has succeeded at the target.
+	// IsUntested is set below weight 100 while no call or mirror has succeeded at the target.
 	IsUntested bool `json:"untested,omitempty"`
 }

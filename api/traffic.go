@@ -26,9 +26,6 @@ type EncodedSpan struct {
 	Data    []byte `json:"data"`
 }
 
-// IngressCaller is the caller of the requests of outside clients.
-const IngressCaller = "(ingress)"
-
 // EdgeCount counts the calls that proxies carried to a service or resource. From is empty if the
 // caller is unknown.
 type EdgeCount struct {

@@ -37,6 +37,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newStatusCommand(output),
 		newBatchCommand(output),
 		newResourceCommand(output),
+		newInstanceCommand(output),
 		newMigrateCommand(output),
 		newJobCommand(output),
 		newResidualCommand(output),

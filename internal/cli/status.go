@@ -87,6 +87,7 @@ func (r statusReport) writeText(writer io.Writer) {
 	}
 	table.Flush()
 	writeLinkTables(writer, r.Resources)
+	notes = append(notes, describeRouting(r.Status)...)
 	for _, event := range r.AuditLog {
 		notes = append(notes, formatEvent(event))
 	}

@@ -59,11 +59,15 @@ func (l *leader) checkDrift(ctx context.Context, check rollout.DriftCheck) (resu
 			result = rollout.DriftResult{ID: check.ID, Warnings: []string{"drift was not checked: the check failed; see the log of " + l.self.Name}}
 		}
 	}()
+	return l.gatherRecentTraffic(ctx).FindDrift(l.inv, check)
+}
+
+func (l *leader) gatherRecentTraffic(ctx context.Context) *intake.Sample {
 	var addresses []string
 	for _, control := range l.inv.Controls {
 		addresses = append(addresses, control.API.GetAddresses(l.self.Site, control.Site)[0])
 	}
 	ctx, cancel := context.WithTimeout(ctx, driftGatherTimeout)
 	defer cancel()
-	return intake.GatherSample(ctx, l.client, addresses, driftSampleByteCount).FindDrift(l.inv, check)
+	return intake.GatherSample(ctx, l.client, addresses, driftSampleByteCount)
 }

@@ -51,7 +51,7 @@ func (n *node) runTerm(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, task := range []func(context.Context){
-		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks,
+		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.correctAffinity,
 		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility,
 	} {
 		l.tasks.Go(func() { task(ctx) })

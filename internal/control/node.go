@@ -42,6 +42,7 @@ type node struct {
 	peerControls *client.AddressGroup
 	views        *viewCache
 	reports      *reportTable
+	sources      *instanceSources
 	link         linkTable
 	traffic      *intake.Window
 	clock        monotonicClock
@@ -74,8 +75,9 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	for _, address := range self.OTLPAddresses {
 		servers.Go(func() { receiveTraces(serverContext, receiver, address, credential, self.ListHostNames()) })
 	}
+	sources := &instanceSources{}
 	for {
-		err := runMember(ctx, inv, credential, self, traffic, router)
+		err := runMember(ctx, inv, credential, self, traffic, sources, router)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -86,14 +88,14 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	}
 }
 
-func runMember(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, self inventory.Control, traffic *intake.Window, router *memberRouter) error {
+func runMember(ctx context.Context, inv *inventory.Inventory, credential *identity.Identity, self inventory.Control, traffic *intake.Window, sources *instanceSources, router *memberRouter) error {
 	member, err := store.Open(ctx, inv, credential, self.Name)
 	if err != nil {
 		return err
 	}
 	defer member.Close()
 	n := &node{
-		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic,
+		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic, sources: sources,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
 		client:  api.NewClient(credential), reports: newReportTable(inv, self), clock: newMonotonicClock(),
 	}
@@ -139,6 +141,7 @@ func (n *node) buildHandler() http.Handler {
 	checkQuorumProcedure.Register(mux, n.checkQuorum)
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
+	n.registerInstanceProcedures(mux)
 	return mux
 }
 

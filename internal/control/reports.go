@@ -144,7 +144,7 @@ func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport 
 			summary.SilentProxies = append(summary.SilentProxies, name)
 		}
 	}
-	summary.Instances = t.countInstancesLocked()
+	summary.Instances, summary.Routing = t.countInstancesLocked(), t.mergeRoutingLocked()
 	slices.Sort(summary.PendingProxies)
 	slices.Sort(summary.SilentProxies)
 	return summary
@@ -155,7 +155,7 @@ func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) 
 	if caller := api.GetCaller(ctx); caller.Name != report.Proxy || caller.Site != n.self.Site {
 		return nil, api.DenyCaller(ctx, "report for proxy %q at site %s", report.Proxy, n.self.Site)
 	}
-	n.traffic.AddEdges(report.Edges)
+	n.traffic.AddEdges(slices.Concat(report.Edges, report.InboundCalls))
 	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: slices.Concat(report.Edges, report.InboundCalls)})
 	report.Edges, report.InboundCalls = nil, nil
 	return &api.Empty{}, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)

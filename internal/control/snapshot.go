@@ -94,13 +94,15 @@ func (n *node) selectSnapshotBuilder(name string) (func(*view) api.Snapshot, err
 // those that the proxy has.
 func (n *node) buildProxySnapshot(current *view) api.Snapshot {
 	if !current.state.IsVerified(current.restoreID) {
-		return api.Snapshot{Routes: current.routes}
+		return api.Snapshot{Routes: current.routes, Instances: current.instances.GetAddresses()}
 	}
 	return api.Snapshot{
 		RoutingVersion: current.state.RoutingVersion,
 		Plan:           current.state.Migration.Plan,
 		Weights:        current.state.GetWeights(),
 		Routes:         current.routes,
+		Affinity:       &api.AffinityCorrections{Entries: current.state.Migration.Affinity},
+		Instances:      current.instances.GetAddresses(),
 		IsDark:         n.self.Site == n.inv.SourceSite && current.state.IsSourceDark(),
 	}
 }

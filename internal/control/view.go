@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"siteshift.example/siteshift/internal/discovery"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/rollout"
@@ -37,6 +38,7 @@ type view struct {
 	restoreID     string
 	records       rollout.SiteRecords
 	routes        map[string]domain.Route
+	instances     discovery.Catalog
 	// superseded is closed when a newer view exists.
 	superseded chan struct{}
 }
@@ -59,7 +61,7 @@ func (c *viewCache) reloadAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.applyEntries(response.Header.Revision, response.Kvs)
+	return c.applyEntries(response.Header.Revision, discovery.Catalog{}, response.Kvs)
 }
 
 // followStore applies each change of the store until ctx ends. It watches every key, so that the
@@ -74,7 +76,7 @@ func (c *viewCache) followStore(ctx context.Context) error {
 			if len(entries) == 0 {
 				continue
 			}
-			if err := c.applyEntries(entries[len(entries)-1].ModRevision, entries); err != nil {
+			if err := c.applyEntries(entries[len(entries)-1].ModRevision, c.latest.Load().instances, entries); err != nil {
 				return err
 			}
 		}
@@ -85,8 +87,9 @@ func (c *viewCache) followStore(ctx context.Context) error {
 	}
 }
 
-// applyEntries publishes the view that results from entries.
-func (c *viewCache) applyEntries(revision int64, entries []*mvccpb.KeyValue) error {
+// applyEntries publishes the view that results from entries. Only instances has keys that are deleted,
+// so only it must start empty in a reload.
+func (c *viewCache) applyEntries(revision int64, instances discovery.Catalog, entries []*mvccpb.KeyValue) (err error) {
 	previous, inv := c.latest.Load(), c.machine.Inventory
 	next := *previous
 	next.revision, next.superseded, next.records = revision, make(chan struct{}), rollout.SiteRecords{}
@@ -99,6 +102,9 @@ func (c *viewCache) applyEntries(revision int64, entries []*mvccpb.KeyValue) err
 		if err := next.decodeEntry(entry, sites); err != nil {
 			return fmt.Errorf("decode %s from the site store: %w", entry.Key, err)
 		}
+	}
+	if next.instances, err = applyInstanceEntries(instances, entries); err != nil {
+		return err
 	}
 	next.routes = make(map[string]domain.Route, len(inv.Resources))
 	for _, resource := range inv.Resources {

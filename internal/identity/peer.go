@@ -29,12 +29,14 @@ const (
 	RoleAdmin    Role = "admin"
 	// RoleExporter sends traces.
 	RoleExporter Role = "exporter"
+	// RoleRegistrar registers service instances.
+	RoleRegistrar Role = "registrar"
 	// RoleToken is the role of every enrolment token, whatever role it enrols.
 	RoleToken Role = "token"
 )
 
 // Roles lists the roles that a credential can have.
-var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter}
+var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter, RoleRegistrar}
 
 // IsNode reports whether the role is that of a siteshift server.
 func (r Role) IsNode() bool { return r == RoleControl || r == RoleAgent || r == RoleProxy }

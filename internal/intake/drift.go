@@ -70,8 +70,6 @@ func (s *Sample) FindDrift(inv *inventory.Inventory, check rollout.DriftCheck) r
 		result.Warnings = append(result.Warnings, "drift was not checked: "+err.Error())
 	default:
 		search := driftSearch{DriftCheck: check, graph: graph, inv: *inv}
-		// The other constraints may name nodes that recent traffic lacks, and do not change a cost.
-		search.inv.Planning = inventory.Planning{DefaultBudget: inv.Planning.DefaultBudget, Routes: inv.Planning.Routes}
 		if err := search.checkRoutes(&result, math.Ldexp(minEvidenceCount, s.SamplingLevel)); err != nil {
 			result.Warnings = append(result.Warnings, "drift was not checked: "+err.Error())
 		}
@@ -158,15 +156,22 @@ func (d *driftSearch) detachCalls(route callgraph.Route, isSelected func(edgeKey
 	return route, share
 }
 
+// newBudgetModel returns a model of recent traffic that has only the budgets of inv. The other
+// constraints may name nodes that recent traffic lacks, and do not change a cost.
+func newBudgetModel(graph callgraph.Graph, inv inventory.Inventory, roundTripTime time.Duration) (*planner.Model, error) {
+	inv.Planning, graph.Routes = inventory.Planning{DefaultBudget: inv.Planning.DefaultBudget, Routes: inv.Planning.Routes}, slices.Clip(graph.Routes)
+	// The model requires each budget to match a route.
+	for _, budget := range inv.Planning.Routes {
+		graph.Routes = append(graph.Routes, callgraph.Route{Service: budget.Service, Operation: budget.Operation})
+	}
+	return planner.NewModel(&graph, &inv, roundTripTime)
+}
+
 // predictCosts returns the cost of each of routes under the current weights, and then at each stage.
 func (d *driftSearch) predictCosts(routes []callgraph.Route) (costs [][]planner.RouteCost, err error) {
 	graph := *d.graph
-	graph.Routes = slices.Clip(routes)
-	// The model requires each budget to match a route.
-	for _, budget := range d.inv.Planning.Routes {
-		graph.Routes = append(graph.Routes, callgraph.Route{Service: budget.Service, Operation: budget.Operation})
-	}
-	model, err := planner.NewModel(&graph, &d.inv, d.Plan.Basis.RoundTripTime)
+	graph.Routes = routes
+	model, err := newBudgetModel(graph, d.inv, d.Plan.Basis.RoundTripTime)
 	if err != nil {
 		return nil, err
 	}

@@ -37,12 +37,14 @@ type Sample struct {
 	SamplingLevel int
 	spans         []api.EncodedSpan
 	edges         map[edgeKey]int64
+	// ingressCounts maps a service to the calls of outside clients.
+	ingressCounts map[string]int64
 }
 
 // GatherSample reads up to maxByteCount of spans from each address, until ctx ends. A node that
 // answers at several addresses counts once.
 func GatherSample(ctx context.Context, client *api.Client, addresses []string, maxByteCount int) *Sample {
-	sample := &Sample{edges: map[edgeKey]int64{}}
+	sample := &Sample{edges: map[edgeKey]int64{}, ingressCounts: map[string]int64{}}
 	chunks, failures := make([][]*api.TrafficChunk, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
@@ -67,7 +69,13 @@ func GatherSample(ctx context.Context, client *api.Client, addresses []string, m
 			isJoined[chunk.Node] = true
 			sample.spans, sample.SamplingLevel = append(sample.spans, chunk.Spans...), max(sample.SamplingLevel, chunk.SamplingLevel)
 			for _, edge := range chunk.Edges {
-				sample.edges[edgeKey{edge.From, edge.To}] += edge.CallCount
+				switch edge.From {
+				case api.CallerOutside:
+					sample.ingressCounts[edge.To] += edge.CallCount
+				case api.CallerOtherSite: // The proxy that steered the call has counted it too.
+				default:
+					sample.edges[edgeKey{edge.From, edge.To}] += edge.CallCount
+				}
 			}
 		}
 	}

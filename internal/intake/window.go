@@ -63,6 +63,9 @@ func NewWindow(nodeName string, duration time.Duration) *Window {
 	return &Window{nodeName: nodeName, duration: cmp.Or(duration, defaultWindowDuration)}
 }
 
+// GetDuration returns the time for which the window keeps traffic.
+func (w *Window) GetDuration() time.Duration { return w.duration }
+
 // rotateBucketsLocked drops the expired buckets and returns the current one.
 func (w *Window) rotateBucketsLocked() *bucket {
 	w.buckets = slices.DeleteFunc(w.buckets, func(b *bucket) bool { return time.Since(b.startedAt) >= w.duration })

@@ -44,6 +44,7 @@ func (c *change) stepPreflight(operation *Operation) {
 	case operation.Command.Kind == api.CommandHandoff:
 		c.startCutover(operation, operation.Command.Site)
 	case *operation.Command.Weight == fullWeight:
+		c.warnAboutUntestedOperations(operation)
 		c.startCutover(operation, c.Inventory.TargetSite)
 	default:
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
@@ -90,6 +91,7 @@ func (c *change) startNextStage(operation *Operation) {
 		c.enterPhase(operation, PhaseRouting)
 	default:
 		c.captureBaseline(operation)
+		c.warnAboutUntestedOperations(operation)
 		c.startCutover(operation, c.Inventory.TargetSite)
 	}
 }

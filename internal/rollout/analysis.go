@@ -128,7 +128,7 @@ func (c *change) analyzeBatch(operation *Operation) api.Analysis {
 	analysis.Checks = slices.Concat([]api.Check{
 		c.checkSample(analysis, elapsed), canary.CompareErrors(strata, limits), latency,
 		buildCheck("capacity", "the target site has enough healthy instances", c.findCapacityProblems(name, c.Inventory.TargetSite, weight)),
-	}, c.checkHealth(operation), c.checkQueries(operation))
+	}, c.checkPinnedOperations(name, limits), c.checkHealth(operation), c.checkQueries(operation))
 	for _, analysis.Verdict = range []api.Verdict{api.VerdictFail, api.VerdictInsufficientData} {
 		var details []string
 		for _, check := range analysis.Checks {

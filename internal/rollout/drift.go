@@ -38,7 +38,7 @@ func (m Machine) GetDriftCheck(site SiteState) (check DriftCheck, found bool) {
 	command := operation.Command
 	weight := site.Migration.Batches[command.Batch].Weight
 	return DriftCheck{
-		ID: StepID{command.ID, weight}, Plan: *site.Migration.Plan, Weights: site.GetWeights(), Batch: command.Batch,
+		ID: StepID{command.ID, weight}, Plan: site.Migration.Plan.ApplyCorrections(site.Migration.Affinity), Weights: site.GetWeights(), Batch: command.Batch,
 		Stages: stages[slices.Index(stages, weight)+1 : slices.Index(stages, *command.Weight)+1],
 	}, true
 }

@@ -68,6 +68,7 @@ type SiteReport struct {
 	// Instances maps a service name to its instances at the site. It lacks a service that no reachable
 	// proxy has probed yet.
 	Instances map[string]api.InstanceCount `json:"instances,omitempty"`
+	Routing   api.RoutingReport            `json:"routing,omitzero"`
 }
 
 // StepID identifies the work of an advance at one weight.

@@ -52,6 +52,8 @@ type SiteState struct {
 type State struct {
 	Version Version      `json:"version"`
 	Plan    *domain.Plan `json:"plan,omitempty"`
+	// Affinity corrects the affinity rules of Plan. The slice is immutable, and a new plan clears it.
+	Affinity []domain.AffinityCorrection `json:"affinity,omitempty"`
 	// Batches has an entry for each batch of Plan.
 	Batches    map[string]Batch  `json:"batches,omitempty"`
 	Generation domain.Generation `json:"generation"`

@@ -32,6 +32,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 			status.Batches = append(status.Batches, c.describeBatch(batch.Name, weights[batch.Name]))
 		}
 	}
+	c.addRoutingStatus(&status)
 	for _, resource := range m.Inventory.Resources {
 		route := m.GetRoute(c.Records, resource.Name)
 		entry := api.ResourceStatus{Name: resource.Name, Kind: resource.Kind, Owner: route.Site, Epoch: route.Epoch, Primary: route.Agent, ReplicaCount: len(resource.Replicas)}

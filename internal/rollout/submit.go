@@ -165,7 +165,7 @@ func (c *change) submitApply(command api.Command) error {
 	for _, batch := range plan.Batches {
 		batches[batch.Name] = c.state.Batches[batch.Name]
 	}
-	c.state.Plan, c.state.Batches = &plan, batches
+	c.state.Plan, c.state.Batches, c.state.Affinity = &plan, batches, nil
 	c.markRoutingChange(operation)
 	c.enterPhase(operation, PhaseRouting)
 	return nil

@@ -9,9 +9,6 @@ import (
 
 // admitCall counts a call for the residual-traffic report, and refuses it while the site is dark.
 func (p *Proxy) admitCall(writer http.ResponseWriter, c *call) bool {
-	if p.node.Site != p.inv.SourceSite {
-		return true
-	}
 	switch c.origin {
 	case originIngress:
 		p.table.Inbound.GetEdgeCounter(api.CallerOutside, c.service.Name).Add(1)
@@ -19,7 +16,7 @@ func (p *Proxy) admitCall(writer http.ResponseWriter, c *call) bool {
 		p.table.Inbound.GetEdgeCounter(api.CallerOtherSite, c.service.Name).Add(1)
 	case originEgress:
 	}
-	if !p.table.Darkness.IsDark() {
+	if p.node.Site != p.inv.SourceSite || !p.table.Darkness.IsDark() {
 		return true
 	}
 	if c.origin == originPeer {

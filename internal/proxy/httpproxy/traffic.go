@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 // grpcServerErrors are the gRPC status codes that correspond to a 5xx status.
@@ -49,9 +48,6 @@ func (b *batchCounters) recordCall(c *call, method string, isAtTarget, isError b
 	}
 	if c.decision.IsPinned {
 		b.traffic.PinnedCount++
-	}
-	if c.baggage.bucket == routing.NoBucket {
-		b.traffic.MissingBaggageCount++
 	}
 }
 

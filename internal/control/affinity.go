@@ -1,0 +1,81 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"runtime/debug"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/affinity"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/intake"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+const (
+	// measurementsPerWindow gives one measurement every 30 s with the default trace window.
+	measurementsPerWindow = 120
+	assumedRoundTripTime  = 10 * time.Millisecond
+)
+
+// correctAffinity keeps the affinity rules in line with recent traffic, until ctx ends.
+func (l *leader) correctAffinity(ctx context.Context) {
+	if cmp.Or(l.inv.Routing.Affinity, inventory.AffinityLive) != inventory.AffinityLive {
+		return
+	}
+	var corrector affinity.Corrector
+	var plan *domain.Plan
+	for waitForChange(ctx, l.traffic.GetDuration()/measurementsPerWindow) {
+		state := l.views.latest.Load().state.Migration
+		if !l.machine.CanCorrectAffinity(state) {
+			continue
+		}
+		if !reflect.DeepEqual(plan, state.Plan) {
+			corrector, plan = affinity.Corrector{}, state.Plan
+		}
+		measurement, err := l.measureAffinity(ctx, state)
+		if err == nil {
+			corrections := corrector.ApplyMeasurement(l.inv, *plan, state.Affinity, measurement)
+			err = l.updateState(ctx, func(current *view) (rollout.SiteState, error) {
+				return l.machine.CorrectAffinity(current.state, state, corrections, l.buildObservation(current)), nil
+			})
+		}
+		if err != nil && !errors.Is(err, intake.ErrNoTraffic) && ctx.Err() == nil {
+			slog.Warn("the affinity rules were not checked against recent traffic", "error", err)
+		}
+	}
+}
+
+func (l *leader) measureAffinity(ctx context.Context, state rollout.State) (measurement affinity.Measurement, err error) {
+	// Spans come from outside the cluster, so a bug that they trigger must not stop the leader.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	// The default budgets are in round trips, so a plan without a basis needs no accurate RTT.
+	roundTripTime := cmp.Or(cmp.Or(state.Plan.Basis, &domain.PlanBasis{}).RoundTripTime, l.health.Load().Link.RTT, assumedRoundTripTime)
+	sample := l.gatherRecentTraffic(ctx)
+	if measurement, err = sample.MeasureAffinity(l.inv, *state.Plan, state.Affinity, roundTripTime); len(sample.Warnings) > 0 {
+		// The silent node may hold the store calls of the traces that the others have.
+		measurement.Unneeded = nil
+	}
+	return measurement, err
+}
+
+// mergeRoutingLocked returns the sum of the reachable proxies' routing reports.
+func (t *reportTable) mergeRoutingLocked() api.RoutingReport {
+	var reports []api.RoutingReport
+	for _, proxy := range t.proxies {
+		if time.Since(proxy.receivedAt) < proxySilenceTimeout {
+			reports = append(reports, proxy.report.Routing)
+		}
+	}
+	return rollout.MergeRoutingReports(reports)
+}

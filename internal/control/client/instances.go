@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// instanceCallTimeout covers the election of a leader in the site store.
+const instanceCallTimeout = 5 * time.Second
+
+// ListSites returns the configured sites in alphabetical order.
+func (c *Client) ListSites() []domain.Site { return slices.Sorted(maps.Keys(c.siteNodes)) }
+
+// CallSite calls an idempotent procedure at any control node of site.
+func CallSite[Request, Response any](ctx context.Context, c *Client, site domain.Site, procedure api.Unary[Request, Response], request *Request) (*Response, error) {
+	group, found := c.siteNodes[site]
+	if !found {
+		return nil, fmt.Errorf("site is %q, expected one of the configured sites %v", site, c.ListSites())
+	}
+	ctx, cancel := context.WithTimeout(ctx, instanceCallTimeout)
+	defer cancel()
+	response, err := CallFirst(ctx, group, procedure, request)
+	if err != nil {
+		return nil, describeCallError(err)
+	}
+	return response, nil
+}
+
+// ReloadInstances makes every control node read its inventory again, since any of them may become the
+// leader. It fails if a node does not, or if the nodes have read different instances.
+func (c *Client) ReloadInstances(ctx context.Context) (results []api.ReloadResult, _ error) {
+	var failures []error
+	for _, address := range c.allNodes.addresses {
+		callContext, cancel := context.WithTimeout(ctx, instanceCallTimeout)
+		result, err := api.ReloadInstances.Call(callContext, c.api, address, &api.Empty{})
+		cancel()
+		if err != nil {
+			failures = append(failures, fmt.Errorf("the control node at %s has not reloaded: %w", address, err))
+			continue
+		}
+		if results = append(results, *result); result.Checksum != results[0].Checksum {
+			failures = append(failures, fmt.Errorf("the inventories of %s and %s list different instances; copy the file to every control node and repeat the command", results[0].Node, result.Node))
+		}
+	}
+	return results, errors.Join(failures...)
+}
