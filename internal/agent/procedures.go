@@ -13,6 +13,7 @@ func (a *agent) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	api.Handoff.Register(mux, a.runHandoff)
 	api.ListReplicas.Register(mux, a.listReplicas)
+	api.VerifyReplicas.Register(mux, a.verifyReplicas)
 	api.ExportRecord.Register(mux, a.exportRecord)
 	api.ImportRecord.Register(mux, a.importRecord)
 	api.InspectReplica.Register(mux, a.inspectReplica)

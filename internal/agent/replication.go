@@ -25,6 +25,8 @@ type replicationHello struct {
 	CopyPart engine.CopyPart `json:"copy_part,omitempty"`
 	// IsProbe asks the agent to echo what it receives. It needs no other field.
 	IsProbe bool `json:"is_probe,omitempty"`
+	// IsVerification asks a standby for a connection to its server. It needs no epoch.
+	IsVerification bool `json:"is_verification,omitempty"`
 }
 
 type replicationReply struct {
@@ -49,7 +51,7 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 			_ = connection.Close()
 			return nil, engine.Description{}, fmt.Errorf("upstream %s refused: %s", upstreamName, reply.Error)
 		}
-		if upstream.Site != a.config.Site && hello.CopyPart == "" && !hello.IsProbe {
+		if upstream.Site != a.config.Site && hello.CopyPart == "" && !hello.IsProbe && !hello.IsVerification {
 			connection = link.CompressConnection(connection)
 		}
 		return connection, reply.Description, nil
@@ -87,22 +89,31 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	if link.ReadFrame(connection, &hello) != nil {
 		return
 	}
+	var reply replicationReply
+	sendReply := func(err error) (isAccepted bool) {
+		if err != nil {
+			reply.Error = err.Error()
+		}
+		return link.WriteFrame(connection, reply) == nil && err == nil && handshakeTimer.Stop()
+	}
 	if hello.IsProbe {
-		if link.WriteFrame(connection, replicationReply{}) == nil && handshakeTimer.Stop() {
+		if sendReply(nil) {
 			_ = pacing.EchoProbes(connection)
 		}
 		return
 	}
+	if hello.IsVerification {
+		if server, err := a.admitVerifier(link.GetPeer(connection), hello.Resource); sendReply(err) {
+			_ = server.ServeQueries(ctx, connection)
+		}
+		return
+	}
 	supervisor, downstream, err := a.admitDownstream(link.GetPeer(connection), hello, cancel)
-	var reply replicationReply
 	if err == nil {
 		defer downstream.Unregister()
 		reply.Description, err = supervisor.engine.Describe(ctx)
 	}
-	if err != nil {
-		reply.Error = err.Error()
-	}
-	if link.WriteFrame(connection, reply) != nil || err != nil || !handshakeTimer.Stop() {
+	if !sendReply(err) {
 		return
 	}
 	// The downstream reports why its connection ended.

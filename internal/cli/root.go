@@ -39,6 +39,7 @@ func newRootCommand(output *printer) *cobra.Command {
 		newResourceCommand(output),
 		newInstanceCommand(output),
 		newMigrateCommand(output),
+		newVerifyCommand(output),
 		newJobCommand(output),
 		newResidualCommand(output),
 		newRehearseCommand(output),

@@ -133,6 +133,7 @@ func (n *node) buildHandler() http.Handler {
 	api.SubmitCommand.Register(mux, n.submitCommand)
 	api.GetProgress.Register(mux, n.getProgress)
 	api.AllowFailover.Register(mux, n.allowFailover)
+	api.VerifyResource.Register(mux, n.verifyResource)
 	api.GetStatus.Register(mux, n.getStatus)
 	n.registerAuditProcedures(mux)
 	api.ReadTraffic.Register(mux, n.traffic.StreamTraffic)

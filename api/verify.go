@@ -1,0 +1,49 @@
+package api
+
+import "siteshift.example/siteshift/internal/domain"
+
+// Procedures that compare a PostgreSQL's standbys with its primary. Each sends its result so far about
+// once a second, and the final one last.
+var (
+	// VerifyResource is served by any control node.
+	VerifyResource = NewStream[VerifyRequest, Verification]("/siteshift.v1.Operator/VerifyResource", Operator)
+	// VerifyReplicas is served by the agent of the primary.
+	VerifyReplicas = NewStream[VerifyRequest, Verification]("/siteshift.v1.Agent/VerifyReplicas", Control)
+)
+
+// VerifyRequest is the request of VerifyResource and VerifyReplicas.
+type VerifyRequest struct {
+	Resource string `json:"resource"`
+}
+
+// Verification is the result of comparing one resource.
+type Verification struct {
+	Resource string `json:"resource"`
+	IsFinal  bool   `json:"final"`
+	// Replicas names the agents whose standbys were compared with the primary.
+	Replicas []string `json:"replicas"`
+	// AbsentReplicas maps the agent of each other standby to the reason that it was not compared.
+	AbsentReplicas map[string]string  `json:"absent_replicas,omitempty"`
+	Databases      []VerifiedDatabase `json:"databases"`
+	TableCount     int                `json:"table_count"`
+	RowCount       int64              `json:"row_count"`
+	Differences    []TableFinding     `json:"differences,omitempty"`
+	Skipped        []TableFinding     `json:"skipped,omitempty"`
+}
+
+// VerifiedDatabase describes the snapshot of one database.
+type VerifiedDatabase struct {
+	Name string `json:"name"`
+	// Position closely follows the snapshot.
+	Position domain.Position `json:"position"`
+	// HasCheckedIndexes is set if the database has the extension amcheck.
+	HasCheckedIndexes bool `json:"indexes_checked"`
+}
+
+// TableFinding describes a table that differs on one replica, or that was skipped on all.
+type TableFinding struct {
+	Database string `json:"database"`
+	Table    string `json:"table"`
+	Replica  string `json:"replica,omitempty"`
+	Detail   string `json:"detail"`
+}

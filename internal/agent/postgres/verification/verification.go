@@ -1,0 +1,214 @@
+// Package verification compares the tables of a PostgreSQL primary with those of its standbys while
+// writes and replay continue. Every server reads each database in the same MVCC snapshot, taken on the
+// primary, and only digests travel. The primary's open transaction keeps vacuum from removing a row
+// that a standby still has to read.
+package verification
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	maxSnapshotAttemptCount = 10
+	pollInterval            = 50 * time.Millisecond
+	replayPollInterval      = 2 * time.Millisecond
+	replayTimeout           = time.Minute
+	holdTimeout             = 2 * time.Second
+	// connectTimeout also limits the wait for a cancelled statement.
+	connectTimeout = 5 * time.Second
+)
+
+// sessionSettings make the text of a row the same on every server, and keep a scan to one core.
+var sessionSettings = map[string]string{
+	"search_path": "pg_catalog", "row_security": "off", "max_parallel_workers_per_gather": "0", "jit": "off",
+	"TimeZone": "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex", "lc_monetary": "C",
+	"idle_in_transaction_session_timeout": "0", "statement_timeout": "0", "lock_timeout": "0", "client_connection_check_interval": "1s",
+}
+
+// Server is one replica.
+type Server struct {
+	Name string
+	// Config connects a superuser.
+	Config *pgx.ConnConfig
+}
+
+// Comparison compares Standbys with Primary.
+type Comparison struct {
+	Primary  Server
+	Standbys []Server
+	// WriteMarker returns a position that follows everything that is visible on the primary.
+	WriteMarker func(context.Context) (domain.Position, error)
+	// ReportProgress receives the result so far after each table.
+	ReportProgress func(api.Verification)
+}
+
+// CompareDatabases compares every database that allows connections.
+func (c Comparison) CompareDatabases(ctx context.Context) (result api.Verification, err error) {
+	monitor, err := c.Primary.connect(ctx, c.Primary.Config.Database)
+	if err != nil {
+		return result, err
+	}
+	defer monitor.Close(ctx)
+	var databases []string
+	if err := monitor.QueryRow(ctx, "SELECT array(SELECT datname::text FROM pg_database WHERE datallowconn ORDER BY 1)").Scan(&databases); err != nil {
+		return result, err
+	}
+	for _, standby := range c.Standbys {
+		result.Replicas = append(result.Replicas, standby.Name)
+	}
+	for _, database := range databases {
+		d := &databaseComparison{Comparison: c, name: database, monitor: monitor, result: &result}
+		if err := d.compareTables(ctx); err != nil {
+			return result, fmt.Errorf("database %s: %w", database, err)
+		}
+	}
+	return result, nil
+}
+
+// connect returns a connection that survives the cancellation of a statement.
+func (s Server) connect(ctx context.Context, database string) (*pgx.Conn, error) {
+	config := s.Config.Copy()
+	config.Database, config.ConnectTimeout, config.DefaultQueryExecMode = database, connectTimeout, pgx.QueryExecModeExec
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	config.BuildContextWatcherHandler = func(connection *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.CancelRequestContextWatcherHandler{Conn: connection, DeadlineDelay: connectTimeout}
+	}
+	connection, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.Name, err)
+	}
+	// This setting exists since PostgreSQL 17.
+	_, err = connection.Exec(ctx, "SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'")
+	return connection, err
+}
+
+// databaseComparison holds one snapshot of one database.
+type databaseComparison struct {
+	Comparison
+	name    string
+	monitor *pgx.Conn
+	result  *api.Verification
+	// readers are in the snapshot. The first is the primary's, and the others follow Standbys.
+	readers []*pgx.Conn
+}
+
+func closeConnections(ctx context.Context, connections []*pgx.Conn) {
+	for _, connection := range connections {
+		if connection != nil {
+			_ = connection.Close(ctx)
+		}
+	}
+}
+
+// runOnStandbys calls run concurrently with the index of each standby.
+func (d *databaseComparison) runOnStandbys(run func(index int) error) error {
+	var group errgroup.Group
+	for index, standby := range d.Standbys {
+		group.Go(func() error {
+			if err := run(index); err != nil {
+				return fmt.Errorf("%s: %w", standby.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// openSnapshot keeps the holders for at most holdTimeout, since their older xmin can hold up replay.
+func (d *databaseComparison) openSnapshot(ctx context.Context) (err error) {
+	closeConnections(ctx, d.readers)
+	d.readers = make([]*pgx.Conn, 1+len(d.Standbys))
+	holders, held := make([]*pgx.Conn, len(d.Standbys)), make([]exportedSnapshot, len(d.Standbys))
+	defer closeConnections(ctx, holders)
+	if d.readers[0], err = d.Primary.connect(ctx, d.name); err != nil {
+		return err
+	}
+	err = d.runOnStandbys(func(index int) (err error) {
+		if d.readers[1+index], err = d.Standbys[index].connect(ctx, d.name); err == nil {
+			holders[index], err = d.Standbys[index].connect(ctx, d.name)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+	defer cancel()
+	err = d.runOnStandbys(func(index int) (err error) {
+		held[index], err = exportSnapshot(ctx, holders[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	primary, err := exportSnapshot(ctx, d.readers[0])
+	if err != nil {
+		return err
+	}
+	return d.runOnStandbys(func(index int) error {
+		return transplantSnapshot(ctx, holders[index], d.readers[1+index], held[index], primary)
+	})
+}
+
+// waitForReplay returns once every standby has replayed what is visible on the primary now.
+func (d *databaseComparison) waitForReplay(ctx context.Context) (domain.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
+	defer cancel()
+	position, err := d.WriteMarker(ctx)
+	if err != nil {
+		return position, err
+	}
+	return position, d.runOnStandbys(func(index int) error {
+		for {
+			var isReplayed bool
+			err := d.readers[1+index].QueryRow(ctx, "SELECT pg_last_wal_replay_lsn() >= $1::pg_lsn", position.LSN.String()).Scan(&isReplayed)
+			if isReplayed {
+				return nil
+			}
+			if err := errors.Join(err, engine.Sleep(ctx, replayPollInterval)); err != nil {
+				return fmt.Errorf("wait for the replay of %s: %w", position, err)
+			}
+		}
+	})
+}
+
+func (d *databaseComparison) compareTables(ctx context.Context) error {
+	defer func() { closeConnections(ctx, d.readers) }()
+	// An attempt fails if a standby has replayed a commit that the primary has not made visible yet.
+	err := d.openSnapshot(ctx)
+	for attemptCount := 1; err != nil && attemptCount < maxSnapshotAttemptCount && engine.Sleep(ctx, pollInterval) == nil; attemptCount++ {
+		err = d.openSnapshot(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("open a common snapshot: %w", err)
+	}
+	position, err := d.waitForReplay(ctx)
+	if err != nil {
+		return err
+	}
+	tables, indexChecker, err := listTables(ctx, d.readers[0])
+	if err != nil {
+		return err
+	}
+	d.result.Databases = append(d.result.Databases, api.VerifiedDatabase{Name: d.name, Position: position, HasCheckedIndexes: indexChecker != ""})
+	for _, next := range tables {
+		if err := d.compareTable(ctx, next, indexChecker); err != nil {
+			return fmt.Errorf("table %s: %w", next.Name, err)
+		}
+		d.ReportProgress(*d.result)
+	}
+	return nil
+}
