@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // Planning holds the constraints of the planner. Names are call graph nodes or resources.
@@ -17,9 +19,7 @@ type Planning struct {
 	// RequestRate is the peak number of requests a second. The default is the rate in the traces.
 	RequestRate float64 `yaml:"request_rate,omitempty"`
 	// MaxLinkLoad limits the calls that cross the link in any state.
-	MaxLinkLoad BitRate `yaml:"max_link_load,omitempty"`
-	// SeedingBandwidth is the part of the link that copies data. The default is 500 Mbit/s.
-	SeedingBandwidth BitRate `yaml:"seeding_bandwidth,omitempty"`
+	MaxLinkLoad domain.Bandwidth `yaml:"max_link_load,omitempty"`
 	// DefaultBudget is the latency that a state may add to a route's p99. The default is two round
 	// trips.
 	DefaultBudget *time.Duration `yaml:"default_budget,omitempty"`
@@ -57,18 +57,5 @@ func (c *ByteCount) UnmarshalText(text []byte) error {
 		return fmt.Errorf("size is %q, expected a value such as 500GB, up to 32PiB", text)
 	}
 	*c = ByteCount(value)
-	return nil
-}
-
-// BitRate is a number of bits a second, written as 400Mbit or as a number.
-type BitRate float64
-
-// UnmarshalText parses a rate.
-func (r *BitRate) UnmarshalText(text []byte) error {
-	value, unit, err := humanize.ParseSI(string(text))
-	if err != nil || value < 1 || unit != "" && unit != "bit" && unit != "bit/s" && unit != "bps" {
-		return fmt.Errorf("bandwidth is %q, expected a value such as 400Mbit", text)
-	}
-	*r = BitRate(value)
 	return nil
 }

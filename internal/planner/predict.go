@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	reportedCrossingCount   = 3
-	defaultSeedingBandwidth = 500e6
-	ingressName             = "(ingress)"
+	reportedCrossingCount = 3
+	ingressName           = "(ingress)"
 )
 
 var stageWeights = []domain.Weight{5, 20, fullWeight}
@@ -232,7 +231,7 @@ func (r *replayer) sumLoads() []load {
 }
 
 func (m *Model) scheduleSeeding(plan domain.Plan, loads []load) (steps []SeedingStep) {
-	bytesPerHour := cmp.Or(float64(m.inventory.Planning.SeedingBandwidth), defaultSeedingBandwidth) / 8 * 3600
+	bytesPerHour := float64(m.inventory.Link.ApplyDefaults().SeedingBudget) / 8 * 3600
 	var copied float64
 	for index, size := range loads {
 		if size.byteCount > 0 {
