@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -32,10 +33,13 @@ const (
 func TestMain(m *testing.M) { labtest.RunTests(m) }
 
 func TestClientsKeepTheirConnectionsThroughHandoffs(t *testing.T) {
+	authority := testserver.NewAuthority(t)
 	cluster := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
 		for index, resource := range inv.Resources {
 			if resource.Cache {
 				inv.Resources[index].RefillRate = refillRate
+			} else {
+				enableClientTLS(inv, &inv.Resources[index], authority)
 			}
 		}
 	}})
@@ -44,6 +48,10 @@ func TestClientsKeepTheirConnectionsThroughHandoffs(t *testing.T) {
 		run  func(*testing.T, *labtest.Lab)
 	}{
 		{"psql", testPsql}, {"pgbench", testPgbench}, {"pgxpool", testPgxPool},
+		{"psycopg", testPostgresDriver(authority, "psycopg", "/usr/bin/python3", "testdata/psycopg_client.py")},
+		{"pgJDBC", testPostgresDriver(authority, "jdbc", "java", "-cp", javaClassPath, "testdata/JdbcClient.java")},
+		{"node-postgres", testPostgresDriver(authority, "node-drivers", "node", "testdata/pg_client.js")},
+		{"node-redis", testNodeRedis},
 		{"redis-cli", testRedisCLI}, {"go-redis", testGoRedis}, {"scripts", testScripts}, {"warm cache", testWarmCache},
 		{"stale epoch", testStaleEpoch}, {"refill after a failover", testRefillAfterFailover},
 	} {
