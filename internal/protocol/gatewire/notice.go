@@ -10,8 +10,9 @@ import (
 // and the proxy sends acknowledgements, all with link.WriteFrame. Safety depends on neither.
 const PurposeWatch Purpose = "watch"
 
-// NoticeTimeout is the longest time that a gate waits for acknowledgements before it holds.
-const NoticeTimeout = 60 * time.Millisecond
+// NoticeTimeout is the longest time that a gate waits for acknowledgements before it holds. It is
+// part of a handoff's first drain timeout of 150 ms, which must leave time for open transactions.
+const NoticeTimeout = 100 * time.Millisecond
 
 // Notice tells a proxy whether to hold the HTTP calls that are pinned to the gate's resource.
 type Notice struct {

@@ -33,8 +33,8 @@ type call struct {
 	body     requestBody
 	steered  routing.Call
 	decision routing.Decision
-	// pinned counts the call until it is answered, if an affinity rule matched.
-	pinned *pinnedCalls
+	// holds counts the call until it is answered, if it is pinned.
+	holds  *holdTable
 	writer http.ResponseWriter
 	// cancel ends the outbound request.
 	cancel context.CancelFunc
@@ -119,18 +119,11 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 		Service: c.service.Name, Method: request.Method, Path: request.URL.EscapedPath(),
 		Bucket: c.baggage.bucket, TrialRank: c.baggage.trialRank, CallerBatch: c.baggage.batch, Caller: c.steered.Caller,
 	}
-	for {
+	for holdDeadline := time.Now().Add(maxHoldTime); ; {
 		state := p.state.Load()
 		c.decision = state.steering.SteerCall(c.steered)
-		if resource := c.decision.Resource; resource != "" && !p.inv.Routing.DisableHandoffHold {
-			c.pinned = p.pinned[resource]
-			c.pinned.startWatch.Do(func() { go p.watchResource(p.lifetime, resource) })
-			if released := c.pinned.startCall(c.baggage.resource == resource); released != nil {
-				<-released
-				c.pinned = nil
-				continue
-			}
-			c.baggage.resource = resource
+		if c.decision.Resource != "" && !p.inv.Routing.DisableHandoffHold && !p.admitPinnedCall(c, state.steering, holdDeadline) {
+			continue
 		}
 		if c.baggage.batch = c.decision.Batch; c.body.stream != nil {
 			c.body.stream.isCopied = c.decision.IsMirrored
@@ -162,8 +155,8 @@ func (c *call) markAnswered() {
 		return
 	}
 	c.responseTime = time.Now()
-	if c.pinned != nil {
-		c.pinned.finishCall()
+	if c.holds != nil {
+		c.holds.finishCall(c.decision.Resource)
 	}
 }
 

@@ -2,138 +2,117 @@ package httpproxy
 
 import (
 	"context"
-	"log/slog"
-	"net"
+	"slices"
 	"sync"
 	"time"
 
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/identity"
-	"siteshift.example/siteshift/internal/link"
-	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
-const (
-	// maxHoldTime ends a hold whose gate has gone silent. The gate's own hold then takes over.
-	maxHoldTime     = time.Second
-	watchRetryDelay = 250 * time.Millisecond
-)
+// maxHoldTime limits the wait of one call, and ends a hold whose gate has gone silent. The gate's own
+// hold then takes over.
+const maxHoldTime = time.Second
 
-// pinnedCalls holds the new calls that are pinned to one resource while that resource is handed
-// over, so that they start at the new owner. It only saves latency: safety is the gate's job.
-type pinnedCalls struct {
-	startWatch sync.Once
-
+// holdTable holds new pinned calls while a resource is handed over, so that they start at the new
+// owner. It only saves latency: safety is the gate's job.
+//
+// A call may use any resource of its batch. If another one than its own stopped it, it would still be
+// open when its own moves. A hold therefore covers the calls that are pinned to the moving resource,
+// and to those of its batch that have yet to leave the same site.
+type holdTable struct {
 	mutex sync.Mutex
-	// openCount is the number of calls that await their response headers.
-	openCount int
-	// hold ends when the held calls may start. It is nil before the first hold.
-	hold context.Context
-	// drained, unless nil, is closed once openCount is 0.
+	// openCounts maps a resource to its pinned calls that await their response headers.
+	openCounts map[string]int
+	// holds is keyed by the moving resource.
+	holds     map[string]*hold
+	isWatched map[string]bool
+}
+
+type hold struct {
+	// released is closed when the held calls may start.
+	released  <-chan struct{}
+	resources []string
+	// drained, unless nil, is closed once no call to resources is open.
 	drained chan struct{}
 }
 
-// startCall counts a call as open and returns nil, or returns a channel to wait on before the next
-// attempt. A nested call is never held, because the call that made it is being waited for.
-func (c *pinnedCalls) startCall(isNested bool) (released <-chan struct{}) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !isNested && c.hold != nil && c.hold.Err() == nil {
-		return c.hold.Done()
+func newHoldTable() *holdTable {
+	return &holdTable{openCounts: map[string]int{}, holds: map[string]*hold{}, isWatched: map[string]bool{}}
+}
+
+// startWatches calls watch in a new goroutine for each of resources that has none yet.
+func (t *holdTable) startWatches(resources []string, watch func(resource string)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, resource := range resources {
+		if !t.isWatched[resource] {
+			t.isWatched[resource] = true
+			go watch(resource)
+		}
 	}
-	c.openCount++
+}
+
+// startCall counts a call as open and returns nil, or returns a channel to wait on before the next
+// attempt. A hold that waits for the call's pinned caller, whose resource is callerResource, lets it pass.
+func (t *holdTable) startCall(resource, callerResource string, canWait bool) (released <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for moving, current := range t.holds {
+		select {
+		case <-current.released:
+			delete(t.holds, moving)
+		default:
+			if canWait && slices.Contains(current.resources, resource) && !slices.Contains(current.resources, callerResource) {
+				return current.released
+			}
+		}
+	}
+	t.openCounts[resource]++
 	return nil
 }
 
-func (c *pinnedCalls) finishCall() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.openCount--
-	c.signalDrainLocked()
+func (t *holdTable) finishCall(resource string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.openCounts[resource]--
+	t.signalDrainsLocked()
 }
 
-func (c *pinnedCalls) signalDrainLocked() {
-	if c.openCount == 0 && c.drained != nil {
-		close(c.drained)
-		c.drained = nil
+func (t *holdTable) signalDrainsLocked() {
+	for _, current := range t.holds {
+		if current.drained != nil && !slices.ContainsFunc(current.resources, func(resource string) bool { return t.openCounts[resource] > 0 }) {
+			close(current.drained)
+			current.drained = nil
+		}
 	}
 }
 
-// startHold holds new calls until hold ends. The returned channel is closed once no call is open.
-func (c *pinnedCalls) startHold(hold context.Context) <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// startHold holds new calls until ctx ends. The returned channel is closed once no call is open.
+func (t *holdTable) startHold(ctx context.Context, moving string, steering *routing.Steering) <-chan struct{} {
+	resources := slices.DeleteFunc(slices.Clone(steering.ListBatchResources(moving)), func(resource string) bool {
+		return resource != moving && steering.GetOwner(resource) != steering.GetOwner(moving)
+	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	drained := make(chan struct{})
-	c.hold, c.drained = hold, drained
-	c.signalDrainLocked()
+	t.holds[moving] = &hold{released: ctx.Done(), resources: resources, drained: drained}
+	t.signalDrainsLocked()
 	return drained
 }
 
-// watchResource follows the notices of resource's gate, from owner to owner, until ctx ends.
-func (p *Proxy) watchResource(ctx context.Context, resource string) {
-	for ctx.Err() == nil {
-		route, changed := p.table.GetRoute(resource)
-		routeCtx, cancel := context.WithCancel(ctx)
-		go func() {
-			defer cancel()
-			select {
-			case <-changed:
-			case <-routeCtx.Done():
-			}
-		}()
-		if route.Agent != "" {
-			err := p.watchGate(routeCtx, resource, route)
-			slog.Debug("gate watch ended", "resource", resource, "agent", route.Agent, "error", err)
-		}
-		select {
-		case <-routeCtx.Done():
-		case <-time.After(watchRetryDelay):
-		}
-		cancel()
+// admitPinnedCall counts c as open and returns true, or waits for a hold to end and returns false, after
+// which c must be steered again.
+func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, deadline time.Time) bool {
+	resource := c.decision.Resource
+	p.holds.startWatches(steering.ListBatchResources(resource), func(watched string) { p.watchResource(p.lifetime, watched) })
+	released := p.holds.startCall(resource, c.baggage.resource, time.Now().Before(deadline))
+	if released == nil {
+		c.holds, c.baggage.resource = p.holds, resource
+		return true
 	}
-}
-
-// watchGate holds pinned calls as the gate of route asks, until ctx ends or the connection fails.
-func (p *Proxy) watchGate(ctx context.Context, resource string, route domain.Route) error {
-	gate, err := link.DialNode(ctx, p.credential, identity.RoleAgent, p.table.GetGateAddresses(route.Agent))
-	if err != nil {
-		return err
+	select {
+	case <-released:
+	case <-time.After(time.Until(deadline)):
 	}
-	defer gate.Close()
-	defer context.AfterFunc(ctx, func() { _ = gate.Close() })()
-	if err := gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeWatch, Resource: resource, Route: route}, nil); err != nil {
-		return err
-	}
-	var holdID uint64
-	endHold := func() {}
-	defer func() { endHold() }()
-	for {
-		var notice gatewire.Notice
-		if err := link.ReadFrame(gate, &notice); err != nil {
-			return err
-		}
-		// The route comes first, so that the released calls are steered by it.
-		p.table.ObserveRoute(resource, notice.Route)
-		if notice.HoldID == holdID {
-			continue
-		}
-		endHold()
-		if holdID = notice.HoldID; holdID != 0 {
-			endHold = p.pinned[resource].serveHold(ctx, gate, holdID)
-		}
-	}
-}
-
-// serveHold starts a hold, and acknowledges it to gate once the open calls have finished.
-func (c *pinnedCalls) serveHold(ctx context.Context, gate net.Conn, holdID uint64) (endHold func()) {
-	hold, endHold := context.WithTimeout(ctx, maxHoldTime)
-	drained := c.startHold(hold)
-	go func() {
-		select {
-		case <-drained:
-			_ = link.WriteFrame(gate, gatewire.Acknowledgement{HoldID: holdID})
-		case <-hold.Done():
-		}
-	}()
-	return endHold
+	return false
 }

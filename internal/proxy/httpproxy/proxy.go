@@ -33,8 +33,7 @@ type Proxy struct {
 	state        atomic.Pointer[routingState]
 	// instanceCounts is the result of the latest survey.
 	instanceCounts atomic.Pointer[map[string]api.InstanceCount]
-	// pinned is keyed by resource name.
-	pinned         map[string]*pinnedCalls
+	holds          *holdTable
 	streams        streamTable
 	droppedBaggage droppedBaggageTable
 	// lifetime ends with Close, and limits the gate watches.
@@ -56,14 +55,11 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 		inv: inv, node: node, table: table, credential: credential,
 		ingress:  newIngressRouter(inv.Ingress),
 		services: map[string]*service{},
-		pinned:   map[string]*pinnedCalls{},
+		holds:    newHoldTable(),
 	}
 	proxy.streams.streams, proxy.droppedBaggage.entries = map[*call]*streamState{}, map[[2]string]droppedBaggageEntry{}
 	proxy.state.Store(&routingState{})
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
-	for _, resource := range inv.Resources {
-		proxy.pinned[resource.Name] = &pinnedCalls{}
-	}
 	for _, definition := range inv.Services {
 		proxy.services[strings.ToLower(definition.Name)] = newService(definition, definition.Instances[node.Site])
 	}

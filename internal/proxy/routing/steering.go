@@ -52,6 +52,8 @@ type Steering struct {
 	weights                      map[string]domain.Weight
 	// trialLimits maps a batch to the highest trialLimit of its affinity rules.
 	trialLimits map[string]TrialRank
+	// batchResources maps a resource to those that move with it, itself included.
+	batchResources map[string][]string
 }
 
 type servicePolicy struct {
@@ -67,10 +69,21 @@ type servicePolicy struct {
 func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snapshot api.Snapshot) *Steering {
 	s := &Steering{
 		site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table,
-		services: map[string]servicePolicy{}, weights: snapshot.Weights, trialLimits: map[string]TrialRank{},
+		services: map[string]servicePolicy{}, weights: snapshot.Weights, trialLimits: map[string]TrialRank{}, batchResources: map[string][]string{},
 	}
 	plan := *cmp.Or(snapshot.Plan, &domain.Plan{})
 	batchOf := inv.IndexBatches(plan)
+	resourcesOf := map[string][]string{}
+	for _, resource := range inv.Resources {
+		if batch := batchOf[resource.Name]; batch != "" {
+			resourcesOf[batch] = append(resourcesOf[batch], resource.Name)
+		}
+	}
+	for _, resource := range inv.Resources {
+		if s.batchResources[resource.Name] = resourcesOf[batchOf[resource.Name]]; batchOf[resource.Name] == "" {
+			s.batchResources[resource.Name] = []string{resource.Name}
+		}
+	}
 	for _, service := range inv.Services {
 		policy := servicePolicy{batch: batchOf[service.Name], runsAtBothSites: service.RunsAtBothSites, trialLimit: TrialRank(math.Round(service.TrialPercent * BucketCount))}
 		for _, operation := range service.SafeOperations {
@@ -96,6 +109,16 @@ func (s *Steering) ListShiftingOperations() (keys []domain.OperationKey) {
 		}
 	}
 	return keys
+}
+
+// ListBatchResources returns the resources that move with resource, itself included. The caller must
+// not modify the slice.
+func (s *Steering) ListBatchResources(resource string) []string { return s.batchResources[resource] }
+
+// GetOwner returns the site that owns resource, as far as the proxy knows.
+func (s *Steering) GetOwner(resource string) domain.Site {
+	route, _ := s.table.GetRoute(resource)
+	return cmp.Or(route.Site, s.sourceSite)
 }
 
 func (s *Steering) isShifting(batch string) bool {
@@ -131,8 +154,7 @@ func (s *Steering) SteerCall(call Call) Decision {
 
 // applyRule sends call to the owner of the rule's resource, unless its session is in the trial.
 func (s *Steering) applyRule(policy servicePolicy, rule affinityRule, call Call, decision *Decision) {
-	route, _ := s.table.GetRoute(rule.resource)
-	owner := cmp.Or(route.Site, s.sourceSite)
+	owner := s.GetOwner(rule.resource)
 	awaitsCutover := owner == s.sourceSite && s.isShifting(rule.batch)
 	if decision.Rule = rule.key; awaitsCutover && call.TrialRank.isWithin(policy.trialLimit) {
 		decision.Site = s.targetSite
