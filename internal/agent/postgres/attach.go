@@ -78,29 +78,39 @@ func (e *Engine) DescribeOriginal(ctx context.Context, restartNames []string) (*
 	return original, nil
 }
 
-// restartOriginal restarts the server in its own role. A setting that a reload can change leaves the
-// command line, and one that it cannot gets its required value there.
+// restartOriginal restarts the server in its own role, without the settings called names on its
+// command line. Those that need a restart are written to postgresql.auto.conf for good, since the
+// server's copies and its later starts need them too.
 func (e *Engine) restartOriginal(ctx context.Context, original *engine.OriginalServer, current map[string]serverSetting, names []string) (engine.ProcessID, error) {
 	previous := maps.Clone(original.CommandLine)
 	maps.Copy(previous, original.Locations)
-	required, next := e.buildRequiredSettings(current), maps.Clone(previous)
+	required, next, permanent := e.buildRequiredSettings(current), maps.Clone(previous), map[string]string{}
 	for _, name := range names {
-		if delete(next, name); current[name].Context == "postmaster" {
-			next[name] = required[name]
+		delete(next, name)
+		if current[name].Context == "postmaster" {
+			permanent[name] = required[name]
+			delete(original.CommandLine, name)
+		} else if name == quorumSettingName {
+			// The restart must not lower the quorum.
+			permanent[name] = current[name].Value
 		}
 	}
-	// Without this, a restart could drop a quorum that was on the command line.
-	if value, found := previous[quorumSettingName]; found {
-		if _, err := e.editSettingLines(autoFileName, formatSettingLines(map[string]string{quorumSettingName: value})); err != nil {
-			return engine.ProcessID{}, err
-		}
+	autoPath := filepath.Join(e.dataDirectory, autoFileName)
+	previousAuto, err := readOptionalFile(autoPath)
+	if err == nil {
+		_, err = e.editSettingLines(autoFileName, formatSettingLines(permanent))
 	}
-	slog.Info("restarting the server for its adoption", "resource", e.Resource.Name, "settings", names)
-	if err := e.stopGracefully(ctx); err != nil {
+	if err == nil {
+		slog.Info("restarting the server for its adoption", "resource", e.Resource.Name, "settings", names)
+		err = e.stopGracefully(ctx)
+	}
+	if err != nil {
 		return engine.ProcessID{}, err
 	}
 	if err := e.startUntracked(ctx, next, original.LogPath); err != nil {
-		return engine.ProcessID{}, errors.Join(fmt.Errorf("the server did not start with the new %v, and gets its previous settings: %w", names, err), e.startUntracked(ctx, previous, original.LogPath))
+		_, editErr := editFile(autoPath, func(string) string { return previousAuto })
+		err = fmt.Errorf("the server did not start with the new %v, and gets its previous settings: %w", names, err)
+		return engine.ProcessID{}, errors.Join(err, editErr, e.startUntracked(ctx, previous, original.LogPath))
 	}
 	return e.findServer()
 }

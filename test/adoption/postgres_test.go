@@ -1,0 +1,273 @@
+package adoption
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/labtest"
+)
+
+// setupFunctions are the steps of an administrator who sets PostgreSQL up by hand.
+const setupFunctions = `
+accept_loopback() { printf 'local all all trust\nlocal replication all trust\nhost all all 127.0.0.0/8 scram-sha-256\nhost replication all 127.0.0.0/8 scram-sha-256\n' > $1/pg_hba.conf; }
+create_primary() { initdb -D data0 -U postgres --locale C --no-sync >/dev/null; accept_loopback data0; }
+configure_address() { eval "echo \"listen_addresses='\$HOST$1'
+port=\$PORT$1
+unix_socket_directories='$PWD'
+shared_buffers=16MB\"" >> $2; }
+create_schema() { psql -h $PWD -p $1 -qc "ALTER ROLE postgres PASSWORD '$PGPASSWORD'; CREATE ROLE app LOGIN PASSWORD '$PGPASSWORD';
+  CREATE ROLE monitor LOGIN PASSWORD '$PGPASSWORD'; CREATE TABLE entries (id int); ALTER TABLE entries OWNER TO app"; }
+`
+
+// createDebianCluster uses Debian's own tool if the selected PostgreSQL is Debian's, and imitates it otherwise.
+const createDebianCluster = setupFunctions + `
+VERSION=$(postgres -V | grep -oE '[0-9]+' | head -1); CONF=$PWD/etc/$VERSION/main; mkdir -p etc wal1 space
+if [[ $BIN == /usr/lib/postgresql/* && $(id -un) ]] && command -v pg_createcluster; then
+  export PG_CLUSTER_CONF_ROOT=$PWD/etc
+  pg_createcluster $VERSION main -d $PWD/data1 -l $PWD/log -s $PWD -p $PORT1 --locale C -o ssl=off -- -U postgres --no-sync --waldir $PWD/wal1
+  start() { pg_ctlcluster $VERSION main start; }
+else
+  initdb -D data1 -U postgres --locale C --no-sync --waldir $PWD/wal1; mkdir -p $CONF/conf.d; mv data1/{postgresql,pg_hba,pg_ident}.conf $CONF; echo auto > $CONF/start.conf
+  echo "data_directory='$PWD/data1'
+hba_file='$CONF/pg_hba.conf'
+ident_file='$CONF/pg_ident.conf'
+include_dir='conf.d'" >> $CONF/postgresql.conf
+  start() { pg_ctl -D data1 -l log -o "-c config_file=$CONF/postgresql.conf" start; }
+fi
+accept_loopback $CONF; configure_address 1 $CONF/postgresql.conf
+printf "max_connections=123\napp.region='it''s north'\n" > $CONF/conf.d/local.conf
+# Two earlier failovers have left the server on timeline 3.
+for failover in 1 2; do touch data1/standby.signal; start; pg_ctl -D data1 promote; pg_ctl -D data1 stop; done
+start; create_schema $PORT1
+psql -h $PWD -p $PORT1 -c "CREATE TABLESPACE fast LOCATION '$PWD/space'" -c "ALTER TABLE entries SET TABLESPACE fast"
+`
+
+func testDebianLayoutIsAdoptedUnderLoadAndMoved(e *estate) {
+	e.runScript(createDebianCluster)
+	const listFiles = "cat etc/*/main/*.conf data1/postgresql.auto.conf; ls . data1"
+	pid, admin, proxied := e.readPID(1), e.getURL("postgres", 1), formatURL("app", e.getProxyAddress())
+
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "change auto to manual")
+	e.runScript("echo manual | tee etc/*/main/start.conf")
+	files := e.runScript(listFiles)
+	require.Regexp(e, `synchronous_standby_names +'' -> 'ANY 1 .* at once`, e.runCommand(0, "adopt", "--dry-run"))
+	require.Contains(e, e.getStatus().Replicas[1].Blocker, "not adopted; found a running primary")
+	require.Equal(e, files, e.runScript(listFiles))
+
+	e.runWhileWriting(e.getURL("app", 1)+"&application_name=billing", func() {
+		e.runCommand(0, "adopt", "--wait-for-seeding")
+		require.Contains(e, e.runCommand(exitDeclined, "resource handoff", "--to", "ridge"), `user "app", application "billing", at 127.0.0.1`)
+		require.Regexp(e, `127.0.0.1 +"app" +"billing" +1 .* blocking`, e.runCommand(exitDeclined, "onboard"))
+	})
+	require.Equal(e, pid, e.readPID(1))
+	require.Equal(e, "00000003", e.mustQuery(admin, "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"))
+
+	quorum := e.mustQuery(admin, "SHOW synchronous_standby_names")
+	e.mustQuery(admin, "ALTER SYSTEM SET synchronous_standby_names = ''")
+	e.mustQuery(admin, "SELECT pg_reload_conf()")
+	e.waitForValue(admin, "SELECT setting FROM pg_file_settings WHERE applied AND name = 'synchronous_standby_names'", quorum)
+	e.waitForValue(admin, "SHOW synchronous_standby_names", quorum)
+
+	exporter := labtest.ConnectPostgres(e, e.getURL("monitor", 1)+"&application_name=exporter")
+	require.Contains(e, e.runCommand(0, "onboard"), "direct access to debian is closed")
+	labtest.WaitUntil(e, func() error { return requireRejection(e.connectFromAnotherHost(e.getURL("app", 1))) })
+	require.NoError(e, e.connectFromAnotherHost(e.getURL("monitor", 1)+"&application_name=exporter"))
+	_, err := e.query(e.getURL("app", 1), "SELECT pg_sleep(5)")
+	require.ErrorContains(e, err, "terminating connection", "a client on the gate's own host")
+	require.NoError(e, exporter.Ping(e.Context()))
+
+	e.runWhileWriting(proxied, func() {
+		e.runCommand(0, "resource handoff", "--to", "ridge")
+		require.Equal(e, "123 it's north", e.mustQuery(proxied, "SELECT current_setting('max_connections') || ' ' || current_setting('app.region')"))
+		e.waitUntilHealthy()
+		e.runCommand(0, "resource handoff", "--to", "north")
+	})
+	e.runScript("for n in 0 2 3 4 5; do test $(readlink data$n/pg_wal) = $PWD/wal$n; ls spaces$n/*/PG_*/*/*; done; test ! -e data1/postgresql.conf")
+
+	// Each site's primary is rewound once: first the one with Debian's layout, then a copy.
+	for _, site := range []string{"ridge", ""} {
+		rowCount := e.mustQuery(proxied, "SELECT count(*) FROM entries")
+		rewound := e.divergePrimary()
+		e.waitForValue(e.getURL("postgres", rewound), "SELECT count(*) FROM entries", rowCount)
+		require.Contains(e, e.runScript("cat ../../../logs/"+e.resource.Replicas[rewound].Agent+".log | grep resource=debian"), "rewinding the replica")
+		e.waitUntilHealthy()
+		if site != "" {
+			e.runCommand(0, "resource handoff", "--to", site)
+		}
+	}
+
+	primary := e.waitUntilHealthy()
+	rowCount, host, port := e.mustQuery(proxied, "SELECT count(*) FROM entries"), "$HOST"+strconv.Itoa(primary), "$PORT"+strconv.Itoa(primary)
+	output := e.runCommand(0, "detach", "--standby-upstream", e.runScript("echo host="+host+" port="+port+" user=postgres password=$PGPASSWORD"))
+	require.Regexp(e, `north-agent-2: .* is stopped`, output)
+	require.NoError(e, e.connectFromAnotherHost(e.getURL("app", primary)))
+	e.mustQuery(e.getURL("app", primary), "INSERT INTO entries VALUES (-1)")
+	e.waitForValue(e.getURL("postgres", primary), "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming' AND client_addr IS NOT NULL", "2")
+	// Plain tools can restart the server, copy it and promote the copy.
+	require.Equal(e, rowCount, e.runScript(fmt.Sprintf(`pg_ctl -s -D data%[1]d stop; pg_ctl -s -D data%[1]d -l plain.log start
+		pg_basebackup -h %[2]s -p %[3]s -c fast -R -D backup -T $(readlink data%[1]d/pg_tblspc/*)=$PWD/backup-space
+		pg_ctl -s -D backup -l backup.log -o "-h '' -k $PWD -p 1234" start; pg_ctl -s -D backup promote
+		psql -h $PWD -p 1234 -Atc "SELECT count(*) FROM entries WHERE id >= 0"; pg_ctl -s -D backup stop`, primary, host, port)))
+}
+
+// divergePrimary makes the primary write WAL that no standby gets, and has another replica elected.
+func (e *estate) divergePrimary() (index int) {
+	index = e.waitUntilHealthy()
+	connection := labtest.ConnectPostgres(e, e.getURL("postgres", index))
+	agent := e.resource.Replicas[index].Agent
+	require.NoError(e, e.lab.KillProcess(e.Context(), agent))
+	_, err := connection.Exec(e.Context(), "SET synchronous_commit = local; INSERT INTO entries SELECT generate_series(-1000, -1)")
+	require.NoError(e, err)
+	labtest.WaitUntil(e, func() error {
+		if status := e.getStatus(); status.Primary == agent || status.Primary == "" {
+			return errors.New("no other replica is the primary")
+		}
+		return nil
+	})
+	require.NoError(e, e.lab.StartProcess(e.Context(), agent))
+	return index
+}
+
+func (e *estate) connectFromAnotherHost(url string) error {
+	config, err := pgx.ParseConfig(url)
+	require.NoError(e, err)
+	config.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 77)}}).DialContext
+	connection, err := pgx.ConnectConfig(e.Context(), config)
+	if err != nil {
+		return err
+	}
+	return connection.Close(e.Context())
+}
+
+func requireRejection(err error) error {
+	if refusal, found := errors.AsType[interface {
+		error
+		SQLState() string
+	}](err); found && refusal.SQLState() == "28000" {
+		return nil
+	}
+	return fmt.Errorf("expected a rejection by pg_hba.conf: %w", err)
+}
+
+func testDetachRestoresThePrimaryAndItsStandby(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf
+		pg_ctl -D data0 -l log0 -o "-c max_connections=150" start; create_schema $PORT0
+		pg_basebackup -d "host=$HOST0 port=$PORT0 application_name=old" -D data1 -c fast -R -C -S old_slot; configure_address 1 data1/postgresql.conf
+		pg_ctl -D data1 -l log1 -o "-c max_connections=150" start
+		psql -h $PWD -p $PORT0 -c "ALTER SYSTEM SET synchronous_standby_names = 'old'" -c "SELECT pg_reload_conf()"`)
+	const describeServers = "for n in 0 1; do head -1 data$n/postmaster.pid; sort data$n/postgresql.auto.conf; cat data$n/pg_hba.conf; ls data$n; done"
+	const standbyQuery = "SELECT string_agg(slot_name || ' ' || sync_state, ',') FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE application_name = 'old'"
+	admin := e.getURL("postgres", 0)
+	e.waitForValue(admin, standbyQuery, "old_slot sync")
+	before := e.runScript(describeServers)
+
+	var firstEpoch uint64
+	e.runWhileWriting(e.getURL("app", 0), func() {
+		require.Contains(e, e.runCommand(0, "adopt", "--wait-for-seeding"), "its slot old_slot is dropped")
+		require.Equal(e, "0", e.mustQuery(admin, "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'old_slot'"))
+		firstEpoch = uint64(e.getStatus().Epoch)
+		require.Regexp(e, `north-agent-2: .* original primary_conninfo, with no restart`, e.runCommand(0, "detach"))
+		e.runCommand(0, "detach")
+	})
+	require.Equal(e, before, e.runScript(describeServers))
+	e.waitForValue(admin, standbyQuery, "old_slot sync")
+
+	e.runWhileWriting(e.getURL("app", 0), func() { e.runCommand(0, "adopt", "--wait-for-seeding") })
+	require.Greater(e, uint64(e.getStatus().Epoch), firstEpoch)
+	// The attached primary crashes, and the attached standby or a copy takes over with every row.
+	proxied := formatURL("app", e.getProxyAddress())
+	rowCount := e.mustQuery(proxied, "SELECT count(*) FROM entries")
+	pid, _ := strconv.Atoi(e.readPID(0))
+	require.NoError(e, syscall.Kill(pid, syscall.SIGKILL))
+	e.waitForValue(proxied, "SELECT count(*) FROM entries WHERE left(pg_walfile_name(pg_current_wal_lsn()), 8) > '00000001'", rowCount)
+	primary := e.waitUntilHealthy()
+	e.runCommand(0, "detach")
+	e.mustQuery(e.getURL("app", primary), "INSERT INTO entries VALUES (-1)")
+	require.Equal(e, "150", e.mustQuery(e.getURL("app", primary), "SHOW max_connections"))
+}
+
+func testARestartNeedsTheFlag(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; printf 'wal_level=minimal\nmax_wal_senders=0\n' >> data0/postgresql.conf
+		pg_ctl -D data0 -l log0 -o "-c fsync=off" start; create_schema $PORT0`)
+	pid := e.readPID(0)
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "fsync, max_wal_senders, wal_level must change by a restart")
+	require.Equal(e, pid, e.readPID(0))
+
+	e.runCommand(0, "adopt", "--allow-restart", "--wait-for-seeding")
+	proxied := formatURL("app", e.getProxyAddress())
+	require.Equal(e, "on", e.mustQuery(proxied, "SHOW fsync"))
+	e.runWhileWriting(proxied, func() {
+		e.runCommand(0, "resource handoff", "--to", "ridge")
+		e.waitUntilHealthy()
+		e.runCommand(0, "resource handoff", "--to", "north")
+	})
+	e.runCommand(0, "detach")
+}
+
+func testAnUnfinishedAdoptionNeverStopsThePrimary(e *estate) {
+	// All replicas share one host, so the copies find the tablespace's location occupied.
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0
+		mkdir space; psql -h $PWD -p $PORT0 -c "CREATE TABLESPACE fast LOCATION '$PWD/space'"`)
+	pid, agent := e.readPID(0), e.resource.Replicas[0].Agent
+	waitForBlockedCopy := func() {
+		labtest.WaitUntil(e, func() error {
+			status := e.getStatus()
+			if len(status.Replicas) < 2 || status.Replicas[0].PID == 0 || !strings.Contains(status.Replicas[1].Blocker, "set tablespace_directory") {
+				return fmt.Errorf("the blockers are %v", status.Blockers)
+			}
+			return nil
+		})
+	}
+	e.runWhileWriting(e.getURL("app", 0), func() {
+		adopt := e.lab.BuildCommand(e.Context(), "adopt", e.resource.Name)
+		require.NoError(e, adopt.Start())
+		waitForBlockedCopy()
+		require.NoError(e, adopt.Process.Signal(syscall.SIGINT))
+		require.ErrorContains(e, adopt.Wait(), "exit status 5")
+		for _, endAgent := range []func() error{func() error { return e.lab.KillProcess(e.Context(), agent) }, func() error { return e.lab.StopProcess(e.Context(), agent) }} {
+			require.NoError(e, errors.Join(endAgent(), e.lab.StartProcess(e.Context(), agent)))
+			waitForBlockedCopy()
+		}
+		require.Empty(e, e.mustQuery(e.getURL("app", 0), "SHOW synchronous_standby_names"))
+		e.runCommand(0, "detach")
+	})
+	require.Equal(e, pid, e.readPID(0))
+}
+
+func testPatroniBlocksUntilItIsReleased(e *estate) {
+	if _, err := exec.LookPath("patroni"); err != nil {
+		e.Skip("Patroni is not installed; run scripts/install-tools patroni")
+	}
+	if e.runScript("postgres -V | grep -c ' 15\\.' || true") == "0" {
+		e.Skip("Debian 12's Patroni supports PostgreSQL only up to 15")
+	}
+	e.runScript(setupFunctions + `cat > patroni.yaml <<END
+{scope: orders, name: first, restapi: {listen: "$HOST0:24901", connect_address: "$HOST0:24901"}, raft: {data_dir: $PWD/raft, self_addr: "$HOST0:24902"},
+ bootstrap: {dcs: {loop_wait: 1}, initdb: [no-sync, locale: C]},
+ postgresql: {listen: "$HOST0:$PORT0", connect_address: "$HOST0:$PORT0", data_dir: $PWD/data0, bin_dir: $BIN, pgpass: $PWD/pgpass, use_unix_socket: true,
+   parameters: {unix_socket_directories: $PWD, shared_buffers: 16MB}, authentication: {superuser: {username: postgres}, replication: {username: postgres}},
+   pg_hba: [local all all trust, local replication all trust, host all all 127.0.0.0/8 scram-sha-256]}}
+END
+		patroni patroni.yaml > patroni.log 2>&1 & echo $! > patroni.pid
+		until grep -q 'the leader with the lock' patroni.log; do kill -0 $!; sleep 0.1; done; create_schema $PORT0`)
+	pid := e.readPID(0)
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "run `patronictl pause --wait`")
+
+	e.runWhileWriting(e.getURL("app", 0), func() {
+		e.runScript(`patronictl -c patroni.yaml pause --wait; kill $(cat patroni.pid)
+			while [[ -e /proc/$(cat patroni.pid)/cwd ]]; do sleep 0.1; done; rm data0/patroni.dynamic.json`)
+		e.runCommand(0, "adopt", "--wait-for-seeding")
+	})
+	require.Equal(e, pid, e.readPID(0))
+	e.runCommand(0, "onboard")
+	e.runWhileWriting(formatURL("app", e.getProxyAddress()), func() { e.runCommand(0, "resource handoff", "--to", "ridge") })
+	e.runCommand(0, "detach")
+}

@@ -1,0 +1,61 @@
+package adoption
+
+import (
+	"errors"
+	"fmt"
+
+	goredis "github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/labtest"
+)
+
+func (e *estate) connectRedis(address string) *goredis.Conn {
+	client := goredis.NewClient(&goredis.Options{Addr: address, Password: password, ClientName: "storefront", MaxRetries: -1, Protocol: 2})
+	e.Cleanup(func() { _ = client.Close() })
+	connection := client.Conn()
+	labtest.WaitUntil(e, func() error {
+		if connection.Ping(e.Context()).Err() != nil {
+			connection = client.Conn()
+		}
+		return connection.DBSize(e.Context()).Err()
+	})
+	return connection
+}
+
+func testRedisKeepsItsContents(e *estate) {
+	e.runScript(`mkdir data0 data1; options="--daemonize yes --requirepass $PGPASSWORD --masterauth $PGPASSWORD --maxmemory 64mb --repl-diskless-sync-delay 1"
+		$REDIS_SERVER --dir data0 --bind $HOST0 --port $PORT0 --pidfile pid $options --maxmemory-policy allkeys-lru
+		$REDIS_SERVER --dir data1 --bind $HOST1 --port $PORT1 --pidfile pid $options --replicaof $HOST0 $PORT0`)
+	ctx, direct, replica := e.Context(), e.connectRedis(e.resource.Replicas[0].Address), e.connectRedis(e.resource.Replicas[1].Address)
+	require.NoError(e, direct.Set(ctx, "cart", "two books", 0).Err())
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), `the server has maxmemory-policy "allkeys-lru"; add that to the resource's settings`)
+	require.NoError(e, direct.ConfigSet(ctx, "maxmemory-policy", "noeviction").Err())
+	primaryConfig, replicaConfig := direct.ConfigGet(ctx, "*").Val(), replica.ConfigGet(ctx, "*").Val()
+
+	require.NotContains(e, e.runCommand(0, "adopt", "--wait-for-seeding"), password)
+	require.Equal(e, "two books", direct.Get(ctx, "cart").Val())
+	e.runCommand(0, "detach")
+	require.Equal(e, primaryConfig, direct.ConfigGet(ctx, "*").Val())
+	require.Equal(e, replicaConfig, replica.ConfigGet(ctx, "*").Val())
+
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	require.Contains(e, e.runCommand(exitDeclined, "resource handoff", "--to", "ridge"), `user "default", application "storefront"`)
+	require.NoError(e, errors.Join(direct.Do(ctx, "QUIT").Err(), replica.Do(ctx, "QUIT").Err()))
+	e.runCommand(0, "onboard")
+	direct = e.connectRedis(e.resource.Replicas[0].Address)
+	labtest.WaitUntil(e, func() error {
+		if direct.DBSize(ctx).Err() == nil {
+			return fmt.Errorf("the direct connection is still open")
+		}
+		return nil
+	})
+
+	proxied := e.connectRedis(e.getProxyAddress())
+	e.runCommand(0, "resource handoff", "--to", "ridge")
+	require.Equal(e, "two books", proxied.Get(ctx, "cart").Val())
+	primary := e.waitUntilHealthy()
+	e.runCommand(0, "detach")
+	direct = e.connectRedis(e.resource.Replicas[primary].Address)
+	require.EqualValues(e, len("two books, a pen"), direct.Append(ctx, "cart", ", a pen").Val())
+}
