@@ -27,6 +27,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 func newRootCommand(output *printer) *cobra.Command {
 	root := newCommandGroup("siteshift", "Move a running business from one data center to another, batch by batch",
 		newServeCommand(output),
+		newValidateCommand(output),
 		newAdoptCommand(output),
 		newOnboardCommand(output),
 		newDetachCommand(output),

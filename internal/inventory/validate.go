@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/net/http/httpguts"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -34,8 +35,10 @@ var (
 
 // validator collects the problems of one inventory file.
 type validator struct {
-	inv      *Inventory
-	path     string
+	inv  *Inventory
+	path string
+	// document is parsed at the first problem.
+	document *yaml.Node
 	problems []error
 	// claims maps each value that must be unique to the field that used it first.
 	claims map[claim]string
@@ -47,7 +50,7 @@ type validator struct {
 type claim struct{ scope, value string }
 
 // validateDeployment reports what would keep the deployment in inv from working. Each problem names
-// path and the field.
+// path, the line and the field.
 func validateDeployment(inv *Inventory, path string) error {
 	v := &validator{inv: inv, path: path, claims: map[claim]string{}, agentSites: map[string]domain.Site{}}
 	v.checkName("source_site", "sites", string(inv.SourceSite))
@@ -129,6 +132,9 @@ func (v *validator) checkResources() {
 			}
 		}
 		v.checkClientTLS(field+".client_tls", resource.ClientTLS)
+		for clientIndex, client := range resource.AllowedDirectClients {
+			v.checkValue(fmt.Sprintf("%s.allowed_direct_clients[%d].user", field, clientIndex), client.User, client.User != "", "a user name")
+		}
 		v.checkReplicas(field+".replicas", resource)
 	}
 }
@@ -147,6 +153,14 @@ func (v *validator) checkReplicas(listField string, resource Resource) {
 		v.checkListenAddress(field+".address", replica.Address, replica.Agent, site)
 		if v.checkDirectory(field+".data_directory", replica.DataDirectory) {
 			v.checkUnique(field+".data_directory", "directories of "+replica.Agent, filepath.Clean(replica.DataDirectory))
+		}
+		// A copy empties these directories.
+		for _, directory := range [][2]string{{".wal_directory", replica.WALDirectory}, {".tablespace_directory", replica.TablespaceDirectory}} {
+			key, path := field+directory[0], directory[1]
+			if path != "" && v.checkDirectory(key, path) && v.checkValue(key, path, resource.Kind == domain.KindPostgres, "none for a Redis") {
+				v.checkUnique(key, "directories of "+replica.Agent, filepath.Clean(path))
+				v.checkValue(key, path, !isNested(path, replica.DataDirectory) && !isNested(replica.DataDirectory, path), "a directory that neither contains data_directory nor lies in it")
+			}
 		}
 	}
 	for _, site := range v.listSites() {
@@ -286,6 +300,10 @@ func (v *validator) checkAddress(field, address string) bool {
 	return v.checkValue(field, address, splitError == nil && portError == nil && port != 0 && isHost, "host:port with a port from 1 to 65535")
 }
 
+func isNested(parent, child string) bool {
+	return strings.HasPrefix(filepath.Clean(child), strings.TrimSuffix(filepath.Clean(parent), "/")+"/")
+}
+
 func isWildcard(address string) bool {
 	parsed, err := netip.ParseAddrPort(address)
 	return strings.HasPrefix(address, ":") || err == nil && parsed.Addr().IsUnspecified()
@@ -319,5 +337,9 @@ func (v *validator) checkValue(field, value string, isValid bool, expected strin
 }
 
 func (v *validator) addProblem(field, format string, values ...any) {
-	v.problems = append(v.problems, fmt.Errorf("%s: %s: %s", v.path, field, fmt.Sprintf(format, values...)))
+	if v.document == nil {
+		v.document = &yaml.Node{}
+		_ = DecodeYAMLFile(v.path, v.document) // Load has just read this file.
+	}
+	v.problems = append(v.problems, fmt.Errorf("%s: line %d: %s: %s", v.path, findLine(v.document, field), field, fmt.Sprintf(format, values...)))
 }

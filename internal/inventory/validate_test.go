@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,6 +86,20 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 			require.ErrorContains(t, err, test.expected)
 			require.ErrorContains(t, err, path+": ")
 		})
+	}
+}
+
+func TestAProblemNamesTheLineOfItsKeyOrOfTheNearestParent(t *testing.T) {
+	example := readExample(t)
+	for _, test := range []struct{ original, replacement, expected string }{
+		{"{agent: ridge-data-2", "{agent: ridge-data-9", "resources[0].replicas[4].agent: "},
+		{`gate: {address: "10.1.1.2:7411"}`, "gate: {}", "agents[1].gate.address: is missing"},
+		{`max_connections: "500"`, `auto_explain.log_format: "a\nb"`, "resources[0].settings.auto_explain.log_format: "},
+		{"/var/lib/postgresql/orders}", "/var/lib/postgresql/orders, wal_directory: /var/lib}", "resources[0].replicas[0].wal_directory: "},
+	} {
+		line := strings.Count(example[:strings.Index(example, test.original)], "\n") + 1
+		_, err := LoadDeployment(writeDeployment(t, t.TempDir(), strings.Replace(example, test.original, test.replacement, 1)))
+		require.ErrorContains(t, err, fmt.Sprintf("inventory.yaml: line %d: %s", line, test.expected))
 	}
 }
 

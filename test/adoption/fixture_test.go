@@ -46,6 +46,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "patroni", Kind: domain.KindPostgres}, testPatroniBlocksUntilItIsReleased},
 		{inventory.Resource{Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"}}, testRedisKeepsItsContents},
+		{inventory.Resource{Name: "locks", Kind: domain.KindRedis, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"}}, testRedisKeepsItsContents},
 	}
 	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal})
 	inv, err := inventory.LoadDeployment(l.GetInventoryPath())

@@ -37,6 +37,7 @@ func testRedisKeepsItsContents(e *estate) {
 	require.Equal(e, "two books", direct.Get(ctx, "cart").Val())
 	e.runCommand(0, "detach")
 	require.Equal(e, primaryConfig, direct.ConfigGet(ctx, "*").Val())
+	require.Empty(e, direct.FunctionList(ctx, goredis.FunctionListQuery{}).Val())
 	require.Equal(e, replicaConfig, replica.ConfigGet(ctx, "*").Val())
 
 	e.runCommand(0, "adopt", "--wait-for-seeding")

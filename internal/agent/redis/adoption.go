@@ -23,15 +23,13 @@ import (
 
 var (
 	// hostSettingNames stay as an attached server has them.
-	hostSettingNames = []string{"bind", "port", "dir", "pidfile", "daemonize"}
-	// persistenceSettingNames stay too for a cache, which does not need them off.
-	persistenceSettingNames = []string{"save", "appendonly"}
-	secretSettingNames      = []string{"requirepass", "masterauth"}
-	// portableDefaults are the settings that clients depend on. A server that the agent starts has only
+	hostSettingNames   = []string{"bind", "port", "dir", "pidfile", "daemonize", "save"}
+	secretSettingNames = []string{"requirepass", "masterauth"}
+	// portableDefaults are the settings that clients or the stored data depend on. A server that the agent starts has only
 	// the inventory's values.
 	portableDefaults = map[string]string{
 		"maxmemory": "0", "maxmemory-policy": "noeviction", "databases": "16", "notify-keyspace-events": "", "aclfile": "",
-		"appenddirname": "appendonlydir", "appendfilename": "appendonly.aof",
+		"dbfilename": "dump.rdb", "appenddirname": "appendonlydir", "appendfilename": "appendonly.aof",
 	}
 	memoryUnits = map[string]int64{"k": 1e3, "kb": 1 << 10, "m": 1e6, "mb": 1 << 20, "g": 1e9, "gb": 1 << 30}
 )
@@ -68,7 +66,7 @@ func (e *Engine) listChanges(ctx context.Context) (current, changes map[string]s
 		changes["repl-rdb-channel"] = "no"
 	}
 	maps.DeleteFunc(changes, func(name, value string) bool {
-		return slices.Contains(hostSettingNames, name) || e.Resource.Cache && slices.Contains(persistenceSettingNames, name) || normalizeValue(value) == normalizeValue(current[name])
+		return slices.Contains(hostSettingNames, name) || e.Resource.Cache && name == "appendonly" || normalizeValue(value) == normalizeValue(current[name])
 	})
 	return current, changes, nil
 }
@@ -132,6 +130,9 @@ func (e *Engine) inspectServer(ctx context.Context, inspection *api.Inspection, 
 	current, changes, err := e.listChanges(ctx)
 	if err != nil {
 		return err
+	}
+	if users, err := e.client.Do(ctx, "ACL", "USERS").StringSlice(); err == nil && len(users) > 1 && current["aclfile"] == "" {
+		addProblem("the server has the users %v, which replication does not carry; move them to an aclfile that every data host has", users)
 	}
 	for _, name := range slices.Sorted(maps.Keys(portableDefaults)) {
 		if _, isSet := e.Resource.Settings[name]; !isSet && current[name] != portableDefaults[name] {
@@ -267,5 +268,13 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 		e.Reset()
 		return outcome, err
 	}
-	return outcome, errors.Join(e.client.ClientUnpause(ctx).Err(), e.setConfiguration(ctx, original.Replaced), e.client.Do(ctx, "REPLICAOF", upstream[0], upstream[1]).Err())
+	err = e.client.ClientUnpause(ctx).Err()
+	if order.IsPrimary {
+		for _, library := range []string{scriptLibrary, markerLibrary} {
+			if deleteErr := e.client.FunctionDelete(ctx, library).Err(); !goredis.HasErrorPrefix(deleteErr, "Library not found") {
+				err = errors.Join(err, deleteErr)
+			}
+		}
+	}
+	return outcome, errors.Join(err, e.setConfiguration(ctx, original.Replaced), e.client.Do(ctx, "REPLICAOF", upstream[0], upstream[1]).Err())
 }
