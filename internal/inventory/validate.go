@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -153,6 +154,10 @@ func (v *validator) checkReplicas(listField string, resource Resource) {
 		v.checkListenAddress(field+".address", replica.Address, replica.Agent, site)
 		if v.checkDirectory(field+".data_directory", replica.DataDirectory) {
 			v.checkUnique(field+".data_directory", "directories of "+replica.Agent, filepath.Clean(replica.DataDirectory))
+		}
+		if agent, _ := v.inv.FindAgent(replica.Agent); resource.Kind == domain.KindPostgres && filepath.IsAbs(replica.DataDirectory) {
+			sockets := filepath.Join(cmp.Or(agent.SocketDirectory, agent.StateDirectory), resource.Name)
+			v.checkValue(field+".data_directory", replica.DataDirectory, !isNested(replica.DataDirectory, sockets+"/socket"), "a directory that does not contain the agent's sockets, which are in "+sockets)
 		}
 		// A copy empties these directories.
 		for _, directory := range [][2]string{{".wal_directory", replica.WALDirectory}, {".tablespace_directory", replica.TablespaceDirectory}} {

@@ -95,6 +95,7 @@ func TestAProblemNamesTheLineOfItsKeyOrOfTheNearestParent(t *testing.T) {
 		{"{agent: ridge-data-2", "{agent: ridge-data-9", "resources[0].replicas[4].agent: "},
 		{`gate: {address: "10.1.1.2:7411"}`, "gate: {}", "agents[1].gate.address: is missing"},
 		{`max_connections: "500"`, `auto_explain.log_format: "a\nb"`, "resources[0].settings.auto_explain.log_format: "},
+		{"/var/lib/postgresql/orders}", "/var/lib/siteshift/orders}", "resources[0].replicas[0].data_directory: "},
 		{"/var/lib/postgresql/orders}", "/var/lib/postgresql/orders, wal_directory: /var/lib}", "resources[0].replicas[0].wal_directory: "},
 	} {
 		line := strings.Count(example[:strings.Index(example, test.original)], "\n") + 1

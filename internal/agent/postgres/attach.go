@@ -138,7 +138,9 @@ func (e *Engine) ReattachStandby(ctx context.Context) bool {
 	}
 	if !e.isOriginalProcess(id) {
 		process, err := procfs.NewProc(id.PID)
-		if arguments, _ := process.CmdLine(); err != nil || len(arguments) == 0 || !slices.Equal(arguments[1:], e.buildServerArguments()) {
+		// The arguments that raise limits follow the expected ones.
+		expected := e.buildServerArguments()
+		if arguments, _ := process.CmdLine(); err != nil || len(arguments) <= len(expected) || !slices.Equal(arguments[1:len(expected)+1], expected) {
 			return false
 		}
 	}
