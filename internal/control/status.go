@@ -51,6 +51,7 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 				addReplicaStatus(&status.Resources[index], replica.Agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
 			}
 		}
+		summarizeUnadopted(&status.Resources[index])
 	}
 	return &status, nil
 }

@@ -209,6 +209,10 @@ func findRecordBlocker(record ownership.Record, generation domain.Generation) st
 		return "has a restored record that its agents have not verified"
 	case record.Role == ownership.RoleReleased:
 		return fmt.Sprintf("has released epoch %d and awaits the other site's verdict", record.Release.Epoch)
+	case record.Detached:
+		return "has detached the resource"
+	case record.IsElecting() && !record.Initialized:
+		return "has not adopted the resource, or has lost its record"
 	case record.IsElecting():
 		return "is electing a primary"
 	case record.Generation < generation:

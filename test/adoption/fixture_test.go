@@ -43,6 +43,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "debian", Kind: domain.KindPostgres, AllowedDirectClients: []inventory.DirectClient{{User: "postgres"}, {User: "monitor", Application: "exporter"}}}, testDebianLayoutIsAdoptedUnderLoadAndMoved},
 		{inventory.Resource{Name: "undo", Kind: domain.KindPostgres}, testDetachRestoresThePrimaryAndItsStandby},
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
+		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "patroni", Kind: domain.KindPostgres}, testPatroniBlocksUntilItIsReleased},
 		{inventory.Resource{Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"}}, testRedisKeepsItsContents},
@@ -70,6 +71,10 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 	t.Run("reattach", func(t *testing.T) { testARestartedAgentKeepsItsStandbys(t, l) })
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
+			// The others kill agents, which all resources share.
+			if !slices.Contains([]string{"debian", "stopped", "unfinished"}, scenario.resource.Name) {
+				t.Parallel()
+			}
 			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}
 			require.NoError(t, os.Mkdir(e.directory, 0o755))
 			require.NoError(t, l.GetAccount().GrantOwnership(e.directory))

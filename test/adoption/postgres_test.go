@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -80,6 +81,7 @@ func testDebianLayoutIsAdoptedUnderLoadAndMoved(e *estate) {
 	require.Contains(e, e.runCommand(0, "onboard"), "direct access to debian is closed")
 	labtest.WaitUntil(e, func() error { return requireRejection(e.connectFromAnotherHost(e.getURL("app", 1))) })
 	require.NoError(e, e.connectFromAnotherHost(e.getURL("monitor", 1)+"&application_name=exporter"))
+	require.NoError(e, e.connectFromAnotherHost(proxied))
 	_, err := e.query(e.getURL("app", 1), "SELECT pg_sleep(5)")
 	require.ErrorContains(e, err, "terminating connection", "a client on the gate's own host")
 	require.NoError(e, exporter.Ping(e.Context()))
@@ -90,14 +92,16 @@ func testDebianLayoutIsAdoptedUnderLoadAndMoved(e *estate) {
 		e.waitUntilHealthy()
 		e.runCommand(0, "resource handoff", "--to", "north")
 	})
-	e.runScript("for n in 0 2 3 4 5; do test $(readlink data$n/pg_wal) = $PWD/wal$n; ls spaces$n/*/PG_*/*/*; done; test ! -e data1/postgresql.conf")
+	e.runScript("for n in 0 2 3 4 5; do test $(readlink data$n/pg_wal) = $PWD/wal$n; [[ $(readlink data$n/pg_tblspc/*) == $PWD/spaces$n/* ]]; done; test ! -e data1/postgresql.conf")
 
-	// Each site's primary is rewound once: first the one with Debian's layout, then a copy.
+	// Each site's primary is rewound once.
 	for _, site := range []string{"ridge", ""} {
 		rowCount := e.mustQuery(proxied, "SELECT count(*) FROM entries")
 		rewound := e.divergePrimary()
 		e.waitForValue(e.getURL("postgres", rewound), "SELECT count(*) FROM entries", rowCount)
-		require.Contains(e, e.runScript("cat ../../../logs/"+e.resource.Replicas[rewound].Agent+".log | grep resource=debian"), "rewinding the replica")
+		log, err := os.ReadFile(e.lab.GetProcess(e.T, e.resource.Replicas[rewound].Agent).Log)
+		require.NoError(e, err)
+		require.Contains(e, string(log), `"rewinding the replica to its upstream" resource=debian`)
 		e.waitUntilHealthy()
 		if site != "" {
 			e.runCommand(0, "resource handoff", "--to", site)
@@ -209,6 +213,23 @@ func testARestartNeedsTheFlag(e *estate) {
 		e.waitUntilHealthy()
 		e.runCommand(0, "resource handoff", "--to", "north")
 	})
+	e.runCommand(0, "detach")
+}
+
+func testAStoppedServerIsStartedAndAReplacedHostJoins(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0; pg_ctl -D data0 stop
+		initdb -D data1 -U postgres --no-sync; cp -a data1 data2`)
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "no replica has a running primary")
+	e.runScript("rm -r data1 data2")
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	e.mustQuery(formatURL("app", e.getProxyAddress()), "INSERT INTO entries VALUES (1)")
+
+	agent := e.resource.Replicas[5].Agent
+	require.NoError(e, e.lab.StopProcess(e.Context(), agent))
+	e.runScript("rm -r data5*")
+	require.NoError(e, e.lab.StartProcess(e.Context(), agent))
+	e.waitForValue(e.getURL("postgres", 5), "SELECT count(*) FROM entries", "1")
+	e.waitUntilHealthy()
 	e.runCommand(0, "detach")
 }
 

@@ -121,7 +121,12 @@ func (s Source) sendOrigin(ctx context.Context, reason string, send sendFunc) er
 	if err != nil {
 		return err
 	}
-	control, err := s.ensureCheckpoint(ctx, log.Position.LSN-min(log.Position.LSN, maxInitialWALSize))
+	minRedo := log.Position.LSN - min(log.Position.LSN, maxInitialWALSize)
+	// Replaying a CREATE TABLESPACE would link the copy to the source's location instead of its own.
+	if tablespaces, _ := os.ReadDir(filepath.Join(s.DataDirectory, "pg_tblspc")); len(tablespaces) > 0 {
+		minRedo = log.Position.LSN
+	}
+	control, err := s.ensureCheckpoint(ctx, minRedo)
 	if err != nil {
 		return err
 	}

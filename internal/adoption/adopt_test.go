@@ -1,0 +1,47 @@
+package adoption
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+func TestThePlanAttachesToExactlyOneRunningPrimary(t *testing.T) {
+	// Each word of replicas is a server state or a management state. The agents are called 0, 1 and 2.
+	for _, test := range []struct {
+		kind                       domain.ResourceKind
+		replicas, primary, problem string
+	}{
+		{domain.KindPostgres, "standby primary stopped", "1", ""},
+		{domain.KindPostgres, "adopting standby empty", "0", ""},
+		{domain.KindPostgres, "empty stopped empty", "", ""},
+		{domain.KindPostgres, "managed managed stopped", "", ""},
+		{domain.KindRedis, "empty empty empty", "", ""},
+		{domain.KindPostgres, "primary primary empty", "", "0 and 1 each have a running primary"},
+		{domain.KindPostgres, "adopting primary empty", "", "0 and 1 each have a running primary"},
+		{domain.KindPostgres, "managed managed primary", "", "2 has a running primary, but 0, 1 still manage the resource"},
+		{domain.KindPostgres, "standby empty empty", "", "no replica has a running primary"},
+		{domain.KindPostgres, "stopped stopped empty", "", "no replica has a running primary"},
+		{domain.KindRedis, "stopped empty empty", "", "no replica has a running primary"},
+		{domain.KindPostgres, "empty empty empty", "", "no replica holds data"},
+	} {
+		var replicas []api.Inspection
+		for index, word := range strings.Fields(test.replicas) {
+			replica := api.Inspection{Agent: strconv.Itoa(index), Management: api.ManagementObserved, Server: api.ServerState(word)}
+			if state := api.ManagementState(word); state.IsAdopted() {
+				replica.Management, replica.Server, replica.AdoptedPrimary = state, "", "0"
+			}
+			replicas = append(replicas, replica)
+		}
+		plan := buildPlan(inventory.Resource{Kind: test.kind}, replicas, false)
+		require.Equal(t, test.primary, plan.Primary, test.replicas)
+		require.Equal(t, test.problem == "", len(plan.Problems) == 0, test.replicas)
+		require.Contains(t, strings.Join(plan.Problems, "\n"), test.problem, test.replicas)
+	}
+}
