@@ -23,6 +23,7 @@ func summarizeUnadopted(resource *api.ResourceStatus) {
 		}
 	}
 	if len(resource.Replicas) > 0 {
-		resource.Blockers = append(findings, fmt.Sprintf("is %s; see `siteshift adopt %s --dry-run`", resource.Replicas[0].Management, resource.Name))
+		findings = append(findings, fmt.Sprintf("is %s; see `siteshift adopt %s --dry-run`", resource.Replicas[0].Management, resource.Name))
+		resource.Blockers = findings
 	}
 }

@@ -98,7 +98,8 @@ func TestAProblemNamesTheLineOfItsKeyOrOfTheNearestParent(t *testing.T) {
 		{"/var/lib/postgresql/orders}", "/var/lib/siteshift/orders}", "resources[0].replicas[0].data_directory: "},
 		{"/var/lib/postgresql/orders}", "/var/lib/postgresql/orders, wal_directory: /var/lib}", "resources[0].replicas[0].wal_directory: "},
 	} {
-		line := strings.Count(example[:strings.Index(example, test.original)], "\n") + 1
+		before, _, _ := strings.Cut(example, test.original)
+		line := strings.Count(before, "\n") + 1
 		_, err := LoadDeployment(writeDeployment(t, t.TempDir(), strings.Replace(example, test.original, test.replacement, 1)))
 		require.ErrorContains(t, err, fmt.Sprintf("inventory.yaml: line %d: %s", line, test.expected))
 	}
