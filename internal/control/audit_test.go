@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,6 +11,8 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/audit"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 )
 
 func TestAuditLogNamesTheAuthenticatedActorAndOutlivesTheHomeSite(t *testing.T) {
@@ -34,4 +37,34 @@ func TestAuditLogNamesTheAuthenticatedActorAndOutlivesTheHomeSite(t *testing.T) 
 		return entry.Actor == "test-operator" && entry.Message == "done: site ridge has accepted the migration state"
 	})
 	require.NotContains(t, fmt.Sprint(entries), "someone-else")
+}
+
+func TestCommandLineApprovalNamesBothOperatorsInTheAuditLog(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, site := range bothSites {
+		c.stopControls(site)
+	}
+	c.inv.Security.RequireApproval = true
+	for _, site := range bothSites {
+		c.startControls(site)
+	}
+	switchOperator := func(name string) {
+		directory := t.TempDir()
+		identitytest.Install(t, filepath.Join(directory, name), identity.Subject{Role: identity.RoleOperator, Name: name})
+		config := fmt.Sprintf("credential_directory: %s\ncontrols: {north: [%q], ridge: [%q]}\n", name, c.inv.Controls[0].API.Address, c.inv.Controls[1].API.Address)
+		t.Setenv("SITESHIFT_CONFIG", writeFile(t, directory, "client.yaml", config))
+	}
+	c.requireOutcome(api.CommandDeclined, c.newClient(bothSites...), api.Command{Kind: api.CommandAdvance, Batch: "shop"})
+	switchOperator("bob")
+	require.Len(t, runJSONCommand(t, 0, "migrate", "--skip-analysis", "--approve-for", "alice")["batches"], 2)
+	require.Contains(t, runJSONCommand(t, 3, "migrate", "--skip-analysis")["error"], "needs the approval of a second operator")
+	require.Contains(t, runJSONCommand(t, 1, "control", "move", "--to", "ridge", "--force")["error"], "needs role admin")
+
+	switchOperator("alice")
+	require.Len(t, runJSONCommand(t, 0, "migrate", "--skip-analysis", "--reason", "CHG-1")["batches"], 2)
+	runJSONCommand(t, 0, "batch", "rollback", "accounts")
+	require.True(t, slices.ContainsFunc(runJSONCommand(t, 0, "audit")["entries"].([]any), func(entry any) bool {
+		fields := entry.(map[string]any)
+		return fields["actor"] == "alice" && fields["approver"] == "bob" && fields["reason"] == "CHG-1" && fields["resource"] == "users"
+	}))
 }

@@ -45,6 +45,7 @@ func TestLab(t *testing.T) {
 	t.Run("a new CA drops no connection", c.testAuthorityRotation)
 	t.Run("a revoked node is cut off until it has a new token", c.testRevocation)
 	t.Run("nodes restart with an empty disk and without control nodes", c.testRestarts)
+	t.Run("no log holds a secret or a payload", c.testLogs)
 }
 
 // runWhileServing calls action while one connection each to a database, a cache and an ingress is

@@ -114,6 +114,7 @@ func (e *Engine) buildSettings() map[string]string {
 		standbyNames[index] = pgx.Identifier{peer}.Sanitize()
 	}
 	settings := map[string]string{"wal_keep_size": "16GB"}
+	maps.Copy(settings, privateLogSettings)
 	for name, value := range e.Resource.Settings {
 		settings[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
 	}
