@@ -59,7 +59,7 @@ func FuzzDamagedDataDirectoryYieldsNoPositionOutsideItsLog(f *testing.F) {
 		}
 		if timeline, ancestors, err := readNewestHistory(walDirectory); err == nil {
 			require.Equal(t, len(ancestors) > 0, timeline == 2)
-			require.Equal(t, ancestors.getStart(), ancestors.findFork(slices.Clone(ancestors)))
+			require.Equal(t, ancestors.getStart(), ancestors.findFork(slices.Clone(ancestors)).LSN)
 		}
 	})
 }
