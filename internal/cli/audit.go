@@ -23,7 +23,7 @@ import (
 var actingCommands = []string{"adopt", "onboard", "detach"}
 
 // submittingCommands are the commands that call runOperatorCommand.
-var submittingCommands = []string{"apply", "batch advance", "batch rollback", "resource handoff", "migrate", "migrate pause", "migrate resume", "migrate abort", "control move"}
+var submittingCommands = []string{"apply", "batch advance", "batch rollback", "resource handoff", "migrate", "migrate pause", "migrate resume", "migrate abort", "control move", "rehearse", "rehearse stop", "finalize"}
 
 // addAttributionFlags adds --reason to both kinds, and --approve-for to submittingCommands.
 func addAttributionFlags(root *cobra.Command, output *printer) {

@@ -55,6 +55,7 @@ type Engine struct {
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
 	archiveProgress  archiveProgress
+	hasOwnLog        atomic.Pointer[bool]
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
@@ -114,7 +115,6 @@ func (e *Engine) buildSettings() map[string]string {
 		standbyNames[index] = pgx.Identifier{peer}.Sanitize()
 	}
 	settings := map[string]string{"wal_keep_size": "16GB"}
-	maps.Copy(settings, privateLogSettings)
 	for name, value := range e.Resource.Settings {
 		settings[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
 	}
@@ -148,6 +148,7 @@ func (e *Engine) buildSettings() map[string]string {
 func (e *Engine) buildServerArguments() []string {
 	settings := e.buildSettings()
 	e.addOriginalSettings(settings)
+	e.addLogSettings(settings)
 	return e.formatArguments(settings)
 }
 

@@ -1,0 +1,22 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/toolchain"
+)
+
+func TestOnlyALogThatTheAgentOpensGetsThePrivateSettings(t *testing.T) {
+	binDirectory, err := toolchain.FindPostgres()
+	require.NoError(t, err)
+	for configuration, expected := range map[string]string{"": "panic", "logging_collector = on": "", "log_destination = syslog": ""} {
+		e := newLayoutEngine(t.TempDir())
+		e.Agent.PostgresBinDirectory = binDirectory
+		writeLayoutFile(t, configuration, e.dataDirectory, "postgresql.conf")
+		settings := map[string]string{"log_min_messages": "warning"}
+		e.addLogSettings(settings)
+		require.Equal(t, []string{"warning", expected}, []string{settings["log_min_messages"], settings["log_min_error_statement"]}, configuration)
+	}
+}
