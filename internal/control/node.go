@@ -24,6 +24,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/store"
 )
@@ -70,8 +71,9 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	mux, router := http.NewServeMux(), &memberRouter{}
 	mux.Handle("/", router)
 	enrolment.RegisterProcedures(mux, inv, self, credential)
-	// Serve fails only when the listener is closed, which only the end of serverContext causes.
-	servers.Go(func() { _ = api.Serve(serverContext, listener, credential, mux) })
+	// ServePeers fails only when the listener is closed, which only the end of serverContext causes.
+	policy := link.Policy{Roles: api.RenewCertificate.Callers, HostNames: self.ListHostNames()}
+	servers.Go(func() { _ = api.ServePeers(serverContext, link.AcceptPeers(listener, credential, policy), mux) })
 	for _, address := range self.OTLPAddresses {
 		servers.Go(func() { receiveTraces(serverContext, receiver, address, credential, self.ListHostNames()) })
 	}

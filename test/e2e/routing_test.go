@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,6 +23,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/discovery/dnstest"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
@@ -42,6 +45,24 @@ func getServingSite(t require.TestingT, method, url string, headers ...string) s
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, response.Body)
 	return response.Header.Get(estate.SiteHeader)
+}
+
+// postRegistration calls north's first control node as a standard HTTPS client does.
+func postRegistration(t *testing.T, l *labtest.Lab, body string) {
+	directory := l.GetCredentialDirectory(lab.AdminName)
+	authorities, err := os.ReadFile(filepath.Join(directory, identity.AuthoritiesFile))
+	require.NoError(t, err)
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, identity.CredentialFile), filepath.Join(directory, identity.CredentialFile))
+	require.NoError(t, err)
+	config := &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{certificate}}
+	require.True(t, config.RootCAs.AppendCertsFromPEM(authorities))
+	inv, err := inventory.Load(l.GetInventoryPath())
+	require.NoError(t, err)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+	response, err := client.Post("https://"+inv.Controls[0].API.Address+"/siteshift.v1.Instances/Register", "application/json", strings.NewReader(body))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }
 
 func TestInstancesChangeByRegistrationDNSAndReloadWhileProxiesRun(t *testing.T) {
@@ -74,8 +95,7 @@ func TestInstancesChangeByRegistrationDNSAndReloadWhileProxiesRun(t *testing.T) 
 	}
 	waitForInstances("listed")
 
-	registration := []string{"instance", "register", "shop", registered, "--site", "north", "--ttl", "2s"}
-	keepAlive := l.BuildCommand(t.Context(), append(registration, "--keep-alive")...)
+	keepAlive := l.BuildCommand(t.Context(), "instance", "register", "shop", registered, "--site", "north", "--ttl", "2s", "--keep-alive")
 	require.NoError(t, keepAlive.Start())
 	waitForInstances("listed", "registered")
 	require.Never(t, func() bool {
@@ -84,7 +104,7 @@ func TestInstancesChangeByRegistrationDNSAndReloadWhileProxiesRun(t *testing.T) 
 	require.NoError(t, keepAlive.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, keepAlive.Wait())
 	require.NotContains(t, l.MustRunCommand(t, "instance", "list").Stdout, registered)
-	l.MustRunCommand(t, registration...)
+	postRegistration(t, l, `{"service": "shop", "site": "north", "address": "`+registered+`", "ttl_seconds": 2}`)
 	waitForInstances("listed", "registered")
 	waitForInstances("listed")
 	require.Contains(t, l.RunCommand(t, "instance", "register", "cart", registered, "--site", "north").RequireExitCode(t, 1).Stderr, `service "cart" is not in the inventory`)
