@@ -3,7 +3,10 @@ package control
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
+
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 // reversibilityInterval separates the checks of whether each batch can be rolled back.
@@ -14,12 +17,14 @@ const reversibilityInterval = 5 * time.Second
 func (l *leader) monitorReversibility(ctx context.Context) {
 	failureCounts := map[string]int{}
 	for waitForChange(ctx, reversibilityInterval) {
-		migration := l.views.latest.Load().state.Migration
+		current := l.views.latest.Load()
+		migration := current.state.Migration
 		if migration.Plan == nil || migration.IsFinalized || l.machine.GetHomeSite(migration) != l.self.Site {
 			continue
 		}
-		health, _ := l.pollAgents(ctx, l.inv.Resources)
-		current := l.views.latest.Load()
+		health, _ := l.pollAgents(ctx, slices.DeleteFunc(slices.Clone(l.inv.Resources), func(resource inventory.Resource) bool {
+			return current.routes[resource.Name].Site == l.inv.SourceSite
+		}))
 		observation := l.buildObservation(current)
 		observation.Health = health
 		for _, batch := range l.machine.GetStatus(current.state, observation).Batches {

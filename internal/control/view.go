@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -126,9 +127,14 @@ func (v *view) decodeEntry(entry *mvccpb.KeyValue, sites map[string]domain.Site)
 	case store.RestoreIDKey:
 		v.restoreID = string(entry.Value)
 	case stateKey:
+		previousPlan := v.state.Migration.Plan
 		v.state, v.stateRevision = rollout.SiteState{}, entry.ModRevision
 		if err := json.Unmarshal(entry.Value, &v.state); err != nil {
 			return err
+		}
+		// Every snapshot stream compares the plan, which costs nothing if the pointer is unchanged.
+		if reflect.DeepEqual(previousPlan, v.state.Migration.Plan) {
+			v.state.Migration.Plan = previousPlan
 		}
 		return checkFormatVersion(v.state.FormatVersion)
 	}

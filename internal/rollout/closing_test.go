@@ -143,6 +143,11 @@ func TestStatusSaysWhyABatchIsNotReversible(t *testing.T) {
 		"orders lags by 1m0s":                            func(c *modelCluster) { c.lag = time.Minute },
 		"checkout has 4 healthy instances at site north": func(c *modelCluster) { c.instanceCounts[north] = 4 },
 		"so orders, carts cannot return":                 func(c *modelCluster) { c.isCut = true },
+		"orders: unlogged": func(c *modelCluster) {
+			c.editObservation = editReplicas(func(replica *api.ReplicaStatus) {
+				replica.Findings = []domain.Finding{{Name: "waived"}, {Name: "unlogged", Blocking: true}}
+			})
+		},
 		"orders has 0 healthy replicas of 2 at site north": func(c *modelCluster) {
 			c.editObservation = editReplicas(func(replica *api.ReplicaStatus) { replica.Healthy = replica.Site == ridge })
 		},

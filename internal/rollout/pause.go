@@ -11,6 +11,9 @@ const pausedReason = "the migration is paused until `siteshift migrate resume`"
 
 // submitMode executes a pause, a resume or an abort.
 func (c *change) submitMode(command api.Command) {
+	for _, running := range c.state.listRunning() {
+		running.Wait = Wait{}
+	}
 	switch {
 	case command.Kind == api.CommandPause:
 		c.state.Mode = api.ModePaused

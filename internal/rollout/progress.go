@@ -91,11 +91,11 @@ func (c *change) describeStallAction() string {
 }
 
 const (
-	// The reason of a wait is stored every waitUpdateInterval at most, and logged at every
-	// waitLogPeriod-th of these updates, up to maxLoggedWaits times in a phase.
+	// Each new reason of a wait rewrites the state. They come in maxLoggedWaits groups of waitLogPeriod,
+	// whose first is logged. The interval starts at waitUpdateInterval and doubles with each group.
 	waitUpdateInterval = 2 * time.Second
 	waitLogPeriod      = 5
-	maxLoggedWaits     = 6
+	maxLoggedWaits     = 5
 	// minReportedWait keeps the waits of a healthy step out of the audit log.
 	minReportedWait = time.Second
 )
@@ -106,7 +106,7 @@ func (c *change) reportWait(operation *Operation, reason string) {
 	switch {
 	case wait.UpdatedAt.IsZero():
 		wait.UpdatedAt = c.Now.Add(minReportedWait - waitUpdateInterval)
-	case reason != wait.Reason && c.Now.Sub(wait.UpdatedAt) >= waitUpdateInterval:
+	case reason != wait.Reason && c.Now.Sub(wait.UpdatedAt) >= waitUpdateInterval<<min(wait.UpdateCount/waitLogPeriod, maxLoggedWaits-1):
 		if wait.UpdateCount%waitLogPeriod == 0 && wait.UpdateCount < maxLoggedWaits*waitLogPeriod {
 			c.logEvent(operation, "waiting: %s", reason)
 		}

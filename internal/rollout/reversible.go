@@ -21,6 +21,13 @@ func (c *change) listRollbackObstacles(batchName string, resources []string) (ob
 	if len(moved) > 0 && !c.isLinkUp() {
 		return append(obstacles, fmt.Sprintf("%s, so %s cannot return", c.describeUnreachableSite(), joinNames(moved)))
 	}
+	for _, resource := range moved {
+		for _, finding := range c.findPrimary(resource, c.Inventory.TargetSite).Findings {
+			if finding.Blocking {
+				obstacles = append(obstacles, fmt.Sprintf("%s: %s", resource, finding))
+			}
+		}
+	}
 	return slices.Concat(obstacles,
 		collectProblems(moved, c.findReplicationProblem),
 		collectProblems(moved, func(resource string) string { return c.findRedundancyProblem(resource, source) }),

@@ -84,15 +84,29 @@ func TestBadBuildReachesFullWeightOnlyWithoutAnalysis(t *testing.T) {
 	}
 }
 
+func TestBadBuildOfAPinnedOperationIsRolledBackInTheWatch(t *testing.T) {
+	if *analysisRate == 0 {
+		t.Skip("needs -analysis-rate")
+	}
+	l := labtest.StartLab(t, lab.Options{EditInventory: func(inv *inventory.Inventory) { inv.Analysis.Watch = time.Minute }})
+	defer startLoad(t, l, *analysisRate, true)()
+	l.MustRunCommand(t, "lab", "degrade", "--directory", l.GetDirectory(), "ridge-checkout", "--error-rate", "0.05")
+	result := advanceUntilJudged(t, l, findBatch(t, l, "checkout").Name, "100", exitAborted)
+	t.Log(result.Reason)
+	require.Contains(t, result.Reason, "analysis at weight 100: fail")
+	require.Equal(t, lab.North, l.WaitForPrimary(t, database).Site)
+}
+
 func TestHealthyBatchPassesConsecutiveAnalyses(t *testing.T) {
 	t.Parallel()
 	l := labtest.StartLab(t, lab.Options{})
-	batch := findBatch(t, l, "browse").Name
+	// The checkout batch has pinned operations, and its stores are the busiest.
+	batches := []string{findBatch(t, l, "browse").Name, findBatch(t, l, "checkout").Name}
 	defer startLoad(t, l, max(40, *analysisRate), false)()
 	for index := range *healthyAnalysisCount {
-		weight := []string{"5", "20", "100"}[index%3]
+		batch, weight := batches[index/3%2], []string{"5", "20", "100"}[index%3]
 		for _, analysis := range advanceUntilJudged(t, l, batch, weight, exitDone).Analyses {
-			t.Logf("analysis %d at %s: %s: %s", index+1, weight, analysis.Verdict, analysis.Basis)
+			t.Logf("analysis %d, of %s at %s: %s: %s", index+1, batch, weight, analysis.Verdict, analysis.Basis)
 		}
 		if weight == "100" {
 			l.MustRunCommand(t, "batch", "rollback", batch)
