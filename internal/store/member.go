@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -41,6 +43,7 @@ const (
 type member struct {
 	server      *etcdserver.EtcdServer
 	client      *clientv3.Client
+	guard       *readGuard
 	peerHandler http.Handler
 }
 
@@ -103,7 +106,9 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 		return nil, err
 	}
 	server.Start()
-	return &member{server: server, client: v3client.New(server), peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
+	client, guard := v3client.New(server), newReadGuard(adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(server)))
+	client.KV = clientv3.NewKVFromKVClient(guard, client)
+	return &member{server: server, client: client, guard: guard, peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
 }
 
 func (m *member) isLeader() bool  { return m.server.Leader() == m.server.MemberID() }
@@ -118,6 +123,7 @@ func (m *member) catchUp(ctx context.Context) error {
 // stop stops the server. A leader first gets one election timeout to transfer its leadership.
 func (m *member) stop() {
 	_ = m.client.Close() // An in-process client reports only its own cancellation.
+	m.guard.endReads()
 	transferred := make(chan struct{})
 	go func() {
 		defer close(transferred)

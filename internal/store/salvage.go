@@ -49,12 +49,12 @@ func planSalvage(statuses []nodeStatus, attemptIndex int) (plan recoveryPlan, is
 	return plan, len(plan.nodes) > 0
 }
 
-// stopVoter stops a voter that has no leader. Done then makes the caller of Open start again.
+// stopVoter stops a learner, or a voter that has no leader. Either then starts again.
 func (s *Store) stopVoter(context.Context, *api.Empty) (*api.Empty, error) {
 	s.mutex.Lock()
-	running, isVoting := s.member, s.phase == phaseVoting
+	running, current := s.member, s.phase
 	s.mutex.Unlock()
-	if isVoting && !running.hasLeader() {
+	if running != nil && (current == phaseLearning || current == phaseVoting && !running.hasLeader()) {
 		running.stop()
 	}
 	return &api.Empty{}, nil
