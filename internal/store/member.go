@@ -107,6 +107,10 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 	}
 	server.Start()
 	client, guard := v3client.New(server), newReadGuard(adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(server)))
+	go func() {
+		<-server.StoppingNotify()
+		guard.beginStop()
+	}()
 	client.KV = clientv3.NewKVFromKVClient(guard, client)
 	return &member{server: server, client: client, guard: guard, peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
 }
@@ -122,8 +126,8 @@ func (m *member) catchUp(ctx context.Context) error {
 
 // stop stops the server. A leader first gets one election timeout to transfer its leadership.
 func (m *member) stop() {
-	_ = m.client.Close() // An in-process client reports only its own cancellation.
 	m.guard.endReads()
+	_ = m.client.Close() // An in-process client reports only its own cancellation.
 	transferred := make(chan struct{})
 	go func() {
 		defer close(transferred)

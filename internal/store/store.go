@@ -101,8 +101,8 @@ func (s *Store) Client() *clientv3.Client { return s.member.client }
 // for up to an election timeout, so the result must not replace compare-and-swap.
 func (s *Store) IsLeader() bool { return s.member.isLeader() }
 
-// Done is closed when the member has stopped. The caller then calls Close, and may call Open again.
-func (s *Store) Done() <-chan struct{} { return s.member.server.StopNotify() }
+// Done is closed when the member begins to stop. The caller then calls Close, and may call Open again.
+func (s *Store) Done() <-chan struct{} { return s.member.guard.stopping.Done() }
 
 // Close stops the member and releases the peer address.
 func (s *Store) Close() {
