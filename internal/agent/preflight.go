@@ -68,7 +68,7 @@ func (m *maintenance) refreshFindings(ctx context.Context, precedesHandoff bool)
 		}
 	})
 	slices.SortFunc(findings, func(a, b domain.Finding) int { return strings.Compare(a.String(), b.String()) })
-	findings = preflight.ApplyWaivers(findings, nil)
+	findings = preflight.ApplyWaivers(findings, m.config.WaivedFindings)
 	if ctx.Err() == nil {
 		m.findings.Store(&findings)
 	}
@@ -124,7 +124,7 @@ func (m *maintenance) checkBeforeCopy(ctx context.Context, upstream string) erro
 	}
 	own, err := m.server.ReadProfile(callContext, false)
 	if err == nil {
-		err = preflight.JoinBlocking(preflight.ApplyWaivers(preflight.CheckReplica(*source, own, m.agent.config.Name), nil))
+		err = preflight.JoinBlocking(preflight.ApplyWaivers(preflight.CheckReplica(*source, own, m.agent.config.Name), m.config.WaivedFindings))
 	}
 	if err != nil {
 		_ = engine.Sleep(ctx, blockedCopyDelay)

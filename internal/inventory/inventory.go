@@ -143,6 +143,8 @@ type Resource struct {
 	// Settings are server settings that every replica starts with.
 	Settings map[string]string `yaml:"settings,omitempty"`
 	Replicas []Replica         `yaml:"replicas,omitempty"`
+	// WaivedFindings names the preflight findings that do not block a handoff.
+	WaivedFindings []string `yaml:"waived_findings,omitempty"`
 	// AutoAdopt lets the agents take over the replicas without the adopt command, and stop any server
 	// that runs in their data directories. It saves a step for a new resource. It is off because it
 	// interrupts a live one; see journal/adoption.md.

@@ -40,9 +40,10 @@ func listServers(t *testing.T, l *labtest.Lab, site domain.Site) []lab.Process {
 func TestPreflightDeclinesWithARemedyUntilEachFindingIsFixedOrWaived(t *testing.T) {
 	t.Parallel()
 	l := startLabWithDatabase(t, func(_ *inventory.Inventory, resource *inventory.Resource) {
-		resource.Settings["wal_level"] = "logical"
+		resource.Settings["wal_level"], resource.WaivedFindings = "logical", []string{"unlogged_relation:shop.public.scratch"}
 	})
 	direct := connectToPrimary(t, l, lab.North)
+	executeSQL(t, direct, "CREATE UNLOGGED TABLE scratch (id int)")
 	for _, finding := range []struct{ name, cause, remedy string }{
 		{"unlogged_relation:shop.public.carts", "CREATE UNLOGGED TABLE carts (id serial)", "ALTER TABLE carts SET LOGGED"},
 		{"replication_slot:cdc", "SELECT pg_create_logical_replication_slot('cdc', 'pgoutput')", "SELECT pg_drop_replication_slot('cdc')"},
