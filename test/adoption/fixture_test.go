@@ -39,6 +39,7 @@ type scenario struct {
 }
 
 func TestServersThatWereStartedByHand(t *testing.T) {
+	t.Parallel()
 	scenarios := []scenario{
 		{inventory.Resource{Name: "debian", Kind: domain.KindPostgres, AllowedDirectClients: []inventory.DirectClient{{User: "postgres"}, {User: "monitor", Application: "exporter"}}}, testDebianLayoutIsAdoptedUnderLoadAndMoved},
 		{inventory.Resource{Name: "undo", Kind: domain.KindPostgres}, testDetachRestoresThePrimaryAndItsStandby},
@@ -63,7 +64,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 	require.NoError(t, l.GetAccount().GrantOwnership(root))
 	// The agents keep running.
 	for _, process := range l.MustGetStatus(t).Processes {
-		if process.Role == lab.RoleControl || process.Role == lab.RoleProxy {
+		if process.Role == lab.RoleControl || process.Name == inv.Proxies[0].Name {
 			require.NoError(t, l.StopProcess(t.Context(), process.Name))
 			require.NoError(t, l.StartProcess(t.Context(), process.Name))
 		}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestWalkthroughLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	page, err := os.ReadFile("../../docs/walkthrough.md")
 	require.NoError(t, err)
 	var script strings.Builder

@@ -190,13 +190,23 @@ func (e *Engine) stopGracefully(ctx context.Context) error {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
+	if id.PID == 0 {
+		return err
+	}
 	// The shutdown checkpoint then has little to write while clients are refused.
 	_, _ = e.pool.Exec(ctx, "CHECKPOINT")
 	e.Process.Forget()
 	e.pool.Reset()
+	var killAt time.Time
 	for err = syscall.Kill(id.PID, syscall.SIGINT); err == nil; err = engine.Sleep(ctx, pollInterval) {
 		if current, _ := e.Process.Identify(id.PID); current != id {
 			return nil
+		}
+		// After the shutdown checkpoint, only a slow archiver or WAL sender can delay the exit.
+		if control, _ := readControlFile(e.dataDirectory); control.State != controlStateShutDown {
+			killAt = time.Now().Add(sealedStopTimeout)
+		} else if time.Now().After(killAt) {
+			_ = syscall.Kill(id.PID, syscall.SIGQUIT)
 		}
 	}
 	return fmt.Errorf("stop the server with pid %d: %w", id.PID, err)
