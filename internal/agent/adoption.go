@@ -13,7 +13,9 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -192,7 +194,25 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 		return nil, err
 	}
 	defer unlock()
-	return new(r.inspectServer(ctx, request.Primary)), nil
+	inspection := r.inspectServer(ctx, request.Primary)
+	if request.Primary != nil {
+		if err := a.checkReplicationPath(ctx, request.Primary.Agent); err != nil {
+			inspection.Problems = append(inspection.Problems, err.Error())
+		}
+	}
+	return &inspection, nil
+}
+
+// checkReplicationPath matters most for a synchronous standby: it leaves its direct stream at the
+// adoption, and the primary's commits wait until it has the agents' stream.
+func (a *agent) checkReplicationPath(ctx context.Context, primaryName string) error {
+	primary, _ := a.inventory.FindAgent(primaryName)
+	connection, err := link.DialNode(ctx, a.credential, identity.RoleAgent, primary.Replication.GetAddresses(a.config.Site, primary.Site))
+	if err != nil {
+		return fmt.Errorf("the replication endpoint of %s is unreachable from here; open that port: %w", primaryName, err)
+	}
+	_ = connection.Close()
+	return nil
 }
 
 func (a *agent) adoptReplica(ctx context.Context, request *api.AdoptReplicaRequest) (*api.Empty, error) {

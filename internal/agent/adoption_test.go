@@ -1,0 +1,21 @@
+package agent
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+func TestAClosedReplicationPortOfThePrimaryIsAProblemForTheAdoption(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	primary := inventory.Agent{Node: inventory.Node{Name: "first"}, Replication: inventory.Endpoint{Address: listener.Addr().String()}}
+	a := &agent{inventory: &inventory.Inventory{Agents: []inventory.Agent{primary}}, credential: identitytest.NewNode(identity.RoleAgent, "second", "north")}
+	require.ErrorContains(t, a.checkReplicationPath(t.Context(), "first"), "the replication endpoint of first is unreachable")
+}
