@@ -61,7 +61,8 @@ are now copied into one buffer. And `tls.Conn.Close` can block for 5 s behind un
   host, so the owner check uses `sock_diag`.
 - The canary appeared in 12 lines of PostgreSQL's logs, as statements, details and error texts. Filtering the log in the agent
   would tie the server's output to the agent's life, so settings omit them.
-- The fuzz tests found nothing in their first runs. Writing one showed that a protobuf trace file could nest frames without limit.
+- Fuzzing each parser for 20 s on four cores found one fault: a Redis reply that starts with a zero byte left the session idle or
+  not, depending on how it was split. Writing the tests showed that a protobuf trace file could nest frames without limit.
 
 ## Audit log and approval
 

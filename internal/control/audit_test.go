@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,9 @@ func TestAuditLogNamesTheAuthenticatedActorAndOutlivesTheHomeSite(t *testing.T) 
 	// Ridge forwards the commands to north.
 	operator := c.newClient(ridge)
 	claimed := api.Attribution{Actor: "someone-else", Approver: "nobody", Reason: "ticket 17"}
+	c.beforeRelease.Store(new(func() bool { return false }))
+	c.requireOutcome(api.CommandAborted, operator, api.Command{Kind: api.CommandAdvance, Batch: "accounts", Weight: new(domain.Weight(100)), SkipAnalysis: true})
+	c.beforeRelease.Store(nil)
 	c.requireOutcome(api.CommandDone, operator, api.Command{Kind: api.CommandAdvance, Batch: "shop", Weight: new(domain.Weight(100)), SkipAnalysis: true, Attribution: claimed})
 	c.requireOutcome(api.CommandDone, operator, api.Command{Kind: api.CommandMoveControl, Site: ridge})
 	c.stopControls(north)
@@ -32,6 +36,9 @@ func TestAuditLogNamesTheAuthenticatedActorAndOutlivesTheHomeSite(t *testing.T) 
 	}
 	requireEntry("the handoff of the advance", func(entry api.AuditEntry) bool {
 		return entry.Attribution == api.Attribution{Actor: "test-operator", Reason: "ticket 17"} && entry.Batch == "shop" && entry.Resource == "orders"
+	})
+	requireEntry("the automatic undo", func(entry api.AuditEntry) bool {
+		return entry.Actor == "test-operator" && entry.Batch == "accounts" && strings.HasPrefix(entry.Message, "undoing")
 	})
 	requireEntry("the move", func(entry api.AuditEntry) bool {
 		return entry.Actor == "test-operator" && entry.Message == "done: site ridge has accepted the migration state"

@@ -121,14 +121,18 @@ func (c cluster) testRestarts(t *testing.T) {
 	c.waitForControls(t)
 	c.RequireHealthy(t)
 
+	// No election is possible without control nodes, so the agent is not that of the database's primary.
+	agent := c.inv.Agents[len(c.inv.Agents)-1]
 	for _, control := range c.inv.Controls {
 		require.NoError(t, c.KillProcess(t.Context(), control.Name))
 	}
-	for _, name := range []string{"ridge-proxy-1", "north-proxy-1"} {
+	for _, name := range []string{"ridge-proxy-1", "north-proxy-1", agent.Name} {
 		require.NoError(t, c.KillProcess(t.Context(), name))
 		require.NoError(t, c.StartProcess(t.Context(), name))
 	}
 	require.NoError(t, labtest.ConnectPostgres(t, c.GetURL(database, lab.Ridge)).Ping(t.Context()))
+	_, err := api.ListReplicas.Call(t.Context(), c.NewClient(t, "north-control-1"), agent.API.Address, &api.Empty{})
+	require.NoError(t, err)
 	for _, control := range c.inv.Controls {
 		require.NoError(t, c.StartProcess(t.Context(), control.Name))
 	}

@@ -29,3 +29,16 @@ func FuzzReplyScanIsIndependentOfChunking(f *testing.F) {
 		require.Equal(t, []bool{isExpectedIdle, isExpectedRejected}, []bool{isIdle, isRejected})
 	})
 }
+
+func FuzzPeekedKeysArePartOfTheInput(f *testing.F) {
+	f.Add(encodeCommand("MSET", "a", "1", "b", "2"))
+	f.Add(encodeCommand("EVAL", "return 1", "2", "a", "b", "argument"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		session, err := NewSession(nil)
+		require.NoError(t, err)
+		_, keys := session.PeekKeys(input)
+		for _, key := range keys {
+			require.Contains(t, string(input), terminator+string(key))
+		}
+	})
+}

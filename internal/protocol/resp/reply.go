@@ -3,6 +3,7 @@ package resp
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -27,7 +28,9 @@ func isErrorMarker(marker byte) bool { return marker == '-' || marker == '!' }
 // reply if it ended, and otherwise zero.
 func (r *replyScanner) scanReply(input []byte) (consumedCount int, finishedMarker byte, err error) {
 	if r.marker == 0 {
-		r.marker, r.valueCount = input[0], 1
+		if r.marker, r.valueCount = input[0], 1; r.marker == 0 {
+			return 0, 0, errors.New("server sent a zero byte, expected a RESP value")
+		}
 	}
 	for rest := input; len(rest) > 0; {
 		if r.skipCount > 0 {
