@@ -53,7 +53,7 @@ func (c cluster) testAuditLog(t *testing.T) {
 		log.Entries = nil
 		c.MustRunCommand(t, "audit", "--json").DecodeJSON(t, &log)
 		failover, err = findEntry(func(entry api.AuditEntry) bool {
-			return entry.Kind == api.AuditFailover && entry.Resource == resource && entry.Primary != ""
+			return entry.Kind == api.AuditFailover && entry.Resource == resource && entry.Site == lab.Ridge && entry.Primary != ""
 		})
 		return err
 	})
