@@ -33,7 +33,16 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	}
 	// An attached primary writes a timeline below its epoch.
 	timeline, _, err := readNewestHistory(e.walDirectory)
+	e.primaryTimeline = timeline
 	return errors.Join(err, e.resetBarrier(timeline))
+}
+
+// noteSavedPosition keeps a primary whose seal has not finished from reopening on a disk that lacks
+// what its standbys have.
+func (e *Engine) noteSavedPosition() {
+	if saved := (domain.Position{Timeline: e.primaryTimeline, LSN: e.Downstreams.GetMajorityLSN()}); saved.Compare(e.highestPosition) > 0 {
+		e.highestPosition = saved
+	}
 }
 
 func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error {
@@ -123,6 +132,7 @@ func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
 	if e.primaryEpoch == 0 {
 		return domain.Position{}, errors.New("the server is not a primary")
 	}
+	defer e.noteSavedPosition()
 	if err := e.writeStandbySignal(); err != nil {
 		return domain.Position{}, err
 	}

@@ -60,8 +60,9 @@ type Engine struct {
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
 	// primaryEpoch is set from the promotion signal until the server is demoted.
-	primaryEpoch domain.Epoch
-	isSealed     bool
+	primaryEpoch    domain.Epoch
+	primaryTimeline domain.Timeline
+	isSealed        bool
 	// highestPosition is the furthest that this incarnation has seen the log reach.
 	highestPosition domain.Position
 	missingWALCount int
