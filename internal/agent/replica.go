@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 // redirectGracePeriod lets the gate of an agent that is leaving pass on its sessions.
@@ -50,7 +51,7 @@ type replica struct {
 func newReplica(a *agent, resource inventory.Resource, placement inventory.Replica) (*replica, error) {
 	config := ownership.Config{
 		Agent: a.config.Name, Site: a.config.Site, RemoteSite: a.inventory.GetOtherSite(a.config.Site),
-		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(),
+		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(), NoticeTimeout: gatewire.NoticeTimeout,
 	}
 	config.IsAsynchronous = resource.IsAsynchronous()
 	for _, peer := range a.inventory.ListReplicaAgents(resource, config.Site) {
@@ -258,8 +259,8 @@ func (r *replica) applyGateGoal(ctx context.Context, tasks *sync.WaitGroup, goal
 		case ownership.GateOpen:
 			r.gate.Open(goal.Route.Epoch)
 		case ownership.GateHold:
-			if goal.DrainID != 0 && !goal.Terminate {
-				r.gate.HoldAfterNotice(goal.Route.Epoch)
+			if goal.NoticeTimeout > 0 && !goal.Terminate {
+				r.gate.HoldAfterNotice(goal.Route.Epoch, goal.NoticeTimeout)
 			} else {
 				r.gate.Hold(goal.Route.Epoch)
 			}
@@ -273,6 +274,9 @@ func (r *replica) applyGateGoal(ctx context.Context, tasks *sync.WaitGroup, goal
 			drainContext, cancel := context.WithCancel(ctx)
 			r.cancelDrain = cancel
 			tasks.Go(func() {
+				if goal.NoticeTimeout > 0 && r.gate.WaitHolding(drainContext) == nil {
+					r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveHolding(now, goal.DrainID) })
+				}
 				if r.gate.WaitDrained(drainContext) == nil {
 					r.updateNode(func(node *ownership.Node, _ time.Duration) { node.ObserveDrained(goal.DrainID) })
 				}

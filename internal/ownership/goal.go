@@ -58,7 +58,7 @@ func (n *Node) chooseGateGoal() GateGoal {
 	case n.stepDown.drainID != 0:
 		goal.DrainID, goal.Terminate = n.stepDown.drainID, n.stepDown.terminate
 	case n.handoff != nil && n.handoff.phase == phaseHold:
-		goal.DrainID, goal.Terminate = n.handoff.attemptID, n.handoff.terminate
+		goal.DrainID, goal.Terminate, goal.NoticeTimeout = n.handoff.attemptID, n.handoff.terminate, n.handoff.noticeTimeout
 	case n.hasReached(ModeLead):
 		goal.Mode = GateOpen
 	}

@@ -72,9 +72,11 @@ type handoff struct {
 	arm           Arm
 	release       Release
 	heldAt        time.Duration
-	drained       bool
-	terminate     bool
-	retryAt       time.Duration
+	// noticeTimeout is the attempt's GateGoal.NoticeTimeout. noticeDuration equals it until the gate holds.
+	noticeTimeout, noticeDuration time.Duration
+	drained                       bool
+	terminate                     bool
+	retryAt                       time.Duration
 }
 
 func (h *handoff) isSealed() bool {
@@ -118,6 +120,13 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
 func (n *Node) ObserveSample(now time.Duration, sample Sample) {
 	if h := n.handoff; h != nil && sample.ID == h.sampleRequest.ID && h.sample.ID != sample.ID {
 		h.sample, h.sampledAt, h.request.Position = sample, now, sample.Position
+	}
+}
+
+// ObserveHolding reports that the gate has ended the notice of drainID, and holds new transactions.
+func (n *Node) ObserveHolding(now time.Duration, drainID uint64) {
+	if h := n.handoff; h != nil && h.attemptID == drainID && h.phase == phaseHold {
+		h.noticeDuration = min(now-h.phaseAt, h.noticeTimeout)
 	}
 }
 

@@ -70,6 +70,7 @@ func (m *machine) isActive() bool { return m.node != nil && !m.isPaused }
 
 func (m *machine) startAgent() {
 	config := ownership.Config{Agent: m.name, Site: m.site, IsSourceSite: m.site == sites[0], Seed: m.random.Uint64(), StartTime: time.Unix(0, int64(m.now))}
+	config.NoticeTimeout = m.noticeTimeout
 	for _, peer := range m.machines {
 		if peer.site != m.site {
 			config.RemotePeers, config.RemoteSite = append(config.RemotePeers, peer.name), peer.site

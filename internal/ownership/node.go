@@ -29,6 +29,8 @@ type Config struct {
 	IsFinalized bool
 	// IsAsynchronous marks data whose replicas may lack confirmed writes. It fails over only on order.
 	IsAsynchronous bool
+	// NoticeTimeout limits GateGoal.NoticeTimeout.
+	NoticeTimeout time.Duration
 	// LocalPeers are the other agents of this site, and RemotePeers the agents of the other site.
 	LocalPeers, RemotePeers []string
 	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.

@@ -55,6 +55,9 @@ type GateGoal struct {
 	Route domain.Route
 	// DrainID, unless 0, asks for a call of ObserveDrained once no transaction is open.
 	DrainID uint64
+	// NoticeTimeout is how long the gate may stay open for the proxies' pinned calls before it holds. It
+	// asks for a call of ObserveHolding.
+	NoticeTimeout time.Duration
 	// Terminate closes the sessions whose transactions are open.
 	Terminate bool
 	// Detach announces that the server's connections are about to end.

@@ -63,6 +63,9 @@ func (n *Node) runArm(h *handoff) {
 	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
 		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Arm, n.now, 0
 		h.release = Release{Epoch: h.arm.Epoch, TargetVersion: n.remoteRecord.Version}
+		// The notice only saves latency, so it takes at most a quarter of the time before the seal.
+		h.noticeTimeout = min(n.config.NoticeTimeout, (h.arm.Timeout-releaseAllowance-sealAllowance)/4)
+		h.noticeDuration = h.noticeTimeout
 		n.enterPhase(phaseHold)
 	case n.now-h.phaseAt < responseTimeout:
 	case !n.store.hasRead(h.readTicket):
@@ -75,7 +78,7 @@ func (n *Node) runArm(h *handoff) {
 // runHold waits for open transactions. Releasing a slow drain also breaks a wait between the
 // transactions of two databases that are both being held.
 func (n *Node) runHold(h *handoff) {
-	drainTimeout := firstDrainTimeout << (h.attemptCount - 1)
+	drainTimeout := h.noticeDuration + firstDrainTimeout<<(h.attemptCount-1)
 	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
 	sealDeadline := h.arm.Timeout - releaseAllowance - sealAllowance
 	if isLastAttempt {

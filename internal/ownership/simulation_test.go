@@ -22,6 +22,8 @@ type simulation struct {
 	sequence int
 	machines []*machine
 	stores   map[domain.Site]*siteStore
+	// noticeTimeout applies to the agents that start afterwards.
+	noticeTimeout time.Duration
 
 	// lossRate and maxDelay apply to every datagram and every store call.
 	lossRate float64

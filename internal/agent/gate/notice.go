@@ -12,21 +12,38 @@ import (
 )
 
 // HoldAfterNotice is Hold for a planned handoff. An open gate first notifies the watching proxies
-// and stays open until their pinned HTTP calls have finished, for at most gatewire.NoticeTimeout.
+// and stays open until their pinned HTTP calls have finished, for at most timeout.
 // Those calls would otherwise make their remaining round trips across the link. WaitDrained
 // includes that time.
-func (g *Gate) HoldAfterNotice(epoch domain.Epoch) {
+func (g *Gate) HoldAfterNotice(epoch domain.Epoch, timeout time.Duration) {
 	g.updateStatus(func(next *status) {
 		if next.admitsEpoch(epoch) && next.holdID == 0 {
 			g.lastHoldID++
 			holdID := g.lastHoldID
 			next.holdID, g.unacknowledged = holdID, maps.Clone(g.watchers)
-			time.AfterFunc(gatewire.NoticeTimeout, func() { g.expireNotice(holdID) })
+			time.AfterFunc(timeout, func() { g.expireNotice(holdID) })
 		}
 		if !next.admitsEpoch(epoch) || len(g.unacknowledged) == 0 {
 			next.mode, next.epoch = modeHolding, epoch
 		}
 	})
+}
+
+// WaitHolding returns once the notice of HoldAfterNotice has ended.
+func (g *Gate) WaitHolding(ctx context.Context) error {
+	for {
+		g.mutex.Lock()
+		current, changed := g.status.Load(), g.drainChanged
+		g.mutex.Unlock()
+		if current.mode != modeOpen || current.holdID == 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (g *Gate) expireNotice(holdID uint64) {

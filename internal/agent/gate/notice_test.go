@@ -49,11 +49,12 @@ func TestAnnouncedHoldStartsAfterAcknowledgementOrTimeout(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				watched, proxy := watchOpenGate(t)
 				startTime := time.Now()
-				watched.HoldAfterNotice(2)
+				watched.HoldAfterNotice(2, gatewire.NoticeTimeout)
 				require.True(t, watched.status.Load().admitsEpoch(2))
 				require.NoError(t, test.respond(proxy, readHoldID(t, proxy)))
-				require.NoError(t, watched.WaitDrained(t.Context()))
+				require.NoError(t, watched.WaitHolding(t.Context()))
 				require.False(t, watched.status.Load().admitsEpoch(2))
+				require.NoError(t, watched.WaitDrained(t.Context()))
 				require.Equal(t, test.expectedDelay, time.Since(startTime))
 			})
 		})
@@ -63,7 +64,7 @@ func TestAnnouncedHoldStartsAfterAcknowledgementOrTimeout(t *testing.T) {
 func TestOpenCancelsAnnouncedHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		watched, proxy := watchOpenGate(t)
-		watched.HoldAfterNotice(2)
+		watched.HoldAfterNotice(2, gatewire.NoticeTimeout)
 		holdID := readHoldID(t, proxy)
 		watched.Open(2)
 		require.Zero(t, readHoldID(t, proxy))

@@ -11,8 +11,8 @@ import (
 const PurposeWatch Purpose = "watch"
 
 // NoticeTimeout is the longest time that a gate waits for acknowledgements before it holds. It is
-// part of a handoff's first drain timeout of 150 ms, which must leave time for open transactions.
-const NoticeTimeout = 100 * time.Millisecond
+// about what 30 store calls across the link would cost an open call instead.
+const NoticeTimeout = 250 * time.Millisecond
 
 // Notice tells a proxy whether to hold the HTTP calls that are pinned to the gate's resource.
 type Notice struct {

@@ -16,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 const storeCallCount = 30
@@ -38,7 +39,7 @@ func (s *modelStore) serveCall(site string) {
 }
 
 func (s *modelStore) startHandoff(t *testing.T) {
-	s.HoldAfterNotice(3)
+	s.HoldAfterNotice(3, gatewire.NoticeTimeout)
 	require.NoError(t, s.WaitDrained(t.Context()))
 	s.held.Lock()
 }

@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 // startHandoffFixture starts north's gate of orders-db, and returns once north's proxy watches it.
@@ -69,7 +70,7 @@ func TestHeldPinnedCallStartsWhereHoldEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, northGate, stopGate := startHandoffFixture(t, echoBody)
-			northGate.HoldAfterNotice(3)
+			northGate.HoldAfterNotice(3, gatewire.NoticeTimeout)
 			require.NoError(t, northGate.WaitDrained(t.Context()))
 			pending := f.startHeldCall()
 			require.Equal(t, "north", f.callIngress("GET /unpinned", "").instance)
@@ -94,7 +95,7 @@ func TestOpenPinnedCallKeepsCallingAndCannotBlockHandoff(t *testing.T) {
 	slowCall.Go(func() { assert.Equal(t, "north", f.callIngress("POST /pinned?slow", "").instance) })
 	baggage := <-started
 
-	northGate.HoldAfterNotice(3)
+	northGate.HoldAfterNotice(3, gatewire.NoticeTimeout)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.NoError(t, northGate.WaitDrained(ctx))
