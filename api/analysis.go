@@ -46,7 +46,13 @@ type Strata map[string]Stratum
 type Stratum struct {
 	Source CallSample `json:"source,omitzero"`
 	Target CallSample `json:"target,omitzero"`
+	// WarmUp holds the target site's calls that started within WarmUpPeriod, which Target omits.
+	WarmUp CallSample `json:"warm_up,omitzero"`
 }
+
+// WarmUpPeriod starts with a batch's first call after a routing change. Calls in it open connections,
+// and queue behind those that a cutover has held.
+const WarmUpPeriod = 5 * time.Second
 
 // CallSample summarizes completed calls.
 type CallSample struct {
@@ -87,7 +93,8 @@ func (s *CallSample) RecordCall(isError bool, latency time.Duration) {
 	s.LatencyCounts[bucket]++
 }
 
-func addSamples(first, second CallSample) CallSample {
+// AddSamples returns the sum of two samples, which shares no memory with them.
+func AddSamples(first, second CallSample) CallSample {
 	if len(first.LatencyCounts) < len(second.LatencyCounts) {
 		first, second = second, first
 	}
@@ -100,7 +107,8 @@ func addSamples(first, second CallSample) CallSample {
 
 // AddStratum adds a copy of stratum to the entry called name.
 func (s Strata) AddStratum(name string, stratum Stratum) {
-	s[name] = Stratum{Source: addSamples(s[name].Source, stratum.Source), Target: addSamples(s[name].Target, stratum.Target)}
+	sum := s[name]
+	s[name] = Stratum{Source: AddSamples(sum.Source, stratum.Source), Target: AddSamples(sum.Target, stratum.Target), WarmUp: AddSamples(sum.WarmUp, stratum.WarmUp)}
 }
 
 // AddStrata adds a copy of each entry of other.

@@ -42,6 +42,11 @@ at once, and the baseline was 3 calls: "623 errors in 1257 calls against 0 in 3"
 invented data, and keeping source calls across routing versions would have compared different times. A cutover without a
 baseline now analyzes the stage at 20 first.
 
+On a saturated lab, the backlog of a 0.7 s stall failed the watch on latency: 109 of 337 checkouts were slow, and merely
+deferring the verdict for 5 s did not dilute them. Errors also return first from a backlog, so 5% read as 7 of 16. The proxies now
+count the first 5 s apart. In another run, a baseline of 59 checkouts left 69 errors in 1,575 insignificant, so the baseline now
+includes the stage at 5, which has the most source calls.
+
 Cumulative counters hide a regression that starts late in a long watch. The proxies now keep two windows, which both cohorts
 rotate together. Separate rotation would age a common outage out of the larger cohort first, and fail the smaller.
 

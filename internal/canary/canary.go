@@ -20,6 +20,8 @@ const (
 	// A failure needs this many errors or slow calls, because a single event can cause a few at once.
 	minErrorCount = 5
 	minSlowCount  = 20
+	// minRecoveredCount is the number of later calls that outweigh a slow warm-up.
+	minRecoveredCount = 2 * minSlowCount
 	// slowShareTolerance is the share of calls that may exceed the latency limit.
 	slowShareTolerance = 0.05
 )
@@ -65,7 +67,7 @@ func isSignificant(target, source proportion, testCount int) bool {
 
 // listShifted returns the names of the strata that have calls at the target site, in order.
 func listShifted(strata api.Strata) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(strata)), func(name string) bool { return strata[name].Target.CallCount == 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(strata)), func(name string) bool { return strata[name].Target.CallCount+strata[name].WarmUp.CallCount == 0 })
 }
 
 // CompareErrors fails if the error rate of a stratum exceeds the limit significantly, and has
@@ -75,6 +77,9 @@ func CompareErrors(strata api.Strata, limits Limits) api.Check {
 	check := api.Check{Name: "errors", Verdict: api.VerdictPass, Detail: fmt.Sprintf("no higher error rate in %d kinds of call", len(names))}
 	for _, name := range names {
 		stratum := strata[name]
+		// Errors return sooner than the answers to a backlog, so the warm-up overstates any error rate above 0.
+		isComparable := stratum.Target.CallCount > 0 || stratum.Source.ErrorCount == 0
+		stratum.Target = api.AddSamples(stratum.Target, stratum.WarmUp)
 		target := proportion{float64(stratum.Target.ErrorCount), float64(stratum.Target.CallCount)}
 		source := proportion{float64(stratum.Source.ErrorCount), float64(stratum.Source.CallCount)}
 		if stratum.Target.ErrorCount < 2 || target.getRate() <= source.getRate()+limits.ErrorRateIncrease {
@@ -84,33 +89,49 @@ func CompareErrors(strata api.Strata, limits Limits) api.Check {
 			name, stratum.Target.ErrorCount, stratum.Target.CallCount, stratum.Source.ErrorCount, stratum.Source.CallCount)
 		switch {
 		// Without calls to compare with, the source counts as free of errors.
-		case target.eventCount >= minErrorCount && (source.trialCount == 0 || isSignificant(target, source, len(names))):
+		case isComparable && target.eventCount >= minErrorCount && (source.trialCount == 0 || isSignificant(target, source, len(names))):
 			return api.Check{Name: check.Name, Verdict: api.VerdictFail, Detail: detail}
 		// Among many small strata, some always exceed the limit by chance if the source has errors too.
-		case name == api.EntryStratum || source.eventCount == 0:
+		case name == api.EntryStratum || source.eventCount == 0 || !isComparable && target.eventCount >= minErrorCount:
 			check.Verdict, check.Detail = api.VerdictInsufficientData, detail+", which is not significant yet"
 		}
 	}
 	return check
 }
 
-// CompareLatency fails if, for some latency, significantly more target calls exceed its limit than
-// source calls exceed the latency itself.
+// CompareLatency fails if the calls of a stratum are too slow after the warm-up. If only those of the
+// warm-up are, it has insufficient data until enough later calls have been seen.
 func CompareLatency(strata api.Strata, limits Limits) api.Check {
 	names := listShifted(strata)
+	check := api.Check{Name: "latency", Verdict: api.VerdictPass}
+	check.Detail = fmt.Sprintf("no latency above %g times the source site's plus %s", limits.LatencyRatio, limits.LatencyMargin.Round(time.Millisecond))
 	for _, name := range names {
 		stratum := strata[name]
-		for bucket := range min(len(stratum.Source.LatencyCounts), api.LatencyBucketCount) {
-			limit := time.Duration(float64(api.GetLatencyBound(bucket))*limits.LatencyRatio) + limits.LatencyMargin
-			target, source := countAbove(stratum.Target, api.FindLatencyBucket(limit)), countAbove(stratum.Source, bucket)
-			if target.eventCount >= minSlowCount && target.getRate() > source.getRate()+slowShareTolerance && isSignificant(target, source, len(names)*api.LatencyBucketCount) {
-				return api.Check{Name: "latency", Verdict: api.VerdictFail, Detail: fmt.Sprintf("%s: %.0f of %.0f calls took over %s at the target site, and %.0f of %.0f over %s at the source site",
-					name, target.eventCount, target.trialCount, limit.Round(time.Millisecond), source.eventCount, source.trialCount, api.GetLatencyBound(bucket).Round(100*time.Microsecond))}
-			}
+		if slowdown := findSlowdown(stratum.Target, stratum.Source, limits, len(names)); slowdown != "" {
+			return api.Check{Name: check.Name, Verdict: api.VerdictFail, Detail: name + ": " + slowdown}
+		}
+		if stratum.Target.CallCount >= minRecoveredCount {
+			continue
+		}
+		if slowdown := findSlowdown(api.AddSamples(stratum.Target, stratum.WarmUp), stratum.Source, limits, len(names)); slowdown != "" {
+			check.Verdict, check.Detail = api.VerdictInsufficientData, name+": "+slowdown+", counting the warm-up"
 		}
 	}
-	detail := fmt.Sprintf("no latency above %g times the source site's plus %s", limits.LatencyRatio, limits.LatencyMargin.Round(time.Millisecond))
-	return api.Check{Name: "latency", Verdict: api.VerdictPass, Detail: detail}
+	return check
+}
+
+// findSlowdown describes a latency whose limit significantly more target calls exceed than source
+// calls exceed the latency itself, or returns "".
+func findSlowdown(targetSample, sourceSample api.CallSample, limits Limits, stratumCount int) string {
+	for bucket := range min(len(sourceSample.LatencyCounts), api.LatencyBucketCount) {
+		limit := time.Duration(float64(api.GetLatencyBound(bucket))*limits.LatencyRatio) + limits.LatencyMargin
+		target, source := countAbove(targetSample, api.FindLatencyBucket(limit)), countAbove(sourceSample, bucket)
+		if target.eventCount >= minSlowCount && target.getRate() > source.getRate()+slowShareTolerance && isSignificant(target, source, stratumCount*api.LatencyBucketCount) {
+			return fmt.Sprintf("%.0f of %.0f calls took over %s at the target site, and %.0f of %.0f over %s at the source site",
+				target.eventCount, target.trialCount, limit.Round(time.Millisecond), source.eventCount, source.trialCount, api.GetLatencyBound(bucket).Round(100*time.Microsecond))
+		}
+	}
+	return ""
 }
 
 // countAbove returns the share of sample's successful calls in the buckets after lastBucket.

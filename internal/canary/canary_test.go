@@ -101,3 +101,25 @@ func TestErrorVerdicts(t *testing.T) {
 		require.Equal(t, test.expected, CompareErrors(test.strata, testLimits).Verdict, name)
 	}
 }
+
+func TestBacklogOfTheWarmUpBlocksButDoesNotFail(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var stratum api.Stratum
+	for range 1000 {
+		behavior{errorRate: 0.05}.recordCall(random, &stratum.Source)
+	}
+	for range 30 {
+		stratum.WarmUp.RecordCall(true, 0)
+		stratum.WarmUp.RecordCall(false, time.Second)
+	}
+	for _, expected := range []api.Verdict{api.VerdictInsufficientData, api.VerdictPass} {
+		strata := api.Strata{"checkout": stratum}
+		require.Equal(t, []api.Verdict{expected, expected}, []api.Verdict{CompareErrors(strata, testLimits).Verdict, CompareLatency(strata, testLimits).Verdict})
+		for range 540 {
+			stratum.WarmUp.RecordCall(false, time.Second)
+		}
+		for range minRecoveredCount {
+			behavior{}.recordCall(random, &stratum.Target)
+		}
+	}
+}

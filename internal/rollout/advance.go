@@ -87,10 +87,11 @@ func (c *change) startNextStage(operation *Operation) {
 	case c.needsReadinessCheck(operation):
 		c.enterPhase(operation, PhaseReadiness)
 	case next < fullWeight:
+		c.extendBaseline(operation)
 		c.raiseWeight(operation, next)
 		c.enterPhase(operation, PhaseRouting)
 	default:
-		c.captureBaseline(operation)
+		c.extendBaseline(operation)
 		c.warnAboutUntestedOperations(operation)
 		c.startCutover(operation, c.Inventory.TargetSite)
 	}

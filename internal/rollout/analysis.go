@@ -23,8 +23,6 @@ const (
 	maxSoakFactor = 10
 	// maxSpilloverShare is the ratio of spilled to shifted calls above which a stage cannot pass.
 	maxSpilloverShare = 0.05
-	// warmUpPeriod is the time before latency can fail a stage. The first calls open connections.
-	warmUpPeriod = 5 * time.Second
 	// maxBaselineStrata limits the size of the stored baseline.
 	maxBaselineStrata = 500
 )
@@ -39,7 +37,7 @@ func (m Machine) getSoak(weight domain.Weight) time.Duration {
 
 // getAnalysisTimeout returns the time after which an analysis of weight ends without a verdict.
 func (m Machine) getAnalysisTimeout(weight domain.Weight) time.Duration {
-	return max(m.getSoak(weight)+(maxSoakFactor-1)*m.getSoak(0), warmUpPeriod+time.Second)
+	return max(m.getSoak(weight)+(maxSoakFactor-1)*m.getSoak(0), 2*api.WarmUpPeriod)
 }
 
 func (m Machine) getMinRequestCount() uint64 {
@@ -82,9 +80,16 @@ func (c *change) lacksBaseline(operation *Operation) bool {
 		len(c.listRoutedServices(c.state.Plan, name)) > 0 && c.sumTraffic(name).Source.RequestCount < c.getMinRequestCount()
 }
 
-// captureBaseline keeps the source site's busiest strata, because it serves no call at weight 100.
-func (c *change) captureBaseline(operation *Operation) {
+// extendBaseline keeps the source site's busiest strata of the stage that ends, because that site serves
+// no call at weight 100. The calls at weight 0 may be days old.
+func (c *change) extendBaseline(operation *Operation) {
+	if c.state.Batches[operation.Command.Batch].Weight == 0 {
+		return
+	}
 	strata := c.sumStrata(operation.Command.Batch)
+	for name, sample := range operation.Baseline {
+		strata.AddStratum(name, api.Stratum{Source: sample})
+	}
 	names := slices.SortedFunc(maps.Keys(strata), func(first, second string) int {
 		return cmp.Or(cmp.Compare(strata[first].Source.CallCount, strata[second].Source.CallCount), cmp.Compare(first, second))
 	})
@@ -117,16 +122,13 @@ func (c *change) analyzeBatch(operation *Operation) api.Analysis {
 	weight, strata, limits := c.state.Batches[name].Weight, c.sumStrata(name), c.computeLimits()
 	if weight == fullWeight {
 		for name, stratum := range strata {
-			strata[name] = api.Stratum{Source: operation.Baseline[name], Target: stratum.Target}
+			stratum.Source = operation.Baseline[name]
+			strata[name] = stratum
 		}
 	}
 	analysis := api.Analysis{Weight: weight, Traffic: c.sumTraffic(name)}
-	elapsed, latency := c.Now.Sub(operation.PhaseStartedAt), canary.CompareLatency(strata, limits)
-	if latency.Verdict == api.VerdictFail && elapsed < warmUpPeriod {
-		latency.Verdict, latency.Detail = api.VerdictInsufficientData, latency.Detail+", during the warm-up"
-	}
 	analysis.Checks = slices.Concat([]api.Check{
-		c.checkSample(analysis, elapsed), canary.CompareErrors(strata, limits), latency,
+		c.checkSample(analysis, c.Now.Sub(operation.PhaseStartedAt)), canary.CompareErrors(strata, limits), canary.CompareLatency(strata, limits),
 		buildCheck("capacity", "the target site has enough healthy instances", c.findCapacityProblems(name, c.Inventory.TargetSite, weight)),
 	}, c.checkPinnedOperations(name, limits), c.checkHealth(operation), c.checkQueries(operation))
 	for _, analysis.Verdict = range []api.Verdict{api.VerdictFail, api.VerdictInsufficientData} {

@@ -44,34 +44,41 @@ type stratumWindows struct {
 type strataCounters struct {
 	mutex   sync.Mutex
 	windows map[stratumKey]*stratumWindows
+	// warmUpEnd is set by the first call.
+	warmUpEnd time.Time
 }
 
 func (s *strataCounters) recordCall(c *call, method string, isAtTarget, isError bool, latency time.Duration) {
 	key := stratumKey{service: c.service.Name, isRead: method == http.MethodGet || method == http.MethodHead, isPinned: c.decision.Resource != ""}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.getSampleLocked(key, isAtTarget, c.responseTime).RecordCall(isError, latency)
+	startedAt := c.responseTime.Add(-latency)
+	if s.windows == nil {
+		s.windows, s.warmUpEnd = map[stratumKey]*stratumWindows{}, startedAt.Add(api.WarmUpPeriod)
+	}
+	s.getSampleLocked(key, isAtTarget, startedAt).RecordCall(isError, latency)
 	if c.decision.EntersBatch && !key.isPinned {
-		s.getSampleLocked(stratumKey{}, isAtTarget, c.responseTime).RecordCall(isError, latency)
+		s.getSampleLocked(stratumKey{}, isAtTarget, startedAt).RecordCall(isError, latency)
 	}
 }
 
-func (s *strataCounters) getSampleLocked(key stratumKey, isAtTarget bool, now time.Time) *api.CallSample {
+func (s *strataCounters) getSampleLocked(key stratumKey, isAtTarget bool, startedAt time.Time) *api.CallSample {
 	windows := s.windows[key]
 	switch {
 	case windows == nil:
-		if s.windows == nil {
-			s.windows = map[stratumKey]*stratumWindows{}
-		}
-		windows = &stratumWindows{openedAt: now}
+		windows = &stratumWindows{openedAt: startedAt}
 		s.windows[key] = windows
-	case windows.open.Target.CallCount >= minWindowCallCount && now.Sub(windows.openedAt) >= minWindowAge:
-		*windows = stratumWindows{closed: windows.open, openedAt: now}
+	case windows.open.Target.CallCount >= minWindowCallCount && startedAt.Sub(windows.openedAt) >= minWindowAge:
+		*windows = stratumWindows{closed: windows.open, openedAt: startedAt}
 	}
-	if isAtTarget {
+	switch {
+	case !isAtTarget:
+		return &windows.open.Source
+	case startedAt.Before(s.warmUpEnd):
+		return &windows.open.WarmUp
+	default:
 		return &windows.open.Target
 	}
-	return &windows.open.Source
 }
 
 func (s *strataCounters) buildStrata() api.Strata {

@@ -15,6 +15,9 @@ import (
 func TestStrataSeparatePinnedCallsAndDropOldWindows(t *testing.T) {
 	var counters strataCounters
 	c := &call{service: &service{Service: inventory.Service{Name: "cart"}}, decision: routing.Decision{EntersBatch: true}, responseTime: time.Now()}
+	counters.recordCall(c, http.MethodGet, true, true, 0)
+	require.Equal(t, api.Stratum{WarmUp: api.CallSample{CallCount: 1, ErrorCount: 1}}, counters.buildStrata()[api.EntryStratum])
+	c.responseTime = c.responseTime.Add(2 * api.WarmUpPeriod)
 	for _, isError := range []bool{true, false, false} {
 		for range minWindowCallCount {
 			counters.recordCall(c, http.MethodGet, true, isError, time.Millisecond)
