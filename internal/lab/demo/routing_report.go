@@ -25,6 +25,9 @@ type Cutover struct {
 	WriteStall, SlowestCheckout float64
 	// Excess is SlowestCheckout minus WriteStall and the checkout p99 before the move.
 	Excess float64
+	// CaughtCount is the number of checkouts that were still running at the old owner halfway through
+	// the stall, and so finished across the link.
+	CaughtCount int
 }
 
 // SessionShare describes the sessions of an unpinned read in one state.
@@ -51,6 +54,7 @@ func buildRoutingReport(base *Report, t timeline, history *load.History, sweeps 
 				return operation.Kind == load.KindCheckout && operation.End >= c.start && operation.IntendedStart <= c.end
 			}).Max
 			cutover.Excess = cutover.SlowestCheckout - cutover.WriteStall - base.States[0].Checkout.P99
+			cutover.CaughtCount = countCaughtCheckouts(c.interval, cutover.Destination, history)
 			report.Cutovers = append(report.Cutovers, cutover)
 		}
 	}
@@ -59,6 +63,19 @@ func buildRoutingReport(base *Report, t timeline, history *load.History, sweeps 
 		report.Shares, previous = append(report.Shares, measureShare(previous, current, history)), current
 	}
 	return report
+}
+
+func countCaughtCheckouts(during interval, destination domain.Site, history *load.History) int {
+	var slowestProbe load.Operation
+	for _, operation := range history.Operations {
+		if operation.Database == estate.OrdersDatabase && operation.End >= during.start && operation.IntendedStart <= during.end && operation.GetLatency() > slowestProbe.GetLatency() {
+			slowestProbe = operation
+		}
+	}
+	return history.MeasureLatency(func(operation load.Operation) bool {
+		return operation.Kind == load.KindCheckout && operation.ServedBy != destination &&
+			operation.IntendedStart <= slowestProbe.End && operation.End > slowestProbe.End-slowestProbe.GetLatency()/2
+	}).SampleCount
 }
 
 func measureShare(previous, current sweep, history *load.History) SessionShare {
@@ -84,10 +101,10 @@ func measureShare(previous, current sweep, history *load.History) SessionShare {
 func (r *RoutingReport) WriteText(writer io.Writer) {
 	r.Report.WriteText(writer)
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nCUTOVER TO\tWRITE STALL\tSLOWEST CHECKOUT\tBEYOND STALL AND P99")
+	fmt.Fprintln(table, "\nCUTOVER TO\tWRITE STALL\tSLOWEST CHECKOUT\tBEYOND STALL AND P99\tFINISHED ACROSS THE LINK")
 	var excesses []float64
 	for _, cutover := range r.Cutovers {
-		fmt.Fprintf(table, "%s\t%.1f ms\t%.1f ms\t%+.1f ms\n", cutover.Destination, cutover.WriteStall, cutover.SlowestCheckout, cutover.Excess)
+		fmt.Fprintf(table, "%s\t%.1f ms\t%.1f ms\t%+.1f ms\t%d\n", cutover.Destination, cutover.WriteStall, cutover.SlowestCheckout, cutover.Excess, cutover.CaughtCount)
 		excesses = append(excesses, cutover.Excess)
 	}
 	_ = table.Flush() // Like the other writes, it has nowhere to report an error.
