@@ -24,8 +24,8 @@ const relativeTolerance = 0.15
 func main() {
 	options := demo.Options{Load: load.Options{Seed: load.DefaultSeed, ProbeInterval: time.Second}, ReportProgress: log.Printf}
 	flag.StringVar(&options.Executable, "siteshift", "bin/siteshift", "siteshift binary to measure")
-	flag.IntVar(&options.Load.Rate, "rate", 60, "HTTP requests a second, over both ingresses")
-	flag.DurationVar(&options.StateDuration, "state-duration", 30*time.Second, "how long to sample each state")
+	flag.IntVar(&options.Load.Rate, "rate", 400, "HTTP requests a second, over both ingresses")
+	flag.DurationVar(&options.StateDuration, "state-duration", 20*time.Second, "how long to sample each state")
 	roundTripTime := flag.Duration("rtt", lab.DefaultRTT, "round-trip time of the link")
 	flag.Parse()
 
@@ -42,14 +42,15 @@ func main() {
 		return 0
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "STATE\tROUTE\tPREDICTED\tMEASURED\tSTANDARD ERROR\tFROM START\tSAMPLES\tWITHIN TOLERANCE")
-	var pairedCount, fromStartCount int
+	fmt.Fprintln(table, "STATE\tROUTE\tPREDICTED MEAN\tMEASURED\tSTANDARD ERROR\tFROM START\tPREDICTED P99\tMEASURED\tSAMPLES\tWITHIN TOLERANCE")
+	var meanCount, fromStartCount, p99Count int
 	for _, c := range comparisons {
-		pairedCount += countWithinTolerance(c.Predicted, c.Measured)
+		isMeanWithin, isP99Within := countWithinTolerance(c.Predicted, c.Measured), countWithinTolerance(c.PredictedP99, c.MeasuredP99)
+		meanCount, p99Count = meanCount+isMeanWithin, p99Count+isP99Within
 		fromStartCount += countWithinTolerance(c.Predicted, c.MeasuredFromStart)
-		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%t\n", c.State, c.Route, c.Predicted, c.Measured, c.StandardError,
-			c.MeasuredFromStart, c.SampleCount, countWithinTolerance(c.Predicted, c.Measured) == 1)
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\tmean %t, p99 %t\n", c.State, c.Route, c.Predicted, c.Measured, c.StandardError,
+			c.MeasuredFromStart, c.PredictedP99, c.MeasuredP99, c.SampleCount, isMeanWithin == 1, isP99Within == 1)
 	}
 	_ = table.Flush()
-	fmt.Printf("comparison_count=%d within_tolerance=%d within_tolerance_from_start=%d\n", len(comparisons), pairedCount, fromStartCount)
+	fmt.Printf("comparison_count=%d mean_within_tolerance=%d mean_within_tolerance_from_start=%d p99_within_tolerance=%d\n", len(comparisons), meanCount, fromStartCount, p99Count)
 }

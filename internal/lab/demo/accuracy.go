@@ -20,7 +20,7 @@ import (
 // background load.
 const rttPeriod = time.Second
 
-// Comparison holds the added mean latency of one route in one state, in milliseconds.
+// Comparison holds the added latency of one route in one state, in milliseconds.
 type Comparison struct {
 	State, Route string
 	Predicted    float64
@@ -29,7 +29,10 @@ type Comparison struct {
 	// MeasuredFromStart subtracts the mean of the first state at an RTT of 0 instead. It includes the
 	// work of the extra proxy hops, and any change of the machine's load since then.
 	MeasuredFromStart float64
-	SampleCount       int
+	// PredictedP99 is the p99 of the added latency, and MeasuredP99 the p99 at the full RTT minus the
+	// p99 at an RTT of 0.
+	PredictedP99, MeasuredP99 float64
+	SampleCount               int
 }
 
 // pairedState is a state that was sampled in alternating periods.
@@ -101,13 +104,12 @@ func (r *runner) samplePairedState(ctx context.Context, name string, weights []s
 func compareStates(states []pairedState, history *load.History) (comparisons []Comparison) {
 	for _, sampled := range states {
 		for _, route := range sampled.predicted.Routes {
-			near, nearVariance, nearCount := measureMean(history, route.Route, sampled.periods[0])
-			far, farVariance, farCount := measureMean(history, route.Route, sampled.periods[1])
-			baseline, _, _ := measureMean(history, route.Route, states[0].periods[0])
-			if nearCount+farCount > 0 {
+			near, far := measureRoute(history, route.Route, sampled.periods[0]), measureRoute(history, route.Route, sampled.periods[1])
+			if sampleCount := near.SampleCount + far.SampleCount; sampleCount > 0 {
 				comparisons = append(comparisons, Comparison{
-					State: sampled.name, Route: route.Route, Predicted: route.MeanMilliseconds, Measured: far - near,
-					StandardError: math.Sqrt(nearVariance + farVariance), MeasuredFromStart: far - baseline, SampleCount: nearCount + farCount,
+					State: sampled.name, Route: route.Route, Predicted: route.MeanMilliseconds, Measured: far.mean - near.mean,
+					StandardError: math.Sqrt(near.variance + far.variance), MeasuredFromStart: far.mean - measureRoute(history, route.Route, states[0].periods[0]).mean,
+					PredictedP99: route.P99Milliseconds, MeasuredP99: far.P99 - near.P99, SampleCount: sampleCount,
 				})
 			}
 		}
@@ -115,9 +117,16 @@ func compareStates(states []pairedState, history *load.History) (comparisons []C
 	return comparisons
 }
 
-// measureMean returns the mean latency of route in periods, and the variance of that mean. The two
-// ingresses count equally, as in the planner's model. The mean is NaN if one has no request.
-func measureMean(history *load.History, route string, periods []interval) (mean, variance float64, sampleCount int) {
+// routeLatency adds a mean, and the variance of that mean, to the percentiles of a route.
+type routeLatency struct {
+	load.Latency
+	mean, variance float64
+}
+
+// measureRoute returns the latency of route in periods. The two ingresses count equally in the mean,
+// as in the planner's model. The mean is NaN if one has no request.
+func measureRoute(history *load.History, route string, periods []interval) (result routeLatency) {
+	var samples []float64
 	type moments struct{ count, sum, squareSum float64 }
 	sites := map[domain.Site]moments{}
 	for _, operation := range history.Operations {
@@ -125,14 +134,15 @@ func measureMean(history *load.History, route string, periods []interval) (mean,
 			if operation.Start >= period.start && operation.Start < period.end && operation.Kind != load.KindProbe && strings.HasSuffix(route, " "+operation.Kind.GetOperationName()) {
 				latency, site := load.ConvertToMilliseconds(operation.End-operation.Start), sites[operation.Site]
 				sites[operation.Site] = moments{site.count + 1, site.sum + latency, site.squareSum + latency*latency}
-				sampleCount++
+				samples = append(samples, latency)
 			}
 		}
 	}
 	for _, name := range history.Sites {
 		site, share := sites[name], 1/float64(len(history.Sites))
-		mean += share * site.sum / site.count
-		variance += share * share * (site.squareSum - site.sum*site.sum/site.count) / (site.count - 1) / site.count
+		result.mean += share * site.sum / site.count
+		result.variance += share * share * (site.squareSum - site.sum*site.sum/site.count) / (site.count - 1) / site.count
 	}
-	return mean, variance, sampleCount
+	result.Latency = load.SummarizeLatencies(samples)
+	return result
 }
