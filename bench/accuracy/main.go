@@ -24,8 +24,8 @@ const relativeTolerance = 0.15
 func main() {
 	options := demo.Options{Load: load.Options{Seed: load.DefaultSeed, ProbeInterval: time.Second}, ReportProgress: log.Printf}
 	flag.StringVar(&options.Executable, "siteshift", "bin/siteshift", "siteshift binary to measure")
-	flag.IntVar(&options.Load.Rate, "rate", 400, "HTTP requests a second, over both ingresses")
-	flag.DurationVar(&options.StateDuration, "state-duration", 20*time.Second, "how long to sample each state")
+	flag.IntVar(&options.Load.Rate, "rate", 200, "HTTP requests a second, over both ingresses")
+	flag.DurationVar(&options.StateDuration, "state-duration", 23*time.Second, "how long to sample each state")
 	roundTripTime := flag.Duration("rtt", lab.DefaultRTT, "round-trip time of the link")
 	flag.Parse()
 

@@ -58,6 +58,8 @@ type Route struct {
 	RequestCount float64 `json:"request_count"`
 	// Trees is a uniform sample of the requests, with equal trees merged.
 	Trees []Tree `json:"-"`
+	// SampleCount is the number of requests in that sample.
+	SampleCount int `json:"-"`
 }
 
 // GetName returns the service and the operation.

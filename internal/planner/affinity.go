@@ -59,10 +59,11 @@ func (m *Model) ChooseAffinity(batches []domain.Batch) ([]domain.AffinityRule, e
 		return nil, err
 	}
 	for batch := range batches {
-		limits := map[int32]float64{}
+		limits := map[int32]cohortCost{}
 		for _, r.weights[batch] = range []domain.Weight{0, fullWeight} {
 			for _, index := range r.batchRoutes[batch] {
-				limits[index] = max(limits[index], m.routes[index].budget, r.replayFirstBucket(&m.routes[index]))
+				budget := m.routes[index].budget
+				limits[index] = limits[index].raiseTo(cohortCost{budget, budget}).raiseTo(r.replayFirstBucket(&m.routes[index]))
 			}
 		}
 		r.weights[batch] = stageWeights[0]
@@ -78,17 +79,28 @@ func (m *Model) ChooseAffinity(batches []domain.Batch) ([]domain.AffinityRule, e
 	return m.listAffinityRules(r.storeOf), nil
 }
 
-// replayFirstBucket returns the p99 of the sessions that shift first.
-func (r *replayer) replayFirstBucket(current *route) float64 {
+// cohortCost is the added round trips of one bucket of sessions, or a limit on them.
+type cohortCost struct{ mean, p99 float64 }
+
+func (c cohortCost) raiseTo(other cohortCost) cohortCost {
+	return cohortCost{max(c.mean, other.mean), max(c.p99, other.p99)}
+}
+
+func (c cohortCost) exceeds(limit cohortCost) bool {
+	return c.mean > limit.mean+1e-9 || c.p99 > limit.p99
+}
+
+// replayFirstBucket returns the cost of the sessions that shift first.
+func (r *replayer) replayFirstBucket(current *route) cohortCost {
 	var costs distribution
 	r.replayCohort(current, 0, 1, &costs)
-	return costs.getP99()
+	return cohortCost{costs.getMean(), costs.getP99()}
 }
 
 // pinOperations pins every operation of the route in batch, and then unpins those that limit does
 // not need, the largest subtree first. It reports whether any stays pinned.
-func (r *replayer) pinOperations(current *route, batch int32, limit float64) (isChanged bool) {
-	if r.replayFirstBucket(current) <= limit {
+func (r *replayer) pinOperations(current *route, batch int32, limit cohortCost) (isChanged bool) {
+	if !r.replayFirstBucket(current).exceeds(limit) {
 		return false
 	}
 	sizes := map[int32]int32{}
@@ -103,10 +115,10 @@ func (r *replayer) pinOperations(current *route, batch int32, limit float64) (is
 	for _, candidate := range candidates {
 		r.storeOf[candidate] = r.findMainStore(current.trees, candidate, batch)
 	}
-	limit = max(limit, r.replayFirstBucket(current))
+	limit = limit.raiseTo(r.replayFirstBucket(current))
 	for _, candidate := range candidates {
 		store := r.storeOf[candidate]
-		if r.storeOf[candidate] = noNode; store != noNode && r.replayFirstBucket(current) > limit {
+		if r.storeOf[candidate] = noNode; store != noNode && r.replayFirstBucket(current).exceeds(limit) {
 			r.pinOperation(candidate, store)
 			isChanged = true
 		}

@@ -7,14 +7,22 @@ import (
 	"slices"
 )
 
-// strengthFunc gives the strength of the tie to a neighbor.
-type strengthFunc func(neighbor) float64
+// weightFunc gives the weight of the edge to a neighbor.
+type weightFunc func(neighbor) float64
+
+func getStrength(adjacent neighbor) float64 { return adjacent.strength }
+
+// arrangeUnits returns a random feasible assignment that keeps strong ties short.
+func (p *problem) arrangeUnits(random *rand.Rand) []int32 {
+	order := p.sortPredecessorsFirst(slices.Concat(p.joinUnits(random)...))
+	return p.cutIntoBatches(order, getStrength, int(float64(p.limit.memberCount)*initialFill))
+}
 
 // joinUnits joins the free units into sequences that keep strong ties short. Every unit starts as a
-// sequence of its own, and each round joins the pairs that mayJoin allows, the densest ties first.
+// sequence of its own, and each round joins pairs of them, the densest ties first.
 // A sequence has the index of one of its units.
-func (p *problem) joinUnits(getStrength strengthFunc, random *rand.Rand, mayJoin func(first, second int32, memberCount int) bool) (sequences [][]int32, sequenceOf []int32) {
-	sequences, sequenceOf = make([][]int32, len(p.units)), make([]int32, len(p.units))
+func (p *problem) joinUnits(random *rand.Rand) [][]int32 {
+	sequences, sequenceOf := make([][]int32, len(p.units)), make([]int32, len(p.units))
 	sizes, offsets := make([]int, len(p.units)), make([]int, len(p.units))
 	for index := int32(firstFreeUnit); int(index) < len(p.units); index++ {
 		sequences[index], sequenceOf[index], sizes[index] = []int32{index}, index, p.units[index].memberCount
@@ -25,7 +33,7 @@ func (p *problem) joinUnits(getStrength strengthFunc, random *rand.Rand, mayJoin
 		for _, index := range sequences[own] {
 			for _, adjacent := range p.units[index].neighbors {
 				if sequenceOf[adjacent.unit] == other {
-					moment += getStrength(adjacent) * float64(2*offsets[index]+1-len(sequences[own]))
+					moment += adjacent.strength * float64(2*offsets[index]+1-len(sequences[own]))
 				}
 			}
 		}
@@ -37,14 +45,14 @@ func (p *problem) joinUnits(getStrength strengthFunc, random *rand.Rand, mayJoin
 		densities := map[[2]int32]float64{}
 		for index := firstFreeUnit; index < len(p.units); index++ {
 			for _, adjacent := range p.units[index].neighbors {
-				if own, other := sequenceOf[index], sequenceOf[adjacent.unit]; own < other && mayJoin(own, other, sizes[own]+sizes[other]) {
-					densities[[2]int32{own, other}] += getStrength(adjacent) / math.Sqrt(float64(sizes[own]*sizes[other]))
+				if own, other := sequenceOf[index], sequenceOf[adjacent.unit]; own < other {
+					densities[[2]int32{own, other}] += adjacent.strength / math.Sqrt(float64(sizes[own]*sizes[other]))
 				}
 			}
 		}
 		pairs := sortPairs(densities)
 		if len(pairs) == 0 {
-			return sequences, sequenceOf
+			return sequences
 		}
 		for _, pair := range pairs {
 			densities[pair] *= 1 + random.Float64()/4
@@ -55,7 +63,7 @@ func (p *problem) joinUnits(getStrength strengthFunc, random *rand.Rand, mayJoin
 		for _, pair := range pairs {
 			own, other := sequenceOf[pair[0]], sequenceOf[pair[1]]
 			densest[own], densest[other] = max(densest[own], densities[pair]), max(densest[other], densities[pair])
-			if own == other || densities[pair] < max(densest[own], densest[other])/2 || !mayJoin(own, other, sizes[own]+sizes[other]) {
+			if own == other || densities[pair] < max(densest[own], densest[other])/2 {
 				continue
 			}
 			if random.IntN(2) == 0 {
@@ -92,7 +100,7 @@ func (p *problem) sortPredecessorsFirst(order []int32) (sorted []int32) {
 
 // cutIntoBatches splits order into the feasible batches whose boundaries cut the weakest ties, by
 // dynamic programming. It returns the batch of each unit. A batch of several units has at most sizeLimit members.
-func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, sizeLimit int) []int32 {
+func (p *problem) cutIntoBatches(order []int32, getWeight weightFunc, sizeLimit int) []int32 {
 	positions := make([]int, len(p.units))
 	for position, index := range order {
 		positions[index] = position
@@ -102,7 +110,7 @@ func (p *problem) cutIntoBatches(order []int32, getStrength strengthFunc, sizeLi
 	var cut float64
 	for end := 1; end <= len(order); end++ {
 		for _, adjacent := range p.units[order[end-1]].neighbors {
-			cut += getStrength(adjacent) * float64(cmp.Compare(positions[adjacent.unit], end-1))
+			cut += getWeight(adjacent) * float64(cmp.Compare(positions[adjacent.unit], end-1))
 		}
 		costs[end] = math.Inf(1)
 		var size load

@@ -41,36 +41,6 @@ func findCallee(callees []callee, node int32) (index int, found bool) {
 	return slices.BinarySearchFunc(callees, node, func(c callee, node int32) int { return cmp.Compare(c.node, node) })
 }
 
-// visitEdges calls visit for each edge of a tree with the round trips that the edge would add if it
-// alone crossed the link, and with an estimate of its part where parallel edges cross too.
-func visitEdges(calls []callgraph.Call, alone, shared float64, visit func(from, to int32, alone, shared float64)) {
-	if calls[0].Size == 1 {
-		return
-	}
-	callees := listCallees(calls)
-	var chains chainStack
-	var chainLengthSum int32
-	chains.openLevel()
-	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
-		chains.addSibling(0, &calls[child], 1)
-	}
-	for _, called := range callees {
-		chainLengthSum += called.chainLength
-	}
-	shared *= discountOverlap(float64(chains.closeLevel(0)) / float64(max(1, chainLengthSum)))
-	for _, called := range callees {
-		if called.node != calls[0].Node {
-			visit(calls[0].Node, called.node, alone*float64(called.chainLength), shared*float64(called.chainLength))
-		}
-	}
-	for child := int32(1); child < calls[0].Size; child += calls[child].Size {
-		if index, found := findCallee(callees, calls[child].Node); found {
-			fraction := float64(callees[index].chainLength) / float64(callees[index].callCount)
-			visitEdges(calls[child:], alone*fraction, shared*fraction, visit)
-		}
-	}
-}
-
 // relabelTree returns a copy of calls in which each node is replaced by its label. A call whose
 // label is noNode runs where its caller does, and takes the caller's label.
 func relabelTree(calls []callgraph.Call, getLabel func(*callgraph.Call) int32) []callgraph.Call {
@@ -108,8 +78,8 @@ type Dependency struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 	from, to        int32
 	isCritical      bool
-	// isMarginal is true if on every route the edge exceeds the budget only in the tail, by less
-	// than marginalFactor, and the route is not critical.
+	// isMarginal is true if on every route the edge exceeds the budget by less than marginalFactor,
+	// and the route is not critical.
 	isMarginal bool
 }
 
@@ -119,19 +89,16 @@ func (m *Model) findTightDependencies() []Dependency {
 	for _, current := range m.routes {
 		costs := map[[2]int32]distribution{}
 		for _, tree := range current.trees {
-			sums := map[[2]int32]float64{}
-			calls := relabelTree(tree.Calls, m.findAnchor)
-			visitEdges(calls, 1, 1, func(from, to int32, alone, _ float64) { sums[[2]int32{from, to}] += alone })
-			for edge, sum := range sums {
-				edgeCosts := costs[edge]
-				edgeCosts.addShare(int32(sum+0.5), tree.Share)
-				costs[edge] = edgeCosts
+			for _, cost := range listEdgeCosts(relabelTree(tree.Calls, m.findAnchor)) {
+				edgeCosts := costs[cost.edge]
+				edgeCosts.addShare(cost.roundTrips, tree.Share)
+				costs[cost.edge] = edgeCosts
 			}
 		}
 		for edge, edgeCosts := range costs {
 			if roundTrips := edgeCosts.getP99(); edge[0] != noNode && roundTrips > current.budget {
 				found := Dependency{m.nodes[edge[0]].Name, m.nodes[edge[1]].Name, current.name, m.convertToMilliseconds(roundTrips), edge[0], edge[1], current.isCritical, false}
-				isMarginal := !current.isCritical && edgeCosts.getMean() <= current.budget && roundTrips < marginalFactor*current.budget
+				isMarginal := !current.isCritical && roundTrips < marginalFactor*current.budget
 				if known, isKnown := tight[edge]; isKnown {
 					found, isMarginal = slices.MinFunc([]Dependency{known, found}, compareDependencies), isMarginal && known.isMarginal
 				}

@@ -62,6 +62,8 @@ type route struct {
 	trees []callgraph.Tree
 	// share is the fraction of client requests, and rate the requests a second.
 	share, rate float64
+	// sampleCount is the number of requests that trees represents.
+	sampleCount int
 	// budget is in round trips.
 	budget                   float64
 	isCritical, isBackground bool
@@ -182,7 +184,7 @@ func (m *Model) addRoutes(graph *callgraph.Graph) {
 	rate := cmp.Or(m.inventory.Planning.RequestRate, clientRequestCount/max(1, graph.DurationSeconds))
 	operationIndexes := map[operation]int32{}
 	for _, traced := range graph.Routes {
-		added := route{name: traced.GetName(), isBackground: traced.Background, rate: rate * traced.RequestCount / clientRequestCount}
+		added := route{name: traced.GetName(), isBackground: traced.Background, sampleCount: traced.SampleCount, rate: rate * traced.RequestCount / clientRequestCount}
 		root := m.nodes[m.nodeIndexes[traced.Service]]
 		added.hasIngress = root.runsAtBothSites || !traced.Background && len(m.inventory.Ingress.Routes) > 0
 		if !traced.Background {

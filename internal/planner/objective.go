@@ -10,11 +10,9 @@ import (
 // The objective is a sum of logarithms, so a gain of 1% counts the same in any estate. The worst
 // state and the worst route are approximated by p-norms, which also reward a gain near the worst.
 const (
-	// routeWeight weighs the worst route against the mean.
-	routeWeight = 0.6
 	// averageWeight weighs all states and routes, which matter where no plan can improve the worst.
 	averageWeight = 0.05
-	// budgetWeight is the most that the budgets of ordinary routes add.
+	// budgetWeight is what the first broken budgets of ordinary routes add.
 	budgetWeight = 0.5
 	// criticalWeight makes the smallest excess of a critical route outweigh every other term.
 	criticalWeight = 100
@@ -28,14 +26,27 @@ const (
 // cell is the cost of one row in one state, in round trips for each request.
 type cell struct {
 	cost float64
-	// excess is the mean of the round trips above the budget. Only an exact layout tracks it.
+	// margin is the sum of the margins of the edges that cross the link.
+	margin float64
+	// excess is the mean of the round trips above the budget.
 	excess float64
+}
+
+func (c cell) add(other cell) cell {
+	return cell{c.cost + other.cost, c.margin + other.margin, c.excess + other.excess}
 }
 
 // totals are the sums over all cells from which the objective follows.
 type totals struct {
 	meanPower, meanSquare, routePower, routeSquare float64
 	excess, criticalExcess, linkLoad               float64
+}
+
+// priceExcess is the part of the objective for budgets and the link's limit. Its second term keeps
+// the budgets from being ignored where many are broken.
+func (t totals) priceExcess() float64 {
+	excess := max(0, t.excess)
+	return budgetWeight*excess/(1+excess) + 0.03*math.Log1p(excess) + criticalWeight*t.criticalExcess
 }
 
 // assignment puts a unit in a batch.
@@ -48,14 +59,11 @@ type layout struct {
 	batchOf    []int32
 	loads      []load
 	stateCount int
-	// isExact selects the replay of trees instead of the linear estimate.
-	isExact bool
+	// routeWeight weighs the worst route against the mean. It is fixed at the first costs.
+	routeWeight float64
 	// squaringCount sets the exponent of the p-norms to 2 to its power.
 	squaringCount int
 
-	// pressure weighs the squared sizes of the batches, which keeps room in each for the next move.
-	pressure       float64
-	squaredSizeSum int
 	// members lists the units of each batch, and memberIndexes each unit's index in its list.
 	members       [][]int32
 	memberIndexes []int
@@ -83,10 +91,10 @@ type layout struct {
 	chains         chainStack
 }
 
-func (p *problem) newLayout(batchOf []int32, isExact bool, squaringCount int) *layout {
+func (p *problem) newLayout(batchOf []int32, squaringCount int) *layout {
 	stateCount, rowCount := int(batchOf[pinnedUnit])+1, len(p.routes)+1
 	l := &layout{
-		problem: p, batchOf: slices.Clone(batchOf), loads: make([]load, stateCount-1), stateCount: stateCount, isExact: isExact, squaringCount: squaringCount,
+		problem: p, batchOf: slices.Clone(batchOf), loads: make([]load, stateCount-1), stateCount: stateCount, squaringCount: squaringCount,
 		cells: make([]cell, rowCount*stateCount), means: make([]float64, stateCount), last: int32(stateCount - 1),
 		deltas: make([]cell, rowCount*stateCount), meanDeltas: make([]float64, stateCount),
 		members: make([][]int32, stateCount-1), memberIndexes: make([]int, len(p.units)),
@@ -97,31 +105,38 @@ func (p *problem) newLayout(batchOf []int32, isExact bool, squaringCount int) *l
 			l.addLoad(batchOf[index], p.units[index].load, 1)
 			l.addMember(batchOf[index], index)
 		}
-		for _, current := range l.listTerms(index) {
+		for _, current := range p.units[index].terms {
 			for state := batchOf[index] + 1; state <= batchOf[current.other]; state++ {
-				l.touchRow(current.row)[state].cost += current.weight
+				l.addTerm(&l.touchRow(current.row)[state], current, 1)
 			}
 		}
 	}
 	for index := range p.trees {
-		if isExact {
-			l.addTreeCosts(&p.trees[index], 1)
-		}
+		l.addTreeCosts(&p.trees[index], 1)
 	}
 	l.priceDeltas()
 	l.acceptChange()
+	l.routeWeight = p.reference.getRouteWeight(l.getWorstCosts())
 	l.recomputeTotals()
 	return l
 }
 
-// listTerms returns the terms of a unit that are in use. An exact layout uses only the link's.
-func (l *layout) listTerms(index int32) []term {
-	terms := l.units[index].terms
-	if !l.isExact {
-		return terms
+// addTerm adds sign times the part of a term that the replay of trees does not give.
+func (l *layout) addTerm(sum *cell, added term, sign float64) {
+	if int(added.row) == len(l.routes) {
+		sum.cost += sign * added.weight
+	} else {
+		sum.margin += sign * added.margin
 	}
-	first, _ := slices.BinarySearchFunc(terms, len(l.routes), func(t term, row int) int { return int(t.row) - row })
-	return terms[first:]
+}
+
+// getWorstCosts scales each route by its budget, and leaves out the margins.
+func (l *layout) getWorstCosts() worstCosts {
+	worst := worstCosts{mean: max(0, slices.Max(l.means))}
+	for index, value := range l.cells[:len(l.routes)*l.stateCount] {
+		worst.route = max(worst.route, value.cost*l.routes[index/l.stateCount].getScale())
+	}
+	return worst
 }
 
 func (l *layout) touchRow(row int32) []cell {
@@ -131,12 +146,7 @@ func (l *layout) touchRow(row int32) []cell {
 	return l.deltas[int(row)*l.stateCount:][:l.stateCount]
 }
 
-func (l *layout) raisePower(value float64) float64 {
-	for range l.squaringCount {
-		value *= value
-	}
-	return value
-}
+func (l *layout) raisePower(value float64) float64 { return squareRepeatedly(value, l.squaringCount) }
 
 // addCell adds sign times the part of one cell to sums.
 func (l *layout) addCell(sums *totals, row int32, value cell, sign float64) {
@@ -150,12 +160,9 @@ func (l *layout) addCell(sums *totals, row int32, value cell, sign float64) {
 		return
 	}
 	current := &l.routes[row]
-	scaled := value.cost * current.getScale()
+	scaled := (value.cost + value.margin) * current.getScale()
 	sums.routePower += sign * l.raisePower(min(scaled, maxScaledCost))
 	sums.routeSquare += sign * scaled * scaled
-	if !l.isExact && current.isCritical {
-		value.excess = value.cost + float64(convertToInteger(current.hasIngress)) - current.budget
-	}
 	// The penalty rises steeply until the share of requests over the budget reaches the p99.
 	if value.excess > 1e-9 {
 		if penalty := sign * (value.excess + value.excess/(value.excess+tailShare)); current.isCritical {
@@ -178,9 +185,9 @@ func (l *layout) computeScore(sums totals) float64 {
 	exponent := float64(int(1) << l.squaringCount)
 	// A sum that falls by many orders of magnitude in one step has lost its precision.
 	meanPower, routePower := max(sums.meanPower, l.totals.meanPower*1e-9), max(sums.routePower, l.totals.routePower*1e-9)
-	return (math.Log(meanPower)+routeWeight*math.Log(routePower+l.raisePower(routeFloor)))/exponent +
+	return (math.Log(meanPower)+l.routeWeight*math.Log(routePower+l.raisePower(routeFloor)))/exponent +
 		averageWeight/2*math.Log((max(0, sums.meanSquare)+meanFloor*meanFloor)*(max(0, sums.routeSquare)+routeFloor*routeFloor)) +
-		l.pressure*math.Log(float64(1+l.squaredSizeSum)) + budgetWeight*sums.excess/(1+sums.excess) + criticalWeight*sums.criticalExcess + linkWeight*math.Log(max(0, sums.linkLoad)+1e-3)
+		sums.priceExcess() + linkWeight*math.Log(max(0, sums.linkLoad)+1e-3)
 }
 
 // recomputeTotals removes the rounding errors that the incremental updates accumulate.
@@ -211,9 +218,7 @@ func (l *layout) proposeChange(change []assignment) float64 {
 	if l.assignUnits(l.undo); !isFeasible {
 		return math.Inf(1)
 	}
-	if l.isExact {
-		l.touchTrees(change)
-	}
+	l.touchTrees(change)
 	for _, index := range l.touchedTrees {
 		l.addTreeCosts(&l.trees[index], -1)
 	}
@@ -238,9 +243,7 @@ func (l *layout) assignUnits(change []assignment) {
 }
 
 func (l *layout) addLoad(batch int32, size load, sign int) {
-	before := l.loads[batch].memberCount
 	l.loads[batch] = l.loads[batch].add(size, sign)
-	l.squaredSizeSum += l.loads[batch].memberCount*l.loads[batch].memberCount - before*before
 }
 
 func (l *layout) addMember(batch, index int32) {
@@ -248,9 +251,7 @@ func (l *layout) addMember(batch, index int32) {
 }
 
 func (l *layout) breaksConstraint(placed assignment) bool {
-	return !l.loads[placed.batch].fitsIn(l.limit) ||
-		slices.ContainsFunc(l.units[placed.unit].predecessors, func(other int32) bool { return l.batchOf[other] >= placed.batch }) ||
-		slices.ContainsFunc(l.units[placed.unit].successors, func(other int32) bool { return l.batchOf[other] <= placed.batch })
+	return !l.loads[placed.batch].fitsIn(l.limit) || l.units[placed.unit].breaksPrecedence(l.batchOf, placed.batch)
 }
 
 func (l *layout) touchTrees(change []assignment) {
@@ -269,14 +270,14 @@ func (l *layout) addTermDeltas(next assignment) {
 	if low > high {
 		low, high, sign = high, low, -1
 	}
-	terms := l.listTerms(next.unit)
+	terms := l.units[next.unit].terms
 	for _, current := range terms {
-		deltas, other, weight := l.touchRow(current.row), l.batchOf[current.other], sign*current.weight
+		deltas, other := l.touchRow(current.row), l.batchOf[current.other]
 		for state := low + 1; state <= high; state++ {
 			if other < state {
-				deltas[state].cost += weight
+				l.addTerm(&deltas[state], current, sign)
 			} else {
-				deltas[state].cost -= weight
+				l.addTerm(&deltas[state], current, -sign)
 			}
 		}
 	}
@@ -304,7 +305,7 @@ func (l *layout) addTreeCosts(tree *unitTree, sign float64) {
 			}
 		}
 		for ; state <= end; state++ {
-			deltas[state].cost, deltas[state].excess = deltas[state].cost+sum.cost, deltas[state].excess+sum.excess
+			deltas[state] = deltas[state].add(sum)
 		}
 	}
 }
@@ -333,7 +334,7 @@ func (l *layout) priceDeltas() float64 {
 		for state := int(l.first); state <= int(l.last); state++ {
 			if old, delta := l.cells[offset+state], l.deltas[offset+state]; delta != (cell{}) {
 				l.addCell(&l.proposedTotals, row, old, -1)
-				l.addCell(&l.proposedTotals, row, cell{old.cost + delta.cost, old.excess + delta.excess}, 1)
+				l.addCell(&l.proposedTotals, row, old.add(delta), 1)
 				if int(row) < len(l.routes) {
 					l.meanDeltas[state] += delta.cost * l.routes[row].share
 				}
@@ -351,7 +352,7 @@ func (l *layout) priceDeltas() float64 {
 func (l *layout) acceptChange() {
 	for _, row := range l.touchedRows {
 		for index := int(row)*l.stateCount + int(l.first); index <= int(row)*l.stateCount+int(l.last); index++ {
-			l.cells[index] = cell{l.cells[index].cost + l.deltas[index].cost, l.cells[index].excess + l.deltas[index].excess}
+			l.cells[index] = l.cells[index].add(l.deltas[index])
 		}
 	}
 	for state := l.first; state <= l.last; state++ {

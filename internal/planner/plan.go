@@ -45,68 +45,30 @@ func (m *Model) CreatePlan(options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	problems := []*problem{m.buildProblem(groups.closeOverDependencies(m.dependencies, limit), limit)}
-	if essential := slices.DeleteFunc(slices.Clone(m.dependencies), func(d Dependency) bool { return d.isMarginal }); sizeLimit == 0 {
-		problems[0].chooseSizeLimit(options.Seed)
-	} else if len(essential) < len(m.dependencies) {
-		// Where the size limit breaks budgets anyway, cutting a marginal dependency can cost less.
-		problems = append(problems, m.buildProblem(groups.closeOverDependencies(essential, limit), limit))
-	}
-	options.MaxBatchSize = cmp.Or(sizeLimit, problems[0].limit.memberCount)
 	options.Kept.Batches = m.extendKeptBatches(options.Kept.Batches, groups)
-	candidates := runSearches(problems, options.Seed, 1, func(found *layout) candidate { return m.completePlan(found, options) })
-	best := slices.MinFunc(candidates, func(x, y candidate) int {
-		return cmp.Or(convertToInteger(y.meetsBudgets)-convertToInteger(x.meetsBudgets), cmp.Compare(x.score, y.score))
-	})
+	c := &selector{Model: m, options: options, groups: groups, limit: limit}
+	if sizeLimit == 0 {
+		c.chooseSizeLimit()
+	}
+	c.options.MaxBatchSize = cmp.Or(sizeLimit, c.limit.memberCount)
+	best := c.findBestPlan(sizeLimit > 0)
 	return best.plan, best.err
 }
 
-// candidate is the plan of one search.
-type candidate struct {
-	plan         *Plan
-	meetsBudgets bool
-	score        float64
-	err          error
-}
-
-// completePlan adds names, affinity rules and the prediction to a layout. The search prices the
-// states between batches, so the score is corrected for the states at 5% and 20%.
-func (m *Model) completePlan(found *layout, options Options) candidate {
+// completePlan adds names, affinity rules and the prediction to the nodes of each batch.
+func (m *Model) completePlan(memberSets [][]int32, options Options) (*Plan, error) {
 	plan := &Plan{Plan: domain.Plan{FormatVersion: domain.PlanFormatVersion}, MaxBatchSize: options.MaxBatchSize, Seed: options.Seed}
-	plan.Batches = m.nameBatches(slices.Clone(options.Kept.Batches), found.listBatches(found.batchOf))
+	plan.Batches = m.nameBatches(slices.Clone(options.Kept.Batches), memberSets)
 	rules, err := m.ChooseAffinity(plan.Batches)
 	if err != nil {
-		return candidate{err: err}
+		return nil, err
 	}
 	keptMembers := indexMembers(options.Kept.Batches)
 	isKept := func(rule domain.AffinityRule) bool { _, found := keptMembers[rule.Service]; return found }
 	keptRules := slices.DeleteFunc(slices.Clone(options.Kept.Affinity), func(rule domain.AffinityRule) bool { return !isKept(rule) })
 	plan.Affinity = slices.Concat(keptRules, slices.DeleteFunc(rules, isKept))
-	if plan.Prediction, err = m.PredictPlan(plan.Plan); err != nil {
-		return candidate{err: err}
-	}
-	correction := math.Log((plan.WorstMeanMilliseconds/plan.RoundTripMilliseconds + meanFloor) / (max(0, slices.Max(found.means)) + meanFloor))
-	return candidate{plan: plan, meetsBudgets: found.meetsBudgets(), score: found.score + correction}
-}
-
-// chooseSizeLimit starts at the largest unit or the square root of the node count, whichever is
-// more. It raises the limit, to two thirds of the nodes at most, where that meets more budgets.
-func (p *problem) chooseSizeLimit(seed uint64) {
-	var nodeCount, limit int
-	for _, current := range slices.Concat(p.units, p.isolated) {
-		nodeCount, limit = nodeCount+current.memberCount, max(limit, current.memberCount)
-	}
-	limit = max(limit, int(math.Ceil(math.Sqrt(float64(nodeCount)))))
-	bestLimit, bestExcess := limit, math.Inf(1)
-	for attempt := 0; attempt < 5 && bestExcess > tailShare && limit <= nodeCount*2/3; attempt++ {
-		p.limit.memberCount = limit
-		excesses := runSearches([]*problem{p}, seed, 0.05, func(found *layout) float64 { return found.totals.excess + criticalWeight*found.totals.criticalExcess })
-		if excess := slices.Min(excesses); excess < bestExcess/2 {
-			bestLimit, bestExcess = limit, excess
-		}
-		limit += max(1, limit/4)
-	}
-	p.limit.memberCount = bestLimit
+	plan.Prediction, err = m.PredictPlan(plan.Plan)
+	return plan, err
 }
 
 // listBatches returns the nodes of each batch that is not empty. The isolated groups come last.

@@ -144,22 +144,22 @@ func TestIncrementalCostsEqualRecomputedAndPredictedCosts(t *testing.T) {
 		limit := load{3, math.MaxInt64}
 		groups, err := model.groupByConstraints(nil, limit)
 		require.NoError(t, err)
-		p := model.buildProblem(groups, limit)
+		p := model.buildProblem(groups, limit, worstCosts{1, 1}, 0)
 		a := &annealer{random: rand.New(rand.NewPCG(1, 1)), isInChange: make([]bool, len(p.units))}
-		a.layout = p.runSearch(a.random, 0)
-		for _, isExact := range []bool{false, true} {
-			a.setLayout(p.newLayout(a.batchOf, isExact, 4))
-			for range 50 {
-				if a.drawChange(); math.IsInf(a.proposeChange(a.change), 1) || a.random.IntN(3) == 0 {
-					a.rejectChange()
-				} else {
-					a.acceptChange()
-				}
+		a.layout = p.newLayout(p.arrangeUnits(a.random), 4)
+		for range 50 {
+			if a.drawChange(); math.IsInf(a.proposeChange(a.change), 1) || a.random.IntN(3) == 0 {
+				a.rejectChange()
+			} else {
+				a.acceptChange()
 			}
-			require.InDelta(t, p.newLayout(a.batchOf, isExact, 4).score, a.score, 1e-4)
 		}
+		recomputed := p.newLayout(a.batchOf, 4)
+		recomputed.routeWeight = a.routeWeight
+		require.InDelta(t, recomputed.computeScore(recomputed.totals), a.score, 1e-4)
 		if len(p.isolated) == 0 {
-			plan := model.completePlan(a.layout, Options{}).plan
+			plan, err := model.completePlan(p.listBatches(a.batchOf), Options{})
+			require.NoError(t, err)
 			var worstMean float64
 			for index := 0; index < len(plan.States); index += len(stageWeights) {
 				worstMean = max(worstMean, plan.States[index].MeanMilliseconds)

@@ -17,17 +17,23 @@ const (
 	firstFreeUnit
 )
 
+// marginDeviations is the number of standard errors by which a route's cost is raised. Without it, the
+// search would cut the edges of rare routes that the sample happens to underrate.
+const marginDeviations = 1.5
+
 // term says that a row's cost rises by weight in the states that separate two units.
 type term struct {
 	row, other int32
-	weight     float64
+	// margin is the part of weight that allows for sampling error.
+	weight, margin float64
 }
 
 // neighbor is a unit that another unit calls or is called by.
 type neighbor struct {
 	unit int32
-	// meanCost is what separating the two adds to the mean, and routeCost to the worst route.
-	meanCost, routeCost float64
+	// meanCost is what separating the two adds to the mean, and strength about what it adds to the
+	// objective.
+	meanCost, strength, callCount float64
 }
 
 type unit struct {
@@ -55,16 +61,16 @@ type problem struct {
 	trees        []unitTree
 	limit        load
 	hasLinkLimit bool
+	// reference holds the costs of the reference plan.
+	reference worstCosts
 	// isolated holds the groups that no trace or precedence relates to another.
 	isolated []unit
 }
 
-// discountOverlap scales the weight of parallel edges. It is given the share of them on the longest
-// chain, which is exact if all cross the link, while 1 is exact if only one does.
-func discountOverlap(chainShare float64) float64 { return math.Sqrt(chainShare) }
-
-func (m *Model) buildProblem(g *grouping, limit load) *problem {
-	p := &problem{routes: m.routes, units: make([]unit, firstFreeUnit), limit: limit, hasLinkLimit: m.inventory.Planning.MaxLinkLoad > 0}
+// buildProblem prices each edge as if it alone crossed the link. An overlapExponent of 1 instead
+// prices it as if the edges that run in parallel with it crossed too.
+func (m *Model) buildProblem(g *grouping, limit load, reference worstCosts, overlapExponent float64) *problem {
+	p := &problem{routes: m.routes, units: make([]unit, firstFreeUnit), limit: limit, hasLinkLimit: m.inventory.Planning.MaxLinkLoad > 0, reference: reference}
 	unitOf := p.addUnits(m, g)
 	getUnit := func(call *callgraph.Call) int32 {
 		if anchor := m.findAnchor(call); anchor != noNode {
@@ -72,7 +78,7 @@ func (m *Model) buildProblem(g *grouping, limit load) *problem {
 		}
 		return noNode
 	}
-	linkBytes, totalBytes := map[[2]int32]float64{}, 1.0
+	linkBytes, callCounts, totalBytes := map[[2]int32]float64{}, map[[2]int32]float64{}, 1.0
 	for row, current := range m.routes {
 		treeIndexes := map[string]int{}
 		firstTree := len(p.trees)
@@ -82,22 +88,34 @@ func (m *Model) buildProblem(g *grouping, limit load) *problem {
 				for child := parent + 1; child < parent+calls[parent].Size; child += calls[child].Size {
 					byteRate := current.rate * tree.Share * float64(calls[child].ByteCount)
 					addPairWeight(linkBytes, calls[parent].Node, calls[child].Node, byteRate)
+					addPairWeight(callCounts, calls[parent].Node, calls[child].Node, current.rate*tree.Share)
 					totalBytes += byteRate
 				}
 			}
 			p.addTree(unitTree{callgraph.Tree{Share: tree.Share, Calls: pruneTree(nil, calls)}, int32(row)}, treeIndexes)
 		}
-		weights := map[[2]int32]float64{}
-		for _, tree := range p.trees[firstTree:] {
-			visitEdges(tree.Calls, 1, tree.Share, func(from, to int32, _, shared float64) { addPairWeight(weights, from, to, shared) })
-		}
-		p.addTerms(int32(row), weights, 1)
+		p.addRouteTerms(int32(row), p.trees[firstTree:], overlapExponent)
 	}
-	p.addTerms(int32(len(m.routes)), linkBytes, 1/cmp.Or(float64(m.inventory.Planning.MaxLinkLoad)/8, totalBytes))
+	p.addTerms(int32(len(m.routes)), linkBytes, nil, 1/cmp.Or(float64(m.inventory.Planning.MaxLinkLoad)/8, totalBytes))
 	for index := range p.units {
-		p.units[index].neighbors = p.listNeighbors(p.units[index].terms)
+		p.units[index].neighbors = p.listNeighbors(int32(index), callCounts)
 	}
 	return p
+}
+
+func (p *problem) addRouteTerms(row int32, trees []unitTree, overlapExponent float64) {
+	weights, margins := map[[2]int32]float64{}, map[[2]int32]float64{}
+	for _, tree := range trees {
+		for _, cost := range listEdgeCosts(tree.Calls) {
+			weight := float64(cost.roundTrips) * math.Pow(cost.overlapShare, overlapExponent)
+			addPairWeight(weights, cost.edge[0], cost.edge[1], tree.Share*weight)
+			addPairWeight(margins, cost.edge[0], cost.edge[1], tree.Share*weight*weight)
+		}
+	}
+	for pair, weight := range weights {
+		margins[pair] = marginDeviations * math.Sqrt(max(0, margins[pair]-weight*weight)/float64(max(1, p.routes[row].sampleCount-1)))
+	}
+	p.addTerms(row, weights, margins, 1)
 }
 
 // addUnits turns the groups into units, and returns the unit of each node.
@@ -135,13 +153,19 @@ func (p *problem) addUnits(m *Model, g *grouping) []int32 {
 		}
 	}
 	for _, pair := range g.precedences {
-		p.addPrecedence(unitOf[pair[0]], unitOf[pair[1]])
+		addPrecedence(p.units, unitOf[pair[0]], unitOf[pair[1]])
 	}
 	return unitOf
 }
 
-func (p *problem) addPrecedence(first, then int32) {
-	p.units[first].successors, p.units[then].predecessors = append(p.units[first].successors, then), append(p.units[then].predecessors, first)
+func addPrecedence(units []unit, first, then int32) {
+	units[first].successors, units[then].predecessors = append(units[first].successors, then), append(units[then].predecessors, first)
+}
+
+// breaksPrecedence reports whether the unit may not be in batch.
+func (u *unit) breaksPrecedence(batchOf []int32, batch int32) bool {
+	return slices.ContainsFunc(u.predecessors, func(other int32) bool { return batchOf[other] >= batch }) ||
+		slices.ContainsFunc(u.successors, func(other int32) bool { return batchOf[other] <= batch })
 }
 
 func addPairWeight(weights map[[2]int32]float64, first, second int32, weight float64) {
@@ -154,10 +178,10 @@ func sortPairs[V any](values map[[2]int32]V) [][2]int32 {
 	return slices.SortedFunc(maps.Keys(values), func(x, y [2]int32) int { return slices.Compare(x[:], y[:]) })
 }
 
-func (p *problem) addTerms(row int32, weights map[[2]int32]float64, scale float64) {
+func (p *problem) addTerms(row int32, weights, margins map[[2]int32]float64, scale float64) {
 	for _, pair := range sortPairs(weights) {
 		for side, index := range pair {
-			p.units[index].terms = append(p.units[index].terms, term{row, pair[1-side], weights[pair] * scale})
+			p.units[index].terms = append(p.units[index].terms, term{row, pair[1-side], weights[pair]*scale + margins[pair], margins[pair]})
 		}
 	}
 }
@@ -203,20 +227,32 @@ func (p *problem) addTree(tree unitTree, treeIndexes map[string]int) {
 	}
 }
 
-func (p *problem) listNeighbors(terms []term) []neighbor {
-	neighbors := map[int32]neighbor{}
-	for _, current := range terms {
-		sum := neighbors[current.other]
-		if sum.unit = current.other; int(current.row) < len(p.routes) {
-			sum.meanCost += current.weight * p.routes[current.row].share
-			sum.routeCost = max(sum.routeCost, current.weight*p.routes[current.row].getScale())
+func (p *problem) listNeighbors(index int32, callCounts map[[2]int32]float64) []neighbor {
+	meanCosts, routeCosts := map[int32]float64{}, map[int32]float64{}
+	for _, current := range p.units[index].terms {
+		if int(current.row) < len(p.routes) {
+			meanCosts[current.other] += (current.weight - current.margin) * p.routes[current.row].share
+			routeCosts[current.other] = max(routeCosts[current.other], current.weight*p.routes[current.row].getScale())
 		} else {
-			sum.meanCost += current.weight * 1e-3
+			meanCosts[current.other] += current.weight * 1e-3
 		}
-		neighbors[current.other] = sum
 	}
-	return slices.SortedFunc(maps.Values(neighbors), func(x, y neighbor) int { return cmp.Compare(x.unit, y.unit) })
+	var neighbors []neighbor
+	for _, other := range slices.Sorted(maps.Keys(meanCosts)) {
+		// An edge matters to the worst route once it alone costs about half of the reference's.
+		routeRatio := min(2, 2*routeCosts[other]/(p.reference.route+routeFloor))
+		strength := meanCosts[other]/(p.reference.mean+meanFloor) + 0.005*routeRatio + 0.1*routeRatio*routeRatio*routeRatio
+		neighbors = append(neighbors, neighbor{other, meanCosts[other], strength, callCounts[[2]int32{min(index, other), max(index, other)}]})
+	}
+	return neighbors
 }
 
-// getScale converts the route's round trips so that every budget counts as the default one.
-func (r *route) getScale() float64 { return defaultBudgetRoundTrips / max(r.budget, 0.5) }
+// getScale converts the route's round trips so that every budget counts as the default one. No client
+// waits for a background route, so it counts less.
+func (r *route) getScale() float64 {
+	scale := defaultBudgetRoundTrips / max(r.budget, 0.5)
+	if r.isBackground {
+		return scale / 4
+	}
+	return scale
+}

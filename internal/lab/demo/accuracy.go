@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 // rttPeriod is the time for which the link keeps one RTT. Short periods expose both RTTs to the same
 // background load.
-const rttPeriod = time.Second
+const rttPeriod = 700 * time.Millisecond
 
 // Comparison holds the added latency of one route in one state, in milliseconds.
 type Comparison struct {
@@ -86,7 +87,9 @@ func (r *runner) samplePairedState(ctx context.Context, name string, weights []s
 		return sampled, fmt.Errorf("siteshift plan evaluate: %w: %s", err, output)
 	}
 	for range max(1, r.options.StateDuration/(2*rttPeriod)) {
-		for index, linkRTT := range []time.Duration{0, roundTripTime} {
+		// A fixed order would credit any periodic work of the lab to one of the RTTs.
+		for _, index := range rand.Perm(2) {
+			linkRTT := time.Duration(index) * roundTripTime
 			if _, err := r.lab.ChangeLink(ctx, linkemulator.Change{RTT: &linkRTT}); err != nil {
 				return sampled, err
 			}

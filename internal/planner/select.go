@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// probeEffort is the effort of a search that only tells whether the budgets can be met.
+const probeEffort = 0.04
+
+// selector runs the searches for one plan, and chooses among their results.
+type selector struct {
+	*Model
+	options Options
+	// groups holds the inventory's constraints, without the tight dependencies.
+	groups    *grouping
+	limit     load
+	reference worstCosts
+	// isSmall selects the exact search.
+	isSmall bool
+}
+
+// candidate is a complete plan.
+type candidate struct {
+	plan *Plan
+	err  error
+	// totals holds the excess over the budgets, and score the objective.
+	totals
+	score float64
+}
+
+func (t totals) meetsBudgets() bool { return t.excess+t.criticalExcess < tailShare }
+
+// variant is one view of the problem. Each search has its own, so their results differ more.
+type variant struct {
+	// routeTolerance multiplies the reference's worst route, so a higher one favors the mean.
+	routeTolerance, overlapExponent float64
+}
+
+var variants = [startCount]variant{{1, 0}, {1, 0}, {1.8, 0}, {1.3, 0.5}}
+
+// findBestPlan keeps every tight group whole if that meets the budgets, or if mayCutGroups is false.
+// Otherwise it also tries plans that cut marginal dependencies, and returns none that is worse than
+// the reference in either cost, except for the sake of a budget.
+func (s *selector) findBestPlan(mayCutGroups bool) candidate {
+	open := s.buildProblem(s.groups, s.limit, worstCosts{}, 0)
+	reference := open.findReference(s.options.Seed)
+	s.reference, s.isSmall = reference.getWorstCosts(), open.isSmall()
+	closed := s.buildVariant(s.dependencies, variants[0])
+	isClosureKept := len(s.dependencies) > 0 && (!mayCutGroups || s.probeExcess(closed) < tailShare)
+	dependencies := slices.DeleteFunc(slices.Clone(s.dependencies), func(d Dependency) bool { return d.isMarginal && !isClosureKept })
+	results := runConcurrently(startCount+1, func(index int) []candidate {
+		switch index {
+		case 0:
+			return s.listCandidates(closed, index, 1)
+		case startCount:
+			return []candidate{s.createCandidate(reference)}
+		}
+		return s.listCandidates(s.buildVariant(dependencies, variants[index]), index, 1)
+	})
+	candidates, baseline := slices.Concat(results[:startCount]...), results[startCount][0]
+	if best := chooseCandidate(candidates, baseline); isClosureKept || !best.isWorseThan(baseline) {
+		return best
+	}
+	results = runConcurrently(startCount, func(index int) []candidate {
+		return s.listCandidates(s.buildVariant(nil, variants[index]), startCount+index, 0.5)
+	})
+	return chooseCandidate(append(slices.Concat(candidates, slices.Concat(results...)), baseline), baseline)
+}
+
+// listCandidates returns the result of one search, or the Pareto front of a small problem.
+func (s *selector) listCandidates(p *problem, stream int, effort float64) (candidates []candidate) {
+	if !s.isSmall {
+		return []candidate{s.createCandidate(p.runSearch(s.newRandom(stream), effort))}
+	}
+	// Only the first two variants differ in their groups.
+	if stream%startCount < 2 {
+		for _, found := range p.searchExactly() {
+			candidates = append(candidates, s.createCandidate(found))
+		}
+	}
+	return candidates
+}
+
+func (s *selector) newRandom(stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(s.options.Seed, uint64(stream)))
+}
+
+func (s *selector) buildVariant(dependencies []Dependency, view variant) *problem {
+	// A lookup in a grouping compresses its paths, so each search has a copy.
+	groups := s.groups.clone().closeOverDependencies(dependencies, s.limit)
+	return s.buildProblem(groups, s.limit, worstCosts{s.reference.mean, s.reference.route * view.routeTolerance}, view.overlapExponent)
+}
+
+// createCandidate scores the mean of the full prediction, since a layout lacks the states at 5% and 20%.
+func (s *selector) createCandidate(found *layout) candidate {
+	plan, err := s.completePlan(found.listBatches(found.batchOf), s.options)
+	if err != nil {
+		return candidate{err: err}
+	}
+	costs := found.getWorstCosts()
+	if s.isSmall {
+		// The reference is often optimal here, so ratios to it say nothing about what can be gained.
+		return candidate{plan: plan, totals: found.totals, score: math.Log(costs.mean+1e-4) + 0.95*math.Log(costs.route+1e-4) + 0.01*math.Log1p(found.totals.excess)}
+	}
+	costs.mean = plan.WorstMeanMilliseconds / plan.RoundTripMilliseconds
+	return candidate{plan: plan, totals: found.totals, score: s.reference.scoreCosts(costs) + found.totals.priceExcess()}
+}
+
+func (c candidate) isWorseThan(baseline candidate) bool {
+	return c.err == nil && baseline.err == nil &&
+		(c.plan.WorstMeanMilliseconds > baseline.plan.WorstMeanMilliseconds || c.plan.WorstRouteMilliseconds > baseline.plan.WorstRouteMilliseconds)
+}
+
+// chooseCandidate prefers, in this order, the least excess on critical routes and the link, meeting
+// every budget, being no worse than baseline, and the lowest score.
+func chooseCandidate(candidates []candidate, baseline candidate) candidate {
+	return slices.MinFunc(candidates, func(x, y candidate) int {
+		return cmp.Or(
+			cmp.Compare(roundToThousandths(x.criticalExcess), roundToThousandths(y.criticalExcess)),
+			convertToInteger(y.meetsBudgets())-convertToInteger(x.meetsBudgets()),
+			convertToInteger(x.isWorseThan(baseline))-convertToInteger(y.isWorseThan(baseline)),
+			cmp.Compare(x.score, y.score))
+	})
+}
+
+// probeExcess returns the least excess over the budgets that short searches reach.
+func (s *selector) probeExcess(p *problem) float64 {
+	var layouts []*layout
+	if p.isSmall() {
+		layouts = p.searchExactly()
+	} else {
+		layouts = runConcurrently(startCount, func(index int) *layout { return p.runSearch(s.newRandom(index), probeEffort) })
+	}
+	excess := math.Inf(1)
+	for _, found := range layouts {
+		excess = min(excess, found.totals.excess+criticalWeight*found.totals.criticalExcess)
+	}
+	return excess
+}
+
+// chooseSizeLimit starts at the largest tight group or the square root of the node count, whichever
+// is more. It raises the limit, to two thirds of the nodes at most, where that meets more budgets.
+func (s *selector) chooseSizeLimit() {
+	s.reference = worstCosts{1, 2 * defaultBudgetRoundTrips}
+	p := s.buildVariant(s.dependencies, variants[0])
+	var nodeCount, limit int
+	for _, current := range slices.Concat(p.units, p.isolated) {
+		nodeCount, limit = nodeCount+current.memberCount, max(limit, current.memberCount)
+	}
+	limit = max(1, limit, int(math.Ceil(math.Sqrt(float64(nodeCount)))))
+	s.limit.memberCount = limit
+	for attempt, bestExcess := 0, math.Inf(1); attempt < 5 && bestExcess > tailShare && limit <= nodeCount*2/3; attempt++ {
+		p.limit.memberCount = limit
+		if excess := s.probeExcess(p); excess < bestExcess/2 {
+			s.limit.memberCount, bestExcess = limit, excess
+		}
+		limit += max(1, limit/4)
+	}
+}
