@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -29,6 +30,10 @@ type shape struct {
 	rareRouteShare float64
 	// trafficSkew is the exponent of the Zipf distribution of requests over routes.
 	trafficSkew float64
+	// localShare is used by shapes with a teamSize of 0, which meshGenerator builds.
+	localShare float64
+	// parallelShare is the chance that a call runs in parallel with the previous one. 0 means 0.3.
+	parallelShare float64
 }
 
 var shapes = []shape{
@@ -38,6 +43,9 @@ var shapes = []shape{
 	{name: "monolith", serviceCount: 1200, databaseCount: 240, teamSize: 15, crossTeamShare: 0.05, monolithDatabaseCount: 70, trafficSkew: 0.8},
 	{name: "uneven-traffic", serviceCount: 1800, databaseCount: 320, teamSize: 18, crossTeamShare: 0.08, hubCount: 3, hubShare: 0.03, rareRouteShare: 0.1, trafficSkew: 1.3},
 	{name: "medium", serviceCount: 200, databaseCount: 40, teamSize: 10, crossTeamShare: 0.12, hubCount: 2, hubShare: 0.08, sharedDatabaseShare: 0.05, rareRouteShare: 0.1, trafficSkew: 1},
+	{name: "power-law", serviceCount: 1500, databaseCount: 300, localShare: 0.3, trafficSkew: 1.1},
+	{name: "chain", serviceCount: 600, databaseCount: 120, localShare: 0.9, trafficSkew: 0.7},
+	{name: "fan-out", serviceCount: 900, databaseCount: 150, teamSize: 30, crossTeamShare: 0.15, hubCount: 4, hubShare: 0.1, sharedDatabaseShare: 0.05, parallelShare: 0.85, trafficSkew: 0.9},
 }
 
 // handler is one operation of a service, or a store.
@@ -77,7 +85,7 @@ func (g *generator) getLayer(service int) int {
 }
 
 func (g *generator) drawStep(target *handler, chattyShare float64, maxRepeatCount int) step {
-	drawn := step{target: target, probability: 1, repeatCount: 1, joinsStage: g.Float64() < 0.3}
+	drawn := step{target: target, probability: 1, repeatCount: 1, joinsStage: g.Float64() < cmp.Or(g.parallelShare, 0.3)}
 	if g.Float64() < 0.35 {
 		drawn.probability = 0.1 + 0.8*g.Float64()
 	}
@@ -152,15 +160,22 @@ func (g *generator) createRoute(index int, path string) (route *handler, isRare 
 	return route, isRare
 }
 
-func generateEstate(parameters shape, seed uint64) *estate {
-	g := &generator{shape: parameters, Rand: rand.New(rand.NewPCG(seed, 0)), teamCount: parameters.serviceCount / parameters.teamSize}
-	// Shuffled names keep the structure out of the order of the nodes.
-	for _, number := range g.Perm(g.teamCount * g.teamSize) {
+// createNodes shuffles the names, which keeps the structure out of the order of the nodes.
+func (g *generator) createNodes(serviceCount int) {
+	for _, number := range g.Perm(serviceCount) {
 		g.services = append(g.services, &handler{node: fmt.Sprintf("s%d", number), path: "call"})
 	}
 	for _, number := range g.Perm(g.databaseCount) {
 		g.databases = append(g.databases, &handler{node: fmt.Sprintf("d%d-db", number)})
 	}
+}
+
+func generateEstate(parameters shape, seed uint64) *estate {
+	if parameters.teamSize == 0 {
+		return generateMesh(parameters, seed)
+	}
+	g := &generator{shape: parameters, Rand: rand.New(rand.NewPCG(seed, 0)), teamCount: parameters.serviceCount / parameters.teamSize}
+	g.createNodes(g.teamCount * g.teamSize)
 	var hubs []*handler
 	for range g.hubCount {
 		hubs = append(hubs, &handler{node: fmt.Sprintf("hub%d", len(hubs)), path: "call", steps: []step{g.drawStep(&handler{node: fmt.Sprintf("hub%d-cache", len(hubs))}, 0.5, 4)}})
@@ -183,10 +198,15 @@ func generateEstate(parameters shape, seed uint64) *estate {
 		}
 	}
 	g.Shuffle(len(common), func(i, j int) { common[i], common[j] = common[j], common[i] })
-	result := &estate{routes: slices.Concat(common, rare)}
+	return newEstate(slices.Concat(common, rare), g.trafficSkew)
+}
+
+// newEstate distributes the requests over routes, the first of which is the busiest.
+func newEstate(routes []*handler, trafficSkew float64) *estate {
+	result := &estate{routes: routes}
 	var total float64
 	for rank := range result.routes {
-		total += math.Pow(float64(rank+1), -g.trafficSkew)
+		total += math.Pow(float64(rank+1), -trafficSkew)
 		result.cumulativeWeights = append(result.cumulativeWeights, total)
 	}
 	return result

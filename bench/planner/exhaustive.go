@@ -16,6 +16,10 @@ var smallShape = shape{serviceCount: 9, databaseCount: 3, teamSize: 3, crossTeam
 // cost is the mean and the worst route of a state, or their maxima over states, in milliseconds.
 type cost struct{ mean, route float64 }
 
+func (c cost) lowerTo(other cost) cost {
+	return cost{min(c.mean, other.mean), min(c.route, other.route)}
+}
+
 // priceSubsets returns the cost of the state in which the nodes of each bit set have moved. In
 // constrained, a state costs infinity if it breaks a rule that plan keeps: if it separates a tight
 // dependency, or exceeds a budget where plan exceeds none.
@@ -73,12 +77,15 @@ func findParetoFront(costs []cost, sizeLimit int) []cost {
 }
 
 // measureGaps returns the ratios of actual to the best of front in both costs at once, in the mean
-// alone and in the worst route alone.
+// alone, in the worst route alone, and in either cost among the plans that are no worse in the other.
 func measureGaps(actual cost, front []cost) []float64 {
-	gaps := make([]float64, 3)
+	gaps := make([]float64, 4)
 	for _, best := range front {
 		mean, route := (actual.mean+1e-3)/(best.mean+1e-3), (actual.route+1e-3)/(best.route+1e-3)
 		gaps[0], gaps[1], gaps[2] = max(gaps[0], math.Sqrt(mean*route)), max(gaps[1], mean), max(gaps[2], route)
+		if min(mean, route) >= 1 {
+			gaps[3] = max(gaps[3], mean, route)
+		}
 	}
 	return gaps
 }
@@ -88,7 +95,7 @@ func measureGaps(actual cost, front []cost) []float64 {
 func compareWithExhaustiveSearch(estateCount int, firstSeed uint64) error {
 	var names []string
 	for _, scope := range []string{"same constraints", "any plan"} {
-		names = append(names, scope+": geometric mean of both costs", scope+": mean alone", scope+": worst route alone")
+		names = append(names, scope+": geometric mean of both costs", scope+": mean alone", scope+": worst route alone", scope+": one cost, without raising the other")
 	}
 	ratios := make([][]float64, len(names))
 	for seed := firstSeed; seed < firstSeed+uint64(estateCount); seed++ {
@@ -101,10 +108,7 @@ func compareWithExhaustiveSearch(estateCount int, firstSeed uint64) error {
 		if err != nil {
 			return err
 		}
-		var actual cost
-		for index := 0; index < len(plan.States); index += 3 {
-			actual = cost{max(actual.mean, plan.States[index].MeanMilliseconds), max(actual.route, plan.States[index].WorstRouteMilliseconds)}
-		}
+		actual := getCostBetweenBatches(plan.Prediction)
 		costs, constrained, err := priceSubsets(graph, model, plan)
 		if err != nil {
 			return err

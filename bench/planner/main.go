@@ -19,11 +19,14 @@ import (
 	"siteshift.example/siteshift/internal/planner"
 )
 
+const roundTripTime = 9 * time.Millisecond
+
 func main() {
 	names := flag.String("estates", "", "comma-separated estate shapes (default: all)")
 	seed := flag.Uint64("seed", 1, "seed of the estates")
 	spanCount := flag.Int("spans", 1_000_000, "spans in each trace sample")
 	sizeLimit := flag.Int("max-batch-size", 60, "most members in a batch, or a tenth of the services if that is less")
+	hasBounds := flag.Bool("bounds", false, "also compute the lower bounds, which takes about a minute for each estate")
 	flag.Parse()
 	selected := slices.DeleteFunc(slices.Clone(shapes), func(s shape) bool { return *names != "" && !slices.Contains(strings.Split(*names, ","), s.name) })
 	var err error
@@ -31,9 +34,15 @@ func main() {
 	case len(selected) == 0:
 		err = fmt.Errorf("-estates is %q, which names no shape", *names)
 	case flag.Arg(0) == "metis":
-		fmt.Println("| Estate | Nodes | Limit | Batches | Mean, ms | gpmetis | Ratio | Worst route, ms | gpmetis | Ratio | Planning |\n|---|---|---|---|---|---|---|---|---|---|---|")
+		fmt.Println("| Estate, seed | Nodes | gpmetis mean, ms | Ratio | Between batches | Bound | gpmetis route, ms | Ratio | Between batches | Bound |\n|---|---|---|---|---|---|---|---|---|---|")
 		for _, current := range selected {
-			err = errors.Join(err, compareWithMetis(current, *seed, *spanCount, min(*sizeLimit, current.serviceCount/10)))
+			var sampled trial
+			if sampled, err = newTrial(current, *seed, *spanCount, *sizeLimit); err == nil {
+				err = sampled.compareWithMetis(*hasBounds)
+			}
+			if err != nil {
+				break
+			}
 		}
 	case flag.Arg(0) == "exhaustive":
 		err = compareWithExhaustiveSearch(200, *seed*1000)
@@ -62,50 +71,89 @@ func sampleModel(source *estate, spanCount int, seed uint64) (*callgraph.Graph, 
 	if err != nil {
 		return nil, nil, err
 	}
-	model, err := planner.NewModel(graph, nil, 9*time.Millisecond)
+	model, err := planner.NewModel(graph, nil, roundTripTime)
 	return graph, model, err
 }
 
-// compareWithMetis plans from one sample and scores every state on another. The partitions of
-// gpmetis get affinity rules too, and each of its figures is the best of any seed on the scored
-// sample. A node that only the scored sample has moves with a caller.
-func compareWithMetis(parameters shape, seed uint64, spanCount, sizeLimit int) error {
+// trial is an estate with one sample of traces to plan from, and another to score on.
+type trial struct {
+	name                string
+	sizeLimit           int
+	graph, heldOutGraph *callgraph.Graph
+	model, heldOut      *planner.Model
+}
+
+func newTrial(parameters shape, seed uint64, spanCount, sizeLimit int) (t trial, err error) {
 	source := generateEstate(parameters, seed)
-	graph, model, err := sampleModel(source, spanCount, 2*seed)
+	t = trial{name: fmt.Sprintf("%s, %d", parameters.name, seed), sizeLimit: min(sizeLimit, parameters.serviceCount/10)}
+	if t.graph, t.model, err = sampleModel(source, spanCount, 2*seed); err == nil {
+		t.heldOutGraph, t.heldOut, err = sampleModel(source, spanCount, 2*seed+1)
+	}
+	return t, err
+}
+
+// scoreBatches returns the worst costs on the held-out sample in all states, and between batches. The
+// affinity rules are chosen from the planning sample, and a node that it lacks moves with a caller.
+func (t trial) scoreBatches(batches []domain.Batch) (all, between cost, err error) {
+	affinity, err := t.model.ChooseAffinity(batches)
+	if err != nil {
+		return all, between, err
+	}
+	prediction, err := t.heldOut.PredictPlan(domain.Plan{Batches: addUnseenNodes(batches, t.heldOutGraph), Affinity: affinity})
+	return cost{prediction.WorstMeanMilliseconds, prediction.WorstRouteMilliseconds}, getCostBetweenBatches(prediction), err
+}
+
+func getCostBetweenBatches(prediction planner.Prediction) (worst cost) {
+	for _, state := range prediction.States {
+		if !strings.HasSuffix(state.Name, "@5") && !strings.HasSuffix(state.Name, "@20") {
+			worst = cost{max(worst.mean, state.MeanMilliseconds), max(worst.route, state.WorstRouteMilliseconds)}
+		}
+	}
+	return worst
+}
+
+// compareWithMetis prints one row. Each figure of gpmetis is the best of any seed on the held-out
+// sample, so no single plan of it need reach them all.
+func (t trial) compareWithMetis(hasBounds bool) error {
+	plan, err := t.model.CreatePlan(planner.Options{MaxBatchSize: t.sizeLimit, Seed: 1})
 	if err != nil {
 		return err
 	}
-	heldOutGraph, heldOut, err := sampleModel(source, spanCount, 2*seed+1)
+	own, ownBetween, err := t.scoreBatches(plan.Batches)
 	if err != nil {
 		return err
 	}
-	start := time.Now()
-	plan, err := model.CreatePlan(planner.Options{MaxBatchSize: sizeLimit, Seed: 1})
+	rivals, err := planWithMetis(t.graph, t.sizeLimit)
 	if err != nil {
 		return err
 	}
-	duration := time.Since(start)
-	rivals, err := planWithMetis(graph, sizeLimit)
-	if err != nil {
-		return err
-	}
-	own, best := cost{}, cost{math.Inf(1), math.Inf(1)}
-	for index, batches := range append(rivals, plan.Batches) {
-		affinity, err := model.ChooseAffinity(batches)
+	best, bestBetween := cost{math.Inf(1), math.Inf(1)}, cost{math.Inf(1), math.Inf(1)}
+	for _, batches := range rivals {
+		all, between, err := t.scoreBatches(batches)
 		if err != nil {
 			return err
 		}
-		prediction, err := heldOut.PredictPlan(domain.Plan{Batches: addUnseenNodes(batches, heldOutGraph), Affinity: affinity})
-		if err != nil {
-			return err
-		}
-		if own = (cost{prediction.WorstMeanMilliseconds, prediction.WorstRouteMilliseconds}); index < len(rivals) {
-			best = cost{min(best.mean, own.mean), min(best.route, own.route)}
-		}
+		best, bestBetween = best.lowerTo(all), bestBetween.lowerTo(between)
 	}
-	fmt.Printf("| %s | %d | %d | %d | %.2f | %.2f | %.2f | %.1f | %.1f | %.2f | %.1f s |\n", parameters.name, len(graph.Nodes), sizeLimit, len(plan.Batches),
-		own.mean, best.mean, own.mean/best.mean, own.route, best.route, own.route/best.route, duration.Seconds())
+	var bound cost
+	if hasBounds {
+		isPlanned := make([]bool, len(t.heldOutGraph.Nodes))
+		for index, node := range t.heldOutGraph.Nodes {
+			isPlanned[index] = slices.Contains(t.graph.Nodes, node)
+		}
+		bound = computeBounds(t.heldOutGraph, isPlanned, t.sizeLimit)
+	}
+	fmt.Printf("| %s | %d | %.2f | %.2f | %.2f | %.2f | %.1f | %.2f | %.2f | %.2f |\n", t.name, len(t.graph.Nodes),
+		best.mean, own.mean/best.mean, ownBetween.mean/bestBetween.mean, bound.mean/best.mean,
+		best.route, own.route/best.route, ownBetween.route/bestBetween.route, bound.route/best.route)
 	return nil
+}
+
+// computeBounds returns costs that no plan can beat on graph, if its batches hold at most sizeLimit of
+// the nodes that isCounted selects.
+func computeBounds(graph *callgraph.Graph, isCounted []bool, sizeLimit int) cost {
+	milliseconds := float64(roundTripTime) / float64(time.Millisecond)
+	return cost{milliseconds * boundMean(graph, isCounted, sizeLimit), milliseconds * boundRoute(graph, isCounted, sizeLimit)}
 }
 
 func addUnseenNodes(batches []domain.Batch, graph *callgraph.Graph) []domain.Batch {

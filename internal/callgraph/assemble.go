@@ -184,6 +184,10 @@ func (a *assembler) collectCalls(caller *draftCall, handler *record, index int, 
 	defer func() { a.depth-- }()
 	isLate := current.Kind == spanClient && handler.Kind == spanServer && handler.End > handler.Start && current.End > handler.End+waitTolerance
 	isDetached = isDetached || current != handler && (current.FollowsFrom || current.Kind == spanProducer || isLate)
+	if current.Kind == spanServer {
+		// After a redirect, a later request to the same service waits for its own calls.
+		handler = current
+	}
 	if current.Kind == spanProducer && current.Peer != 0 {
 		caller.children = append(caller.children, draftCall{Call: Call{Node: current.Peer, ByteCount: current.ByteCount, Asynchronous: true}})
 	}

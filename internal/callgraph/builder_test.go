@@ -67,6 +67,12 @@ func TestEdges(t *testing.T) {
 			1 - a server 100 120
 			2 1 a client 110 190
 			3 2 b server 111 189`, []string{"a>b 1/0"}},
+		"the request after a redirect waits for its calls": {`
+			1 - a server 100 120
+			2 1 a client 119 119
+			3 2 a server 150 200
+			4 3 a client 160 190
+			5 4 b server 161 189`, []string{"a>b 1/1"}},
 		"a queue connects producer and consumer without latency": {`
 			1 - a server 100 200
 			2 1 a producer 110 111 messaging.system=kafka messaging.destination.name=events

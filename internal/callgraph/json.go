@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -72,7 +73,7 @@ func (b *Builder) readJSON(source io.Reader) error {
 		case errors.Is(r.readError, io.EOF):
 			return fmt.Errorf("JSON document %d: %w", documentNumber, errTruncated)
 		case r.Error != nil:
-			return cmp.Or(r.readError, fmt.Errorf("JSON document %d is invalid: %s", documentNumber, strings.Join(strings.Fields(r.Error.Error()), " ")))
+			return cmp.Or(r.readError, fmt.Errorf("JSON document %d is invalid: %s", documentNumber, describeSyntaxError(r.Error)))
 		case !r.isRecognized:
 			unknownCount++
 		}
@@ -346,4 +347,15 @@ func (r *jsonReader) readContainer() {
 	if hasZipkinID && hasZipkinTraceID {
 		r.addSpan(&zipkin)
 	}
+}
+
+var syntaxErrorPattern = regexp.MustCompile(`^\w+: (?:do not know how to skip.*|(.*)), error found in #\d+ byte of \.\.\.\|(.*)\|\.\.\., bigger context.*`)
+
+// describeSyntaxError removes the decoder's internal terms from its error.
+func describeSyntaxError(err error) string {
+	message := strings.Join(strings.Fields(err.Error()), " ")
+	if match := syntaxErrorPattern.FindStringSubmatch(message); match != nil {
+		return fmt.Sprintf("%s near `%s`", cmp.Or(match[1], "expected a JSON value"), match[2])
+	}
+	return message
 }

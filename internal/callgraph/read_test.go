@@ -135,6 +135,7 @@ func TestOneFileMayHoldSeveralDocumentsAndSkippedOnesAreCounted(t *testing.T) {
 func TestBadInputNamesTheCause(t *testing.T) {
 	for input, expected := range map[string]string{
 		"":                                 "holds no spans",
+		`{"data":[],"count":NaN}`:          "is invalid: expected a JSON value near `",
 		`{"data":[],}`:                     "JSON document 1 is invalid",
 		"[]":                               "holds no spans",
 		`{"resourceSpans":[]}`:             "holds no spans",

@@ -28,18 +28,21 @@ type cell struct {
 	cost float64
 	// margin is the sum of the margins of the edges that cross the link.
 	margin float64
-	// excess is the mean of the round trips above the budget.
-	excess float64
+	// excess is the mean of the round trips above the budget, and excessShare the share of the requests
+	// that have any.
+	excess, excessShare float64
 }
 
 func (c cell) add(other cell) cell {
-	return cell{c.cost + other.cost, c.margin + other.margin, c.excess + other.excess}
+	return cell{c.cost + other.cost, c.margin + other.margin, c.excess + other.excess, c.excessShare + other.excessShare}
 }
 
 // totals are the sums over all cells from which the objective follows.
 type totals struct {
 	meanPower, meanSquare, routePower, routeSquare float64
 	excess, criticalExcess, linkLoad               float64
+	// violationCount counts the cells that break a budget at p99, or the link's limit.
+	violationCount float64
 }
 
 // priceExcess is the part of the objective for budgets and the link's limit. Its second term keeps
@@ -155,7 +158,7 @@ func (l *layout) addCell(sums *totals, row int32, value cell, sign float64) {
 	}
 	if int(row) == len(l.routes) {
 		if sums.linkLoad += sign * value.cost; l.hasLinkLimit && value.cost > 1 {
-			sums.criticalExcess += sign * (value.cost - 0.9)
+			sums.criticalExcess, sums.violationCount = sums.criticalExcess+sign*(value.cost-0.9), sums.violationCount+sign
 		}
 		return
 	}
@@ -163,6 +166,9 @@ func (l *layout) addCell(sums *totals, row int32, value cell, sign float64) {
 	scaled := (value.cost + value.margin) * current.getScale()
 	sums.routePower += sign * l.raisePower(min(scaled, maxScaledCost))
 	sums.routeSquare += sign * scaled * scaled
+	if value.excessShare >= tailShare-1e-9 {
+		sums.violationCount += sign
+	}
 	// The penalty rises steeply until the share of requests over the budget reaches the p99.
 	if value.excess > 1e-9 {
 		if penalty := sign * (value.excess + value.excess/(value.excess+tailShare)); current.isCritical {
@@ -301,6 +307,7 @@ func (l *layout) addTreeCosts(tree *unitTree, sign float64) {
 			if current.hasIngress || isAtTarget == (l.batchOf[tree.Calls[0].Node] < state) {
 				cost := float64(l.replayUnits(tree.Calls, state, isAtTarget))
 				sum.cost, sum.excess = sum.cost+share*cost, sum.excess+share*max(0, cost-current.budget)
+				sum.excessShare += share * float64(convertToInteger(cost > current.budget))
 				l.work += 2 * len(tree.Calls)
 			}
 		}

@@ -37,7 +37,7 @@ func runConcurrently[T any](count int, run func(index int) T) []T {
 // anneals it under the exact replay. The number of steps is proportional to effort.
 func (p *problem) runSearch(random *rand.Rand, effort float64) *layout {
 	unitCount := float64(len(p.units) - firstFreeUnit)
-	work := effort * min(maxWork, minWork+4e4*unitCount*unitCount)
+	work := effort * min(maxWork, minWork+1e4*unitCount*unitCount)
 	if unitCount == 0 {
 		return p.newLayout(p.arrangeUnits(random), 0)
 	}

@@ -18,8 +18,6 @@ type selector struct {
 	groups    *grouping
 	limit     load
 	reference worstCosts
-	// isSmall selects the exact search.
-	isSmall bool
 }
 
 // candidate is a complete plan.
@@ -31,7 +29,7 @@ type candidate struct {
 	score float64
 }
 
-func (t totals) meetsBudgets() bool { return t.excess+t.criticalExcess < tailShare }
+func (t totals) meetsBudgets() bool { return t.violationCount == 0 }
 
 // variant is one view of the problem. Each search has its own, so their results differ more.
 type variant struct {
@@ -42,46 +40,40 @@ type variant struct {
 var variants = [startCount]variant{{1, 0}, {1, 0}, {1.8, 0}, {1.3, 0.5}}
 
 // findBestPlan keeps every tight group whole if that meets the budgets, or if mayCutGroups is false.
-// Otherwise it also tries plans that cut marginal dependencies, and returns none that is worse than
-// the reference in either cost, except for the sake of a budget.
+// Otherwise it also tries plans that cut marginal dependencies.
 func (s *selector) findBestPlan(mayCutGroups bool) candidate {
 	open := s.buildProblem(s.groups, s.limit, worstCosts{}, 0)
 	reference := open.findReference(s.options.Seed)
-	s.reference, s.isSmall = reference.getWorstCosts(), open.isSmall()
+	s.reference = reference.getWorstCosts()
 	closed := s.buildVariant(s.dependencies, variants[0])
-	isClosureKept := len(s.dependencies) > 0 && (!mayCutGroups || s.probeExcess(closed) < tailShare)
+	isClosureKept := len(s.dependencies) > 0 && (!mayCutGroups || s.probeExcess(closed) == 0)
 	dependencies := slices.DeleteFunc(slices.Clone(s.dependencies), func(d Dependency) bool { return d.isMarginal && !isClosureKept })
-	results := runConcurrently(startCount+1, func(index int) []candidate {
+	if open.isSmall() {
+		return s.createCandidate(slices.MinFunc(s.buildVariant(dependencies, variants[0]).searchExactly(), compareExactLayouts))
+	}
+	candidates := runConcurrently(startCount+1, func(index int) candidate {
 		switch index {
 		case 0:
-			return s.listCandidates(closed, index, 1)
+			return s.createCandidate(closed.runSearch(s.newRandom(index), 1))
 		case startCount:
-			return []candidate{s.createCandidate(reference)}
+			return s.createCandidate(reference)
 		}
-		return s.listCandidates(s.buildVariant(dependencies, variants[index]), index, 1)
+		return s.createCandidate(s.buildVariant(dependencies, variants[index]).runSearch(s.newRandom(index), 1))
 	})
-	candidates, baseline := slices.Concat(results[:startCount]...), results[startCount][0]
-	if best := chooseCandidate(candidates, baseline); isClosureKept || !best.isWorseThan(baseline) {
+	baseline := candidates[startCount]
+	if best := chooseCandidate(candidates[:startCount], baseline); isClosureKept || !best.isWorseThan(baseline) {
 		return best
 	}
-	results = runConcurrently(startCount, func(index int) []candidate {
-		return s.listCandidates(s.buildVariant(nil, variants[index]), startCount+index, 0.5)
-	})
-	return chooseCandidate(append(slices.Concat(candidates, slices.Concat(results...)), baseline), baseline)
+	// The reference becomes a candidate, so the result is no worse unless a budget gains by that.
+	return chooseCandidate(append(candidates, runConcurrently(startCount, func(index int) candidate {
+		return s.createCandidate(s.buildVariant(nil, variants[index]).runSearch(s.newRandom(startCount+index), 0.5))
+	})...), baseline)
 }
 
-// listCandidates returns the result of one search, or the Pareto front of a small problem.
-func (s *selector) listCandidates(p *problem, stream int, effort float64) (candidates []candidate) {
-	if !s.isSmall {
-		return []candidate{s.createCandidate(p.runSearch(s.newRandom(stream), effort))}
-	}
-	// Only the first two variants differ in their groups.
-	if stream%startCount < 2 {
-		for _, found := range p.searchExactly() {
-			candidates = append(candidates, s.createCandidate(found))
-		}
-	}
-	return candidates
+// compareExactLayouts orders by the product of both costs, and a near tie by the mean.
+func compareExactLayouts(x, y *layout) int {
+	getScore := func(costs worstCosts) float64 { return (costs.mean + 1e-4) * math.Pow(costs.route+1e-4, 0.95) }
+	return cmp.Compare(getScore(x.getWorstCosts()), getScore(y.getWorstCosts()))
 }
 
 func (s *selector) newRandom(stream int) *rand.Rand {
@@ -100,12 +92,7 @@ func (s *selector) createCandidate(found *layout) candidate {
 	if err != nil {
 		return candidate{err: err}
 	}
-	costs := found.getWorstCosts()
-	if s.isSmall {
-		// The reference is often optimal here, so ratios to it say nothing about what can be gained.
-		return candidate{plan: plan, totals: found.totals, score: math.Log(costs.mean+1e-4) + 0.95*math.Log(costs.route+1e-4) + 0.01*math.Log1p(found.totals.excess)}
-	}
-	costs.mean = plan.WorstMeanMilliseconds / plan.RoundTripMilliseconds
+	costs := worstCosts{plan.WorstMeanMilliseconds / plan.RoundTripMilliseconds, found.getWorstCosts().route}
 	return candidate{plan: plan, totals: found.totals, score: s.reference.scoreCosts(costs) + found.totals.priceExcess()}
 }
 
@@ -126,7 +113,8 @@ func chooseCandidate(candidates []candidate, baseline candidate) candidate {
 	})
 }
 
-// probeExcess returns the least excess over the budgets that short searches reach.
+// probeExcess returns the least excess over the budgets that short searches reach, or 0 if one meets
+// them all.
 func (s *selector) probeExcess(p *problem) float64 {
 	var layouts []*layout
 	if p.isSmall() {
@@ -136,6 +124,9 @@ func (s *selector) probeExcess(p *problem) float64 {
 	}
 	excess := math.Inf(1)
 	for _, found := range layouts {
+		if found.totals.meetsBudgets() {
+			return 0
+		}
 		excess = min(excess, found.totals.excess+criticalWeight*found.totals.criticalExcess)
 	}
 	return excess
@@ -152,7 +143,7 @@ func (s *selector) chooseSizeLimit() {
 	}
 	limit = max(1, limit, int(math.Ceil(math.Sqrt(float64(nodeCount)))))
 	s.limit.memberCount = limit
-	for attempt, bestExcess := 0, math.Inf(1); attempt < 5 && bestExcess > tailShare && limit <= nodeCount*2/3; attempt++ {
+	for attempt, bestExcess := 0, math.Inf(1); attempt < 5 && bestExcess > 0 && limit <= nodeCount*2/3; attempt++ {
 		p.limit.memberCount = limit
 		if excess := s.probeExcess(p); excess < bestExcess/2 {
 			s.limit.memberCount, bestExcess = limit, excess
