@@ -146,6 +146,7 @@ func TestRouteNamesHaveNoIDs(t *testing.T) {
 		"/orders/17?full=1": "GET /orders/{id}",
 		"/v2/users/0b9f6e2c-52a1-4c7e-9d58-3f0c1a2b4d5e/s3": "GET /v2/users/{id}/s3",
 		"/carts/:cart/items/[item]":                         "GET /carts/{id}/items/{id}",
+		"/products/OLJCESPC7Z/a1b2c3/i18n/CHECKOUT":         "GET /products/{id}/{id}/i18n/CHECKOUT",
 		"/invoices/inv-42/oauth2":                           "GET /invoices/{id}/oauth2",
 	} {
 		graph := importText(t, encodeSpans(t, "1 - a server 1 2 http.method=get http.target="+path))

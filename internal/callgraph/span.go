@@ -248,6 +248,8 @@ var (
 	// idPattern matches a number, a UUID, a long hex string, a token with four digits in a row, a
 	// short prefix and a number, an email address, and the parameter syntaxes of common routers.
 	idPattern = regexp.MustCompile(`^(\d+|[[:xdigit:]-]{16,}|[\w-]*\d{4}[\w-]*|[A-Za-z]+[-_]\d+|:\w+|<.+>|\[.+\]|.+@.+)$`)
+	// codePattern matches a product code or a short random token, if it also has a digit.
+	codePattern = regexp.MustCompile(`^([A-Z\d]{8,}|[A-Za-z]*(\d+[A-Za-z]+){2,}\d[A-Za-z\d]*)$`)
 )
 
 // replaceIDs replaces each path segment or word that is an identifier with {id}.
@@ -260,7 +262,7 @@ func replaceIDs(text string) string {
 		segments := strings.Split(word, "/")
 		for index, segment := range segments {
 			isToken := len(segment) >= 20 && !strings.ContainsAny(segment, ".{") && countDigits(segment) >= 3
-			if isToken || idPattern.MatchString(segment) {
+			if isToken || countDigits(segment) > 0 && codePattern.MatchString(segment) || idPattern.MatchString(segment) {
 				segments[index] = "{id}"
 			}
 		}

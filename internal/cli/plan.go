@@ -24,13 +24,16 @@ import (
 type modelFlags struct {
 	inventoryPath string
 	roundTripTime time.Duration
+	// hasRoundTripTime reports whether the command line has --rtt.
+	hasRoundTripTime func() bool
 	// basis describes the traces that loadModel has read.
 	basis *domain.PlanBasis
 }
 
 func addModelFlags(command *cobra.Command, flags *modelFlags) {
 	command.Flags().StringVar(&flags.inventoryPath, "inventory", "", "inventory file with services, resources and planning constraints")
-	command.Flags().DurationVar(&flags.roundTripTime, "rtt", 9*time.Millisecond, "round-trip time between the sites")
+	command.Flags().DurationVar(&flags.roundTripTime, "rtt", 9*time.Millisecond, "round-trip time between the sites; for evaluate and why, the default is the plan's")
+	flags.hasRoundTripTime = func() bool { return command.Flags().Changed("rtt") }
 }
 
 func (f *modelFlags) loadModel(ctx context.Context, output *printer, paths []string) (*planner.Model, error) {
@@ -120,7 +123,21 @@ func readReviewedPlan(path string) (*planner.Plan, error) {
 	case len(plan.Batches) == 0:
 		return nil, fmt.Errorf("%s: the file has no batches, expected a plan", path)
 	}
+	names := map[string]bool{"": true}
+	for index, batch := range plan.Batches {
+		if names[batch.Name] {
+			return nil, fmt.Errorf("%s: the name of batch %d is %q, expected one that is unique and not empty", path, index+1, batch.Name)
+		}
+		names[batch.Name] = true
+	}
 	return plan, nil
+}
+
+// useRoundTripTimeOf makes the RTT that plan was priced at the default of --rtt.
+func (f *modelFlags) useRoundTripTimeOf(plan *planner.Plan) {
+	if !f.hasRoundTripTime() && plan.RoundTripMilliseconds > 0 {
+		f.roundTripTime = time.Duration(plan.RoundTripMilliseconds * float64(time.Millisecond))
+	}
 }
 
 // readKeptBatches returns the plan at path up to lastBatch, or an empty plan if path is empty.

@@ -40,6 +40,7 @@ func newPlanEvaluateCommand(output *printer) *cobra.Command {
 			for name, percentage := range percentages {
 				weights[name] = domain.Weight(percentage)
 			}
+			flags.useRoundTripTimeOf(plan)
 			model, err := flags.loadModel(ctx, output, arguments[1:])
 			if err != nil {
 				return nil, err
@@ -51,6 +52,7 @@ func newPlanEvaluateCommand(output *printer) *cobra.Command {
 				result = stateReport{state}
 			} else {
 				plan.Prediction, err = model.PredictPlan(plan.Plan)
+				plan.Violations = append(plan.ListOversizedBatches(), plan.Violations...)
 				result = planReport{plan}
 			}
 			if err != nil {
@@ -87,6 +89,7 @@ func newPlanWhyCommand(output *printer) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			flags.useRoundTripTimeOf(plan)
 			model, err := flags.loadModel(ctx, output, arguments[3:])
 			if err != nil {
 				return nil, err

@@ -19,7 +19,9 @@ func TestPlanningCommands(t *testing.T) {
 	require.NoError(t, os.Mkdir("traces", 0o755))
 	for path, content := range map[string][]byte{
 		"traces/day.jsonl": traces, "traces/LICENSE": []byte("Some text"), "cut.json": traces[:500],
-		"typo.yaml": []byte("planning:\n  pined: [web]\n"), "size.yaml": []byte("planning: {max_batch_bytes: much}"),
+		"edited.json": []byte(`{"rtt_ms": 40, "max_batch_size": 1, "batches": [{"name": "a", "members": ["shop", "orders-db"]}]}`),
+		"twice.json":  []byte(`{"batches": [{"name": "a"}, {"name": "a"}]}`),
+		"typo.yaml":   []byte("planning:\n  pined: [web]\n"), "size.yaml": []byte("planning: {max_batch_bytes: much}"),
 	} {
 		require.NoError(t, os.WriteFile(path, content, 0o644))
 	}
@@ -39,6 +41,9 @@ func TestPlanningCommands(t *testing.T) {
 		{[]string{"plan", "evaluate", "plan.json", "traces", "--rtt", "20ms"}, exitDone, "At worst, the mean rises by"},
 		{[]string{"plan", "evaluate", "plan.json", "traces", "--weight", "shop=100"}, exitDone, "web GET /: mean +9 ms"},
 		{[]string{"plan", "evaluate", "plan.json", "traces", "--moved-through", "typo"}, exitError, `plan.json has no batch "typo"`},
+		{[]string{"plan", "evaluate", "edited.json", "traces", "--weight", "a=100"}, exitDone, "web GET /: mean +40 ms"},
+		{[]string{"plan", "evaluate", "edited.json", "traces"}, exitDone, "batch a has 2 members, but max_batch_size is 1"},
+		{[]string{"plan", "evaluate", "twice.json", "traces"}, exitError, `twice.json: the name of batch 2 is "a"`},
 		{[]string{"plan", "why", "plan.json", "shop", "orders-db", "traces"}, exitDone, "would add 270 ms"},
 		{[]string{"plan", "traces", "--previous", "plan.json", "--keep-through", "web", "--output", "next.json"}, exitDone, "2. web: web"},
 		{[]string{"plan", "diff", "plan.json", "next.json", "--json"}, exitDone, "{}"},

@@ -33,6 +33,16 @@ type Plan struct {
 	Prediction
 }
 
+// ListOversizedBatches returns a violation for each batch that an edit has taken past MaxBatchSize.
+func (p *Plan) ListOversizedBatches() (violations []string) {
+	for _, batch := range p.Batches {
+		if p.MaxBatchSize > 0 && len(batch.Members) > p.MaxBatchSize {
+			violations = append(violations, fmt.Sprintf("batch %s has %d members, but max_batch_size is %d", batch.Name, len(batch.Members), p.MaxBatchSize))
+		}
+	}
+	return violations
+}
+
 // CreatePlan chooses the batches, their order and the affinity rules.
 func (m *Model) CreatePlan(options Options) (*Plan, error) {
 	planning := m.inventory.Planning
