@@ -3,6 +3,8 @@ package ownership
 import (
 	"slices"
 	"time"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
@@ -19,6 +21,9 @@ type gossipState struct {
 	sequence      uint64
 	local, remote sentAnnouncement
 	urgentUntil   time.Duration
+	// requestedPosition is confirmed only after the store has answered confirmationTicket.
+	requestedPosition  domain.Position
+	confirmationTicket uint64
 }
 
 type sentAnnouncement struct {
@@ -65,7 +70,8 @@ func (n *Node) buildAnnouncement() Announcement {
 	if n.handoff != nil {
 		announcement.Request = n.handoff.request
 	}
-	if position := n.findRemoteRequest().Position; n.canConfirm(position) {
+	if position := n.findRemoteRequest().Position; n.canConfirm(position) &&
+		position == n.gossip.requestedPosition && n.store.hasRead(n.gossip.confirmationTicket) {
 		announcement.Confirmed = position
 	}
 	return announcement

@@ -36,6 +36,10 @@ func (n *Node) chooseTargetTransition() *Transition {
 		return &Transition{Kind: RefuseRelease, Epoch: record.Arm.Epoch}
 	}
 	request := n.findRemoteRequest()
+	// The source releases on a confirmation, and would then wait for a store that has died since the arm.
+	if request.Position != (domain.Position{}) && request.Position != n.gossip.requestedPosition {
+		n.gossip.requestedPosition, n.gossip.confirmationTicket = request.Position, n.store.requestRead()
+	}
 	if request.AttemptID == record.Arm.AttemptID {
 		n.lastArmedAttemptID = request.AttemptID
 	}
