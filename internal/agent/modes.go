@@ -203,6 +203,10 @@ func (u upstream) IsRemote() bool {
 	return peer.Site != u.supervisor.agent.config.Site
 }
 
+func (u upstream) GetSealedPosition() domain.Position {
+	return u.supervisor.getTunnelPolicy().SealedPosition
+}
+
 func (u upstream) Dial(ctx context.Context, isCopy bool) (net.Conn, engine.Description, error) {
 	s := u.supervisor
 	connection, description, err := s.agent.dialUpstream(ctx, u.goal.Upstream, replicationHello{Resource: s.resource, Epoch: s.getTunnelPolicy().DialEpoch, IsCopy: isCopy})

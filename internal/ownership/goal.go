@@ -78,6 +78,7 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	if n.record.Primary == n.config.Agent || n.goal.Mode == ModeAttach {
 		policy = TunnelPolicy{DialEpoch: n.remoteRecord.Epoch, Accepts: true, AcceptEpoch: n.record.Epoch}
 	}
+	policy.SealedPosition = n.record.SealedPosition
 	policy.RemotePrimary, policy.IsFinalized = n.remoteRecord.Primary, n.isFinalized()
 	return policy
 }

@@ -123,6 +123,8 @@ type TunnelPolicy struct {
 	// Accepts is set if this node is an upstream, for connections that present AcceptEpoch.
 	Accepts     bool
 	AcceptEpoch domain.Epoch
+	// SealedPosition is Record.SealedPosition.
+	SealedPosition domain.Position
 	// RemotePrimary is the agent at the other end of the stream between the sites.
 	RemotePrimary string
 	// IsFinalized is set once no connection of the other site is to be served.

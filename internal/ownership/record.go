@@ -51,8 +51,10 @@ type Record struct {
 	FailoverEpoch domain.Epoch `json:"failover_epoch,omitempty"`
 	// MinPosition is the position that the site had when it last accepted the resource. No replica
 	// behind it may be promoted.
-	MinPosition domain.Position   `json:"min_position,omitzero"`
-	Generation  domain.Generation `json:"generation,omitempty"`
+	MinPosition domain.Position `json:"min_position,omitzero"`
+	// SealedPosition is the end of the log that the site last handed over. Nothing after it was saved.
+	SealedPosition domain.Position   `json:"sealed_position,omitzero"`
+	Generation     domain.Generation `json:"generation,omitempty"`
 	// BurnedEpoch is the highest epoch that a handoff has armed, aborted or decided here.
 	BurnedEpoch domain.Epoch `json:"burned_epoch,omitempty"`
 	Arm         Arm          `json:"arm,omitzero"`

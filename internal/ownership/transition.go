@@ -224,9 +224,10 @@ func (r *Record) settleRelease(t Transition) error {
 	if r.Role != RoleReleased || r.Release.Epoch != t.Verdict.Epoch {
 		return fmt.Errorf("epoch %d is not released", t.Verdict.Epoch)
 	}
+	position := r.Release.Position
 	r.Release = Release{}
 	if t.Verdict.Accepted {
-		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
+		r.Role, r.Epoch, r.SealedPosition = RoleFollower, t.Verdict.Epoch, position
 	} else {
 		sealed := r.Incarnation
 		r.removePrimary(0)

@@ -17,6 +17,10 @@ type Downstreams struct {
 	open                      map[*Downstream]struct{}
 	majorityLSN               domain.LSN
 	advanced                  chan struct{}
+	// forwardedLSN is the highest LSN that any connection has been given.
+	forwardedLSN domain.LSN
+	// restored is open while the streams are cut at forwardedLSN.
+	restored chan struct{}
 }
 
 // Downstream is one served connection.
@@ -27,6 +31,7 @@ type Downstream struct {
 	cancel          context.CancelFunc
 	acknowledgedLSN domain.LSN
 	replayedLSN     domain.LSN
+	forwardedLSN    domain.LSN
 }
 
 // Admit sets which sites may open connections.
@@ -43,7 +48,7 @@ func (d *Downstreams) Reset() {
 	for downstream := range d.open {
 		downstream.cancel()
 	}
-	d.admitsLocal, d.admitsRemote, d.open, d.majorityLSN = false, false, nil, 0
+	d.admitsLocal, d.admitsRemote, d.open, d.majorityLSN, d.forwardedLSN, d.restored = false, false, nil, 0, 0, nil
 }
 
 // CloseLagging closes the connections that have not acknowledged lsn.

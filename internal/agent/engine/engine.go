@@ -96,6 +96,8 @@ type Description struct {
 type Upstream interface {
 	// IsRemote reports whether the upstream is at the other site.
 	IsRemote() bool
+	// GetSealedPosition returns the end of the log that this site last handed over, if it has.
+	GetSealedPosition() domain.Position
 	// Dial opens a connection to the upstream's server. The acknowledgements on a connection for
 	// copying do not count toward a majority.
 	Dial(ctx context.Context, isCopy bool) (net.Conn, Description, error)

@@ -94,6 +94,9 @@ func (e *Engine) readProgressWithHistory(ctx context.Context) (progress engine.P
 
 // Describe implements engine.Engine.
 func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
+	if e.getSealMethod() == sealedByPause {
+		return engine.Description{}, errors.New("it is sealed")
+	}
 	progress, ancestors, err := e.readProgressWithHistory(ctx)
 	if err != nil {
 		return engine.Description{}, err
@@ -116,5 +119,6 @@ func (e *Engine) Preflight(ctx context.Context) error {
 		}
 	}
 	_, err := e.pool.Exec(ctx, "CHECKPOINT")
+	e.preparedAt.Store(new(time.Now()))
 	return err
 }

@@ -37,14 +37,6 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	return errors.Join(err, e.resetBarrier(timeline))
 }
 
-// noteSavedPosition keeps a primary whose seal has not finished from reopening on a disk that lacks
-// what its standbys have.
-func (e *Engine) noteSavedPosition() {
-	if saved := (domain.Position{Timeline: e.primaryTimeline, LSN: e.Downstreams.GetMajorityLSN()}); saved.Compare(e.highestPosition) > 0 {
-		e.highestPosition = saved
-	}
-}
-
 func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error {
 	timeline := domain.Timeline(goal.Epoch)
 	if err := e.demoteServer(); err != nil {
@@ -82,25 +74,6 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	return err
 }
 
-// reopenPrimary restarts a sealed primary in its own epoch. No other replica can have been promoted,
-// since the handoff was aborted before its release.
-func (e *Engine) reopenPrimary(ctx context.Context) error {
-	if !e.isSealed {
-		return nil
-	}
-	if !e.Process.Stop(syscall.SIGINT, sealedStopTimeout) {
-		e.killServer()
-	}
-	e.isSealed = false
-	if _, err := e.measureLog(); err != nil {
-		return err
-	}
-	if err := errors.Join(removeIfPresent(e.getStandbySignalPath()), e.startServer()); err != nil {
-		return err
-	}
-	return e.waitUntilPrimary(ctx, func() error { return nil })
-}
-
 // waitUntilPrimary polls the server, and calls onStandby each time that it answers as a standby.
 func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) error {
 	for {
@@ -123,35 +96,6 @@ func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) e
 		}
 		if err := engine.Sleep(ctx, interval); err != nil {
 			return err
-		}
-	}
-}
-
-// Seal implements engine.Engine by a fast shutdown, without waiting for the server to exit.
-func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
-	if e.primaryEpoch == 0 {
-		return domain.Position{}, errors.New("the server is not a primary")
-	}
-	defer e.noteSavedPosition()
-	if err := e.writeStandbySignal(); err != nil {
-		return domain.Position{}, err
-	}
-	// A WAL sender whose receiver does not read would delay the shutdown checkpoint.
-	e.Downstreams.CloseLagging(domain.LSN(e.lastMarkerLSN.Load()))
-	e.isSealed = true
-	e.Process.Stop(syscall.SIGINT, 0)
-	for {
-		isRunning := e.Process.GetPID() != 0
-		position, found, err := findShutdownPosition(e.dataDirectory)
-		if found {
-			e.highestPosition = position
-			return position, nil
-		}
-		if !isRunning {
-			return position, errors.Join(errors.New("the server exited without a shutdown checkpoint"), err)
-		}
-		if err := engine.Sleep(ctx, pollInterval); err != nil {
-			return position, err
 		}
 	}
 }

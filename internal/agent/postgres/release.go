@@ -100,7 +100,8 @@ func describeRelease(order engine.ReleaseOrder, keepsRunning, isAttached bool) s
 
 // restoreFiles removes everything that the agent has written, and then applies overrides.
 func (e *Engine) restoreFiles(ctx context.Context, overrides map[string]string) error {
-	e.primaryEpoch, e.isSealed = 0, false
+	e.primaryEpoch = 0
+	e.setSealMethod(notSealed)
 	if err := e.installConfiguration(); err != nil {
 		return err
 	}

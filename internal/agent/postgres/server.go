@@ -54,15 +54,18 @@ type Engine struct {
 	isRewound atomic.Bool
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
-	archiveProgress  archiveProgress
-	hasOwnLog        atomic.Pointer[bool]
+	// sealMethod holds a sealMethod.
+	sealMethod atomic.Int32
+	// preparedAt is the time of the last Preflight.
+	preparedAt      atomic.Pointer[time.Time]
+	archiveProgress archiveProgress
+	hasOwnLog       atomic.Pointer[bool]
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
 	// primaryEpoch is set from the promotion signal until the server is demoted.
 	primaryEpoch    domain.Epoch
 	primaryTimeline domain.Timeline
-	isSealed        bool
 	// highestPosition is the furthest that this incarnation has seen the log reach.
 	highestPosition domain.Position
 	missingWALCount int
@@ -256,10 +259,8 @@ func (e *Engine) demoteServer() error {
 	if e.primaryEpoch == 0 {
 		return nil
 	}
-	if !e.isSealed || !e.Process.Stop(syscall.SIGINT, sealedStopTimeout) {
-		e.killServer()
-	}
-	e.primaryEpoch, e.isSealed = 0, false
+	e.stopSealedServer()
+	e.primaryEpoch = 0
 	return e.writeStandbySignal()
 }
 
@@ -292,13 +293,16 @@ func (e *Engine) Reset() {
 		// This fails on a full or missing disk, and the next start repeats it.
 		_ = e.writeStandbySignal()
 	}
-	e.primaryEpoch, e.isSealed, e.highestPosition = 0, false, domain.Position{}
+	e.primaryEpoch, e.highestPosition = 0, domain.Position{}
+	e.setSealMethod(notSealed)
 	e.isRewound.Store(false)
 }
 
 // Close implements engine.Engine.
 func (e *Engine) Close() {
-	e.Process.Stop(syscall.SIGINT, cleanStopTimeout)
+	if e.getSealMethod() != sealedByPause {
+		e.Process.Stop(syscall.SIGINT, cleanStopTimeout)
+	}
 	e.Reset()
 	e.pool.Close()
 	if e.streamListener != nil {

@@ -37,6 +37,12 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	}
 	needsCopy := e.IsEmpty() && !e.isRewound.Load()
 	connection, description, err := upstream.Dial(ctx, false)
+	if end := upstream.GetSealedPosition(); description.Position.Timeline <= end.Timeline && e.hasUnsavedTail(end) {
+		if err == nil {
+			err = connection.Close()
+		}
+		return errors.Join(fmt.Errorf("its log goes on after the seal at %s, and awaits a rewind", end), err)
+	}
 	if err != nil {
 		if !needsCopy && e.failedStartCount.Load() < maxFailedStartCount {
 			err = errors.Join(err, e.startStandby())

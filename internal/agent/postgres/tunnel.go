@@ -103,9 +103,11 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 		end := binary.BigEndian.Uint64(prefix[1:]) + uint64(bodySize-walHeaderSize)
 		sentLSN.Store(end)
 		if downstream.IsRemote {
-			return e.Downstreams.WaitForMajority(ctx, domain.LSN(end))
+			if err := e.Downstreams.WaitForMajority(ctx, domain.LSN(end)); err != nil {
+				return err
+			}
 		}
-		return nil
+		return downstream.WaitToForward(ctx, domain.LSN(end))
 	}
 	return engine.Relay(ctx, connection, server, forwardMessages(true, inspectFeedback), forwardMessages(false, inspectWAL))
 }

@@ -136,6 +136,16 @@ func (r *walReader) scanSegment(start, timelineStart domain.LSN) domain.LSN {
 	return last.end
 }
 
+// skipRecords returns the end of the last complete record that follows start, or start.
+func (r *walReader) skipRecords(start domain.LSN) domain.LSN {
+	// The page that was read last may have grown since.
+	r.pageLSN = 0
+	for record, ok := r.readRecord(start); ok; record, ok = r.readRecord(start) {
+		start = record.end
+	}
+	return start
+}
+
 // readRecord returns the record at lsn, if it is complete and its checksum matches.
 func (r *walReader) readRecord(lsn domain.LSN) (record walRecord, ok bool) {
 	if lsn%pageSize == 0 {

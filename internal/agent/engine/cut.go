@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"context"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// CutStreams keeps every connection from receiving the log beyond end. It fails unless the other site
+// has been given the log up to end, and nobody more than that.
+func (d *Downstreams) CutStreams(end domain.LSN) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		if downstream.IsRemote && !downstream.IsCopy && downstream.forwardedLSN == end && d.forwardedLSN == end {
+			d.restored = make(chan struct{})
+			return true
+		}
+	}
+	return false
+}
+
+// RestoreStreams undoes CutStreams.
+func (d *Downstreams) RestoreStreams() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.restored != nil {
+		close(d.restored)
+		d.restored = nil
+	}
+}
+
+// WaitToForward returns once the downstream may be given the log up to end.
+func (d *Downstream) WaitToForward(ctx context.Context, end domain.LSN) error {
+	registry := d.registry
+	for {
+		registry.mutex.Lock()
+		_, isOpen := registry.open[d]
+		restored := registry.restored
+		isAllowed := isOpen && (restored == nil || end <= registry.forwardedLSN)
+		if isAllowed {
+			d.forwardedLSN, registry.forwardedLSN = end, max(registry.forwardedLSN, end)
+		}
+		registry.mutex.Unlock()
+		if isAllowed {
+			return nil
+		}
+		select {
+		case <-restored:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

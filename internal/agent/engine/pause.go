@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// Pause suspends the server and its children. It does not wait until each has stopped.
+func (p *Process) Pause() error {
+	// A stopped parent neither forks nor reaps, so the list of its children stays valid.
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return p.signalChildren(syscall.SIGSTOP)
+}
+
+// Resume undoes Pause.
+func (p *Process) Resume() error {
+	return errors.Join(p.signalChildren(syscall.SIGCONT), p.Signal(syscall.SIGCONT))
+}
+
+func (p *Process) signalChildren(signal syscall.Signal) error {
+	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", p.GetPID()))
+	for field := range strings.FieldsSeq(string(children)) {
+		if pid, err := strconv.Atoi(field); err == nil {
+			// The child may have exited.
+			_ = syscall.Kill(pid, signal)
+		}
+	}
+	return err
+}

@@ -1,0 +1,162 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	// pauseTimeout is how long a seal waits for an instant at which the log is quiet.
+	pauseTimeout      = 40 * time.Millisecond
+	pausePollInterval = 200 * time.Microsecond
+	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
+	preparationValidity = 2 * time.Minute
+)
+
+type sealMethod int32
+
+const (
+	notSealed sealMethod = iota
+	// sealedByPause has cut the streams and suspended the server. See journal/write-stall.md.
+	sealedByPause
+	sealedByShutdown
+)
+
+func (e *Engine) getSealMethod() sealMethod { return sealMethod(e.sealMethod.Load()) }
+
+func (e *Engine) setSealMethod(method sealMethod) { e.sealMethod.Store(int32(method)) }
+
+// Seal implements engine.Engine. Outside a handoff, or if the log is never quiet, it shuts the server down.
+func (e *Engine) Seal(ctx context.Context) (position domain.Position, err error) {
+	if e.primaryEpoch == 0 {
+		return position, errors.New("the server is not a primary")
+	}
+	defer e.noteSavedPosition()
+	if err := e.writeStandbySignal(); err != nil {
+		return position, err
+	}
+	if preparedAt := e.preparedAt.Swap(nil); preparedAt != nil && time.Since(*preparedAt) < preparationValidity {
+		if position, err = e.sealByPause(ctx); err == nil {
+			e.highestPosition = position
+			return position, nil
+		} else if ctx.Err() != nil {
+			return position, ctx.Err()
+		}
+		slog.Info("sealing by a shutdown", "resource", e.Resource.Name, "reason", err)
+	}
+	return e.sealByShutdown(ctx)
+}
+
+// noteSavedPosition keeps a primary whose seal has not finished from reopening on a disk that lacks
+// what its standbys have.
+func (e *Engine) noteSavedPosition() {
+	if saved := (domain.Position{Timeline: e.primaryTimeline, LSN: e.Downstreams.GetMajorityLSN()}); saved.Compare(e.highestPosition) > 0 {
+		e.highestPosition = saved
+	}
+}
+
+// sealByPause ends the log where the streams end. No standby receives more, so no later commit can be
+// saved, whatever the server does. Suspending it only keeps its own log from running past that point.
+func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	defer cancel()
+	_, segmentSize, err := listSegments(e.walDirectory)
+	if err != nil || segmentSize == 0 {
+		return domain.Position{}, errors.Join(errors.New("the log cannot be read"), err)
+	}
+	reader := walReader{directory: e.walDirectory, timeline: e.primaryTimeline, segmentSize: segmentSize}
+	defer reader.closeFile()
+	logEnd := domain.LSN(e.lastMarkerLSN.Load())
+	for {
+		logEnd = reader.skipRecords(logEnd)
+		if e.Downstreams.CutStreams(logEnd) {
+			e.setSealMethod(sealedByPause)
+			err := e.Process.Pause()
+			if err == nil && reader.skipRecords(logEnd) == logEnd {
+				return domain.Position{Timeline: e.primaryTimeline, LSN: logEnd}, nil
+			}
+			if err := errors.Join(err, e.resumeServer()); err != nil {
+				return domain.Position{}, err
+			}
+		}
+		if engine.Sleep(ctx, pausePollInterval) != nil {
+			return domain.Position{}, fmt.Errorf("the stream to the other site has not ended at the end of the log within %s", pauseTimeout)
+		}
+	}
+}
+
+func (e *Engine) resumeServer() error {
+	e.setSealMethod(notSealed)
+	e.Downstreams.RestoreStreams()
+	return e.Process.Resume()
+}
+
+// sealByShutdown reads the final position of a fast shutdown, without waiting for the server to exit.
+func (e *Engine) sealByShutdown(ctx context.Context) (domain.Position, error) {
+	// A WAL sender whose receiver does not read would delay the shutdown checkpoint.
+	e.Downstreams.CloseLagging(domain.LSN(e.lastMarkerLSN.Load()))
+	e.setSealMethod(sealedByShutdown)
+	e.Process.Stop(syscall.SIGINT, 0)
+	for {
+		isRunning := e.Process.GetPID() != 0
+		position, found, err := findShutdownPosition(e.dataDirectory)
+		if found {
+			e.highestPosition = position
+			return position, nil
+		}
+		if !isRunning {
+			return position, errors.Join(errors.New("the server exited without a shutdown checkpoint"), err)
+		}
+		if err := engine.Sleep(ctx, pollInterval); err != nil {
+			return position, err
+		}
+	}
+}
+
+// reopenPrimary undoes a seal in the primary's own epoch. No other replica can have been promoted, since
+// the handoff was aborted before its release.
+func (e *Engine) reopenPrimary(ctx context.Context) error {
+	switch e.getSealMethod() {
+	case notSealed:
+		return nil
+	case sealedByPause:
+		return errors.Join(removeIfPresent(e.getStandbySignalPath()), e.resumeServer())
+	}
+	e.stopSealedServer()
+	if _, err := e.measureLog(); err != nil {
+		return err
+	}
+	if err := errors.Join(removeIfPresent(e.getStandbySignalPath()), e.startServer()); err != nil {
+		return err
+	}
+	return e.waitUntilPrimary(ctx, func() error { return nil })
+}
+
+// stopSealedServer lets a shutdown finish for a moment, and kills a primary in any other state.
+func (e *Engine) stopSealedServer() {
+	if e.getSealMethod() == sealedByPause {
+		// The status files cannot change any more. A failure makes the next primary archive a file twice.
+		_, _ = e.recordArchiveProgress(e.highestPosition)
+	}
+	if e.getSealMethod() != sealedByShutdown || !e.Process.Stop(syscall.SIGINT, sealedStopTimeout) {
+		e.killServer()
+	}
+	e.setSealMethod(notSealed)
+}
+
+// hasUnsavedTail reports whether this stopped replica wrote past end, where its site's log was sealed.
+// It must not start before it is rewound, since it would pass those records on.
+func (e *Engine) hasUnsavedTail(end domain.Position) bool {
+	if end == (domain.Position{}) || e.Process.GetPID() != 0 || e.IsEmpty() {
+		return false
+	}
+	position, err := e.measureLog()
+	return err == nil && position != end && position.Covers(end)
+}
