@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+)
+
+func TestOldPrimaryFollowsWithoutAShutdownARewindOrACopy(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	oldPrimary := l.WaitForPrimary(t, database)
+	const handoffCount = 6
+	for index := range handoffCount {
+		site := []domain.Site{lab.Ridge, lab.North}[index%2]
+		runWhileWriting(t, l.GetURL(database, lab.North), func() { handOverDatabase(t, l, site).RequireExitCode(t, exitDone) })
+		l.RequireHealthy(t)
+	}
+	log, err := os.ReadFile(oldPrimary.Log)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "rewinding the replica")
+	require.NotContains(t, string(log), "copying the replica")
+	require.Less(t, strings.Count(string(log), "sealing by a shutdown"), handoffCount/2)
+}
