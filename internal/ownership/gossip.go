@@ -21,7 +21,7 @@ type gossipState struct {
 	sequence      uint64
 	local, remote sentAnnouncement
 	urgentUntil   time.Duration
-	// requestedPosition is confirmed only after the store has answered confirmationTicket.
+	// While an epoch is armed, requestedPosition is confirmed only after the store has answered confirmationTicket.
 	requestedPosition  domain.Position
 	confirmationTicket uint64
 }
@@ -71,7 +71,7 @@ func (n *Node) buildAnnouncement() Announcement {
 		announcement.Request = n.handoff.request
 	}
 	if position := n.findRemoteRequest().Position; n.canConfirm(position) &&
-		position == n.gossip.requestedPosition && n.store.hasRead(n.gossip.confirmationTicket) {
+		(n.record.Arm == Arm{} || position == n.gossip.requestedPosition && n.store.hasRead(n.gossip.confirmationTicket)) {
 		announcement.Confirmed = position
 	}
 	return announcement

@@ -113,13 +113,15 @@ func (n *Node) runSeal(h *handoff) {
 	if n.hasReached(ModeSeal) {
 		position := n.replica.Position
 		h.result.Position, h.request.Position, h.release.Position = position, position, position
+		h.readTicket = n.store.requestRead()
 		n.enterPhase(phaseConfirm)
 	}
 }
 
-// runConfirm is the last phase that the source can abort by itself.
+// runConfirm is the last phase that the source can abort by itself. Each site's store has answered
+// since the seal by its end, so that one which has died earlier does not strand a release.
 func (n *Node) runConfirm(h *handoff) {
-	if n.isConfirmed(h.result.Position) {
+	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) {
 		n.enterPhase(phaseRelease)
 	}
 }

@@ -37,7 +37,7 @@ func (n *Node) chooseTargetTransition() *Transition {
 	}
 	request := n.findRemoteRequest()
 	// The source releases on a confirmation, and would then wait for a store that has died since the arm.
-	if request.Position != (domain.Position{}) && request.Position != n.gossip.requestedPosition {
+	if record.Arm != (Arm{}) && request.Position != (domain.Position{}) && request.Position != n.gossip.requestedPosition {
 		n.gossip.requestedPosition, n.gossip.confirmationTicket = request.Position, n.store.requestRead()
 	}
 	if request.AttemptID == record.Arm.AttemptID {
