@@ -74,6 +74,10 @@ func (r *replica) releaseServer(ctx context.Context, order engine.ReleaseOrder) 
 		cancel()
 	}
 	r.adoption.stopNode()
+	// The stopped node would go on reporting its last status.
+	r.mutex.Lock()
+	r.node = ownership.NewNode(r.nodeConfig, readClock())
+	r.mutex.Unlock()
 	r.gate.Redirect(domain.Route{})
 	r.gate.DetachSessions()
 	r.supervisor.forgetServer()

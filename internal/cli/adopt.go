@@ -97,6 +97,8 @@ func (r adoptionReport) writeText(writer io.Writer) {
 			description = "already " + string(replica.Management)
 		case replica.Server == api.ServerEmpty:
 			description += "; gets a copy"
+		case replica.Server == api.ServerStopped && r.Primary != "":
+			description += "; becomes a standby, and loses what the primary lacks"
 		case replica.Slot != "":
 			description += "; its slot " + replica.Slot + " is dropped"
 		}
