@@ -68,7 +68,10 @@ func TestTheLogEndMatchesTheFlushPositionAcrossPagesSegmentsAndRecycledFiles(t *
 		require.NoError(t, err)
 		require.Equal(t, domain.Timeline(1), end.Timeline)
 		require.GreaterOrEqual(t, end.LSN, before, "step %d", step)
-		require.LessOrEqual(t, end.LSN, readFlushLSN(t, connection), "step %d", step)
+		// A flush writes whole pages, so it can include the record with which PostgreSQL 17 and later begin a checkpoint.
+		var inserted domain.LSN
+		require.NoError(t, connection.QueryRow(t.Context(), "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8").Scan(&inserted))
+		require.LessOrEqual(t, end.LSN, inserted, "step %d", step)
 	}
 }
 
