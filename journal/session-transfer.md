@@ -29,10 +29,8 @@ ignores a simple query after an extended-protocol error. The gate mirrors the se
 
 ## Authentication and cancel keys
 
-PgBouncer's way is to be the SCRAM server. That needs the verifier before the login, a mock exchange for unknown
-users, and a rule that mirrors `pg_hba.conf`. The gate instead passes the client's login through, and after it has
-succeeded recovers ClientKey from the observed proof and the role's StoredKey. The server makes every decision. The
-price is that a login in progress counts as an open transaction.
+The first gate passed the client's login through and recovered ClientKey from the observed proof, so that the server
+made every decision. [client-authentication.md](client-authentication.md) says why that was replaced.
 
 The client keeps the cancel key of its first server, and the key travels in the session state. A key issued by the
 proxy would fail when a load balancer sends the cancel request to another proxy.

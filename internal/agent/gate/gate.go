@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,11 +79,10 @@ func (s *status) getRoute(dialed domain.Route) domain.Route {
 // Gate guards one resource's local server. Its methods are safe for concurrent use, and only
 // WaitDrained blocks.
 type Gate struct {
-	config Config
-	status atomic.Pointer[status]
-	refill atomic.Pointer[refill]
-	// usesTLS is set while the server has last admitted the gate only with TLS.
-	usesTLS atomic.Bool
+	config        Config
+	status        atomic.Pointer[status]
+	refill        atomic.Pointer[refill]
+	getOwnAddress func() netip.Addr
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -103,6 +103,7 @@ type Gate struct {
 // New returns a gate that redirects to the zero route.
 func New(config Config) *Gate {
 	gate := &Gate{config: config, sessions: map[*session]struct{}{}, watchers: map[net.Conn]struct{}{}, drainChanged: make(chan struct{})}
+	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return findSourceAddress(config.BackendAddress) })
 	gate.status.Store(&status{})
 	return gate
 }

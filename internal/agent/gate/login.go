@@ -25,9 +25,9 @@ func describeClient(client gatewire.Client, proxy net.Addr) gatewire.Client {
 	return client
 }
 
-// getOwnAddress returns the source address of the connections to the server. It sends no packet.
-func (g *Gate) getOwnAddress() netip.Addr {
-	probe, err := net.Dial("udp", g.config.BackendAddress)
+// findSourceAddress returns the source address of a connection to destination. It sends no packet.
+func findSourceAddress(destination string) netip.Addr {
+	probe, err := net.Dial("udp", destination)
 	if err != nil {
 		return netip.Addr{}
 	}
@@ -79,21 +79,19 @@ func (s *session) continueLogin(login *pgwire.Session, current *status) error {
 }
 
 // connectServer opens the session's server connection and restores its state. If pg_hba.conf refuses
-// the gate, it tries again with the other choice of TLS, and remembers one that works.
+// the gate, it tries again with the other choice of TLS, since the rules may differ between servers.
 func (s *session) connectServer(current *status) error {
-	usesTLS := s.gate.usesTLS.Load()
+	postgres, isPostgres := s.protocol.(*pgwire.Session)
+	usesTLS := isPostgres && postgres.NeedsTLS()
 	err := s.restoreOnServer(current, usesTLS)
 	if !isRefusedByRule(err) {
 		return err
 	}
 	s.closeServer()
-	retryErr := s.restoreOnServer(current, !usesTLS)
-	if retryErr == nil {
-		s.gate.usesTLS.Store(!usesTLS)
-	} else if isRefusedByRule(retryErr) {
-		return err
+	if retryErr := s.restoreOnServer(current, !usesTLS); !isRefusedByRule(retryErr) {
+		return retryErr
 	}
-	return retryErr
+	return err
 }
 
 func isRefusedByRule(err error) bool {

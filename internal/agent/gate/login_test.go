@@ -151,6 +151,16 @@ func TestLoginIsRepeatedAtAHandoffWithEachMethod(t *testing.T) {
 	}
 }
 
+func TestSessionMovesToAServerThatInsistsOnTLS(t *testing.T) {
+	f := startLoginFixture(t)
+	connection := f.connectTo(f.getURL("alice", "pw"))
+	const query = "SELECT ssl::text FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
+	require.Equal(t, "false", f.queryText(connection, query))
+	f.server.WriteConfiguration(t, "pg_hba.conf", "local all all trust\nhostssl all all all scram-sha-256")
+	f.handOff()
+	require.Equal(t, "true", f.queryText(connection, query))
+}
+
 func TestLoginThatTheGateCannotCheckIsRefused(t *testing.T) {
 	f := startLoginFixture(t)
 	f.server.WriteConfiguration(t, "pg_hba.conf", "host all all 127.0.0.7/32 reject"+hba.ManagedRuleSuffix+"\n"+fmt.Sprintf(gateRule, "scram-sha-256")+`

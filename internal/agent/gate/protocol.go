@@ -37,7 +37,7 @@ func (g *Gate) newProtocol(client gatewire.Client, encodedState []byte) (protoco
 	switch g.config.Kind {
 	case domain.KindPostgres:
 		return pgwire.NewSession(encodedState, pgwire.Config{
-			Client: client, ReadPolicy: g.config.ReadPolicy, GetGateAddress: g.getOwnAddress, StatelessModules: g.config.StatelessModules,
+			Client: client, ReadPolicy: g.config.ReadPolicy, GateAddress: g.getOwnAddress(), StatelessModules: g.config.StatelessModules,
 		})
 	case domain.KindRedis:
 		session, err := resp.NewSession(encodedState)

@@ -62,6 +62,9 @@ func refuseLogin(code, format string, values ...any) error {
 // IsLoggedIn reports whether a server has accepted the session. Until then, input goes to Authenticate.
 func (s *Session) IsLoggedIn() bool { return s.state.CancelKey != nil }
 
+// NeedsTLS reports whether the server connection should be tried with StartTLS first.
+func (s *Session) NeedsTLS() bool { return s.state.NeedsTLS }
+
 // Authenticate handles one message of the login, by the rule of pg_hba.conf for the real client. The
 // server cannot, since it sees the gate. After an error other than *RefusalError, it may be retried.
 func (s *Session) Authenticate(ctx context.Context, input []byte) (step LoginStep, err error) {
@@ -153,6 +156,7 @@ func (s *Session) checkAccess(ctx context.Context) (*loginPolicy, error) {
 		return nil, err
 	}
 	rule := policy.FindRule(ctx, client.Address, client.IsTLS)
+	s.state.NeedsTLS = policy.FindRule(ctx, s.config.GateAddress, false).Method == "reject"
 	if ctx.Err() != nil { // a host name rule may have been passed over
 		return nil, ctx.Err()
 	}
@@ -180,7 +184,7 @@ func (s *Session) checkAccess(ctx context.Context) (*loginPolicy, error) {
 
 // isCheckedByServer reports whether the server admits the gate by nothing but the check of rule.
 func (s *Session) isCheckedByServer(ctx context.Context, policy hba.Policy, rule hba.Rule) bool {
-	address := s.config.GetGateAddress()
+	address := s.config.GateAddress
 	return address.IsValid() && !slices.ContainsFunc([]bool{false, true}, func(isTLS bool) bool {
 		own := policy.FindRule(ctx, address, isTLS)
 		return own.Method != "reject" && (own.Method != rule.Method || !slices.Equal(own.Options, rule.Options))

@@ -13,10 +13,11 @@ import (
 // callersQuery lists the functions that lead to those in $1, by a search for the callee's name in
 // each body. The detail is "implicit" for one that a trigger, view, policy or the like refers to.
 const callersQuery = `
-WITH RECURSIVE callers(origin, oid, name) AS (
+WITH RECURSIVE functions AS MATERIALIZED (SELECT oid, proname, lower(prosrc) AS body FROM pg_proc WHERE oid >= 16384),
+callers(origin, oid, name) AS (
 	SELECT oid, oid, proname FROM pg_proc WHERE oid = ANY (string_to_array($1, ' ')::oid[])
-	UNION SELECT origin, caller.oid, caller.proname FROM callers JOIN pg_proc AS caller
-	ON caller.oid >= 16384 AND strpos(lower(caller.prosrc), lower(callers.name)) > 0)
+	UNION SELECT origin, caller.oid, caller.proname FROM callers JOIN functions AS caller
+	ON CASE WHEN strpos(body, lower(name)) > 0 THEN body ~ ('(^|[^a-z0-9_])' || regexp_replace(lower(name), '[^a-z0-9_]', '.', 'g') || '[^a-z0-9_]') END)
 SELECT origin::text, name::text, origin::regprocedure::text,
 	CASE WHEN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = callers.oid) THEN 'implicit' END
 FROM callers`

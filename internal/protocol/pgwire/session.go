@@ -28,6 +28,8 @@ type sessionState struct {
 	StartupPacket []byte
 	Database      string
 	Credential    credential
+	// NeedsTLS is set if the server at the login admitted the gate only with TLS.
+	NeedsTLS bool
 	// Challenge is set while the client authenticates.
 	Challenge *challenge
 	// CancelKey is the BackendKeyData of the first server, which the client keeps using.
@@ -45,8 +47,8 @@ type Config struct {
 	Client gatewire.Client
 	// ReadPolicy returns the server's rules and password for a login.
 	ReadPolicy func(ctx context.Context, user, database string) (hba.Policy, error)
-	// GetGateAddress returns the address from which the server sees the gate connect.
-	GetGateAddress func() netip.Addr
+	// GateAddress is the address from which the server sees the gate connect.
+	GateAddress netip.Addr
 	// StatelessModules name further libraries whose functions keep no state in a session.
 	StatelessModules []string
 }
