@@ -47,6 +47,9 @@ deferring the verdict for 5 s did not dilute them. Errors also return first from
 count the first 5 s apart. In another run, a baseline of 59 checkouts left 69 errors in 1,575 insignificant, so the baseline now
 includes the stage at 5, which has the most source calls.
 
+With a load average of 120 on the host, the sixth analysis of a healthy batch still failed at 100, on 24 checkouts from one 0.6 s
+span. They were one event, not 24 samples, and the watch has no concurrent control group. Its latency check now needs 15 s.
+
 Cumulative counters hide a regression that starts late in a long watch. The proxies now keep two windows, which both cohorts
 rotate together. Separate rotation would age a common outage out of the larger cohort first, and fail the smaller.
 

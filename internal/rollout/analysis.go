@@ -23,6 +23,9 @@ const (
 	maxSoakFactor = 10
 	// maxSpilloverShare is the ratio of spilled to shifted calls above which a stage cannot pass.
 	maxSpilloverShare = 0.05
+	// minWatchForLatency is the time before latency can fail the watch. Its baseline is from an earlier
+	// time, so a short overload that is common to both sites counts against the target alone.
+	minWatchForLatency = 3 * api.WarmUpPeriod
 	// maxBaselineStrata limits the size of the stored baseline.
 	maxBaselineStrata = 500
 )
@@ -37,7 +40,7 @@ func (m Machine) getSoak(weight domain.Weight) time.Duration {
 
 // getAnalysisTimeout returns the time after which an analysis of weight ends without a verdict.
 func (m Machine) getAnalysisTimeout(weight domain.Weight) time.Duration {
-	return max(m.getSoak(weight)+(maxSoakFactor-1)*m.getSoak(0), 2*api.WarmUpPeriod)
+	return max(m.getSoak(weight)+(maxSoakFactor-1)*m.getSoak(0), minWatchForLatency+time.Second)
 }
 
 func (m Machine) getMinRequestCount() uint64 {
@@ -127,8 +130,12 @@ func (c *change) analyzeBatch(operation *Operation) api.Analysis {
 		}
 	}
 	analysis := api.Analysis{Weight: weight, Traffic: c.sumTraffic(name)}
+	elapsed, latency := c.Now.Sub(operation.PhaseStartedAt), canary.CompareLatency(strata, limits)
+	if latency.Verdict == api.VerdictFail && weight == fullWeight && elapsed < minWatchForLatency {
+		latency.Verdict = api.VerdictInsufficientData
+	}
 	analysis.Checks = slices.Concat([]api.Check{
-		c.checkSample(analysis, c.Now.Sub(operation.PhaseStartedAt)), canary.CompareErrors(strata, limits), canary.CompareLatency(strata, limits),
+		c.checkSample(analysis, elapsed), canary.CompareErrors(strata, limits), latency,
 		buildCheck("capacity", "the target site has enough healthy instances", c.findCapacityProblems(name, c.Inventory.TargetSite, weight)),
 	}, c.checkPinnedOperations(name, limits), c.checkHealth(operation), c.checkQueries(operation))
 	for _, analysis.Verdict = range []api.Verdict{api.VerdictFail, api.VerdictInsufficientData} {

@@ -81,6 +81,17 @@ func TestSlowCallsLateInTheWatchRollBackAgainstTheBaseline(t *testing.T) {
 	c.requireShop(api.BatchPending, 0, north)
 }
 
+func TestShortOverloadEarlyInTheWatchDoesNotRollBack(t *testing.T) {
+	c := startClusterAt(t, 20)
+	commandID := c.submitCommand(north, buildAdvance("shop", 100))
+	c.runUntil("the weight is 100", func() bool { return c.getBatchStatus(north, 0).Weight == 100 })
+	c.trafficPerTick.Target.TotalLatency = 200 * time.Millisecond
+	c.runFor(2 * time.Second)
+	require.Contains(t, c.getBatchStatus(north, 0).Blocker, "calls took over")
+	c.trafficPerTick.Target.TotalLatency = 0
+	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
+}
+
 func TestCutoverWithoutABaselineAnalyzesTheStageBeforeIt(t *testing.T) {
 	c := startClusterAt(t, 100)
 	c.trafficPerTick = api.BatchTraffic{}
