@@ -79,11 +79,16 @@ func FindLatencyBucket(latency time.Duration) int {
 	return min(int(math.Ceil(doublings*bucketsPerDoubling)), LatencyBucketCount-1)
 }
 
+// UnjudgedLatency keeps a call out of the histogram.
+const UnjudgedLatency time.Duration = -1
+
 // RecordCall adds one call.
 func (s *CallSample) RecordCall(isError bool, latency time.Duration) {
 	s.CallCount++
 	if isError {
 		s.ErrorCount++
+	}
+	if isError || latency == UnjudgedLatency {
 		return
 	}
 	bucket := FindLatencyBucket(latency)

@@ -50,6 +50,10 @@ includes the stage at 5, which has the most source calls.
 With a load average of 120 on the host, the sixth analysis of a healthy batch still failed at 100, on 24 checkouts from one 0.6 s
 span. They were one event, not 24 samples, and the watch has no concurrent control group. Its latency check now needs 15 s.
 
+The next run failed at the twelfth analysis, correctly by its own rule: a background call inside the batch had gained three
+crossings, which the planner prices at nothing. Only entering calls are now judged on latency, unless their service is marked
+asynchronous.
+
 Cumulative counters hide a regression that starts late in a long watch. The proxies now keep two windows, which both cohorts
 rotate together. Separate rotation would age a common outage out of the larger cohort first, and fail the smaller.
 

@@ -116,6 +116,8 @@ type Service struct {
 	Instances map[domain.Site][]string `yaml:"instances,omitempty"`
 	// HealthPath is a path that a healthy instance answers with status 2xx. It is optional.
 	HealthPath string `yaml:"health_path,omitempty"`
+	// IsAsynchronous says that no client waits for the service, so the analysis ignores its latency.
+	IsAsynchronous bool `yaml:"asynchronous,omitempty"`
 	// RunsAtBothSites keeps the service out of every batch. Calls to it stay at the caller's site.
 	RunsAtBothSites bool `yaml:"runs_at_both_sites,omitempty"`
 	ServiceRouting  `yaml:",inline"`

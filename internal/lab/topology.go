@@ -224,7 +224,7 @@ func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 			Arguments: []string{"lab", "service"}, Environment: append(config.BuildEnvironment(), b.buildExporterEnvironment()...),
 		})
 	}
-	b.inventory.Services = append(b.inventory.Services, inventory.Service{Name: service.Name, Instances: instances, RunsAtBothSites: service.RunsAtBothSites})
+	b.inventory.Services = append(b.inventory.Services, inventory.Service{Name: service.Name, Instances: instances, RunsAtBothSites: service.RunsAtBothSites, IsAsynchronous: service.IsAsynchronous})
 }
 
 // formatURL returns the URL of a server with role, or of a proxy's listener for it.

@@ -45,6 +45,7 @@ type Service struct {
 	// Stores are the names of the databases and caches that the service connects to.
 	Stores          []string
 	RunsAtBothSites bool
+	IsAsynchronous  bool
 }
 
 // Database describes one PostgreSQL database to the lab.
@@ -69,7 +70,7 @@ func ListServices() []Service {
 	services := []Service{{Name: gatewayName, RunsAtBothSites: true}}
 	for _, definition := range definitions {
 		stores := slices.DeleteFunc([]string{definition.database, definition.cache}, func(name string) bool { return name == "" })
-		services = append(services, Service{Name: definition.name, Stores: stores})
+		services = append(services, Service{Name: definition.name, Stores: stores, IsAsynchronous: definition.isAsynchronous})
 	}
 	return services
 }

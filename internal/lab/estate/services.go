@@ -16,6 +16,8 @@ type definition struct {
 	handle handler
 	// background services are called off the request path, after handle has succeeded.
 	background []string
+	// isAsynchronous is set if only background calls lead to the service.
+	isAsynchronous bool
 }
 
 type handler func(ctx context.Context, s *server, r *request) (Answer, error)
@@ -53,8 +55,8 @@ var definitions = []definition{
 	{name: "address", route: "GET /address"},
 
 	// Fulfilment.
-	{name: "fulfilment", route: "POST /fulfil", stages: [][]string{{"warehouse"}, {"shipping"}, {"notification"}}},
-	{name: "warehouse", route: "POST /pick"},
-	{name: "shipping", route: "POST /label"},
-	{name: "notification", route: "POST /notify"},
+	{name: "fulfilment", route: "POST /fulfil", isAsynchronous: true, stages: [][]string{{"warehouse"}, {"shipping"}, {"notification"}}},
+	{name: "warehouse", route: "POST /pick", isAsynchronous: true},
+	{name: "shipping", route: "POST /label", isAsynchronous: true},
+	{name: "notification", route: "POST /notify", isAsynchronous: true},
 }

@@ -56,6 +56,10 @@ func (s *strataCounters) recordCall(c *call, method string, isAtTarget, isError 
 	if s.windows == nil {
 		s.windows, s.warmUpEnd = map[stratumKey]*stratumWindows{}, startedAt.Add(api.WarmUpPeriod)
 	}
+	// An inner call that a client waits for delays an entering one too. Any other has no latency budget.
+	if !c.decision.EntersBatch || c.service.IsAsynchronous {
+		latency = api.UnjudgedLatency
+	}
 	s.getSampleLocked(key, isAtTarget, startedAt).RecordCall(isError, latency)
 	if c.decision.EntersBatch && !key.isPinned {
 		s.getSampleLocked(stratumKey{}, isAtTarget, startedAt).RecordCall(isError, latency)

@@ -30,3 +30,12 @@ func TestStrataSeparatePinnedCallsAndDropOldWindows(t *testing.T) {
 	expected := api.Strata{api.EntryStratum: recent, "reads from cart": recent, "pinned writes to cart": {Source: api.CallSample{CallCount: 1, ErrorCount: 1}}}
 	require.Equal(t, expected, counters.buildStrata())
 }
+
+func TestInnerAndAsynchronousCallsHaveNoLatency(t *testing.T) {
+	for _, entersBatch := range []bool{false, true} {
+		var counters strataCounters
+		c := &call{service: &service{Service: inventory.Service{Name: "mail", IsAsynchronous: entersBatch}}, decision: routing.Decision{EntersBatch: entersBatch}}
+		counters.recordCall(c, http.MethodPost, false, false, time.Second)
+		require.Equal(t, api.CallSample{CallCount: 1}, counters.buildStrata()["writes to mail"].Source)
+	}
+}
