@@ -165,7 +165,8 @@ func TestTheNewPrimaryHasTheOldOnesHotBlocksInItsBuffers(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
 	direct := connectToPrimary(t, l, lab.North)
-	executeSQL(t, direct, "CREATE EXTENSION pg_buffercache; CREATE TABLE hot AS SELECT n, repeat('x', 500) FROM generate_series(1, 4000) n; CREATE INDEX hot_index ON hot (n); ANALYZE hot")
+	// On PostgreSQL 16 and later, CREATE TABLE AS leaves empty blocks that only the primary has.
+	executeSQL(t, direct, "CREATE EXTENSION pg_buffercache; CREATE TABLE hot (n int, padding text); INSERT INTO hot SELECT n, repeat('x', 500) FROM generate_series(1, 4000) n; CREATE INDEX hot_index ON hot (n); ANALYZE hot")
 	require.NoError(t, direct.Close(t.Context()))
 	countColdBlocks := func(connection *pgx.Conn, relation string) int {
 		return queryValue[int](t, connection, fmt.Sprintf(`SELECT pg_relation_size('%s') / 8192 - count(*) FROM pg_buffercache
