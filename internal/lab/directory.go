@@ -39,7 +39,7 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 		return nil, tools, err
 	}
 	l = &Lab{directory: directory, state: state{
-		FormatVersion: stateFormatVersion, ID: rand.Text(), Size: options.Size, Executable: executable, Environment: options.Environment,
+		FormatVersion: stateFormatVersion, ID: rand.Text(), Size: options.Size, ExtraDatabases: options.ExtraDatabases, Executable: executable, Environment: options.Environment,
 		Account: account, Password: rand.Text(), HasCachePassword: options.HasCachePassword,
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}

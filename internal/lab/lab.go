@@ -92,6 +92,7 @@ type state struct {
 	// IsReady is set between the end of Up and the start of Down.
 	IsReady          bool                    `json:"is_ready"`
 	Size             Size                    `json:"size"`
+	ExtraDatabases   []string                `json:"extra_databases,omitempty"`
 	Executable       string                  `json:"executable"`
 	Environment      []string                `json:"environment,omitempty"`
 	Account          toolchain.Account       `json:"account"`

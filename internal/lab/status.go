@@ -107,7 +107,7 @@ func (l *Lab) GetStatus(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, resource := range listResources(l.state.Size) {
+	for _, resource := range l.listResources() {
 		store := Store{Name: resource.Name, Batch: batches[resource.Name], URLs: map[domain.Site]string{North: l.GetURL(resource.Name, North), Ridge: l.GetURL(resource.Name, Ridge)}}
 		if resource.Kind == domain.KindPostgres {
 			status.Databases = append(status.Databases, store)
@@ -223,7 +223,7 @@ func (l *Lab) WaitUntilHealthy(ctx context.Context) error {
 				primaryCounts[spec.Resource]++
 			}
 		}
-		for _, resource := range listResources(l.state.Size) {
+		for _, resource := range l.listResources() {
 			if count := primaryCounts[resource.Name]; count != 1 {
 				return fmt.Errorf("%s has %d writable replicas, expected 1", resource.Name, count)
 			}

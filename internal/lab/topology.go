@@ -66,7 +66,7 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 		nextHosts: map[domain.Site]int{North: firstNorthHost, Ridge: firstRidgeHost},
 		inventory: inventory.Inventory{
 			FormatVersion: inventory.FormatVersion, SourceSite: North, TargetSite: Ridge, Security: inventory.Security{CredentialsDirectory: l.getPath(credentialsEntry)},
-			Resources: listResources(l.state.Size), Analysis: inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, load.GetDefaultOptions().Rate/20))},
+			Resources: l.listResources(), Analysis: inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, load.GetDefaultOptions().Rate/20))},
 		},
 	}
 	for index, resource := range b.inventory.Resources {
@@ -99,16 +99,16 @@ func (l *Lab) buildTopology(tools serverTools, hasBackupPath bool) *inventory.In
 	return &b.inventory
 }
 
-func listResources(size Size) []inventory.Resource {
+func (l *Lab) listResources() []inventory.Resource {
 	databases, caches := []string{estate.OrdersDatabase, estate.PaymentsDatabase}, []string{estate.CatalogCache}
-	if size == SizeSmall {
+	if l.state.Size == SizeSmall {
 		databases, caches = nil, estate.ListCaches()
 		for _, database := range estate.ListDatabases() {
 			databases = append(databases, database.Name)
 		}
 	}
 	var resources []inventory.Resource
-	for _, name := range databases {
+	for _, name := range append(databases, l.state.ExtraDatabases...) {
 		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindPostgres, Settings: postgresSettings})
 	}
 	for _, name := range caches {

@@ -30,6 +30,8 @@ type Options struct {
 	HasBackupPath bool
 	// HasCachePassword makes the caches require the password that their URLs then hold.
 	HasCachePassword bool
+	// ExtraDatabases names empty PostgreSQL resources to run besides those of Size.
+	ExtraDatabases []string
 	// EditInventory, if set, changes the inventory before any node reads it.
 	EditInventory func(*inventory.Inventory)
 	// Environment holds NAME=value pairs that every process gets, also when it is restarted.
