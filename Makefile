@@ -1,4 +1,4 @@
-.PHONY: build tools demo test fault-test bench lint
+.PHONY: build tools demo test fault-test bench bench-stall lint
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -25,6 +25,10 @@ fault-test: tools
 
 bench: tools
 	@go run ./bench --siteshift bin/siteshift
+
+bench-stall: tools
+	$(if $(findstring patroni,$(STALL_FLAGS)),scripts/install-tools stall-peer)
+	@go run ./bench/stall -siteshift bin/siteshift $(STALL_FLAGS)
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-parallel-runners ./...

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -18,77 +18,126 @@ import (
 	"siteshift.example/siteshift/internal/lab/estate"
 )
 
-// spareConnectionCount is left for the agents and the check.
-const spareConnectionCount = 30
+const batchName = "databases"
 
 type siteshiftSystem struct {
 	*lab.Lab
-	keepsLogs bool
+	options   options
+	databases []string
 }
 
-// buildServerSettings returns the settings that every measured system runs PostgreSQL with.
-func buildServerSettings(o options, archiveDirectory string) map[string]string {
-	settings := map[string]string{
-		"shared_buffers": o.sharedBuffers, "max_connections": strconv.Itoa(o.workload.connectionCount + spareConnectionCount),
-		"wal_keep_size": "512MB",
-	}
-	if o.archives {
-		settings["archive_mode"], settings["archive_command"] = "on", fmt.Sprintf("cp %%p '%s/%%f'", archiveDirectory)
-	}
-	return settings
-}
-
-func startSiteshift(ctx context.Context, o options) (system, error) {
+func startSiteshift(ctx context.Context, o options, directory string) (system, error) {
 	executable, err := filepath.Abs(o.executable)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := os.MkdirTemp("", "siteshift-lab-")
-	if err != nil {
-		return nil, err
+	s := siteshiftSystem{options: o, databases: []string{estate.OrdersDatabase}}
+	for number := 2; number <= o.databaseCount; number++ {
+		s.databases = append(s.databases, fmt.Sprintf("shard%d-db", number))
 	}
-	if err := os.Chmod(directory, 0o755); err != nil {
-		return nil, err
-	}
-	archiveDirectory := filepath.Join(directory, "disks", "archive")
-	started, err := lab.Up(ctx, lab.Options{Directory: directory, Executable: executable, Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
-		index := slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == estate.OrdersDatabase })
-		inv.Resources[index].Settings = buildServerSettings(o, archiveDirectory)
+	archiveRoot := filepath.Join(directory, "disks", "archive")
+	s.Lab, err = lab.Up(ctx, lab.Options{Directory: directory, Executable: executable, Size: lab.SizeMinimal, ExtraDatabases: s.databases[1:], EditInventory: func(inv *inventory.Inventory) {
+		for index, resource := range inv.Resources {
+			if slices.Contains(s.databases, resource.Name) {
+				inv.Resources[index].Settings = buildServerSettings(o, filepath.Join(archiveRoot, resource.Name))
+			}
+		}
 	}})
 	if err != nil {
 		return nil, err
 	}
-	s := siteshiftSystem{Lab: started, keepsLogs: o.keepsLogs}
-	if err := errors.Join(os.Mkdir(archiveDirectory, 0o700), started.GetAccount().GrantOwnership(archiveDirectory)); err != nil {
+	for _, name := range s.databases {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(archiveRoot, name), 0o700))
+	}
+	if err = errors.Join(err, s.GetAccount().GrantOwnership(archiveRoot)); err == nil && o.usesBatch() {
+		err = s.applyPlan(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
 }
 
-func (s siteshiftSystem) getURL() string { return s.GetURL(estate.OrdersDatabase, lab.North) }
-
-func (s siteshiftSystem) handOver(ctx context.Context, site domain.Site) (map[string]time.Duration, error) {
-	output, err := s.BuildCommand(ctx, "resource", "handoff", estate.OrdersDatabase, "--to", string(site), "--json").Output()
-	var result api.CommandResult
-	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
-		return nil, fmt.Errorf("resource handoff: %w: %s", err, output)
-	}
-	phases := map[string]time.Duration{}
-	for _, report := range result.Handoffs {
-		for _, phase := range report.Phases {
-			phases[phase.Phase] += phase.Duration
-		}
-	}
-	return phases, nil
-}
-
-func (s siteshiftSystem) waitUntilHealthy(ctx context.Context) error { return s.WaitUntilHealthy(ctx) }
-
-func (s siteshiftSystem) close() error {
-	err := s.Down(context.Background())
-	if s.keepsLogs {
-		fmt.Fprintln(os.Stderr, "The logs are in", s.GetDirectory())
+func (s siteshiftSystem) applyPlan(ctx context.Context) error {
+	content, err := json.Marshal(domain.Plan{FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: s.databases}}})
+	if err := errors.Join(err, os.WriteFile(s.GetPlanPath(), content, 0o644)); err != nil {
 		return err
 	}
-	return errors.Join(err, os.RemoveAll(s.GetDirectory()))
+	_, err = s.runCommand(ctx, "apply", s.GetPlanPath())
+	return err
+}
+
+// runCommand returns the command's result also if it has failed.
+func (s siteshiftSystem) runCommand(ctx context.Context, arguments ...string) (result api.CommandResult, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	output, err := s.BuildCommand(ctx, append(arguments, "--json")...).Output()
+	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
+		return result, fmt.Errorf("siteshift %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return result, nil
+}
+
+func (s siteshiftSystem) listURLs() (urls []string) {
+	for _, name := range s.databases {
+		urls = append(urls, s.GetURL(name, lab.North))
+	}
+	return urls
+}
+
+// prepareHandoff moves the database between two aborts, so that these alternate in direction.
+func (s siteshiftSystem) prepareHandoff(ctx context.Context, site domain.Site) (err error) {
+	if s.options.scenario == scenarioAbort {
+		_, err = s.moveDatabase(ctx, getOtherSite(site))
+	}
+	return err
+}
+
+func (s siteshiftSystem) moveDatabase(ctx context.Context, site domain.Site) (api.CommandResult, error) {
+	return s.runCommand(ctx, "resource", "handoff", s.databases[0], "--to", string(site))
+}
+
+func (s siteshiftSystem) handOver(ctx context.Context, site domain.Site) (report handoffReport, err error) {
+	var result api.CommandResult
+	switch {
+	case s.options.scenario == scenarioAbort:
+		return s.abortHandoff(ctx, site)
+	case s.options.scenario == scenarioHandoff:
+		result, err = s.moveDatabase(ctx, site)
+	case site == lab.Ridge:
+		result, err = s.runCommand(ctx, "batch", "advance", batchName, "--to", "100", "--skip-analysis")
+	default:
+		result, err = s.runCommand(ctx, "batch", "rollback", batchName)
+		report.figures = map[string]time.Duration{"rollback_routing": result.RoutingDuration, "rollback_ownership": result.OwnershipDuration}
+	}
+	report.phases = collectPhases(result.Handoffs)
+	return report, err
+}
+
+// collectPhases returns the longest time that any one resource spent in each phase, over all its attempts.
+func collectPhases(reports []api.HandoffReport) map[string]time.Duration {
+	longest, totals := map[string]time.Duration{}, map[[2]string]time.Duration{}
+	for _, report := range reports {
+		for _, phase := range report.Phases {
+			key := [2]string{report.Resource, phase.Phase}
+			totals[key] += phase.Duration
+			longest[phase.Phase] = max(longest[phase.Phase], totals[key])
+		}
+	}
+	return longest
+}
+
+func (s siteshiftSystem) waitUntilHealthy(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return s.WaitUntilHealthy(ctx)
+}
+
+func (s siteshiftSystem) close() error { return s.Down(context.Background()) }
+
+func getOtherSite(site domain.Site) domain.Site {
+	if site == lab.North {
+		return lab.Ridge
+	}
+	return lab.North
 }

@@ -19,6 +19,10 @@ const (
 	// maxQueuedCount bounds the writes that wait for a connection, far above the backlog of a 5 s stall.
 	maxQueuedCount = 1 << 20
 	longDuration   = 200 * time.Millisecond
+	// accountStride is below the number of accounts in a page.
+	accountStride = 50
+	// dirtyingRowCount bounds the rows that one transaction of dirtyAccounts locks.
+	dirtyingRowCount = 500
 
 	schemaSQL = `CREATE TABLE branches WITH (fillfactor = 20) AS SELECT id, 0::int8 AS balance FROM generate_series(0, %d) id;
 		CREATE TABLE tellers WITH (fillfactor = 50) AS SELECT id, 0::int8 AS balance FROM generate_series(0, %d) id;
@@ -40,6 +44,13 @@ type workloadOptions struct {
 	connectionCount, accountCount int
 }
 
+// divide returns the share of one of databaseCount databases, rounded up.
+func (o workloadOptions) divide(databaseCount int) workloadOptions {
+	o.rate /= float64(databaseCount)
+	o.connectionCount, o.accountCount = 1+(o.connectionCount-1)/databaseCount, 1+(o.accountCount-1)/databaseCount
+	return o
+}
+
 type write struct {
 	id, account, teller, delta int
 	isLong                     bool
@@ -49,14 +60,17 @@ type write struct {
 }
 
 type workload struct {
-	url     string
-	stop    context.CancelFunc
-	clients sync.WaitGroup
+	url         string
+	options     workloadOptions
+	connections []*pgx.Conn
+	stop        context.CancelFunc
+	clients     sync.WaitGroup
 	// writes belongs to the scheduler, and each element to the client that has taken it.
 	writes []*write
 }
 
-func startWorkload(ctx context.Context, url string, options workloadOptions) (*workload, error) {
+// createWorkload opens the connections and creates the tables.
+func createWorkload(ctx context.Context, url string, options workloadOptions) (*workload, error) {
 	connections := make([]*pgx.Conn, options.connectionCount)
 	for index := range connections {
 		var err error
@@ -67,14 +81,32 @@ func startWorkload(ctx context.Context, url string, options workloadOptions) (*w
 	if _, err := connections[0].Exec(ctx, fmt.Sprintf(schemaSQL, branchCount-1, tellerCount-1, options.accountCount-1)); err != nil {
 		return nil, err
 	}
+	return &workload{url: url, options: options, connections: connections}, nil
+}
+
+func (w *workload) start(ctx context.Context) {
 	scheduleContext, stop := context.WithCancel(ctx)
-	w := &workload{url: url, stop: stop}
+	w.stop = stop
 	queue := make(chan *write, maxQueuedCount)
-	for _, connection := range connections {
+	for _, connection := range w.connections {
 		w.clients.Go(func() { w.runClient(ctx, connection, queue) })
 	}
-	w.clients.Go(func() { w.scheduleWrites(scheduleContext, options, queue) })
-	return w, nil
+	w.clients.Go(func() { w.scheduleWrites(scheduleContext, w.options, queue) })
+}
+
+// dirtyAccounts updates a row in every page of the accounts table, and changes no balance.
+func (w *workload) dirtyAccounts(ctx context.Context) error {
+	connection, err := pgx.Connect(ctx, w.url)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	const query = `UPDATE accounts SET balance = balance WHERE id = ANY (ARRAY(SELECT generate_series($1::int, $2::int, $3::int)))`
+	const idCount = accountStride * dirtyingRowCount
+	for firstID := 0; err == nil && firstID < w.options.accountCount; firstID += idCount {
+		_, err = connection.Exec(ctx, query, firstID, firstID+idCount-1, accountStride)
+	}
+	return err
 }
 
 // scheduleWrites draws Poisson arrivals. A fifth of them go to a few Zipf-distributed accounts.
