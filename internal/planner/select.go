@@ -22,11 +22,10 @@ type selector struct {
 
 // candidate is a complete plan.
 type candidate struct {
-	plan *Plan
-	err  error
-	// totals holds the excess over the budgets, and score the objective.
-	totals
-	score float64
+	plan   *Plan
+	layout *layout
+	score  float64
+	err    error
 }
 
 func (t totals) meetsBudgets() bool { return t.violationCount == 0 }
@@ -37,7 +36,7 @@ type variant struct {
 	routeTolerance, overlapExponent float64
 }
 
-var variants = [startCount]variant{{1, 0}, {1, 0}, {1.8, 0}, {1.3, 0.5}}
+var variants = [startCount]variant{{1.5, 0}, {1.3, 0.2}, {3, 0}, {3, 0.4}}
 
 // findBestPlan keeps every tight group whole if that meets the budgets, or if mayCutGroups is false.
 // Otherwise it also tries plans that cut marginal dependencies.
@@ -86,14 +85,16 @@ func (s *selector) buildVariant(dependencies []Dependency, view variant) *proble
 	return s.buildProblem(groups, s.limit, worstCosts{s.reference.mean, s.reference.route * view.routeTolerance}, view.overlapExponent)
 }
 
-// createCandidate scores the mean of the full prediction, since a layout lacks the states at 5% and 20%.
+// createCandidate averages the worst mean between batches with that of all states. The states at 5% and
+// 20%, which a layout lacks, count half, since they last only as long as their analysis.
 func (s *selector) createCandidate(found *layout) candidate {
 	plan, err := s.completePlan(found.listBatches(found.batchOf), s.options)
 	if err != nil {
-		return candidate{err: err}
+		return candidate{layout: found, err: err}
 	}
-	costs := worstCosts{plan.WorstMeanMilliseconds / plan.RoundTripMilliseconds, found.getWorstCosts().route}
-	return candidate{plan: plan, totals: found.totals, score: s.reference.scoreCosts(costs) + found.totals.priceExcess()}
+	costs := found.getWorstCosts()
+	costs.mean = (costs.mean + plan.WorstMeanMilliseconds/plan.RoundTripMilliseconds) / 2
+	return candidate{plan: plan, layout: found, score: s.reference.scoreCosts(costs) + found.totals.priceExcess()}
 }
 
 func (c candidate) isWorseThan(baseline candidate) bool {
@@ -106,8 +107,8 @@ func (c candidate) isWorseThan(baseline candidate) bool {
 func chooseCandidate(candidates []candidate, baseline candidate) candidate {
 	return slices.MinFunc(candidates, func(x, y candidate) int {
 		return cmp.Or(
-			cmp.Compare(roundToThousandths(x.criticalExcess), roundToThousandths(y.criticalExcess)),
-			convertToInteger(y.meetsBudgets())-convertToInteger(x.meetsBudgets()),
+			cmp.Compare(roundToThousandths(x.layout.totals.criticalExcess), roundToThousandths(y.layout.totals.criticalExcess)),
+			convertToInteger(y.layout.totals.meetsBudgets())-convertToInteger(x.layout.totals.meetsBudgets()),
 			convertToInteger(x.isWorseThan(baseline))-convertToInteger(y.isWorseThan(baseline)),
 			cmp.Compare(x.score, y.score))
 	})
