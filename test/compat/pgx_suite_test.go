@@ -97,13 +97,14 @@ func TestPgxSuiteHasTheSameResultsThroughTheProxy(t *testing.T) {
 	maps.DeleteFunc(all, func(name string, _ pgxResult) bool { return !strings.Contains(name, " ") })
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		counts[direct[name].outcome+" directly, "+proxied[name].outcome+" through the proxy"]++
-		if knownPgxDifferences.MatchString(name) {
+		switch {
+		case knownPgxDifferences.MatchString(name):
 			t.Logf("%s: %s directly, %s through the proxy", name, direct[name].outcome, proxied[name].outcome)
-		} else if direct[name].outcome != proxied[name].outcome {
+		case direct[name].outcome != proxied[name].outcome:
 			t.Errorf("%s\ndirect: %s\nproxied: %s", name, direct[name].output, proxied[name].output)
-		} else if direct[name].outcome == "fail" {
+		case direct[name].outcome == "fail":
 			t.Logf("%s fails both ways: %s", name, direct[name].output)
-		} else if proxied[name].seconds > 20 {
+		case proxied[name].seconds > 20:
 			t.Logf("%s takes %.0f s directly and %.0f s through the proxy", name, direct[name].seconds, proxied[name].seconds)
 		}
 	}
