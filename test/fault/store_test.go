@@ -16,7 +16,7 @@ func TestSiteStoreSurvivesOneLostDiskWhileAnotherNodeRejoins(t *testing.T) {
 	for _, wiped := range []string{"leader", "follower"} {
 		for _, delay := range []time.Duration{0, 20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
 			scenarios = append(scenarios, scenario{
-				name:    fmt.Sprintf("store/wipe_%s_%dms_into_a_rejoin", wiped, delay.Milliseconds()),
+				name: fmt.Sprintf("store/wipe_%s_%dms_into_a_rejoin", wiped, delay.Milliseconds()), isShort: wiped == "leader" && delay == 20*time.Millisecond,
 				prepare: placeBatchAtNorth, run: func(e *experiment) { e.runWipeDuringRejoin(wiped == "leader", delay) },
 			})
 		}
