@@ -53,17 +53,22 @@ func selectProxy(e *experiment, site domain.Site) []lab.Process {
 	return []lab.Process{e.GetProcess(e.t, fmt.Sprintf("%s-proxy-%d", site, 1+e.random.IntN(2)))}
 }
 
+// prepareDiskRestore copies the disks of the selected processes, and returns the fault that puts them back.
+func (e *experiment) prepareDiskRestore(selectProcesses processSelector, site domain.Site) fault {
+	// The copy pauses the process, which can cause a failover.
+	e.faultEnders = append(e.faultEnders, e.recorder.BeginFault(history.Fault{Description: "copy a disk"}))
+	processes := selectProcesses(e, site)
+	e.saveDisks(processes...)
+	e.waitForRecovery()
+	return e.buildProcessFault(actionRestoreDisk, processes...)
+}
+
 func listFaultKinds() (kinds []faultKind) {
 	addKinds := func(group, subject string, selectProcesses processSelector, actions ...action) {
 		for _, a := range actions {
 			kinds = append(kinds, faultKind{fmt.Sprintf("%s_%s", a, subject), group, func(e *experiment, site domain.Site) fault {
 				if a == actionRestoreDisk {
-					// The copy pauses the process, which can cause a failover.
-					e.faultEnders = append(e.faultEnders, e.recorder.BeginFault(history.Fault{Description: "copy a disk"}))
-					processes := selectProcesses(e, site)
-					e.saveDisks(processes...)
-					e.waitForRecovery()
-					return e.buildProcessFault(a, processes...)
+					return e.prepareDiskRestore(selectProcesses, site)
 				}
 				return e.buildProcessFault(a, selectProcesses(e, site)...)
 			}})

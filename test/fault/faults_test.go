@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/labtest"
 )
 
 // fault is resolved in advance, so that its injection takes little time. In the embedded description,
@@ -174,7 +175,8 @@ func listChildren(pid int) (children []int) {
 
 func (e *experiment) saveDisks(processes ...lab.Process) {
 	for _, process := range processes {
-		require.NoError(e.t, e.SaveDisk(e.t.Context(), process.Name))
+		// The copy fails if the agent removes an old WAL segment meanwhile.
+		labtest.WaitUntil(e.t, func() error { return e.SaveDisk(e.t.Context(), process.Name) })
 	}
 }
 

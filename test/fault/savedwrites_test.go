@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/fault/history"
 	"siteshift.example/siteshift/test/labtest"
@@ -53,6 +56,7 @@ func TestNoClientIsToldOfAWriteThatIsNotSaved(t *testing.T) {
 		scenario{name: "saved/two_promotions_in_turn", isShort: true, run: runTwoPromotionsInTurn},
 		scenario{name: "saved/stale_replica_starts_first", isShort: true, run: runStaleReplicaStartsFirst},
 		scenario{name: "saved/old_disk_and_stale_replica", isShort: true, run: runOldDiskAndStaleReplica},
+		scenario{name: "saved/old_disk_during_seal", isShort: true, prepare: placeBatchAtNorth, run: runOldDiskDuringSeal},
 		scenario{name: "saved/primary_lost_without_standbys", isShort: true, run: runPrimaryLostWithoutStandbys},
 		scenario{name: "saved/direct_writes_across_handoffs", isShort: true, prepare: placeBatchAtNorth, run: runDirectWritesAcrossHandoffs},
 	))
@@ -300,6 +304,23 @@ func runOldDiskAndStaleReplica(e *experiment) {
 	e.injectFault(e.buildMajorityLossFault(actionRestoreDisk, replicas[1]))
 	require.NoError(e.t, e.StartProcess(e.t.Context(), replicas[2].Agent))
 	e.keepLoad(3 * minFaultDuration)
+}
+
+// runOldDiskDuringSeal freezes the primary during its seal, and exchanges its data directory for an old
+// copy. The agent sees no exit, aborts and restarts the server, which must not reopen its epoch without
+// the later writes.
+func runOldDiskDuringSeal(e *experiment) {
+	// The copy can cause a failover, so every replica gets one.
+	e.prepareDiskRestore(func(e *experiment, site domain.Site) []lab.Process { return e.listReplicas(database, site) }, lab.North)
+	primary := e.listOwnerReplicas()[0]
+	pause := e.buildProcessFault(actionPause, primary)
+	e.injectFault(e.buildSlowLinkFault(2*aimingRTT, lab.DefaultBandwidth))
+	e.runUntilPhase(aim{"advance", "seal"})
+	e.injectFault(pause)
+	savedDirectory := filepath.Join(e.GetDirectory(), "saved-disks", primary.Name)
+	require.NoError(e.t, unix.Renameat2(unix.AT_FDCWD, savedDirectory, unix.AT_FDCWD, primary.DataDirectory, unix.RENAME_EXCHANGE))
+	e.keepLoad(2 * minFaultDuration)
+	e.waitForWrites()
 }
 
 // runPrimaryLostWithoutStandbys loses the primary's disk after a time in which no standby received WAL.
