@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -43,6 +44,17 @@ var shortAimedScenarios = []string{
 	"abort/back_off/stop_agent@source",
 }
 
+// resumePrimaryKind sends SIGCONT to a primary that its agent has stopped for a seal, so that the probers
+// can write past the final position.
+var resumePrimaryKind = faultKind{"resume_primary", groupData, func(e *experiment, site domain.Site) fault {
+	primary := e.listReplicas(database, site)[0]
+	return fault{
+		Fault:  history.Fault{Description: "resume " + primary.Name, KeepsCaches: true},
+		inject: func(ctx context.Context) error { return e.ResumeProcess(ctx, primary.Name) },
+		heal:   func(context.Context) error { return nil },
+	}
+}}
+
 // aim is a step boundary of one operation.
 type aim struct{ operation, phase string }
 
@@ -68,7 +80,7 @@ func TestPromisesHoldWithAFaultAtEachStepBoundary(t *testing.T) {
 		})
 	}
 	for _, a := range aims {
-		for _, kind := range slices.Concat(listFaultKinds(), listSocketFaultKinds()) {
+		for _, kind := range slices.Concat(listFaultKinds(), listSocketFaultKinds(), []faultKind{resumePrimaryKind}) {
 			if kind.isSymmetric() {
 				addScenario(a, kind.name, kind, "")
 			} else {

@@ -22,6 +22,8 @@ const (
 	logPollInterval = 500 * time.Microsecond
 	// releaseWindow bounds the time between a release and a fault that can still keep it unsettled.
 	releaseWindow = time.Second
+	// maxReleaseDelay bounds the time for which a source can act on a confirmation that preceded a fault.
+	maxReleaseDelay = 250 * time.Millisecond
 )
 
 // watchLogs follows the logs of processes from their current end. The function that it returns waits
@@ -91,7 +93,8 @@ func (e *experiment) limitStallExemptions(recorded *history.History) {
 	for index := range recorded.Faults {
 		if fault := &recorded.Faults[index]; fault.ExemptsStall && fault.KeepsCaches {
 			fault.ExemptsStall = slices.ContainsFunc(releaseTimes, func(releasedAt time.Time) bool {
-				return releasedAt.Sub(recorded.StartedAt.Add(fault.Start)).Abs() < releaseWindow
+				delay := releasedAt.Sub(recorded.StartedAt.Add(fault.Start))
+				return -releaseWindow < delay && delay < maxReleaseDelay
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/test/fault/history"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -57,6 +59,8 @@ func TestNoClientIsToldOfAWriteThatIsNotSaved(t *testing.T) {
 		scenario{name: "saved/stale_replica_starts_first", isShort: true, run: runStaleReplicaStartsFirst},
 		scenario{name: "saved/old_disk_and_stale_replica", isShort: true, run: runOldDiskAndStaleReplica},
 		scenario{name: "saved/old_disk_during_seal", isShort: true, prepare: placeBatchAtNorth, run: runOldDiskDuringSeal},
+		scenario{name: "saved/sealed_primary_resumes", isShort: true, prepare: placeBatchAtNorth, run: func(e *experiment) { e.runSealedPrimaryResumes(false) }},
+		scenario{name: "saved/sealed_primary_resumes_before_an_abort", prepare: placeBatchAtNorth, run: func(e *experiment) { e.runSealedPrimaryResumes(true) }},
 		scenario{name: "saved/primary_lost_without_standbys", isShort: true, run: runPrimaryLostWithoutStandbys},
 		scenario{name: "saved/direct_writes_across_handoffs", isShort: true, prepare: placeBatchAtNorth, run: runDirectWritesAcrossHandoffs},
 	))
@@ -321,6 +325,30 @@ func runOldDiskDuringSeal(e *experiment) {
 	require.NoError(e.t, unix.Renameat2(unix.AT_FDCWD, savedDirectory, unix.AT_FDCWD, primary.DataDirectory, unix.RENAME_EXCHANGE))
 	e.keepLoad(2 * minFaultDuration)
 	e.waitForWrites()
+}
+
+// runSealedPrimaryResumes lets a sealed primary run on while a direct client commits without waiting for a
+// standby. If the handoff succeeds, no replica may keep that row, and the batch must be able to return.
+func (e *experiment) runSealedPrimaryResumes(isAborted bool) {
+	resume, cut := resumePrimaryKind.build(e, lab.North), e.buildCutFault(lab.Ridge)
+	e.connectThroughProxy(createTable)
+	direct := labtest.ConnectPostgres(e.t, e.listOwnerReplicas()[0].DirectURL)
+	e.injectFault(e.buildSlowLinkFault(4*aimingRTT, lab.DefaultBandwidth))
+	results := e.runUntilPhase(aim{"advance", "confirm"})
+	if isAborted {
+		e.injectFault(cut)
+	}
+	write := e.startStatement(direct, "SET LOCAL synchronous_commit = local; "+insertRow)
+	e.injectFault(resume)
+	e.logEvent("the direct write returned %v", <-write)
+	result := <-results
+	e.waitForRecovery()
+	if result.Outcome == api.CommandDone && !slices.ContainsFunc(result.Handoffs, func(h api.HandoffReport) bool { return h.Outcome == ownership.OutcomeAborted }) {
+		for _, replica := range e.selectProcesses(func(p lab.Process) bool { return p.Resource == database }) {
+			e.waitForCount(labtest.ConnectPostgres(e.t, replica.DirectURL), countRows, 0)
+		}
+	}
+	e.requireCommand(buildBatchCommand(lab.North))
 }
 
 // runPrimaryLostWithoutStandbys loses the primary's disk after a time in which no standby received WAL.
