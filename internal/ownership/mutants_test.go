@@ -18,10 +18,10 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 			"UnderRandomFaults", "election.go", "a.Promise.Position.Compare(b.Promise.Position)", "b.Promise.Position.Compare(a.Promise.Position)",
 		},
 		"a restarted replica catches up before it votes": {
-			"UnderRandomFaults", "lease.go", "CaughtUp: n.replica.CaughtUp", "CaughtUp: true",
+			"DoNotElectEachOther", "lease.go", "CaughtUp: n.replica.CaughtUp", "CaughtUp: true",
 		},
 		"a refused epoch is never accepted": {
-			"UnderRandomFaults", "transition.go", "r.Arm.Epoch != t.Release.Epoch || r.Arm.Incarnation != t.Incarnation", "false",
+			"LateAcceptance", "transition.go", "r.Arm.Epoch != t.Release.Epoch || r.Arm.Incarnation != t.Incarnation", "false",
 		},
 		"a promise waits out the lease": {
 			"WaitsOutTheLease", "lease.go", " || n.now < n.lease.grantExpiry", "",
