@@ -70,6 +70,9 @@ The first version lost computed setting names in functions, seeds, `LOAD` and `d
 - Another loss needed two handoffs: a module's setting is restored as a placeholder, which `pg_settings`
   omits at the second capture.
 
+These checks lengthened the capture, in three alternating runs on 16 cores: from 6 to 7 ms to 8 to 11 ms for one
+session, and from 30 ms to 38 to 40 ms for 64. Reading the postmaster's map only once came after that comparison.
+
 ## Restore
 
 Idle sessions reconnect at their next request, so that they do not compete with held ones. Held sessions reach the

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,26 +80,38 @@ func (s *Session) listServerLibraries() (loaded, preloaded []string, err error) 
 	if len(s.serverKey) < 4 {
 		return nil, nil, errors.New("the server has not sent its process ID")
 	}
-	loaded, postmasterPID, err := listLibraries(int(binary.BigEndian.Uint32(s.serverKey)))
-	if err == nil {
-		preloaded, _, err = listLibraries(postmasterPID)
+	process, err := procfs.NewProc(int(binary.BigEndian.Uint32(s.serverKey)))
+	if err != nil {
+		return nil, nil, err
 	}
-	return loaded, preloaded, err
+	stat, err := process.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	cached, isCached := librariesByPostmaster.Load(stat.PPID)
+	if !isCached {
+		if cached, err = listLibraries(stat.PPID); err != nil {
+			return nil, nil, err
+		}
+		librariesByPostmaster.Store(stat.PPID, cached)
+	}
+	loaded, err = listLibraries(process.PID)
+	return loaded, cached.([]string), err
 }
 
-func listLibraries(pid int) (paths []string, parentPID int, err error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return nil, 0, err
-	}
-	stat, statErr := process.Stat()
-	mappings, err := process.ProcMaps()
-	for _, mapping := range mappings {
-		if mapping.Perms.Execute && filepath.IsAbs(mapping.Pathname) {
-			paths = append(paths, strings.TrimSuffix(mapping.Pathname, " (deleted)"))
+// librariesByPostmaster maps a process ID to its libraries. A postmaster loads none after its start.
+var librariesByPostmaster sync.Map
+
+// listLibraries returns the executable files that a process has mapped. It runs inside the write stall,
+// where procfs.ProcMaps would parse every field of every mapping.
+func listLibraries(pid int) (paths []string, err error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	for line := range strings.Lines(string(content)) {
+		if fields, path, isFile := strings.Cut(line, " /"); isFile && strings.Contains(fields, "xp ") {
+			paths = append(paths, "/"+strings.TrimSuffix(strings.TrimSuffix(path, "\n"), " (deleted)"))
 		}
 	}
-	return slices.Compact(paths), stat.PPID, errors.Join(statErr, err)
+	return slices.Compact(paths), err
 }
 
 // isModuleByPath memoizes isServerModule.
