@@ -46,6 +46,7 @@ type options struct {
 	archives             bool
 	dirtiesBuffers       bool
 	usesPrePromote       bool
+	switchesWAL          bool
 	keepsLogs            bool
 	workload             workloadOptions
 }
@@ -90,6 +91,9 @@ func main() {
 	flag.BoolVar(&o.archives, "archive", false, "archive WAL")
 	flag.BoolVar(&o.dirtiesBuffers, "dirty", false, "dirty every page of the accounts table before each handoff")
 	flag.BoolVar(&o.usesPrePromote, "pre-promote", true, "for patroni: request the promotion before the pause, and block it in a pre_promote script until the position check has passed")
+	// This shortens the first commit, but sends up to 16 MB of padding over the clients' link. It is off because no
+	// gain has been measured; try it in every comparison. See journal/stall-peer.md.
+	flag.BoolVar(&o.switchesWAL, "switch-wal", false, "for patroni without -archive: start a WAL segment before the pause")
 	flag.BoolVar(&o.keepsLogs, "keep-logs", false, "keep the logs, and print their directory")
 	flag.Float64Var(&o.workload.rate, "rate", 2500, "transactions a second")
 	flag.IntVar(&o.workload.connectionCount, "connections", 64, "client connections")

@@ -63,6 +63,11 @@ func startPatroni(ctx context.Context, o options, directory string) (system, err
 	if err != nil {
 		return nil, err
 	}
+	// Go has raised its own limit, and passes it on only after Setrlimit. PgBouncer needs a file for each client.
+	var fileLimit syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &fileLimit)); err != nil {
+		return nil, err
+	}
 	s := &patroniSystem{processSet: processSet{directory: directory, account: account}, options: o, binDirectory: binDirectory, password: rand.Text(), owner: lab.North}
 	if err := s.startLink(); err != nil {
 		return nil, err

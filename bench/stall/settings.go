@@ -12,7 +12,8 @@ const spareConnectionCount = 30
 func buildServerSettings(o options, archiveDirectory string) map[string]string {
 	settings := map[string]string{
 		"shared_buffers": o.sharedBuffers, "max_connections": strconv.Itoa(o.workload.connectionCount + spareConnectionCount),
-		"wal_keep_size": "512MB",
+		// Six servers for each database share one disk.
+		"wal_keep_size": fmt.Sprintf("%dMB", max(512/o.databaseCount, 128)),
 	}
 	if o.archives {
 		settings["archive_mode"], settings["archive_command"] = "on", fmt.Sprintf("cp %%p '%s/%%f'", archiveDirectory)

@@ -99,7 +99,13 @@ func (w *switchover) armPromotion(ctx context.Context) error {
 
 // runCheckpoints shortens the shutdown. The second checkpoint writes what was dirtied during the first.
 func (w *switchover) runCheckpoints(ctx context.Context) error {
-	_, err := w.sourceLeader.Exec(ctx, "CHECKPOINT; CHECKPOINT")
+	statements := "CHECKPOINT; CHECKPOINT"
+	// After a promotion, the standbys stream the current segment again from its start. With archiving, the
+	// shutdown starts a new segment anyway, and its padding crosses the link during the pause.
+	if w.options.switchesWAL && !w.options.archives {
+		statements = "CHECKPOINT; SELECT pg_switch_wal(); CHECKPOINT"
+	}
+	_, err := w.sourceLeader.Exec(ctx, statements)
 	return err
 }
 
