@@ -19,13 +19,16 @@ import (
 )
 
 var (
-	holdPattern   = regexp.MustCompile(`handoff phase.*phase=hold\b`)
+	armPattern    = regexp.MustCompile(`handoff phase.*phase=(arm|hold)\b`)
 	reopenPattern = regexp.MustCompile(`handoff phase.*phase=reopen\b`)
 	endPattern    = regexp.MustCompile(`handoff ended`)
 )
 
-// abortHandoff pauses the servers at site once the source holds writes, so that the source seals, gets no
-// confirmation and aborts. The servers stay paused until the source is writable again.
+// errAbortMissed reports that the pause came too early or too late, so that there is nothing to measure.
+var errAbortMissed = errors.New("the handoff was not aborted after the seal")
+
+// abortHandoff pauses the servers at site once they have caught up, just before the hold. The source then seals,
+// gets no confirmation and aborts. The servers stay paused until the source is writable again.
 func (s siteshiftSystem) abortHandoff(ctx context.Context, site domain.Site) (report handoffReport, err error) {
 	status, err := s.GetStatus(ctx)
 	if err != nil {
@@ -66,7 +69,7 @@ func (s siteshiftSystem) abortHandoff(ctx context.Context, site domain.Site) (re
 			return err
 		})
 	}
-	if err := waitForLine(holdPattern); err != nil {
+	if err := waitForLine(armPattern); err != nil {
 		return report, err
 	}
 	sendSignal(pids, syscall.SIGSTOP)
@@ -76,10 +79,11 @@ func (s siteshiftSystem) abortHandoff(ctx context.Context, site domain.Site) (re
 	}
 	sendSignal(pids, syscall.SIGCONT)
 	// A retry by the command is not part of the abort.
-	attempts := (<-results).Handoffs
+	result := <-results
+	attempts := result.Handoffs
 	report.phases = collectPhases(attempts[:min(1, len(attempts))])
-	if _, hasSealed := report.phases["seal"]; err == nil && !hasSealed {
-		err = fmt.Errorf("the handoff was aborted before the seal: %+v", attempts)
+	if _, hasSealed := report.phases["seal"]; report.abortedAt.IsZero() || !hasSealed {
+		err = fmt.Errorf("%w: outcome %q, reason %q, phases %v", errAbortMissed, result.Outcome, result.Reason, report.phases)
 	}
 	return report, err
 }

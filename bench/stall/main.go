@@ -179,8 +179,8 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 
 func runHandoffs(ctx context.Context, measured system, workloads []*workload, o options) (handoffs []handoff, err error) {
 	err = load.Sleep(ctx, warmUpDuration)
-	for index := 0; err == nil && index < o.handoffCount; index++ {
-		current := handoff{site: []domain.Site{lab.Ridge, lab.North}[index%2]}
+	for missCount := 0; err == nil && len(handoffs) < o.handoffCount; {
+		current := handoff{site: []domain.Site{lab.Ridge, lab.North}[len(handoffs)%2]}
 		isImmediateRollback := o.scenario == scenarioRollback && current.site == lab.North
 		if !isImmediateRollback {
 			if err := prepareHandoff(ctx, measured, workloads, current.site, o); err != nil {
@@ -188,7 +188,12 @@ func runHandoffs(ctx context.Context, measured system, workloads []*workload, o 
 			}
 		}
 		current.start = time.Now()
-		if current.handoffReport, err = measured.handOver(ctx, current.site); err != nil {
+		if current.handoffReport, err = measured.handOver(ctx, current.site); errors.Is(err, errAbortMissed) && missCount < o.handoffCount {
+			missCount++
+			fmt.Println("not counted:", err)
+			err = measured.waitUntilHealthy(ctx)
+			continue
+		} else if err != nil {
 			return handoffs, err
 		}
 		current.end = time.Now()
