@@ -22,7 +22,7 @@ import (
 
 const (
 	senderAgent, receiverAgent = "north-agent-1", "ridge-agent-1"
-	// idleAgent is killed, and pg_basebackup takes over its route across the link.
+	// idleAgent is stopped, and pg_basebackup takes over its route across the link.
 	idleAgent      = "north-agent-3"
 	projectedBytes = 45e12
 	idleDuration   = 8 * time.Second
@@ -38,7 +38,7 @@ type copyBench struct {
 func measureCopies(ctx context.Context, o options) error {
 	return runWithLab(ctx, o, true, func(l benchLab) error {
 		b := &copyBench{benchLab: l}
-		if err := b.prepareSource(ctx, o.gigabytes); err != nil {
+		if err := b.prepareSource(ctx, o.gigabyteCount); err != nil {
 			return err
 		}
 		budget := l.inventory.Link.ApplyDefaults().SeedingBudget
@@ -62,8 +62,8 @@ func measureCopies(ctx context.Context, o options) error {
 	})
 }
 
-func (b *copyBench) prepareSource(ctx context.Context, gigabytes float64) (err error) {
-	if err := applyToProcesses(ctx, b.KillProcess, idleAgent, "ridge-agent-3", "ridge-agent-2", receiverAgent); err != nil {
+func (b *copyBench) prepareSource(ctx context.Context, gigabyteCount int) (err error) {
+	if err := applyToProcesses(ctx, b.StopProcess, idleAgent, "ridge-agent-3", "ridge-agent-2", receiverAgent); err != nil {
 		return err
 	}
 	var standby lab.Process
@@ -72,7 +72,7 @@ func (b *copyBench) prepareSource(ctx context.Context, gigabytes float64) (err e
 			return err
 		}
 	}
-	if err := loadPayments(ctx, b.source.DirectURL, gigabytes); err != nil {
+	if err := loadPayments(ctx, b.source.DirectURL, gigabyteCount); err != nil {
 		return err
 	}
 	var size int64
@@ -105,12 +105,12 @@ func visitDataFiles(server lab.Process, visit func(path string, info fs.FileInfo
 }
 
 func (b *copyBench) measureStep(ctx context.Context, name string, budget domain.Bandwidth, run func() error) error {
-	if err := errors.Join(b.KillProcess(ctx, receiverAgent), b.WipeProcess(ctx, b.target.Name)); err != nil {
+	if err := errors.Join(b.StopProcess(ctx, receiverAgent), b.WipeProcess(ctx, b.target.Name)); err != nil {
 		return err
 	}
 	var duration time.Duration
 	var sentBytes uint64
-	latencies, err := measureRequests(ctx, b.GetURL(liveDatabase, lab.Ridge), "SELECT 1", func() error {
+	measureBytes := func() error {
 		startBytes, startError := b.countSentBytes(ctx)
 		startTime := time.Now()
 		runError := run()
@@ -118,11 +118,18 @@ func (b *copyBench) measureStep(ctx context.Context, name string, budget domain.
 		endBytes, endError := b.countSentBytes(ctx)
 		sentBytes = endBytes - startBytes
 		return errors.Join(startError, runError, endError)
+	}
+	// Requests that stay in north show what the host, and not the link, adds.
+	var localLatencies []time.Duration
+	latencies, err := measureRequests(ctx, b.GetURL(liveDatabase, lab.Ridge), "SELECT 1", func() (err error) {
+		localLatencies, err = measureRequests(ctx, b.GetURL(liveDatabase, lab.North), "SELECT 1", measureBytes)
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%-5s request p50 %s, p99 %s; %d bytes in %s", name, getPercentile(latencies, 50), getPercentile(latencies, 99), sentBytes, duration.Round(10*time.Millisecond))
+	fmt.Printf("%-5s request p50 %s, p99 %s (local p99 %s); %d bytes in %s", name,
+		getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(localLatencies, 99), sentBytes, duration.Round(10*time.Millisecond))
 	if name != "idle" {
 		rate := domain.ComputeBandwidth(sentBytes, duration)
 		fmt.Printf(" = %s, %.1f%% of the budget; 45 TB in %.1f h", rate.Round(), 100*float64(rate)/float64(budget), duration.Hours()*projectedBytes/b.dataBytes)
@@ -139,15 +146,15 @@ func (b *copyBench) measureStep(ctx context.Context, name string, budget domain.
 
 // runCopy lasts from the start of the receiving agent until the copy is durable.
 func (b *copyBench) runCopy(ctx context.Context, killsReceiver bool) error {
+	sender, findError := b.findProcess(ctx, senderAgent)
+	// This resets the peak RSS, which the load has raised.
+	resetError := os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", sender.PID), []byte("5"), 0)
 	startBytes, err := b.countSentBytes(ctx)
-	if err := errors.Join(err, b.StartProcess(ctx, receiverAgent)); err != nil {
+	if err := errors.Join(findError, resetError, err, b.StartProcess(ctx, receiverAgent)); err != nil {
 		return err
 	}
 	if killsReceiver {
-		err := waitUntil(ctx, func() bool {
-			sentBytes, err := b.countSentBytes(ctx)
-			return err == nil && float64(sentBytes-startBytes) > b.dataBytes/10
-		})
+		err := b.waitForSentBytes(ctx, startBytes+uint64(b.dataBytes/10))
 		if err := errors.Join(err, b.KillProcess(ctx, receiverAgent), b.StartProcess(ctx, receiverAgent)); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,7 +29,7 @@ const (
 		(ARRAY['captured', 'authorized', 'refunded', 'declined'])[1 + floor(4 * random() ^ 4)] AS state,
 		jsonb_build_object('currency', 'EUR', 'method', (ARRAY['card', 'wallet', 'transfer'])[1 + floor(3 * random())],
 			'last_digits', floor(1e4 * random()), 'merchant', 'merchant-' || floor(5000 * random() ^ 2)) AS details
-		FROM generate_series(1, 447000) id`
+		FROM generate_series(1, 468000) id`
 )
 
 type benchLab struct {
@@ -73,8 +74,8 @@ func applyToProcesses(ctx context.Context, action func(context.Context, string) 
 	return err
 }
 
-func executeSQL(ctx context.Context, url string, statements ...string) error {
-	connection, err := pgx.Connect(ctx, url)
+func executeSQL(ctx context.Context, serverURL string, statements ...string) error {
+	connection, err := pgx.Connect(ctx, serverURL)
 	if err != nil {
 		return err
 	}
@@ -87,22 +88,31 @@ func executeSQL(ctx context.Context, url string, statements ...string) error {
 	return nil
 }
 
-func loadPayments(ctx context.Context, url string, gigabytes float64) error {
-	if err := executeSQL(ctx, url, templateSQL); err != nil {
+// loadPayments fills one database of 1 GB, and clones it by copying files, which is faster than SQL.
+func loadPayments(ctx context.Context, serverURL string, gigabyteCount int) error {
+	firstURL, err := url.Parse(serverURL)
+	if err != nil {
+		return err
+	}
+	firstURL.Path = "ledger_0"
+	if err := errors.Join(executeSQL(ctx, serverURL, "CREATE DATABASE ledger_0"), executeSQL(ctx, firstURL.String(), templateSQL)); err != nil {
 		return err
 	}
 	var loads errgroup.Group
-	loads.SetLimit(8)
-	for index := range int(gigabytes * 1e9 / tableBytes) {
+	for index := range int(1e9 / tableBytes) {
 		loads.Go(func() error {
-			return executeSQL(ctx, url, fmt.Sprintf("CREATE TABLE payments_%d WITH (autovacuum_enabled = off) AS TABLE template", index),
+			return executeSQL(ctx, firstURL.String(), fmt.Sprintf("CREATE TABLE payments_%d WITH (autovacuum_enabled = off) AS TABLE template", index),
 				fmt.Sprintf("ALTER TABLE payments_%d ADD PRIMARY KEY (id)", index))
 		})
 	}
-	if err := loads.Wait(); err != nil {
+	if err := errors.Join(loads.Wait(), executeSQL(ctx, firstURL.String(), "DROP TABLE template")); err != nil {
 		return err
 	}
-	return executeSQL(ctx, url, "DROP TABLE template", "SELECT pg_switch_wal()", "CHECKPOINT")
+	var statements []string
+	for index := 1; index < gigabyteCount; index++ {
+		statements = append(statements, fmt.Sprintf("CREATE DATABASE ledger_%d TEMPLATE ledger_0 STRATEGY FILE_COPY", index))
+	}
+	return executeSQL(ctx, serverURL, append(statements, "SELECT pg_switch_wal()", "CHECKPOINT")...)
 }
 
 // countSentBytes returns the bytes that north has sent across the link.
@@ -112,6 +122,13 @@ func (l benchLab) countSentBytes(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return state.SentBytes[lab.North], nil
+}
+
+func (l benchLab) waitForSentBytes(ctx context.Context, minCount uint64) error {
+	return waitUntil(ctx, func() bool {
+		count, err := l.countSentBytes(ctx)
+		return err == nil && count >= minCount
+	})
 }
 
 func waitUntil(ctx context.Context, isDone func() bool) error {

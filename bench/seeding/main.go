@@ -17,7 +17,7 @@ import (
 
 type options struct {
 	executable        string
-	gigabytes         float64
+	gigabyteCount     int
 	bandwidth, budget domain.Bandwidth
 	steps             string
 	roundCount        int
@@ -26,7 +26,7 @@ type options struct {
 func main() {
 	o := options{bandwidth: domain.Gbit}
 	flag.StringVar(&o.executable, "executable", "bin/siteshift", "the siteshift binary")
-	flag.Float64Var(&o.gigabytes, "gigabytes", 10, "size of the copied database; twice as much disk is needed")
+	flag.IntVar(&o.gigabyteCount, "gigabytes", 10, "size of the copied database; twice as much disk is needed")
 	flag.Var(&o.bandwidth, "bandwidth", "capacity of the link")
 	flag.Var(&o.budget, "budget", "seeding budget (default half of the bandwidth)")
 	flag.StringVar(&o.steps, "steps", "copy,kill,zstd,plain", "for copy: which of the four transfers to run, in order")

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	requestConnectionCount = 25
+	requestConnectionCount = 32
 	// requestInterval is the time between two requests of all connections together.
-	requestInterval = 2 * time.Millisecond
+	requestInterval = 4 * time.Millisecond
 )
 
 // measureRequests runs sql open loop while action runs, and returns the sorted latencies, each from

@@ -31,7 +31,7 @@ func measureStalls(ctx context.Context, o options) error {
 			}
 			for _, condition := range []string{conditions[0], conditions[1+index%2]} {
 				if condition != conditions[0] {
-					if err := l.startCopy(ctx, o.gigabytes); err != nil {
+					if err := l.startCopy(ctx, o.gigabyteCount); err != nil {
 						return err
 					}
 				}
@@ -63,17 +63,21 @@ func measureStalls(ctx context.Context, o options) error {
 }
 
 // startCopy fills the copied database while ridge is stopped, and empties it at ridge.
-func (l benchLab) startCopy(ctx context.Context, gigabytes float64) error {
+func (l benchLab) startCopy(ctx context.Context, gigabyteCount int) error {
 	agents := []string{"ridge-agent-1", "ridge-agent-2", "ridge-agent-3"}
-	err := applyToProcesses(ctx, l.KillProcess, agents...)
+	err := applyToProcesses(ctx, l.StopProcess, agents...)
 	for index := range agents {
 		err = errors.Join(err, l.WipeProcess(ctx, fmt.Sprintf("ridge-%s-%d", copiedDatabase, index+1)))
 	}
 	source, findError := l.findProcess(ctx, "north-"+copiedDatabase+"-1")
-	if err := errors.Join(err, findError, loadPayments(ctx, source.DirectURL, gigabytes)); err != nil {
+	if err := errors.Join(err, findError, loadPayments(ctx, source.DirectURL, gigabyteCount)); err != nil {
 		return err
 	}
-	return applyToProcesses(ctx, l.StartProcess, agents...)
+	startBytes, err := l.countSentBytes(ctx)
+	if err := errors.Join(err, applyToProcesses(ctx, l.StartProcess, agents...)); err != nil {
+		return err
+	}
+	return l.waitForSentBytes(ctx, startBytes+5e6)
 }
 
 // measureStall returns the longest latency of a write across a handoff to ridge, and the link's rate

@@ -1,13 +1,16 @@
 package filestream
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -26,7 +29,7 @@ func encodeChunks(t require.TestingT, chunks [][]byte) []byte {
 
 // readIntactChunks requires that each chunk is as expected until the first error, and returns both.
 func readIntactChunks(t require.TestingT, stream []byte, expected [][]byte) (count int, err error) {
-	for reader := NewReader[int](bytes.NewReader(stream)); ; count++ {
+	for reader := NewReader[int](bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(stream)), bufio.NewWriter(io.Discard))); ; count++ {
 		index, data, err := reader.ReadChunk()
 		if err != nil {
 			return count, err
@@ -52,6 +55,25 @@ func TestChunkAboveTheSizeLimitIsRefused(t *testing.T) {
 	chunks := [][]byte{make([]byte, MaxChunkSize), make([]byte, 2*MaxChunkSize)}
 	count, _ := readIntactChunks(t, encodeChunks(t, chunks), chunks)
 	require.Equal(t, 1, count)
+}
+
+func TestSenderStopsAtTheWindowUntilTheReceiverReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := net.Pipe()
+		defer receiver.Close()
+		writer, _ := NewWindowWriter(t.Context(), sender)
+		reader := newWindowReader(receiver)
+		go func() {
+			defer sender.Close()
+			for range 3 * windowSize / MaxChunkSize {
+				_, _ = writer.Write(make([]byte, MaxChunkSize))
+			}
+		}()
+		synctest.Wait()
+		require.Equal(t, windowSize, reader.buffer.Len())
+		count, err := io.Copy(io.Discard, reader)
+		require.Equal(t, []any{int64(3 * windowSize), nil}, []any{count, err})
+	})
 }
 
 func TestProgressIsNotSavedAfterAFailedSync(t *testing.T) {

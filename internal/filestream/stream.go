@@ -114,13 +114,14 @@ func writeFrames(destination io.Writer, queue <-chan chan *[]byte) error {
 
 // Reader reads what WriteStream wrote.
 type Reader[Header any] struct {
-	source      *bufio.Reader
+	source      io.Reader
 	frame, data []byte
 }
 
-// NewReader returns a reader of source.
-func NewReader[Header any](source io.Reader) *Reader[Header] {
-	return &Reader[Header]{source: bufio.NewReaderSize(source, bufferSize), frame: make([]byte, maxHeaderSize+maxPayloadSize)}
+// NewReader returns the reader for a WindowWriter at the other end of connection, which the caller
+// must close.
+func NewReader[Header any](connection io.ReadWriter) *Reader[Header] {
+	return &Reader[Header]{source: newWindowReader(connection), frame: make([]byte, maxHeaderSize+maxPayloadSize)}
 }
 
 // ReadChunk returns the next chunk once its checksums match. The next call overwrites data.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// The writer waits while this much is queued behind a running sync. That bounds what a crash loses.
-	maxUnsyncedBytes     = 32 << 20
+	maxUnsyncedBytes     = 64 << 20
 	maxUnsyncedFileCount = 1024
 	maxConcurrentSyncs   = 16
 )

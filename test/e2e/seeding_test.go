@@ -89,7 +89,8 @@ func TestCopyAcrossTheLinkResumesAfterEachFaultAndPausesForAHandoff(t *testing.T
 	const megabyteCount = 100
 	l := startLabWithBudget(t, 60*domain.Mbit)
 	connection := labtest.ConnectPostgres(t, l.GetURL(seededDatabase, lab.North))
-	for _, sql := range []string{createTableSQL, buildIncompressibleTableSQL("archive", megabyteCount), "SELECT count(*) FROM archive"} {
+	// An autovacuum during the copy would write the whole table to the WAL again.
+	for _, sql := range []string{createTableSQL, buildIncompressibleTableSQL("archive", megabyteCount), "VACUUM FREEZE archive"} {
 		executeSQL(t, connection, sql)
 	}
 	wipeRidgeReplicas(t, l)

@@ -2,8 +2,10 @@ package seeding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -49,14 +51,23 @@ func TestCopyUnderWritesIsConsistentWhenItFirstAnswers(t *testing.T) {
 			assert.NoError(t, err)
 		}
 	})
-	standby := startCopy(source, func(c *copier) { require.NoError(t, c.runAttempt(source)) })
+	standby := startCopy(source, func(c *copier) {
+		c.runCutAttempt(source, 3<<20)
+		duringCopy, err := source.WriteRecord(t.Context())
+		require.NoError(t, errors.Join(err, c.runAttempt(source)))
+		control, err := readControlFile(t.Context(), c.directory)
+		require.NoError(t, err)
+		require.Greater(t, control.getMinRecoveryPoint(), duringCopy.LSN)
+		command := exec.Command(filepath.Join(source.BinDirectory, "pg_controldata"), c.directory)
+		command.Env = []string{"LC_ALL=C"}
+		decoded, err := command.Output()
+		require.NoError(t, err)
+		require.Regexp(t, `(?s)in archive recovery.*Minimum recovery ending location: +`+control.getMinRecoveryPoint().String()+`\nMin recovery ending loc's timeline: +1\n`, string(decoded))
+	})
 	var rowCount, total, changedCount int
 	require.NoError(t, standby.pool.QueryRow(t.Context(), "SELECT count(*), sum(balance), count(*) FILTER (WHERE balance <> 0) FROM accounts").Scan(&rowCount, &total, &changedCount))
 	require.Equal(t, []int{100000, 0}, []int{rowCount, total})
 	require.Positive(t, changedCount)
-	control, err := readControlFile(t.Context(), standby.GetDataDirectory())
-	require.NoError(t, err)
-	require.Greater(t, control.getMinRecoveryPoint(), control.getRedo())
 }
 
 func TestCopyResumesFromAStandbyAndAcrossItsPromotion(t *testing.T) {

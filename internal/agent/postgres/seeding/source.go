@@ -61,12 +61,10 @@ func (s Source) ServeCopy(ctx context.Context, connection net.Conn, part engine.
 	if err := link.ReadFrame(connection, &received); err != nil {
 		return err
 	}
-	go func() {
-		defer cancel()
-		_, _ = connection.Read(make([]byte, 1))
-	}()
+	writer, ctx := filestream.NewWindowWriter(ctx, connection)
+	defer context.AfterFunc(ctx, cancel)()
 	var failure error
-	err := filestream.WriteStream(ctx, connection, func(ctx context.Context, send sendFunc) error {
+	err := filestream.WriteStream(ctx, writer, func(ctx context.Context, send sendFunc) error {
 		if part == engine.CopyWAL {
 			failure = s.sendWAL(ctx, received.WAL, send)
 		} else {

@@ -1,0 +1,103 @@
+package filestream
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+// The stream has its own flow control. Under TCP's, a receiver that waits for its disk would fill the
+// sender's socket buffer, which then leaves in one burst that no pacing can slow.
+const (
+	windowSize = 8 << 20
+	// The receiver acknowledges each time that it has consumed acknowledgementSize bytes.
+	acknowledgementSize = 256 << 10
+)
+
+// WindowWriter keeps at most windowSize bytes unacknowledged.
+type WindowWriter struct {
+	ctx               context.Context
+	connection        io.Writer
+	writtenCount      uint64
+	acknowledgedCount atomic.Uint64
+	acknowledged      chan struct{}
+}
+
+// NewWindowWriter returns the writer for a Reader at the other end of connection, and a context that
+// ends with ctx or when that end closes. The caller must close connection.
+func NewWindowWriter(ctx context.Context, connection io.ReadWriter) (*WindowWriter, context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	w := &WindowWriter{ctx: ctx, connection: connection, acknowledged: make(chan struct{}, 1)}
+	go func() {
+		defer cancel()
+		for count := uint64(0); binary.Read(connection, binary.BigEndian, &count) == nil; {
+			if w.acknowledgedCount.Store(count); len(w.acknowledged) == 0 {
+				w.acknowledged <- struct{}{}
+			}
+		}
+	}()
+	return w, ctx
+}
+
+// Write accepts at most one frame.
+func (w *WindowWriter) Write(data []byte) (int, error) {
+	for w.writtenCount += uint64(len(data)); w.writtenCount > w.acknowledgedCount.Load()+windowSize; {
+		select {
+		case <-w.acknowledged:
+		case <-w.ctx.Done():
+			return 0, w.ctx.Err()
+		}
+	}
+	return w.connection.Write(data)
+}
+
+// windowReader takes whatever arrives from the connection at once, and acknowledges what is read.
+type windowReader struct {
+	connection                   io.ReadWriter
+	readCount, acknowledgedCount uint64
+
+	arrived sync.Cond
+	buffer  bytes.Buffer
+	err     error
+}
+
+func newWindowReader(connection io.ReadWriter) *windowReader {
+	r := &windowReader{connection: connection, arrived: sync.Cond{L: &sync.Mutex{}}}
+	go r.fillBuffer()
+	return r
+}
+
+func (r *windowReader) fillBuffer() {
+	data := make([]byte, bufferSize)
+	for err := error(nil); err == nil; r.arrived.Signal() {
+		var count int
+		count, err = r.connection.Read(data)
+		r.arrived.L.Lock()
+		if r.buffer.Write(data[:count]); r.buffer.Len() > windowSize {
+			err = fmt.Errorf("the sender has exceeded the window of %d bytes", windowSize)
+		}
+		r.err = err
+		r.arrived.L.Unlock()
+	}
+}
+
+func (r *windowReader) Read(data []byte) (count int, err error) {
+	r.arrived.L.Lock()
+	for r.buffer.Len() == 0 && r.err == nil {
+		r.arrived.Wait()
+	}
+	if count, _ = r.buffer.Read(data); count == 0 {
+		err = r.err
+	}
+	r.arrived.L.Unlock()
+	if r.readCount += uint64(count); r.readCount-r.acknowledgedCount >= acknowledgementSize {
+		r.acknowledgedCount = r.readCount
+		// A broken connection fails the reads too, after the data that has arrived.
+		_ = binary.Write(r.connection, binary.BigEndian, r.readCount)
+	}
+	return count, err
+}
