@@ -4,12 +4,16 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 )
+
+// measurementStartTimeout limits the wait for a proxy that does not report.
+const measurementStartTimeout = 5 * time.Second
 
 func newRehearseCommand(output *printer) *cobra.Command {
 	order := api.Command{Kind: api.CommandRehearse}
@@ -26,9 +30,13 @@ func newRehearseCommand(output *printer) *cobra.Command {
 			measurementContext, stopMeasuring := context.WithCancel(ctx)
 			var measurement sync.WaitGroup
 			var measurementError error
+			startup, markStarted := context.WithTimeout(ctx, measurementStartTimeout)
 			measurement.Go(func() {
-				rehearsal.Residual.Traffic, measurementError = controls.MeasureResidualTraffic(measurementContext, closing)
+				defer markStarted()
+				rehearsal.Residual.Traffic, measurementError = controls.MeasureResidualTraffic(measurementContext, closing, markStarted)
 			})
+			// The first refusals would be lost if the site went dark before the streams were open.
+			<-startup.Done()
 			result, err := output.runOperatorCommand(ctx, controls, order)
 			stopMeasuring()
 			measurement.Wait()

@@ -66,7 +66,7 @@ func (p *printer) measureResidual(ctx context.Context, controls *client.Client, 
 	p.printProgress("counting the calls at site %s for %s", residual.SourceSite, duration)
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	residual.Traffic, err = controls.MeasureResidualTraffic(ctx, residual.Closing)
+	residual.Traffic, err = controls.MeasureResidualTraffic(ctx, residual.Closing, func() {})
 	return residual, err
 }
 

@@ -24,8 +24,9 @@ type ResidualTraffic struct {
 // maxReportGap is the silence after which a proxy counts as unmeasured.
 const maxReportGap = 6 * api.SnapshotHeartbeatInterval
 
-// MeasureResidualTraffic counts the calls that the source site's proxies report until ctx ends.
-func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closing) (ResidualTraffic, error) {
+// MeasureResidualTraffic counts the calls that the source site's proxies report until ctx ends. It
+// calls markStarted, maybe repeatedly, once it has heard every proxy.
+func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closing, markStarted func()) (ResidualTraffic, error) {
 	addresses := c.ListAddresses(closing.SourceSite)
 	if len(addresses) == 0 {
 		return ResidualTraffic{}, fmt.Errorf("the client configuration lists no control node of site %s", closing.SourceSite)
@@ -36,7 +37,9 @@ func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closin
 		mutex.Lock()
 		defer mutex.Unlock()
 		hasGap[traffic.Proxy] = hasGap[traffic.Proxy] || time.Since(cmp.Or(reportedAt[traffic.Proxy], startedAt)) > maxReportGap
-		reportedAt[traffic.Proxy] = time.Now()
+		if reportedAt[traffic.Proxy] = time.Now(); len(reportedAt) >= len(closing.Proxies) {
+			markStarted()
+		}
 		for _, call := range traffic.Calls {
 			counts[api.EdgeCount{From: call.From, To: call.To}] += call.CallCount
 		}
