@@ -28,6 +28,9 @@ partitioned nodes would each grant the whole budget.
   and a lab took up to 77 s to seed instead of 6 s. A real queue drains by at most the time between two probes, while
   scheduling delay jumps. Subtracting four times the average fall between samples, and requiring 300 ms of severe delay
   before giving up the reserved tenth, gave 6 s at a load average of 75.
+- **Pacing the writes did not pace the link.** A 10 GB copy raised the requests' p99 from 12.3 ms to 22.7 ms, with the median
+  unchanged. While the receiver waited for `fsync`, paced writes piled up in socket buffers, and then left at line rate.
+  With a window of 8 MiB that the receiver always buffers, the p99 went from 12.8 ms to 13.0 ms.
 - **One 5 s window declined a converging handoff.** A standby that has just been copied streams its last segment again from
   the start, so its replay barely moves at first. A slow window now needs a second one, unless nothing moved at all.
 - **A handoff that is retried until the target has its copy would pause that copy.** A resource that is being copied across
@@ -40,8 +43,8 @@ partitioned nodes would each grant the whole budget.
 | Other traffic, Mbit/s | Seeding, Mbit/s | p99 queue, ms |
 |---|---|---|
 | none | 800 | 0 |
-| 500 foreign | 491 | 0.68 |
-| 850 foreign | 143 | 0.86 |
+| 500 foreign | 489 | 0.69 |
+| 850 foreign | 143 | 0.85 |
 | 300 foreign and 400 of WAL | 295 | 0.63 |
 
 The foreign traffic there has a constant rate. Nothing was run against real loss-based TCP through a real router.

@@ -25,6 +25,9 @@ const (
 
 	// burstDuration is the unused time that a class may make up at once.
 	burstDuration = time.Millisecond
+	// A class with an average limit may use later what it could not use for up to maxCreditDuration,
+	// such as while a disk was slow. A longer silence earns no credit.
+	maxCreditDuration = 2 * time.Second
 	// One write takes about chunkDuration at the current rate.
 	chunkDuration              = 250 * time.Microsecond
 	minChunkSize, maxChunkSize = 4 << 10, 64 << 10
@@ -38,9 +41,13 @@ type limiter struct {
 	ceiling     float64
 	// floor takes precedence over ceiling.
 	floor float64
+	// averageLimit, unless 0, limits the rate over several seconds.
+	averageLimit domain.Bandwidth
 
 	rate, congestedRate float64
 	nextSendTime        time.Time
+	// creditTime is when the bytes so far would have been sent at averageLimit.
+	creditTime time.Time
 	// sentBytes and hasWaited describe the current round.
 	sentBytes      uint64
 	hasWaited      bool
@@ -63,11 +70,21 @@ func (l *limiter) getRate() domain.Bandwidth {
 func (l *limiter) reserveBytes(now time.Time, maxCount int) (count int, delay time.Duration) {
 	rate := l.getRate()
 	count = min(maxCount, max(int(float64(rate)/8*chunkDuration.Seconds()), minChunkSize), maxChunkSize)
+	if now.Sub(l.nextSendTime) > maxCreditDuration {
+		l.creditTime = now
+	} else if earliest := now.Add(-maxCreditDuration); l.creditTime.Before(earliest) {
+		l.creditTime = earliest
+	}
 	if earliest := now.Add(-burstDuration); l.nextSendTime.Before(earliest) {
 		l.nextSendTime = earliest
 	}
 	delay = l.nextSendTime.Sub(now)
 	l.nextSendTime = l.nextSendTime.Add(rate.ComputeTransmissionTime(count))
+	if l.averageLimit > 0 {
+		if l.creditTime = l.creditTime.Add(l.averageLimit.ComputeTransmissionTime(count)); l.creditTime.After(l.nextSendTime) {
+			l.nextSendTime = l.creditTime
+		}
+	}
 	l.sentBytes += uint64(count)
 	l.hasWaited = l.hasWaited || delay > 0
 	return count, delay

@@ -23,6 +23,8 @@ const (
 	walTargetDelay     = 2 * time.Millisecond
 	// usableShare is the part of the link's bandwidth that bulk traffic may take.
 	usableShare = 0.9
+	// Seeding makes up for lost time at up to seedingPeakFactor times its limit.
+	seedingPeakFactor = 1.25
 	// WAL is never paced below walHeadroom times the rate at which it is written, so its lag converges.
 	walHeadroom       = 1.5
 	pausePollInterval = 5 * time.Millisecond
@@ -57,7 +59,8 @@ func NewPacer(config inventory.Link) *Pacer {
 func (p *Pacer) SetSeedingLimit(limit domain.Bandwidth) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.seeding.setCeiling(limit)
+	p.seeding.averageLimit = limit
+	p.seeding.setCeiling(max(limit, min(scaleBandwidth(limit, seedingPeakFactor), domain.Bandwidth(p.wal.ceiling))))
 }
 
 // SetWALDemand sets the rate at which the agent's primaries write WAL, after compression.

@@ -22,6 +22,8 @@ type simulation struct {
 	// walRate, unless 0, is the rate at which a backlog of WAL grows.
 	walRate domain.Bandwidth
 	jitter  time.Duration
+	// stallDuration is the part of each second in which the copy has nothing to send.
+	stallDuration time.Duration
 }
 
 type simulationResult struct {
@@ -49,7 +51,11 @@ func (s simulation) run(seedingLimit domain.Bandwidth) simulationResult {
 			return sent
 		}
 		walBacklog += uint64(float64(s.walRate) / 8 * step.Seconds())
-		sentSeeding, sentWAL := sendBytes(&pacer.seeding, 1<<30), sendBytes(&pacer.wal, walBacklog)
+		var readyBytes uint64
+		if elapsed%time.Second >= s.stallDuration {
+			readyBytes = 1 << 30
+		}
+		sentSeeding, sentWAL := sendBytes(&pacer.seeding, readyBytes), sendBytes(&pacer.wal, walBacklog)
 		walBacklog -= sentWAL
 		foreignBytes := uint64(float64(s.foreignRate) / 8 * step.Seconds())
 		queue = max(queue+domain.Gbit.ComputeTransmissionTime(int(sentSeeding+sentWAL+foreignBytes))-step, 0)
@@ -83,6 +89,11 @@ func TestSeedingTakesWhatOtherTrafficLeavesAndKeepsTheQueueShort(t *testing.T) {
 			require.Less(t, result.p99QueueDelay, 2*time.Millisecond)
 		})
 	}
+}
+
+func TestSeedingMakesUpForShortStallsWithoutExceedingItsLimit(t *testing.T) {
+	result := simulation{stallDuration: 100 * time.Millisecond}.run(500 * domain.Mbit)
+	require.InDelta(t, 0.99, float64(result.seedingRate)/float64(500*domain.Mbit), 0.015)
 }
 
 func TestADelayThatIsNotAQueueStarvesNeitherClass(t *testing.T) {
