@@ -52,7 +52,7 @@ span. They were one event, not 24 samples, and the watch has no concurrent contr
 
 The next run failed at the twelfth analysis, correctly by its own rule: a background call inside the batch had gained three
 crossings, which the planner prices at nothing. Only entering calls are now judged on latency, unless their service is marked
-asynchronous.
+asynchronous. The next run passed all 100. Counting the warm-up apart delayed the rollback of a slow build from about 6 s to 10 s.
 
 Cumulative counters hide a regression that starts late in a long watch. The proxies now keep two windows, which both cohorts
 rotate together. Separate rotation would age a common outage out of the larger cohort first, and fail the smaller.
