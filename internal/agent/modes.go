@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -95,13 +97,23 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 	if err := s.engine.Promote(ctx, goal); err != nil {
 		return err
 	}
-	s.downstreams.Admit(true, false)
-	s.updateReport(goal, func(report *serverReport) { report.blocker = "the epoch marker needs a standby of this site" })
-	if err := s.reportMeasurement(ctx, goal, s.engine.WriteMarker); err != nil {
-		return err
-	}
-	s.downstreams.Admit(true, true)
-	s.outbound.resetLag()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.watchPrimary(ctx, goal) })
+	group.Go(func() error {
+		s.downstreams.Admit(true, false)
+		s.updateReport(goal, func(report *serverReport) { report.blocker = "the epoch marker needs a standby of this site" })
+		if err := s.reportMeasurement(ctx, goal, s.engine.WriteMarker); err != nil {
+			return err
+		}
+		s.downstreams.Admit(true, true)
+		s.outbound.resetLag()
+		return nil
+	})
+	return group.Wait()
+}
+
+// watchPrimary reports the primary's position, and returns an error once the server has stopped answering.
+func (s *supervisor) watchPrimary(ctx context.Context, goal ownership.Goal) error {
 	for failureCount, answeredAt := 0, time.Now(); engine.Sleep(ctx, pingInterval) == nil; {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {

@@ -3,6 +3,7 @@ package ownership
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -54,9 +55,14 @@ func (n *Node) buildAttachedRecord() (record Record, blocker string) {
 	if len(ready) < n.getReplicaCount() {
 		return record, fmt.Sprintf("the adoption waits for %v", n.listMissingAgents(ready))
 	}
+	var timelineEpoch domain.Epoch
+	// Only PostgreSQL's 32-bit timelines are epochs. That of a Redis is part of its replication id.
+	if timeline := n.replica.Position.Timeline; timeline <= math.MaxUint32 {
+		timelineEpoch = domain.Epoch(timeline)
+	}
 	return Record{
 		FormatVersion: RecordFormatVersion, Version: n.getVersionAbove(0), Role: RoleOwner,
-		Epoch:   max(firstEpoch, domain.Epoch(n.replica.Position.Timeline), n.unverified.BurnedEpoch+1),
+		Epoch:   max(firstEpoch, timelineEpoch, n.unverified.BurnedEpoch+1),
 		Primary: n.config.Agent, Incarnation: n.replica.Incarnation,
 	}, ""
 }

@@ -202,6 +202,8 @@ func (n *Node) findAbortReason() string {
 		return ""
 	case !n.isOwnerPrimary() || !n.record.hasSamePrimary(h.basis) || n.leaving:
 		return fmt.Sprintf("agent %s is no longer the primary of epoch %d", n.config.Agent, h.basis.Epoch)
+	case n.record.Detached:
+		return errDetached.Error()
 	case n.record.Finalized:
 		return finalizedReason
 	case h.order.Generation < n.record.Generation:

@@ -15,6 +15,8 @@ func TestOldPrimaryFollowsWithoutAShutdownARewindOrACopy(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
 	oldPrimary := l.WaitForPrimary(t, database)
+	earlierLog, err := os.ReadFile(oldPrimary.Log)
+	require.NoError(t, err)
 	const handoffCount = 6
 	for index := range handoffCount {
 		site := []domain.Site{lab.Ridge, lab.North}[index%2]
@@ -23,7 +25,8 @@ func TestOldPrimaryFollowsWithoutAShutdownARewindOrACopy(t *testing.T) {
 	}
 	log, err := os.ReadFile(oldPrimary.Log)
 	require.NoError(t, err)
+	log = log[len(earlierLog):]
 	require.NotContains(t, string(log), "rewinding the replica")
-	require.NotContains(t, string(log), "copying the replica")
+	require.NotContains(t, string(log), "starting a copy")
 	require.Less(t, strings.Count(string(log), "sealing by a shutdown"), handoffCount/2)
 }

@@ -15,16 +15,23 @@ func (p *Process) Pause() error {
 	if err := p.Signal(syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return p.signalChildren(syscall.SIGSTOP)
+	return signalChildren(p.GetPID(), syscall.SIGSTOP)
 }
 
 // Resume undoes Pause.
 func (p *Process) Resume() error {
-	return errors.Join(p.signalChildren(syscall.SIGCONT), p.Signal(syscall.SIGCONT))
+	return errors.Join(signalChildren(p.GetPID(), syscall.SIGCONT), p.Signal(syscall.SIGCONT))
 }
 
-func (p *Process) signalChildren(signal syscall.Signal) error {
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", p.GetPID()))
+// Resume undoes Pause for a server that is no longer tracked.
+func (id ProcessID) Resume() error {
+	// Pause suspends no child if the kernel cannot list them.
+	_ = signalChildren(id.PID, syscall.SIGCONT)
+	return syscall.Kill(id.PID, syscall.SIGCONT)
+}
+
+func signalChildren(parent int, signal syscall.Signal) error {
+	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", parent))
 	for field := range strings.FieldsSeq(string(children)) {
 		if pid, err := strconv.Atoi(field); err == nil {
 			// The child may have exited.

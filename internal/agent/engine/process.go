@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,8 @@ type Process struct {
 	dataDirectory, logPath string
 	onCrash                func()
 	isOwned                atomic.Bool
+	// logOffset is the size of the log at the last Start.
+	logOffset atomic.Int64
 
 	mutex sync.Mutex
 	child *child
@@ -45,12 +48,29 @@ func (p *Process) Start(path string, arguments []string) error {
 	}
 	command := exec.Command(path, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if info, err := os.Stat(p.logPath); err == nil {
+		p.logOffset.Store(info.Size())
+	}
 	if err := p.startCommand(command, p.logPath); err != nil {
 		return err
 	}
 	p.watchProcess(command.Process, func() { _ = command.Wait() })
 	return nil
 }
+
+// ReadStartLog returns the first 64 KB that were logged after the last Start.
+func (p *Process) ReadStartLog() (string, error) {
+	file, err := os.Open(p.logPath)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.NewSectionReader(file, p.logOffset.Load(), 64<<10))
+	return string(content), err
+}
+
+// GetLogPath returns the file that the server's output goes to.
+func (p *Process) GetLogPath() string { return p.logPath }
 
 func (p *Process) watchProcess(process *os.Process, waitForExit func()) {
 	started := &child{process: process, exited: make(chan struct{})}

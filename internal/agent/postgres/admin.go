@@ -82,6 +82,7 @@ func (e *Engine) readProgressWithHistory(ctx context.Context) (progress engine.P
 		return progress, nil, err
 	}
 	e.failedStartCount.Store(0)
+	e.isCopyUntested.Store(false)
 	if e.isRewound.Load() {
 		if err := e.finishRebuild(); err != nil {
 			return progress, nil, err

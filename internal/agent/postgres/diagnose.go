@@ -1,15 +1,16 @@
 package postgres
 
 import (
-	"context"
+	"fmt"
 	"net"
+	"strings"
 
 	"siteshift.example/siteshift/internal/durable"
 )
 
 // findStartBlocker returns a reason for failed starts that lies outside the data directory. Copying
 // the replica again would then destroy intact data and cure nothing.
-func (e *Engine) findStartBlocker(ctx context.Context) error {
+func (e *Engine) findStartBlocker(isLogDamaged bool) error {
 	if err := durable.CheckFreeSpace(e.dataDirectory); err != nil {
 		return err
 	}
@@ -18,6 +19,17 @@ func (e *Engine) findStartBlocker(ctx context.Context) error {
 		return err
 	}
 	_ = listener.Close()
-	// With -C the server only checks its settings and prints one.
-	return e.Process.RunTool(ctx, e.getToolPath("postgres"), append([]string{"-C", "port"}, e.buildServerArguments()...)...)
+	if e.isCopyUntested.Load() {
+		return fmt.Errorf("the server does not start on a fresh copy either; see %s", e.Process.GetLogPath())
+	}
+	if isLogDamaged {
+		return nil
+	}
+	// Settings, pg_hba.conf, keys, libraries and shared memory all fail before recovery begins. A log in
+	// another language or file proves nothing, and so keeps the data too.
+	log, err := e.Process.ReadStartLog()
+	if err == nil && !strings.Contains(log, "database system was") && !strings.Contains(log, "control file") && !strings.Contains(log, "pg_control") {
+		return fmt.Errorf("the server fails before it reads its data; see %s", e.Process.GetLogPath())
+	}
+	return err
 }

@@ -19,6 +19,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/seeding"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -118,6 +119,12 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 	}
 	if err != nil {
 		addProblem("%v", err)
+	}
+	if _, err := readControlFile(e.dataDirectory); err == nil && isPresent(e.getRebuildFlagPath()) && !seeding.IsUnfinished(e.dataDirectory) {
+		addProblem("%s marks the data in %s as unusable; remove that file to keep the data, or empty the directory", e.getRebuildFlagPath(), e.dataDirectory)
+	}
+	if primary != nil && primary.PID != 0 && inspection.Server == api.ServerStopped && !isPresent(e.getStandbySignalPath()) {
+		addProblem("%s has no standby.signal, so it may have been a primary; start it as a standby, or empty it", e.dataDirectory)
 	}
 	expected := inspection
 	if primary != nil {

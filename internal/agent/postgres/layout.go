@@ -1,11 +1,14 @@
 package postgres
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -20,9 +23,17 @@ const tablespaceLinksName = "pg_tblspc"
 func (e *Engine) clearDataDirectory() error {
 	linksDirectory := filepath.Join(e.dataDirectory, tablespaceLinksName)
 	// Servers of several major versions may share a tablespace location.
-	version, _ := os.ReadFile(filepath.Join(e.dataDirectory, "PG_VERSION"))
-	versionPrefix := "PG_" + strings.TrimSpace(string(version))
-	err := removeEntries(linksDirectory, func(entry fs.DirEntry) (bool, error) {
+	version, err := os.ReadFile(filepath.Join(e.dataDirectory, "PG_VERSION"))
+	if err != nil {
+		// An earlier call has removed the file. Without a version, the prefix matches nothing.
+		output, _ := readOutput(context.Background(), e.getToolPath("postgres"), "--version")
+		version = []byte(numberPattern.FindString(output))
+	}
+	versionPrefix := "PG_" + strings.TrimSpace(string(version)) + "_"
+	if err := e.checkWALDirectory(); err != nil {
+		return err
+	}
+	err = removeEntries(linksDirectory, func(entry fs.DirEntry) (bool, error) {
 		if entry.Type() != fs.ModeSymlink {
 			return true, nil
 		}
@@ -44,6 +55,27 @@ func (e *Engine) clearDataDirectory() error {
 		return err
 	}
 	return removeEntries(e.walDirectory, func(fs.DirEntry) (bool, error) { return true, nil })
+}
+
+// checkWALDirectory returns an error if the inventory's wal_directory holds anything but this
+// resource's WAL, which a lost data disk leaves behind.
+func (e *Engine) checkWALDirectory() error {
+	directory := e.Replica.WALDirectory
+	if target, _ := os.Readlink(e.walDirectory); directory == "" || filepath.Clean(target) == filepath.Clean(directory) {
+		return nil
+	}
+	entries, _ := os.ReadDir(directory)
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "lost+found" })
+	segments, segmentSize, _ := listSegments(directory)
+	isOwn := slices.ContainsFunc(segments, func(segment segmentFile) bool {
+		reader := walReader{directory: directory, timeline: segment.timeline, segmentSize: segmentSize}
+		defer reader.closeFile()
+		return reader.loadPage(segment.start) && binary.NativeEndian.Uint64(reader.page[pageHeaderSize:]) == e.upstreamSystemID
+	})
+	if len(entries) > 0 && !isOwn {
+		return fmt.Errorf("%w: wal_directory %s holds %s, and no WAL of this resource; empty it", engine.ErrNeedsOperator, directory, entries[0].Name())
+	}
+	return nil
 }
 
 // linkTablespace creates pg_tblspc/oid for a copy, unless it exists. The tablespace goes below the

@@ -56,3 +56,26 @@ func TestACopyUsesAnOccupiedTablespaceLocationOnlyIfTheInventoryNamesIt(t *testi
 	require.FileExists(t, foreign)
 	require.NoFileExists(t, stale)
 }
+
+func TestARepeatedClearingKeepsTheTablespaceOfAnotherVersion(t *testing.T) {
+	root := t.TempDir()
+	e := newLayoutEngine(root)
+	writeLayoutFile(t, "15\n", root, "data", "PG_VERSION")
+	otherVersion := writeLayoutFile(t, "", root, "space", "PG_14_202107181", "5", "16400")
+	require.NoError(t, linkDirectory(filepath.Join(root, "data", "pg_tblspc", "16384"), filepath.Join(root, "space")))
+	require.NoError(t, e.clearDataDirectory())
+	require.NoError(t, e.clearDataDirectory())
+	require.FileExists(t, otherVersion)
+}
+
+func TestACopyUsesAnOccupiedWALDirectoryOnlyIfItHoldsTheResourcesWAL(t *testing.T) {
+	database := startTestDatabase(t)
+	control, err := readControlFile(database.dataDirectory)
+	require.NoError(t, err)
+	e := newLayoutEngine(t.TempDir())
+	e.Replica.WALDirectory, e.upstreamSystemID = database.walDirectory, control.SystemID+1
+	require.ErrorIs(t, e.clearDataDirectory(), engine.ErrNeedsOperator)
+	require.DirExists(t, filepath.Join(database.walDirectory, "archive_status"))
+	e.upstreamSystemID = control.SystemID
+	require.NoError(t, e.checkWALDirectory())
+}

@@ -61,7 +61,7 @@ func (e *Engine) hasForeignFiles() bool {
 	entries, _ := os.ReadDir(e.dataDirectory)
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		name := strings.TrimPrefix(entry.Name(), ".")
-		return !slices.ContainsFunc([]string{"standby.signal", "promote", "postmaster.", "lost+found"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		return !slices.ContainsFunc([]string{"standby.signal", "promote", "postmaster.", "lost+found", "pg_hba.conf", autoFileName}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
 }
 

@@ -42,6 +42,12 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	if order.Step == api.DetachPlan {
 		return outcome, nil
 	}
+	// A handoff may have sealed the primary while the detach began.
+	if id.PID > 0 {
+		if err := id.Resume(); err != nil {
+			return "", err
+		}
+	}
 	if e.IsEmpty() {
 		e.killServer()
 		return outcome, nil

@@ -54,6 +54,8 @@ type Engine struct {
 	isRewound atomic.Bool
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
+	// isCopyUntested is set from a copy that failed starts have caused until the server answers a query.
+	isCopyUntested atomic.Bool
 	// sealMethod holds a sealMethod.
 	sealMethod atomic.Int32
 	// preparedAt is the time of the last Preflight.
@@ -67,8 +69,9 @@ type Engine struct {
 	primaryEpoch    domain.Epoch
 	primaryTimeline domain.Timeline
 	// highestPosition is the furthest that this incarnation has seen the log reach.
-	highestPosition domain.Position
-	missingWALCount int
+	highestPosition  domain.Position
+	missingWALCount  int
+	upstreamSystemID uint64
 	// copyReason is set until the copy that it explains is complete.
 	copyReason     string
 	limitOverrides limitOverrides

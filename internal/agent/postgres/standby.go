@@ -50,6 +50,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	defer connection.Close()
+	e.upstreamSystemID = description.SystemID
 	if needsCopy {
 		return e.copyFromUpstream(ctx, upstream, "the replica is empty")
 	}
@@ -85,10 +86,12 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		return false, errors.Join(e.startStandby(), fmt.Errorf("the upstream is at %s, behind this replica at %s", description.Position, position))
 	case err != nil || e.failedStartCount.Load() >= maxFailedStartCount && e.Process.GetPID() == 0:
 		e.killServer()
-		if blocker := e.findStartBlocker(ctx); blocker != nil {
+		// An unreadable log needs no failed start as proof.
+		if blocker := e.findStartBlocker(err != nil); blocker != nil {
 			e.failedStartCount.Store(0)
 			return false, errors.Join(blocker, engine.Sleep(ctx, blockedStartDelay))
 		}
+		e.isCopyUntested.Store(true)
 		return true, e.copyFromUpstream(ctx, upstream, "the server does not start")
 	case position.Timeline == upstreamTimeline || ancestors.containsPosition(position):
 	case upstream.IsRemote():
