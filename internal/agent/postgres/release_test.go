@@ -14,7 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 )
 
-func TestADetachResumesAPrimaryThatASealHasSuspended(t *testing.T) {
+func TestADetachStopsAServerThatASealHasSuspended(t *testing.T) {
 	database := startTestDatabase(t)
 	replica := inventory.Replica{Address: database.Address, DataDirectory: database.dataDirectory}
 	management, err := engine.OpenManagementFile(domain.KindPostgres, replica)
@@ -32,6 +32,9 @@ func TestADetachResumesAPrimaryThatASealHasSuspended(t *testing.T) {
 	defer func() { _ = process.Attach(id); _ = process.Resume() }()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err = e.Release(ctx, engine.ReleaseOrder{DetachReplicaRequest: api.DetachReplicaRequest{Step: api.DetachRelease}, IsPrimary: true, IsAtOwningSite: true})
+	_, err = e.Release(ctx, engine.ReleaseOrder{DetachReplicaRequest: api.DetachReplicaRequest{Step: api.DetachRelease}})
 	require.NoError(t, err)
+	control, err := readControlFile(database.dataDirectory)
+	require.NoError(t, err)
+	require.EqualValues(t, controlStateShutDown, control.State)
 }
