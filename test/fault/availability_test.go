@@ -29,6 +29,7 @@ func TestSitesKeepServingWhatTheyOwn(t *testing.T) {
 			e.waitForWrites()
 		}},
 		{name: "serve/rollback_with_link_cut", isShort: true, prepare: func(e *experiment) { e.placeBatch(lab.Ridge) }, run: runRollbackWithLinkCut},
+		{name: "serve/primary_hangs_before_its_marker", isShort: true, prepare: placeBatchAtNorth, run: runHangBeforeMarker},
 		{name: "serve/rolling_restart", isShort: true, run: runRollingRestart},
 	}
 	for _, subject := range []struct {
@@ -80,6 +81,25 @@ func runRollbackWithLinkCut(e *experiment) {
 	require.Equal(e.t, lab.Ridge, e.WaitForPrimary(e.t, database).Site)
 	e.healFaults()
 	e.waitForOwner(lab.North)
+}
+
+// runHangBeforeMarker freezes a primary that reopens after an abort, while its marker waits for a standby.
+// The standbys return at once, so the site must replace the primary while it stays frozen.
+func runHangBeforeMarker(e *experiment) {
+	replicas := e.listOwnerReplicas()
+	cut, pauseStandbys := e.buildCutFault(lab.Ridge), e.buildMajorityLossFault(actionPause, replicas[1:]...)
+	waitForReopen := e.watchLogs(formatPhasePattern("reopen"), replicas[0])
+	e.injectFault(e.buildSlowLinkFault(4*aimingRTT, lab.DefaultBandwidth))
+	e.runUntilPhase(aim{"advance", "confirm"})
+	e.injectFault(cut)
+	e.injectFault(pauseStandbys)
+	_, found := waitForReopen(nil)
+	require.True(e.t, found, "the handoff was not aborted")
+	e.keepLoad(silenceDuration)
+	e.injectFault(e.buildProcessFault(actionPause, e.GetProcess(e.t, replicas[0].Name)))
+	require.NoError(e.t, pauseStandbys.heal(e.t.Context()))
+	start := e.recorder.GetTime()
+	require.Less(e.t, e.waitForWrite(database, start, "").End-start, history.MaxStall)
 }
 
 // runRollingRestart restarts every agent and proxy in turn, as an upgrade does.
