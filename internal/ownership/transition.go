@@ -227,7 +227,8 @@ func (r *Record) settleRelease(t Transition) error {
 	position := r.Release.Position
 	r.Release = Release{}
 	if t.Verdict.Accepted {
-		r.Role, r.Epoch, r.SealedPosition = RoleFollower, t.Verdict.Epoch, position
+		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
+		r.SealedPosition = position
 	} else {
 		sealed := r.Incarnation
 		r.removePrimary(0)
