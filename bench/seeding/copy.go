@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/link"
@@ -44,7 +45,7 @@ func measureCopies(ctx context.Context, o options) error {
 		budget := l.inventory.Link.ApplyDefaults().SeedingBudget
 		fmt.Printf("%.2f GB, link %s, budget %s\n", b.dataBytes/1e9, o.bandwidth, budget)
 		steps := map[string]func() error{
-			"idle":  func() error { return engine.Sleep(ctx, idleDuration) },
+			"idle":  func() error { return clock.Sleep(ctx, idleDuration) },
 			"copy":  func() error { return b.runCopy(ctx, false) },
 			"kill":  func() error { return b.runCopy(ctx, true) },
 			"zstd":  func() error { return b.runBaseBackup(ctx, "--compress=server-zstd:workers=4") },

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -55,7 +55,7 @@ func measureRequests(ctx context.Context, url, sql string, action func() error) 
 			return nil
 		})
 	}
-	err := errors.Join(action(), engine.Sleep(ctx, requestConnectionCount*requestInterval))
+	err := errors.Join(action(), clock.Sleep(ctx, requestConnectionCount*requestInterval))
 	endAction()
 	err = errors.Join(err, senders.Wait())
 	slices.Sort(latencies)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 )
@@ -95,7 +95,7 @@ func (l benchLab) measureStall(ctx context.Context) (stall time.Duration, rate d
 	}
 	latencies, err := measureRequests(ctx, url, "INSERT INTO entries VALUES (1)", func() error {
 		startBytes, startError := l.countSentBytes(ctx)
-		sleepError := engine.Sleep(ctx, settleDuration)
+		sleepError := clock.Sleep(ctx, settleDuration)
 		endBytes, endError := l.countSentBytes(ctx)
 		rate = domain.ComputeBandwidth(endBytes-startBytes, settleDuration)
 		return errors.Join(startError, sleepError, endError, handOver(lab.Ridge))

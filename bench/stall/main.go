@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
-	"siteshift.example/siteshift/internal/lab/load"
 )
 
 const (
@@ -178,7 +178,7 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 }
 
 func runHandoffs(ctx context.Context, measured system, workloads []*workload, o options) (handoffs []handoff, err error) {
-	err = load.Sleep(ctx, warmUpDuration)
+	err = clock.Sleep(ctx, warmUpDuration)
 	for missCount := 0; err == nil && len(handoffs) < o.handoffCount; {
 		current := handoff{site: []domain.Site{lab.Ridge, lab.North}[len(handoffs)%2]}
 		isImmediateRollback := o.scenario == scenarioRollback && current.site == lab.North
@@ -199,7 +199,7 @@ func runHandoffs(ctx context.Context, measured system, workloads []*workload, o 
 		current.end = time.Now()
 		handoffs = append(handoffs, current)
 		if o.scenario != scenarioRollback || isImmediateRollback || len(handoffs) == o.handoffCount {
-			err = errors.Join(load.Sleep(ctx, backlogDuration+latencyWindow), measured.waitUntilHealthy(ctx))
+			err = errors.Join(clock.Sleep(ctx, backlogDuration+latencyWindow), measured.waitUntilHealthy(ctx))
 		}
 	}
 	return handoffs, err
@@ -216,5 +216,5 @@ func prepareHandoff(ctx context.Context, measured system, workloads []*workload,
 			}
 		}
 	}
-	return errors.Join(measured.waitUntilHealthy(ctx), load.Sleep(ctx, o.interval))
+	return errors.Join(measured.waitUntilHealthy(ctx), clock.Sleep(ctx, o.interval))
 }

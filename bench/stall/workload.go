@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -114,7 +114,7 @@ func (w *workload) scheduleWrites(ctx context.Context, options workloadOptions, 
 	defer close(queue)
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	hotAccounts := rand.NewZipf(random, 1.1, 10, uint64(options.accountCount-1))
-	for next := time.Now(); load.Sleep(ctx, time.Until(next)) == nil; next = next.Add(time.Duration(random.ExpFloat64() / options.rate * float64(time.Second))) {
+	for next := time.Now(); clock.Sleep(ctx, time.Until(next)) == nil; next = next.Add(time.Duration(random.ExpFloat64() / options.rate * float64(time.Second))) {
 		scheduled := &write{
 			id: len(w.writes), account: random.IntN(options.accountCount), teller: random.IntN(tellerCount), delta: random.IntN(10001) - 5000,
 			isLong: random.Float64() < options.longShare, intendedStart: next,

@@ -13,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
@@ -118,7 +119,7 @@ func (r *replica) storeAdoption(ctx context.Context, adoption ownership.Adoption
 		if err := r.management.Update(func(m *engine.Management) { m.Adoption = adoption }); err != nil {
 			r.logger.Warn("cannot store the state of the adoption", "error", err)
 			// Only the end of an attachment is needed for safety.
-			if r.management.Get().Adoption.Primary == adoption.Primary || engine.Sleep(ctx, storeRetryDelay) != nil {
+			if r.management.Get().Adoption.Primary == adoption.Primary || clock.Sleep(ctx, storeRetryDelay) != nil {
 				return
 			}
 		}
@@ -269,7 +270,7 @@ func (r *replica) submitUntilAnswered(ctx context.Context, transition ownership.
 		if record := r.agent.store.submitTransition(ctx, r.resource, transition); record != (ownership.Record{}) {
 			return record, nil
 		}
-		if engine.Sleep(ctx, storeRetryDelay) != nil {
+		if clock.Sleep(ctx, storeRetryDelay) != nil {
 			break
 		}
 	}

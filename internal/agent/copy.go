@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/link/pacing"
@@ -64,7 +65,7 @@ func (j *copyJob) WaitForAdmission(ctx context.Context, order engine.CopyOrder) 
 	o.mutex.Unlock()
 	sendSignal(changed)
 	for j.isPaused() {
-		if err := engine.Sleep(ctx, 2*admissionPollInterval); err != nil {
+		if err := clock.Sleep(ctx, 2*admissionPollInterval); err != nil {
 			return err
 		}
 	}

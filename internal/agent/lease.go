@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -63,7 +63,7 @@ func (h *leaseHolder) runUnderLease(ctx context.Context, wait func(context.Conte
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	err := wait(waitContext)
-	for ; err == nil; err = engine.Sleep(waitContext, leasePollInterval) {
+	for ; err == nil; err = clock.Sleep(waitContext, leasePollInterval) {
 		h.mutex.Lock()
 		lease := h.lease
 		h.mutex.Unlock()

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -110,7 +110,7 @@ func (m *maintenance) runMaintenance(ctx context.Context) {
 	var lastEpoch domain.Epoch
 	endDuties := context.CancelFunc(func() {})
 	defer func() { endDuties() }()
-	for engine.Sleep(ctx, readerCheckInterval) == nil {
+	for clock.Sleep(ctx, readerCheckInterval) == nil {
 		m.mutex.Lock()
 		goal, isReached, isTracking, epoch := m.goal, m.report.ReachedGoalID == m.goal.ID, m.trackPosition, m.tunnelPolicy.DialEpoch
 		m.mutex.Unlock()
@@ -151,7 +151,7 @@ func (m *maintenance) continueArchive(ctx context.Context) {
 			}
 		})
 	}
-	for engine.Sleep(ctx, archiveInterval) == nil {
+	for clock.Sleep(ctx, archiveInterval) == nil {
 		archived, err := takeover.Advance(ctx, exchangePositions)
 		if err != nil && ctx.Err() == nil {
 			m.logger.Warn("the progress of WAL archiving is not tracked", "error", err)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -85,7 +86,7 @@ func (s *supervisor) attachPrimary(ctx context.Context, goal ownership.Goal) err
 			return nil
 		}
 		setBlocker(err.Error())
-		if err := engine.Sleep(ctx, restartDelay); err != nil {
+		if err := clock.Sleep(ctx, restartDelay); err != nil {
 			return err
 		}
 	}
@@ -114,7 +115,7 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 
 // watchPrimary reports the primary's position, and returns an error once the server has stopped answering.
 func (s *supervisor) watchPrimary(ctx context.Context, goal ownership.Goal) error {
-	for failureCount, answeredAt := 0, time.Now(); engine.Sleep(ctx, pingInterval) == nil; {
+	for failureCount, answeredAt := 0, time.Now(); clock.Sleep(ctx, pingInterval) == nil; {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
 			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
@@ -163,7 +164,7 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 		if time.Since(startedAt) > maxReconnectDelay {
 			delay = minReconnectDelay
 		}
-		if err := engine.Sleep(ctx, delay); err != nil {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

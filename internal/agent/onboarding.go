@@ -14,6 +14,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -145,7 +146,7 @@ func (s *supervisor) checkDirectClients(ctx context.Context) error {
 // monitorClients keeps the server's settings and its direct access as they should be, until ctx ends.
 func (r *replica) monitorClients(ctx context.Context) {
 	var lastFailure string
-	for engine.Sleep(ctx, clientSampleInterval) == nil {
+	for clock.Sleep(ctx, clientSampleInterval) == nil {
 		if !r.getNodeStatus().Ready && r.management.Get().Adoption.Primary == "" {
 			continue
 		}

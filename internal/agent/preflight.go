@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/preflight"
@@ -77,7 +77,7 @@ func (m *maintenance) refreshFindings(ctx context.Context, precedesHandoff bool)
 
 func (m *maintenance) checkPeriodically(ctx context.Context) {
 	defer m.findings.Store(nil)
-	for delay := firstCheckDelay; engine.Sleep(ctx, delay) == nil; delay = checkInterval {
+	for delay := firstCheckDelay; clock.Sleep(ctx, delay) == nil; delay = checkInterval {
 		if _, err := m.refreshFindings(ctx, false); err != nil && ctx.Err() == nil {
 			m.logger.Info("the preflight checks are incomplete", "error", err)
 		}
@@ -127,7 +127,7 @@ func (m *maintenance) checkBeforeCopy(ctx context.Context, upstream string) erro
 		err = preflight.JoinBlocking(preflight.ApplyWaivers(preflight.CheckReplica(*source, own, m.agent.config.Name), m.config.WaivedFindings))
 	}
 	if err != nil {
-		_ = engine.Sleep(ctx, blockedCopyDelay)
+		_ = clock.Sleep(ctx, blockedCopyDelay)
 		return fmt.Errorf("the replica is not copied: %w", err)
 	}
 	m.isCopyChecked.Store(true)

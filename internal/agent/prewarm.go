@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -22,7 +22,7 @@ type warmRequest struct {
 }
 
 func (m *maintenance) warmPeriodically(ctx context.Context) {
-	for engine.Sleep(ctx, warmInterval) == nil && !m.getTunnelPolicy().IsFinalized {
+	for clock.Sleep(ctx, warmInterval) == nil && !m.getTunnelPolicy().IsFinalized {
 		m.warmTarget(ctx)
 	}
 }

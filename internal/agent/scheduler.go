@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/link/pacing"
 )
@@ -160,7 +160,7 @@ func (s *linkScheduler) applyGrant(report api.LinkReport) (isSeeding bool) {
 // WAL of resource. It stores what it waits for in blocker.
 func (s *linkScheduler) waitForHandoffAdmission(ctx context.Context, resource string, blocker *atomic.Pointer[string]) {
 	defer blocker.Store(nil)
-	for startTime := time.Now(); time.Since(startTime) < maxAdmissionWait && engine.Sleep(ctx, time.Millisecond) == nil; {
+	for startTime := time.Now(); time.Since(startTime) < maxAdmissionWait && clock.Sleep(ctx, time.Millisecond) == nil; {
 		s.mutex.Lock()
 		reason, isAnswered := s.grant.HandoffBlockers[resource]
 		grantedAt := s.grantedAt
@@ -187,7 +187,7 @@ func (s *linkScheduler) probeLink(ctx context.Context) {
 			// A connection that fails is replaced by one to another peer.
 			_ = s.pacer.ProbeLink(probeContext, connection)
 		}
-		_ = engine.Sleep(probeContext, probeRetryDelay)
+		_ = clock.Sleep(probeContext, probeRetryDelay)
 		cancel()
 	}
 }

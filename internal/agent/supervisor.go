@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/redis"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -172,7 +173,7 @@ func (s *supervisor) run(ctx context.Context) {
 			case wasAttached || goal.Incarnation != previous.Incarnation:
 				s.downstreams.Reset()
 				s.engine.Reset()
-				_ = engine.Sleep(ctx, time.Until(lastResetAt.Add(restartDelay)))
+				_ = clock.Sleep(ctx, time.Until(lastResetAt.Add(restartDelay)))
 				previous, lastResetAt = ownership.Goal{}, time.Now()
 			}
 			s.logger.Info("server goal changed", "mode", goal.Mode, "epoch", goal.Epoch, "upstream", goal.Upstream)

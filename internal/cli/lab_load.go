@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/load"
 )
@@ -51,7 +52,7 @@ func newLabLoadCommand(output *printer) *cobra.Command {
 			return nil, err
 		}
 		output.printProgress("sending %d requests/s for %s", options.Rate, duration)
-		if load.Sleep(ctx, duration) != nil {
+		if clock.Sleep(ctx, duration) != nil {
 			output.printProgress("interrupted after %s", generator.GetElapsed().Round(time.Millisecond))
 		}
 		history := generator.Stop()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/durable"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
@@ -157,7 +158,7 @@ func redeemToken(ctx context.Context, directory, text string, existing *identity
 		if attempt == len(token.Addresses) {
 			slog.Info("waiting for the control node that issued the token", "address", address, "error", err)
 		}
-		if !sleep(ctx, enrolRetryInterval) {
+		if clock.Sleep(ctx, enrolRetryInterval) != nil {
 			return nil, fmt.Errorf("the control node that issued it does not answer at %s: %w", address, err)
 		}
 	}
@@ -172,14 +173,4 @@ func requestCertificate(ctx context.Context, client *api.Client, address string,
 	}
 	bundle.Key = privateKey
 	return *bundle, nil
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

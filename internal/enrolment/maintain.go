@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 )
@@ -35,7 +36,7 @@ func Maintain(ctx context.Context, inv *inventory.Inventory, self *identity.Iden
 			followers.Go(func() { followTrust(ctx, self, control.API.GetAddresses(node.Site, control.Site), func(string) {}) })
 		}
 	}
-	for isRunning := true; isRunning; isRunning = sleep(ctx, retryInterval) {
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, retryInterval) == nil {
 		schedule.renewIfDue(func() error { return renewOwnCertificate(self, inv.GetCertificateLifetime()) })
 	}
 }
@@ -46,7 +47,7 @@ func followTrust(ctx context.Context, self *identity.Identity, addresses []strin
 	defer client.Close()
 	presented := self.GetSelf()
 	digest, _ := self.GetTrustDigest()
-	for index, delay := rand.IntN(len(addresses)), time.Duration(0); sleep(ctx, delay); {
+	for index, delay := rand.IntN(len(addresses)), time.Duration(0); clock.Sleep(ctx, delay) == nil; {
 		address := addresses[index%len(addresses)]
 		pollContext, cancel := context.WithTimeout(ctx, maxPollDuration+callTimeout)
 		update, err := api.PollTrust.Call(pollContext, client, address, &api.PollTrustRequest{Digest: digest})

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // runCoordinator restores the site's quorum whenever this node sees no leader, until ctx ends.
@@ -17,7 +18,7 @@ import (
 func (s *Store) runCoordinator(ctx context.Context) {
 	attemptIndex := 0
 	var blockers blockerLog
-	for sleepBeforeRetry(ctx) == nil {
+	for clock.Sleep(ctx, retryInterval) == nil {
 		if status, _ := s.reportStatus(ctx, &statusRequest{}); status.HasLeader {
 			attemptIndex, blockers = 0, blockerLog{}
 			continue

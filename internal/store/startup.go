@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -38,7 +40,7 @@ func (s *Store) runStartup(ctx context.Context) error {
 			return err
 		}
 		blockers.logChange("waiting for the site store", err)
-		if err := sleepBeforeRetry(ctx); err != nil {
+		if err := clock.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}
@@ -160,15 +162,6 @@ func retryWhileRunning(ctx context.Context, running *member, timeout time.Durati
 		case <-time.After(retryInterval):
 			blockers.logChange("retrying a request to the site store", err)
 		}
-	}
-}
-
-func sleepBeforeRetry(ctx context.Context) error {
-	select {
-	case <-time.After(retryInterval):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

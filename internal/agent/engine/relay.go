@@ -59,13 +59,3 @@ func AcceptConnection(ctx context.Context, listener DeadlineListener) (net.Conn,
 	}
 	return connection, err
 }
-
-// Sleep waits for duration, and returns an error if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

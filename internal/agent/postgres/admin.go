@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/hba"
 )
@@ -115,7 +116,7 @@ func (e *Engine) ReadPolicy(ctx context.Context, user, database string) (hba.Pol
 func (e *Engine) Preflight(ctx context.Context) error {
 	// The seal would interrupt a rewind, which then turns into a full copy.
 	for deadline := time.Now().Add(repairWaitTimeout); e.Downstreams.HasReplicaInRepair() && time.Now().Before(deadline); {
-		if err := engine.Sleep(ctx, repairPollInterval); err != nil {
+		if err := clock.Sleep(ctx, repairPollInterval); err != nil {
 			return err
 		}
 	}

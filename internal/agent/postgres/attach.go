@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -223,7 +224,7 @@ func (e *Engine) EnableQuorum(ctx context.Context) error {
 				if err := e.pool.QueryRow(ctx, query, e.LocalPeers, lsn, acceptsOne).Scan(&isReady); err != nil || isReady {
 					return err
 				}
-				if err := engine.Sleep(ctx, attachPollInterval); err != nil {
+				if err := clock.Sleep(ctx, attachPollInterval); err != nil {
 					return err
 				}
 			}
@@ -241,7 +242,7 @@ func (e *Engine) EnableQuorum(ctx context.Context) error {
 	// The server reports a quorum only once its WAL senders have reloaded.
 	for hasQuorum := false; !hasQuorum; {
 		err := e.pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = ANY($1) AND sync_state = 'quorum')", e.LocalPeers).Scan(&hasQuorum)
-		if err := errors.Join(err, engine.Sleep(ctx, attachPollInterval)); err != nil {
+		if err := errors.Join(err, clock.Sleep(ctx, attachPollInterval)); err != nil {
 			return err
 		}
 	}

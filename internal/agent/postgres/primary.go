@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -94,7 +94,7 @@ func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) e
 				return err
 			}
 		}
-		if err := engine.Sleep(ctx, interval); err != nil {
+		if err := clock.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // standbyReturnTimeout is how long a released primary waits for its original synchronous standbys.
@@ -185,7 +186,7 @@ func (e *Engine) confirmWritable(ctx context.Context) (outcome string, err error
 				return "", err
 			}
 		}
-		if err := engine.Sleep(ctx, attachPollInterval); err != nil {
+		if err := clock.Sleep(ctx, attachPollInterval); err != nil {
 			return "", err
 		}
 	}
@@ -205,7 +206,7 @@ func (e *Engine) stopGracefully(ctx context.Context) error {
 	e.Process.Forget()
 	e.pool.Reset()
 	var killAt time.Time
-	for err = syscall.Kill(id.PID, syscall.SIGINT); err == nil; err = engine.Sleep(ctx, pollInterval) {
+	for err = syscall.Kill(id.PID, syscall.SIGINT); err == nil; err = clock.Sleep(ctx, pollInterval) {
 		if current, _ := e.Process.Identify(id.PID); current != id {
 			return nil
 		}
@@ -225,7 +226,7 @@ func (e *Engine) startUntracked(ctx context.Context, settings map[string]string,
 		return err
 	}
 	exited, err := e.Process.StartUntracked(e.getToolPath("postgres"), e.formatArguments(settings), logPath)
-	for ; err == nil; err = engine.Sleep(ctx, 5*pollInterval) {
+	for ; err == nil; err = clock.Sleep(ctx, 5*pollInterval) {
 		select {
 		case <-exited:
 			return errors.New("the server has exited at its start; see its log")

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -86,7 +86,7 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 				return domain.Position{}, err
 			}
 		}
-		if engine.Sleep(ctx, pausePollInterval) != nil {
+		if clock.Sleep(ctx, pausePollInterval) != nil {
 			return domain.Position{}, fmt.Errorf("the stream to the other site has not ended at the end of the log within %s", pauseTimeout)
 		}
 	}
@@ -114,7 +114,7 @@ func (e *Engine) sealByShutdown(ctx context.Context) (domain.Position, error) {
 		if !isRunning {
 			return position, errors.Join(errors.New("the server exited without a shutdown checkpoint"), err)
 		}
-		if err := engine.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return position, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -89,7 +90,7 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		// An unreadable log needs no failed start as proof.
 		if blocker := e.findStartBlocker(err != nil); blocker != nil {
 			e.failedStartCount.Store(0)
-			return false, errors.Join(blocker, engine.Sleep(ctx, blockedStartDelay))
+			return false, errors.Join(blocker, clock.Sleep(ctx, blockedStartDelay))
 		}
 		e.isCopyUntested.Store(true)
 		return true, e.copyFromUpstream(ctx, upstream, "the server does not start")

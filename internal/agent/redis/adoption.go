@@ -18,6 +18,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -216,7 +217,7 @@ func (e *Engine) EnableQuorum(ctx context.Context) error {
 		if err != nil || onlineCount >= len(e.LocalPeers) {
 			return err
 		}
-		if err := engine.Sleep(ctx, 10*startPollDelay); err != nil {
+		if err := clock.Sleep(ctx, 10*startPollDelay); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -48,7 +49,7 @@ func (m marker) getPosition(agent string, offset uint64) domain.Position {
 // readMarker returns the zero marker for data without one. It waits while the server is loading.
 func (e *Engine) readMarker(ctx context.Context) (m marker, err error) {
 	values, err := e.loadValues(ctx, markerLibrary)
-	for goredis.HasErrorPrefix(err, "LOADING") && engine.Sleep(ctx, startPollDelay) == nil {
+	for goredis.HasErrorPrefix(err, "LOADING") && clock.Sleep(ctx, startPollDelay) == nil {
 		values, err = e.loadValues(ctx, markerLibrary)
 	}
 	if err != nil || len(values) == 0 {
@@ -87,7 +88,7 @@ func (e *Engine) beginMarkers(ctx context.Context, epoch domain.Epoch) error {
 	}
 	e.marker = marker{epoch: epoch, count: previous.count, author: e.Agent.Name}
 	go func() {
-		for markedCount := int64(-1); engine.Sleep(ctx, markerInterval) == nil; {
+		for markedCount := int64(-1); clock.Sleep(ctx, markerInterval) == nil; {
 			sections, err := e.client.InfoMap(ctx, "persistence").Result()
 			changeCount, _ := strconv.ParseInt(sections["Persistence"]["rdb_changes_since_last_save"], 10, 64)
 			if err == nil && changeCount != markedCount {

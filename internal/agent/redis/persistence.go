@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // hasAppendOnlyFile reports whether the server has ever completed an append-only file. If it starts
@@ -35,7 +35,7 @@ func (e *Engine) awaitPersistence(ctx context.Context) error {
 		return err
 	}
 	for e.checkPersistence(ctx) != nil {
-		if err := engine.Sleep(ctx, startPollDelay); err != nil {
+		if err := clock.Sleep(ctx, startPollDelay); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	goredis "github.com/redis/go-redis/v9"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // buildSettings returns the settings that every server of the resource runs with.
@@ -48,7 +48,7 @@ func (e *Engine) startServer(ctx context.Context) error {
 		return err
 	}
 	for e.Ping(ctx) != nil {
-		if err := engine.Sleep(ctx, startPollDelay); err != nil {
+		if err := clock.Sleep(ctx, startPollDelay); err != nil {
 			return err
 		}
 	}

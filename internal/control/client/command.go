@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -87,7 +88,7 @@ func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, 
 		case polls <- next:
 		case <-ctx.Done():
 		}
-		if !sleepContext(ctx, delay) {
+		if clock.Sleep(ctx, delay) != nil {
 			return
 		}
 	}

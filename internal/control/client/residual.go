@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // ResidualTraffic is what the source site's proxies received during a measurement.
@@ -48,7 +49,7 @@ func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closin
 	var streams sync.WaitGroup
 	for _, address := range addresses {
 		streams.Go(func() {
-			for isRunning := true; isRunning; isRunning = sleepContext(ctx, retryDelay) {
+			for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, retryDelay) == nil {
 				_ = api.WatchProxyTraffic.Call(ctx, c.api, address, &api.Empty{}, receive) // A failure shows as unmeasured proxies.
 			}
 		})

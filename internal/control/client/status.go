@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -28,7 +29,7 @@ func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
 func (c *Client) QueryStatus(ctx context.Context, request api.GetStatusRequest) (*api.Status, error) {
 	status, err := callWithTimeout(ctx, callTimeout, c.allNodes, api.GetStatus, &request)
 	for deadline := time.Now().Add(connectTimeout); err != nil; {
-		if isPermanent(err) || time.Now().After(deadline) || !sleepContext(ctx, retryDelay) {
+		if isPermanent(err) || time.Now().After(deadline) || clock.Sleep(ctx, retryDelay) != nil {
 			return nil, describeCallError(err)
 		}
 		status, err = callWithTimeout(ctx, callTimeout, c.allNodes, api.GetStatus, &request)
@@ -82,14 +83,4 @@ func callWithTimeout[Request, Response any](ctx context.Context, timeout time.Du
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return CallFirst(ctx, group, procedure, request)
-}
-
-// sleepContext returns false if ctx ends before duration has passed.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/load"
@@ -94,7 +95,7 @@ func (r *runner) samplePairedState(ctx context.Context, name string, weights []s
 				return sampled, err
 			}
 			start := r.generator.GetElapsed()
-			if err := load.Sleep(ctx, rttPeriod); err != nil {
+			if err := clock.Sleep(ctx, rttPeriod); err != nil {
 				return sampled, err
 			}
 			// A request that starts later would meet both RTTs.

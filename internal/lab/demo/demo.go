@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
@@ -115,7 +116,7 @@ func RunBench(ctx context.Context, options Options) (*Report, error) {
 				if err := r.changeWeight(ctx, kind, batch, weight); err != nil {
 					return err
 				}
-				if err := load.Sleep(ctx, settleDuration); err != nil {
+				if err := clock.Sleep(ctx, settleDuration); err != nil {
 					return err
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
@@ -78,7 +79,7 @@ func (s *routingScenario) exerciseBatch(ctx context.Context, batch api.BatchStat
 		}
 	}
 	for _, weight := range slices.Repeat([]domain.Weight{fullWeight, 0}, s.RoundCount) {
-		if err := errors.Join(s.setWeight(ctx, batch, weight), load.Sleep(ctx, handoffSettleDuration)); err != nil {
+		if err := errors.Join(s.setWeight(ctx, batch, weight), clock.Sleep(ctx, handoffSettleDuration)); err != nil {
 			return err
 		}
 	}
@@ -100,5 +101,5 @@ func (s *routingScenario) sweepSessions(ctx context.Context) error {
 	}
 	sites, err := load.FindSessionSites(ctx, target)
 	s.sweeps = append(s.sweeps, sweep{s.timeline.states[len(s.timeline.states)-1], sites})
-	return errors.Join(err, load.Sleep(ctx, handoffSettleDuration))
+	return errors.Join(err, clock.Sleep(ctx, handoffSettleDuration))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
@@ -56,7 +57,7 @@ func (r *runner) runUnderLoad(ctx context.Context, l *lab.Lab, scenario func(con
 		return nil, err
 	}
 	r.options.ReportProgress("Moving %d batches from %s to %s under %d requests/s", len(r.batches), lab.North, lab.Ridge, r.options.Load.Rate)
-	scenarioError := errors.Join(load.Sleep(ctx, warmUpDuration), r.sampleState(ctx, "before the move"))
+	scenarioError := errors.Join(clock.Sleep(ctx, warmUpDuration), r.sampleState(ctx, "before the move"))
 	if scenarioError == nil {
 		scenarioError = scenario(ctx, r)
 	}
@@ -97,12 +98,12 @@ func (r *runner) moveBatch(ctx context.Context, batch api.BatchStatus) error {
 
 func (r *runner) sampleState(ctx context.Context, name string) error {
 	start := r.generator.GetElapsed()
-	err := load.Sleep(ctx, r.options.StateDuration)
+	err := clock.Sleep(ctx, r.options.StateDuration)
 	r.timeline.states = append(r.timeline.states, state{name, interval{start, r.generator.GetElapsed()}})
 	if err != nil {
 		return err
 	}
-	return load.Sleep(ctx, drainDuration)
+	return clock.Sleep(ctx, drainDuration)
 }
 
 // changeWeight runs an advance or a rollback, and confirms its effect by the status.

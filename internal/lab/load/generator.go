@@ -168,16 +168,6 @@ func (g *Generator) Stop() *History {
 	return &g.history
 }
 
-// Sleep blocks for duration or until ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 func (g *Generator) closeConnections() {
 	g.transport.CloseIdleConnections()
 	for _, pool := range g.pools {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/lab/estate"
 )
 
@@ -84,7 +85,7 @@ func readTables(ctx context.Context, target Target, history *History) (map[table
 				tables[query.name] = content
 				break
 			}
-			if Sleep(ctx, readRetryInterval) != nil {
+			if clock.Sleep(ctx, readRetryInterval) != nil {
 				return nil, fmt.Errorf("read table %s through the proxy at %s: %w", query.name, site, err)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -61,7 +61,7 @@ func readControlFile(ctx context.Context, dataDirectory string) (controlFile, er
 			return nil, err
 		}
 		control, err := parseControlFile(content)
-		if !errors.Is(err, errControlChecksum) || attemptCount == maxAttemptCount || engine.Sleep(ctx, time.Millisecond) != nil {
+		if !errors.Is(err, errControlChecksum) || attemptCount == maxAttemptCount || clock.Sleep(ctx, time.Millisecond) != nil {
 			return control, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/filestream"
 	"siteshift.example/siteshift/internal/link"
@@ -179,7 +180,7 @@ func (s Source) sampleBound(ctx context.Context) (Log, error) {
 		if err != nil || log.Position.LSN >= control.getMinRecoveryPoint() {
 			return log, err
 		}
-		if err := engine.Sleep(ctx, progressInterval); err != nil {
+		if err := clock.Sleep(ctx, progressInterval); err != nil {
 			return log, err
 		}
 	}

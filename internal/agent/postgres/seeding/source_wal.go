@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/filestream"
 )
@@ -46,7 +46,7 @@ func (s Source) sendWAL(ctx context.Context, sent domain.Position, send sendFunc
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(send(header{}, nil), engine.Sleep(ctx, walPollInterval)); err != nil {
+		if err := errors.Join(send(header{}, nil), clock.Sleep(ctx, walPollInterval)); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 )
 
 var (
@@ -96,7 +96,7 @@ func (d *databaseComparison) executeEverywhere(ctx context.Context, sql string) 
 // waitForLockRequest polls until scanContext ends.
 func (d *databaseComparison) waitForLockRequest(ctx, scanContext context.Context) error {
 	const query = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE CASE WHEN wait_event_type = 'Lock' THEN $1::int = ANY (pg_blocking_pids(pid)) END)"
-	for engine.Sleep(scanContext, pollInterval) == nil {
+	for clock.Sleep(scanContext, pollInterval) == nil {
 		var isRequested bool
 		if err := d.monitor.QueryRow(ctx, query, d.readers[0].PgConn().PID()).Scan(&isRequested); err != nil {
 			return err

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -178,7 +178,7 @@ func (d *databaseComparison) waitForReplay(ctx context.Context) (domain.Position
 			if isReplayed {
 				return nil
 			}
-			if err := errors.Join(err, engine.Sleep(ctx, replayPollInterval)); err != nil {
+			if err := errors.Join(err, clock.Sleep(ctx, replayPollInterval)); err != nil {
 				return fmt.Errorf("wait for the replay of %s: %w", position, err)
 			}
 		}
@@ -189,7 +189,7 @@ func (d *databaseComparison) compareTables(ctx context.Context) error {
 	defer func() { closeConnections(ctx, d.readers) }()
 	// An attempt fails if a standby has replayed a commit that the primary has not made visible yet.
 	err := d.openSnapshot(ctx)
-	for attemptCount := 1; err != nil && attemptCount < maxSnapshotAttemptCount && engine.Sleep(ctx, pollInterval) == nil; attemptCount++ {
+	for attemptCount := 1; err != nil && attemptCount < maxSnapshotAttemptCount && clock.Sleep(ctx, pollInterval) == nil; attemptCount++ {
 		err = d.openSnapshot(ctx)
 	}
 	if err != nil {
