@@ -38,8 +38,28 @@ of 59 without the notice and 103 with it, gave 17 of 34 against 0 of 39 at the o
 (median 621) against 282 to 607 ms (median 472), and write stalls of 155 to 198 ms against 181 to 279 ms. Whether the longer
 stalls come from the load or from the notice is not settled.
 
-A call that takes longer than 60 ms is still caught, and a checkout took 60 to 80 ms even in that pair. The target of stall + 3 RTT for the slowest checkout is not shown, and
-needs a run on an idle machine. A checkout can also wait for two stalls, because the resources of a batch are held independently.
+**Hold for every resource of the batch.** `bench/routing` showed checkouts that were still caught. No call is pinned to `payments-db`, so
+its gate had no watcher and held at once, 80 to 110 ms before that of `orders-db`. A checkout stopped at its payment, outlasted the 60 ms
+notice, and made its last transaction across the link. Proxies now watch every gate of the batch. Listing each operation's stores in the
+plan would hold fewer calls, but a batch's handoffs are concurrent anyway, so it was not built.
+
+**Start the drain timeout after the notice.** The notice was first raised to 100 ms within the first drain timeout of 150 ms. On a loaded
+host, where a checkout took 170 ms, the four handoffs whose logs were read each failed their first attempt and held writes twice. The
+notice now has its own 250 ms, which is about what 30 crossings cost.
+
+With both changes, 0 checkouts finished across the link in 40 handoffs, against 136 in 18 without a hold. The slowest checkout exceeded the
+stall plus the earlier p99 by a median of 68 ms, against 415 ms without a hold. Before the two changes, two runs gave 150 and 161 ms. The
+changes were not measured separately, and the host's load varied by more than the goal of 27 ms.
+
+That goal cannot be met by holding alone while a checkout takes longer than 3 RTT. A call that arrives just after the notice waits for the
+open calls, then for the stall, and then runs. Waiting for a moment with no open call would avoid the first term, but needs all proxies to
+agree on that moment, and at peak load there is none.
+
+**The p99 right after the cutover.** The benchmark's state at 100% starts when the command returns, about 80 ms after the gate opens. In the
+histories that were read, its slowest checkouts started within about 200 ms of the opening, and ended together with the released ones; later ones were back at
+the normal latency. They made no extra crossing. The guess was the application's pool at the new site, which starts with 2 connections.
+Raising it to 16 did not help (a median excess of 183 ms in 18 handoffs, on a noisier host). An idle connection gets its server process only at
+its next request, so the backends are new either way. The median after a rollback was 6 to 34 ms higher in all five runs, for a reason not yet known.
 
 **An own HTTP/1.1 pool on `http.ClientConn`.** `http.Transport` resends a GET, or a bodiless request with an
 `Idempotency-Key`, when a reused connection fails after the request was written (`shouldRetryRequest`), and has no switch for it.
