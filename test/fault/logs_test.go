@@ -83,19 +83,24 @@ func (e *experiment) listLogTimes(process lab.Process, text string) (times []tim
 	return times
 }
 
-// limitStallExemptions keeps the exemption of a cut link or a lost site store only if the agents' logs
-// show a release around the start of the fault.
+// limitStallExemptions keeps the exemption of a cut link or a lost site store only for the resources whose
+// release the agents' logs show around the start of the fault.
 func (e *experiment) limitStallExemptions(recorded *history.History) {
-	var releaseTimes []time.Time
+	releaseTimes := map[string][]time.Time{}
 	for _, agent := range e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleAgent }) {
-		releaseTimes = append(releaseTimes, e.listLogTimes(agent, " phase=release")...)
+		for _, resource := range resourceNames {
+			releaseTimes[resource] = append(releaseTimes[resource], e.listLogTimes(agent, "resource="+resource+" phase=release")...)
+		}
 	}
 	for index := range recorded.Faults {
 		if fault := &recorded.Faults[index]; fault.ExemptsStall && fault.KeepsCaches {
-			fault.ExemptsStall = slices.ContainsFunc(releaseTimes, func(releasedAt time.Time) bool {
-				delay := releasedAt.Sub(recorded.StartedAt.Add(fault.Start))
-				return -releaseWindow < delay && delay < maxReleaseDelay
+			fault.ExemptResources = slices.DeleteFunc(slices.Clone(resourceNames), func(resource string) bool {
+				return !slices.ContainsFunc(releaseTimes[resource], func(releasedAt time.Time) bool {
+					delay := releasedAt.Sub(recorded.StartedAt.Add(fault.Start))
+					return -releaseWindow < delay && delay < maxReleaseDelay
+				})
 			})
+			fault.ExemptsStall = len(fault.ExemptResources) > 0
 		}
 	}
 }

@@ -129,6 +129,10 @@ func TestCheckerReportsExactlyTheBrokenRules(t *testing.T) {
 			delayOperations(h, secondAppend, 6*time.Second)
 			addFault(h, Fault{ExemptsStall: true})
 		}, nil},
+		{"a long stall while another resource is exempt", func(h *History) {
+			delayOperations(h, secondAppend, 6*time.Second)
+			addFault(h, Fault{ExemptsStall: true, ExemptResources: []string{"cache"}})
+		}, []Rule{RuleStall}},
 		{"two stalls of one command that add up", func(h *History) {
 			delayOperations(h, transfer, 3*time.Second)
 			delayOperations(h, secondAppend, 3*time.Second)

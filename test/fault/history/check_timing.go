@@ -45,7 +45,7 @@ func (c *resourceChecker) checkStalls() {
 		var stall time.Duration
 		var counted []Interval
 		for _, gap := range gaps {
-			if gap.overlaps(step.Interval) && !c.history.hasFault(gap, func(fault Fault) bool { return fault.ExemptsStall }) {
+			if gap.overlaps(step.Interval) && !c.history.hasFault(gap, c.isStallExempt) {
 				stall, counted = stall+gap.getDuration(), append(counted, gap)
 			}
 		}
@@ -60,6 +60,10 @@ func (c *resourceChecker) checkStalls() {
 			}
 		}
 	}
+}
+
+func (c *resourceChecker) isStallExempt(fault Fault) bool {
+	return fault.ExemptsStall && (len(fault.ExemptResources) == 0 || slices.Contains(fault.ExemptResources, c.name))
 }
 
 // addOtherRecordersWrites returns writes together with those that other recorders saw acknowledged during

@@ -132,6 +132,8 @@ type Fault struct {
 	// ExemptsStall is set if the fault is outside the promise on write stalls: a site has lost its
 	// majority, or every path between the sites has failed around a release.
 	ExemptsStall bool `json:"exempts_stall,omitempty"`
+	// ExemptResources, unless empty, limits ExemptsStall to the resources that were being released.
+	ExemptResources []string `json:"exempt_resources,omitempty"`
 	// ExemptsRouting is set if a proxy, or the majority of a site's control nodes, is down.
 	ExemptsRouting bool `json:"exempts_routing,omitempty"`
 }
