@@ -1,125 +1,76 @@
 # Faults on separate machines
 
-The lab runs on one kernel, so it cannot drop unsynced writes or a real packet. The goal here was 200 handoffs and 200
-faults on separate machines, with no violation of P1 to P5 and no need for an operator. The check was run by a model that
-wrote none of the product.
+The lab runs on one kernel, so it cannot drop unsynced writes or cut a host off. The goal was 200 handoffs and 200 faults on
+separate machines, with no violation of P1 to P5 and no need for an operator. The check was run by a model that wrote none of
+the product. The first counted run missed the goal, and the second met it; [guarantees.md](../docs/guarantees.md#evidence) has
+its figures. No run has violated P1, P2 or P3.
 
-**The goal was missed at commit 783dd2d.** P1, P2 and P3 held through 1,092 handoffs and 204 faults. P4 was broken once
-by a single fault, and several more times by overlapping ones. After 186 faults one site lost its store and needed an
-operator. Later commits were not run here.
+## Method
 
-## What was real
-
-- Eight virtual machines with 8 cores each. A site had three data hosts, each with an agent and a control node, and one
-  host with a proxy and the clients. The link had 9 ms RTT and a cap of 1 Gbit/s. Traffic went through tunnels with MTU
-  1,500, which limit a host to a few hundred Mbit/s, and processor speeds can differ by a factor of 2 between hosts.
-- Three PostgreSQL 15.18 resources (100,000 rows each, 16 MB segments) and one Redis 7.0 cache, with fsync on, on an 8 GB ext4 disk.
-  One replica of each database had an `initdb`, and the agents copied the rest. A loop restarted any role 1 s after it exited.
-- A power loss killed a host's processes and dropped its unsynced writes. The host then answered with resets; silent
-  failures were partitions and pauses.
-- One `test/fault/cmd/history` recorder ran at each site, with 150 operations/s a resource through both proxies and probes of
-  its site's servers. pgbench offered another 2,000 updates/s to `orders`, and completed 1.34 million, which were not checked.
-- Three loops ran `resource handoff`, or `batch advance` and `batch rollback`, 1 to 3 s apart. There was no HTTP service, so
-  P5 was observed only as the proxies' acknowledgement.
-- After 70 s without faults, one fault followed the end of the last by 2 to 5 s, without waiting for recovery. That, and pauses
-  that wait for a handoff phase, made some overlap.
-
-## The counted run: 24 minutes
-
-| Handoff attempts, from the agents' logs | Moved | Declined | Aborted | Unsettled when reported |
-|---|---|---|---|---|
-| 1,313 | 1,092 | 199 | 20 | 2 |
-
-A fault counts only if a host's own log or a separate heartbeat showed it. Seven slow disks (30 IOPS) are left out,
-because the disk probe clearly showed only two of them.
+- A cluster was eight virtual machines. A site had three data hosts with 8 cores, each with an agent and a control node, and one
+  host with 4 cores for a proxy and the clients. Two clusters ran side by side, which halved the time; they shared a link of 9 ms and
+  1 Gbit/s, and a fault of that link counts once for each. Traffic went through tunnels with MTU 1,500.
+- The data disks had 8 GB, so `wal_keep_size` was 16 or 512 MB. A loop restarted any role 1 s after it exited.
+- A power loss killed a host's processes and dropped its unsynced writes. Most faults lasted 6 s, since a shorter one cannot
+  show a stall of 5 s.
+- One `test/fault/cmd/history` recorder ran at each site, with 150 operations/s a resource. pgbench offered another 2,000
+  updates/s and completed about 1,200. Each ingress got 25 HTTP requests/s. The run was recorded in three parts.
+- Three loops ran `resource handoff`, or `batch advance` and `batch rollback`, 1 to 3 s apart.
+- The next fault waited until `status` showed six healthy replicas of each resource and no unavailable control node, for at most 19 s
+  from the start of the last. A fault counts only if a host logged it; an aimed one whose phase did not come is left out.
+- `history check` judged P1 to P3. A script judged P4 from both recorders' writes and the commands' times, and P5 from the HTTP log.
 
 | Fault | Count |
 |---|---|
-| Power loss: one host (10 of them also wiped), a site, all data hosts | 31, 12, 2 |
-| Partition of one host: both ways, one way | 20, 7 |
-| Link: cut, cut one way, 100 ms with loss, duplication and reordering | 13, 4, 11 |
-| At a handoff phase: agent killed, agent and server killed, agent paused | 13, 6, 8 |
-| Killed: primary, primary and its agent, control nodes, Redis, agent, proxy | 12, 10, 4, 3, 1, 1 |
-| Host paused for 3 s; clock stepped by 20 s or 1 h; full disk | 13; 10; 8 |
-| Graceful restart: agent, proxy | 14, 1 |
+| Power loss of one host; also wiped | 30; 6 |
+| Partition of one host: both ways, outbound, inbound | 8, 4, 4 |
+| The follower's primary cut off from the owning site | 6 |
+| Link: cut, cut one way, 100 ms with loss, duplication and reordering | 6, 4, 2 |
+| The source at a handoff phase: receives nothing, paused, agent killed, agent and server killed | 11, 6, 4, 6 |
+| The new primary, 0 to 0.4 s into its promotion: receives nothing, paused, agent and server killed | 7, 6, 6 |
+| Killed: primary, primary and agent, agent, Redis, proxy, one control node, all control nodes | 20, 17, 5, 6, 6, 7, 6 |
+| Host paused; clock stepped by 20 s or 1 h; full disk | 4; 6; 6 |
+| Graceful restart: agent, proxy | 6, 4 |
 
-The recorders saw 1,465,298 operations succeed, 8,738 fail and 2,345 end unknown. 692,997 database writes in 916 epochs and
-146,812 cache writes were acknowledged. The checker found no violation of P1, P2 or P3, and 18 of its P4 rule, with no
-exemption passed. The recorders could not read the final state during the last outage. It was read with the same query
-after the operator's repair, and added to the histories before this check.
+Of 3,025 handoff attempts, 2,934 moved, 69 were declined, 18 aborted, and 4 were unsettled when reported. Without a fault, no client
+got an error, and the longest write across a handoff had a median of 445 ms on the busy database, about 315 ms on the other two and
+79 ms on the cache. That is far above the goal of 85 ms.
 
-| Measurement | Count | Median | p99 | Worst |
-|---|---|---|---|---|
-| Longest write across a fault-free handoff, from its actual start: `orders` | 22 | 575 ms | | 819 ms |
-| The other two databases | 52 | 400 ms | | 575 ms |
-| The cache | 26 | 82 ms | | 208 ms |
-| Release window (`release` + `verdict`), fault-free | 100 | 30 ms | | 86 ms |
-| Release window, whole run | 1,096 | 30 ms | 141 ms | 3.0 s |
-| Primary killed under load, to the next acknowledged write | 12 | 0.47 s | | 1.62 s |
-| Primary and its agent killed; a tenth never recovered, see below | 9 | 1.56 s | | 8.25 s |
-| `batch rollback`, whole command | 177 | 0.92 s | 10.8 s | 13.2 s |
+## What the runs found
 
-The fault-free handoffs caused no client error. Their median phases were 56 ms hold, 91 seal, 23 confirm, 11 release,
-19 verdict and 196 promote, far above the goal of 85 ms in total. 21 rollbacks returned with ridge's routing not restored:
-7 while it was briefly unreachable, which were not timed further, and 14 during its last outage, which exceeded 30 s.
-
-### Every time that a resource acknowledged no write for 5 s
-
-These use both recorders' writes. One recorder alone also stalls when the link cuts it off from the owner, and the
-checker's P4 rule counts that if a handoff is near.
-
-| Cause | Count | Duration |
-|---|---|---|
-| Power loss of the whole owning site, for 2 to 4.5 s, once twice in a row | 29 | 5.0 to 15.3 s |
-| All disks of the target site full for 5 s, just after a release | 2 | 7.1 and 7.6 s |
-| Two hosts of the site faulty at once or within seconds | 6 | 5.1 to 32.9 s |
-| A host down while another's control node had not rejoined | 7 | 8.3 to 25.7 s |
-| The site store lost | 3 | until the repair |
-| **One fault:** the new primary stopped receiving 0.2 s after it accepted | 1 | 7.2 s |
-
-The last row breaks P4 outside both stated limits. The election ended 3.5 s after the hold began. The winner then opened
-only after 3.6 s more, during which the old primary rewound. Why the third replica, whose own partition had healed 2 s before
-the fault, did not acknowledge sooner is not known.
-
-In the 32.9 s stall two successive primaries were paused, and both had to rewind. Neither had finished after 25 s. The
-likely cause, not confirmed, is that `pg_rewind` copies all of `pg_wal`, which held about 1.3 GB.
-
-### The lost store
-
-A restarted control node discards its disk and rejoins as a learner. On ridge that repeatedly failed with `catch up as a
-learner: context deadline exceeded`: once for 155 s, and then for over 2 minutes after a wipe. The store was several
-hundred MB, which is the likely cause. Meanwhile `status` showed healthy replicas and no sign of the missing member.
-The driver's guard for "one lost disk at a time" read that status, and wiped a second host. So the driver left the fault
-model, but a user could not have seen that either. Ridge then reported `1 of 3 control nodes hold the site store`, and
-could elect no primary. Emptying all three of its control directories made everything healthy in 9 s, with no write lost.
-
-## What failed on the way
-
-| Run | Commit | Moved | Finding |
+| Commit | Where | Finding | Change |
 |---|---|---|---|
-| Setup | efad034 | | Redis's protected mode refused the agent, and no message said so. No page described a first deployment. |
-| 1 | df67dcb | 283 | A full disk made an agent delete an intact replica. A handoff interrupted a rewind, which became a full copy. |
-| 2 | 92312bf | 306 | A 4 s link cut cost remote clients 7 s, by TCP's retransmission backoff. A pause and a slow disk stalled a handoff for 6.9 s. |
-| 3 | 6a7ea03 | 244 | After a clock step of 1 h, a rollback reported a routing time of 3,600 s. |
-| 4 | b3edd82 | 402 | Meant to be counted, and abandoned when a disk filled by itself. |
+| df67dcb | Machines | A full disk made an agent delete an intact replica | A full disk is no reason for a copy |
+| b3edd82 | Machines | The default `wal_keep_size` and a store of 365 MB filled the disks | The store keeps 30 s of history |
+| 783dd2d | Machines, first counted run: 1,092 handoffs, 204 faults | P4: 7.2 s when the new primary stopped receiving just after it accepted | Such a primary is replaced sooner: 3.8 s at worst |
+| 783dd2d | The same | P5: a control node was wiped while another was rejoining, and the site lost its store | The site restores the store from the remaining disk |
+| efa018f | Lab | A follower's primary that could not connect to the owner was never replaced | It is rotated after 5 s |
+| efa018f | Lab | P4: the open transactions of an unreachable proxy kept their locks until the link healed | The gate ends them after 2 s |
+| e742948 | Machines | A killed primary and agent took 2.3 s, since standbys streamed the current segment twice from its start | Streams resume at the replayed page |
+| e742948 | Machines | A rewind of 30 MB took 8 s, since it copied a segment of every old timeline | It skips them |
+| 1871ccf | Lab | The first restore of the store crashed its node or looped, in 7 of 10 scenarios | Fixed in e8cafa8 |
+| 1871ccf | Lab | A primary whose seal had timed out reopened its epoch on an old disk. It never recovered, and could have lost saved writes. | It must hold what its standbys acknowledged |
+| 1871ccf | Lab | P4: a store that was lost during the hold stalled writes until it returned | Both stores answer a read before the release |
+| df5b7ea | Lab | P4: a primary that hung while it reopened was never replaced | It is pinged while it opens. With the aborted hold before it, the stall was still 5.4 s at 8da4108. |
+| df5b7ea | Lab | The agent wrote a configuration file into a wiped data directory, and then refused to copy into it | Changed in 9376304 |
 
-None of these runs violated P1, P2 or P3. In run 4, `wal_keep_size` had its default of 16 GB, and each epoch adds a 16 MB
-segment that this setting does not count. The site store had also grown to 365 MB in 6 minutes. After a power loss, recovery
-chose the control node with the full disk as a voter, and a healthy one discarded its disk to rejoin. North could then elect
-no primary. Emptying the full disk, the only one that the site lost, destroyed its store.
+Most came from the lab's long set, which had only been sampled before. Three of them need a fault within a few milliseconds,
+and were hit once in about 1,400 scenarios.
 
-The counted run therefore set `wal_keep_size` to 48 or 512 MB, `max_wal_size` to 256 or 512 MB and `checkpoint_timeout` to
-30 s. Its first two fault schedules were those of run 4.
+## What was wrong with the checks
 
-## Next
+- The first run started each fault 2 to 5 s after the last, without waiting for recovery. 47 of its 48 long stalls were then outside
+  the assumptions, and said little. Single and overlapping faults now run apart.
+- The checker exempted a lost store or a cut link within 1 s of any resource's release. That hid the stall during the hold. It now
+  exempts only the released resource, and only if the release came at most 250 ms after the fault began.
+- One recorder alone reports a false P4 violation when the link cuts it off from the owner during a handoff. `history check` now
+  merges the recorders' writes.
+- Two labs on 8 cores saturated the processors and reported a stall that was only overload. A lab also grows by one segment a replica
+  in each epoch, and filled its disk after about 60 scenarios, so it is now replaced after 25.
+- The first regression scenarios for the old disk passed on the broken build, because killing the server made its agent notice. The
+  scenario now exchanges the directory under a frozen server.
 
-Changed since, and tested only on one machine: the store keeps 30 s of history and 250 Raft entries, a learner has 2 minutes
-to catch up instead of 15 s, a control node does not start on a full disk, and `status` names unavailable control nodes.
+## Still open
 
-Repeat the run, and let the wipe wait for `unavailable_controls` to be empty. Keep a rejoining control node's old disk until
-it is promoted. Keep `pg_rewind` from copying WAL that the replica has.
-
-The 7.2 s stall has two halves. A primary that sends but does not receive takes 3.2 s to replace: 0.9 s until its lease
-lapses, 1 s until it is suspected, and 1 s for the grants that the standbys went on giving. Letting it renounce the lease
-would remove 2 s, but a primary whose standbys are both down would then force an election that needs all three. Why the
-third replica was late is still unknown; the servers' logs were not kept.
+A rewind that handoffs interrupt took up to 21 s, during which a second fault at the site would stall writes. The databases
+were small, so no copy or rewind here says how long a large one takes.
