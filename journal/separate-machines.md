@@ -52,7 +52,7 @@ got an error, and the longest write across a handoff had a median of 445 ms on t
 | 1871ccf | Lab | A primary whose seal had timed out reopened its epoch on an old disk. It never recovered, and could have lost saved writes. | It must hold what its standbys acknowledged |
 | 1871ccf | Lab | P4: a store that was lost during the hold stalled writes until it returned | Both stores answer a read before the release |
 | df5b7ea | Lab | P4: a primary that hung while it reopened was never replaced | It is pinged while it opens. With the aborted hold before it, the stall was still 5.4 s at 8da4108. |
-| df5b7ea | Lab | The agent wrote a configuration file into a wiped data directory, and then refused to copy into it | Changed in 9376304 |
+| df5b7ea | Lab | The agent wrote a configuration file into a wiped data directory, and then refused to copy into it | Its own files no longer count as foreign |
 
 Most came from the lab's long set, which had only been sampled before. Three of them need a fault within a few milliseconds,
 and were hit once in about 1,400 scenarios.
@@ -65,7 +65,7 @@ and were hit once in about 1,400 scenarios.
   exempts only the released resource, and only if the release came at most 250 ms after the fault began.
 - One recorder alone reports a false P4 violation when the link cuts it off from the owner during a handoff. `history check` now
   merges the recorders' writes.
-- Two labs on 8 cores saturated the processors and reported a stall that was only overload. A lab also grows by one segment a replica
+- Two labs on 8 cores saturated the processors and reported a stall that was probably only overload. A lab also grows by one segment a replica
   in each epoch, and filled its disk after about 60 scenarios, so it is now replaced after 25.
 - The first regression scenarios for the old disk passed on the broken build, because killing the server made its agent notice. The
   scenario now exchanges the directory under a frozen server.
