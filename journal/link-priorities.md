@@ -31,6 +31,8 @@ partitioned nodes would each grant the whole budget.
 - **Pacing the writes did not pace the link.** A 10 GB copy raised the requests' p99 from 12.3 ms to 22.7 ms, with the median
   unchanged. While the receiver waited for `fsync`, paced writes piled up in socket buffers, and then left at line rate.
   With a window of 8 MiB that the receiver always buffers, the p99 went from 12.8 ms to 13.0 ms.
+- **A strict rate lost every stall of the disk.** The copy used 87.5% of its budget. With 2 s of credit, repaid at 1.25 times
+  the rate, three runs used 93.1%, 98.4% and 96.6%.
 - **One 5 s window declined a converging handoff.** A standby that has just been copied streams its last segment again from
   the start, so its replay barely moves at first. A slow window now needs a second one, unless nothing moved at all.
 - **A handoff that is retried until the target has its copy would pause that copy.** A resource that is being copied across
