@@ -28,6 +28,8 @@ const (
 	// pingTimeout. One failure proves nothing, since the agent itself may have been paused.
 	pingInterval = 500 * time.Millisecond
 	pingTimeout  = 1250 * time.Millisecond
+	// firstPingDelay keeps a ping's connection out of the write stall.
+	firstPingDelay = 50 * time.Millisecond
 )
 
 // pursueGoal reaches goal and maintains it until ctx ends. An error ends the incarnation.
@@ -115,7 +117,9 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 
 // watchPrimary reports the primary's position, and returns an error once the server has stopped answering.
 func (s *supervisor) watchPrimary(ctx context.Context, goal ownership.Goal) error {
-	for failureCount, answeredAt := 0, time.Now(); clock.Sleep(ctx, pingInterval) == nil; {
+	nextPingAt := time.Now().Add(firstPingDelay)
+	for failureCount, answeredAt := 0, time.Now(); clock.Sleep(ctx, time.Until(nextPingAt)) == nil && ctx.Err() == nil; {
+		nextPingAt = time.Now().Add(pingInterval)
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
 			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
