@@ -51,7 +51,7 @@ got an error, and the longest write across a handoff had a median of 445 ms on t
 | 1871ccf | Lab | The first restore of the store crashed its node or looped, in 7 of 10 scenarios | Fixed in e8cafa8 |
 | 1871ccf | Lab | A primary whose seal had timed out reopened its epoch on an old disk. It never recovered, and could have lost saved writes. | It must hold what its standbys acknowledged |
 | 1871ccf | Lab | P4: a store that was lost during the hold stalled writes until it returned | Both stores answer a read before the release |
-| df5b7ea | Lab | P4: a primary that hung while it reopened was never replaced | It is pinged while it opens. With the aborted hold before it, the stall was still 5.4 s at 8da4108. |
+| df5b7ea | Lab | P4: a primary that hung while it reopened was never replaced | It is pinged while it opens. With the aborted hold before it, the stall was still 5.4 s, since two pings took 3.5 s. Without a delay between them it is 4.4 s. |
 | df5b7ea | Lab | The agent wrote a configuration file into a wiped data directory, and then refused to copy into it | Its own files no longer count as foreign |
 
 Most came from the lab's long set, which had only been sampled before. Three of them need a fault within a few milliseconds,
