@@ -41,3 +41,15 @@ worst stall of a run did not improve (232 to 259 ms, against 206 to 365 ms). One
 - **Restore.** The target forks a backend for each held session during the promotion. With 1,000 connections they must be opened
   before the hold.
 - **Confirm and release in one crossing** would save 9 ms, but a link cut during the seal would then strand a release.
+
+## Against the peer
+
+At f81f227, 12 handoffs a run: siteshift 160, 166 and 169 ms; the peer 125, 131 and 149 ms. The peer's promotion takes 37 ms where
+ours takes 66, which includes the epoch marker, one crossing and the forks of the held sessions beside it. It captures no session
+state, and its confirmation does not cross the link.
+
+## Checkouts after a cutover
+
+In one run of `bench/routing` on a busy host, the median checkout by quarter second of its start was 563, 363, 287, 166 and 160 ms
+across the cutover, against about 110 ms before. That is the shape of a queue draining, and not of one slow first call. The lab uses
+18 of 32 cores at 400 requests/s, so a cheaper data path should shorten it as much as warm backends would. Neither is confirmed.
