@@ -40,8 +40,6 @@ type replica struct {
 	mutex         sync.Mutex
 	node          *ownership.Node
 	resultWaiters []chan ownership.HandoffResult
-	// followerPrimary is the agent that a handoff would promote.
-	followerPrimary string
 
 	// The run loop owns the remaining fields.
 	previous    ownership.Output
@@ -113,12 +111,7 @@ func (r *replica) observeStatus(status ownership.Status) {
 	if status.IsManaged() {
 		sendSignal(r.adoption.hasManagedPeer)
 	}
-	r.updateNode(func(node *ownership.Node, now time.Duration) {
-		node.ObserveStatus(now, status)
-		if status.Record.Role == ownership.RoleFollower && status.Record.Primary == status.Agent {
-			r.followerPrimary = status.Agent
-		}
-	})
+	r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveStatus(now, status) })
 	if r.supervisor.outbound.observeStatus(status) {
 		sendSignal(r.agent.scheduler.changed)
 	}
@@ -212,7 +205,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	}
 	var handoffTarget string
 	if output.Phase != "" {
-		handoffTarget = r.followerPrimary
+		handoffTarget = output.Tunnel.RemotePrimary
 	}
 	r.mutex.Unlock()
 

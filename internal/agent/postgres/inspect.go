@@ -133,11 +133,10 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 	if inspection.SystemID != 0 && inspection.SystemID != expected.SystemID {
 		addProblem("%s has system identifier %d, but the primary has %d; correct data_directory or empty it", e.dataDirectory, inspection.SystemID, expected.SystemID)
 	}
-	output, err := exec.CommandContext(ctx, e.getToolPath("postgres"), "--version").Output()
-	if match := majorVersionPattern.FindSubmatch(output); match == nil {
+	if version, err := e.readMajorVersion(ctx); version == "" {
 		addProblem("cannot run %s: %v; set postgres_bin_directory", e.getToolPath("postgres"), err)
-	} else if expected.Version != "" && string(match[1]) != expected.Version {
-		addProblem("%s has version %s, but the data has version %s; set postgres_bin_directory", e.getToolPath("postgres"), match[1], expected.Version)
+	} else if expected.Version != "" && version != expected.Version {
+		addProblem("%s has version %s, but the data has version %s; set postgres_bin_directory", e.getToolPath("postgres"), version, expected.Version)
 	}
 	for _, path := range expected.RequiredFiles {
 		if inspection.PID == 0 && !isPresent(path) {
@@ -145,6 +144,15 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 		}
 	}
 	return inspection
+}
+
+// readMajorVersion returns the major version of the installed server, or "" if it prints none.
+func (e *Engine) readMajorVersion(ctx context.Context) (string, error) {
+	output, err := exec.CommandContext(ctx, e.getToolPath("postgres"), "--version").Output()
+	if match := majorVersionPattern.FindSubmatch(output); match != nil {
+		return string(match[1]), nil
+	}
+	return "", err
 }
 
 func (e *Engine) inspectDirectory() (api.ServerState, error) {

@@ -23,13 +23,13 @@ const tablespaceLinksName = "pg_tblspc"
 func (e *Engine) clearDataDirectory() error {
 	linksDirectory := filepath.Join(e.dataDirectory, tablespaceLinksName)
 	// Servers of several major versions may share a tablespace location.
-	version, err := os.ReadFile(filepath.Join(e.dataDirectory, "PG_VERSION"))
+	content, err := os.ReadFile(filepath.Join(e.dataDirectory, "PG_VERSION"))
+	version := strings.TrimSpace(string(content))
 	if err != nil {
 		// An earlier call has removed the file. Without a version, the prefix matches nothing.
-		output, _ := readOutput(context.Background(), e.getToolPath("postgres"), "--version")
-		version = []byte(numberPattern.FindString(output))
+		version, _ = e.readMajorVersion(context.Background())
 	}
-	versionPrefix := "PG_" + strings.TrimSpace(string(version)) + "_"
+	versionPrefix := "PG_" + version + "_"
 	if err := e.checkWALDirectory(); err != nil {
 		return err
 	}

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -138,8 +136,8 @@ func (e *Engine) restoreFiles(ctx context.Context, overrides map[string]string) 
 
 // readConfiguredValue returns the value of a setting in the data directory's own files.
 func (e *Engine) readConfiguredValue(ctx context.Context, name string) string {
-	output, _ := exec.CommandContext(ctx, e.getToolPath("postgres"), "-C", name, "-D", e.dataDirectory).Output()
-	return strings.TrimSpace(string(output))
+	value, _ := readOutput(ctx, e.getToolPath("postgres"), "-C", name, "-D", e.dataDirectory)
+	return value
 }
 
 // startReleased starts the server with its original command line, if it has one.
