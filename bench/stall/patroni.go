@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"siteshift.example/siteshift/bench/internal/peer"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
@@ -44,7 +45,7 @@ const (
 
 // patroniSystem is a Patroni cluster at each site, one of them a standby cluster, behind PgBouncer at north.
 type patroniSystem struct {
-	processSet
+	peer.ProcessSet
 	options      options
 	binDirectory string
 	password     string
@@ -68,7 +69,7 @@ func startPatroni(ctx context.Context, o options, directory string) (system, err
 	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &fileLimit)); err != nil {
 		return nil, err
 	}
-	s := &patroniSystem{processSet: processSet{directory: directory, account: account}, options: o, binDirectory: binDirectory, password: rand.Text(), owner: lab.North}
+	s := &patroniSystem{ProcessSet: peer.ProcessSet{Directory: directory, Account: account}, options: o, binDirectory: binDirectory, password: rand.Text(), owner: lab.North}
 	if err := s.startLink(); err != nil {
 		return nil, err
 	}
@@ -117,12 +118,12 @@ func (s *patroniSystem) startLink() error {
 }
 
 func (s *patroniSystem) startClusters(ctx context.Context) error {
-	if err := errors.Join(os.Mkdir(s.getPath("archive"), 0o700), syscall.Mkfifo(s.getPath(approvalFile), 0o600), s.account.GrantOwnership(s.directory)); err != nil {
+	if err := errors.Join(os.Mkdir(s.GetPath("archive"), 0o700), syscall.Mkfifo(s.GetPath(approvalFile), 0o600), s.Account.GrantOwnership(s.Directory)); err != nil {
 		return err
 	}
 	for _, site := range []domain.Site{lab.North, lab.Ridge} {
 		name, clientURL, peerURL := string(site)+"-etcd", "http://"+s.getAddress(site, 0, etcdClientPort), "http://"+s.getAddress(site, 0, etcdPeerPort)
-		if err := s.startProcess(name, "etcd", "--name", name, "--data-dir", s.getPath(name), "--enable-v2", "--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
+		if err := s.StartProcess(name, "etcd", "--name", name, "--data-dir", s.GetPath(name), "--enable-v2", "--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", name+"="+peerURL); err != nil {
 			return err
 		}
@@ -142,7 +143,7 @@ func (s *patroniSystem) startClusters(ctx context.Context) error {
 		return err
 	}
 	clientCount := s.options.workload.connectionCount
-	s.pooler = &pooler{processSet: &s.processSet, address: s.getAddress(lab.North, 0, poolerPort), password: s.password, clientCount: clientCount, poolSize: min(clientCount, maxPoolSize)}
+	s.pooler = &pooler{ProcessSet: &s.ProcessSet, address: s.getAddress(lab.North, 0, poolerPort), password: s.password, clientCount: clientCount, poolSize: min(clientCount, maxPoolSize)}
 	return s.pooler.start(ctx, map[domain.Site]string{lab.North: s.getAddress(lab.North, leaderNumber, postgresPort), lab.Ridge: s.getAddress(lab.Ridge, 0, linkPort)})
 }
 
@@ -157,7 +158,7 @@ func (s *patroniSystem) buildStandbyConfig(site domain.Site) object {
 // startMember waits for the leader only, so that no other member takes the leader lock.
 func (s *patroniSystem) startMember(ctx context.Context, site domain.Site, number int) error {
 	name, address, restAddress := formatMemberName(site, number), s.getAddress(site, number, postgresPort), s.getAddress(site, number, restPort)
-	settings := buildServerSettings(s.options, s.getPath("archive"))
+	settings := buildServerSettings(s.options, s.GetPath("archive"))
 	// siteshift's agents set these too.
 	settings["wal_retrieve_retry_interval"], settings["wal_receiver_status_interval"], settings["unix_socket_directories"] = "5ms", "1s", ""
 	// Without pg_rewind, a server that has diverged fails the run.
@@ -166,13 +167,13 @@ func (s *patroniSystem) startMember(ctx context.Context, site domain.Site, numbe
 		cluster["standby_cluster"] = s.buildStandbyConfig(site)
 	}
 	server := object{
-		"listen": address, "connect_address": address, "data_dir": s.getPath(name), "bin_dir": s.binDirectory, "pgpass": s.getPath(name + ".pgpass"),
+		"listen": address, "connect_address": address, "data_dir": s.GetPath(name), "bin_dir": s.binDirectory, "pgpass": s.GetPath(name + ".pgpass"),
 		"authentication": object{"superuser": object{"username": toolchain.PostgresSuperuser, "password": s.password}, "replication": object{"username": "replicator", "password": s.password}},
 		"pg_hba":         []string{"host all all 127.0.0.0/8 scram-sha-256", "host replication all 127.0.0.0/8 scram-sha-256"},
 		"basebackup":     object{"checkpoint": "fast"},
 	}
 	if s.options.usesPrePromote {
-		server["pre_promote"] = fmt.Sprintf(`sh -c 'read -r line < "$0"' '%s'`, s.getPath(approvalFile))
+		server["pre_promote"] = fmt.Sprintf(`sh -c 'read -r line < "$0"' '%s'`, s.GetPath(approvalFile))
 	}
 	// JSON is YAML.
 	content, err := json.Marshal(object{
@@ -180,10 +181,10 @@ func (s *patroniSystem) startMember(ctx context.Context, site domain.Site, numbe
 		"bootstrap":  object{"dcs": cluster, "initdb": []any{"data-checksums", object{"encoding": "UTF8"}, object{"locale": "C"}}},
 		"postgresql": server, "watchdog": object{"mode": "off"},
 	})
-	if err := errors.Join(err, s.writeFile(name+".yaml", string(content))); err != nil {
+	if err := errors.Join(err, s.WriteFile(name+".yaml", string(content))); err != nil {
 		return err
 	}
-	if err := s.startProcess(name, "patroni", s.getPath(name+".yaml")); err != nil || number != leaderNumber {
+	if err := s.StartProcess(name, "patroni", s.GetPath(name+".yaml")); err != nil || number != leaderNumber {
 		return err
 	}
 	return waitUntil(ctx, slowPollInterval, func(ctx context.Context) error { return s.checkRole(ctx, site, number) })
@@ -271,4 +272,4 @@ func (s *patroniSystem) queryMember(ctx context.Context, site domain.Site, numbe
 	return connection.QueryRow(ctx, query, argument).Scan(result)
 }
 
-func (s *patroniSystem) close() error { return errors.Join(s.stopProcesses(), s.stopLink()) }
+func (s *patroniSystem) close() error { return errors.Join(s.StopProcesses(), s.stopLink()) }

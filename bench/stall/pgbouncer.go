@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"siteshift.example/siteshift/bench/internal/peer"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 )
@@ -26,7 +27,7 @@ const (
 // them again one at a time, which across the link would dominate the stall. So only the outer one pauses,
 // and the inner one keeps a pool for each site.
 type pooler struct {
-	*processSet
+	*peer.ProcessSet
 	address, password string
 	poolSize          int
 	clientCount       int
@@ -40,12 +41,12 @@ func (p *pooler) start(ctx context.Context, serverAddresses map[domain.Site]stri
 		databases += fmt.Sprintf("%s = host=%s port=%s dbname=%s\n", site, host, port, applicationName)
 	}
 	if err := errors.Join(
-		os.Mkdir(p.getPath("sockets"), 0o700), p.account.GrantOwnership(p.getPath("sockets")),
-		p.writeFile("users.txt", fmt.Sprintf("%q %q\n", applicationName, p.password)),
-		p.writeConfig("inner", databases, fmt.Sprintf("unix_socket_dir = %s\nlisten_port = %d\nauth_type = trust", p.getPath("sockets"), innerPort)),
+		os.Mkdir(p.GetPath("sockets"), 0o700), p.Account.GrantOwnership(p.GetPath("sockets")),
+		p.WriteFile("users.txt", fmt.Sprintf("%q %q\n", applicationName, p.password)),
+		p.writeConfig("inner", databases, fmt.Sprintf("unix_socket_dir = %s\nlisten_port = %d\nauth_type = trust", p.GetPath("sockets"), innerPort)),
 		p.writeOuterConfig(lab.North),
-		p.startProcess("inner", "pgbouncer", p.getPath("inner.ini")),
-		p.startProcess("outer", "pgbouncer", p.getPath("outer.ini")),
+		p.StartProcess("inner", "pgbouncer", p.GetPath("inner.ini")),
+		p.StartProcess("outer", "pgbouncer", p.GetPath("outer.ini")),
 	); err != nil {
 		return err
 	}
@@ -58,7 +59,7 @@ func (p *pooler) start(ctx context.Context, serverAddresses map[domain.Site]stri
 }
 
 func (p *pooler) writeConfig(name, databases, listener string) error {
-	return p.writeFile(name+".ini", fmt.Sprintf(`[databases]
+	return p.WriteFile(name+".ini", fmt.Sprintf(`[databases]
 %s
 [pgbouncer]
 %s
@@ -71,12 +72,12 @@ server_login_retry = 0.1
 server_check_query =
 log_connections = 0
 log_disconnections = 0
-`, databases, listener, p.getPath("users.txt"), applicationName, p.poolSize, 2*p.clientCount+spareConnectionCount))
+`, databases, listener, p.GetPath("users.txt"), applicationName, p.poolSize, 2*p.clientCount+spareConnectionCount))
 }
 
 func (p *pooler) writeOuterConfig(site domain.Site) error {
 	host, port, _ := net.SplitHostPort(p.address)
-	return p.writeConfig("outer", fmt.Sprintf("%s = host=%s port=%d dbname=%s\n", applicationName, p.getPath("sockets"), innerPort, site),
+	return p.writeConfig("outer", fmt.Sprintf("%s = host=%s port=%d dbname=%s\n", applicationName, p.GetPath("sockets"), innerPort, site),
 		fmt.Sprintf("unix_socket_dir =\nlisten_addr = %s\nlisten_port = %s\nauth_type = scram-sha-256", host, port))
 }
 
@@ -84,7 +85,7 @@ func (p *pooler) writeOuterConfig(site domain.Site) error {
 // Connections to a standby become writable at its promotion.
 func (p *pooler) fillPool(ctx context.Context, site domain.Site, beginSQL string) error {
 	for range p.poolSize {
-		connection, err := pgconn.Connect(ctx, fmt.Sprintf("host='%s' port=%d user=%s dbname=%s", p.getPath("sockets"), innerPort, applicationName, site))
+		connection, err := pgconn.Connect(ctx, fmt.Sprintf("host='%s' port=%d user=%s dbname=%s", p.GetPath("sockets"), innerPort, applicationName, site))
 		if err != nil {
 			return err
 		}

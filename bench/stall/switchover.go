@@ -74,7 +74,7 @@ func (s *patroniSystem) handOver(ctx context.Context, site domain.Site) (report 
 		start := time.Now()
 		if err := phase.run(ctx); err != nil {
 			// Paused clients would wait for ever.
-			return report, errors.Join(fmt.Errorf("switchover to %s, phase %s: %w", site, phase.name, err), s.stopProcesses())
+			return report, errors.Join(fmt.Errorf("switchover to %s, phase %s: %w", site, phase.name, err), s.StopProcesses())
 		}
 		report.phases[phase.name] = time.Since(start)
 	}
@@ -92,7 +92,7 @@ func (w *switchover) armPromotion(ctx context.Context) error {
 	}
 	return waitUntil(ctx, slowPollInterval, func(context.Context) (err error) {
 		// This fails until the script has opened the FIFO.
-		w.approval, err = os.OpenFile(w.getPath(approvalFile), os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		w.approval, err = os.OpenFile(w.GetPath(approvalFile), os.O_WRONLY|syscall.O_NONBLOCK, 0)
 		return err
 	})
 }
@@ -134,7 +134,7 @@ func (w *switchover) waitForTarget(ctx context.Context, condition string) error 
 // shutDownSource signals a fast shutdown, and reads the final position without waiting for the exit. Patroni's own
 // demotion is an immediate stop, which can leave unshipped WAL and then needs a rewind.
 func (w *switchover) shutDownSource(ctx context.Context) error {
-	dataDirectory := w.getPath(formatMemberName(w.source, leaderNumber))
+	dataDirectory := w.GetPath(formatMemberName(w.source, leaderNumber))
 	content, err := os.ReadFile(filepath.Join(dataDirectory, "postmaster.pid"))
 	if err != nil {
 		return err
