@@ -62,12 +62,12 @@ func (l *leader) checkDrift(ctx context.Context, check rollout.DriftCheck) (resu
 	return l.gatherRecentTraffic(ctx).FindDrift(l.inv, check)
 }
 
-func (l *leader) gatherRecentTraffic(ctx context.Context) *intake.Sample {
+func (n *node) gatherRecentTraffic(ctx context.Context) *intake.Sample {
 	var addresses []string
-	for _, control := range l.inv.Controls {
-		addresses = append(addresses, control.API.GetAddresses(l.self.Site, control.Site)[0])
+	for _, control := range n.inv.Controls {
+		addresses = append(addresses, control.API.GetAddresses(n.self.Site, control.Site)[0])
 	}
 	ctx, cancel := context.WithTimeout(ctx, driftGatherTimeout)
 	defer cancel()
-	return intake.GatherSample(ctx, l.client, addresses, driftSampleByteCount)
+	return intake.GatherSample(ctx, n.client, addresses, driftSampleByteCount)
 }

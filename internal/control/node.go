@@ -134,6 +134,7 @@ func (n *node) buildHandler() http.Handler {
 	api.ReportProxy.Register(mux, n.receiveProxyReport)
 	api.SubmitCommand.Register(mux, n.submitCommand)
 	api.GetProgress.Register(mux, n.getProgress)
+	api.PredictCommands.Register(mux, n.predictCommands)
 	api.AllowFailover.Register(mux, n.allowFailover)
 	api.VerifyResource.Register(mux, n.verifyResource)
 	api.GetStatus.Register(mux, n.getStatus)

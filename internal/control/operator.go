@@ -51,7 +51,7 @@ func (n *node) getProgress(ctx context.Context, request *api.GetProgressRequest)
 	}
 	progress, err := n.describeProgress(current, request)
 	// Outside the home site, only a rollback makes progress while the link is down.
-	if err == nil && progress.Result.Outcome == "" && progress.Result.Kind != api.CommandRollback && !progress.IsHome && !progress.IsLinkUp {
+	if err == nil && progress.Result.Outcome == "" && (progress.Result.Kind != api.CommandRollback || progress.Result.DryRun) && !progress.IsHome && !progress.IsLinkUp {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(progress.Blocker))
 	}
 	return progress, err

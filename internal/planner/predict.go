@@ -55,6 +55,8 @@ type RouteCost struct {
 	P99Milliseconds    float64 `json:"p99_ms"`
 	BudgetMilliseconds float64 `json:"budget_ms"`
 	Critical           bool    `json:"critical,omitempty"`
+	// Background is set if no client waits for the route.
+	Background bool `json:"background,omitempty"`
 	// State is the first state with this p99. Only Prediction.Routes sets it.
 	State string `json:"state,omitempty"`
 }
@@ -161,7 +163,7 @@ func (m *Model) summarizeState(name string, results []routeResult) State {
 		mean += routeMean * current.share
 		state.Routes[index] = RouteCost{
 			Route: current.name, MeanMilliseconds: m.convertToMilliseconds(routeMean), P99Milliseconds: m.convertToMilliseconds(result.costs.getP99()),
-			BudgetMilliseconds: m.convertToMilliseconds(current.budget), Critical: current.isCritical,
+			BudgetMilliseconds: m.convertToMilliseconds(current.budget), Critical: current.isCritical, Background: current.isBackground,
 		}
 		if !current.isBackground && state.Routes[index].MeanMilliseconds > state.WorstRouteMilliseconds {
 			state.WorstRoute, state.WorstRouteMilliseconds = current.name, state.Routes[index].MeanMilliseconds

@@ -34,6 +34,9 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.startFinalize(operation)
 	case operation.Command.Kind == api.CommandRehearse:
 		c.startRehearsal(operation)
+	case isRollbackDryRun(operation.Command):
+		c.warnAboutSourceCapacity(operation, *operation.Command.Weight)
+		c.startCutover(operation, c.Inventory.SourceSite)
 	case operation.Command.Kind == api.CommandAdvance && !operation.Command.DryRun:
 		c.warnAboutPlanOrder(operation)
 		c.startNextStage(operation)

@@ -36,6 +36,10 @@ func (c *change) listStoppedServices(batchName string) []string {
 func (c *change) warnAboutSourceCapacity(operation *Operation, weight domain.Weight) {
 	name := operation.Command.Batch
 	if problems := c.findCapacityProblems(name, c.Inventory.SourceSite, fullWeight-weight); len(problems) > 0 && weight < c.state.Batches[name].Weight {
-		addWarning(operation, "rolled back without enough capacity: "+joinNames(problems))
+		action := "rolled back"
+		if operation.Command.DryRun {
+			action = "would roll back"
+		}
+		addWarning(operation, action+" without enough capacity: "+joinNames(problems))
 	}
 }

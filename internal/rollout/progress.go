@@ -50,7 +50,7 @@ func (c *change) describeOperation(operation *Operation, afterSequence uint64, p
 	}
 	result := last.Result
 	result.Kind, result.Batch, result.Resource, result.DryRun = operation.Result.Kind, operation.Result.Batch, operation.Result.Resource, operation.Result.DryRun
-	if last != operation && result.Outcome == api.CommandDone && result.Kind != api.CommandRollback {
+	if last != operation && result.Outcome == api.CommandDone && (result.Kind != api.CommandRollback || result.DryRun) {
 		result.Outcome, result.Reason = operation.Result.Outcome, operation.Result.Reason
 	}
 	for _, event := range c.state.AuditLog {

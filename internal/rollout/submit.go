@@ -42,7 +42,7 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 		}
 	case c.state.IsFinalized:
 		return site, fmt.Errorf("%w: %s", ErrNotWriter, finalizedReason)
-	case command.Kind == api.CommandRollback && isBatchKnown:
+	case command.Kind == api.CommandRollback && isBatchKnown && !command.DryRun:
 		c.storeLocalRollback(command)
 	case command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp():
 		c.takeStateByForce(command)
@@ -75,7 +75,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Batch != "" {
 		return fmt.Errorf("%s takes no batch", command.Kind)
 	}
-	if command.DryRun && command.Kind != api.CommandAdvance && command.Kind != api.CommandHandoff && command.Kind != api.CommandFinalize {
+	if command.DryRun && !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRollback, api.CommandHandoff, api.CommandFinalize}, command.Kind) {
 		return fmt.Errorf("%s has no dry run", command.Kind)
 	}
 	switch command.Kind {
@@ -125,7 +125,7 @@ func (c *change) submitToWriter(command api.Command) error {
 		c.submitRehearsalEnd(command)
 	default:
 		if c.state.Plan == nil {
-			return errors.New("no plan has been applied; run siteshift apply")
+			return errors.New("no plan has been applied; run `siteshift plan`, then `siteshift apply`")
 		}
 		if _, found := c.state.Batches[command.Batch]; !found {
 			return fmt.Errorf("batch %q is not in the plan", command.Batch)
@@ -178,13 +178,7 @@ func (c *change) submitAdvance(command api.Command) {
 		return
 	}
 	batch := c.state.Batches[command.Batch]
-	needsAnalysis := batch.NeedsAnalysis && !command.SkipAnalysis
-	if command.Weight == nil {
-		command.Weight = new(getNextStage(batch.Weight))
-		if needsAnalysis {
-			command.Weight = &batch.Weight
-		}
-	}
+	command.Weight = new(c.resolveAdvanceWeight(command))
 	operation := c.createOperation(command)
 	switch {
 	case c.rejectAfterAbort(operation), c.declineOnConflict(operation):
@@ -192,6 +186,18 @@ func (c *change) submitAdvance(command api.Command) {
 		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("batch %s is at weight %d, above %d; only a rollback lowers a weight", command.Batch, batch.Weight, *command.Weight))
 	case *command.Weight == batch.Weight && !batch.NeedsAnalysis && (batch.Weight < fullWeight || len(c.listResourcesAwayFrom(c.Inventory.TargetSite, operation.Resources)) == 0):
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is already at weight %d", command.Batch, batch.Weight))
+	}
+}
+
+// resolveAdvanceWeight returns the weight at which an advance ends.
+func (c *change) resolveAdvanceWeight(command api.Command) domain.Weight {
+	switch batch := c.state.Batches[command.Batch]; {
+	case command.Weight != nil:
+		return *command.Weight
+	case batch.NeedsAnalysis && !command.SkipAnalysis:
+		return batch.Weight
+	default:
+		return getNextStage(batch.Weight)
 	}
 }
 
@@ -207,6 +213,10 @@ func (c *change) submitRollback(command api.Command) {
 		return
 	}
 	operation := c.createOperation(command)
+	if command.DryRun {
+		c.declineOnConflict(operation)
+		return
+	}
 	var preempted []Transfer
 	for _, running := range c.state.listRunning() {
 		switch {
@@ -277,12 +287,10 @@ func (c *change) createOperation(command api.Command) *Operation {
 	return &c.state.Operations[len(c.state.Operations)-1]
 }
 
-// declineOnConflict declines operation if another one is running. Only the handoff of a single
-// resource runs beside operations on other resources.
+// declineOnConflict declines operation if one is running that it cannot run beside.
 func (c *change) declineOnConflict(operation *Operation) bool {
 	for _, running := range c.state.listRunning() {
-		kinds := []api.CommandKind{running.Command.Kind, operation.Command.Kind}
-		isIndependent := slices.Contains(kinds, api.CommandHandoff) && !slices.Contains(kinds, api.CommandMoveControl) && !sharesResource(running, operation)
+		isIndependent := canRunConcurrently(running.Command, operation.Command) && !sharesResource(running, operation)
 		if running != operation && !isIndependent {
 			operation.Result.NextAction = "repeat the command when the running one has finished"
 			c.finishOperation(operation, api.CommandDeclined, describeCommand(running.Command)+" is running")

@@ -36,10 +36,15 @@ type poll struct {
 // may be nil. A result that is not api.CommandDone comes with a nil error. If ctx ends, the command
 // continues in the cluster, and the result is api.CommandIncomplete.
 func (c *Client) RunCommand(ctx context.Context, command api.Command, onEvent func(api.Event)) (api.CommandResult, error) {
+	return c.FollowCommand(ctx, command, onEvent, func(string) {})
+}
+
+// FollowCommand is RunCommand that also passes what the command waits for to onBlocker, after each poll.
+func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent func(api.Event), onBlocker func(string)) (api.CommandResult, error) {
 	command.ID = cmp.Or(command.ID, rand.Text())
 	groups := []*AddressGroup{c.allNodes}
 	switch {
-	case command.Kind == api.CommandRollback:
+	case command.Kind == api.CommandRollback && !command.DryRun:
 		groups = slices.Collect(maps.Values(c.siteNodes))
 	case command.Force && c.siteNodes[command.Site] != nil:
 		groups = []*AddressGroup{c.siteNodes[command.Site]}
@@ -63,6 +68,7 @@ func (c *Client) RunCommand(ctx context.Context, command api.Command, onEvent fu
 			if result, isFinal, err := tracker.applyPoll(next, time.Now()); isFinal {
 				return result, err
 			}
+			onBlocker(tracker.combineProgress().Blocker)
 		}
 	}
 }

@@ -1,0 +1,72 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func buildRollbackDryRun(batch string) api.Command {
+	command := buildRollback(batch, 0)
+	command.DryRun = true
+	return command
+}
+
+func TestRollbackDryRunPreparesTheHandoffsAndChangesNothing(t *testing.T) {
+	c := startCluster(t, 1)
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	handoffs := c.requireOutcome(api.CommandDone, buildRollbackDryRun("shop")).Handoffs
+	require.Len(t, handoffs, 2)
+	require.Equal(t, []any{north, ownership.OutcomeReady}, []any{handoffs[0].Destination, handoffs[0].Outcome})
+	c.forcedOutcomes["ridge/orders"] = ownership.OutcomeDeclined
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, buildRollbackDryRun("shop")).Reason, "orders")
+	_, err := c.trySubmit(ridge, buildRollbackDryRun("shop"))
+	require.ErrorIs(t, err, ErrNotWriter)
+	require.Empty(t, c.sites[ridge].state.LocalRollbacks)
+	c.requireShop(api.BatchMoved, 100, ridge)
+}
+
+func TestRollbackDryRunPreemptsNothingAndYieldsToARollback(t *testing.T) {
+	c := startCluster(t, 1)
+	advanceID := c.submitCommand(north, buildAdvance("shop", 100))
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, buildRollbackDryRun("shop")).Reason, "is running")
+	c.requireOutcome(api.CommandDone, buildRollbackDryRun("accounts"))
+	require.Equal(t, api.CommandDone, c.waitForResult(advanceID).Outcome)
+	dryRunID := c.submitCommand(north, buildRollbackDryRun("shop"))
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	require.Equal(t, api.CommandAborted, c.waitForResult(dryRunID).Outcome)
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestProjectionAppliesCommandsInOrderAndUsesMeasuredHolds(t *testing.T) {
+	site := startCluster(t, 1).sites[north]
+	state := site.state
+	for hold, outcome := range map[time.Duration]ownership.Outcome{30: ownership.OutcomeMoved, 10: ownership.OutcomeMoved, 20: ownership.OutcomeMoved, 900: ownership.OutcomeAborted} {
+		report := &api.HandoffReport{Resource: "orders", HandoffResult: ownership.HandoffResult{Outcome: outcome, HoldDuration: hold}}
+		state.Migration.AuditLog = append(state.Migration.AuditLog, api.Event{Handoff: report})
+	}
+	records := SiteRecords{north: {}}
+	for _, name := range resourceNames {
+		records[north][name] = ownership.Record{Role: ownership.RoleOwner, Epoch: 2}
+	}
+	commands := []api.Command{{Kind: api.CommandHandoff, Resource: "orders", Site: ridge}, buildAdvance("shop", 100), buildRollback("shop", 5)}
+	projections, err := site.machine.ProjectCommands(state, commands, Observation{Records: records})
+	require.NoError(t, err)
+
+	require.Equal(t, []api.StallPrediction{{Resource: "orders", Destination: ridge, Median: 20, Worst: 30, SampleCount: 3, Basis: "orders"}}, projections[0].Stalls)
+	require.Len(t, projections[1].Stalls, 1, "orders has moved already")
+	require.Len(t, projections[2].Stalls, 2)
+	separateBatchCounts := map[string]int{}
+	for _, placement := range projections[1].Placements {
+		separateBatchCounts[placement.Name] = len(placement.Plan.Batches) - len(state.Migration.Plan.Batches)
+	}
+	require.Equal(t, map[string]int{"before": 1, "shop@5": 1, "shop@20": 1, "shop@100": 0}, separateBatchCounts)
+	require.Equal(t, buildPlan().Batches, state.Migration.Plan.Batches)
+
+	_, err = site.machine.ProjectCommands(state, []api.Command{buildAdvance("unknown", 5)}, Observation{Records: records})
+	require.ErrorContains(t, err, `"unknown"`)
+}
