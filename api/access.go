@@ -65,8 +65,8 @@ func DenyCaller(ctx context.Context, format string, values ...any) error {
 	return connect.NewError(connect.CodePermissionDenied, err)
 }
 
-// registerHandler checks the caller's role before handler reads the request.
-func (p Procedure) registerHandler(mux *http.ServeMux, handler http.Handler) {
+// RegisterHandler serves handler on mux, and checks the caller's role before handler reads the request.
+func (p Procedure) RegisterHandler(mux *http.ServeMux, handler http.Handler) {
 	mux.HandleFunc(p.Path, func(writer http.ResponseWriter, request *http.Request) {
 		caller := GetCaller(request.Context())
 		if !caller.HasRole(p.Callers...) {

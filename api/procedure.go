@@ -44,7 +44,7 @@ func (p Unary[Request, Response]) Call(ctx context.Context, client *Client, addr
 
 // Register serves the procedure on mux.
 func (p Unary[Request, Response]) Register(mux *http.ServeMux, handle func(context.Context, *Request) (*Response, error)) {
-	p.registerHandler(mux, connect.NewUnaryHandlerSimple(p.Path, handle, sharedOptions))
+	p.RegisterHandler(mux, connect.NewUnaryHandlerSimple(p.Path, handle, sharedOptions))
 }
 
 // Stream is a procedure with one request and a stream of responses.
@@ -78,7 +78,7 @@ func (p Stream[Request, Response]) Call(ctx context.Context, client *Client, add
 
 // Register serves the procedure on mux.
 func (p Stream[Request, Response]) Register(mux *http.ServeMux, handle func(ctx context.Context, request *Request, send func(*Response) error) error) {
-	p.registerHandler(mux, connect.NewServerStreamHandlerSimple(p.Path, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
+	p.RegisterHandler(mux, connect.NewServerStreamHandlerSimple(p.Path, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
 		return handle(ctx, request, stream.Send)
 	}, sharedOptions))
 }

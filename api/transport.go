@@ -81,6 +81,11 @@ func ServePeers(ctx context.Context, listener net.Listener, handler http.Handler
 			return context.WithValue(ctx, callerKey{}, link.GetPeer(connection))
 		},
 	}
+	// The listener negotiates HTTP/2 with standard clients, and hides its TLS from the server.
+	server.Protocols = &http.Protocols{}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -21,6 +22,7 @@ func (a *agent) buildHandler() http.Handler {
 	api.DetachReplica.Register(mux, a.detachReplica)
 	api.OnboardReplica.Register(mux, a.onboardReplica)
 	a.registerMaintenance(mux)
+	monitoring.RegisterEndpoints(mux, a)
 	return mux
 }
 

@@ -28,6 +28,7 @@ func newServeCommand(output *printer) *cobra.Command {
 
 func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunner) *cobra.Command {
 	var inventoryPath, name string
+	var logging logOptions
 	command := &cobra.Command{
 		Use:   role + " --inventory FILE --name NAME",
 		Short: summary,
@@ -37,7 +38,7 @@ func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunn
 			if err != nil {
 				return nil, err
 			}
-			slog.SetDefault(slog.New(slog.NewTextHandler(output.stderr, nil)))
+			slog.SetDefault(logging.newLogger(output.stderr, role, name))
 			credential, err := enrolment.OpenNode(ctx, inv, name)
 			if err != nil {
 				return nil, err
@@ -52,6 +53,7 @@ func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunn
 	}
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "inventory file")
 	command.Flags().StringVar(&name, "name", "", "name of this node in the inventory")
+	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("inventory"))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command

@@ -17,14 +17,23 @@ type memberRouter struct{ current atomic.Pointer[memberHandler] }
 
 type memberHandler struct {
 	http.Handler
+	node *node
 	// ctx ends when the member stops, and cancels its calls.
 	ctx context.Context
 }
 
-func (r *memberRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (r *memberRouter) getMember() (*memberHandler, error) {
 	member := r.current.Load()
 	if member == nil || member.ctx.Err() != nil {
-		api.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("the control node has not joined its site store")))
+		return nil, errors.New("the control node has not joined its site store")
+	}
+	return member, nil
+}
+
+func (r *memberRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	member, err := r.getMember()
+	if err != nil {
+		api.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
 		return
 	}
 	ctx, cancel := context.WithCancel(request.Context())

@@ -25,6 +25,7 @@ import (
 	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/store"
 )
@@ -71,6 +72,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	mux, router := http.NewServeMux(), &memberRouter{}
 	mux.Handle("/", router)
 	enrolment.RegisterProcedures(mux, inv, self, credential)
+	monitoring.RegisterEndpoints(mux, nodeMonitor{router, credential})
 	// ServePeers fails only when the listener is closed, which only the end of serverContext causes.
 	policy := link.Policy{Roles: api.RenewCertificate.Callers, HostNames: self.ListHostNames()}
 	servers.Go(func() { _ = api.ServePeers(serverContext, link.AcceptPeers(listener, credential, policy), mux) })
@@ -109,7 +111,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, credential *identi
 	slog.Info("control node is serving", "name", self.Name, "address", self.API.Address)
 
 	group, ctx := errgroup.WithContext(ctx)
-	router.current.Store(&memberHandler{Handler: n.buildHandler(), ctx: ctx})
+	router.current.Store(&memberHandler{Handler: n.buildHandler(), node: n, ctx: ctx})
 	group.Go(func() error { return n.views.followStore(ctx) })
 	group.Go(func() error { return n.monitorQuorum(ctx) })
 	group.Go(func() error { return n.runWhileLeader(ctx) })
@@ -146,6 +148,7 @@ func (n *node) buildHandler() http.Handler {
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
 	n.registerInstanceProcedures(mux)
+	monitoring.RegisterDiscovery(mux, n.inv, n.self.Site, n.isClosed)
 	return mux
 }
 

@@ -102,7 +102,11 @@ func (s signer) issueCertificate(credential Credential, encodedPublicKey []byte,
 	if credential.Generation <= 1 {
 		credential.AuthorityNumber = s.number
 	}
-	certificate, err := s.signCertificate(&x509.Certificate{Subject: peer.encodeName(), NotBefore: now.Add(-clockAllowance), NotAfter: credential.ExpiresAt}, publicKey)
+	template := &x509.Certificate{Subject: peer.encodeName(), NotBefore: now.Add(-clockAllowance), NotAfter: credential.ExpiresAt}
+	if peer.Role.IsNode() {
+		template.DNSNames = []string{NodeHostName}
+	}
+	certificate, err := s.signCertificate(template, publicKey)
 	return Bundle{Certificate: certificate, Trust: Trust{Credentials: map[string]Credential{credential.ID: credential}}}, err
 }
 

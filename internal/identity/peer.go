@@ -31,19 +31,25 @@ const (
 	RoleExporter Role = "exporter"
 	// RoleRegistrar registers service instances.
 	RoleRegistrar Role = "registrar"
+	// RoleMonitor reads metrics and health, as RoleViewer also may.
+	RoleMonitor Role = "monitor"
 	// RoleToken is the role of every enrolment token, whatever role it enrols.
 	RoleToken Role = "token"
 )
 
 // Roles lists the roles that a credential can have.
-var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter, RoleRegistrar}
+var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter, RoleRegistrar, RoleMonitor}
+
+// rankedRoles lists the roles that each include the ones before them.
+var rankedRoles = []Role{RoleMonitor, RoleViewer, RoleOperator, RoleAdmin}
 
 // IsNode reports whether the role is that of a siteshift server.
 func (r Role) IsNode() bool { return r == RoleControl || r == RoleAgent || r == RoleProxy }
 
 // Includes reports whether the role may do everything that other may.
 func (r Role) Includes(other Role) bool {
-	return r == other || r == RoleAdmin && other == RoleOperator || (r == RoleAdmin || r == RoleOperator) && other == RoleViewer
+	otherRank := slices.Index(rankedRoles, other)
+	return r == other || otherRank >= 0 && slices.Index(rankedRoles, r) > otherRank
 }
 
 // Subject is the holder of a credential. Only a node has a Site.

@@ -12,8 +12,8 @@ import (
 const (
 	// ControlHostName is in the certificate that every control node shows to clients other than siteshift.
 	ControlHostName = "control.siteshift.invalid"
-	// peerServerName is the server name (SNI) that siteshift's own clients send.
-	peerServerName = "node.siteshift.invalid"
+	// NodeHostName is in every node's own certificate. siteshift's clients send it as the server name (SNI).
+	NodeHostName = "node.siteshift.invalid"
 	// maxChainLength allows for eight CAs in use at one time.
 	maxChainLength = 8
 )
@@ -100,7 +100,7 @@ func (i *Identity) BuildClientConfig(role Role, address string, server *Peer) *t
 		return nil
 	})
 	// VerifyPeerCertificate replaces the default verification, which reads the wall clock.
-	config.ServerName, config.InsecureSkipVerify = peerServerName, true
+	config.ServerName, config.InsecureSkipVerify = NodeHostName, true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &i.current.Load().chain, nil }
 	return config
 }
@@ -113,7 +113,7 @@ func (i *Identity) BuildServerConfig(hostNames []string, client *Peer, authorize
 	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, []string{"h2", "http/1.1"}
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		current := i.current.Load()
-		if hello.ServerName == peerServerName || len(hostNames) == 0 {
+		if hello.ServerName == NodeHostName || len(hostNames) == 0 {
 			return &current.chain, nil
 		}
 		return current.getHostCertificate(hostNames)

@@ -36,9 +36,10 @@ type follower struct {
 	// applied is the snapshot in effect. Only applySnapshot's caller may use it.
 	applied api.Snapshot
 	// startup ends with the first snapshot, saved or received, or after firstSnapshotTimeout.
-	startup    context.Context
-	endStartup context.CancelFunc
-	latest     atomic.Pointer[receivedSnapshot]
+	startup     context.Context
+	endStartup  context.CancelFunc
+	hasSnapshot atomic.Bool
+	latest      atomic.Pointer[receivedSnapshot]
 	// latestChanged wakes acknowledgeSnapshots, so that a slow disk never delays a route.
 	latestChanged chan struct{}
 }
@@ -80,6 +81,7 @@ func (f *follower) applySnapshot(current api.Snapshot) {
 	f.applied = current
 	f.table.Darkness.SetDark(current.IsDark)
 	f.httpProxy.Update(current)
+	f.hasSnapshot.Store(true)
 	f.endStartup()
 }
 

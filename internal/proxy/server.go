@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/handover"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
@@ -70,7 +71,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	if err != nil {
 		return err
 	}
-	endpoints = append(endpoints, listHTTPEndpoints(node, httpProxy, follower)...)
+	endpoints = append(endpoints, listHTTPEndpoints(inv, node, httpProxy, follower)...)
 	listeners, err := openListeners(stateDirectory, endpoints)
 	if err != nil {
 		return err
@@ -94,7 +95,7 @@ func Run(ctx context.Context, inv *inventory.Inventory, credential *identity.Ide
 	return serveEndpoints(ctx, endpoints, listeners)
 }
 
-func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, follower *follower) []endpoint {
+func listHTTPEndpoints(inv *inventory.Inventory, node inventory.Proxy, httpProxy *httpproxy.Proxy, follower *follower) []endpoint {
 	var endpoints []endpoint
 	addHTTPEndpoint := func(address string, stage int, handler http.HandlerFunc) {
 		if address != "" {
@@ -105,7 +106,8 @@ func listHTTPEndpoints(node inventory.Proxy, httpProxy *httpproxy.Proxy, followe
 	}
 	addHTTPEndpoint(node.IngressAddress, stageInbound, follower.awaitFirstSnapshot(httpProxy.ServeIngress))
 	endpoints = append(endpoints, endpoint{node.Peer.Address, stageInbound, func(ctx context.Context, listener net.Listener) error {
-		return httpproxy.Serve(ctx, httpProxy.AcceptPeers(listener), httpProxy.ServePeer)
+		listener = monitoring.ShareListener(httpProxy.AcceptPeers(listener, identity.RoleMonitor), proxyMonitor{inv, httpProxy, follower})
+		return httpproxy.Serve(ctx, listener, httpProxy.ServePeer)
 	}})
 	addHTTPEndpoint(node.EgressAddress, stageEgress, follower.serveJobSignals(follower.awaitFirstSnapshot(httpProxy.ServeEgress)))
 	return endpoints

@@ -79,9 +79,10 @@ func (p *Proxy) MonitorPeers(ctx context.Context) {
 	}
 }
 
-// AcceptPeers returns the listener for ServePeer, which admits only proxies.
-func (p *Proxy) AcceptPeers(listener net.Listener) net.Listener {
-	return link.AcceptPeers(listener, p.credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
+// AcceptPeers returns the listener for ServePeer, which admits proxies. The caller must take
+// the connections of otherRoles out of it.
+func (p *Proxy) AcceptPeers(listener net.Listener, otherRoles ...identity.Role) net.Listener {
+	return link.AcceptPeers(listener, p.credential, link.Policy{Roles: append(otherRoles, identity.RoleProxy)})
 }
 
 // ServePeer delivers a call that a proxy of the other site has steered here. It never sends the call
