@@ -13,7 +13,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/routing"
 	"siteshift.example/siteshift/internal/snapshot"
 )
@@ -31,7 +30,7 @@ type follower struct {
 	controlAddresses []string
 	client           *api.Client
 	table            *routing.Table
-	httpProxy        *httpproxy.Proxy
+	httpProxy        Router
 
 	// applied is the snapshot in effect. Only applySnapshot's caller may use it.
 	applied api.Snapshot
@@ -50,7 +49,7 @@ type receivedSnapshot struct {
 }
 
 // newFollower returns a follower that has applied the saved snapshot, if there is a readable one.
-func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity, table *routing.Table, httpProxy *httpproxy.Proxy) *follower {
+func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity, table *routing.Table, httpProxy Router) *follower {
 	f := &follower{
 		name:             node.Name,
 		snapshotPath:     filepath.Join(node.StateDirectory, snapshotFileName),

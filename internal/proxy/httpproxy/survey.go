@@ -19,8 +19,8 @@ const (
 	maxConcurrentProbeCount = 256
 )
 
-// listSurveyedServices returns the names of the services whose instances node counts.
-func listSurveyedServices(inv *inventory.Inventory, node inventory.Proxy) (names []string) {
+// ListSurveyedServices returns the names of the services whose instances node counts.
+func ListSurveyedServices(inv *inventory.Inventory, node inventory.Proxy) (names []string) {
 	proxies := slices.DeleteFunc(slices.Clone(inv.Proxies), func(proxy inventory.Proxy) bool { return proxy.Site != node.Site })
 	ownIndex := slices.IndexFunc(proxies, func(proxy inventory.Proxy) bool { return proxy.Name == node.Name })
 	for index, service := range inv.Services {
@@ -34,7 +34,7 @@ func listSurveyedServices(inv *inventory.Inventory, node inventory.Proxy) (names
 // SurveyInstances counts the healthy instances of this proxy's share of the services every
 // probeInterval, until ctx ends. A site's capacity is thus known before it receives traffic.
 func (p *Proxy) SurveyInstances(ctx context.Context) {
-	names := listSurveyedServices(p.inv, p.node)
+	names := ListSurveyedServices(p.inv, p.node)
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
