@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
@@ -109,6 +111,7 @@ func (b *copyBench) measureStep(ctx context.Context, name string, budget domain.
 	if err := errors.Join(b.StopProcess(ctx, receiverAgent), b.WipeProcess(ctx, b.target.Name)); err != nil {
 		return err
 	}
+	startCacheBytes := readPageCacheSize()
 	var duration time.Duration
 	var sentBytes uint64
 	measureBytes := func() error {
@@ -138,7 +141,7 @@ func (b *copyBench) measureStep(ctx context.Context, name string, budget domain.
 	if name == "copy" {
 		fmt.Printf("; peak RSS of the sender %s, of the receiver %s", b.readPeakMemory(ctx, senderAgent), b.readPeakMemory(ctx, receiverAgent))
 	}
-	fmt.Println()
+	fmt.Printf("; page cache %+d MB\n", (readPageCacheSize()-startCacheBytes)/1e6)
 	if name == "copy" || name == "kill" {
 		return b.checkTarget(ctx)
 	}
@@ -212,4 +215,13 @@ func (b *copyBench) readPeakMemory(ctx context.Context, name string) string {
 		return string(match[1])
 	}
 	return "unknown"
+}
+
+func readPageCacheSize() int64 {
+	filesystem, _ := procfs.NewDefaultFS()
+	memory, err := filesystem.Meminfo()
+	if err != nil || memory.CachedBytes == nil {
+		return 0
+	}
+	return int64(*memory.CachedBytes)
 }

@@ -70,7 +70,7 @@ func TestSenderStopsAtTheWindowUntilTheReceiverReads(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		require.Equal(t, windowSize, reader.buffer.Len())
+		require.Equal(t, windowSize, reader.buffer.byteCount)
 		count, err := io.Copy(io.Discard, reader)
 		require.Equal(t, []any{int64(3 * windowSize), nil}, []any{count, err})
 	})

@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -36,13 +37,23 @@ var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	getEncoder      = sync.OnceValues(func() (*zstd.Encoder, error) {
 		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(MaxChunkSize),
-			zstd.WithEncoderConcurrency(min(max(runtime.GOMAXPROCS(0)/2, 1), maxWorkerCount)))
+			zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(cap(inputBuffers)))
 	})
 	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxChunkSize))
 	})
-	buffers = sync.Pool{New: func() any { return new(make([]byte, 0, prefixSize+maxHeaderSize+maxPayloadSize)) }}
+	// inputBuffers holds one buffer for each idle worker.
+	inputBuffers = createInputBuffers(min(max(runtime.GOMAXPROCS(0)/2, 1), maxWorkerCount))
+	frameBuffers = sync.Pool{New: func() any { return new(make([]byte, prefixSize)) }}
 )
+
+func createInputBuffers(workerCount int) chan []byte {
+	buffers := make(chan []byte, workerCount)
+	for range workerCount {
+		buffers <- nil
+	}
+	return buffers
+}
 
 // SendFunc queues a chunk of at most MaxChunkSize bytes. It does not keep data.
 type SendFunc[Header any] func(header Header, data []byte) error
@@ -69,11 +80,10 @@ func WriteStream[Header any](ctx context.Context, destination io.Writer, produce
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			input := buffers.Get().(*[]byte)
-			*input = append((*input)[:0], data...)
+			input := append(<-inputBuffers, data...)
 			go func() {
-				defer buffers.Put(input)
-				encoded <- encodeFrame(encoder, encodedHeader, *input)
+				encoded <- encodeFrame(encoder, encodedHeader, input)
+				inputBuffers <- input[:0]
 			}()
 			return nil
 		})
@@ -83,7 +93,7 @@ func WriteStream[Header any](ctx context.Context, destination io.Writer, produce
 }
 
 func encodeFrame(encoder *zstd.Encoder, header, data []byte) *[]byte {
-	buffer := buffers.Get().(*[]byte)
+	buffer := frameBuffers.Get().(*[]byte)
 	frame := (*buffer)[:prefixSize]
 	frame = append(frame, header...)
 	if len(data) > 0 {
@@ -101,7 +111,7 @@ func writeFrames(destination io.Writer, queue <-chan chan *[]byte) error {
 	for encoded := range queue {
 		frame := <-encoded
 		_, err := writer.Write(*frame)
-		buffers.Put(frame)
+		frameBuffers.Put(frame)
 		if err == nil && len(queue) == 0 {
 			err = writer.Flush()
 		}
@@ -121,7 +131,7 @@ type Reader[Header any] struct {
 // NewReader returns the reader for a WindowWriter at the other end of connection, which the caller
 // must close.
 func NewReader[Header any](connection io.ReadWriter) *Reader[Header] {
-	return &Reader[Header]{source: newWindowReader(connection), frame: make([]byte, maxHeaderSize+maxPayloadSize)}
+	return &Reader[Header]{source: newWindowReader(connection)}
 }
 
 // ReadChunk returns the next chunk once its checksums match. The next call overwrites data.
@@ -133,6 +143,7 @@ func (r *Reader[Header]) ReadChunk() (header Header, data []byte, err error) {
 	if prefix.HeaderSize > maxHeaderSize || prefix.PayloadSize > maxPayloadSize {
 		return header, nil, fmt.Errorf("chunk has %d header and %d payload bytes, expected at most %d and %d", prefix.HeaderSize, prefix.PayloadSize, maxHeaderSize, maxPayloadSize)
 	}
+	r.frame = slices.Grow(r.frame, int(prefix.HeaderSize+prefix.PayloadSize))
 	frame := r.frame[:prefix.HeaderSize+prefix.PayloadSize]
 	if _, err := io.ReadFull(r.source, frame); err != nil {
 		return header, nil, err

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
-
-	"siteshift.example/siteshift/internal/durable"
 )
 
 const (
@@ -121,7 +119,7 @@ func (s *Syncer[Progress]) startSync() {
 		var syncs errgroup.Group
 		syncs.SetLimit(maxConcurrentSyncs)
 		for path := range paths {
-			syncs.Go(func() error { return durable.SyncDirectory(path) })
+			syncs.Go(func() error { return syncAndEvict(path) })
 		}
 		err := syncs.Wait()
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -61,7 +62,7 @@ type windowReader struct {
 	readCount, acknowledgedCount uint64
 
 	arrived sync.Cond
-	buffer  bytes.Buffer
+	buffer  blockQueue
 	err     error
 }
 
@@ -77,7 +78,7 @@ func (r *windowReader) fillBuffer() {
 		var count int
 		count, err = r.connection.Read(data)
 		r.arrived.L.Lock()
-		if r.buffer.Write(data[:count]); r.buffer.Len() > windowSize {
+		if r.buffer.appendBytes(data[:count]); r.buffer.byteCount > windowSize {
 			err = fmt.Errorf("the sender has exceeded the window of %d bytes", windowSize)
 		}
 		r.err = err
@@ -87,10 +88,10 @@ func (r *windowReader) fillBuffer() {
 
 func (r *windowReader) Read(data []byte) (count int, err error) {
 	r.arrived.L.Lock()
-	for r.buffer.Len() == 0 && r.err == nil {
+	for r.buffer.byteCount == 0 && r.err == nil {
 		r.arrived.Wait()
 	}
-	if count, _ = r.buffer.Read(data); count == 0 {
+	if count = r.buffer.takeBytes(data); count == 0 {
 		err = r.err
 	}
 	r.arrived.L.Unlock()
@@ -100,4 +101,37 @@ func (r *windowReader) Read(data []byte) (count int, err error) {
 		_ = binary.Write(r.connection, binary.BigEndian, r.readCount)
 	}
 	return count, err
+}
+
+var blocks = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, bufferSize)) }}
+
+// blockQueue is a byte queue that holds only the memory that its content needs. One bytes.Buffer grows
+// to four times the window, and never shrinks.
+type blockQueue struct {
+	blocks    []*bytes.Buffer
+	byteCount int
+}
+
+func (q *blockQueue) appendBytes(data []byte) {
+	for q.byteCount += len(data); len(data) > 0; {
+		if len(q.blocks) == 0 || q.blocks[len(q.blocks)-1].Available() == 0 {
+			q.blocks = append(q.blocks, blocks.Get().(*bytes.Buffer))
+		}
+		last := q.blocks[len(q.blocks)-1]
+		count, _ := last.Write(data[:min(len(data), last.Available())])
+		data = data[count:]
+	}
+}
+
+func (q *blockQueue) takeBytes(destination []byte) (count int) {
+	for len(q.blocks) > 0 && count < len(destination) {
+		first := q.blocks[0]
+		if count += copy(destination[count:], first.Next(len(destination)-count)); first.Len() == 0 {
+			first.Reset()
+			blocks.Put(first)
+			q.blocks = slices.Delete(q.blocks, 0, 1)
+		}
+	}
+	q.byteCount -= count
+	return count
 }

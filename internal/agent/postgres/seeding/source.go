@@ -229,7 +229,7 @@ func (s *fileSender) sendEntry(ctx context.Context, next entry, offset int64) er
 	if !next.isFile {
 		return s.send(header{Path: next.path, IsDirectory: true, LinkTarget: next.linkTarget}, nil)
 	}
-	file, err := os.Open(filepath.Join(s.DataDirectory, next.path))
+	file, err := filestream.OpenSourceFile(filepath.Join(s.DataDirectory, next.path), next.size)
 	if err != nil {
 		return ignoreNotExist(err)
 	}
