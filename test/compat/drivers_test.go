@@ -3,8 +3,6 @@ package compat
 import (
 	"fmt"
 	"net"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -41,10 +39,7 @@ func requireDrivers(t *testing.T, toolName string) {
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	t.Setenv("NODE_PATH", filepath.Join(root, ".tools", "node", "node_modules"))
-	if exec.Command(filepath.Join(root, "scripts", "install-tools"), "--check", toolName).Run() != nil {
-		require.Empty(t, os.Getenv("CI"), "scripts/install-tools has not installed %s", toolName)
-		t.Skipf("run scripts/install-tools %s", toolName)
-	}
+	labtest.RequireTool(t, toolName)
 }
 
 // runDriver hands resource off and back under a client program, and returns its number of steps. The
