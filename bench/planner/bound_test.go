@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/lab/generated"
 	"siteshift.example/siteshift/internal/planner"
 )
 
@@ -14,8 +15,8 @@ func TestLowerBoundsAreBelowAndNearTheExhaustiveOptimum(t *testing.T) {
 	var boundSum, optimumSum cost
 	for seed := range uint64(12) {
 		parameters := smallShape
-		parameters.serviceCount, parameters.databaseCount, parameters.crossTeamShare, parameters.parallelShare = 6, 3, 0.5, float64(seed%3)*0.4
-		graph, model, err := sampleModel(generateEstate(parameters, seed), 600, seed)
+		parameters.ServiceCount, parameters.DatabaseCount, parameters.CrossTeamShare, parameters.ParallelShare = 6, 3, 0.5, float64(seed%3)*0.4
+		graph, model, err := sampleModel(generated.GenerateEstate(parameters, seed), 600, seed)
 		require.NoError(t, err)
 		costs, _, err := priceSubsets(graph, model, &planner.Plan{})
 		require.NoError(t, err)

@@ -8,10 +8,11 @@ import (
 
 	"siteshift.example/siteshift/internal/callgraph"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/generated"
 	"siteshift.example/siteshift/internal/planner"
 )
 
-var smallShape = shape{serviceCount: 9, databaseCount: 3, teamSize: 3, crossTeamShare: 0.3, sharedDatabaseShare: 0.3, rareRouteShare: 0.1, trafficSkew: 1}
+var smallShape = generated.Shape{ServiceCount: 9, DatabaseCount: 3, TeamSize: 3, CrossTeamShare: 0.3, SharedDatabaseShare: 0.3, RareRouteShare: 0.1, TrafficSkew: 1}
 
 // cost is the mean and the worst route of a state, or their maxima over states, in milliseconds.
 type cost struct{ mean, route float64 }
@@ -99,7 +100,7 @@ func compareWithExhaustiveSearch(estateCount int, firstSeed uint64) error {
 	}
 	ratios := make([][]float64, len(names))
 	for seed := firstSeed; seed < firstSeed+uint64(estateCount); seed++ {
-		graph, model, err := sampleModel(generateEstate(smallShape, seed), 10_000, seed)
+		graph, model, err := sampleModel(generated.GenerateEstate(smallShape, seed), 10_000, seed)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/internal/callgraph"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/generated"
 	"siteshift.example/siteshift/internal/planner"
 )
 
@@ -28,7 +29,9 @@ func main() {
 	sizeLimit := flag.Int("max-batch-size", 60, "most members in a batch, or a tenth of the services if that is less")
 	hasBounds := flag.Bool("bounds", false, "also compute the lower bounds, which takes about a minute for each estate")
 	flag.Parse()
-	selected := slices.DeleteFunc(slices.Clone(shapes), func(s shape) bool { return *names != "" && !slices.Contains(strings.Split(*names, ","), s.name) })
+	selected := slices.DeleteFunc(slices.Clone(shapes), func(s generated.Shape) bool {
+		return *names != "" && !slices.Contains(strings.Split(*names, ","), s.Name)
+	})
 	var err error
 	switch {
 	case len(selected) == 0:
@@ -48,7 +51,7 @@ func main() {
 		err = compareWithExhaustiveSearch(200, *seed*1000)
 	case flag.Arg(0) == "traces":
 		output := bufio.NewWriter(os.Stdout)
-		err = errors.Join(generateEstate(selected[0], *seed).writeTraces(output, *spanCount, *seed), output.Flush())
+		err = errors.Join(generated.GenerateEstate(selected[0], *seed).WriteTraces(output, *spanCount, *seed), output.Flush())
 	default:
 		err = errors.New("usage: go run ./bench/planner [flags] metis|exhaustive|traces")
 	}
@@ -59,10 +62,10 @@ func main() {
 }
 
 // sampleModel imports a new sample of the estate's traces.
-func sampleModel(source *estate, spanCount int, seed uint64) (*callgraph.Graph, *planner.Model, error) {
+func sampleModel(source *generated.Estate, spanCount int, seed uint64) (*callgraph.Graph, *planner.Model, error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(source.writeTraces(writer, spanCount, seed)) }()
+	go func() { writer.CloseWithError(source.WriteTraces(writer, spanCount, seed)) }()
 	builder := callgraph.NewBuilder(nil)
 	if err := builder.ReadSpans(reader); err != nil {
 		return nil, nil, err
@@ -83,9 +86,9 @@ type trial struct {
 	model, heldOut      *planner.Model
 }
 
-func newTrial(parameters shape, seed uint64, spanCount, sizeLimit int) (t trial, err error) {
-	source := generateEstate(parameters, seed)
-	t = trial{name: fmt.Sprintf("%s, %d", parameters.name, seed), sizeLimit: min(sizeLimit, parameters.serviceCount/10)}
+func newTrial(parameters generated.Shape, seed uint64, spanCount, sizeLimit int) (t trial, err error) {
+	source := generated.GenerateEstate(parameters, seed)
+	t = trial{name: fmt.Sprintf("%s, %d", parameters.Name, seed), sizeLimit: min(sizeLimit, parameters.ServiceCount/10)}
 	if t.graph, t.model, err = sampleModel(source, spanCount, 2*seed); err == nil {
 		t.heldOutGraph, t.heldOut, err = sampleModel(source, spanCount, 2*seed+1)
 	}
@@ -163,7 +166,7 @@ func addUnseenNodes(batches []domain.Batch, graph *callgraph.Graph) []domain.Bat
 			batchOf[name] = index + 1
 		}
 	}
-	for range layerCount {
+	for range generated.LayerCount {
 		for _, edge := range graph.Edges {
 			if caller := batchOf[edge.From]; caller > 0 && batchOf[edge.To] == 0 {
 				batchOf[edge.To], batches[caller-1].Members = caller, append(batches[caller-1].Members, edge.To)

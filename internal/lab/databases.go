@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -23,18 +20,13 @@ func (l *Lab) initializeDatabases(ctx context.Context, binDirectory string) erro
 	if err := toolchain.RunInitdb(ctx, l.state.Account, binDirectory, template, l.state.Password); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, filepath.Join(binDirectory, "postgres"), "--single", "-D", template, "-F", "-c", "exit_on_error=on", "postgres")
-	// The password is base32 text.
-	command.Stdin = strings.NewReader(fmt.Sprintf("CREATE ROLE %[1]s LOGIN CREATEDB PASSWORD '%[2]s' IN ROLE pg_monitor\nCREATE DATABASE %[1]s OWNER %[1]s STRATEGY file_copy\n", applicationName, l.state.Password))
-	command.Dir = "/"
-	l.state.Account.PrepareCommand(command)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("create the role and the database %s: %w: %s", applicationName, err, output)
+	if err := toolchain.CreateApplication(ctx, l.state.Account, binDirectory, template, applicationName, l.state.Password); err != nil {
+		return err
 	}
 	var copies errgroup.Group
 	for _, spec := range l.listSpecs(RolePostgres) {
 		if spec.Agent == l.listSpecs(RoleAgent)[0].Name {
-			copies.Go(func() error { return copyDirectory(ctx, template, spec.DataDirectory) })
+			copies.Go(func() error { return toolchain.CopyDirectory(ctx, template, spec.DataDirectory) })
 		}
 	}
 	return copies.Wait()

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
 // WipeProcess kills one process and empties its data directory. An agent's data directory does not
@@ -36,12 +37,14 @@ func (l *Lab) SaveDisk(ctx context.Context, name string) (err error) {
 			return err
 		}
 	}
-	return copyDirectory(ctx, t.DataDirectory, savedPath)
+	return toolchain.CopyDirectory(ctx, t.DataDirectory, savedPath)
 }
 
 // RestoreDisk kills one process and replaces its data directory with the copy that SaveDisk took.
 func (l *Lab) RestoreDisk(ctx context.Context, name string) error {
-	return l.replaceDisk(ctx, name, func(directory string) error { return copyDirectory(ctx, l.getPath(savedDiskEntry, name), directory) })
+	return l.replaceDisk(ctx, name, func(directory string) error {
+		return toolchain.CopyDirectory(ctx, l.getPath(savedDiskEntry, name), directory)
+	})
 }
 
 // replaceDisk kills one process and replaces its data directory with one that prepare has filled.
@@ -75,12 +78,4 @@ func (l *Lab) replaceDisk(ctx context.Context, name string, prepare func(directo
 		return fmt.Errorf("replace %s: %w", spec.DataDirectory, err)
 	}
 	return l.killMembers(ctx, func(m member) bool { return m.workingDirectory == staging })
-}
-
-// copyDirectory keeps owners and modes, which PostgreSQL checks.
-func copyDirectory(ctx context.Context, source, destination string) error {
-	if output, err := exec.CommandContext(ctx, "cp", "-a", "-T", source, destination).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s: %w: %s", source, err, output)
-	}
-	return nil
 }

@@ -14,16 +14,17 @@ import (
 // lease. A writer deletes the key after its commit. So a value that was read before a commit can
 // never be stored after that commit's invalidation, even if the cache is emptied in between.
 const (
-	leasePrefix      = "lease:"
-	getOrLeaseScript = `local value = redis.call('GET', KEYS[1])
+	LeasePrefix      = "lease:"
+	GetOrLeaseScript = `local value = redis.call('GET', KEYS[1])
 if not value then redis.call('SET', KEYS[1], ARGV[1], 'EX', 5) end
 return value or ARGV[1]`
-	fillScript = `if redis.call('GET', KEYS[1]) ~= ARGV[1] then return 0 end
+	FillScript = `if redis.call('GET', KEYS[1]) ~= ARGV[1] then return 0 end
 redis.call('SET', KEYS[1], ARGV[2], 'EX', 3600)
 return 1`
 )
 
-func openCache(url string) (*redis.Client, error) {
+// OpenCache returns a client that never retries.
+func OpenCache(url string) (*redis.Client, error) {
 	options, err := redis.ParseURL(url)
 	if err != nil {
 		return nil, err
@@ -44,12 +45,12 @@ func (s *server) callCache(ctx context.Context, command string, arguments ...any
 // readThroughCache returns the cached answer for key. On a miss it calls load, and fills the cache
 // in the background.
 func (s *server) readThroughCache(ctx context.Context, key string, load func() (Answer, error)) (answer Answer, err error) {
-	lease := leasePrefix + rand.Text()
-	cached, err := s.callCache(ctx, "EVAL", getOrLeaseScript, 1, key, lease).Text()
+	lease := LeasePrefix + rand.Text()
+	cached, err := s.callCache(ctx, "EVAL", GetOrLeaseScript, 1, key, lease).Text()
 	if err != nil {
 		return answer, err
 	}
-	if !strings.HasPrefix(cached, leasePrefix) {
+	if !strings.HasPrefix(cached, LeasePrefix) {
 		err = json.Unmarshal([]byte(cached), &answer)
 		return answer, err
 	}
@@ -61,7 +62,7 @@ func (s *server) readThroughCache(ctx context.Context, key string, load func() (
 		if err != nil {
 			return err
 		}
-		return s.callCache(ctx, "EVAL", fillScript, 1, key, lease, encoded).Err()
+		return s.callCache(ctx, "EVAL", FillScript, 1, key, lease, encoded).Err()
 	})
 	return answer, nil
 }

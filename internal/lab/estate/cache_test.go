@@ -11,7 +11,7 @@ import (
 )
 
 func TestCacheKeepsAValueUnlessAWriteOverlappedItsLoad(t *testing.T) {
-	cache, err := openCache("redis://" + testserver.StartRedis(t).Address)
+	cache, err := OpenCache("redis://" + testserver.StartRedis(t).Address)
 	require.NoError(t, err)
 	defer cache.Close()
 	s := &server{cache: cache, tracer: noop.Tracer{}}

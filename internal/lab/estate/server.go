@@ -112,7 +112,7 @@ func (s *server) openStores(ctx context.Context) (err error) {
 		case store == s.definition.database:
 			s.database, err = s.openDatabase(ctx, store, storeURL)
 		default:
-			s.cache, err = openCache(storeURL)
+			s.cache, err = OpenCache(storeURL)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", formatStoreVariable(store), err)

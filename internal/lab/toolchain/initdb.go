@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 )
 
 // PostgresSuperuser is the superuser that RunInitdb creates.
@@ -36,4 +37,30 @@ local replication all             trust
 host  all         all 127.0.0.0/8 scram-sha-256
 host  replication all 127.0.0.0/8 scram-sha-256
 `), 0o600)
+}
+
+// CreateApplication adds a role and its database, both called name, to a stopped cluster. name and
+// password must be alphanumeric.
+func CreateApplication(ctx context.Context, account Account, binDirectory, dataDirectory, name, password string) error {
+	return RunSingleUser(ctx, account, binDirectory, dataDirectory, "postgres",
+		fmt.Sprintf("CREATE ROLE %[1]s LOGIN CREATEDB PASSWORD '%[2]s' IN ROLE pg_monitor\nCREATE DATABASE %[1]s OWNER %[1]s STRATEGY file_copy\n", name, password))
+}
+
+// RunSingleUser runs statements, one to a line, in a database of a stopped cluster.
+func RunSingleUser(ctx context.Context, account Account, binDirectory, dataDirectory, database, statements string) error {
+	command := exec.CommandContext(ctx, filepath.Join(binDirectory, "postgres"), "--single", "-D", dataDirectory, "-F", "-c", "exit_on_error=on", database)
+	command.Stdin, command.Dir = strings.NewReader(statements), "/"
+	account.PrepareCommand(command)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("set up database %s: %w: %s", database, err, output)
+	}
+	return nil
+}
+
+// CopyDirectory copies source to destination with its owners and modes.
+func CopyDirectory(ctx context.Context, source, destination string) error {
+	if output, err := exec.CommandContext(ctx, "cp", "-a", "-T", source, destination).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy %s: %w: %s", source, err, output)
+	}
+	return nil
 }
