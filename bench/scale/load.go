@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os/signal"
+	"slices"
+	"sort"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/internal/clock"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/generated"
+	"siteshift.example/siteshift/internal/proxy/routing"
+)
+
+const (
+	// keyCount is the number of counters that each load generator has in each database.
+	keyCount          = 1000
+	siteProbeInterval = 50 * time.Millisecond
+	// hostProbeInterval is the time between two writes of a load generator that has a host of its own.
+	hostProbeInterval = time.Second
+	pollInterval      = 500 * time.Millisecond
+)
+
+// loadGenerator sends its share of the requests.
+type loadGenerator struct {
+	*deployment
+	*recorder
+	// drawIngress returns the base URL for one request.
+	drawIngress func() string
+}
+
+// runLoad sends requests until ctx or the duration ends. Each goes to a random ingress of either site,
+// and after SIGUSR1 of the target site. With a host, all go to its proxy, as do probes of one database.
+func runLoad(ctx context.Context, d *deployment, o options) (err error) {
+	if o.generatorCount < 1 || o.generatorIndex < 0 || !(o.requestRate >= 0) {
+		return fmt.Errorf("--count, --index and --rate are %d, %d and %g, expected at least 1, 0 and 0", o.generatorCount, o.generatorIndex, o.requestRate)
+	}
+	targetHosts := d.listHosts(lab.Ridge, roleServices)
+	allHosts := slices.Concat(d.listHosts(lab.North, roleServices), targetHosts)
+	if o.hostAddress != "" {
+		h, err := d.findHost(o.hostAddress)
+		if err != nil {
+			return err
+		}
+		targetHosts, allHosts = []*host{h}, []*host{h}
+	}
+	redirection, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
+	defer stop()
+	g := &loadGenerator{deployment: d, drawIngress: func() string {
+		hosts := allHosts
+		if redirection.Err() != nil {
+			hosts = targetHosts
+		}
+		return "http://" + hosts[rand.IntN(len(hosts))].formatAddress(ingressPort)
+	}}
+	if g.recorder, err = startRecorder(o.outputDirectory); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, g.Close()) }()
+	if err := g.waitForRoutes(ctx); err != nil {
+		return err
+	}
+	slog.Info("every route answers; starting the load", "client_id", g.clientID)
+	ctx, cancel := context.WithTimeout(ctx, o.duration)
+	defer cancel()
+	var schedules sync.WaitGroup
+	defer schedules.Wait()
+	if o.hostAddress != "" {
+		runProbes, err := g.startWriteProbes(ctx, 0, d.formatResourceURL(allHosts[0], generated.CheckoutDatabase), 1, hostProbeInterval)
+		if err != nil {
+			return err
+		}
+		schedules.Go(func() { runProbes(ctx) })
+	}
+	schedules.Go(func() { g.probeSite(ctx) })
+	g.sendRequests(ctx, rand.New(rand.NewPCG(d.Seed, uint64(o.generatorIndex))), cmp.Or(o.requestRate, d.RequestRate)/float64(o.generatorCount))
+	return nil
+}
+
+// waitUntil calls check until it returns nil. If ctx ends first, it returns check's last error.
+func waitUntil(ctx context.Context, check func() error) error {
+	for {
+		if err := check(); err == nil || clock.Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (g *loadGenerator) waitForRoutes(ctx context.Context) error {
+	var reads errgroup.Group
+	reads.SetLimit(1 + len(g.workload.Databases)/32)
+	for _, database := range g.workload.Databases {
+		reads.Go(func() error {
+			return waitUntil(ctx, func() error {
+				ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+				defer cancel()
+				_, err := g.sendRequest(ctx, &operation{}, g.drawIngress()+"/"+database.Name+"?0.0.0", "warm-up")
+				return err
+			})
+		})
+	}
+	return reads.Wait()
+}
+
+// sendRequests has Poisson arrivals, and Zipf-distributed databases and keys. Each key is one session.
+func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, requestRate float64) {
+	keys := rand.NewZipf(random, 1.1, 20, keyCount-1)
+	var cumulativeShares []float64
+	var total float64
+	for _, database := range g.workload.Databases {
+		total += database.Share
+		cumulativeShares = append(cumulativeShares, total)
+	}
+	g.runSchedule(ctx, func() (operation, time.Duration) {
+		o := operation{Key: int32(keys.Uint64()), Database: uint16(sort.SearchFloat64s(cumulativeShares, random.Float64()*total))}
+		switch share := random.Float64(); {
+		case share < g.CheckoutShare:
+			o.Kind, o.Database = kindCheckout, 0
+		case share < generated.WriteShare:
+			o.Kind = kindWrite
+		}
+		return o, time.Duration(random.ExpFloat64() / requestRate * float64(time.Second))
+	}, func(ctx context.Context, o *operation, query string) (string, error) {
+		path := checkoutPath
+		if o.Kind != kindCheckout {
+			path = "/" + g.resourceNames[o.Database]
+		}
+		return g.sendRequest(ctx, o, g.drawIngress()+path+"?"+query, fmt.Sprint(g.clientID, "-", o.Database, "-", o.Key))
+	})
+}
+
+// probeSite asks which site serves a session that every weight above 0 shifts.
+func (g *loadGenerator) probeSite(ctx context.Context) {
+	session := 0
+	for routing.HashSessionKey(strconv.Itoa(session)) != 1 {
+		session++
+	}
+	g.runSchedule(ctx, func() (operation, time.Duration) { return operation{Kind: kindSiteProbe}, siteProbeInterval },
+		func(ctx context.Context, o *operation, _ string) (string, error) {
+			return g.sendRequest(ctx, o, g.drawIngress()+sitePath, strconv.Itoa(session))
+		})
+}

@@ -1,0 +1,92 @@
+// Command scale runs a generated estate of any size on a list of hosts, migrates it under a checked
+// load, and reports the result. docs/scale.md describes its use.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"siteshift.example/siteshift/internal/lab"
+)
+
+// options holds the flags of all commands.
+type options struct {
+	outputDirectory, hostAddress, executable string
+
+	generatorIndex, generatorCount int
+	requestRate                    float64
+	duration                       time.Duration
+
+	traceDuration, stateDuration, roundTripTime time.Duration
+	rollbackCount                               int
+	skipsAnalysis, listsSeconds                 bool
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	var directory string
+	var o options
+	root := &cobra.Command{Use: "scale", Short: "Migrate a generated estate on many hosts", SilenceUsage: true}
+	root.PersistentFlags().StringVar(&directory, "directory", "estate", "directory that prepare writes and every host has a copy of")
+	root.AddCommand(&cobra.Command{
+		Use: "prepare SPECIFICATION", Short: "Write the inventory and the credentials", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return prepareDirectory(arguments[0], directory) },
+	})
+	addCommand := func(name, summary string, run func(context.Context, *deployment, options) error) *pflag.FlagSet {
+		command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			d, err := openDeployment(directory)
+			if err != nil {
+				return err
+			}
+			if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+				return err
+			}
+			return run(command.Context(), d, o)
+		}}
+		root.AddCommand(command)
+		command.Flags().StringVar(&o.outputDirectory, "output", "output", "directory of the logs and records")
+		return command.Flags()
+	}
+
+	flags := addCommand("host", "Run one host's nodes and services until a signal arrives", runHost)
+	flags.StringVar(&o.hostAddress, "host", "", "address of this host in the specification")
+	flags.StringVar(&o.executable, "siteshift", "bin/siteshift", "siteshift executable")
+
+	flags = addCommand("load", "Send and record a share of the requests; SIGUSR1 moves them to the target site's ingress", runLoad)
+	flags.IntVar(&o.generatorIndex, "index", 0, "index of this load generator, which seeds its requests")
+	flags.IntVar(&o.generatorCount, "count", 1, "number of load generators")
+	flags.Float64Var(&o.requestRate, "rate", 0, "requests a second of all load generators (default: request_rate)")
+	flags.DurationVar(&o.duration, "duration", time.Hour, "time after which the load ends, unless a signal ends it first")
+	flags.StringVar(&o.hostAddress, "host", "", "use only this host's proxy, and also write to the checkout's database through it")
+
+	flags = addCommand("migrate", "Plan from the estate's traces, and move every batch and the migration state", runMigration)
+	flags.StringVar(&o.executable, "siteshift", "bin/siteshift", "siteshift executable")
+	flags.DurationVar(&o.traceDuration, "trace-duration", 30*time.Second, "time for which traces are collected before planning")
+	flags.DurationVar(&o.stateDuration, "state-duration", 3*time.Second, "time between two commands")
+	flags.DurationVar(&o.roundTripTime, "rtt", lab.DefaultRTT, "round-trip time between the sites")
+	flags.IntVar(&o.rollbackCount, "rollbacks", 1, "number of times that the checkout's batch is rolled back and moved again")
+	flags.BoolVar(&o.skipsAnalysis, "skip-analysis", false, "skip the analysis of each stage")
+
+	addCommand("check", "Compare the recorded operations with the databases, and summarize them", runCheck)
+
+	flags = addCommand("report", "Report on the output directories of all hosts, gathered under one", func(_ context.Context, d *deployment, o options) error {
+		return writeReport(root.OutOrStdout(), d, o)
+	})
+	flags.DurationVar(&o.stateDuration, "state-duration", 3*time.Second, "the value that migrate had")
+	flags.BoolVar(&o.listsSeconds, "seconds", false, "also list the requests and the use of the hosts for each second")
+	return root
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/generated"
+	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/test/fault/history"
+)
+
+const (
+	// backlogTime extends a command, so that its stall includes the writes that queue behind the held ones.
+	backlogTime = 500 * time.Millisecond
+	// minGap is the shortest time without an acknowledged probe that counts toward the limit on stalls.
+	minGap = 5 * writeProbeInterval
+)
+
+// writeCommands reports each command that moved a database or was not done, and checks the limit on stalls.
+func (r *results) writeCommands(output io.Writer) {
+	var stalls, ingressStalls []float64
+	var longestGap time.Duration
+	faultyCount := 0
+	fmt.Fprintln(output, "\nCOMMAND\tAT\tTOOK\tDATABASES\tMEDIAN STALL\tWORST\tERRORS\tOUTCOME")
+	for _, c := range r.commands {
+		measured := window{c.Start, c.End.Add(backlogTime)}
+		seconds := window{c.Start.Truncate(time.Second), measured.End.Add(time.Second)}
+		var commandStalls, commandIngressStalls []float64
+		for index, database := range r.workload.Databases {
+			probes := measureLatency(r.writeProbes[database.Name], measured)
+			isHandedOver := slices.ContainsFunc(c.record.Result.Handoffs, func(h api.HandoffReport) bool { return h.Resource == database.Name && h.HoldDuration > 0 })
+			if isHandedOver {
+				writes, _ := r.sumRoutes(seconds, getRouteIndex(kindWrite, index))
+				commandStalls, commandIngressStalls = append(commandStalls, probes.Max), append(commandIngressStalls, writes.getMaxMilliseconds())
+			}
+			// The check does not depend on the handoffs that the command reports.
+			if weight := c.record.Command.Weight; isHandedOver || weight != nil && *weight%100 == 0 && r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
+				gap := sumGaps(r.writeProbes[database.Name], measured)
+				if longestGap = max(longestGap, gap); gap > history.MaxStall {
+					r.verdict.AddViolation(load.Violation{Kind: stallExceeded, Detail: fmt.Sprintf("%s acknowledged no probe for %s during %s", database.Name, gap, describeCommand(c.record.Command))})
+				}
+			}
+		}
+		outcome := fmt.Sprintf("%s %.200s", c.record.Result.Outcome, c.record.Result.Reason+c.record.Error)
+		if r.hasFault(measured) {
+			faultyCount, outcome = faultyCount+len(commandStalls), "fault; "+outcome
+		} else {
+			stalls, ingressStalls = append(stalls, commandStalls...), append(ingressStalls, commandIngressStalls...)
+		}
+		if stall := load.SummarizeLatencies(commandStalls); stall.SampleCount > 0 || c.record.Result.Outcome != api.CommandDone {
+			requests, _ := r.sumRoutes(seconds)
+			fmt.Fprintf(output, "%s\t%s\t%.1f s\t%d\t%.0f ms\t%.0f ms\t%d\t%s\n", describeCommand(c.record.Command), c.Start.Format(time.TimeOnly),
+				c.End.Sub(c.Start).Seconds(), stall.SampleCount, stall.Median, stall.Max, requests.ErrorCount, outcome)
+		}
+	}
+	fmt.Fprintf(output, "\nStall of a write at a database proxy, without a fault: %s\n", formatLatencies(stalls))
+	fmt.Fprintf(output, "Stall of a write request at the ingress, without a fault: %s\n", formatLatencies(ingressStalls))
+	fmt.Fprintf(output, "Longest time without an acknowledged write in one command, with the %d handoffs near faults: %s\n", faultyCount, longestGap.Round(time.Millisecond))
+}
+
+func formatLatencies(milliseconds []float64) string {
+	latency := load.SummarizeLatencies(milliseconds)
+	return fmt.Sprintf("median %.0f ms, p99 %.0f ms, worst %.0f ms of %d", latency.Median, latency.P99, latency.Max, latency.SampleCount)
+}
+
+// sumGaps returns the time in w for which no probe was acknowledged.
+func sumGaps(probes []sample, w window) (total time.Duration) {
+	ends := []time.Time{w.Start, w.End}
+	for _, probe := range probes {
+		if probe.isAcknowledged && w.contains(probe.End) {
+			ends = append(ends, probe.End)
+		}
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	for index := 1; index < len(ends); index++ {
+		if gap := ends[index].Sub(ends[index-1]); gap >= minGap {
+			total += gap
+		}
+	}
+	return total
+}
+
+func (r *results) isInBatch(node, batchName string) bool {
+	return slices.ContainsFunc(r.plan.Batches, func(batch domain.Batch) bool { return batch.Name == batchName && slices.Contains(batch.Members, node) })
+}
+
+// writeRollbacks judges each rollback by the sites that answered the clients.
+func (r *results) writeRollbacks(output io.Writer) {
+	for index, c := range r.commands {
+		if c.record.Command.Kind != api.CommandRollback || !r.isInBatch(generated.CheckoutService, c.record.Command.Batch) {
+			continue
+		}
+		observed := window{c.Start, c.Start.Add(history.MaxRoutingDuration)}
+		if next := slices.IndexFunc(r.commands[index:], func(other command) bool { return other.record.Command.Kind != api.CommandRollback }); next >= 0 {
+			observed.End = r.commands[index+next].Start
+		}
+		var delays []float64
+		for _, changes := range r.siteChanges {
+			count, _ := slices.BinarySearchFunc(changes, observed.End, func(s sample, end time.Time) int { return s.End.Compare(end) })
+			if count == 0 {
+				continue
+			}
+			if last := changes[count-1]; last.isServedByTarget || last.Start.Sub(c.Start) > history.MaxRoutingDuration {
+				r.verdict.AddViolation(load.Violation{Kind: rollbackExceeded, Detail: fmt.Sprintf("after the rollback at %s, a client's last change of site is %+v", c.Start, last)})
+			} else if last.End.After(c.Start) {
+				delays = append(delays, load.ConvertToMilliseconds(last.Start.Sub(c.Start)))
+			}
+		}
+		var lastCheckout time.Duration
+		for _, checkout := range r.checkouts {
+			if checkout.isServedByTarget && observed.contains(checkout.End) {
+				lastCheckout = max(lastCheckout, checkout.Start.Sub(c.Start))
+			}
+		}
+		fmt.Fprintf(output, "Rollback at %s, until a load generator's probe reaches the source site: %s (reported: %s); until the last checkout at the target site: %s\n",
+			c.Start.Format(time.TimeOnly), formatLatencies(delays), c.record.Result.RoutingDuration.Round(time.Millisecond), lastCheckout.Round(time.Millisecond))
+	}
+}

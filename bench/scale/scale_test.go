@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+func TestMain(m *testing.M) { labtest.RunTests(m) }
+
+func TestTinyEstateMigratesWithoutViolation(t *testing.T) {
+	executable := labtest.GetExecutable(t)
+	labtest.AcquireSlot(t)
+	root := labtest.CreateDirectory(t)
+	require.NoError(t, os.Chmod(root, 0o755))
+	directory, outputDirectory := filepath.Join(root, "estate"), filepath.Join(root, "logs")
+	addresses := writeTinySpecification(t, root)
+	require.NoError(t, prepareDirectory(filepath.Join(root, specificationFile), directory))
+	var report bytes.Buffer
+	runCommand := func(ctx context.Context, arguments ...string) error {
+		command := newRootCommand()
+		command.SetOut(&report)
+		command.SetArgs(append(arguments, "--directory", directory, "--output", outputDirectory))
+		return command.ExecuteContext(ctx)
+	}
+
+	ctx, stopHosts := context.WithTimeout(t.Context(), 8*time.Minute)
+	hosts, ctx := errgroup.WithContext(ctx)
+	defer func() {
+		stopHosts()
+		require.NoError(t, hosts.Wait())
+	}()
+	for _, address := range addresses {
+		hosts.Go(func() error { return runCommand(ctx, "host", "--host", address, "--siteshift", executable) })
+	}
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	var generators errgroup.Group
+	for _, index := range []string{"0", "1"} {
+		generators.Go(func() error { return runCommand(loadCtx, "load", "--count", "2", "--index", index) })
+	}
+	migrationError := runCommand(ctx, "migrate", "--siteshift", executable, "--trace-duration", "4s", "--state-duration", "500ms", "--skip-analysis")
+	stopLoad()
+	require.NoError(t, generators.Wait())
+	require.NoError(t, migrationError)
+	require.NoError(t, runCommand(ctx, "check"))
+	reportError := runCommand(ctx, "report", "--state-duration", "500ms")
+	t.Log(report.String())
+	require.NoError(t, reportError)
+
+	d, err := openDeployment(directory)
+	require.NoError(t, err)
+	r, err := readResults(d, outputDirectory)
+	require.NoError(t, err)
+	require.Zero(t, r.verdict.ErrorCount)
+	require.Greater(t, r.verdict.AcknowledgedWriteCount, 100)
+	require.Equal(t, api.CommandMoveControl, r.commands[len(r.commands)-1].record.Command.Kind)
+	require.Regexp(t, `database proxy, without a fault: median [1-9]\d* ms.* of [4-9]\n`, report.String())
+	require.Regexp(t, `Rollback at .* of 2 `, report.String())
+}
+
+// writeTinySpecification describes three hosts a site on loopback addresses, and returns those.
+func writeTinySpecification(t *testing.T, root string) (addresses []string) {
+	loopback, claim, err := toolchain.ClaimLoopbackRange()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = claim.Close() })
+	postgres, err := toolchain.FindPostgres()
+	require.NoError(t, err)
+	redis, err := toolchain.FindRedis()
+	require.NoError(t, err)
+	content := fmt.Sprintf("service_count: 12\ndatabase_count: 2\ncache_count: 1\nrequest_rate: 40\ncheckout_share: 0.1\ndatabase_size: 100kB\nmax_batch_size: 12\n"+
+		"data_directory: %s/disks\npostgres_bin_directory: %s\nredis_server_path: %s\nhosts:\n", root, postgres, redis)
+	for _, site := range sites {
+		for _, roles := range []string{"control, agent, services", "control, agent, services", "control, agent"} {
+			addresses = append(addresses, fmt.Sprintf("%s.%d", loopback, 2+len(addresses)))
+			content += fmt.Sprintf("  - {address: %s, site: %s, roles: [%s]}\n", addresses[len(addresses)-1], site, roles)
+		}
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(root, specificationFile), []byte(content), 0o600))
+	return addresses
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"siteshift.example/siteshift/internal/clock"
+)
+
+const usageSuffix = ".usage"
+
+// usageSample is what one host used in Window.
+type usageSample struct {
+	Window window
+	Host   netip.Addr
+	// BusySeconds and IdleSeconds are summed over the machine's cores.
+	BusySeconds, IdleSeconds float64
+	CPUSeconds               map[role]float64
+	ResidentBytes            map[role]int
+	// The byte counts are the TCP payload that the host sent to the other site.
+	RequestBytes, ReplicationBytes int64
+}
+
+// usageSampler holds the previous reading of each counter.
+type usageSampler struct {
+	*hostRunner
+	processors   procfs.CPUStat
+	cpuSeconds   map[int]float64
+	sentBytes    map[string]int64
+	remoteHosts  map[netip.Addr]bool
+	previousTime time.Time
+}
+
+// recordUsage writes a sample each second until ctx ends.
+func (r *hostRunner) recordUsage(ctx context.Context) error {
+	file, err := createRecordFile(filepath.Join(r.outputDirectory, r.host.Address.String()+usageSuffix))
+	if err != nil {
+		return err
+	}
+	s := &usageSampler{hostRunner: r, cpuSeconds: map[int]float64{}, remoteHosts: map[netip.Addr]bool{}}
+	for _, h := range r.Hosts {
+		s.remoteHosts[h.Address] = h.Site != r.host.Site
+	}
+	// The samples of all hosts cover the same seconds.
+	for _, err = s.takeSample(); err == nil && clock.Sleep(ctx, time.Until(time.Now().Truncate(time.Second).Add(time.Second))) == nil; {
+		var sample usageSample
+		if sample, err = s.takeSample(); err == nil {
+			err = file.appendRecord(sample)
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (s *usageSampler) takeSample() (usageSample, error) {
+	sample := usageSample{Window: window{s.previousTime, time.Now()}, Host: s.host.Address, CPUSeconds: map[role]float64{}, ResidentBytes: map[role]int{}}
+	s.previousTime = sample.Window.End
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return sample, err
+	}
+	total, err := system.Stat()
+	if err != nil {
+		return sample, err
+	}
+	getBusy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
+	sample.BusySeconds = getBusy(total.CPUTotal) - getBusy(s.processors)
+	sample.IdleSeconds = total.CPUTotal.Idle + total.CPUTotal.Iowait - s.processors.Idle - s.processors.Iowait
+	s.processors = total.CPUTotal
+	for _, nodeRole := range []role{roleControl, roleAgent, roleProxy, roleServices} {
+		// A node that this host does not run, or that is restarting, has no process.
+		content, _ := os.ReadFile(s.getPIDPath(nodeRole))
+		pid, _ := strconv.Atoi(string(content))
+		if nodeRole == roleServices && s.host.hasRole(roleServices) {
+			pid = os.Getpid()
+		}
+		if process, err := system.Proc(pid); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				sample.CPUSeconds[nodeRole], sample.ResidentBytes[nodeRole] = stat.CPUTime()-s.cpuSeconds[pid], stat.ResidentMemory()
+				s.cpuSeconds[pid] = stat.CPUTime()
+			}
+		}
+	}
+	sockets, err := exec.Command("ss", "--tcp", "--info", "--numeric", "--no-header", "--oneline", "state", "established", "src", s.host.Address.String()).Output()
+	s.addSentBytes(&sample, string(sockets))
+	return sample, err
+}
+
+// addSentBytes misses what a connection sent between the last sample and its end.
+func (s *usageSampler) addSentBytes(sample *usageSample, sockets string) {
+	sentBytes := map[string]int64{}
+	for line := range strings.Lines(sockets) {
+		head, tail, _ := strings.Cut(line, " bytes_sent:")
+		count, _, _ := strings.Cut(tail, " ")
+		fields := strings.Fields(head)
+		if len(fields) < 4 {
+			continue
+		}
+		local, _ := netip.ParseAddrPort(fields[2])
+		remote, _ := netip.ParseAddrPort(fields[3])
+		if !s.remoteHosts[remote.Addr()] {
+			continue
+		}
+		key := fields[2] + " " + fields[3]
+		sentBytes[key], _ = strconv.ParseInt(count, 10, 64)
+		// The listener has the lower port.
+		switch increase := max(0, sentBytes[key]-s.sentBytes[key]); min(local.Port(), remote.Port()) {
+		case peerPort, gatePort:
+			sample.RequestBytes += increase
+		case replicationPort:
+			sample.ReplicationBytes += increase
+		}
+	}
+	s.sentBytes = sentBytes
+}
