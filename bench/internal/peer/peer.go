@@ -69,3 +69,11 @@ func (p *ProcessSet) StopProcesses() (err error) {
 	p.commands = nil
 	return err
 }
+
+// ListPIDs returns the process IDs of the started programs.
+func (p *ProcessSet) ListPIDs() (pids []int) {
+	for _, command := range p.commands {
+		pids = append(pids, command.Process.Pid)
+	}
+	return pids
+}
