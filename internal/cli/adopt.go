@@ -68,6 +68,7 @@ func (p *printer) waitForAdoption(ctx context.Context, controls *client.Client, 
 			if isWritable && len(pending) == 0 && (!waitsForCopies || resource.HealthyReplicaCount == resource.ReplicaCount) {
 				return &resource, nil
 			}
+			p.setActivity(describeAdoption(resource))
 			for _, replica := range pending {
 				if printed[replica.Agent] != replica.Blocker && replica.Blocker != "" {
 					printed[replica.Agent] = replica.Blocker
@@ -81,6 +82,16 @@ func (p *printer) waitForAdoption(ctx context.Context, controls *client.Client, 
 			return nil, withExitCode(exitIncomplete, errors.New("the agents continue the adoption; repeat the command to wait for it"))
 		}
 	}
+}
+
+func describeAdoption(resource api.ResourceStatus) string {
+	description := fmt.Sprintf("%d of %d replicas are healthy", resource.HealthyReplicaCount, resource.ReplicaCount)
+	for _, replica := range resource.Replicas {
+		for _, sent := range replica.Copies {
+			description += fmt.Sprintf("; the copy to %s is at %s, ETA %s", sent.Receiver, formatCopiedShare(sent), formatRemainingTime(sent))
+		}
+	}
+	return description
 }
 
 type adoptionReport struct {

@@ -2,7 +2,11 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"strconv"
+	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/api"
@@ -13,15 +17,15 @@ import (
 
 func newBatchCommand(output *printer) *cobra.Command {
 	advanceOrder := &api.Command{Kind: api.CommandAdvance}
-	advance := newBatchStepCommand(output, advanceOrder, "Raise a batch's weight stage by stage; 100 hands over its resources", "final weight: 5, 20 or 100 (default: the next stage)")
-	addDryRunFlag(advance, advanceOrder)
+	advance := newBatchStepCommand(output, advanceOrder, "Raise a batch's weight stage by stage; 100 hands over its resources", "the next stage", "5", "20", "100")
 	addSkipAnalysisFlag(advance, advanceOrder)
-	rollback := newBatchStepCommand(output, &api.Command{Kind: api.CommandRollback}, "Lower a batch's weight and bring its resources back", "final weight: 0, 5 or 20 (default: 0)")
-	return newCommandGroup("batch", "Move one batch", advance, rollback)
+	rollback := newBatchStepCommand(output, &api.Command{Kind: api.CommandRollback}, "Lower a batch's weight and bring its resources back", "0", "0", "5", "20")
+	return newCommandGroup("batch", "Advance or roll back one batch", advance, rollback)
 }
 
-func newBatchStepCommand(output *printer, order *api.Command, summary, weightUsage string) *cobra.Command {
-	var weight domain.Weight
+func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWeight string, weights ...string) *cobra.Command {
+	var percentage string
+	weightUsage := fmt.Sprintf("final weight: %s (default: %s)", english.WordSeries(weights, "or"), defaultWeight)
 	command := &cobra.Command{
 		Use:   string(order.Kind) + " BATCH",
 		Short: summary,
@@ -30,14 +34,20 @@ func newBatchStepCommand(output *printer, order *api.Command, summary, weightUsa
 			if !command.Flags().Changed("to") {
 				return nil
 			}
-			order.Weight = &weight
-			return rollout.CheckWeight(order.Kind, weight)
+			weight, err := strconv.Atoi(strings.TrimSuffix(percentage, "%"))
+			if err != nil {
+				return fmt.Errorf("--to is %q, expected the %s", percentage, weightUsage)
+			}
+			order.Weight = new(domain.Weight(weight))
+			return rollout.CheckWeight(order.Kind, *order.Weight)
 		},
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			order.Batch = arguments[0]
 			return output.runOperatorCommand(ctx, controls, *order)
 		}),
 	}
-	command.Flags().IntVar((*int)(&weight), "to", 0, weightUsage)
+	command.Flags().StringVar(&percentage, "to", "", weightUsage)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(weights, cobra.ShellCompDirectiveNoFileComp|cobra.ShellCompDirectiveKeepOrder)))
+	addDryRunFlag(command, order)
 	return command
 }

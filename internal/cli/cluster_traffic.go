@@ -24,9 +24,7 @@ func importClusterTraffic(ctx context.Context, output *printer, paths []string, 
 	}
 	defer controls.Close()
 	sample := controls.GatherSample(ctx)
-	for _, warning := range sample.Warnings {
-		output.printProgress("warning: %s", warning)
-	}
+	output.printWarnings(sample.Warnings)
 	if sample.SamplingLevel > 0 {
 		output.printProgress("the sample holds one received trace in 2^%d", sample.SamplingLevel)
 	}

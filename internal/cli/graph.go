@@ -53,6 +53,7 @@ func importTraces(ctx context.Context, output *printer, paths []string, inventor
 	if slices.Contains(paths, clusterArgument) {
 		importGraph = importClusterTraffic
 	}
+	output.setActivity("reading the traces")
 	graph, err := importGraph(ctx, output, paths, inv)
 	if err != nil {
 		return nil, nil, err

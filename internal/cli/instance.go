@@ -54,6 +54,7 @@ func newRegisterCommand(output *printer) *cobra.Command {
 			if !keepAlive {
 				return registrationReport{*registration, true}, nil
 			}
+			output.setActivity("")
 			output.printProgress("registered %s; renewing it until interrupted", registration.Address)
 			for renewals := time.Tick(ttl / renewalsPerTTL); ; {
 				select {
@@ -114,7 +115,7 @@ func newInstanceListCommand(output *printer) *cobra.Command {
 				})...)
 			}
 			if failure == nil && len(arguments) > 0 && len(result.Services) == 0 {
-				return nil, fmt.Errorf("service %q is not in the inventory", arguments[0])
+				return nil, fmt.Errorf("service %q is not in the inventory; `siteshift instance list` lists the services", arguments[0])
 			}
 			slices.SortStableFunc(result.Services, func(x, y api.ServiceInstances) int { return strings.Compare(x.Service, y.Service) })
 			return result, failure

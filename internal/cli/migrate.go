@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 func newMigrateCommand(output *printer) *cobra.Command {
@@ -18,41 +19,57 @@ func newMigrateCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "migrate",
 		Short: "Move every remaining batch in plan order, stopping at the first failure",
-		Args:  cobra.NoArgs,
+		Args:  rejectUnknownCommand,
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
-			status, err := controls.GetStatus(ctx)
-			if err != nil {
-				return nil, err
-			}
-			if len(status.Batches) == 0 {
-				return nil, errors.New("no plan has been applied; run siteshift apply")
-			}
-			migration := migrateReport{Batches: []report{}}
-			for index, batch := range status.Batches {
-				if batch.State == api.BatchMoved {
-					continue
-				}
-				output.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
-				order.Batch = batch.Name
-				result, err := output.runOperatorCommand(ctx, controls, order)
-				if result != nil {
-					migration.Batches = append(migration.Batches, result)
-				}
-				order.ContinuesMigration = true
-				if err != nil {
-					return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
-				}
-			}
-			return migration, nil
+			return output.runMigration(ctx, controls, order)
 		}),
 	}
 	addSkipAnalysisFlag(command, &order)
+	addDryRunFlag(command, &order)
 	command.AddCommand(
 		output.newPlainCommand(api.CommandPause, "Start no further step; a running analysis continues, and can still roll back"),
 		output.newPlainCommand(api.CommandResume, "Continue a paused migration"),
 		output.newPlainCommand(api.CommandAbort, "End the migration, and roll back the batch that is moving"),
 	)
 	return command
+}
+
+// runMigration submits order for each batch that has not moved. A dry run continues after a declined
+// batch, so that it finds every blocker.
+func (p *printer) runMigration(ctx context.Context, controls *client.Client, order api.Command) (report, error) {
+	status, err := controls.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Batches) == 0 {
+		return nil, rollout.ErrNoPlan
+	}
+	migration := migrateReport{Batches: []*commandReport{}}
+	var orders []api.Command
+	var failures []error
+	for index, batch := range status.Batches {
+		if batch.State == api.BatchMoved {
+			continue
+		}
+		p.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
+		order.Batch, order.ContinuesMigration = batch.Name, len(orders) > 0
+		result, err := p.followCommand(ctx, controls, order)
+		if result != nil {
+			migration.Batches, orders = append(migration.Batches, result), append(orders, order)
+		}
+		if err == nil {
+			continue
+		}
+		err = fmt.Errorf("batch %s: %w", batch.Name, err)
+		if !order.DryRun || result == nil || result.Outcome != api.CommandDeclined {
+			return migration, err
+		}
+		failures = append(failures, err)
+	}
+	if order.DryRun && len(orders) > 0 {
+		p.addPredictions(ctx, controls, orders, migration.Batches)
+	}
+	return migration, errors.Join(failures...)
 }
 
 // newPlainCommand returns a command without arguments that submits an order of kind.
@@ -69,7 +86,7 @@ func (p *printer) newPlainCommand(kind api.CommandKind, summary string) *cobra.C
 
 // migrateReport holds the result of each batch that the command advanced.
 type migrateReport struct {
-	Batches []report `json:"batches"`
+	Batches []*commandReport `json:"batches"`
 }
 
 func (r migrateReport) writeText(writer io.Writer) {
@@ -77,6 +94,11 @@ func (r migrateReport) writeText(writer io.Writer) {
 		fmt.Fprintln(writer, "no batch was advanced")
 	}
 	for _, batch := range r.Batches {
-		batch.writeText(writer)
+		if batch.DryRun {
+			fmt.Fprintf(writer, "%s: %s\n", batch.Batch, batch.Reason)
+		} else {
+			batch.writeText(writer)
+		}
 	}
+	writePredictions(writer, r.Batches...)
 }

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,45 +28,86 @@ var outcomeExitCodes = map[api.CommandOutcome]int{
 func loadClient() (*client.Client, error) {
 	path := os.Getenv(configVariable)
 	if path == "" {
-		return nil, errors.New(configVariable + " is not set; it must name the client configuration file")
+		return nil, errors.New(configVariable + " is not set; run `export " + configVariable + "=FILE` with your client configuration, which for a lab is client.yaml in its directory")
 	}
 	return client.Load(path)
 }
 
 // bindClientAction is bindAction for a command that calls the control nodes.
 func (p *printer) bindClientAction(action func(ctx context.Context, controls *client.Client, arguments []string) (report, error)) func(*cobra.Command, []string) error {
-	return p.bindAction(func(ctx context.Context, arguments []string) (report, error) {
-		controls, err := loadClient()
-		if err != nil {
-			return nil, err
-		}
-		defer controls.Close()
-		return action(api.WithReason(ctx, p.reason), controls, arguments)
-	})
+	return func(command *cobra.Command, arguments []string) error {
+		return p.bindAction(func(ctx context.Context, arguments []string) (report, error) {
+			p.setActivity("waiting for the control nodes")
+			controls, err := loadClient()
+			if err != nil {
+				return nil, err
+			}
+			defer controls.Close()
+			result, err := action(api.WithReason(ctx, p.reason), controls, arguments)
+			switch {
+			case errors.Is(err, client.ErrNoAnswer):
+				err = fmt.Errorf("%w\ncheck that the control nodes in %s run and are reachable; applications do not depend on them", err, os.Getenv(configVariable))
+			case err != nil && result == nil:
+				err = suggestNames(command, controls, arguments, err)
+			}
+			return result, err
+		})(command, arguments)
+	}
 }
 
-// runOperatorCommand follows command to its result, and prints its events as progress. Every outcome
-// but api.CommandDone is an error that selects the exit code.
+// runOperatorCommand is followCommand that adds the prediction to a dry run.
 func (p *printer) runOperatorCommand(ctx context.Context, controls *client.Client, command api.Command) (report, error) {
+	result, err := p.followCommand(ctx, controls, command)
+	if result == nil {
+		return nil, err
+	}
+	if err == nil && command.DryRun && command.Kind != api.CommandFinalize {
+		p.addPredictions(ctx, controls, []api.Command{command}, []*commandReport{result})
+	}
+	return *result, err
+}
+
+// followCommand follows command to its result, and prints its events as progress. Every outcome
+// but api.CommandDone is an error that selects the exit code.
+func (p *printer) followCommand(ctx context.Context, controls *client.Client, command api.Command) (*commandReport, error) {
 	command.Reason, command.ApprovedActor = p.reason, p.approvedActor
-	result, err := controls.RunCommand(ctx, command, func(event api.Event) { p.printProgress("%s", formatEvent(event)) })
+	lastMessage := "waiting for the control nodes"
+	result, err := controls.FollowCommand(ctx, command, func(event api.Event) {
+		lastMessage = event.Message
+		p.printProgress("%s", formatEvent(event))
+	}, func(blocker string) { p.setActivity(cmp.Or(blocker, lastMessage)) })
 	if err != nil {
 		return nil, err
 	}
-	for _, warning := range result.Warnings {
-		p.printProgress("warning: %s", warning)
-	}
+	p.printWarnings(result.Warnings)
+	result.NextAction = cmp.Or(result.NextAction, suggestNextAction(result))
 	if err := result.GetError(); err != nil {
-		return commandReport{result}, withExitCode(outcomeExitCodes[result.Outcome], err)
+		return &commandReport{CommandResult: result}, withExitCode(outcomeExitCodes[result.Outcome], err)
 	}
-	return commandReport{result}, nil
+	return &commandReport{CommandResult: result}, nil
+}
+
+// suggestNextAction returns the next action of a failed command for which the cluster names none.
+func suggestNextAction(result api.CommandResult) string {
+	statusCommand := strings.TrimSpace("siteshift status " + cmp.Or(result.Batch, result.Resource))
+	switch result.Outcome {
+	case api.CommandDone:
+		return ""
+	case api.CommandDeclined:
+		return "nothing has changed; see `" + statusCommand + "`"
+	default:
+		return "see `" + statusCommand + "`, remove the cause, and repeat the command"
+	}
 }
 
 func formatEvent(event api.Event) string {
 	return event.Time.Local().Format("15:04:05.000 ") + event.Message
 }
 
-type commandReport struct{ api.CommandResult }
+type commandReport struct {
+	api.CommandResult
+	Prediction api.Prediction `json:"prediction,omitzero"`
+}
 
 func (r commandReport) writeText(writer io.Writer) {
 	if r.Outcome != api.CommandDone {
@@ -78,12 +121,14 @@ func (r commandReport) writeText(writer io.Writer) {
 		fmt.Fprintf(writer, "; ownership took %s", r.OwnershipDuration.Round(time.Millisecond))
 	}
 	fmt.Fprintln(writer)
+	writePredictions(writer, &r)
 }
 
 // addDestinationFlag adds the required flag that names the site to which command moves something.
 func addDestinationFlag(command *cobra.Command, order *api.Command) {
 	command.Flags().StringVar((*string)(&order.Site), "to", "", "destination site")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", completeNames(siteNames)))
 }
 
 func addSkipAnalysisFlag(command *cobra.Command, order *api.Command) {
@@ -91,5 +136,5 @@ func addSkipAnalysisFlag(command *cobra.Command, order *api.Command) {
 }
 
 func addDryRunFlag(command *cobra.Command, order *api.Command) {
-	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks and the preparation, and change nothing")
+	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks and the preparation, predict the stall and the latency, and change nothing")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -46,20 +45,23 @@ type printer struct {
 	// started is set once the arguments are parsed. An error before that is a usage error.
 	started bool
 	result  report
+	progressState
 }
 
 // bindAction adapts action to cobra. An action may return a report together with an error.
 func (p *printer) bindAction(action func(ctx context.Context, arguments []string) (report, error)) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) (err error) {
 		p.started = true
+		defer p.startHeartbeat(command.Context())()
 		p.result, err = action(command.Context(), arguments)
 		return err
 	}
 }
 
-// printProgress writes one line to stderr.
-func (p *printer) printProgress(format string, values ...any) {
-	fmt.Fprintf(p.stderr, format+"\n", values...)
+func (p *printer) printWarnings(warnings []string) {
+	for _, warning := range warnings {
+		p.printProgress("warning: %s", warning)
+	}
 }
 
 // finishCommand prints the result and the error, and returns the exit code.

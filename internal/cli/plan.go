@@ -45,6 +45,7 @@ func (f *modelFlags) loadModel(ctx context.Context, output *printer, paths []str
 		return nil, err
 	}
 	output.printProgress("imported %d spans: %d nodes, %d edges, %d routes", graph.SpanCount, len(graph.Nodes), len(graph.Edges), len(graph.Routes))
+	output.setActivity("replaying the traces")
 	f.basis = intake.NewPlanBasis(graph, f.roundTripTime)
 	return planner.NewModel(graph, inv, f.roundTripTime)
 }
@@ -75,6 +76,7 @@ func newPlanCommand(output *printer) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		output.setActivity("searching for the batches and their order")
 		plan, err := model.CreatePlan(options)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err

@@ -20,7 +20,7 @@ func newRehearseCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rehearse --duration DURATION",
 		Short: "Make the source site's proxies refuse all traffic for a time, and report what they refused",
-		Args:  cobra.NoArgs,
+		Args:  rejectUnknownCommand,
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
 			closing, err := readClosing(ctx, controls)
 			if err != nil {

@@ -32,7 +32,7 @@ func newResidualCommand(output *printer) *cobra.Command {
 				return nil, err
 			}
 			if len(residual.Blockers)+len(residual.Traffic.Calls)+len(residual.Traffic.UnmeasuredProxies) > 0 {
-				return residual, withExitCode(exitIncomplete, errors.New("site "+string(residual.SourceSite)+" may still be in use"))
+				return residual, withExitCode(exitIncomplete, errors.New("site "+string(residual.SourceSite)+" may still be in use; move or stop what is listed, and repeat the command"))
 			}
 			return residual, nil
 		}),
@@ -64,6 +64,7 @@ func (p *printer) measureResidual(ctx context.Context, controls *client.Client, 
 		return residual, err
 	}
 	p.printProgress("counting the calls at site %s for %s", residual.SourceSite, duration)
+	p.setActivity(fmt.Sprintf("counting for %s; an interrupt reports the calls so far", duration))
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	residual.Traffic, err = controls.MeasureResidualTraffic(ctx, residual.Closing, func() {})

@@ -22,5 +22,5 @@ func newResourceCommand(output *printer) *cobra.Command {
 	}
 	addDestinationFlag(handoff, &order)
 	addDryRunFlag(handoff, &order)
-	return newCommandGroup("resource", "Move one database or cache", newFailoverCommand(output), handoff)
+	return newCommandGroup("resource", "Hand over or fail over one database or cache", handoff, newFailoverCommand(output))
 }

@@ -40,6 +40,7 @@ func newFailoverCommand(output *printer) *cobra.Command {
 				return nil, withExitCode(exitUsage, errors.New("--accept-data-loss is required: writes that only the last primary holds will be lost"))
 			}
 			request.Resource = arguments[0]
+			output.setActivity("waiting for a writable primary of " + request.Resource)
 			return runFailover(ctx, controls, request)
 		}),
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// Help lists commands in the order in which an operator needs them.
+func init() { cobra.EnableCommandSorting = false }
+
 // Run executes the command line in arguments and returns the exit code.
 func Run(arguments []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -19,38 +22,30 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	output := &printer{stdout: stdout, stderr: stderr}
 	root := newRootCommand(output)
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	return output.finishCommand(root.ExecuteContext(ctx), arguments)
+	command, err := root.ExecuteContextC(ctx)
+	exitCode := output.finishCommand(err, arguments)
+	if exitCode == exitUsage && !output.started {
+		output.printUsageHint(command)
+	}
+	return exitCode
 }
 
 func newRootCommand(output *printer) *cobra.Command {
-	root := newCommandGroup("siteshift", "Move a running business from one data center to another, batch by batch",
-		newServeCommand(output),
-		newValidateCommand(output),
-		newAdoptCommand(output),
-		newOnboardCommand(output),
-		newDetachCommand(output),
-		newGraphCommand(output),
-		newPlanCommand(output),
-		newRecordCommand(output),
-		newApplyCommand(output),
-		newStatusCommand(output),
-		newBatchCommand(output),
-		newResourceCommand(output),
-		newInstanceCommand(output),
-		newMigrateCommand(output),
-		newVerifyCommand(output),
-		newJobCommand(output),
-		newResidualCommand(output),
-		newRehearseCommand(output),
-		newFinalizeCommand(output),
-		newControlCommand(output),
-		newCredentialCommand(output),
-		newAuditCommand(output),
-		newLabCommand(output),
-		newDemoCommand(output),
-	)
+	root := newCommandGroup("siteshift", "Move a running business from one data center to another, batch by batch", newVersionCommand(output))
+	root.Long, root.Version = rootDescription, readVersion().String()
+	root.SetOut(output.stdout)
+	root.SetErr(output.stderr)
+	addHelpGroup(root, "Inspect", newStatusCommand(output), newAuditCommand(output), newVerifyCommand(output))
+	addHelpGroup(root, "Move and roll back", newBatchCommand(output), newMigrateCommand(output), newResourceCommand(output))
+	addHelpGroup(root, "Plan", newGraphCommand(output), newPlanCommand(output), newApplyCommand(output))
+	addHelpGroup(root, "Take over and give back servers", newAdoptCommand(output), newOnboardCommand(output), newDetachCommand(output))
+	addHelpGroup(root, "Close the source site", newResidualCommand(output), newRehearseCommand(output), newFinalizeCommand(output))
+	addHelpGroup(root, "Run the cluster", newValidateCommand(output), newServeCommand(output), newCredentialCommand(output),
+		newControlCommand(output), newInstanceCommand(output), newJobCommand(output), newRecordCommand(output))
+	addHelpGroup(root, "Try it on one machine", newDemoCommand(output), newLabCommand(output))
+	root.InitDefaultCompletionCmd()
+	addCompletions(root)
+	addExamples(root)
 	addAttributionFlags(root, output)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&output.useJSON, "json", false, "print one JSON document to stdout")
@@ -63,7 +58,7 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	group := &cobra.Command{
 		Use:   name,
 		Short: summary,
-		Args:  cobra.NoArgs,
+		Args:  rejectUnknownCommand,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	group.AddCommand(subcommands...)

@@ -3,98 +3,92 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"strings"
-	"text/tabwriter"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 func newStatusCommand(output *printer) *cobra.Command {
 	var request api.GetStatusRequest
+	var showsAll, watches bool
+	var interval time.Duration
 	command := &cobra.Command{
-		Use:   "status",
-		Short: "Show each batch's weight and each resource's owner",
-		Args:  cobra.NoArgs,
-		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
-			status, err := controls.QueryStatus(ctx, request)
-			if err != nil {
-				return nil, err
+		Use:   "status [NAME...]",
+		Short: "Show where the migration stands, or the details of a batch, a service or a resource",
+		PreRunE: func(*cobra.Command, []string) error {
+			if watches && output.useJSON {
+				return errors.New("--watch cannot be combined with --json, which prints one document")
 			}
-			return statusReport{status}, nil
+			if interval < minWatchInterval {
+				return fmt.Errorf("--interval is %s, expected at least %s", interval, minWatchInterval)
+			}
+			return nil
+		},
+		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, names []string) (report, error) {
+			request.IncludePlan = len(names) > 0
+			fetchReport := func() (report, error) {
+				status, err := controls.QueryStatus(ctx, request)
+				if err != nil {
+					return nil, err
+				}
+				return buildStatusReport(status, names, showsAll)
+			}
+			if watches {
+				return nil, output.watchReport(ctx, interval, fetchReport)
+			}
+			return fetchReport()
 		}),
 	}
 	command.Flags().BoolVar(&request.IncludeAuditLog, "audit-log", false, "include the latest events")
+	command.Flags().BoolVar(&showsAll, "all", false, "omit no row, and shorten no message")
+	command.Flags().BoolVarP(&watches, "watch", "w", false, "show each change until interrupted")
+	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between two updates of --watch")
 	return command
 }
 
-type statusReport struct{ *api.Status }
+type statusReport struct {
+	*api.Status
+	// summary covers the whole migration, even if Status is limited to some names.
+	summary string
+	// showsAll turns off the limits of the text, and showsReplicas adds a table to it.
+	showsAll, showsReplicas bool
+}
 
-func (r statusReport) writeText(writer io.Writer) {
-	linkState := "down"
-	if r.IsLinkUp {
-		linkState = "up"
+// buildStatusReport limits status to names, if there are any. That needs status.Plan.
+func buildStatusReport(status *api.Status, names []string, showsAll bool) (report, error) {
+	result := statusReport{Status: status, summary: summarizeStatus(status), showsAll: showsAll || len(names) > 0, showsReplicas: len(names) > 0}
+	if len(names) == 0 {
+		return result, nil
 	}
-	if r.IsFinalized {
-		fmt.Fprintf(writer, "finalized at %s\n\n", r.HomeSite)
-	} else {
-		fmt.Fprintf(writer, "migration state at %s, link %s\n\n", r.HomeSite, linkState)
+	members := map[string][]string{}
+	for _, batch := range cmp.Or(status.Plan, &domain.Plan{}).Batches {
+		members[batch.Name] = batch.Members
 	}
-	var notes []string
-	addNote := func(subject, note string) {
-		if note != "" {
-			notes = append(notes, subject+": "+note)
+	var batches []string
+	resources := slices.Clone(names)
+	for _, name := range names {
+		isResource := slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool { return resource.Name == name })
+		isKnown := isResource
+		for _, batch := range status.Batches {
+			if batch.Name == name || slices.Contains(members[batch.Name], name) || slices.Contains(batch.Resources, name) {
+				if batches, isKnown = append(batches, batch.Name), true; !isResource || batch.Name == name {
+					resources = append(resources, batch.Resources...)
+				}
+			}
+		}
+		if !isKnown {
+			return nil, fmt.Errorf("%q is neither a batch, a member of one nor a resource", name)
 		}
 	}
-	addNote("control", r.Blocker)
-	addNote("migration", string(r.Mode))
-	if r.IsSourceDark {
-		addNote("rehearsal", "the source site refuses all traffic; `siteshift rehearse stop` ends that")
-	}
-	for _, name := range r.UnavailableControls {
-		addNote(name, "is down, cut off or rejoining; its site store has less redundancy")
-	}
-	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "BATCH\tSTATE\tWEIGHT\tEFFECTIVE\tREVERSIBLE\tNEXT ACTION")
-	for _, batch := range r.Batches {
-		effectiveWeight := "-"
-		if batch.EffectiveWeight != nil {
-			effectiveWeight = fmt.Sprintf("%.1f%%", *batch.EffectiveWeight)
-		}
-		fmt.Fprintf(table, "%s\t%s\t%d%%\t%s\t%t\t%s\n", batch.Name, batch.State, batch.Weight, effectiveWeight, batch.IsReversible, cmp.Or(batch.NextAction, "-"))
-		addNote(batch.Name, batch.Blocker)
-		if !r.IsFinalized {
-			addNote(batch.Name+" is not reversible", strings.Join(batch.IrreversibleReasons, "; "))
-		}
-		addNote(batch.Name, batch.EffectiveWeightReason)
-	}
-	fmt.Fprintln(table, "\nRESOURCE\tKIND\tOWNER\tEPOCH\tPRIMARY\tHEALTHY")
-	for _, resource := range r.Resources {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d/%d\n", resource.Name, resource.Kind, resource.Owner, resource.Epoch, cmp.Or(resource.Primary, "-"), resource.HealthyReplicaCount, resource.ReplicaCount)
-		for _, blocker := range resource.Blockers {
-			addNote(resource.Name, blocker)
-		}
-	}
-	if len(r.Jobs) > 0 {
-		fmt.Fprintln(table, "\nJOB\tACTIVE SITE\tEPOCH")
-	}
-	for _, job := range r.Jobs {
-		fmt.Fprintf(table, "%s\t%s\t%d\n", job.Name, cmp.Or(job.ActiveSite, "-"), job.Epoch)
-	}
-	table.Flush()
-	writeLinkTables(writer, r.Resources)
-	notes = append(notes, describeRouting(r.Status)...)
-	for _, event := range r.AuditLog {
-		notes = append(notes, formatEvent(event))
-	}
-	if len(notes) > 0 {
-		fmt.Fprintln(writer)
-	}
-	for _, note := range notes {
-		fmt.Fprintln(writer, note)
-	}
+	status.Batches = slices.DeleteFunc(status.Batches, func(batch api.BatchStatus) bool { return !slices.Contains(batches, batch.Name) })
+	status.Resources = slices.DeleteFunc(status.Resources, func(resource api.ResourceStatus) bool { return !slices.Contains(resources, resource.Name) })
+	status.Plan = nil
+	return result, nil
 }

@@ -3,8 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"text/tabwriter"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -13,27 +12,25 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// writeLinkTables writes the streams that lag or are down, and the copies. It omits an empty table.
-func writeLinkTables(writer io.Writer, resources []api.ResourceStatus) {
-	var streams, copies string
+// buildLinkTables lists the streams that lag or are down, and the copies.
+func buildLinkTables(resources []api.ResourceStatus) []rankedTable {
+	streams, copies := rankedTable{header: "STREAM\tLAG\tBEHIND\tWRITES\tLINK\tSTATE"}, rankedTable{header: "COPY\tTO\tDONE\tRATE\tETA\tSTATE\tREASON"}
 	for _, resource := range resources {
 		for _, replica := range resource.Replicas {
 			if stream := replica.Replication; stream != nil && (!stream.IsStreaming || stream.Lag >= time.Second || stream.HandoffBlocker != "") {
-				streams += formatStreamRow(resource.Name, *stream)
+				priority := int(stream.Lag.Seconds())
+				if stream.HandoffBlocker != "" {
+					priority = math.MaxInt
+				}
+				streams.addRow(priority, "%s", formatStreamRow(resource.Name, *stream))
 			}
 			for _, sent := range replica.Copies {
-				copies += formatCopyRow(resource.Name, sent)
+				copies.addRow(int(sent.Rate), "%s\t%s\t%s\t%s\t%s\t%s\t%s", resource.Name, sent.Receiver, formatCopiedShare(sent),
+					formatByteRate(sent.Rate), formatRemainingTime(sent), cmp.Or(sent.Blocker, "running"), sent.Reason)
 			}
 		}
 	}
-	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	if streams != "" {
-		fmt.Fprint(table, "\nSTREAM\tLAG\tBEHIND\tWRITES\tLINK\tSTATE\n", streams)
-	}
-	if copies != "" {
-		fmt.Fprint(table, "\nCOPY\tTO\tDONE\tRATE\tETA\tSTATE\tREASON\n", copies)
-	}
-	table.Flush()
+	return []rankedTable{streams, copies}
 }
 
 func formatStreamRow(resource string, stream api.ReplicationStatus) string {
@@ -41,17 +38,19 @@ func formatStreamRow(resource string, stream api.ReplicationStatus) string {
 	if stream.IsStreaming {
 		state = "streaming"
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\n", resource, stream.Lag.Round(time.Second), humanize.Bytes(stream.LagBytes),
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s", resource, stream.Lag.Round(time.Second), humanize.Bytes(stream.LagBytes),
 		formatByteRate(stream.WriteRate), formatByteRate(stream.LinkRate), cmp.Or(stream.HandoffBlocker, state))
 }
 
-func formatCopyRow(resource string, sent api.CopyStatus) string {
-	remainingTime := "-"
-	if sent.RemainingTime > 0 {
-		remainingTime = sent.RemainingTime.Round(time.Second).String()
+func formatCopiedShare(sent api.CopyStatus) string {
+	return fmt.Sprintf("%d%% of %s", 100*sent.CopiedBytes/max(sent.TotalBytes, 1), humanize.Bytes(sent.TotalBytes))
+}
+
+func formatRemainingTime(sent api.CopyStatus) string {
+	if sent.RemainingTime <= 0 {
+		return "-"
 	}
-	return fmt.Sprintf("%s\t%s\t%d%% of %s\t%s\t%s\t%s\t%s\n", resource, sent.Receiver, 100*sent.CopiedBytes/max(sent.TotalBytes, 1), humanize.Bytes(sent.TotalBytes),
-		formatByteRate(sent.Rate), remainingTime, cmp.Or(sent.Blocker, "running"), sent.Reason)
+	return sent.RemainingTime.Round(time.Second).String()
 }
 
 func formatByteRate(rate domain.Bandwidth) string { return humanize.Bytes(uint64(rate)/8) + "/s" }

@@ -26,7 +26,8 @@ func newVerifyCommand(output *printer) *cobra.Command {
 				return nil, err
 			}
 			result := verifyReport{Resources: []api.Verification{}}
-			for _, name := range names {
+			for index, name := range names {
+				output.setActivity(fmt.Sprintf("comparing %s, resource %d of %d", name, index+1, len(names)))
 				verified, err := controls.VerifyResource(ctx, name, func(partial api.Verification) {
 					output.printProgress("%s: %d tables and %d rows so far", name, partial.TableCount, partial.RowCount)
 				})
@@ -54,7 +55,7 @@ func selectPostgresResources(ctx context.Context, controls *client.Client, names
 	}
 	for _, name := range names {
 		if !slices.Contains(known, name) {
-			return nil, fmt.Errorf("%q is not a PostgreSQL resource; `siteshift status` lists them", name)
+			return nil, fmt.Errorf("%q is not a PostgreSQL resource", name)
 		}
 	}
 	if len(names) == 0 {

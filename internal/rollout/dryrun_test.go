@@ -42,6 +42,16 @@ func TestRollbackDryRunPreemptsNothingAndYieldsToARollback(t *testing.T) {
 	c.requireShop(api.BatchPending, 0, north)
 }
 
+func TestRandomSchedulesWithRollbackDryRunsAreSafeAndConverge(t *testing.T) {
+	for seed := range uint64(300) {
+		runSchedule(t, seed, func(c *modelCluster) {
+			if c.random.IntN(10) == 0 {
+				_, _ = c.trySubmit(bothSites[c.random.IntN(2)], buildRollbackDryRun([]string{"shop", "accounts"}[c.random.IntN(2)]))
+			}
+		})
+	}
+}
+
 func TestProjectionAppliesCommandsInOrderAndUsesMeasuredHolds(t *testing.T) {
 	site := startCluster(t, 1).sites[north]
 	state := site.state

@@ -38,7 +38,8 @@ func TestRandomSchedulesReachEveryOutcome(t *testing.T) {
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64) *modelCluster {
+// runSchedule calls each of extraEvents before each tick with faults.
+func runSchedule(t *testing.T, seed uint64, extraEvents ...func(*modelCluster)) *modelCluster {
 	c := startCluster(t, seed)
 	t.Cleanup(func() {
 		for _, event := range c.sites[c.getHomeSite()].state.Migration.AuditLog {
@@ -75,6 +76,9 @@ func runSchedule(t *testing.T, seed uint64) *modelCluster {
 			_, _ = c.trySubmit(c.getHomeSite(), api.Command{Kind: []api.CommandKind{api.CommandPause, api.CommandResume, api.CommandAbort}[c.random.IntN(3)]})
 		case draw == 14:
 			c.trafficPerTick = []api.BatchTraffic{healthyTraffic, {}, {Target: api.CohortTraffic{RequestCount: 10, ErrorCount: 5}}}[c.random.IntN(3)]
+		}
+		for _, addEvent := range extraEvents {
+			addEvent(c)
 		}
 		c.runTick()
 	}

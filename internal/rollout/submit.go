@@ -22,6 +22,9 @@ var stages = []domain.Weight{0, 5, 20, fullWeight}
 // ErrNotWriter reports a command that only the writer of the migration state can accept.
 var ErrNotWriter = errors.New("this site does not write the migration state")
 
+// ErrNoPlan reports a command that needs a plan.
+var ErrNoPlan = errors.New("no plan has been applied; run `siteshift plan`, then `siteshift apply`")
+
 // Submit accepts command. A declined command is stored too, so that a repeated request gets the same
 // result. An error other than ErrNotWriter means that the command is invalid.
 func (m Machine) Submit(site SiteState, command api.Command, observation Observation) (SiteState, error) {
@@ -125,7 +128,7 @@ func (c *change) submitToWriter(command api.Command) error {
 		c.submitRehearsalEnd(command)
 	default:
 		if c.state.Plan == nil {
-			return errors.New("no plan has been applied; run `siteshift plan`, then `siteshift apply`")
+			return ErrNoPlan
 		}
 		if _, found := c.state.Batches[command.Batch]; !found {
 			return fmt.Errorf("batch %q is not in the plan", command.Batch)

@@ -111,10 +111,13 @@ func (c *Client) ListAddresses(site domain.Site) []string {
 // Close closes the idle connections.
 func (c *Client) Close() { c.api.Close() }
 
+// ErrNoAnswer reports a call that failed at every control node.
+var ErrNoAnswer = errors.New("no control node could answer")
+
 // describeCallError returns the error that an operator sees for a failed call.
 func describeCallError(err error) error {
 	if connectError, found := errors.AsType[*connect.Error](err); found && isPermanent(err) {
 		return errors.New(connectError.Message())
 	}
-	return fmt.Errorf("no control node could answer: %w", err)
+	return fmt.Errorf("%w: %w", ErrNoAnswer, err)
 }

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"siteshift.example/siteshift/api"
+)
+
+// summarizeStatus counts the batches by state, and the resources by owner.
+func summarizeStatus(status *api.Status) string {
+	states, owners := map[string]int{}, map[string]int{}
+	irreversibleCount, degradedCount := 0, 0
+	for _, batch := range status.Batches {
+		if states[string(batch.State)]++; !batch.IsReversible && !status.IsFinalized {
+			irreversibleCount++
+		}
+	}
+	for _, resource := range status.Resources {
+		if owners["at "+string(resource.Owner)]++; resource.HealthyReplicaCount < resource.ReplicaCount {
+			degradedCount++
+		}
+	}
+	formatCounts := func(counts map[string]int, problemCount int, problem string) string {
+		var parts []string
+		for _, label := range slices.Sorted(maps.Keys(counts)) {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[label], label))
+		}
+		if problemCount > 0 {
+			return fmt.Sprintf("%s; %d %s", strings.Join(parts, ", "), problemCount, problem)
+		}
+		return strings.Join(parts, ", ")
+	}
+	heading := fmt.Sprintf("migration state at %s, link DOWN", status.HomeSite)
+	if status.IsFinalized {
+		heading = fmt.Sprintf("finalized at %s", status.HomeSite)
+	} else if status.IsLinkUp {
+		heading = fmt.Sprintf("migration state at %s, link up", status.HomeSite)
+	}
+	return fmt.Sprintf("%s\nbatches:   %s\nresources: %s\n", heading,
+		cmp.Or(formatCounts(states, irreversibleCount, "NOT REVERSIBLE"), "none; run `siteshift plan`, then `siteshift apply`"),
+		cmp.Or(formatCounts(owners, degradedCount, "with unhealthy replicas"), "none"))
+}
+
+func (r statusReport) writeText(writer io.Writer) {
+	fmt.Fprint(writer, r.summary)
+	tables := []rankedTable{r.buildBatchTable(), r.buildNoteTable(), r.buildResourceTable(), r.buildReplicaTable(), r.buildJobTable()}
+	isShortened := false
+	for _, table := range append(tables, buildLinkTables(r.Resources)...) {
+		isShortened = table.writeRows(writer, r.showsAll) || isShortened
+	}
+	if len(r.AuditLog) > 0 {
+		fmt.Fprintln(writer)
+	}
+	for _, event := range r.AuditLog {
+		fmt.Fprintln(writer, formatEvent(event))
+	}
+	if isShortened {
+		fmt.Fprintln(writer, "\n`siteshift status NAME` and `siteshift status --all` show what is omitted here")
+	}
+}
+
+// buildBatchTable ranks a settled batch by its distance from the first one that has not moved.
+func (r statusReport) buildBatchTable() rankedTable {
+	table := rankedTable{header: "BATCH\tSTATE\tWEIGHT\tEFFECTIVE\tREVERSIBLE\tNEXT ACTION"}
+	nextIndex := slices.IndexFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight < 100 })
+	if nextIndex < 0 {
+		nextIndex = len(r.Batches)
+	}
+	for index, batch := range r.Batches {
+		priority, effectiveWeight, reversible := -max(index-nextIndex, nextIndex-index), "-", "yes"
+		if batch.EffectiveWeight != nil {
+			effectiveWeight = fmt.Sprintf("%.1f%%", *batch.EffectiveWeight)
+		}
+		if r.IsFinalized {
+			reversible = "no"
+		} else if !batch.IsReversible {
+			priority, reversible = priority+len(r.Batches), "NO"
+		}
+		if batch.Blocker != "" || !slices.Contains([]api.BatchState{api.BatchPending, api.BatchMoved, api.BatchFinalized}, batch.State) {
+			priority = len(r.Batches) + 1
+		}
+		table.addRow(priority, "%s\t%s\t%d%%\t%s\t%s\t%s", batch.Name, batch.State, batch.Weight, effectiveWeight, reversible, cmp.Or(batch.NextAction, "-"))
+	}
+	return table
+}
+
+// rankResource is 0 for a healthy resource, and highest for one without a primary.
+func rankResource(resource api.ResourceStatus) int {
+	if resource.Primary == "" {
+		return resource.ReplicaCount + 2
+	}
+	return resource.ReplicaCount - resource.HealthyReplicaCount + min(len(resource.Blockers), 1)
+}
+
+// buildResourceTable ranks healthy resources as their batches are ranked.
+func (r statusReport) buildResourceTable() rankedTable {
+	batchOf, priorities := map[string]string{}, map[string]int{}
+	for index, row := range r.buildBatchTable().rows {
+		for _, name := range r.Batches[index].Resources {
+			batchOf[name], priorities[name] = r.Batches[index].Name, row.priority-len(r.Batches)-1
+		}
+	}
+	table := rankedTable{header: "RESOURCE\tKIND\tOWNER\tEPOCH\tPRIMARY\tHEALTHY\tBATCH"}
+	for _, resource := range r.Resources {
+		table.addRow(cmp.Or(rankResource(resource), priorities[resource.Name]), "%s\t%s\t%s\t%d\t%s\t%d/%d\t%s", resource.Name, resource.Kind, resource.Owner, resource.Epoch,
+			cmp.Or(resource.Primary, "NONE"), resource.HealthyReplicaCount, resource.ReplicaCount, cmp.Or(batchOf[resource.Name], "-"))
+	}
+	return table
+}
+
+func (r statusReport) buildReplicaTable() rankedTable {
+	table := rankedTable{header: "REPLICA OF\tAGENT\tSITE\tSTATE\tPOSITION"}
+	if !r.showsReplicas {
+		return table
+	}
+	for _, resource := range r.Resources {
+		for _, replica := range resource.Replicas {
+			state := "UNHEALTHY"
+			if replica.Writable {
+				state = "primary"
+			} else if replica.Healthy {
+				state = "standby"
+			}
+			table.addRow(0, "%s\t%s\t%s\t%s\t%s", resource.Name, replica.Agent, replica.Site, state, replica.Position)
+		}
+	}
+	return table
+}
+
+func (r statusReport) buildJobTable() rankedTable {
+	table := rankedTable{header: "JOB\tACTIVE SITE\tEPOCH"}
+	for _, job := range r.Jobs {
+		priority := 0
+		if job.ActiveSite == "" {
+			priority = 1
+		}
+		table.addRow(priority, "%s\t%s\t%d", job.Name, cmp.Or(job.ActiveSite, "-"), job.Epoch)
+	}
+	return table
+}
+
+// buildNoteTable lists what blocks or endangers the migration, from the widest effect to the narrowest.
+func (r statusReport) buildNoteTable() rankedTable {
+	const clusterPriority, batchPriority = 100, 6
+	table := rankedTable{header: "NOTES"}
+	addNote := func(priority int, subject, note string) {
+		if note != "" {
+			table.addRow(priority, "%s: %s", subject, note)
+		}
+	}
+	addNote(clusterPriority, "control", r.Blocker)
+	if r.Mode == api.ModePaused {
+		addNote(clusterPriority, "migration", "paused; `siteshift migrate resume` continues it")
+	} else {
+		addNote(clusterPriority, "migration", string(r.Mode))
+	}
+	if r.IsSourceDark {
+		addNote(clusterPriority, "rehearsal", "the source site refuses all traffic; `siteshift rehearse stop` ends that")
+	}
+	addNote(clusterPriority, "control nodes that are down, cut off or rejoining", strings.Join(r.UnavailableControls, ", "))
+	for _, batch := range r.Batches {
+		addNote(batchPriority+1, batch.Name, batch.Blocker)
+		if !r.IsFinalized {
+			addNote(batchPriority, batch.Name+" is not reversible", strings.Join(batch.IrreversibleReasons, "; "))
+		}
+		addNote(0, batch.Name, batch.EffectiveWeightReason)
+	}
+	for _, resource := range r.Resources {
+		// Each resource gets one note before any gets a second.
+		priority := rankResource(resource)
+		for index, blocker := range resource.Blockers {
+			addNote(priority, resource.Name, blocker)
+			priority = -index
+		}
+	}
+	for _, note := range describeRouting(r.Status) {
+		table.addRow(0, "%s", note)
+	}
+	return table
+}

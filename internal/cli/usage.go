@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	maxSuggestionCount    = 4
+	maxSuggestionDistance = 2
+)
+
+// walkCommands yields the visible commands below parent, each before its subcommands.
+func walkCommands(parent *cobra.Command) iter.Seq[*cobra.Command] {
+	return func(yield func(*cobra.Command) bool) {
+		for _, command := range parent.Commands() {
+			if !command.IsAvailableCommand() {
+				continue
+			}
+			if !yield(command) {
+				return
+			}
+			for subcommand := range walkCommands(command) {
+				if !yield(subcommand) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isSimilarName reports whether typed is a prefix or a misspelling of name.
+func isSimilarName(typed, name string) bool {
+	matcher := cobra.Command{SuggestionsMinimumDistance: maxSuggestionDistance}
+	matcher.AddCommand(&cobra.Command{Use: name, Run: func(*cobra.Command, []string) {}})
+	return len(matcher.SuggestionsFor(typed)) > 0
+}
+
+func addSuggestions(err error, suggestions []string) error {
+	if len(suggestions) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; did you mean `%s`?", err, strings.Join(suggestions[:min(len(suggestions), maxSuggestionCount)], "` or `"))
+}
+
+// rejectUnknownCommand validates the arguments of a command whose only arguments are subcommands.
+func rejectUnknownCommand(parent *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	var subcommands, namesakes []string
+	for command := range walkCommands(parent.Root()) {
+		if command.Parent() == parent && isSimilarName(arguments[0], command.Name()) {
+			subcommands = append(subcommands, command.CommandPath())
+		} else if strings.EqualFold(arguments[0], command.Name()) {
+			namesakes = append(namesakes, command.CommandPath())
+		}
+	}
+	return addSuggestions(cobra.NoArgs(parent, arguments), append(namesakes, subcommands...))
+}
+
+// printUsageHint follows a usage error of command.
+func (p *printer) printUsageHint(command *cobra.Command) {
+	if command.Use != command.Name() {
+		p.printProgress("usage: %s", command.UseLine())
+	}
+	p.printProgress("`%s --help` shows examples", command.CommandPath())
+}
