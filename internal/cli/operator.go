@@ -46,7 +46,7 @@ func (p *printer) bindClientAction(action func(ctx context.Context, controls *cl
 			result, err := action(api.WithReason(ctx, p.reason), controls, arguments)
 			switch {
 			case errors.Is(err, client.ErrNoAnswer):
-				err = fmt.Errorf("%w\ncheck that the control nodes in %s run and are reachable; applications do not depend on them", err, os.Getenv(configVariable))
+				err = fmt.Errorf("%w\ncheck that the control nodes in %s run and are reachable; traffic keeps flowing without them", err, os.Getenv(configVariable))
 			case err != nil && result == nil:
 				err = suggestNames(command, controls, arguments, err)
 			}

@@ -35,6 +35,7 @@ func newRootCommand(output *printer) *cobra.Command {
 	root.Long, root.Version = rootDescription, readVersion().String()
 	root.SetOut(output.stdout)
 	root.SetErr(output.stderr)
+	root.SetFlagErrorFunc(explainFlagError)
 	addHelpGroup(root, "Inspect", newStatusCommand(output), newAuditCommand(output), newVerifyCommand(output))
 	addHelpGroup(root, "Move and roll back", newBatchCommand(output), newMigrateCommand(output), newResourceCommand(output))
 	addHelpGroup(root, "Plan", newGraphCommand(output), newPlanCommand(output), newApplyCommand(output))

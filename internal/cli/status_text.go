@@ -59,6 +59,9 @@ func (r statusReport) writeText(writer io.Writer) {
 	for _, event := range r.AuditLog {
 		fmt.Fprintln(writer, formatEvent(event))
 	}
+	if !r.IsFinalized && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight > 0 }) {
+		fmt.Fprintln(writer, "\n`siteshift batch rollback BATCH` brings a batch back")
+	}
 	if isShortened {
 		fmt.Fprintln(writer, "\n`siteshift status NAME` and `siteshift status --all` show what is omitted here")
 	}

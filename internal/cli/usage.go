@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"strings"
@@ -68,4 +69,12 @@ func (p *printer) printUsageHint(command *cobra.Command) {
 		p.printProgress("usage: %s", command.UseLine())
 	}
 	p.printProgress("`%s --help` shows examples", command.CommandPath())
+}
+
+// explainFlagError prefers the error of an unknown subcommand, whose flags cannot be known.
+func explainFlagError(command *cobra.Command, flagError error) error {
+	if arguments := command.Flags().Args(); command.HasSubCommands() && len(arguments) > 0 {
+		return cmp.Or(command.ValidateArgs(arguments), flagError)
+	}
+	return flagError
 }

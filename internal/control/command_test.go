@@ -41,7 +41,7 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	plan := "\uFEFF{\"summary\": {},\r\n\"batches\": [{\"name\": \"first\", \"members\": [\"checkout\", \"orders\"], \"cost\": 1}, {\"name\": \"second\", \"members\": [\"users\"]}]}\r\n"
 	runJSONCommand(t, 0, "apply", writeFile(t, directory, "plan.json", plan))
 	require.Contains(t, runJSONCommand(t, 1, "apply", writeFile(t, directory, "plan.json.gz", "\x1f\x8b"))["error"], "compressed")
-	require.Equal(t, `batch "shop" is not in the plan`, runJSONCommand(t, 1, "batch", "rollback", "shop")["error"])
+	require.Equal(t, "batch \"shop\" is not in the plan; `siteshift status --all` lists the names", runJSONCommand(t, 1, "batch", "rollback", "shop")["error"])
 	runJSONCommand(t, 2, "batch", "advance", "first", "--to", "50")
 	runJSONCommand(t, 2, "batch", "rollback", "first", "--to", "100")
 	runJSONCommand(t, 2, "resource", "handoff", "orders")

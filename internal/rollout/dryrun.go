@@ -8,11 +8,23 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/ownership"
 )
 
-// maxStallSampleCount is the number of recent handoffs from which a stall is predicted.
-const maxStallSampleCount = 16
+// The state keeps maxRecentHoldCount holds, and a stall is predicted from up to maxStallSampleCount.
+const (
+	maxRecentHoldCount  = 64
+	maxStallSampleCount = 16
+)
+
+// MeasuredHold is the time for which a completed handoff held writes.
+type MeasuredHold struct {
+	Resource string        `json:"resource"`
+	Duration time.Duration `json:"duration"`
+}
+
+func (c *change) recordHold(resource string, duration time.Duration) {
+	c.state.RecentHolds = keepLast(append(slices.Clip(c.state.RecentHolds), MeasuredHold{resource, duration}), maxRecentHoldCount)
+}
 
 // isRollbackDryRun reports whether command only prepares the handoffs of a rollback. It changes no
 // weight and preempts nothing.
@@ -136,13 +148,11 @@ func (p *projector) buildPlacement(name string) Placement {
 func (c *change) predictStall(name string, destination domain.Site) api.StallPrediction {
 	resource, _ := c.Inventory.FindResource(name)
 	var ownHolds, kindHolds []time.Duration
-	for _, event := range c.state.AuditLog {
-		if handoff := event.Handoff; handoff != nil && handoff.Outcome == ownership.OutcomeMoved {
-			if handoff.Resource == name {
-				ownHolds = append(ownHolds, handoff.HoldDuration)
-			} else if other, _ := c.Inventory.FindResource(handoff.Resource); other.Kind == resource.Kind {
-				kindHolds = append(kindHolds, handoff.HoldDuration)
-			}
+	for _, hold := range c.state.RecentHolds {
+		if hold.Resource == name {
+			ownHolds = append(ownHolds, hold.Duration)
+		} else if other, _ := c.Inventory.FindResource(hold.Resource); other.Kind == resource.Kind {
+			kindHolds = append(kindHolds, hold.Duration)
 		}
 	}
 	prediction, holds := api.StallPrediction{Resource: name, Destination: destination, Basis: name}, ownHolds

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,10 +54,7 @@ func TestRandomSchedulesWithRollbackDryRunsAreSafeAndConverge(t *testing.T) {
 func TestProjectionAppliesCommandsInOrderAndUsesMeasuredHolds(t *testing.T) {
 	site := startCluster(t, 1).sites[north]
 	state := site.state
-	for hold, outcome := range map[time.Duration]ownership.Outcome{30: ownership.OutcomeMoved, 10: ownership.OutcomeMoved, 20: ownership.OutcomeMoved, 900: ownership.OutcomeAborted} {
-		report := &api.HandoffReport{Resource: "orders", HandoffResult: ownership.HandoffResult{Outcome: outcome, HoldDuration: hold}}
-		state.Migration.AuditLog = append(state.Migration.AuditLog, api.Event{Handoff: report})
-	}
+	state.Migration.RecentHolds = []MeasuredHold{{"orders", 30}, {"orders", 10}, {"removed", 900}, {"orders", 20}}
 	records := SiteRecords{north: {}}
 	for _, name := range resourceNames {
 		records[north][name] = ownership.Record{Role: ownership.RoleOwner, Epoch: 2}

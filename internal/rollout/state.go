@@ -68,6 +68,9 @@ type State struct {
 	// Operations holds the running operations and the most recently finished ones, oldest first.
 	Operations []Operation `json:"operations,omitempty"`
 	AuditLog   []api.Event `json:"audit_log,omitempty"`
+	// RecentHolds outlasts the audit log, which one dry run of a migration can fill. It is replaced, and
+	// never modified.
+	RecentHolds []MeasuredHold `json:"recent_holds,omitempty"`
 	// Approvals is replaced, and never modified.
 	Approvals []Approval `json:"approvals,omitempty"`
 }

@@ -135,6 +135,7 @@ func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, de
 	switch result.Outcome {
 	case ownership.OutcomeMoved:
 		operation.HasEffect = true
+		c.recordHold(transfer.Resource, result.HoldDuration)
 		message = fmt.Sprintf("moved to site %s in epoch %d; writes were held for %s", destination, result.Route.Epoch, result.HoldDuration.Round(time.Millisecond))
 		if destination == transfer.Destination {
 			transfer.RetryAt = c.Now.Add(resultGracePeriod)

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// buildLargeStatus returns 100 batches, of which 40 have moved, and 320 resources, of which 150 are being seeded.
+func buildLargeStatus() *api.Status {
+	status := &api.Status{HomeSite: "north", IsLinkUp: true, Plan: &domain.Plan{Batches: []domain.Batch{{Name: "batch-7", Members: []string{"ledger"}}}}}
+	for index := range 100 {
+		batch := api.BatchStatus{Name: fmt.Sprint("batch-", index), State: api.BatchPending, IsReversible: true}
+		if index < 40 {
+			batch.State, batch.Weight = api.BatchMoved, 100
+		}
+		status.Batches = append(status.Batches, batch)
+	}
+	for index := range 320 {
+		resource := api.ResourceStatus{Name: fmt.Sprint("db-", index), Kind: domain.KindPostgres, Owner: "north", Primary: "agent-1", ReplicaCount: 6, HealthyReplicaCount: 6}
+		if index >= 170 {
+			resource.HealthyReplicaCount, resource.Blockers = 3, []string{"being copied", strings.Repeat("a long error\n", 40) + "the end"}
+			resource.Replicas = []api.ReplicaStatus{{Agent: "agent-1", Writable: true, Replication: &api.ReplicationStatus{}, Copies: []api.CopyStatus{{Blocker: "queued"}}}}
+		}
+		batch := &status.Batches[index*100/320]
+		status.Resources, batch.Resources = append(status.Resources, resource), append(batch.Resources, resource.Name)
+	}
+	status.Batches[3].IsReversible, status.Batches[3].IrreversibleReasons = false, []string{"db-10 lags"}
+	status.Batches[90].State = api.BatchSplit
+	status.Resources[60].Primary = ""
+	status.Resources[319].Replicas[0].Copies[0] = api.CopyStatus{Receiver: "agent-4", Rate: 8e6}
+	return status
+}
+
+func formatLargeStatus(t *testing.T, showsAll bool, names ...string) string {
+	result, err := buildStatusReport(buildLargeStatus(), names, showsAll)
+	require.NoError(t, err)
+	var text strings.Builder
+	result.writeText(&text)
+	return text.String()
+}
+
+func TestLargeStatusIsShortAndKeepsWhatNeedsAttention(t *testing.T) {
+	text := formatLargeStatus(t, false)
+	t.Log("\n" + text)
+	require.LessOrEqual(t, strings.Count(text, "\n"), 75)
+	for _, pattern := range []string{
+		`40 moved, 59 pending, 1 split; 1 NOT REVERSIBLE`, `320 at north; 150 with unhealthy replicas`, `batch-3 +moved .* NO `, `batch-3 is not reversible: db-10 lags`,
+		`batch-39 +moved.*\nbatch-40 +pending`, `batch-90 +split`, `db-60 .* NONE`, `db-319 +agent-4 .* running`, `and 310 more`, `status --all`,
+	} {
+		require.Regexp(t, pattern, text)
+	}
+	complete := formatLargeStatus(t, true)
+	require.Equal(t, []int{320, 150}, []int{strings.Count(complete, " postgres "), strings.Count(complete, "the end")})
+}
+
+func TestStatusOfANameShowsOnlyItsBatchAndResources(t *testing.T) {
+	text := formatLargeStatus(t, false, "ledger")
+	require.Equal(t, formatLargeStatus(t, false, "batch-7"), text)
+	require.Regexp(t, `NEXT ACTION\nbatch-7 .*\n\n`, text)
+	require.Equal(t, 3, strings.Count(text, " postgres "))
+
+	text = formatLargeStatus(t, false, "db-200")
+	require.Equal(t, 1, strings.Count(text, " postgres "))
+	require.Regexp(t, `(?s)batch-62 +pending.*the end.*db-200 +agent-1 +primary`, text)
+
+	_, err := buildStatusReport(buildLargeStatus(), []string{"batch-7", "unknown"}, false)
+	require.ErrorContains(t, err, `"unknown"`)
+}
+
+func TestWatchPrintsChangesAndOutlastsAnOutage(t *testing.T) {
+	var stdout strings.Builder
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	answers := []string{"first", "first", "", "", "second"}
+	require.NoError(t, (&printer{stdout: &stdout}).watchReport(ctx, 0, func() (report, error) {
+		if len(answers) == 0 {
+			cancel()
+			return nil, ctx.Err()
+		}
+		answer := answers[0]
+		if answers = answers[1:]; answer == "" {
+			return nil, errors.New("no answer")
+		}
+		return labToolReport{Path: answer}, nil
+	}))
+	require.Regexp(t, `^\S+ first\n\n\S+ STALE since \S+ no answer\nfirst\n\n\S+ second\n\n$`, stdout.String())
+}
+
+func TestHeartbeatPrintsTheActivityOfASilentCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stderr strings.Builder
+		output := &printer{stderr: &stderr}
+		stop := output.startHeartbeat(t.Context())
+		output.setActivity("copying")
+		time.Sleep(2 * time.Second)
+		output.printProgress("event")
+		time.Sleep(7 * time.Second)
+		output.setActivity("")
+		time.Sleep(time.Minute)
+		stop()
+		require.Equal(t, "event\nafter 5s: copying\nafter 8s: copying\n", stderr.String())
+	})
+}
