@@ -1,4 +1,4 @@
-.PHONY: build tools demo test fault-test bench bench-stall lint
+.PHONY: build package docs tools demo test fault-test bench bench-stall lint
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -10,6 +10,14 @@ export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 build:
 	CGO_ENABLED=0 go build -o bin/siteshift ./cmd/siteshift
+
+# The static executable and the Debian package.
+package:
+	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o dist/siteshift ./cmd/siteshift
+	packaging/build-deb dist/siteshift dist
+
+docs:
+	go test ./internal/cli -run TestCommandReferenceIsCurrent -update
 
 tools: build
 	scripts/install-tools postgres redis

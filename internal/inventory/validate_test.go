@@ -66,7 +66,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 		"two replicas at a site":       {"- {agent: ridge-data-3", "#", `resources[0].replicas: "orders" has 2 replicas at site "ridge", expected 3`},
 		"relative data directory":      {"/var/lib/postgresql/orders", "orders", `resources[0].replicas[0].data_directory: is "orders", expected an absolute path`},
 		"shared data directory":        {"/var/lib/redis/sessions", "/var/lib/postgresql/orders/", "resources[1].replicas[0].data_directory: is"},
-		"missing state directory":      {"state_directory: /var/lib/siteshift, ", "", "controls[0].state_directory: is missing"},
+		"missing state directory":      {"state_directory: /var/lib/siteshift/north-control-1, ", "", "controls[0].state_directory: is missing"},
 		"unknown kind":                 {"kind: postgres", "kind: mysql", `resources[0].kind: is "mysql"`},
 		"refill rate without a cache":  {"cache: true", "refill_rate: 5", `resources[1].refill_rate: is 5`},
 		"PostgreSQL as a cache":        {"kind: redis", "kind: postgres", "resources[1].cache: applies only to a Redis"},
@@ -95,7 +95,7 @@ func TestAProblemNamesTheLineOfItsKeyOrOfTheNearestParent(t *testing.T) {
 		{"{agent: ridge-data-2", "{agent: ridge-data-9", "resources[0].replicas[4].agent: "},
 		{`gate: {address: "10.1.1.2:7411"}`, "gate: {}", "agents[1].gate.address: is missing"},
 		{`max_connections: "500"`, `auto_explain.log_format: "a\nb"`, "resources[0].settings.auto_explain.log_format: "},
-		{"/var/lib/postgresql/orders}", "/var/lib/siteshift/orders}", "resources[0].replicas[0].data_directory: "},
+		{"/var/lib/postgresql/orders}", "/var/lib/siteshift/north-data-1/orders}", "resources[0].replicas[0].data_directory: "},
 		{"/var/lib/postgresql/orders}", "/var/lib/postgresql/orders, wal_directory: /var/lib}", "resources[0].replicas[0].wal_directory: "},
 	} {
 		before, _, _ := strings.Cut(example, test.original)

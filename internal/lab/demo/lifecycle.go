@@ -8,10 +8,14 @@ import (
 	"slices"
 
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
 // runScenario runs scenario on a new lab, which it takes down in every case.
 func runScenario(ctx context.Context, options Options, skipAnalysis bool, scenario func(context.Context, *runner) error) (report *Report, err error) {
+	if err := toolchain.CheckServers(); err != nil {
+		return nil, err
+	}
 	isTemporary := options.Directory == ""
 	if isTemporary {
 		if options.Directory, err = os.MkdirTemp("", "siteshift-lab-"); err != nil {

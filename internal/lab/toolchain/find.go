@@ -26,15 +26,22 @@ const (
 
 var postgresVersionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
 
+// CheckServers returns an error that says how to install each server that is missing.
+func CheckServers() error {
+	_, postgresError := FindPostgres()
+	_, redisError := FindRedis()
+	return errors.Join(postgresError, redisError)
+}
+
 // FindPostgres returns the directory that holds the server executables of PostgreSQL 15 to 18.
 func FindPostgres() (string, error) {
 	if directory := os.Getenv(PostgresVariable); directory != "" {
 		if err := checkPostgres(directory); err != nil {
-			return "", fmt.Errorf("%s=%s: %w", PostgresVariable, directory, err)
+			return "", fmt.Errorf("%s=%s: %w; correct the variable, or unset it and run `sudo apt-get install postgresql`", PostgresVariable, directory, err)
 		}
 		return filepath.Abs(directory)
 	}
-	failures := []error{fmt.Errorf("PostgreSQL %d to %d is not installed: run `make tools` or `apt-get install postgresql`, or set %s to the directory that holds initdb",
+	failures := []error{fmt.Errorf("PostgreSQL %d to %d is not installed: run `sudo apt-get install postgresql` (or `make tools` in a checkout), or set %s to the directory that holds initdb",
 		minPostgresVersion, maxPostgresVersion, PostgresVariable)}
 	for _, directory := range listPostgresCandidates() {
 		err := checkPostgres(directory)
@@ -62,7 +69,7 @@ func FindRedis() (string, error) {
 			}
 		}
 	}
-	return "", fmt.Errorf("neither redis-server nor valkey-server is installed: run `make tools` or `apt-get install redis-server`, or set %s to the executable", RedisVariable)
+	return "", fmt.Errorf("neither redis-server nor valkey-server is installed: run `sudo apt-get install redis-server` (or `make tools` in a checkout), or set %s to the executable", RedisVariable)
 }
 
 func listPostgresCandidates() []string {
