@@ -12,12 +12,12 @@ var (
 	// UpdateRecord applies a transition to the site's record of a resource, linearizably. A record
 	// that is absent from the store counts as ownership.NewRecord.
 	UpdateRecord = NewUnary[UpdateRecordRequest, UpdateRecordResponse]("/siteshift.v1.Control/UpdateRecord", Agent)
-	// WatchSnapshot sends a full snapshot, then a delta for each change, and an empty delta at least
-	// every SnapshotHeartbeatInterval. A control node that has lost its quorum ends the stream.
+	// WatchSnapshot sends what the caller lacks of the snapshot, then a delta for each change, and an empty
+	// delta at least every SnapshotHeartbeatInterval. A control node that has lost its quorum ends the stream.
 	WatchSnapshot = NewStream[WatchSnapshotRequest, Snapshot]("/siteshift.v1.Control/WatchSnapshot", Agent, Proxy)
 	// ReportProxy acknowledges a routing version and reports traffic. A proxy calls it at once when
 	// its RoutingVersion changes, and every SnapshotHeartbeatInterval.
-	ReportProxy = NewUnary[ProxyReport, Empty]("/siteshift.v1.Control/ReportProxy", Proxy)
+	ReportProxy = NewUnary[ProxyReport, ReportReceipt]("/siteshift.v1.Control/ReportProxy", Proxy)
 )
 
 // SnapshotHeartbeatInterval is the longest silence on a healthy WatchSnapshot stream.
@@ -40,6 +40,17 @@ type WatchSnapshotRequest struct {
 	// Node is the proxy or agent that watches. A proxy receives everything except Records, and an
 	// agent receives only the Records of its resources.
 	Node string `json:"node"`
+	// Known describes the snapshot that the caller holds from an earlier stream or from its disk.
+	Known SnapshotDigests `json:"known,omitzero"`
+}
+
+// InstanceShardCount is the number of groups of services whose instances have one digest.
+const InstanceShardCount = 64
+
+// SnapshotDigests holds hashes of the large parts of a Snapshot.
+type SnapshotDigests struct {
+	Plan      uint64                     `json:"plan"`
+	Instances [InstanceShardCount]uint64 `json:"instances"`
 }
 
 // Snapshot is the dynamic state that proxies and agents need. In a delta, absent entries are
@@ -49,6 +60,8 @@ type Snapshot struct {
 	// changes neither.
 	RoutingVersion uint64       `json:"routing_version,omitempty"`
 	Plan           *domain.Plan `json:"plan,omitempty"`
+	// IsPlanOmitted says, in the first message of a stream, that the plan is the one that the caller holds.
+	IsPlanOmitted bool `json:"is_plan_omitted,omitempty"`
 	// Weights maps a batch name to its requested weight.
 	Weights map[string]domain.Weight `json:"weights,omitempty"`
 	// IsDark makes a proxy refuse all traffic. It is valid whenever RoutingVersion is not 0.
@@ -79,6 +92,12 @@ type ProxyReport struct {
 	// Instances maps each service that this proxy probes to its instances at the proxy's site.
 	Instances map[string]InstanceCount `json:"instances,omitempty"`
 	Routing   RoutingReport            `json:"routing,omitzero"`
+}
+
+// ReportReceipt is the response of ReportProxy.
+type ReportReceipt struct {
+	// SampledBatches are the batches whose Strata the following reports must hold.
+	SampledBatches []string `json:"sampled_batches,omitempty"`
 }
 
 // BatchTraffic counts the calls that entered a batch, by the site that served them.

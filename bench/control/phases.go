@@ -21,7 +21,7 @@ const (
 	settlingTime = 4 * time.Second
 	statusCount  = 10
 	// registrationInterval separates the instance changes of the deployment phase.
-	registrationInterval = 100 * time.Millisecond
+	registrationInterval = 500 * time.Millisecond
 )
 
 type benchmark struct {

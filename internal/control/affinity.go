@@ -10,7 +10,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/affinity"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/intake"
@@ -67,15 +66,4 @@ func (l *leader) measureAffinity(ctx context.Context, state rollout.State) (meas
 		measurement.Unneeded = nil
 	}
 	return measurement, err
-}
-
-// mergeRoutingLocked returns the sum of the reachable proxies' routing reports.
-func (t *reportTable) mergeRoutingLocked() api.RoutingReport {
-	var reports []api.RoutingReport
-	for _, proxy := range t.proxies {
-		if time.Since(proxy.receivedAt) < proxySilenceTimeout {
-			reports = append(reports, proxy.report.Routing)
-		}
-	}
-	return rollout.MergeRoutingReports(reports)
 }

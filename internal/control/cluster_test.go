@@ -167,7 +167,7 @@ func (c *testCluster) changeLink(change linkemulator.Change) {
 // runProxy acknowledges each snapshot of site.
 func (c *testCluster) runProxy(ctx context.Context, site domain.Site) error {
 	name := string(site) + "-proxy"
-	snapshot.WatchWithAddress(ctx, c.clients[name], c.inv.ListControlAddresses(site, site), name, func(address string, current api.Snapshot) {
+	snapshot.WatchWithAddress(ctx, c.clients[name], c.inv.ListControlAddresses(site, site), name, api.Snapshot{}, func(address string, current api.Snapshot) {
 		c.snapshots[site].Store(&current)
 		// If the control node has stopped, the next stream repeats the snapshot.
 		_, _ = api.ReportProxy.Call(ctx, c.clients[name], address, &api.ProxyReport{Proxy: name, RoutingVersion: current.RoutingVersion})

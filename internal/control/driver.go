@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
 	"maps"
 	"reflect"
@@ -42,12 +41,12 @@ func (n *node) updateState(ctx context.Context, modify func(*view) (rollout.Site
 		if err != nil || reflect.DeepEqual(next, current.state) {
 			return err
 		}
-		encoded, err := json.Marshal(next)
+		writes, err := current.stateParts.listWrites(splitState(next))
 		if err != nil {
 			return err
 		}
 		isUnchanged := clientv3.Compare(clientv3.ModRevision(stateKey), "=", current.stateRevision)
-		isCommitted, err := n.views.commitWrites(ctx, []clientv3.Cmp{isUnchanged}, clientv3.OpPut(stateKey, string(encoded)))
+		isCommitted, err := n.views.commitWrites(ctx, []clientv3.Cmp{isUnchanged}, writes...)
 		if err != nil || isCommitted {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"reflect"
@@ -23,7 +24,7 @@ const (
 	mirrorSilenceTimeout = time.Second
 	mirrorRetryDelay     = 50 * time.Millisecond
 	closedSiteRetryDelay = 5 * time.Second
-	// maxWritesPerTransaction is below etcd's limit of 128.
+	// maxWritesPerTransaction limits the size of one request to the store.
 	maxWritesPerTransaction = 100
 )
 
@@ -41,7 +42,7 @@ type siteDelta struct {
 	// Records holds the changed records.
 	Records        map[string]ownership.Record `json:"records,omitempty"`
 	LocalRollbacks []api.Command               `json:"local_rollbacks,omitempty"`
-	Report         rollout.SiteReport          `json:"report"`
+	Report         peerReport                  `json:"report"`
 }
 
 // peerSite is the other site as the leader last heard it. It is immutable.
@@ -55,12 +56,15 @@ func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelt
 	var sentMigration *rollout.State
 	var sentRecords map[string]ownership.Record
 	var sent siteDelta
-	return n.streamChanges(ctx, mirrorHeartbeatInterval, &n.reports.acknowledged, func(current *view, isHeartbeatDue bool) (bool, error) {
+	var sentInstances map[string]api.InstanceCount
+	return n.streamChanges(ctx, mirrorHeartbeatInterval, func(isHeartbeatDue bool) (bool, []<-chan struct{}, error) {
+		acknowledged, current := n.reports.acknowledged.getChannel(), n.views.latest.Load()
+		changes, report := []<-chan struct{}{acknowledged, current.superseded}, n.reports.summarizeSite(current.state)
 		delta := siteDelta{
 			FormatVersion:  rollout.FormatVersion,
 			Records:        selectChangedRecords(sentRecords, current.records[n.self.Site]),
 			LocalRollbacks: current.state.LocalRollbacks,
-			Report:         n.reports.summarizeSite(current.state),
+			Report:         buildPeerReport(report, sentInstances),
 		}
 		switch migration := &current.state.Migration; {
 		case sentMigration == nil || sentMigration.Version.Epoch != migration.Version.Epoch:
@@ -70,10 +74,10 @@ func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelt
 		}
 		isAcknowledged := len(delta.Report.PendingProxies) == 0 && (len(sent.Report.PendingProxies) > 0 || sent.Report.Version != delta.Report.Version)
 		if !isHeartbeatDue && !isAcknowledged && delta.Migration == nil && len(delta.Records) == 0 && reflect.DeepEqual(delta.LocalRollbacks, sent.LocalRollbacks) {
-			return false, nil
+			return false, changes, nil
 		}
-		sent, sentRecords = delta, current.records[n.self.Site]
-		return true, send(&delta)
+		sent, sentRecords, sentInstances = delta, current.records[n.self.Site], report.Instances
+		return true, changes, send(&delta)
 	})
 }
 
@@ -113,8 +117,8 @@ func (l *leader) readPeerStream(ctx context.Context, address string) (isConnecte
 	var peer peerSite
 	err = watchSiteProcedure.Call(ctx, l.client, address, &api.Empty{}, func(delta *siteDelta) error {
 		silenceTimer.Reset(mirrorSilenceTimeout)
-		if err := checkFormatVersion(delta.FormatVersion); err != nil {
-			return err
+		if delta.FormatVersion != rollout.FormatVersion {
+			return fmt.Errorf("the migration state has format_version %d, but this build reads version %d", delta.FormatVersion, rollout.FormatVersion)
 		}
 		peer, isConnected = peer.applyDelta(delta), true
 		l.peer.Store(new(peer))

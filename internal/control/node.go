@@ -44,6 +44,7 @@ type node struct {
 	peerControls *client.AddressGroup
 	views        *viewCache
 	reports      *reportTable
+	feed         proxyFeed
 	sources      *instanceSources
 	link         linkTable
 	traffic      *intake.Window
@@ -114,6 +115,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, credential *identi
 	router.current.Store(&memberHandler{Handler: n.buildHandler(), node: n, ctx: ctx})
 	group.Go(func() error { return n.views.followStore(ctx) })
 	group.Go(func() error { return n.monitorQuorum(ctx) })
+	group.Go(func() error { return n.publishSnapshots(ctx) })
 	group.Go(func() error { return n.runWhileLeader(ctx) })
 	for _, sibling := range n.reports.siblings {
 		group.Go(func() error { return n.shareReports(ctx, sibling) })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/rollout"
 )
@@ -21,15 +24,39 @@ const (
 	proxySilenceTimeout = 7 * api.SnapshotHeartbeatInterval
 	// linkTimeout is the time without a message from the other site after which the link is down.
 	linkTimeout = 2 * time.Second
+	// Reports are passed on in one call every routineShareInterval. Acknowledgements and the other
+	// site's reports wait only until urgentShareInterval after the previous call.
+	routineShareInterval = 100 * time.Millisecond
+	urgentShareInterval  = 2 * time.Millisecond
 )
 
 // shareReportsProcedure passes reports to another control node of the same site. Reports are too
 // frequent for the store, and losing one costs only a heartbeat interval.
-var shareReportsProcedure = api.NewUnary[sharedReports, api.Empty]("/siteshift.v1.Control/ShareReports", api.Control)
+var shareReportsProcedure = api.NewUnary[sharedReports, sharingReceipt]("/siteshift.v1.Control/ShareReports", api.Control)
 
 type sharedReports struct {
 	Proxies map[string]api.ProxyReport `json:"proxies,omitempty"`
-	Peer    *rollout.SiteReport        `json:"peer,omitempty"`
+	Peer    *peerReport                `json:"peer,omitempty"`
+}
+
+type sharingReceipt struct {
+	// HasPeerInstances is not set by a node that has restarted since it received the counts.
+	HasPeerInstances bool `json:"has_peer_instances,omitempty"`
+}
+
+// peerReport is the other site's report. It omits the instance counts while they are unchanged.
+type peerReport struct {
+	rollout.SiteReport
+	KeepsInstances bool `json:"keeps_instances,omitempty"`
+}
+
+// buildPeerReport encodes report for a recipient that has the counts sentInstances.
+func buildPeerReport(report rollout.SiteReport, sentInstances map[string]api.InstanceCount) peerReport {
+	if sentInstances == nil || reflect.ValueOf(report.Instances).UnsafePointer() != reflect.ValueOf(sentInstances).UnsafePointer() {
+		return peerReport{SiteReport: report}
+	}
+	report.Instances = nil
+	return peerReport{SiteReport: report, KeepsInstances: true}
 }
 
 // sibling is another control node of this site.
@@ -37,7 +64,8 @@ type sibling struct {
 	address string
 	// unsent is guarded by reportTable.mutex.
 	unsent sharedReports
-	wakeup chan struct{}
+	// urgent signals that unsent must not wait for routineShareInterval.
+	urgent chan struct{}
 }
 
 type receivedReport[Report any] struct {
@@ -47,26 +75,30 @@ type receivedReport[Report any] struct {
 
 // reportTable holds the latest report of each proxy of this site, and of the other site.
 type reportTable struct {
-	siblings []*sibling
+	siblings   []*sibling
+	proxyCount int
 	// acknowledged is notified when a report may complete a weight change.
 	acknowledged signal
+	totals       reportTotals
 
-	mutex   sync.Mutex
-	proxies map[string]receivedReport[api.ProxyReport]
+	mutex sync.Mutex
+	// The reports in proxies are immutable.
+	proxies map[string]receivedReport[*api.ProxyReport]
 	peer    receivedReport[rollout.SiteReport]
 }
 
 func newReportTable(inv *inventory.Inventory, self inventory.Control) *reportTable {
-	table := &reportTable{proxies: map[string]receivedReport[api.ProxyReport]{}}
+	table := &reportTable{proxies: map[string]receivedReport[*api.ProxyReport]{}}
 	for _, proxy := range inv.Proxies {
 		if proxy.Site == self.Site {
 			// A proxy counts as reachable until this node has had the time to hear it.
-			table.proxies[proxy.Name] = receivedReport[api.ProxyReport]{receivedAt: time.Now()}
+			table.proxies[proxy.Name] = receivedReport[*api.ProxyReport]{&api.ProxyReport{Proxy: proxy.Name}, time.Now()}
 		}
 	}
+	table.proxyCount = len(table.proxies)
 	for _, control := range inv.Controls {
 		if control.Site == self.Site && control.Name != self.Name {
-			table.siblings = append(table.siblings, &sibling{address: control.API.Address, wakeup: make(chan struct{}, 1)})
+			table.siblings = append(table.siblings, &sibling{address: control.API.Address, urgent: make(chan struct{}, 1)})
 		}
 	}
 	return table
@@ -76,35 +108,66 @@ func newReportTable(inv *inventory.Inventory, self inventory.Control) *reportTab
 func (t *reportTable) storeReports(reports sharedReports, recipients []*sibling) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now, hasAcknowledgement := time.Now(), false
 	for name, report := range reports.Proxies {
 		previous, found := t.proxies[name]
 		if !found {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("proxy %q is not in this site's inventory", name))
 		}
-		t.proxies[name] = receivedReport[api.ProxyReport]{report, time.Now()}
-		if report.RoutingVersion != previous.report.RoutingVersion {
-			t.acknowledged.notifyAll()
-		}
+		t.proxies[name] = receivedReport[*api.ProxyReport]{&report, now}
+		hasAcknowledgement = hasAcknowledgement || report.RoutingVersion != previous.report.RoutingVersion
+	}
+	if hasAcknowledgement && t.hasSingleVersionLocked(now) {
+		t.acknowledged.notifyAll()
 	}
 	if reports.Peer != nil {
-		t.peer = receivedReport[rollout.SiteReport]{*reports.Peer, time.Now()}
+		report := reports.Peer.SiteReport
+		if reports.Peer.KeepsInstances {
+			report.Instances = t.peer.report.Instances
+		}
+		t.peer = receivedReport[rollout.SiteReport]{report, now}
 	}
 	for _, recipient := range recipients {
 		if recipient.unsent.Proxies == nil {
 			recipient.unsent.Proxies = map[string]api.ProxyReport{}
 		}
-		for name, report := range reports.Proxies {
-			recipient.unsent.Proxies[name] = report
-		}
+		maps.Copy(recipient.unsent.Proxies, reports.Proxies)
 		if reports.Peer != nil {
-			recipient.unsent.Peer = reports.Peer
+			recipient.unsent.Peer = &peerReport{SiteReport: t.peer.report}
+		} else if !hasAcknowledgement {
+			continue
 		}
 		select {
-		case recipient.wakeup <- struct{}{}:
+		case recipient.urgent <- struct{}{}:
 		default:
 		}
 	}
 	return nil
+}
+
+// hasSingleVersionLocked reports whether all reachable proxies report the same routing version.
+func (t *reportTable) hasSingleVersionLocked(now time.Time) bool {
+	var previous *api.ProxyReport
+	for _, proxy := range t.proxies {
+		if now.Sub(proxy.receivedAt) >= proxySilenceTimeout {
+			continue
+		}
+		if previous != nil && previous.RoutingVersion != proxy.report.RoutingVersion {
+			return false
+		}
+		previous = proxy.report
+	}
+	return true
+}
+
+// visitProxies passes the latest report of each proxy to visit, under the table's mutex.
+func (t *reportTable) visitProxies(visit func(report *api.ProxyReport, isReachable bool)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for _, proxy := range t.proxies {
+		visit(proxy.report, now.Sub(proxy.receivedAt) < proxySilenceTimeout)
+	}
 }
 
 func (t *reportTable) takeUnsent(recipient *sibling) (reports sharedReports) {
@@ -120,64 +183,44 @@ func (t *reportTable) getPeerReport() (report rollout.SiteReport, isLinkUp bool)
 	return t.peer.report, time.Since(t.peer.receivedAt) < linkTimeout
 }
 
-// summarizeSite compares the proxies' reports with state.
-func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	summary := rollout.SiteReport{Version: state.Migration.Version, Traffic: map[string]api.BatchTraffic{}}
-	summary.Strata = map[string]api.Strata{}
-	for _, batch := range state.Migration.ListAnalyzedBatches() {
-		summary.Strata[batch] = api.Strata{}
-	}
-	for name, proxy := range t.proxies {
-		switch {
-		case proxy.report.RoutingVersion == state.RoutingVersion:
-			for batch, strata := range summary.Strata {
-				strata.AddStrata(proxy.report.Strata[batch])
-			}
-			for batch, traffic := range proxy.report.Traffic {
-				summary.Traffic[batch] = rollout.AddTraffic(summary.Traffic[batch], traffic)
-			}
-		case time.Since(proxy.receivedAt) < proxySilenceTimeout:
-			summary.PendingProxies = append(summary.PendingProxies, name)
-		default:
-			summary.SilentProxies = append(summary.SilentProxies, name)
-		}
-	}
-	summary.Instances, summary.Routing = t.countInstancesLocked(), t.mergeRoutingLocked()
-	slices.Sort(summary.PendingProxies)
-	slices.Sort(summary.SilentProxies)
-	return summary
-}
-
 // receiveProxyReport serves api.ReportProxy.
-func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) (*api.Empty, error) {
+func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) (*api.ReportReceipt, error) {
 	if caller := api.GetCaller(ctx); caller.Name != report.Proxy || caller.Site != n.self.Site {
 		return nil, api.DenyCaller(ctx, "report for proxy %q at site %s", report.Proxy, n.self.Site)
 	}
-	n.traffic.AddEdges(slices.Concat(report.Edges, report.InboundCalls))
-	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: slices.Concat(report.Edges, report.InboundCalls)})
+	calls := slices.Concat(report.Edges, report.InboundCalls)
+	n.traffic.AddEdges(calls)
+	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: calls})
 	report.Edges, report.InboundCalls = nil, nil
-	return &api.Empty{}, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)
+	receipt := &api.ReportReceipt{SampledBatches: n.views.latest.Load().state.Migration.ListSampledBatches()}
+	return receipt, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)
 }
 
-func (n *node) receiveSharedReports(_ context.Context, reports *sharedReports) (*api.Empty, error) {
-	return &api.Empty{}, n.reports.storeReports(*reports, nil)
+func (n *node) receiveSharedReports(_ context.Context, reports *sharedReports) (*sharingReceipt, error) {
+	err := n.reports.storeReports(*reports, nil)
+	peer, _ := n.reports.getPeerReport()
+	return &sharingReceipt{HasPeerInstances: peer.Instances != nil}, err
 }
 
 // shareReports sends the queued reports to recipient until ctx ends.
 func (n *node) shareReports(ctx context.Context, recipient *sibling) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-recipient.wakeup:
-		}
+	var sentInstances map[string]api.InstanceCount
+	for clock.Sleep(ctx, urgentShareInterval) == nil && waitForChange(ctx, routineShareInterval, recipient.urgent) {
 		reports := n.reports.takeUnsent(recipient)
+		if peer := reports.Peer; peer != nil {
+			reports.Peer, sentInstances = new(buildPeerReport(peer.SiteReport, sentInstances)), peer.Instances
+		} else if len(reports.Proxies) == 0 {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, api.SnapshotHeartbeatInterval)
-		if _, err := shareReportsProcedure.Call(callContext, n.client, recipient.address, &reports); err != nil {
+		receipt, err := shareReportsProcedure.Call(callContext, n.client, recipient.address, &reports)
+		cancel()
+		if err != nil {
 			slog.Debug("sharing reports failed", "address", recipient.address, "error", err)
 		}
-		cancel()
+		if err != nil || !receipt.HasPeerInstances {
+			sentInstances = nil
+		}
 	}
+	return nil
 }

@@ -22,72 +22,65 @@ func (n *node) streamSnapshots(ctx context.Context, request *api.WatchSnapshotRe
 	if request.Node != api.GetCaller(ctx).Name {
 		return api.DenyCaller(ctx, "watch the snapshot of %q", request.Node)
 	}
-	buildSnapshot, err := n.selectSnapshotBuilder(request.Node)
-	if err != nil {
-		return err
+	if proxy, found := n.inv.FindProxy(request.Node); found && proxy.Site == n.self.Site {
+		return n.streamProxySnapshots(ctx, request.Known, send)
 	}
-	var sent api.Snapshot
-	return n.streamChanges(ctx, api.SnapshotHeartbeatInterval, nil, func(current *view, isHeartbeatDue bool) (bool, error) {
-		next := buildSnapshot(current)
-		delta := snapshot.Diff(sent, next)
-		if snapshot.IsEmpty(delta) && !isHeartbeatDue {
-			return false, nil
+	if agent, found := n.inv.FindAgent(request.Node); found && agent.Site == n.self.Site {
+		return n.streamRecords(ctx, agent.Name, send)
+	}
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s has no proxy or agent %q", n.self.Site, request.Node))
+}
+
+// streamRecords sends the records of the resources that have a replica on agent.
+func (n *node) streamRecords(ctx context.Context, agent string, send func(*api.Snapshot) error) error {
+	var resources []string
+	for _, resource := range n.inv.Resources {
+		if slices.ContainsFunc(resource.Replicas, func(replica inventory.Replica) bool { return replica.Agent == agent }) {
+			resources = append(resources, resource.Name)
 		}
-		sent = next
-		return true, send(&delta)
+	}
+	var sent map[string]ownership.Record
+	return n.streamChanges(ctx, api.SnapshotHeartbeatInterval, func(isHeartbeatDue bool) (bool, []<-chan struct{}, error) {
+		current, changed := n.views.latest.Load(), map[string]ownership.Record{}
+		records := current.records[n.self.Site]
+		for _, resource := range resources {
+			if record := records[resource]; record != sent[resource] {
+				changed[resource] = record
+			}
+		}
+		sent = records
+		isSent, err := sendDelta(api.Snapshot{Records: changed}, isHeartbeatDue, send)
+		return isSent, []<-chan struct{}{current.superseded}, err
 	})
 }
 
-// streamChanges calls sendChanges with a current view, then after each change of the view, each
-// notification of wakeup (which may be nil), and heartbeatInterval after the last message.
-func (n *node) streamChanges(ctx context.Context, heartbeatInterval time.Duration, wakeup *signal, sendChanges func(current *view, isHeartbeatDue bool) (isSent bool, err error)) error {
+func sendDelta(delta api.Snapshot, isHeartbeatDue bool, send func(*api.Snapshot) error) (isSent bool, err error) {
+	if snapshot.IsEmpty(delta) && !isHeartbeatDue {
+		return false, nil
+	}
+	return true, send(&delta)
+}
+
+// streamChanges calls sendChanges once the view is current, and again when one of the channels that
+// it has returned is closed, or heartbeatInterval after the last message.
+func (n *node) streamChanges(ctx context.Context, heartbeatInterval time.Duration, sendChanges func(isHeartbeatDue bool) (isSent bool, changes []<-chan struct{}, err error)) error {
 	if _, err := n.views.readCurrent(ctx); err != nil {
 		return err
 	}
 	n.hasQuorum.Store(true)
 	for heartbeatAt := time.Now(); n.hasQuorum.Load(); {
-		var woken <-chan struct{}
-		if wakeup != nil {
-			woken = wakeup.getChannel()
-		}
-		current := n.views.latest.Load()
-		isSent, err := sendChanges(current, !time.Now().Before(heartbeatAt))
+		isSent, changes, err := sendChanges(!time.Now().Before(heartbeatAt))
 		if err != nil {
 			return err
 		}
 		if isSent {
 			heartbeatAt = time.Now().Add(heartbeatInterval)
 		}
-		if !waitForChange(ctx, time.Until(heartbeatAt), current.superseded, woken) {
+		if !waitForChange(ctx, time.Until(heartbeatAt), changes...) {
 			return nil
 		}
 	}
 	return connect.NewError(connect.CodeUnavailable, errQuorumLost)
-}
-
-// selectSnapshotBuilder returns the function that builds the snapshot of the proxy or agent called name.
-func (n *node) selectSnapshotBuilder(name string) (func(*view) api.Snapshot, error) {
-	if proxy, found := n.inv.FindProxy(name); found && proxy.Site == n.self.Site {
-		return n.buildProxySnapshot, nil
-	}
-	if agent, found := n.inv.FindAgent(name); !found || agent.Site != n.self.Site {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s has no proxy or agent %q", n.self.Site, name))
-	}
-	var resources []string
-	for _, resource := range n.inv.Resources {
-		if slices.ContainsFunc(resource.Replicas, func(replica inventory.Replica) bool { return replica.Agent == name }) {
-			resources = append(resources, resource.Name)
-		}
-	}
-	return func(current *view) api.Snapshot {
-		records := make(map[string]ownership.Record, len(resources))
-		for _, resource := range resources {
-			if record, found := current.records[n.self.Site][resource]; found {
-				records[resource] = record
-			}
-		}
-		return api.Snapshot{Records: records}
-	}, nil
 }
 
 // buildProxySnapshot omits the plan and weights of an unverified state, which may be older than

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// stateKey holds the site's rollout.SiteState.
-	stateKey = "/migration"
 	// peerRecordPrefix starts the key of each mirrored record of the other site.
 	peerRecordPrefix = "/peer-records/"
 	// storeTimeout limits one read or write. It exceeds the time of an election.
@@ -34,6 +31,8 @@ const (
 type view struct {
 	revision int64
 	state    rollout.SiteState
+	// stateParts is state as it is stored.
+	stateParts stateParts
 	// stateRevision is the revision that wrote state, or 0.
 	stateRevision int64
 	restoreID     string
@@ -62,7 +61,7 @@ func (c *viewCache) reloadAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.applyEntries(response.Header.Revision, discovery.Catalog{}, response.Kvs)
+	return c.applyEntries(view{}, response.Header.Revision, response.Kvs)
 }
 
 // followStore applies each change of the store until ctx ends. It watches every key, so that the
@@ -77,7 +76,7 @@ func (c *viewCache) followStore(ctx context.Context) error {
 			if len(entries) == 0 {
 				continue
 			}
-			if err := c.applyEntries(entries[len(entries)-1].ModRevision, c.latest.Load().instances, entries); err != nil {
+			if err := c.applyEntries(*c.latest.Load(), entries[len(entries)-1].ModRevision, entries); err != nil {
 				return err
 			}
 		}
@@ -88,71 +87,80 @@ func (c *viewCache) followStore(ctx context.Context) error {
 	}
 }
 
-// applyEntries publishes the view that results from entries. Only instances has keys that are deleted,
-// so only it must start empty in a reload.
-func (c *viewCache) applyEntries(revision int64, instances discovery.Catalog, entries []*mvccpb.KeyValue) (err error) {
-	previous, inv := c.latest.Load(), c.machine.Inventory
-	next := *previous
-	next.revision, next.superseded, next.records = revision, make(chan struct{}), rollout.SiteRecords{}
-	sites := map[string]domain.Site{store.RecordPrefix: c.machine.Site, peerRecordPrefix: inv.GetOtherSite(c.machine.Site)}
-	for _, site := range sites {
-		next.records[site] = map[string]ownership.Record{}
-		maps.Copy(next.records[site], previous.records[site])
-	}
+// applyEntries publishes the view that results from applying entries to next, which is empty in a reload.
+func (c *viewCache) applyEntries(next view, revision int64, entries []*mvccpb.KeyValue) (err error) {
+	previous := c.latest.Load()
+	next.revision, next.superseded = revision, make(chan struct{})
+	var stateEntries []*mvccpb.KeyValue
 	for _, entry := range entries {
-		if err := next.decodeEntry(entry, sites); err != nil {
-			return fmt.Errorf("decode %s from the site store: %w", entry.Key, err)
+		key := string(entry.Key)
+		if strings.HasPrefix(key, stateKey) {
+			stateEntries = append(stateEntries, entry)
+		}
+		switch key {
+		case store.RestoreIDKey:
+			next.restoreID = string(entry.Value)
+		case stateKey:
+			next.stateRevision = entry.ModRevision
 		}
 	}
-	if next.instances, err = applyInstanceEntries(instances, entries); err != nil {
+	if len(stateEntries) > 0 {
+		if next.stateParts, err = next.stateParts.applyEntries(stateEntries); err != nil {
+			return err
+		}
+		if next.state, err = next.stateParts.joinState(); err != nil {
+			return err
+		}
+	}
+	if next.instances, err = applyInstanceEntries(next.instances, entries); err != nil {
 		return err
 	}
-	next.routes = make(map[string]domain.Route, len(inv.Resources))
-	for _, resource := range inv.Resources {
-		route, known := c.machine.GetRoute(next.records, resource.Name), previous.routes[resource.Name]
-		// Until the new owner's record arrives, the previous primary's gate redirects the proxies.
-		if known.Supersedes(route) || known.Agent != "" && route.Agent == "" && next.records[route.Site][resource.Name].Epoch < route.Epoch {
-			route = known
-		}
-		next.routes[resource.Name] = route
+	if err := c.applyRecords(&next, previous.routes, entries); err != nil {
+		return err
 	}
 	c.latest.Store(&next)
 	close(previous.superseded)
 	return nil
 }
 
-// decodeEntry stores entry in the view. sites maps a key prefix to the site whose records it holds.
-func (v *view) decodeEntry(entry *mvccpb.KeyValue, sites map[string]domain.Site) error {
-	switch string(entry.Key) {
-	case store.RestoreIDKey:
-		v.restoreID = string(entry.Value)
-	case stateKey:
-		previousPlan := v.state.Migration.Plan
-		v.state, v.stateRevision = rollout.SiteState{}, entry.ModRevision
-		if err := json.Unmarshal(entry.Value, &v.state); err != nil {
-			return err
-		}
-		// Every snapshot stream compares the plan, which costs nothing if the pointer is unchanged.
-		if reflect.DeepEqual(previousPlan, v.state.Migration.Plan) {
-			v.state.Migration.Plan = previousPlan
-		}
-		return checkFormatVersion(v.state.FormatVersion)
-	}
-	for prefix, site := range sites {
-		if resource, found := strings.CutPrefix(string(entry.Key), prefix); found && len(entry.Value) > 0 {
+// applyRecords replaces the records and the routes of next, if entries change any.
+func (c *viewCache) applyRecords(next *view, knownRoutes map[string]domain.Route, entries []*mvccpb.KeyValue) error {
+	inv, records := c.machine.Inventory, rollout.SiteRecords{}
+	isChanged := map[string]bool{}
+	for prefix, site := range map[string]domain.Site{store.RecordPrefix: c.machine.Site, peerRecordPrefix: inv.GetOtherSite(c.machine.Site)} {
+		records[site] = next.records[site]
+		isCopied := false
+		for _, entry := range entries {
+			resource, found := strings.CutPrefix(string(entry.Key), prefix)
+			if !found || len(entry.Value) == 0 {
+				continue
+			}
 			var record ownership.Record
 			if err := json.Unmarshal(entry.Value, &record); err != nil {
-				return err
+				return fmt.Errorf("decode %s from the site store: %w", entry.Key, err)
 			}
-			v.records[site][resource] = record
+			if !isCopied {
+				records[site], isCopied = make(map[string]ownership.Record, len(inv.Resources)), true
+				maps.Copy(records[site], next.records[site])
+			}
+			records[site][resource], isChanged[resource] = record, true
 		}
 	}
-	return nil
-}
-
-func checkFormatVersion(version int) error {
-	if version != rollout.FormatVersion {
-		return fmt.Errorf("the migration state has format_version %d, but this build reads version %d", version, rollout.FormatVersion)
+	isReload := next.routes == nil
+	if next.records = records; len(isChanged) == 0 && !isReload {
+		return nil
+	}
+	next.routes = make(map[string]domain.Route, len(inv.Resources))
+	for _, resource := range inv.Resources {
+		route, known := knownRoutes[resource.Name], knownRoutes[resource.Name]
+		if isReload || isChanged[resource.Name] {
+			route = c.machine.GetRoute(records, resource.Name)
+		}
+		// Until the new owner's record arrives, the previous primary's gate redirects the proxies.
+		if known.Supersedes(route) || known.Agent != "" && route.Agent == "" && records[route.Site][resource.Name].Epoch < route.Epoch {
+			route = known
+		}
+		next.routes[resource.Name] = route
 	}
 	return nil
 }

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
-	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // follower applies, saves and acknowledges the snapshots of the proxy's site.
 type follower struct {
 	name             string
-	snapshotPath     string
+	store            *snapshotStore
 	controlAddresses []string
 	client           *api.Client
 	table            *routing.Table
@@ -52,7 +53,7 @@ type receivedSnapshot struct {
 func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity, table *routing.Table, httpProxy Router) *follower {
 	f := &follower{
 		name:             node.Name,
-		snapshotPath:     filepath.Join(node.StateDirectory, snapshotFileName),
+		store:            newSnapshotStore(node.StateDirectory),
 		controlAddresses: inv.ListControlAddresses(node.Site, node.Site),
 		client:           api.NewClient(credential),
 		table:            table,
@@ -60,7 +61,7 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *ide
 		latestChanged:    make(chan struct{}, 1),
 	}
 	f.startup, f.endStartup = context.WithTimeout(context.Background(), firstSnapshotTimeout)
-	saved, err := loadSnapshot(f.snapshotPath)
+	saved, err := f.store.loadSnapshot()
 	if err == nil {
 		f.applySnapshot(saved)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -70,8 +71,6 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *ide
 }
 
 func (f *follower) applySnapshot(current api.Snapshot) {
-	// A new site store lists a service only once its leader has looked the instances up.
-	current.Instances = snapshot.Merge(api.Snapshot{Instances: f.applied.Instances}, current).Instances
 	f.table.Update(current)
 	if current.RoutingVersion == 0 {
 		// The site does not know the plan and weights, as after the loss of its store.
@@ -95,9 +94,12 @@ func (f *follower) awaitFirstSnapshot(handler http.HandlerFunc) http.HandlerFunc
 }
 
 func (f *follower) watchSnapshots(ctx context.Context) {
-	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, func(controlAddress string, current api.Snapshot) {
+	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
 		f.applySnapshot(current)
-		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
+		previous := f.latest.Swap(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
+		if previous != nil && previous.controlAddress == controlAddress && previous.snapshot.RoutingVersion == f.applied.RoutingVersion {
+			return
+		}
 		select {
 		case f.latestChanged <- struct{}{}:
 		default:
@@ -105,12 +107,12 @@ func (f *follower) watchSnapshots(ctx context.Context) {
 	})
 }
 
-// acknowledgeSnapshots saves each snapshot and reports to the watched control node, until ctx ends.
+// acknowledgeSnapshots saves the latest snapshot and reports to the watched control node, until ctx ends.
 // Saving comes first, so that a restart cannot undo an acknowledged rollback.
 func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 	ticker := time.NewTicker(api.SnapshotHeartbeatInterval)
 	defer ticker.Stop()
-	var saved *receivedSnapshot
+	var sampledBatches []string
 	for {
 		select {
 		case <-ctx.Done():
@@ -123,17 +125,16 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 			// A newer snapshot is being applied, and will signal latestChanged.
 			continue
 		}
-		if latest != saved {
-			if err := saveSnapshot(f.snapshotPath, latest.snapshot); err != nil {
-				slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
-			} else {
-				saved = latest
-			}
+		if err := f.store.saveSnapshot(latest.snapshot); err != nil {
+			slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
 		}
+		maps.DeleteFunc(report.Strata, func(batch string, _ api.Strata) bool { return !slices.Contains(sampledBatches, batch) })
 		report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
 		report.InboundCalls = f.table.Inbound.TakeCounts()
 		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
-		if _, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err != nil {
+		if receipt, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err == nil {
+			sampledBatches = receipt.SampledBatches
+		} else {
 			slog.Debug("report failed", "address", latest.controlAddress, "error", err)
 		}
 		cancel()

@@ -108,9 +108,9 @@ func (d *deployment) startControl(snapshot api.Snapshot) (getReport func() *api.
 		}
 		return nil
 	})
-	api.ReportProxy.Register(mux, func(_ context.Context, report *api.ProxyReport) (*api.Empty, error) {
+	api.ReportProxy.Register(mux, func(_ context.Context, report *api.ProxyReport) (*api.ReportReceipt, error) {
 		lastReport.Store(report)
-		return &api.Empty{}, nil
+		return &api.ReportReceipt{}, nil
 	})
 	listener, err := net.Listen("tcp", d.inv.Controls[0].API.Address)
 	require.NoError(d.t, err)

@@ -2,16 +2,29 @@ package proxy
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/durable"
+	"siteshift.example/siteshift/internal/snapshot"
 )
 
 const (
-	snapshotFileName      = "snapshot.json"
+	snapshotFileName = "snapshot.json"
+	// instancesFileName holds the largest part of a snapshot, which a routing change does not rewrite.
+	instancesFileName     = "instances.json"
 	snapshotFormatVersion = 1
+	// Changes that keep the routing version are saved every routineSaveInterval, after a burst of routineSaveBurst.
+	routineSaveInterval = 5 * time.Second
+	routineSaveBurst    = 2
 )
 
 type snapshotFile struct {
@@ -19,7 +32,49 @@ type snapshotFile struct {
 	Snapshot      api.Snapshot `json:"snapshot"`
 }
 
-func loadSnapshot(path string) (api.Snapshot, error) {
+// snapshotStore keeps a proxy's latest snapshot in its state directory. It is not safe for concurrent use.
+type snapshotStore struct {
+	directory string
+	// saved is what this process has written.
+	saved        api.Snapshot
+	routineSaves *rate.Limiter
+}
+
+func newSnapshotStore(directory string) *snapshotStore {
+	return &snapshotStore{directory: directory, routineSaves: rate.NewLimiter(rate.Every(routineSaveInterval), routineSaveBurst)}
+}
+
+func (s *snapshotStore) loadSnapshot() (api.Snapshot, error) {
+	loaded, err := s.readFile(snapshotFileName)
+	instances, instancesError := s.readFile(instancesFileName)
+	if instancesError != nil && !errors.Is(instancesError, fs.ErrNotExist) {
+		slog.Warn("ignoring the saved instances", "error", instancesError)
+	}
+	return snapshot.Merge(loaded, instances), err
+}
+
+// saveSnapshot makes a new routing version durable. It may leave other changes to a later call.
+func (s *snapshotStore) saveSnapshot(current api.Snapshot) error {
+	delta := snapshot.Diff(s.saved, current)
+	if snapshot.IsEmpty(delta) || delta.RoutingVersion == 0 && !s.routineSaves.Allow() {
+		return nil
+	}
+	var err error
+	if len(delta.Instances) > 0 {
+		err = s.writeFile(instancesFileName, api.Snapshot{Instances: current.Instances})
+	}
+	remainder := current
+	if delta.Instances, remainder.Instances = nil, nil; !snapshot.IsEmpty(delta) {
+		err = errors.Join(err, s.writeFile(snapshotFileName, remainder))
+	}
+	if err == nil {
+		s.saved = current
+	}
+	return err
+}
+
+func (s *snapshotStore) readFile(name string) (api.Snapshot, error) {
+	path := filepath.Join(s.directory, name)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return api.Snapshot{}, err
@@ -34,11 +89,11 @@ func loadSnapshot(path string) (api.Snapshot, error) {
 	return file.Snapshot, nil
 }
 
-// saveSnapshot replaces the file at path atomically and durably.
-func saveSnapshot(path string, snapshot api.Snapshot) error {
-	content, err := json.Marshal(snapshotFile{FormatVersion: snapshotFormatVersion, Snapshot: snapshot})
+// writeFile replaces the file called name atomically and durably.
+func (s *snapshotStore) writeFile(name string, content api.Snapshot) error {
+	encoded, err := json.Marshal(snapshotFile{FormatVersion: snapshotFormatVersion, Snapshot: content})
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, content)
+	return durable.WriteFile(filepath.Join(s.directory, name), encoded)
 }

@@ -57,6 +57,18 @@ func (s State) ListAnalyzedBatches() (names []string) {
 	return names
 }
 
+// ListSampledBatches returns the batches whose strata the proxies must report. A shifting batch is
+// among them, since its next advance takes a baseline at once.
+func (s State) ListSampledBatches() []string {
+	names := s.ListAnalyzedBatches()
+	for name, batch := range s.Batches {
+		if (batch.NeedsAnalysis || batch.Weight > 0 && batch.Weight < fullWeight) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // sumTraffic returns the calls that entered a batch at both sites since their last routing change.
 func (c *change) sumTraffic(batchName string) api.BatchTraffic {
 	var total api.BatchTraffic

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxPlanSize is the largest plan in bytes of compact JSON. The state must fit one store write.
-	maxPlanSize        = 512 << 10
+	maxPlanSize        = 4 << 20
 	maxBatchCount      = 500
 	maxBatchNameLength = 128
 	// maxListedNames is the number of names that a message spells out.

@@ -88,8 +88,10 @@ func mergeEntries[Value any](base, changed map[string]Value) map[string]Value {
 	if len(changed) == 0 {
 		return base
 	}
-	merged := make(map[string]Value, max(len(base), len(changed)))
-	maps.Copy(merged, base)
+	if len(base) == 0 {
+		return changed
+	}
+	merged := maps.Clone(base)
 	maps.Copy(merged, changed)
 	return merged
 }

@@ -103,7 +103,7 @@ func TestWatchMergesDeltasAndLeavesSilentControlNode(t *testing.T) {
 	defer cancel()
 	var received []api.Snapshot
 	var senders []string
-	snapshot.WatchWithAddress(ctx, client, addresses, "proxy-1", func(address string, current api.Snapshot) {
+	snapshot.WatchWithAddress(ctx, client, addresses, "proxy-1", api.Snapshot{}, func(address string, current api.Snapshot) {
 		received, senders = append(received, current), append(senders, address)
 		if current.RoutingVersion == 3 {
 			cancel()

@@ -23,11 +23,12 @@ var errSilentStream = errors.New("no snapshot or heartbeat within " + silenceTim
 // change, until ctx ends. It moves to the next of controlAddresses when a stream fails or misses
 // its heartbeats. Calls of receive are sequential.
 func Watch(ctx context.Context, client *api.Client, controlAddresses []string, node string, receive func(api.Snapshot)) {
-	WatchWithAddress(ctx, client, controlAddresses, node, func(_ string, current api.Snapshot) { receive(current) })
+	WatchWithAddress(ctx, client, controlAddresses, node, api.Snapshot{}, func(_ string, current api.Snapshot) { receive(current) })
 }
 
 // WatchWithAddress is Watch that also passes the address of the control node that sent the snapshot.
-func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses []string, node string, receive func(controlAddress string, current api.Snapshot)) {
+// No control node sends what known, or a later snapshot, already holds.
+func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses []string, node string, known api.Snapshot, receive func(controlAddress string, current api.Snapshot)) {
 	if len(controlAddresses) == 0 {
 		<-ctx.Done()
 		return
@@ -38,8 +39,8 @@ func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses 
 	for {
 		for _, index := range order {
 			address := controlAddresses[index]
-			err := readStream(ctx, client, address, node, func(current api.Snapshot) {
-				isOutageLogged = false
+			err := readStream(ctx, client, address, node, known, func(current api.Snapshot) {
+				known, isOutageLogged = current, false
 				receive(address, current)
 			})
 			if ctx.Err() != nil {
@@ -58,7 +59,7 @@ func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses 
 	}
 }
 
-func readStream(ctx context.Context, client *api.Client, address, node string, receive func(api.Snapshot)) error {
+func readStream(ctx context.Context, client *api.Client, address, node string, known api.Snapshot, receive func(api.Snapshot)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(silenceTimeout, func() { cancel(errSilentStream) })
@@ -66,14 +67,19 @@ func readStream(ctx context.Context, client *api.Client, address, node string, r
 
 	var current api.Snapshot
 	isFirstMessage := true
-	err := api.WatchSnapshot.Call(ctx, client, address, &api.WatchSnapshotRequest{Node: node}, func(delta *api.Snapshot) error {
+	err := api.WatchSnapshot.Call(ctx, client, address, &api.WatchSnapshotRequest{Node: node, Known: ComputeDigests(known)}, func(delta *api.Snapshot) error {
 		// The time spent in receive is not silence of the control node.
 		silenceTimer.Stop()
 		defer silenceTimer.Reset(silenceTimeout)
-		if isFirstMessage || !IsEmpty(*delta) {
-			current, isFirstMessage = Merge(current, *delta), false
-			receive(current)
+		switch {
+		case isFirstMessage:
+			current, isFirstMessage = RestoreKnown(*delta, known), false
+		case IsEmpty(*delta):
+			return nil
+		default:
+			current = Merge(current, *delta)
 		}
+		receive(current)
 		return nil
 	})
 	if ctx.Err() != nil {

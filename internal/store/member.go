@@ -29,11 +29,15 @@ const (
 	electionTimeout = 500 * time.Millisecond
 	// historyRetention is how far back a watch can resume.
 	historyRetention = 30 * time.Second
-	// snapshotEntryCount bounds the Raft log in memory and on disk. One entry can hold the whole
-	// migration state, so etcd's default of 10,000 entries can take gigabytes.
+	// snapshotEntryCount bounds the Raft log in memory and on disk. An entry of a large cutover has
+	// 100 KB, so etcd's default of 10,000 entries can take a gigabyte.
 	snapshotEntryCount = 250
+	// logFileCount is the number of 64 MB log files above which etcd deletes those that a snapshot covers.
+	logFileCount = 1
 	// maxRequestSize limits one write, in bytes. It is the largest size that etcd recommends.
 	maxRequestSize = 10 << 20
+	// maxTransactionLength lets one transaction replace every part of the migration state.
+	maxTransactionLength = 8192
 	// bootstrapProbeTimeout shortens etcd's own check for an existing cluster, which the coordinator
 	// has already made.
 	bootstrapProbeTimeout = 10 * time.Millisecond
@@ -84,6 +88,8 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 		AutoCompactionRetention:    historyRetention,
 		SnapshotCount:              snapshotEntryCount,
 		SnapshotCatchUpEntries:     snapshotEntryCount,
+		MaxTxnOps:                  maxTransactionLength,
+		MaxWALFiles:                logFileCount,
 		MaxRequestBytes:            maxRequestSize,
 		// The strict check refuses membership changes for 5 s after a peer connects. admitNode proves
 		// the quorum with a write instead.
@@ -91,8 +97,6 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 		MaxLearners:         len(s.nodes),
 
 		MaxSnapFiles:                defaults.MaxSnapFiles,
-		MaxWALFiles:                 defaults.MaxWalFiles,
-		MaxTxnOps:                   defaults.MaxTxnOps,
 		AuthToken:                   defaults.AuthToken,
 		BcryptCost:                  defaults.BcryptCost,
 		WarningApplyDuration:        defaults.WarningApplyDuration,

@@ -1,0 +1,84 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/snapshot"
+)
+
+// publicationDelayPerProxy, times the site's number of proxies, is the time over which changes of
+// routes and instances are combined. No handoff waits for them, since the gates redirect the proxies.
+const publicationDelayPerProxy = 200 * time.Microsecond
+
+// publication is one snapshot of a site's proxies. It is immutable.
+type publication struct {
+	sequence uint64
+	snapshot api.Snapshot
+	// delta leads from the publication with the previous sequence to this one.
+	delta      api.Snapshot
+	getDigests func() api.SnapshotDigests
+	// superseded is closed when a newer publication exists.
+	superseded chan struct{}
+}
+
+// proxyFeed computes each snapshot and delta once for all the proxies of a node.
+type proxyFeed struct {
+	// mutex orders the publications like the views that they come from.
+	mutex  sync.Mutex
+	latest atomic.Pointer[publication]
+}
+
+// publishLatestView returns a publication that is at least as new as the view at the time of the call.
+func (n *node) publishLatestView() *publication {
+	n.feed.mutex.Lock()
+	defer n.feed.mutex.Unlock()
+	previous, next := n.feed.latest.Load(), &publication{snapshot: n.buildProxySnapshot(n.views.latest.Load()), superseded: make(chan struct{})}
+	next.getDigests = sync.OnceValue(func() api.SnapshotDigests { return snapshot.ComputeDigests(next.snapshot) })
+	if previous != nil {
+		if next.sequence, next.delta = previous.sequence+1, snapshot.Diff(previous.snapshot, next.snapshot); snapshot.IsEmpty(next.delta) {
+			return previous
+		}
+		defer close(previous.superseded)
+	}
+	n.feed.latest.Store(next)
+	return next
+}
+
+// publishSnapshots publishes a new routing version at once, and other changes at a limited rate, until ctx ends.
+func (n *node) publishSnapshots(ctx context.Context) error {
+	for ctx.Err() == nil {
+		published := n.views.latest.Load()
+		n.publishLatestView()
+		dueAt := time.Now().Add(time.Duration(n.reports.proxyCount) * publicationDelayPerProxy)
+		waitForChange(ctx, time.Hour, published.superseded)
+		for current := n.views.latest.Load(); current.state.RoutingVersion == published.state.RoutingVersion && time.Now().Before(dueAt) && waitForChange(ctx, time.Until(dueAt), current.superseded); {
+			current = n.views.latest.Load()
+		}
+	}
+	return nil
+}
+
+// streamProxySnapshots sends what a proxy with the digests known lacks, and then each publication.
+func (n *node) streamProxySnapshots(ctx context.Context, known api.SnapshotDigests, send func(*api.Snapshot) error) error {
+	var sent *publication
+	return n.streamChanges(ctx, api.SnapshotHeartbeatInterval, func(isHeartbeatDue bool) (bool, []<-chan struct{}, error) {
+		var delta api.Snapshot
+		current := n.feed.latest.Load()
+		switch {
+		case sent == nil:
+			current = n.publishLatestView()
+			delta = snapshot.OmitKnown(current.snapshot, current.getDigests(), known)
+		case current.sequence == sent.sequence+1:
+			delta = current.delta
+		case current != sent:
+			delta = snapshot.Diff(sent.snapshot, current.snapshot)
+		}
+		sent = current
+		isSent, err := sendDelta(delta, isHeartbeatDue, send)
+		return isSent, []<-chan struct{}{current.superseded}, err
+	})
+}

@@ -1,0 +1,108 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+// totalsLifetimePerProxy, times the site's number of proxies, is the time for which the totals of
+// their reports are reused. Summing thus takes the same share of a core at any number of proxies.
+const totalsLifetimePerProxy = time.Millisecond
+
+// reportTotals caches the part of a rollout.SiteReport that sums the content of the proxies' reports.
+type reportTotals struct {
+	mutex           sync.Mutex
+	summary         rollout.SiteReport
+	routingVersion  uint64
+	analyzedBatches []string
+	computedAt      time.Time
+}
+
+// summarizeSite compares the proxies' reports with state. The caller must not modify the result's maps.
+func (t *reportTable) summarizeSite(state rollout.SiteState) rollout.SiteReport {
+	summary := t.getTotals(state)
+	summary.Version = state.Migration.Version
+	t.visitProxies(func(report *api.ProxyReport, isReachable bool) {
+		switch {
+		case report.RoutingVersion == state.RoutingVersion:
+		case isReachable:
+			summary.PendingProxies = append(summary.PendingProxies, report.Proxy)
+		default:
+			summary.SilentProxies = append(summary.SilentProxies, report.Proxy)
+		}
+	})
+	slices.Sort(summary.PendingProxies)
+	slices.Sort(summary.SilentProxies)
+	return summary
+}
+
+func (t *reportTable) getTotals(state rollout.SiteState) rollout.SiteReport {
+	totals, analyzedBatches := &t.totals, state.Migration.ListAnalyzedBatches()
+	totals.mutex.Lock()
+	defer totals.mutex.Unlock()
+	isExpired := time.Since(totals.computedAt) >= time.Duration(t.proxyCount)*totalsLifetimePerProxy
+	if !isExpired && totals.routingVersion == state.RoutingVersion && slices.Equal(totals.analyzedBatches, analyzedBatches) {
+		return totals.summary
+	}
+	var current, reachable []*api.ProxyReport
+	t.visitProxies(func(report *api.ProxyReport, isReachable bool) {
+		if report.RoutingVersion == state.RoutingVersion {
+			current = append(current, report)
+		}
+		if isReachable {
+			reachable = append(reachable, report)
+		}
+	})
+	totals.routingVersion, totals.analyzedBatches = state.RoutingVersion, analyzedBatches
+	totals.summary.Traffic, totals.summary.Strata = sumTraffic(current, analyzedBatches)
+	if isExpired {
+		totals.summary.Routing, totals.computedAt = mergeRouting(reachable), time.Now()
+		// Unchanged counts keep their map, by which the senders recognize them.
+		if counts := countInstances(reachable, len(totals.summary.Instances)); !maps.Equal(counts, totals.summary.Instances) {
+			totals.summary.Instances = counts
+		}
+	}
+	return totals.summary
+}
+
+func sumTraffic(reports []*api.ProxyReport, analyzedBatches []string) (map[string]api.BatchTraffic, map[string]api.Strata) {
+	traffic, strata := map[string]api.BatchTraffic{}, map[string]api.Strata{}
+	for _, batch := range analyzedBatches {
+		strata[batch] = api.Strata{}
+	}
+	for _, report := range reports {
+		for batch, total := range strata {
+			total.AddStrata(report.Strata[batch])
+		}
+		for batch, added := range report.Traffic {
+			traffic[batch] = rollout.AddTraffic(traffic[batch], added)
+		}
+	}
+	return traffic, strata
+}
+
+// countInstances returns the highest count that a proxy reports for each service, so that one proxy
+// with a broken network cannot block a step.
+func countInstances(reports []*api.ProxyReport, expectedServiceCount int) map[string]api.InstanceCount {
+	counts := make(map[string]api.InstanceCount, expectedServiceCount)
+	for _, report := range reports {
+		for service, count := range report.Instances {
+			highest := counts[service]
+			counts[service] = api.InstanceCount{Total: max(highest.Total, count.Total), Healthy: max(highest.Healthy, count.Healthy)}
+		}
+	}
+	return counts
+}
+
+func mergeRouting(reports []*api.ProxyReport) api.RoutingReport {
+	routingReports := make([]api.RoutingReport, len(reports))
+	for index, report := range reports {
+		routingReports[index] = report.Routing
+	}
+	return rollout.MergeRoutingReports(routingReports)
+}
