@@ -43,13 +43,22 @@ type RenewCertificateRequest struct {
 
 // PollTrustRequest is the request of PollTrust.
 type PollTrustRequest struct {
-	// Digest is that of the previous TrustUpdate, if any.
-	Digest string `json:"digest,omitempty"`
+	// Digest and Cursor are those of the previous TrustUpdate, if any.
+	Digest string      `json:"digest,omitempty"`
+	Cursor TrustCursor `json:"cursor,omitzero"`
 }
 
-// TrustUpdate is the response of PollTrust. Bundle is nil if the digest has not changed.
+// TrustCursor identifies a state of the trust store within one run of one control node.
+type TrustCursor struct {
+	RunID    string `json:"run_id"`
+	Sequence uint64 `json:"sequence"`
+}
+
+// TrustUpdate is the response of PollTrust. Bundle is nil if the digest has not changed. If the node
+// knows the request's cursor, Bundle omits the credentials that are unchanged since.
 type TrustUpdate struct {
 	Digest string           `json:"digest"`
+	Cursor TrustCursor      `json:"cursor"`
 	Bundle *identity.Bundle `json:"bundle,omitempty"`
 }
 

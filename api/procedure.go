@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 
 	"siteshift.example/siteshift/internal/identity"
 )
@@ -24,6 +25,15 @@ func (jsonCodec) Unmarshal(data []byte, destination any) error {
 }
 
 var sharedOptions = connect.WithOptions(connect.WithCodec(jsonCodec{}), connect.WithReadMaxBytes(MaxMessageSize), connect.WithCompressMinBytes(4096))
+
+// handlerOptions replaces Connect's gzip compressor with a faster one.
+var handlerOptions = connect.WithHandlerOptions(sharedOptions, connect.WithCompression("gzip",
+	func() connect.Decompressor { return &gzip.Reader{} },
+	func() connect.Compressor {
+		writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+		return writer
+	},
+))
 
 // Unary is a procedure with one request and one response.
 type Unary[Request, Response any] struct{ Procedure }
@@ -44,7 +54,7 @@ func (p Unary[Request, Response]) Call(ctx context.Context, client *Client, addr
 
 // Register serves the procedure on mux.
 func (p Unary[Request, Response]) Register(mux *http.ServeMux, handle func(context.Context, *Request) (*Response, error)) {
-	p.RegisterHandler(mux, connect.NewUnaryHandlerSimple(p.Path, handle, sharedOptions))
+	p.RegisterHandler(mux, connect.NewUnaryHandlerSimple(p.Path, handle, handlerOptions))
 }
 
 // Stream is a procedure with one request and a stream of responses.
@@ -80,7 +90,7 @@ func (p Stream[Request, Response]) Call(ctx context.Context, client *Client, add
 func (p Stream[Request, Response]) Register(mux *http.ServeMux, handle func(ctx context.Context, request *Request, send func(*Response) error) error) {
 	p.RegisterHandler(mux, connect.NewServerStreamHandlerSimple(p.Path, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
 		return handle(ctx, request, stream.Send)
-	}, sharedOptions))
+	}, handlerOptions))
 }
 
 // Empty is a request or response with no fields.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,6 +32,8 @@ const (
 
 	callTimeout        = 3 * time.Second
 	enrolRetryInterval = 100 * time.Millisecond
+	// maxBusyRetryJitter spreads the retries of the nodes that a busy control node has refused.
+	maxBusyRetryJitter = 2 * time.Second
 )
 
 // GetTokenPath returns the file in which Open looks for the token of directory.
@@ -158,7 +161,11 @@ func redeemToken(ctx context.Context, directory, text string, existing *identity
 		if attempt == len(token.Addresses) {
 			slog.Info("waiting for the control node that issued the token", "address", address, "error", err)
 		}
-		if clock.Sleep(ctx, enrolRetryInterval) != nil {
+		delay := enrolRetryInterval
+		if connect.CodeOf(err) == connect.CodeResourceExhausted {
+			delay += rand.N(maxBusyRetryJitter)
+		}
+		if clock.Sleep(ctx, delay) != nil {
 			return nil, fmt.Errorf("the control node that issued it does not answer at %s: %w", address, err)
 		}
 	}

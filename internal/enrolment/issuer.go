@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/identity"
@@ -20,18 +21,23 @@ const (
 	// maxPollDuration bounds the time for which a paused control node can delay a revocation.
 	maxPollDuration  = 5 * time.Second
 	maxTokenLifetime = 30 * 24 * time.Hour
+	// maxQueuedRenewals keeps the wait for the trust store's disk below callTimeout, so that no
+	// certificate is issued to a caller that has timed out.
+	maxQueuedRenewals = 16
 )
 
 // issuer serves a control node's credential procedures.
 type issuer struct {
-	inv     *inventory.Inventory
-	control inventory.Control
-	self    *identity.Identity
+	inv      *inventory.Inventory
+	control  inventory.Control
+	self     *identity.Identity
+	feed     *trustFeed
+	renewals *semaphore.Weighted
 }
 
 // RegisterProcedures serves the credential procedures of control on mux.
 func RegisterProcedures(mux *http.ServeMux, inv *inventory.Inventory, control inventory.Control, self *identity.Identity) {
-	i := issuer{inv: inv, control: control, self: self}
+	i := issuer{inv: inv, control: control, self: self, feed: newTrustFeed(self), renewals: semaphore.NewWeighted(maxQueuedRenewals)}
 	api.RenewCertificate.Register(mux, i.renewCertificate)
 	api.PollTrust.Register(mux, i.pollTrust)
 	api.IssueToken.Register(mux, i.issueToken)
@@ -40,8 +46,19 @@ func RegisterProcedures(mux *http.ServeMux, inv *inventory.Inventory, control in
 	api.RetireAuthorities.Register(mux, i.bindTrustChange(func(_ string, change identity.Change) error { return self.RetireAuthorities(change) }))
 }
 
+// isFleetRole reports whether a deployment may have thousands of holders of role.
+func isFleetRole(role identity.Role) bool {
+	return role == identity.RoleAgent || role == identity.RoleProxy
+}
+
 func (i issuer) renewCertificate(ctx context.Context, request *api.RenewCertificateRequest) (*identity.Bundle, error) {
 	caller := api.GetCaller(ctx)
+	if isFleetRole(i.self.GetTrust().Credentials[caller.CredentialID].Role) {
+		if !i.renewals.TryAcquire(1) {
+			return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d certificates are being issued, which is the limit", maxQueuedRenewals))
+		}
+		defer i.renewals.Release(1)
+	}
 	bundle, err := i.self.RenewCertificate(caller, request.PublicKey, i.inv.GetCertificateLifetime())
 	if err != nil {
 		slog.Warn("refused a certificate", "name", caller.Name, "credential", caller.CredentialID, "error", err)
@@ -51,30 +68,32 @@ func (i issuer) renewCertificate(ctx context.Context, request *api.RenewCertific
 	return &bundle, nil
 }
 
+// pollTrust serves api.PollTrust. Agents and proxies learn of enrolments and renewals only at the timeout.
 func (i issuer) pollTrust(ctx context.Context, request *api.PollTrustRequest) (*api.TrustUpdate, error) {
 	caller := api.GetCaller(ctx)
 	if err := i.self.RecordUse(caller); err != nil {
 		slog.Warn("storing the trust store failed", "error", err)
 	}
 	timeout := time.After(min(maxPollDuration, i.inv.GetCertificateLifetime()/12))
-	for {
+	for isDue := false; !isDue; {
 		digest, changed := i.self.GetTrustDigest()
-		if digest != request.Digest {
-			bundle := i.self.ShareWith(caller.Role)
-			// This change may be the caller's own revocation, which has not closed its connection yet.
-			if !bundle.Trust.Credentials[caller.CredentialID].Revoked.IsZero() {
-				return nil, api.DenyCaller(ctx, "read the trust store, because its credential is revoked")
-			}
-			return &api.TrustUpdate{Digest: digest, Bundle: &bundle}, nil
+		if digest != request.Digest && (!isFleetRole(caller.Role) || i.feed.hasUrgentChange(request.Cursor)) {
+			break
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			return &api.TrustUpdate{Digest: digest}, nil
+			isDue = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	update := i.feed.buildUpdate(request, caller.Role)
+	// This change may be the caller's own revocation, which has not closed its connection yet.
+	if !i.self.GetTrust().Credentials[caller.CredentialID].Revoked.IsZero() {
+		return nil, api.DenyCaller(ctx, "read the trust store, because its credential is revoked")
+	}
+	return update, nil
 }
 
 func (i issuer) issueToken(ctx context.Context, request *api.IssueTokenRequest) (*api.IssuedToken, error) {

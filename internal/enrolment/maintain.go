@@ -46,11 +46,12 @@ func followTrust(ctx context.Context, self *identity.Identity, addresses []strin
 	client := api.NewClient(self)
 	defer client.Close()
 	presented := self.GetSelf()
-	digest, _ := self.GetTrustDigest()
+	var request api.PollTrustRequest
+	request.Digest, _ = self.GetTrustDigest()
 	for index, delay := rand.IntN(len(addresses)), time.Duration(0); clock.Sleep(ctx, delay) == nil; {
 		address := addresses[index%len(addresses)]
 		pollContext, cancel := context.WithTimeout(ctx, maxPollDuration+callTimeout)
-		update, err := api.PollTrust.Call(pollContext, client, address, &api.PollTrustRequest{Digest: digest})
+		update, err := api.PollTrust.Call(pollContext, client, address, &request)
 		cancel()
 		if err == nil && update.Bundle != nil {
 			if err = self.Apply(identity.Bundle{Trust: update.Bundle.Trust, AuthorityKeys: update.Bundle.AuthorityKeys}); err != nil {
@@ -61,7 +62,7 @@ func followTrust(ctx context.Context, self *identity.Identity, addresses []strin
 			index, delay = index+1, retryInterval
 			continue
 		}
-		digest, delay = update.Digest, minPollInterval
+		request.Digest, request.Cursor, delay = update.Digest, update.Cursor, minPollInterval
 		afterPoll(address)
 		// A control node learns of a renewal from the certificate of the next connection.
 		if current := self.GetSelf(); current != presented {
