@@ -15,6 +15,7 @@ var (
 	healthyMetric       = monitoring.NewGauge("replica_healthy", "1 if the replica is writable, or has caught up and is streaming.", "resource")
 	writableMetric      = monitoring.NewGauge("replica_writable", "1 if the replica's gate is open.", "resource")
 	releaseMetric       = monitoring.NewGauge("replica_release_open", "1 while the site has released the resource and awaits the verdict.", "resource")
+	copyCountMetric     = monitoring.NewGauge("replica_copies", "Running and queued copies that the replica sends.", "resource")
 	streamingMetric     = monitoring.NewGauge("replication_streaming", "1 while the primary streams to the other site.", "resource")
 	lagMetric           = monitoring.NewGauge("replication_lag_seconds", "Age of the oldest write that the other site has not replayed.", "resource")
 	lagBytesMetric      = monitoring.NewGauge("replication_lag_bytes", "Size of the log that the other site has not replayed.", "resource")
@@ -59,6 +60,7 @@ func collectReplicaMetrics(scrape monitoring.Scrape, status api.ReplicaStatus, r
 	scrape.AddFlag(healthyMetric, status.Healthy, status.Resource)
 	scrape.AddFlag(writableMetric, status.Writable, status.Resource)
 	scrape.AddFlag(releaseMetric, record.Role == ownership.RoleReleased, status.Resource)
+	scrape.AddValue(copyCountMetric, float64(len(status.Copies)), status.Resource)
 	if replication := status.Replication; replication != nil && !record.Finalized {
 		scrape.AddFlag(streamingMetric, replication.IsStreaming, status.Resource)
 		scrape.AddValue(lagMetric, replication.Lag.Seconds(), status.Resource)
