@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/identity"
 )
@@ -61,17 +58,6 @@ func GetPeer(connection net.Conn) identity.Peer {
 		return secured.Peer
 	}
 	return identity.Peer{}
-}
-
-// IsIdle reports whether the peer of a connection from DialNode has neither sent to it nor closed it.
-func IsIdle(connection net.Conn) (isIdle bool) {
-	if raw, err := connection.(*Connection).socket.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			_, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-			isIdle = errors.Is(err, unix.EAGAIN)
-		})
-	}
-	return isIdle
 }
 
 // DialNode opens a mutual TLS connection to the first of addresses at which a node of role answers.
