@@ -45,7 +45,7 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 	for _, stage := range listStages(plan) {
 		runConcurrently(len(stage), func(position int) {
 			index := stage[position]
-			if _, err := callAgent(ctx, c, agents[index], api.AdoptReplica, &order); err != nil {
+			if _, err := api.AdoptReplica.CallNode(ctx, c.Client, c.getAddresses(agents[index]), &order); err != nil {
 				failures[index] = fmt.Errorf("%s: %w", agents[index].Name, err)
 			}
 		})
@@ -74,7 +74,7 @@ func (c Coordinator) inspectReplicas(ctx context.Context, agents []inventory.Age
 	defer cancel()
 	replicas := make([]api.Inspection, len(agents))
 	runConcurrently(len(agents), func(index int) {
-		inspection, err := callAgent(ctx, c, agents[index], api.InspectReplica, &request)
+		inspection, err := api.InspectReplica.CallNode(ctx, c.Client, c.getAddresses(agents[index]), &request)
 		if err != nil {
 			inspection = &api.Inspection{Agent: agents[index].Name, Site: agents[index].Site, Server: api.ServerUnknown, Problems: []string{err.Error()}}
 		}

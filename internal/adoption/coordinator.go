@@ -5,7 +5,6 @@ package adoption
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -42,17 +41,8 @@ func (c Coordinator) listAgents(name string) (inventory.Resource, []inventory.Ag
 	return resource, append(c.Inventory.ListReplicaAgents(resource, c.Inventory.SourceSite), c.Inventory.ListReplicaAgents(resource, c.Inventory.TargetSite)...), nil
 }
 
-// callAgent tries the next path only if the agent has not answered on the previous one.
-func callAgent[Request, Response any](ctx context.Context, c Coordinator, agent inventory.Agent, procedure api.Unary[Request, Response], request *Request) (response *Response, err error) {
-	for _, address := range agent.API.GetAddresses(c.Site, agent.Site) {
-		if response, err = procedure.Call(ctx, c.Client, address, request); err == nil {
-			return response, nil
-		}
-		if answer, found := errors.AsType[*connect.Error](err); found && connect.IsWireError(err) {
-			return nil, errors.New(answer.Message())
-		}
-	}
-	return nil, fmt.Errorf("the agent is unreachable: %w", err)
+func (c Coordinator) getAddresses(agent inventory.Agent) []string {
+	return agent.API.GetAddresses(c.Site, agent.Site)
 }
 
 // runConcurrently calls action with each index below count.

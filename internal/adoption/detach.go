@@ -32,7 +32,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 				callContext, cancel = context.WithTimeout(ctx, queryTimeout)
 				defer cancel()
 			}
-			switch answer, err := callAgent(callContext, c, agents[index], api.DetachReplica, &order); {
+			switch answer, err := api.DetachReplica.CallNode(callContext, c.Client, c.getAddresses(agents[index]), &order); {
 			case err != nil:
 				replica.Error = err.Error()
 			case step != api.DetachConfirm:

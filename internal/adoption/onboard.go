@@ -36,7 +36,7 @@ func (c Coordinator) onboardReplicas(ctx context.Context, agents []inventory.Age
 	defer cancel()
 	answers, failures := make([]*api.OnboardResult, len(agents)), make([]error, len(agents))
 	runConcurrently(len(agents), func(index int) {
-		answers[index], failures[index] = callAgent(ctx, c, agents[index], api.OnboardReplica, &request)
+		answers[index], failures[index] = api.OnboardReplica.CallNode(ctx, c.Client, c.getAddresses(agents[index]), &request)
 	})
 	result := &api.OnboardResult{Resource: request.Resource, Access: api.DirectAccessOpen, Clients: []api.DirectClient{}}
 	closedCount := 0

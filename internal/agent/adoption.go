@@ -189,6 +189,19 @@ func (a *agent) lockReplica(resource string) (r *replica, unlock func(), err err
 	return r, r.adoption.mutex.Unlock, nil
 }
 
+// changeReplica calls change on a locked replica. Its context outlives the caller's, so that a lost
+// connection does not leave a server partly changed.
+func (a *agent) changeReplica(ctx context.Context, resource string, change func(context.Context, *replica) error) error {
+	r, unlock, err := a.lockReplica(resource)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandTimeout)
+	defer cancel()
+	return change(ctx, r)
+}
+
 func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaRequest) (*api.Inspection, error) {
 	r, unlock, err := a.lockReplica(request.Resource)
 	if err != nil {
@@ -217,14 +230,7 @@ func (a *agent) checkReplicationPath(ctx context.Context, primaryName string) er
 }
 
 func (a *agent) adoptReplica(ctx context.Context, request *api.AdoptReplicaRequest) (*api.Empty, error) {
-	r, unlock, err := a.lockReplica(request.Resource)
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandTimeout)
-	defer cancel()
-	return &api.Empty{}, r.adoptServer(ctx, request)
+	return &api.Empty{}, a.changeReplica(ctx, request.Resource, func(ctx context.Context, r *replica) error { return r.adoptServer(ctx, request) })
 }
 
 // adoptServer checks the plan again, since the server may have changed after its inspection.

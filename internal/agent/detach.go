@@ -15,18 +15,19 @@ import (
 // detachDrainTimeout is how long a primary that is being detached waits for the gate's open transactions.
 const detachDrainTimeout = 2 * time.Second
 
-func (a *agent) detachReplica(ctx context.Context, request *api.DetachReplicaRequest) (*api.DetachedReplica, error) {
-	r, unlock, err := a.lockReplica(request.Resource)
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandTimeout)
-	defer cancel()
+func (a *agent) detachReplica(ctx context.Context, request *api.DetachReplicaRequest) (result *api.DetachedReplica, err error) {
+	err = a.changeReplica(ctx, request.Resource, func(ctx context.Context, r *replica) (err error) {
+		result, err = r.runDetachStep(ctx, request)
+		return err
+	})
+	return result, err
+}
+
+func (r *replica) runDetachStep(ctx context.Context, request *api.DetachReplicaRequest) (result *api.DetachedReplica, err error) {
 	management := r.management.Get()
-	primary, _ := a.inventory.FindAgent(request.Primary)
-	order := engine.ReleaseOrder{DetachReplicaRequest: *request, IsPrimary: primary.Name == a.config.Name, IsAtOwningSite: primary.Site == a.config.Site}
-	result := &api.DetachedReplica{Address: r.placement.Address, Primary: request.Primary}
+	primary, _ := r.agent.inventory.FindAgent(request.Primary)
+	order := engine.ReleaseOrder{DetachReplicaRequest: *request, IsPrimary: primary.Name == r.agent.config.Name, IsAtOwningSite: primary.Site == r.agent.config.Site}
+	result = &api.DetachedReplica{Address: r.placement.Address, Primary: request.Primary}
 	switch {
 	case request.Primary == "":
 		result.Primary, err = r.findPrimaryToKeep(ctx)

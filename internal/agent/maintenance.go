@@ -74,17 +74,12 @@ func (a *agent) findMaintenance(ctx context.Context, resource string) (*maintena
 }
 
 // callPeer calls procedure on the agent called name, over the first path that answers.
-func callPeer[Request, Response any](ctx context.Context, a *agent, name string, procedure api.Unary[Request, Response], request *Request) (response *Response, err error) {
+func callPeer[Request, Response any](ctx context.Context, a *agent, name string, procedure api.Unary[Request, Response], request *Request) (*Response, error) {
 	peer, found := a.inventory.FindAgent(name)
 	if !found {
 		return nil, errors.New("no primary is known")
 	}
-	for _, address := range peer.API.GetAddresses(a.config.Site, peer.Site) {
-		if response, err = procedure.Call(ctx, a.store.client, address, request); err == nil {
-			break
-		}
-	}
-	return response, err
+	return procedure.CallNode(ctx, a.store.client, peer.API.GetAddresses(a.config.Site, peer.Site), request)
 }
 
 // runForEachPeer calls visit concurrently for the other replicas, except those of a closed site.

@@ -71,7 +71,7 @@ func TestAHostThatLacksAnExtensionTakesNeitherAHandoffNorACopy(t *testing.T) {
 	for _, program := range slices.DeleteFunc(programs, func(path string) bool { return filepath.Base(path) == "pg_config" }) {
 		require.NoError(t, os.Symlink(program, filepath.Join(ridgeDirectory, filepath.Base(program))))
 	}
-	script := fmt.Sprintf("#!/bin/sh\n%s/pg_config --version --pkglibdir\necho %s\n", binDirectory, ridgeDirectory)
+	script := fmt.Sprintf("#!/bin/sh\n%s/pg_config --pkglibdir\necho %s\n", binDirectory, ridgeDirectory)
 	require.NoError(t, os.WriteFile(filepath.Join(ridgeDirectory, "pg_config"), []byte(script), 0o755))
 	require.NoError(t, os.Mkdir(filepath.Join(ridgeDirectory, "extension"), 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(ridgeDirectory, "extension", "plpgsql.control"), nil, 0o644))

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -26,15 +25,12 @@ import (
 // minWALSenderCount covers two local standbys and the other site, each with a second connection for a copy.
 const minWALSenderCount = 6
 
-var (
-	majorVersionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
-	// managerSteps maps the start of an application_name to the steps that release the server.
-	managerSteps = map[string]string{
-		"Patroni":      "Patroni manages the server; run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, which leaves a paused cluster's servers running, then delete patroni.dynamic.json from each data directory",
-		"repmgr":       "repmgrd manages the server; run `repmgr service pause`, then `systemctl disable --now repmgrd` on every node",
-		"pgautofailov": "pg_auto_failover manages the server; stop pg_autoctl on every node and start the servers by hand",
-	}
-)
+// managerSteps maps the start of an application_name to the steps that release the server.
+var managerSteps = map[string]string{
+	"Patroni":      "Patroni manages the server; run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, which leaves a paused cluster's servers running, then delete patroni.dynamic.json from each data directory",
+	"repmgr":       "repmgrd manages the server; run `repmgr service pause`, then `systemctl disable --now repmgrd` on every node",
+	"pgautofailov": "pg_auto_failover manages the server; stop pg_autoctl on every node and start the servers by hand",
+}
 
 // serverSetting is a row of pg_settings. Value is in the setting's base unit.
 type serverSetting struct{ Name, Value, Display, Context, Source string }
@@ -133,8 +129,8 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 	if inspection.SystemID != 0 && inspection.SystemID != expected.SystemID {
 		addProblem("%s has system identifier %d, but the primary has %d; correct data_directory or empty it", e.dataDirectory, inspection.SystemID, expected.SystemID)
 	}
-	if version, err := e.readMajorVersion(ctx); version == "" {
-		addProblem("cannot run %s: %v; set postgres_bin_directory", e.getToolPath("postgres"), err)
+	if version, err := e.readMajorVersion(ctx); err != nil {
+		addProblem("cannot run %v; set postgres_bin_directory", err)
 	} else if expected.Version != "" && version != expected.Version {
 		addProblem("%s has version %s, but the data has version %s; set postgres_bin_directory", e.getToolPath("postgres"), version, expected.Version)
 	}
@@ -144,15 +140,6 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 		}
 	}
 	return inspection
-}
-
-// readMajorVersion returns the major version of the installed server, or "" if it prints none.
-func (e *Engine) readMajorVersion(ctx context.Context) (string, error) {
-	output, err := exec.CommandContext(ctx, e.getToolPath("postgres"), "--version").Output()
-	if match := majorVersionPattern.FindSubmatch(output); match != nil {
-		return string(match[1]), nil
-	}
-	return "", err
 }
 
 func (e *Engine) inspectDirectory() (api.ServerState, error) {
@@ -257,12 +244,11 @@ func (e *Engine) listChanges(ctx context.Context, current map[string]serverSetti
 			continue
 		}
 		if setting.Name != "" {
-			// With -C the server prints the value in its base unit, or rejects it.
-			output, err := exec.CommandContext(ctx, e.getToolPath("postgres"), "-C", name, "-D", e.dataDirectory, "-c", "config_file=/dev/null", "-c", name+"="+value).CombinedOutput()
+			baseValue, err := e.readConfiguredValue(ctx, name, e.formatArguments(map[string]string{"config_file": os.DevNull, name: value}))
 			if err != nil {
-				return nil, fmt.Errorf("setting %s: %w: %s", name, err, output)
+				return nil, fmt.Errorf("setting %s: %w", name, err)
 			}
-			if strings.TrimSuffix(string(output), "\n") == setting.Value {
+			if baseValue == setting.Value {
 				continue
 			}
 		}

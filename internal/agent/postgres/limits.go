@@ -36,7 +36,7 @@ func (e *Engine) getLimitArguments() []string {
 	}
 	overrides := limitOverrides{required: control.Limits}
 	for index, name := range limitNames {
-		output, err := readOutput(context.Background(), e.getToolPath("postgres"), append([]string{"-C", name}, e.buildServerArguments()...)...)
+		output, err := e.readConfiguredValue(context.Background(), name, e.buildServerArguments())
 		configured, parseError := strconv.ParseInt(output, 10, 32)
 		if err != nil || parseError != nil {
 			// It reports an invalid setting, too.

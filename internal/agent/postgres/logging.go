@@ -16,11 +16,8 @@ func (e *Engine) addLogSettings(settings map[string]string) {
 	// The answer is kept, because asking takes two process starts, and a restart can be inside a stall.
 	hasOwnLog := e.hasOwnLog.Load()
 	if hasOwnLog == nil {
-		readSetting := func(name string) (string, error) {
-			return readOutput(context.Background(), e.getToolPath("postgres"), append([]string{"-C", name}, e.formatArguments(settings)...)...)
-		}
-		collector, collectorError := readSetting("logging_collector")
-		destinations, destinationError := readSetting("log_destination")
+		collector, collectorError := e.readConfiguredValue(context.Background(), "logging_collector", e.formatArguments(settings))
+		destinations, destinationError := e.readConfiguredValue(context.Background(), "log_destination", e.formatArguments(settings))
 		if collectorError == nil && destinationError == nil {
 			hasOwnLog = new(collector == "on" || !strings.Contains(strings.ToLower(destinations), "stderr"))
 			e.hasOwnLog.Store(hasOwnLog)

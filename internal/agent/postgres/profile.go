@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -25,8 +24,6 @@ var comparedSettings = []string{
 	"session_preload_libraries", "shared_preload_libraries", "standard_conforming_strings", "timezone", "track_commit_timestamp", "wal_level",
 }
 
-var numberPattern = regexp.MustCompile(`\d+`)
-
 // ReadProfile describes the replica. A server that does not answer is an error only if withUsage is set.
 func (e *Engine) ReadProfile(ctx context.Context, withUsage bool) (profile preflight.Profile, err error) {
 	if profile.Host, err = e.inspectHost(ctx); err != nil {
@@ -43,23 +40,18 @@ func (e *Engine) ReadProfile(ctx context.Context, withUsage bool) (profile prefl
 	return profile, errors.Join(err, e.readUsage(ctx, profile.Usage))
 }
 
-func readOutput(ctx context.Context, path string, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(ctx, path, arguments...).Output()
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", path, err)
-	}
-	return strings.TrimSpace(string(output)), nil
-}
-
 func (e *Engine) inspectHost(ctx context.Context) (preflight.Host, error) {
 	host := preflight.Host{Architecture: runtime.GOARCH}
-	installation, err := readOutput(ctx, e.getToolPath("pg_config"), "--version", "--pkglibdir", "--sharedir")
-	lines := strings.Split(installation, "\n")
-	if err != nil || len(lines) != 3 {
-		return host, fmt.Errorf("pg_config printed %q, expected a version and two directories: %w", installation, err)
+	var err error
+	if host.MajorVersion, err = e.readMajorVersion(ctx); err != nil {
+		return host, err
 	}
-	host.MajorVersion = numberPattern.FindString(lines[0])
-	for directory, suffix := range map[string]string{lines[1]: ".so", lines[2] + "/extension": ".control"} {
+	installation, err := readOutput(ctx, e.getToolPath("pg_config"), "--pkglibdir", "--sharedir")
+	lines := strings.Split(installation, "\n")
+	if err != nil || len(lines) != 2 {
+		return host, errors.Join(fmt.Errorf("pg_config printed %q, expected two directories", installation), err)
+	}
+	for directory, suffix := range map[string]string{lines[0]: ".so", lines[1] + "/extension": ".control"} {
 		entries, err := os.ReadDir(directory)
 		if err != nil {
 			return host, err

@@ -124,20 +124,14 @@ func (e *Engine) restoreFiles(ctx context.Context, overrides map[string]string) 
 	// A copy gets into its own file what it had on the command line, so that pg_ctl can start it.
 	settings := map[string]string{"port": e.port}
 	maps.Copy(settings, e.Resource.Settings)
-	if !isWildcardList(e.readConfiguredValue(ctx, "listen_addresses")) {
+	if addresses, _ := e.readConfiguredValue(ctx, "listen_addresses", e.formatArguments(nil)); !isWildcardList(addresses) {
 		settings["listen_addresses"] = e.host
 	}
-	if directories := e.readConfiguredValue(ctx, "unix_socket_directories"); keepWritableDirectories(directories) != directories || isPresent(filepath.Join(directories, ".s.PGSQL."+e.port)) {
+	if directories, _ := e.readConfiguredValue(ctx, "unix_socket_directories", e.formatArguments(nil)); keepWritableDirectories(directories) != directories || isPresent(filepath.Join(directories, ".s.PGSQL."+e.port)) {
 		settings["unix_socket_directories"] = pgx.Identifier{e.socketDirectory}.Sanitize()
 	}
 	_, err = e.editSettingLines(configFileName, formatSettingLines(settings))
 	return err
-}
-
-// readConfiguredValue returns the value of a setting in the data directory's own files.
-func (e *Engine) readConfiguredValue(ctx context.Context, name string) string {
-	value, _ := readOutput(ctx, e.getToolPath("postgres"), "-C", name, "-D", e.dataDirectory)
-	return value
 }
 
 // startReleased starts the server with its original command line, if it has one.
