@@ -9,6 +9,30 @@ import (
 // ReadAuditLog streams the audit log of the called control node's site.
 var ReadAuditLog = NewStream[Empty, AuditPage]("/siteshift.v1.Operator/ReadAuditLog", Viewer)
 
+// TailAuditLog returns what the audit log of the called control node's site has gained since a cursor.
+var TailAuditLog = NewUnary[TailAuditLogRequest, AuditTail]("/siteshift.v1.Operator/TailAuditLog", Viewer)
+
+// TailAuditLogRequest is the request of TailAuditLog. A site without a cursor starts at its oldest entry.
+type TailAuditLogRequest struct {
+	Cursors map[domain.Site]AuditCursor `json:"cursors,omitempty"`
+}
+
+// AuditCursor is a position in one site's audit log.
+type AuditCursor struct {
+	RestoreID string `json:"restore_id,omitempty"`
+	Offset    int64  `json:"offset"`
+	// CredentialEntryCount is the number of entries from the trust store. All are sent when it changes.
+	CredentialEntryCount int `json:"credential_entry_count"`
+}
+
+// AuditTail is the response of TailAuditLog. It may repeat entries, which the caller recognizes by ID.
+type AuditTail struct {
+	Entries []AuditEntry `json:"entries,omitempty"`
+	// Cursors has an entry for each site that answered.
+	Cursors map[domain.Site]AuditCursor `json:"cursors"`
+	HasMore bool                        `json:"has_more,omitempty"`
+}
+
 // Attribution says who gave a command and why.
 type Attribution struct {
 	// Actor is the name in the caller's certificate. Control nodes overwrite what a client sends.
@@ -55,4 +79,7 @@ type AuditEntry struct {
 	PreviousEpoch domain.Epoch    `json:"previous_epoch,omitempty"`
 	Epoch         domain.Epoch    `json:"epoch,omitempty"`
 	Position      domain.Position `json:"position,omitzero"`
+	// Handoff and Analysis are those of the Event that the entry records.
+	Handoff  *HandoffReport `json:"handoff,omitempty"`
+	Analysis *Analysis      `json:"analysis,omitempty"`
 }

@@ -171,6 +171,7 @@ type Event struct {
 type GetStatusRequest struct {
 	IncludeAuditLog bool `json:"include_audit_log,omitempty"`
 	IncludeClosing  bool `json:"include_closing,omitempty"`
+	IncludeOverview bool `json:"include_overview,omitempty"`
 	IncludePlan     bool `json:"include_plan,omitempty"`
 	IsForwarded     bool `json:"is_forwarded,omitempty"`
 }
@@ -194,6 +195,7 @@ type Status struct {
 	Blocker  string       `json:"blocker,omitempty"`
 	AuditLog []Event      `json:"audit_log,omitempty"`
 	Plan     *domain.Plan `json:"plan,omitempty"`
+	Overview *Overview    `json:"overview,omitempty"`
 	// UnavailableControls names the control nodes that could not read their site store for the
 	// answering node: they are down, cut off from it, without a quorum, or still rejoining.
 	UnavailableControls []string         `json:"unavailable_controls,omitempty"`

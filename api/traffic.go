@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // ReadTraffic streams the recent traffic that one control node holds in memory. Nodes do not share
 // it, so a reader calls every node of both sites.
 var ReadTraffic = NewStream[ReadTrafficRequest, TrafficChunk]("/siteshift.v1.Operator/ReadTraffic", Viewer, Control)
@@ -8,6 +10,8 @@ var ReadTraffic = NewStream[ReadTrafficRequest, TrafficChunk]("/siteshift.v1.Ope
 type ReadTrafficRequest struct {
 	// MaxByteCount limits the spans. The node raises the sampling level until they fit.
 	MaxByteCount int `json:"max_byte_count"`
+	// MaxAge, if set, omits the edges, and the spans that the node received longer ago.
+	MaxAge time.Duration `json:"max_age,omitempty"`
 }
 
 // TrafficChunk is one response of ReadTraffic.

@@ -83,7 +83,7 @@ func (c *cursor) collectEvents(state rollout.State) (entries []api.AuditEntry) {
 		if entry.ID == c.LastEventID {
 			break
 		}
-		entry.Actor = systemActor
+		entry.Actor, entry.Handoff, entry.Analysis = systemActor, event.Handoff, event.Analysis
 		if index := slices.IndexFunc(state.Operations, func(operation rollout.Operation) bool { return operation.Command.ID == event.OperationID }); index >= 0 {
 			command := state.Operations[index].Command
 			entry.Attribution, entry.Batch, entry.Resource = cmp.Or(event.Attribution, command.Attribution, entry.Attribution), command.Batch, command.Resource

@@ -118,7 +118,15 @@ func (l Log) ReadEntries(ctx context.Context, latest Observation) ([]api.AuditEn
 	if err != nil {
 		return nil, err
 	}
-	response, err := l.Store.Get(ctx, pagePrefix, clientv3.WithPrefix())
+	entries, err := l.readPages(ctx, pagePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	return append(entries, current.Cursor.collectEntries(latest)...), nil
+}
+
+func (l Log) readPages(ctx context.Context, key string, keyRange clientv3.OpOption) ([]api.AuditEntry, error) {
+	response, err := l.Store.Get(ctx, key, keyRange)
 	if err != nil {
 		return nil, err
 	}
@@ -130,5 +138,5 @@ func (l Log) ReadEntries(ctx context.Context, latest Observation) ([]api.AuditEn
 		}
 		entries = append(entries, page...)
 	}
-	return append(entries, current.Cursor.collectEntries(latest)...), nil
+	return entries, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 )
 
 const (
@@ -152,7 +153,7 @@ func (a *assembler) assembleTree(root int, source origin) {
 	calls := flattenCalls(nil, a.assembleCall(root))
 	a.treeCount++
 	key := routeKey{current.Service, current.Operation, source}
-	a.sampler.addTree(key, current.TraceID*(2*a.treeCount-1), max(1, a.adjustedCount), calls)
+	a.sampler.addTree(key, sampledTree{current.TraceID * (2*a.treeCount - 1), max(1, a.adjustedCount), calls, time.Duration(max(0, current.End-current.Start))})
 }
 
 // assembleCall returns the call that span handler serves, and counts the edges of its children.

@@ -3,6 +3,8 @@
 // bounded memory. The package opens no file and no socket.
 package callgraph
 
+import "time"
+
 // NodeKind classifies a node.
 type NodeKind string
 
@@ -60,6 +62,8 @@ type Route struct {
 	Trees []Tree `json:"-"`
 	// SampleCount is the number of requests in that sample.
 	SampleCount int `json:"-"`
+	// Durations holds the duration of the root span of each request in that sample.
+	Durations []time.Duration `json:"-"`
 }
 
 // GetName returns the service and the operation.

@@ -160,7 +160,7 @@ func (b *Builder) buildGraph(knownServices []string) *Graph {
 		sample := b.sampler.routes[key]
 		graph.Routes = append(graph.Routes, Route{
 			Service: nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.origin == originBackground,
-			RequestCount: sample.requestCount, Trees: mergeTrees(sample.trees, nodeIndexes), SampleCount: len(sample.trees),
+			RequestCount: sample.requestCount, Trees: mergeTrees(sample.trees, nodeIndexes), SampleCount: len(sample.trees), Durations: sample.listDurations(),
 		})
 	}
 	return graph

@@ -3,6 +3,7 @@ package callgraph
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
@@ -31,12 +32,21 @@ type sampledTree struct {
 	priority      uint64
 	adjustedCount float32
 	calls         []Call
+	duration      time.Duration
 }
 
 type routeSample struct {
 	requestCount float64
 	// trees is sorted by priority.
 	trees []sampledTree
+}
+
+func (s *routeSample) listDurations() []time.Duration {
+	durations := make([]time.Duration, len(s.trees))
+	for index, tree := range s.trees {
+		durations[index] = tree.duration
+	}
+	return durations
 }
 
 // sampler keeps, for each route, the trees with the lowest priorities. A priority is a hash of the
@@ -50,7 +60,7 @@ func newSampler() sampler {
 	return sampler{routes: map[routeKey]*routeSample{}, sampleSize: maxSampleSize}
 }
 
-func (s *sampler) addTree(key routeKey, priority uint64, adjustedCount float32, calls []Call) {
+func (s *sampler) addTree(key routeKey, tree sampledTree) {
 	if s.routes[key] == nil && len(s.routes) >= maxRouteCount {
 		key.operation = 0
 	}
@@ -59,13 +69,14 @@ func (s *sampler) addTree(key routeKey, priority uint64, adjustedCount float32, 
 		route = &routeSample{}
 		s.routes[key] = route
 	}
-	route.requestCount += float64(adjustedCount)
-	index, _ := slices.BinarySearchFunc(route.trees, priority, func(tree sampledTree, priority uint64) int { return cmp.Compare(tree.priority, priority) })
+	route.requestCount += float64(tree.adjustedCount)
+	index, _ := slices.BinarySearchFunc(route.trees, tree.priority, func(tree sampledTree, priority uint64) int { return cmp.Compare(tree.priority, priority) })
 	if index >= s.sampleSize {
 		return
 	}
-	route.trees = slices.Insert(route.trees, index, sampledTree{priority, adjustedCount, slices.Clone(calls)})
-	s.callCount += len(calls)
+	tree.calls = slices.Clone(tree.calls)
+	route.trees = slices.Insert(route.trees, index, tree)
+	s.callCount += len(tree.calls)
 	s.truncateSample(route)
 	for s.callCount > maxSampledCallCount && s.sampleSize > 1 {
 		s.sampleSize = s.sampleSize * 7 / 8

@@ -23,7 +23,7 @@ func (p *printer) addPredictions(ctx context.Context, controls *client.Client, c
 	ctx, cancel := context.WithTimeout(ctx, predictionTimeout)
 	defer cancel()
 	p.setActivity("replaying recent traces")
-	predictions, err := client.CallWithoutTimeout(ctx, controls, api.PredictCommands, &api.PredictRequest{Commands: commands})
+	predictions, err := controls.PredictCommands(ctx, commands)
 	if err != nil {
 		p.printProgress("warning: nothing was predicted: %v", err)
 		return

@@ -36,7 +36,7 @@ func newRootCommand(output *printer) *cobra.Command {
 	root.SetOut(output.stdout)
 	root.SetErr(output.stderr)
 	root.SetFlagErrorFunc(explainFlagError)
-	addHelpGroup(root, "Inspect", newStatusCommand(output), newAuditCommand(output), newVerifyCommand(output))
+	addHelpGroup(root, "Inspect", newStatusCommand(output), newDashboardCommand(output), newAuditCommand(output), newVerifyCommand(output))
 	addHelpGroup(root, "Move and roll back", newBatchCommand(output), newMigrateCommand(output), newResourceCommand(output))
 	addHelpGroup(root, "Plan", newGraphCommand(output), newPlanCommand(output), newApplyCommand(output))
 	addHelpGroup(root, "Take over and give back servers", newAdoptCommand(output), newOnboardCommand(output), newDetachCommand(output))

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"reflect"
-	"runtime/debug"
 	"time"
 
 	"siteshift.example/siteshift/internal/affinity"
@@ -52,12 +50,7 @@ func (l *leader) correctAffinity(ctx context.Context) {
 }
 
 func (l *leader) measureAffinity(ctx context.Context, state rollout.State) (measurement affinity.Measurement, err error) {
-	// Spans come from outside the cluster, so a bug that they trigger must not stop the leader.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer recoverFromSpans(&err)
 	// The default budgets are in round trips, so a plan without a basis needs no accurate RTT.
 	roundTripTime := cmp.Or(cmp.Or(state.Plan.Basis, &domain.PlanBasis{}).RoundTripTime, l.health.Load().Link.RTT, assumedRoundTripTime)
 	sample := l.gatherRecentTraffic(ctx)

@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/audit"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 )
 
@@ -49,6 +50,7 @@ var appendAuditEntryProcedure = api.NewUnary[api.AuditEntry, api.Empty]("/sitesh
 
 func (n *node) registerAuditProcedures(mux *http.ServeMux) {
 	api.ReadAuditLog.Register(mux, n.streamAuditLog)
+	api.TailAuditLog.Register(mux, n.tailAuditLog)
 	appendAuditEntryProcedure.Register(mux, func(ctx context.Context, entry *api.AuditEntry) (*api.Empty, error) {
 		return &api.Empty{}, n.getAuditLog().AppendEntry(ctx, *entry)
 	})
@@ -135,4 +137,22 @@ func (n *node) streamAuditLog(ctx context.Context, _ *api.Empty, send func(*api.
 		}
 	}
 	return nil
+}
+
+// tailAuditLog serves api.TailAuditLog.
+func (n *node) tailAuditLog(ctx context.Context, request *api.TailAuditLogRequest) (_ *api.AuditTail, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	tail, cursor := &api.AuditTail{}, request.Cursors[n.self.Site]
+	if restoreID := n.views.latest.Load().restoreID; cursor.RestoreID != restoreID {
+		cursor = api.AuditCursor{RestoreID: restoreID}
+	}
+	if tail.Entries, cursor.Offset, tail.HasMore, err = n.getAuditLog().ReadTail(ctx, cursor.Offset); err != nil {
+		return nil, n.views.wrapStoreError(err)
+	}
+	if entries := audit.ListCredentialEntries(n.credential.GetTrust()); len(entries) != cursor.CredentialEntryCount {
+		tail.Entries, cursor.CredentialEntryCount = append(tail.Entries, entries...), len(entries)
+	}
+	tail.Cursors = map[domain.Site]api.AuditCursor{n.self.Site: cursor}
+	return tail, nil
 }

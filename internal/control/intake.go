@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/intake"
 	"siteshift.example/siteshift/internal/link"
@@ -63,11 +64,16 @@ func (l *leader) checkDrift(ctx context.Context, check rollout.DriftCheck) (resu
 }
 
 func (n *node) gatherRecentTraffic(ctx context.Context) *intake.Sample {
+	return n.gatherTraffic(ctx, 0)
+}
+
+// gatherTraffic reads the whole trace window if maxAge is 0.
+func (n *node) gatherTraffic(ctx context.Context, maxAge time.Duration) *intake.Sample {
 	var addresses []string
 	for _, control := range n.inv.Controls {
 		addresses = append(addresses, control.API.GetAddresses(n.self.Site, control.Site)[0])
 	}
 	ctx, cancel := context.WithTimeout(ctx, driftGatherTimeout)
 	defer cancel()
-	return intake.GatherSample(ctx, n.client, addresses, driftSampleByteCount)
+	return intake.GatherSample(ctx, n.client, addresses, api.ReadTrafficRequest{MaxByteCount: driftSampleByteCount, MaxAge: maxAge})
 }

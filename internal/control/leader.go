@@ -52,7 +52,7 @@ func (n *node) runTerm(ctx context.Context) {
 	defer cancel()
 	for _, task := range []func(context.Context){
 		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.correctAffinity,
-		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility,
+		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility, l.recordLatencies,
 	} {
 		l.tasks.Go(func() { task(ctx) })
 	}

@@ -49,6 +49,8 @@ type node struct {
 	link         linkTable
 	traffic      *intake.Window
 	clock        monotonicClock
+	credential   *identity.Identity
+	crossings    crossingMeter
 	watchers     trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
@@ -100,7 +102,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, credential *identi
 	}
 	defer member.Close()
 	n := &node{
-		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic, sources: sources,
+		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic, sources: sources, credential: credential,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
 		client:  api.NewClient(credential), reports: newReportTable(inv, self), clock: newMonotonicClock(),
 	}
@@ -150,6 +152,7 @@ func (n *node) buildHandler() http.Handler {
 	shareReportsProcedure.Register(mux, n.receiveSharedReports)
 	watchSiteProcedure.Register(mux, n.streamSite)
 	n.registerInstanceProcedures(mux)
+	n.registerDashboard(mux)
 	monitoring.RegisterDiscovery(mux, n.inv, n.self.Site, n.isClosed)
 	return mux
 }

@@ -190,6 +190,7 @@ func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) 
 	}
 	calls := slices.Concat(report.Edges, report.InboundCalls)
 	n.traffic.AddEdges(calls)
+	n.crossings.addCalls(time.Now(), calls, n.self.Site, n.otherSite, n.views.latest.Load().routes)
 	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: calls})
 	report.Edges, report.InboundCalls = nil, nil
 	receipt := &api.ReportReceipt{SampledBatches: n.views.latest.Load().state.Migration.ListSampledBatches()}

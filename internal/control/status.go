@@ -27,6 +27,10 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	}
 	unavailableControls := make(chan []string, 1)
 	go func() { unavailableControls <- n.listUnavailableControls(ctx) }()
+	crossings := make(chan []api.Crossing, 1)
+	if request.IncludeOverview {
+		go func() { crossings <- n.gatherCrossings(ctx) }()
+	}
 	health, answers := n.pollAgents(ctx, n.inv.Resources)
 	current, err := n.views.readCurrent(ctx)
 	if err != nil {
@@ -38,6 +42,9 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	status.UnavailableControls = <-unavailableControls
 	if request.IncludeClosing {
 		status.Closing = n.machine.GetClosing(current.state, observation)
+	}
+	if request.IncludeOverview {
+		status.Overview = n.buildOverview(current.state.Migration, observation, answers, <-crossings)
 	}
 	if request.IncludePlan {
 		status.Plan = current.state.Migration.Plan
@@ -68,29 +75,36 @@ func (n *node) checkQuorum(context.Context, *api.Empty) (*api.Empty, error) {
 	return &api.Empty{}, nil
 }
 
-// listUnavailableControls asks each control node of both sites whether it has a quorum.
-func (n *node) listUnavailableControls(ctx context.Context) []string {
+// callReachableControls runs call concurrently for each control node of both sites, or of this one while
+// the link is down. index is the node's position in the inventory.
+func (n *node) callReachableControls(ctx context.Context, call func(ctx context.Context, index int, paths *client.AddressGroup)) {
 	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
 	defer cancel()
 	_, isLinkUp := n.reports.getPeerReport()
-	names := make([]string, len(n.inv.Controls))
 	var calls sync.WaitGroup
 	for index, control := range n.inv.Controls {
-		if n.isClosed(control.Site) {
-			continue
-		}
-		names[index] = control.Name
-		if control.Site == n.self.Site || isLinkUp {
+		if !n.isClosed(control.Site) && (control.Site == n.self.Site || isLinkUp) {
 			calls.Go(func() {
-				paths := client.NewAddressGroup(n.client, control.API.GetAddresses(n.self.Site, control.Site))
-				if _, err := client.CallFirst(ctx, paths, checkQuorumProcedure, &api.Empty{}); err == nil {
-					names[index] = ""
-				}
+				call(ctx, index, client.NewAddressGroup(n.client, control.API.GetAddresses(n.self.Site, control.Site)))
 			})
 		}
 	}
 	calls.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// listUnavailableControls asks each control node of both sites whether it has a quorum.
+func (n *node) listUnavailableControls(ctx context.Context) (names []string) {
+	hasQuorum := make([]bool, len(n.inv.Controls))
+	n.callReachableControls(ctx, func(ctx context.Context, index int, paths *client.AddressGroup) {
+		_, err := client.CallFirst(ctx, paths, checkQuorumProcedure, &api.Empty{})
+		hasQuorum[index] = err == nil
+	})
+	for index, control := range n.inv.Controls {
+		if !hasQuorum[index] && !n.isClosed(control.Site) {
+			names = append(names, control.Name)
+		}
+	}
+	return names
 }
 
 func addReplicaStatus(resource *api.ResourceStatus, agent string, agentReplicas []api.ReplicaStatus) {

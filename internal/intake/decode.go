@@ -127,7 +127,7 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 			var span tracepb.Span
 			data, err := trimSpan(content)
 			if err == nil && proto.Unmarshal(data, &span) == nil && len(traceID) == 16 && len(span.GetSpanId()) == 8 {
-				w.addSpan(storedSpan{api.EncodedSpan{Service: service, Data: bytes.Clone(data)}, level})
+				w.addSpan(storedSpan{EncodedSpan: api.EncodedSpan{Service: service, Data: bytes.Clone(data)}, level: level})
 			} else {
 				rejectedCount++
 			}

@@ -69,7 +69,7 @@ func (n *testNode) exportTrees(t *testing.T, trees ...string) {
 func gatherSample(t *testing.T, maxByteCount int, addresses ...string) *Sample {
 	client := api.NewClient(identitytest.NewUser(identity.RoleViewer))
 	defer client.Close()
-	return GatherSample(t.Context(), client, addresses, maxByteCount)
+	return GatherSample(t.Context(), client, addresses, api.ReadTrafficRequest{MaxByteCount: maxByteCount})
 }
 
 func (n *testNode) buildGraph(t *testing.T, inv *inventory.Inventory) *callgraph.Graph {

@@ -5,21 +5,27 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/callgraph"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/planner"
 	"siteshift.example/siteshift/internal/rollout"
 )
 
-// PredictLatencies replays the sample in each placement of each of projections.
-func (s *Sample) PredictLatencies(ctx context.Context, inv *inventory.Inventory, roundTripTime time.Duration, projections []rollout.Projection) ([][]api.LatencyPrediction, error) {
+func (s *Sample) buildModel(inv *inventory.Inventory, roundTripTime time.Duration) (*callgraph.Graph, *planner.Model, error) {
 	graph, err := s.BuildGraph(inv)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if graph.TraceCount == 0 {
-		return nil, ErrNoTraffic
+		return nil, nil, ErrNoTraffic
 	}
 	model, err := newBudgetModel(*graph, *inv, roundTripTime)
+	return graph, model, err
+}
+
+// PredictLatencies replays the sample in each placement of each of projections.
+func (s *Sample) PredictLatencies(ctx context.Context, inv *inventory.Inventory, roundTripTime time.Duration, projections []rollout.Projection) ([][]api.LatencyPrediction, error) {
+	_, model, err := s.buildModel(inv, roundTripTime)
 	if err != nil {
 		return nil, err
 	}

@@ -41,15 +41,15 @@ type Sample struct {
 	ingressCounts map[string]int64
 }
 
-// GatherSample reads up to maxByteCount of spans from each address, until ctx ends. A node that
+// GatherSample sends request to each address, and reads until ctx ends. A node that
 // answers at several addresses counts once.
-func GatherSample(ctx context.Context, client *api.Client, addresses []string, maxByteCount int) *Sample {
+func GatherSample(ctx context.Context, client *api.Client, addresses []string, request api.ReadTrafficRequest) *Sample {
 	sample := &Sample{edges: map[edgeKey]int64{}, ingressCounts: map[string]int64{}}
 	chunks, failures := make([][]*api.TrafficChunk, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
-			failures[index] = api.ReadTraffic.Call(ctx, client, address, &api.ReadTrafficRequest{MaxByteCount: maxByteCount}, func(chunk *api.TrafficChunk) error {
+			failures[index] = api.ReadTraffic.Call(ctx, client, address, &request, func(chunk *api.TrafficChunk) error {
 				chunks[index] = append(chunks[index], chunk)
 				return nil
 			})

@@ -86,7 +86,7 @@ func TestMemoryStaysBoundedOverWeeksAndOldTrafficExpires(t *testing.T) {
 		const spansPerDay = 40_000
 		window := NewWindow("first", bucketCount*24*time.Hour)
 		for index := range uint64(21 * spansPerDay) {
-			window.addSpan(storedSpan{api.EncodedSpan{Data: make([]byte, 320)}, getTraceLevel(binary.BigEndian.AppendUint64(nil, index))})
+			window.addSpan(storedSpan{EncodedSpan: api.EncodedSpan{Data: make([]byte, 320)}, level: getTraceLevel(binary.BigEndian.AppendUint64(nil, index))})
 			if index%1000 == 0 {
 				time.Sleep(24 * time.Hour / spansPerDay * 1000)
 			}

@@ -36,6 +36,8 @@ func getTraceLevel(traceID []byte) int { return bits.LeadingZeros64(xxhash.Sum64
 type storedSpan struct {
 	api.EncodedSpan
 	level int
+	// receivedAfter counts from Window.createdAt.
+	receivedAfter time.Duration
 }
 
 func (s storedSpan) getSize() int { return len(s.Service) + len(s.Data) + spanOverhead }
@@ -52,15 +54,16 @@ type bucket struct {
 
 // Window is one node's recent traffic. It is safe for concurrent use.
 type Window struct {
-	nodeName string
-	duration time.Duration
-	mutex    sync.Mutex
-	buckets  []*bucket
+	nodeName  string
+	duration  time.Duration
+	createdAt time.Time
+	mutex     sync.Mutex
+	buckets   []*bucket
 }
 
 // NewWindow returns an empty window. A duration of 0 means one hour.
 func NewWindow(nodeName string, duration time.Duration) *Window {
-	return &Window{nodeName: nodeName, duration: cmp.Or(duration, defaultWindowDuration)}
+	return &Window{nodeName: nodeName, duration: cmp.Or(duration, defaultWindowDuration), createdAt: time.Now()}
 }
 
 // GetDuration returns the time for which the window keeps traffic.
@@ -83,6 +86,7 @@ func (w *Window) addSpan(span storedSpan) {
 	if span.level < current.level {
 		return
 	}
+	span.receivedAfter = time.Since(w.createdAt)
 	current.spans, current.byteCount = append(current.spans, span), current.byteCount+span.getSize()
 	for current.byteCount > maxBucketByteCount {
 		current.level++
@@ -114,6 +118,15 @@ func (w *Window) StreamTraffic(_ context.Context, request *api.ReadTrafficReques
 	w.mutex.Lock()
 	w.rotateBucketsLocked()
 	for _, current := range w.buckets {
+		if request.MaxAge > 0 {
+			firstIndex, _ := slices.BinarySearchFunc(current.spans, time.Since(w.createdAt)-request.MaxAge, func(span storedSpan, limit time.Duration) int {
+				return cmp.Compare(span.receivedAfter, limit)
+			})
+			if firstIndex < len(current.spans) {
+				parts, chunk.SamplingLevel = append(parts, current.spans[firstIndex:]), max(chunk.SamplingLevel, current.level)
+			}
+			continue
+		}
 		parts, chunk.SamplingLevel = append(parts, current.spans), max(chunk.SamplingLevel, current.level)
 		for key, count := range current.edges {
 			chunk.Edges = append(chunk.Edges, api.EdgeCount{From: key.from, To: key.to, CallCount: count})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/intake"
 )
 
@@ -17,5 +18,5 @@ const (
 func (c *Client) GatherSample(ctx context.Context) *intake.Sample {
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
-	return intake.GatherSample(ctx, c.api, c.allNodes.addresses, maxSampleByteCount)
+	return intake.GatherSample(ctx, c.api, c.allNodes.addresses, api.ReadTrafficRequest{MaxByteCount: maxSampleByteCount})
 }

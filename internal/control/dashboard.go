@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
+	"siteshift.example/siteshift/internal/dashboard"
+	"siteshift.example/siteshift/internal/identity"
+)
+
+const (
+	dashboardPath        = "/dashboard/"
+	progressPollInterval = 100 * time.Millisecond
+)
+
+// registerDashboard serves the dashboard to a browser or a reverse proxy that holds a credential.
+func (n *node) registerDashboard(mux *http.ServeMux) {
+	handler := dashboard.NewHandler(dashboardBackend{n}, dashboard.Options{HostNames: append(n.self.ListHostNames(), identity.NodeHostName)})
+	api.Procedure{Path: dashboardPath, Callers: []identity.Role{api.Viewer}}.RegisterHandler(mux, http.StripPrefix(strings.TrimSuffix(dashboardPath, "/"), handler))
+	api.GetLatencyHistory.Register(mux, n.getLatencyHistory)
+	listCrossingsProcedure.Register(mux, n.listCrossings)
+}
+
+// dashboardBackend implements dashboard.Backend as the caller of each request.
+type dashboardBackend struct{ node *node }
+
+func (dashboardBackend) GetCaller(ctx context.Context) identity.Subject {
+	return api.GetCaller(ctx).Subject
+}
+
+func (b dashboardBackend) QueryStatus(ctx context.Context, request api.GetStatusRequest) (*api.Status, error) {
+	return b.node.getStatus(ctx, &request)
+}
+
+func (b dashboardBackend) GetLatencyHistory(ctx context.Context, request *api.Empty) (*api.LatencyHistory, error) {
+	return b.node.getLatencyHistory(ctx, request)
+}
+
+func (b dashboardBackend) TailAuditLog(ctx context.Context, request *api.TailAuditLogRequest) (*api.AuditTail, error) {
+	return b.node.tailAuditLog(ctx, request)
+}
+
+func (b dashboardBackend) PredictCommands(ctx context.Context, commands []api.Command) (*api.Predictions, error) {
+	return b.node.predictCommands(ctx, &api.PredictRequest{Commands: commands})
+}
+
+// RunCommand reaches only this site, so it reports a rollback during a link cut as incomplete.
+func (b dashboardBackend) RunCommand(ctx context.Context, command api.Command, onEvent func(api.Event)) (api.CommandResult, error) {
+	command.ID = rand.Text()
+	request := api.GetProgressRequest{CommandID: command.ID}
+	progress, err := b.node.submitCommand(ctx, &api.SubmitCommandRequest{Command: command})
+	for err == nil {
+		for _, event := range progress.Events {
+			request.AfterSequence = event.Sequence
+			onEvent(event)
+		}
+		result := progress.Result
+		switch {
+		case result.Outcome == api.CommandDone && result.Kind == api.CommandRollback && len(result.UnroutedSites) > 0:
+			result.Outcome, result.Reason = api.CommandIncomplete, fmt.Sprintf("sites %v have not restored their routing", result.UnroutedSites)
+			result.NextAction = "repeat the rollback with the command line, which calls both sites"
+		case result.Outcome == "" && progress.IsStalled && !progress.IsLinkUp:
+			result.Outcome, result.Reason = api.CommandIncomplete, progress.Blocker
+		}
+		if result.Outcome != "" {
+			return result, nil
+		}
+		if err = clock.Sleep(ctx, progressPollInterval); err == nil {
+			progress, err = b.node.getProgress(ctx, &request)
+		}
+	}
+	return api.CommandResult{}, err
+}

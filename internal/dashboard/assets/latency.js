@@ -1,0 +1,63 @@
+// The latency that the planner predicts for each state, against the latency that traces show.
+
+import { matchesQuery, renderAbsent, renderBadge, renderBar, renderCard, renderChoices, renderEmpty, renderFeedNotice, renderLink, renderName, renderTable } from './components.js';
+import { createElement as h } from './dom.js';
+import { formatAge, formatNumber } from './format.js';
+
+const baselineName = 'start';
+const maxRouteCount = 12;
+const emptyText = 'No latency is recorded yet. That needs an applied plan, and services that export traces to the control nodes.';
+
+const listStates = (latency) => latency.value?.states ?? [];
+const formatAdded = (milliseconds) => `${milliseconds > -0.05 ? '+' : ''}${formatNumber(milliseconds)} ms`;
+
+/** Returns a row for each route of state. measured is undefined if the route has no baseline. */
+function compareRoutes(states, state, statistic) {
+  const baseline = states.find(({ name }) => name === baselineName);
+  return state.routes.map((route) => {
+    const before = baseline?.routes.find((candidate) => candidate.route === route.route);
+    return { state, route, predicted: route.predicted_added[statistic] - (before?.predicted_added[statistic] ?? 0), measured: before && route.measured[statistic] - before.measured[statistic] };
+  });
+}
+
+function buildComparisonColumn(heading, rows) {
+  const scale = Math.max(10, ...rows.flatMap((row) => [row.predicted, row.measured ?? 0]));
+  const renderValue = (label, value) => [h('span', label), renderBar(Math.max(0, value ?? 0) / scale), value === undefined ? renderAbsent('no baseline') : h(`b.${label}`, formatAdded(value))];
+  return [heading, (row) => h('div.bars.comparison', renderValue('predicted', row.predicted), renderValue('measured', row.measured)), 'text'];
+}
+
+export function renderLatestLatency({ latency }, rowCount) {
+  const states = listStates(latency);
+  const latest = states.at(-1);
+  const rows = latest ? compareRoutes(states, latest, 'mean_ms').slice(0, rowCount) : [];
+  return renderCard('Latency', latest && [h('span', `state ${latest.name}, ${formatAge(latest.measured_at)} ago`), renderLink({ view: 'latency' }, 'All states')],
+    renderFeedNotice(latency, 'The latency'),
+    rows.length === 0 ? renderEmpty(emptyText) : renderTable([
+      ['Route', (row) => renderName(row.route.route)],
+      buildComparisonColumn('Mean added since the start', rows),
+      ['p99', (row) => `${formatNumber(row.route.measured.p99_ms)} ms`, 'number'],
+    ], rows));
+}
+
+export function renderLatency({ latency, route }) {
+  const [statistic, label] = route.statistic === 'p99' ? ['p99_ms', 'p99'] : ['mean_ms', 'Mean'];
+  const states = listStates(latency);
+  const allRows = states.toReversed().flatMap((state) => compareRoutes(states, state, statistic)).filter((row) => matchesQuery(route.query, [row.route.route, row.state.name]));
+  const groups = [...Map.groupBy(allRows, (row) => row.route.route)];
+  return [
+    h('div.title', h('h1', 'Latency'), h('span.muted', 'Relative to the state with every weight at 0. A measured change includes any change of load since then.'),
+      renderChoices(route, 'statistic', [['mean', 'mean'], ['p99', 'p99']])),
+    renderFeedNotice(latency, 'The latency'),
+    groups.length === 0 && h('section.card', renderEmpty(states.length === 0 ? emptyText : 'Nothing matches the search.')),
+    groups.slice(0, maxRouteCount).map(([name, rows]) => renderCard(name,
+      [rows[0].route.critical && renderBadge('active', 'critical route'), h('span', `budget ${formatAdded(rows[0].route.budget_ms)} at p99`)],
+      renderTable([
+        ['State', (row) => renderName(row.state.name)],
+        buildComparisonColumn(`${label} added since the start`, rows),
+        [label, (row) => `${formatNumber(row.route.measured[statistic])} ms`, 'number'],
+        ['Traces', (row) => row.route.sample_count, 'number'],
+        ['Measured', (row) => `${formatAge(row.state.measured_at)} ago`, 'number'],
+      ], rows))),
+    groups.length > maxRouteCount && renderEmpty(`Search to see the other ${groups.length - maxRouteCount} routes.`),
+  ];
+}
