@@ -38,6 +38,7 @@ func newLabLoadCommand(output *printer) *cobra.Command {
 	}
 	command.Flags().IntVar(&options.Rate, "rate", options.Rate, "HTTP requests a second, over both ingresses")
 	command.Flags().Uint64Var(&options.Seed, "seed", options.Seed, "seed of the arrival times and keys")
+	command.Flags().UintVar(&options.TraceRate, "trace-rate", 0, "extra requests a second to trace, which fills the dashboard's latency view sooner")
 	command.Flags().DurationVar(&duration, "duration", 30*time.Second, "how long to send traffic; an interrupt ends it early")
 	command.Flags().BoolVar(&allowErrors, "allow-errors", false, "count client errors without treating them as violations, for runs with faults")
 	return bindLabAction(output, command, func(ctx context.Context, l *lab.Lab, _ []string) (report, error) {

@@ -85,7 +85,7 @@ export function renderRunningCommands(commands) {
   return commands.length > 0 && h('section.card.problems.active', { 'data-key': 'commands' }, commands.map((command) => h('div.item',
     renderBadge('active', command.dry_run ? 'dry run' : 'running'),
     h('div',
-      h('strong', `${formatIdentifier(command.kind)} ${command.batch ?? command.resource ?? ''}`, command.weight !== undefined && ` to ${command.weight}%`, command.site && ` to ${command.site}`),
+      h('strong', `${formatIdentifier(command.kind)} ${command.batch ?? command.resource ?? ''}`, command.weight !== undefined && ` to ${command.weight}%`, command.site && ` to ${command.site}`), ' ',
       h('span.muted', `in phase ${formatIdentifier(command.phase)} for ${formatAge(command.phase_started_at)}`, command.actor && ` · by ${command.actor}`, command.reason && ` · ${command.reason}`)))));
 }
 

@@ -29,7 +29,7 @@ export function renderOverview(context) {
 function renderProblems(problems) {
   const items = problems.map((problem) => h('div.item',
     renderBadge(problem.severity, problem.severity),
-    h('div', h('strong', problem.route ? renderLink(problem.route, problem.title) : problem.title),
+    h('div', h('strong', problem.route ? renderLink(problem.route, problem.title) : problem.title), ' ',
       h('span.muted', renderMessage(problem.detail), problem.nextAction && renderMessage(`. Next: ${problem.nextAction}`)))));
   return problems.length > 0 && h(`section.card.problems.${problems[0].severity}`, { 'data-key': 'problems' },
     items.slice(0, summaryLength),

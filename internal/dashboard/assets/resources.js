@@ -32,7 +32,7 @@ export function renderResources(model, resources) {
     ['Replicas', (resource) => renderReplicas(model, resource)],
     ['Lag', ({ replication }) => (replication ? [formatDuration(replication.lag), h('small', formatBytes(replication.lag_bytes))] : renderAbsent()), 'number'],
     ['Writes', ({ replication }) => (replication ? formatBandwidth(replication.write_bits_per_second) : renderAbsent()), 'number'],
-    ['Condition', renderCondition, 'text'],
+    ['Condition', renderCondition, 'text narrow'],
   ], resources);
 }
 
@@ -69,6 +69,6 @@ export function renderSeeding(model, rowCount) {
     ['Progress', (copy) => h('span.inline', renderBar(getCopiedFraction(copy)), `${formatBytes(copy.copied_bytes)} of ${formatBytes(copy.total_bytes)}`)],
     ['Rate', (copy) => formatBandwidth(copy.bits_per_second), 'number'],
     ['ETA', formatRemainingTime, 'number'],
-    ['State', (copy) => (copy.blocker ? renderAbsent(copy.blocker) : renderBadge('active', 'copying')), 'text'],
+    ['State', (copy) => (copy.blocker ? renderAbsent(copy.blocker) : renderBadge('active', 'copying')), 'text narrow'],
   ], copies.slice(0, rowCount)));
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,6 +38,8 @@ type Options struct {
 	Seed uint64 `json:"seed"`
 	// ProbeInterval is the time between two probes of one database from one site.
 	ProbeInterval time.Duration `json:"probe_interval_ns"`
+	// TraceRate is the number of requests a second that are traced, besides those that the services sample.
+	TraceRate uint `json:"trace_rate,omitempty"`
 }
 
 // GetDefaultOptions returns a load that the lab sustains on this machine's cores. It reserves two
@@ -61,7 +62,7 @@ func (o Options) Validate() error {
 
 // Generator is a running load.
 type Generator struct {
-	transport      *http.Transport
+	transport      tracingTransport
 	pools          []*pgxpool.Pool
 	stopScheduling context.CancelFunc
 	tasks          sync.WaitGroup
@@ -81,7 +82,7 @@ func Start(ctx context.Context, target Target, options Options) (*Generator, err
 	if len(sites) == 0 {
 		return nil, fmt.Errorf("the target has %d ingress URLs, expected one for each site", len(sites))
 	}
-	g := &Generator{transport: newTransport()}
+	g := &Generator{transport: newTracingTransport(options.TraceRate)}
 	var probes []Operation
 	for _, database := range slices.Sorted(maps.Keys(target.DatabaseURLs)) {
 		for _, site := range sites {
