@@ -81,6 +81,8 @@ type RouteLatency struct {
 	Measured           LatencySummary `json:"measured"`
 	PredictedAdded     LatencySummary `json:"predicted_added"`
 	BudgetMilliseconds float64        `json:"budget_ms"`
+	// StandardErrorMilliseconds is the standard error of the measured mean.
+	StandardErrorMilliseconds float64 `json:"standard_error_ms"`
 }
 
 // LatencySummary summarizes a distribution.

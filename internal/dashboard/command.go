@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 )
+
+// submissionGracePeriod lets a confirmed command reach the control nodes after its page has closed.
+// That can take a failover, and for a rollback it takes both sites.
+const submissionGracePeriod = 30 * time.Second
 
 // commandRequest holds the fields of an api.Command that the page may set.
 type commandRequest struct {
@@ -82,11 +87,14 @@ func (h *handler) runCommand(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	sendLine := func(line commandLine) {
-		// A caller that has gone ends the request's context.
+		// A caller that has gone needs no answer.
 		_ = json.NewEncoder(writer).Encode(line)
 		_ = http.NewResponseController(writer).Flush()
 	}
-	result, err := h.backend.RunCommand(request.Context(), command, func(event api.Event) { sendLine(commandLine{Event: &event}) })
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer cancel()
+	defer context.AfterFunc(request.Context(), func() { time.AfterFunc(submissionGracePeriod, cancel) })()
+	result, err := h.backend.RunCommand(ctx, command, func(event api.Event) { sendLine(commandLine{Event: &event}) })
 	if err != nil {
 		sendLine(commandLine{Error: err.Error()})
 		return

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -40,8 +41,10 @@ func (s *Sample) CompareLatencies(inv *inventory.Inventory, plan domain.Plan, we
 	}
 	for index, route := range graph.Routes {
 		if cost := predicted.Routes[index]; !route.Background && len(route.Durations) >= minLatencySampleCount {
+			measured, standardError := summarizeDurations(route.Durations)
 			state.Routes = append(state.Routes, api.RouteLatency{
-				Route: fmt.Sprintf("%.200s", cost.Route), IsCritical: cost.Critical, SampleCount: len(route.Durations), Measured: summarizeDurations(route.Durations),
+				Route: fmt.Sprintf("%.200s", cost.Route), IsCritical: cost.Critical, SampleCount: len(route.Durations),
+				Measured: measured, StandardErrorMilliseconds: standardError,
 				PredictedAdded: api.LatencySummary{MeanMilliseconds: cost.MeanMilliseconds, P99Milliseconds: cost.P99Milliseconds}, BudgetMilliseconds: cost.BudgetMilliseconds,
 			})
 		}
@@ -88,17 +91,19 @@ func nameState(plan domain.Plan, weights map[string]domain.Weight) api.StateLate
 	}
 }
 
-func summarizeDurations(durations []time.Duration) api.LatencySummary {
-	sorted := slices.Sorted(slices.Values(durations))
-	var mean time.Duration
-	for _, duration := range sorted {
-		mean += duration / time.Duration(len(sorted))
+// summarizeDurations needs at least two durations. It also returns the standard error of the mean.
+func summarizeDurations(durations []time.Duration) (_ api.LatencySummary, standardErrorMilliseconds float64) {
+	count := float64(len(durations))
+	var mean, variance float64
+	for _, duration := range durations {
+		mean += float64(duration) / count
 	}
-	p99 := sorted[(len(sorted)*99+99)/100-1]
-	convertToMilliseconds := func(duration time.Duration) float64 {
-		return float64(duration.Round(time.Microsecond).Microseconds()) / 1000
+	for _, duration := range durations {
+		variance += (float64(duration) - mean) * (float64(duration) - mean) / (count - 1)
 	}
-	return api.LatencySummary{MeanMilliseconds: convertToMilliseconds(mean), P99Milliseconds: convertToMilliseconds(p99)}
+	p99 := slices.Sorted(slices.Values(durations))[(len(durations)*99+99)/100-1]
+	convertToMilliseconds := func(nanoseconds float64) float64 { return math.Round(nanoseconds/1000) / 1000 }
+	return api.LatencySummary{MeanMilliseconds: convertToMilliseconds(mean), P99Milliseconds: convertToMilliseconds(float64(p99))}, convertToMilliseconds(math.Sqrt(variance / count))
 }
 
 // AddStateLatency appends measured in place of an earlier measurement of its state. Past the limit it

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 
 	"siteshift.example/siteshift/api"
@@ -13,13 +14,29 @@ import (
 // GetCaller returns the holder of the client's credential.
 func (c *Client) GetCaller(context.Context) identity.Subject { return c.self.GetSelf().Subject }
 
-// GetLatencyHistory returns the history of the first site that answers.
-func (c *Client) GetLatencyHistory(ctx context.Context, request *api.Empty) (*api.LatencyHistory, error) {
-	history, err := callWithTimeout(ctx, callTimeout, c.allNodes, api.GetLatencyHistory, request)
-	if err != nil {
-		return nil, describeCallError(err)
+// callEachSite returns the answers in the order of the sites' names. It fails only if no site answers.
+func callEachSite[Request, Response any](ctx context.Context, c *Client, procedure api.Unary[Request, Response], request *Request) ([]*Response, error) {
+	answers, failures := make([]*Response, len(c.siteNodes)), make([]error, len(c.siteNodes))
+	var calls sync.WaitGroup
+	for index, site := range slices.Sorted(maps.Keys(c.siteNodes)) {
+		calls.Go(func() {
+			answers[index], failures[index] = callWithTimeout(ctx, callTimeout, c.siteNodes[site], procedure, request)
+		})
 	}
-	return history, nil
+	calls.Wait()
+	if answers = slices.DeleteFunc(answers, func(answer *Response) bool { return answer == nil }); len(answers) == 0 {
+		return nil, describeCallError(failures[0])
+	}
+	return answers, nil
+}
+
+// GetLatencyHistory returns the longer of the two sites' histories.
+func (c *Client) GetLatencyHistory(ctx context.Context, request *api.Empty) (*api.LatencyHistory, error) {
+	histories, err := callEachSite(ctx, c, api.GetLatencyHistory, request)
+	if err != nil {
+		return nil, err
+	}
+	return slices.MaxFunc(histories, func(first, second *api.LatencyHistory) int { return len(first.States) - len(second.States) }), nil
 }
 
 // PredictCommands returns what commands would cost if they ran in order.
@@ -27,27 +44,16 @@ func (c *Client) PredictCommands(ctx context.Context, commands []api.Command) (*
 	return CallWithoutTimeout(ctx, c, api.PredictCommands, &api.PredictRequest{Commands: commands})
 }
 
-// TailAuditLog joins the tails of every site that answers. It fails only if none does.
+// TailAuditLog joins the tails of every site that answers.
 func (c *Client) TailAuditLog(ctx context.Context, request *api.TailAuditLogRequest) (*api.AuditTail, error) {
-	joined := &api.AuditTail{Cursors: map[domain.Site]api.AuditCursor{}}
-	var failure error
-	var mutex sync.Mutex
-	var readers sync.WaitGroup
-	for _, group := range c.siteNodes {
-		readers.Go(func() {
-			tail, err := callWithTimeout(ctx, callTimeout, group, api.TailAuditLog, request)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failure = err
-				return
-			}
-			joined.Entries, joined.HasMore = append(joined.Entries, tail.Entries...), joined.HasMore || tail.HasMore
-			maps.Copy(joined.Cursors, tail.Cursors)
-		})
+	tails, err := callEachSite(ctx, c, api.TailAuditLog, request)
+	if err != nil {
+		return nil, err
 	}
-	if readers.Wait(); len(joined.Cursors) == 0 {
-		return nil, describeCallError(failure)
+	joined := &api.AuditTail{Cursors: map[domain.Site]api.AuditCursor{}}
+	for _, tail := range tails {
+		joined.Entries, joined.HasMore = append(joined.Entries, tail.Entries...), joined.HasMore || tail.HasMore
+		maps.Copy(joined.Cursors, tail.Cursors)
 	}
 	return joined, nil
 }

@@ -75,7 +75,7 @@ function renderReversibility(batch) {
 function renderActions({ model, status }, batch) {
   if (!model.mayCommand || batch.state === 'finalized') return null;
   const renderButton = (kind, label, isBlocked) => h('button', {
-    'data-command': kind, 'data-batch': batch.name, disabled: isBlocked || listTargetWeights(kind, batch).length === 0,
+    'data-command': kind, 'data-batch': batch.name, disabled: isBlocked || listTargetWeights(kind, batch, status.isStale).length === 0,
   }, label);
   // A rollback is safe whatever the current state is, so old data does not block it.
   return h('div.actions', renderButton('rollback', 'Roll back', false), renderButton('advance', 'Advance', status.isStale));
@@ -124,7 +124,7 @@ function renderPinnedOperations(model, operations) {
     ['Service', (pinned) => renderName(pinned.service)],
     ['Operation', (pinned) => pinned.operation ?? 'all'],
     ['Store', (pinned) => pinned.store],
-    [`Calls at ${model.sites[1]}`, (pinned) => (pinned.untested ? renderBadge('warning', 'untested') : formatNumber(pinned.target.request_count + pinned.mirror.request_count))],
+    [`Calls at ${model.sites[1]} before 100%`, (pinned) => (pinned.untested ? renderBadge('warning', 'untested') : formatNumber(pinned.target.request_count + pinned.mirror.request_count))],
     ['Reason', (pinned) => pinned.reason, 'text'],
   ], operations));
 }

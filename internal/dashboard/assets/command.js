@@ -8,9 +8,9 @@ import { formatCount, formatDuration, formatNames, formatNumber, formatTime } fr
 const stages = [0, 5, 20, 100];
 
 /** Returns the weights that a command of kind can take batch to, the default first. */
-export function listTargetWeights(kind, batch) {
+export function listTargetWeights(kind, batch, isStale) {
   if (kind === 'rollback') {
-    const isUnsettled = batch.state === 'split' || batch.state === 'rolling_back' || batch.commands.length > 0;
+    const isUnsettled = isStale || batch.state === 'split' || batch.state === 'rolling_back' || batch.commands.length > 0;
     return stages.filter((weight) => weight < batch.weight || (weight === batch.weight && weight < 100 && isUnsettled));
   }
   const isUnfinished = batch.state === 'split' || batch.blocker !== undefined;
@@ -39,7 +39,8 @@ export class CommandDialog {
   /** status is the Feed of the model. onFinish is called after each submission. */
   constructor(element, status, onFinish) {
     [this.#element, this.#status, this.#onFinish] = [element, status, onFinish];
-    element.addEventListener('close', () => this.#run?.controller.abort());
+    // Before its first event, the command may not have left the browser.
+    element.addEventListener('close', () => this.#run?.events.length > 0 && this.#run.controller.abort());
     element.addEventListener('input', () => {
       this.#run = undefined;
       this.render();
@@ -54,7 +55,7 @@ export class CommandDialog {
   open(kind, batchName) {
     this.#batch = this.#status.value.batches.find(({ name }) => name === batchName);
     // The choices are fixed while the dialog is open, so that an update cannot change what is confirmed.
-    [this.#kind, this.#weights, this.#run] = [kind, listTargetWeights(kind, this.#batch), undefined];
+    [this.#kind, this.#weights, this.#run] = [kind, listTargetWeights(kind, this.#batch, this.#status.isStale), undefined];
     this.#element.replaceChildren(this.#renderForm());
     this.#element.showModal();
   }
@@ -149,11 +150,11 @@ export class CommandDialog {
 function renderRun({ command, events, result, error, predictions, isRunning }) {
   const { stalls = [], latencies = [] } = predictions?.commands?.[0] ?? {};
   return [
-    events.length > 0 && h('div.events', h('div', events.map((event) => h('p', h('span.muted', formatTime(event.time)), h('span', renderMessage(event.message)))))),
+    events.length > 0 && (isRunning || !command.dry_run) && h('div.events', h('div', events.map((event) => h('p', h('span.muted', formatTime(event.time)), h('span', renderMessage(event.message)))))),
     isRunning && h('p.notice.active', renderBadge('active', 'running'), ' Closing this dialog does not stop the command.'),
     error && h('p.notice.critical.result', renderMessage(`No result: ${error}. Check the batch's state before you repeat the command.`)),
     result && !isRunning && h('p.notice.neutral.result', renderState(result.outcome), ' ',
-      renderMessage(`${command.dry_run ? 'Dry run: ' : ''}${result.reason}${result.next_action ? `. Next: ${result.next_action}` : ''}`)),
+      renderMessage(`${result.reason}${result.next_action ? `. Next: ${result.next_action}` : ''}`)),
     [...result?.warnings ?? [], ...predictions?.warnings ?? []].map((warning) => h('p.notice.warning', renderMessage(warning))),
     stalls.length + latencies.length > 0 && h('ul.predictions',
       latencies.map((latency) => h('li', `${latency.state}: the link adds ${formatNumber(latency.mean_ms)} ms on average`, latency.route && `, and ${formatNumber(latency.p99_ms)} ms to the p99 of ${latency.route}`)),

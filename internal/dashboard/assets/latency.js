@@ -11,26 +11,34 @@ const emptyText = 'No latency is recorded yet. That needs an applied plan, and s
 const listStates = (latency) => latency.value?.states ?? [];
 const formatAdded = (milliseconds) => `${milliseconds > -0.05 ? '+' : ''}${formatNumber(milliseconds)} ms`;
 
-/** Returns a row for each route of state. measured is undefined if the route has no baseline. */
+/** Returns a row for each route of state. measured is undefined if the route has no baseline. margin is its 95% sampling error. */
 function compareRoutes(states, state, statistic) {
   const baseline = states.find(({ name }) => name === baselineName);
   return state.routes.map((route) => {
     const before = baseline?.routes.find((candidate) => candidate.route === route.route);
-    return { state, route, predicted: route.predicted_added[statistic] - (before?.predicted_added[statistic] ?? 0), measured: before && route.measured[statistic] - before.measured[statistic] };
+    return {
+      state, route,
+      predicted: route.predicted_added[statistic] - (before?.predicted_added[statistic] ?? 0),
+      measured: before && route.measured[statistic] - before.measured[statistic],
+      margin: before && before !== route && statistic === 'mean_ms' ? 2 * Math.hypot(route.standard_error_ms, before.standard_error_ms) : 0,
+    };
   });
 }
 
 function buildComparisonColumn(heading, rows) {
   const scale = Math.max(10, ...rows.flatMap((row) => [row.predicted, row.measured ?? 0]));
-  const renderValue = (label, value) => [h('span', label), renderBar(Math.max(0, value ?? 0) / scale), value === undefined ? renderAbsent('no baseline') : h(`b.${label}`, formatAdded(value))];
-  return [heading, (row) => h('div.bars.comparison', renderValue('predicted', row.predicted), renderValue('measured', row.measured)), 'text'];
+  const renderValue = (label, value, margin) => [
+    h('span', label), renderBar(Math.max(0, value ?? 0) / scale),
+    value === undefined ? renderAbsent('no baseline') : h('span', h('b', formatAdded(value)), margin > 0 && ` ± ${formatNumber(margin)}`),
+  ];
+  return [heading, (row) => h('div.bars.comparison', renderValue('predicted', row.predicted), renderValue('measured', row.measured, row.margin)), 'text'];
 }
 
 export function renderLatestLatency({ latency }, rowCount) {
   const states = listStates(latency);
   const latest = states.at(-1);
   const rows = latest ? compareRoutes(states, latest, 'mean_ms').slice(0, rowCount) : [];
-  return renderCard('Latency', latest && [h('span', `state ${latest.name}, ${formatAge(latest.measured_at)} ago`), renderLink({ view: 'latency' }, 'All states')],
+  return renderCard('Latency', latest && [h('span', `measured ${formatAge(latest.measured_at)} ago in state ${latest.name}`), renderLink({ view: 'latency' }, 'All states')],
     renderFeedNotice(latency, 'The latency'),
     rows.length === 0 ? renderEmpty(emptyText) : renderTable([
       ['Route', (row) => renderName(row.route.route)],

@@ -63,6 +63,7 @@ function findResourceCondition(resource, batchState) {
   const isManagedAs = (state) => replicas.length > 0 && replicas.every((replica) => replica.management === state);
   if (isManagedAs('observed')) return ['neutral', 'not adopted'];
   if (isManagedAs('detached')) return ['neutral', 'detached'];
+  if (!replicas.some((replica) => replica.site === resource.owner)) return ['critical', 'unreachable'];
   if (!resource.isWritable) return ['critical', 'not writable'];
   const isDegraded = resource.healthy_replica_count < resource.replica_count;
   const isOwnerHealthy = replicas.length === resource.replica_count && replicas.every((replica) => replica.site !== resource.owner || replica.healthy);

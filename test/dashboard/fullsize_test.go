@@ -1,0 +1,108 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/dashboard"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+var viewNames = []string{"resources", "services", "handoffs", "latency", "audit", ""}
+
+func openGeneratedPage(t *testing.T, backend *generatedBackend) page {
+	labtest.RequireTool(t, "chromium")
+	gateway, err := dashboard.ListenOnLoopback("127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var server sync.WaitGroup
+	server.Go(func() { assert.NoError(t, gateway.Serve(ctx, backend, false)) })
+	t.Cleanup(func() {
+		cancel()
+		server.Wait()
+	})
+	p := openPage(t, gateway.GetURL())
+	p.waitForText("main", "Batches .* Seeding .* predicted .* held")
+	return p
+}
+
+func TestFullSizeStatusPutsProblemsFirstAndIsSearchable(t *testing.T) {
+	p := openGeneratedPage(t, generateBackend(""))
+	p.saveScreenshot("full-overview")
+	require.Regexp(t, "^critical Batch catalog is not reversible .* critical Batch ledger is split .* critical 1 resource is not writable .* critical 1 service is down at north .* warning", p.readText(".problems"))
+	require.Regexp(t, "north .* 1,170 of 1,800 services 209 of 320 resources", p.readText(".site-panel.source"))
+	require.Regexp(t, "TB to copy, all done in about 2 d 16 h 64 copies", p.readText("[data-key=Seeding]"))
+	t.Logf("one update of the overview takes %.1f ms", evaluateScript[float64](p, `(() => {
+		const start = performance.now();
+		for (let count = 0; count < 20; count++) { window.dispatchEvent(new Event("hashchange")); document.body.offsetHeight; }
+		return (performance.now() - start) / 20;
+	})()`))
+
+	p.typeText("#search", "SERVICE-1234")
+	p.waitForText("tbody", `^14 loyalty contains loyalty-service-1234 pending`)
+
+	p.openView("resources")
+	require.Regexp(t, "^refunds-db-201 .* not writable", p.readText("tbody tr:first-child"))
+	p.clickElement("[data-choice=problems]")
+	p.waitForText(".choices [aria-current]", "problems ?5$")
+	require.Equal(t, 5, p.countElements("tbody tr"))
+	p.typeText("#search", "lagging")
+	p.waitForText("tbody", "^billing-db-150 .* 42 s .* behind$")
+
+	p.openView("services")
+	require.Regexp(t, "^reviews-service-1500 .* 0 of 4 4 of 4 .* down at north", p.readText("tbody tr:first-child"))
+	p.clickElement("[rel=next]")
+	p.waitForText(".card-foot", "^51 to 100 of 1,800")
+
+	for _, width := range []int64{390, 1360} {
+		p.runActions(chromedp.EmulateViewport(width, 860))
+		for _, view := range viewNames {
+			p.openView(view)
+			require.Less(t, p.countElements("*"), 6000, "elements of view %q", view)
+			require.LessOrEqual(t, evaluateScript[int64](p, "document.documentElement.scrollWidth"), width, "width of view %q", view)
+			p.saveScreenshot(fmt.Sprintf("full-%s-%d", view, width))
+		}
+	}
+	_, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: "dark"}}})
+	require.NoError(t, err)
+	p.saveScreenshot("full-dark")
+	p.openDialog("rollback", "catalog", 0, "")
+	p.waitForText("dialog", "and 12 more will move to north.* The rollback may not complete: catalog-db-20 is not replicating")
+}
+
+func TestNamesStayText(t *testing.T) {
+	const suffix = `"'><img src=x onerror=alert(1)>&view=audit#`
+	p := openGeneratedPage(t, generateBackend(suffix))
+	pattern := regexp.QuoteMeta(suffix)
+	for _, view := range viewNames {
+		p.openView(view)
+		p.waitForText("main", pattern)
+		require.Zero(t, p.countElements("main img"), view)
+	}
+	p.clickElement("tbody a")
+	p.waitForText("h1", "^search"+pattern+"$")
+	p.clickElement("button[data-command=rollback]")
+	p.typeText("dialog input[name=reason]", "$(id); it's `late`")
+	require.Equal(t, `siteshift batch rollback 'search"'\''><img src=x onerror=alert(1)>&view=audit#' --to 0 --reason '$(id); it'\''s `+"`late`'", p.readText("dialog pre"))
+	p.confirmDialog("^done search" + pattern + "$")
+	require.Zero(t, p.countElements("main img, dialog img"))
+}
+
+func TestSilentControlPlaneMakesTheDataStaleUntilItAnswers(t *testing.T) {
+	backend := generateBackend("")
+	p := openGeneratedPage(t, backend)
+	p.waitForText("#session", "^live")
+	backend.silence.Lock()
+	p.waitForText("#banners", `^Stale data, from \d+ s ago`)
+	require.Regexp(t, "^STALE", evaluateScript[string](p, "document.title"))
+	backend.silence.Unlock()
+	p.waitForText("#banners", "^$")
+}
