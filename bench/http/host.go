@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/clock"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+)
+
+const (
+	listenTimeout = 30 * time.Second
+	firstPort     = 10000
+)
+
+// host holds the benchmark's addresses, files, cores and child processes.
+type host struct {
+	directory string
+	loopback  toolchain.LoopbackRange
+	claim     net.Listener
+	portCount int
+	// proxyCores and otherCores are disjoint.
+	proxyCores, otherCores []string
+	children               []*exec.Cmd
+}
+
+// newHost confines this process to the cores that the proxies do not get.
+func newHost(proxyCoreCount int) (h *host, err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	if proxyCoreCount < 1 || proxyCoreCount >= len(cores) {
+		return nil, fmt.Errorf("-proxy-cores is %d, expected 1 to %d", proxyCoreCount, len(cores)-1)
+	}
+	h = &host{proxyCores: cores[:proxyCoreCount], otherCores: cores[proxyCoreCount:]}
+	if output, err := exec.Command("taskset", "-acp", strings.Join(h.otherCores, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("taskset: %w: %s", err, output)
+	}
+	runtime.GOMAXPROCS(len(h.otherCores))
+	if h.loopback, h.claim, err = toolchain.ClaimLoopbackRange(); err != nil {
+		return nil, err
+	}
+	h.directory, err = os.MkdirTemp("", "siteshift-http-")
+	return h, err
+}
+
+func (h *host) allocateAddress() string {
+	h.portCount++
+	return h.loopback.GetAddress(2, firstPort+h.portCount)
+}
+
+// startChild runs a program on cores, and returns its process id once it listens on address.
+func (h *host) startChild(ctx context.Context, cores []string, address string, arguments ...string) (int, error) {
+	logFile, err := os.CreateTemp(h.directory, "*.log")
+	if err != nil {
+		return 0, err
+	}
+	defer logFile.Close()
+	child := exec.Command("taskset", append([]string{"-c", strings.Join(cores, ",")}, arguments...)...)
+	child.Stdout, child.Stderr, child.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := child.Start(); err != nil {
+		return 0, err
+	}
+	h.children = append(h.children, child)
+	ctx, cancel := context.WithTimeout(ctx, listenTimeout)
+	defer cancel()
+	for clock.Sleep(ctx, 20*time.Millisecond) == nil {
+		if connection, err := net.Dial("tcp", address); err == nil {
+			return child.Process.Pid, connection.Close()
+		}
+	}
+	output, _ := os.ReadFile(logFile.Name())
+	return 0, fmt.Errorf("%s is not listening on %s: %w: %.2000s", arguments[0], address, ctx.Err(), output)
+}
+
+func (h *host) close() error {
+	for _, child := range h.children {
+		_ = child.Process.Kill() // It may have exited.
+		_ = child.Wait()         // It reports the signal.
+	}
+	return errors.Join(h.claim.Close(), os.RemoveAll(h.directory))
+}
+
+// sumCPUTime returns the user and system time of the processes, to the nanosecond.
+func sumCPUTime(processIDs []int) (total time.Duration, err error) {
+	for _, processID := range processIDs {
+		// This is the clock id that clock_getcpuclockid(3) returns.
+		clockID := int32(^processID<<3 | 2)
+		var used unix.Timespec
+		if err := unix.ClockGettime(clockID, &used); err != nil {
+			return 0, fmt.Errorf("read the CPU time of process %d: %w", processID, err)
+		}
+		total += time.Duration(used.Nano())
+	}
+	return total, nil
+}

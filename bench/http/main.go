@@ -1,0 +1,109 @@
+// Command http measures what one HTTP hop costs through a siteshift proxy that holds the routes of a
+// full estate, beside HAProxy, httputil.ReverseProxy and a relay that only copies bytes. Every
+// response is checked.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	executables, systems, workloads string
+	proxyCoreCount, runCount        int
+	duration                        time.Duration
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.executables, "siteshift", "bin/siteshift", "siteshift binaries to measure, separated by commas")
+	flag.StringVar(&o.systems, "peers", "direct,relay,haproxy,reverseproxy", "other systems to measure")
+	flag.StringVar(&o.workloads, "workloads", "", "workloads to run, separated by commas (default: all)")
+	flag.IntVar(&o.proxyCoreCount, "proxy-cores", 1, "cores of the proxy; the clients and instances get the others")
+	flag.IntVar(&o.runCount, "runs", 3, "alternating runs of each system")
+	flag.DurationVar(&o.duration, "duration", 2*time.Second, "duration of one run")
+	role := flag.String("role", "", "run as a child process of the benchmark")
+	flag.Parse()
+
+	var err error
+	if *role != "" {
+		err = serveRole(*role, flag.Args())
+	} else {
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		err = runBenchmark(ctx, o)
+		stop()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "http:", err)
+		os.Exit(1)
+	}
+}
+
+func splitList(list string) []string {
+	return strings.FieldsFunc(list, func(character rune) bool { return character == ',' })
+}
+
+func selectWorkloads(names []string) (selected []workload, err error) {
+	if len(names) == 0 {
+		return workloads, nil
+	}
+	for _, name := range names {
+		index := slices.IndexFunc(workloads, func(w workload) bool { return w.name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("-workloads has %q, which is not a workload", name)
+		}
+		selected = append(selected, workloads[index])
+	}
+	return selected, nil
+}
+
+func runBenchmark(ctx context.Context, o options) (err error) {
+	selected, err := selectWorkloads(splitList(o.workloads))
+	if err != nil {
+		return err
+	}
+	if o.runCount < 1 || o.duration <= 0 {
+		return fmt.Errorf("-runs is %d and -duration is %s, expected positive values", o.runCount, o.duration)
+	}
+	host, err := newHost(o.proxyCoreCount)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, host.close()) }()
+	systems, err := host.startSystems(ctx, splitList(o.systems), splitList(o.executables))
+	if err != nil {
+		return err
+	}
+	printMemory("after the start", systems)
+	printTableHeader()
+	for _, w := range selected {
+		results := make([][]result, len(systems))
+		for range o.runCount {
+			for index, s := range systems {
+				if w.crossesSites && !s.isSiteshift {
+					continue
+				}
+				measured, err := w.measure(ctx, s, o.duration)
+				if err != nil {
+					return fmt.Errorf("workload %s through %s: %w", w.name, s.name, err)
+				}
+				results[index] = append(results[index], measured)
+			}
+		}
+		for index, s := range systems {
+			printResults(w, s, results[index])
+		}
+		if w.name == saturatedWorkload {
+			printMemory("under load", systems)
+		}
+	}
+	return nil
+}
