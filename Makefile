@@ -17,7 +17,8 @@ package:
 	packaging/build-deb dist/siteshift dist
 
 docs:
-	go test ./internal/cli -run TestCommandReferenceIsCurrent -update
+	go test ./internal/cli -run TestManual -update
+	go test ./test/manual -run TestManual
 
 tools: build
 	scripts/install-tools postgres redis

@@ -29,6 +29,7 @@ func newAdoptCommand(output *printer) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			request.Resource = arguments[0]
+			output.setActivity("waiting for the agents")
 			plan, err := client.CallWithoutTimeout(ctx, controls, api.Adopt, &request)
 			if err != nil {
 				return nil, err

@@ -21,12 +21,16 @@ func newDetachCommand(output *printer) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			request.Resource = arguments[0]
+			output.setActivity("waiting for the agents")
 			result, err := client.CallWithoutTimeout(ctx, controls, api.Detach, &request)
 			if err != nil {
 				return nil, err
 			}
 			if result.Problem != "" {
 				return detachReport{result}, withExitCode(exitDeclined, errors.New("nothing has changed: "+result.Problem))
+			}
+			if request.DryRun {
+				output.printProgress("this is a dry run; after a detach:")
 			}
 			// The other site may be switched off for good. Its replicas can never become writable.
 			primary := result.Replicas[slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })]

@@ -45,6 +45,7 @@ func newOnboardCommand(output *printer) *cobra.Command {
 					return onboardingReport{result}, withExitCode(exitDeclined, errors.New("clients still bypass the proxies; move them, or list them under allowed_direct_clients"))
 				}
 				// A client that has just left counts for a few more seconds, in case it reconnects.
+				output.setActivity("waiting to see that the direct clients do not reconnect")
 				time.Sleep(adoptionPollInterval)
 			}
 		}),

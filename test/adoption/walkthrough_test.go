@@ -1,9 +1,7 @@
 package adoption
 
 import (
-	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -15,16 +13,11 @@ import (
 
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
+	"siteshift.example/siteshift/test/pagetest"
 )
 
 func TestWalkthroughLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/walkthrough.md")
-	require.NoError(t, err)
-	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
-		script.Write(block[1])
-	}
 	executable := labtest.GetExecutable(t)
 	labtest.AcquireSlot(t)
 	binDirectory, err := toolchain.FindPostgres()
@@ -46,19 +39,8 @@ func TestWalkthroughLosesNoWrite(t *testing.T) {
 		}
 	})
 
-	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
-	defer cancel()
-	outputFile, err := os.Create(filepath.Join(directory, "output.txt"))
-	require.NoError(t, err)
-	defer outputFile.Close()
-	command := exec.CommandContext(ctx, "bash", "-euxc", "set -o pipefail\n"+script.String())
-	command.Dir, command.Stdout, command.Stderr = directory, outputFile, outputFile
-	command.Env = []string{"PATH=" + filepath.Dir(executable) + ":" + binDirectory + ":" + os.Getenv("PATH"), "HOME=" + directory, "NET=" + string(loopback)}
-	account.PrepareCommand(command)
-	err = command.Run()
-	output, _ := os.ReadFile(outputFile.Name())
-	require.NoError(t, err, "%s", output)
-	summary := regexp.MustCompile(`(?m)^all [1-9]\d+ confirmed transactions are present$`).Find(output)
+	output := labtest.RunScript(t, account, directory, pagetest.ReadPage(t, "docs/walkthrough.md").BuildScript(), "NET="+string(loopback))
+	summary := regexp.MustCompile(`(?m)^all [1-9]\d+ confirmed transactions are present$`).FindString(output)
 	require.NotEmpty(t, summary, "%s", output)
 	t.Logf("%s", summary)
 }
