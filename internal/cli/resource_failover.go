@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,7 +64,7 @@ func runFailover(ctx context.Context, controls *client.Client, request api.Allow
 		if resource, err = controls.GetResourceStatus(ctx, request.Resource); err != nil {
 			return nil, err
 		}
-		if resource.Primary != "" && slices.ContainsFunc(resource.Replicas, func(replica api.ReplicaStatus) bool { return replica.Writable }) {
+		if hasWritableReplica(resource) {
 			return failoverReport{resource}, nil
 		}
 	}

@@ -27,6 +27,7 @@ func buildLargeStatus() *api.Status {
 	}
 	for index := range 320 {
 		resource := api.ResourceStatus{Name: fmt.Sprint("db-", index), Kind: domain.KindPostgres, Owner: "north", Primary: "agent-1", ReplicaCount: 6, HealthyReplicaCount: 6}
+		resource.Replicas = []api.ReplicaStatus{{Writable: index != 61}}
 		if index >= 170 {
 			resource.HealthyReplicaCount, resource.Blockers = 3, []string{"being copied", strings.Repeat("a long error\n", 40) + "the end"}
 			resource.Replicas = []api.ReplicaStatus{{Agent: "agent-1", Writable: true, Replication: &api.ReplicationStatus{}, Copies: []api.CopyStatus{{Blocker: "queued"}}}}
@@ -54,7 +55,8 @@ func TestLargeStatusIsShortAndKeepsWhatNeedsAttention(t *testing.T) {
 	t.Log("\n" + text)
 	require.LessOrEqual(t, strings.Count(text, "\n"), 75)
 	for _, pattern := range []string{
-		`40 moved, 59 pending, 1 split; 1 NOT REVERSIBLE`, `320 at north; 150 with unhealthy replicas`, `batch-3 +moved .* NO `, `batch-3 is not reversible: db-10 lags`,
+		`40 moved, 59 pending, 1 split; 1 NOT REVERSIBLE`, `db-61 .* agent-1 \(UNAVAILABLE\)`, `db-170 and 149 more: being copied`,
+		`320 at north; 2 UNWRITABLE OR UNREACHABLE, 150 with unhealthy replicas`, `batch-3 +moved .* NO `, `batch-3 is not reversible: db-10 lags`,
 		`batch-39 +moved.*\nbatch-40 +pending`, `batch-90 +split`, `db-60 .* NONE`, `db-319 +agent-4 .* running`, `and 310 more`, `status --all`,
 	} {
 		require.Regexp(t, pattern, text)

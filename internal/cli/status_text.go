@@ -13,27 +13,18 @@ import (
 
 // summarizeStatus counts the batches by state, and the resources by owner.
 func summarizeStatus(status *api.Status) string {
-	states, owners := map[string]int{}, map[string]int{}
-	irreversibleCount, degradedCount := 0, 0
+	var states, batchProblems, owners, resourceProblems []string
 	for _, batch := range status.Batches {
-		if states[string(batch.State)]++; !batch.IsReversible && !status.IsFinalized {
-			irreversibleCount++
+		if states = append(states, string(batch.State)); !batch.IsReversible && !status.IsFinalized {
+			batchProblems = append(batchProblems, "NOT REVERSIBLE")
 		}
 	}
 	for _, resource := range status.Resources {
-		if owners["at "+string(resource.Owner)]++; resource.HealthyReplicaCount < resource.ReplicaCount {
-			degradedCount++
+		if owners = append(owners, "at "+string(resource.Owner)); !hasWritableReplica(resource) {
+			resourceProblems = append(resourceProblems, "UNWRITABLE OR UNREACHABLE")
+		} else if resource.HealthyReplicaCount < resource.ReplicaCount {
+			resourceProblems = append(resourceProblems, "with unhealthy replicas")
 		}
-	}
-	formatCounts := func(counts map[string]int, problemCount int, problem string) string {
-		var parts []string
-		for _, label := range slices.Sorted(maps.Keys(counts)) {
-			parts = append(parts, fmt.Sprintf("%d %s", counts[label], label))
-		}
-		if problemCount > 0 {
-			return fmt.Sprintf("%s; %d %s", strings.Join(parts, ", "), problemCount, problem)
-		}
-		return strings.Join(parts, ", ")
 	}
 	heading := fmt.Sprintf("migration state at %s, link DOWN", status.HomeSite)
 	if status.IsFinalized {
@@ -42,8 +33,31 @@ func summarizeStatus(status *api.Status) string {
 		heading = fmt.Sprintf("migration state at %s, link up", status.HomeSite)
 	}
 	return fmt.Sprintf("%s\nbatches:   %s\nresources: %s\n", heading,
-		cmp.Or(formatCounts(states, irreversibleCount, "NOT REVERSIBLE"), "none; run `siteshift plan`, then `siteshift apply`"),
-		cmp.Or(formatCounts(owners, degradedCount, "with unhealthy replicas"), "none"))
+		cmp.Or(formatCounts(states, batchProblems), "none; run `siteshift plan`, then `siteshift apply`"),
+		cmp.Or(formatCounts(owners, resourceProblems), "none"))
+}
+
+// formatCounts counts the equal labels of each group, as in "2 moved, 1 pending; 1 NOT REVERSIBLE".
+func formatCounts(groups ...[]string) string {
+	var groupTexts []string
+	for _, labels := range groups {
+		counts := map[string]int{}
+		for _, label := range labels {
+			counts[label]++
+		}
+		var texts []string
+		for _, label := range slices.Sorted(maps.Keys(counts)) {
+			texts = append(texts, fmt.Sprintf("%d %s", counts[label], label))
+		}
+		if len(texts) > 0 {
+			groupTexts = append(groupTexts, strings.Join(texts, ", "))
+		}
+	}
+	return strings.Join(groupTexts, "; ")
+}
+
+func hasWritableReplica(resource api.ResourceStatus) bool {
+	return resource.Primary != "" && slices.ContainsFunc(resource.Replicas, func(replica api.ReplicaStatus) bool { return replica.Writable })
 }
 
 func (r statusReport) writeText(writer io.Writer) {
@@ -92,9 +106,9 @@ func (r statusReport) buildBatchTable() rankedTable {
 	return table
 }
 
-// rankResource is 0 for a healthy resource, and highest for one without a primary.
+// rankResource is 0 for a healthy resource, and highest for one that is not writable.
 func rankResource(resource api.ResourceStatus) int {
-	if resource.Primary == "" {
+	if !hasWritableReplica(resource) {
 		return resource.ReplicaCount + 2
 	}
 	return resource.ReplicaCount - resource.HealthyReplicaCount + min(len(resource.Blockers), 1)
@@ -110,8 +124,12 @@ func (r statusReport) buildResourceTable() rankedTable {
 	}
 	table := rankedTable{header: "RESOURCE\tKIND\tOWNER\tEPOCH\tPRIMARY\tHEALTHY\tBATCH"}
 	for _, resource := range r.Resources {
+		primary := cmp.Or(resource.Primary, "NONE")
+		if resource.Primary != "" && !hasWritableReplica(resource) {
+			primary += " (UNAVAILABLE)"
+		}
 		table.addRow(cmp.Or(rankResource(resource), priorities[resource.Name]), "%s\t%s\t%s\t%d\t%s\t%d/%d\t%s", resource.Name, resource.Kind, resource.Owner, resource.Epoch,
-			cmp.Or(resource.Primary, "NONE"), resource.HealthyReplicaCount, resource.ReplicaCount, cmp.Or(batchOf[resource.Name], "-"))
+			primary, resource.HealthyReplicaCount, resource.ReplicaCount, cmp.Or(batchOf[resource.Name], "-"))
 	}
 	return table
 }
@@ -173,12 +191,23 @@ func (r statusReport) buildNoteTable() rankedTable {
 		}
 		addNote(0, batch.Name, batch.EffectiveWeightReason)
 	}
+	// A failed agent gives all its resources the same blocker, which the first of them reports.
+	resourceCounts := map[string]int{}
 	for _, resource := range r.Resources {
+		for _, blocker := range resource.Blockers {
+			resourceCounts[blocker]++
+		}
+	}
+	for _, resource := range slices.SortedStableFunc(slices.Values(r.Resources), func(x, y api.ResourceStatus) int { return rankResource(y) - rankResource(x) }) {
 		// Each resource gets one note before any gets a second.
 		priority := rankResource(resource)
 		for index, blocker := range resource.Blockers {
-			addNote(priority, resource.Name, blocker)
-			priority = -index
+			if count := resourceCounts[blocker]; r.showsAll || count == 1 {
+				addNote(priority, resource.Name, blocker)
+			} else if count > 1 {
+				addNote(rankResource(resource), fmt.Sprintf("%s and %d more", resource.Name, count-1), blocker)
+			}
+			priority, resourceCounts[blocker] = -index, 0
 		}
 	}
 	for _, note := range describeRouting(r.Status) {

@@ -89,6 +89,10 @@ func (c *change) describeBatch(name string, weight domain.Weight) api.BatchStatu
 		if status.Blocker == "" {
 			status.Blocker = fmt.Sprintf("site %s does not own %s", expectedOwner, joinNames(away))
 		}
+	case !c.isLinkUp() && weight == 0:
+		status.NextAction = "restore the link"
+	case !c.isLinkUp() && weight < fullWeight:
+		status.NextAction = "restore the link, or run " + describeCommand(buildSettlingCommand(name, 0))
 	case status.NextAction == "" && weight < fullWeight:
 		status.NextAction = "run " + describeCommand(api.Command{Kind: api.CommandAdvance, Batch: name, Weight: new(getNextStage(weight))})
 	}

@@ -112,7 +112,7 @@ var incidents = []incident{
 	},
 	{
 		heading: "SiteshiftLinkDown", cause: "siteshift batch advance checkout --to 20 --skip-analysis; lab link cut",
-		symptom: `link DOWN`, expectedOutput: `batch checkout is at weight 0`,
+		symptom: `link DOWN`, expectedOutput: `(?s)restore the link, or run .siteshift batch rollback checkout.*batch checkout is at weight 0`,
 	},
 	{heading: "SiteshiftReplicationLag", symptom: `\norders-db +[1-9]\d*s `, expectedOutput: `STREAM +LAG +BEHIND.*\norders-db`},
 	// The records cross the cut link, but no release is open.
@@ -121,7 +121,7 @@ var incidents = []incident{
 	{heading: "SiteshiftNodeDown", expectedOutput: `issued a token for .*north-agent-3`},
 	{
 		heading: "SiteshiftResourceNotWritable", cause: "lab kill north-agent-1; lab kill north-agent-2", repair: "for n in 1 2 3; do lab start north-agent-$n; done",
-		symptom: `orders-db .* [0-3]/6`, expectedOutput: `\norders-db: .*north-agent-1`,
+		symptom: `6 UNWRITABLE`, expectedOutput: `\norders-db: .*north-agent-1`,
 	},
 	{
 		heading: "SiteshiftControlQuorumLost", cause: "lab kill ridge-control-1; lab kill ridge-control-2", repair: "lab start ridge-control-1; lab start ridge-control-2",
