@@ -53,11 +53,13 @@ func newLabLoadCommand(output *printer) *cobra.Command {
 			return nil, err
 		}
 		output.printProgress("sending %d requests/s for %s", options.Rate, duration)
+		output.setActivity("the load is running")
 		if clock.Sleep(ctx, duration) != nil {
 			output.printProgress("interrupted after %s", generator.GetElapsed().Round(time.Millisecond))
 		}
 		history := generator.Stop()
 		output.printProgress("checking %d operations", len(history.Operations))
+		output.setActivity("checking the history")
 		result, err := load.Check(runCtx, target, history, l.GetDirectory(), allowErrors)
 		if err != nil {
 			return nil, err
