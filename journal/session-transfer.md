@@ -73,6 +73,23 @@ The first version lost computed setting names in functions, seeds, `LOAD` and `d
 These checks lengthened the capture, in three alternating runs on 16 cores: from 6 to 7 ms to 8 to 11 ms for one
 session, and from 30 ms to 38 to 40 ms for 64. Reading the postmaster's map only once came after that comparison.
 
+## Stored code
+
+The search of function bodies missed calls in views, rules, policies, defaults, constraints and trigger conditions, SQL
+that `EXECUTE` takes from data, and definitions that were replaced before the handoff.
+
+| Option | Outcome |
+|---|---|
+| Read the placeholders from the server process's memory, or from the settings that it serializes for a parallel worker | Rejected on paper: it depends on each version's layout, and cannot show a seed. |
+| Block the handoff in preflight | Rejected: PostGIS and most partition managers contain dynamic SQL that no application session runs. |
+| Close a session if a definition that it names has a newer `xmin` | Rejected: each deployment would close every session, and a dropped definition has no row. |
+| Reachability from the session's identifiers, over every version of the catalog | Chosen |
+
+`pg_depend` gives the edges, except for built-in functions and function bodies. Deparsing every view waits for table locks,
+so only the node trees that contain one of the built-in functions' OIDs are deparsed. A poll alone misses a function that a
+migration creates and replaces within a second, so DDL text that passes through the gate counts as a definition too. The
+scanner now skips string literals: they filled the Bloom filter, which holds table names as well as calls.
+
 ## Restore
 
 Idle sessions reconnect at their next request, so that they do not compete with held ones. Held sessions reach the

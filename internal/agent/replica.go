@@ -16,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // redirectGracePeriod lets the gate of an agent that is leaving pass on its sessions.
@@ -83,6 +84,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	switch server := server.(type) {
 	case *postgres.Engine:
 		gateConfig.ReadPolicy = server.ReadPolicy
+		gateConfig.Catalogs = &pgwire.CatalogSet{Connect: server.ConnectDatabase, StatelessFunctions: resource.StatelessFunctions}
 	case *redis.Engine:
 		gateConfig.Scripts, server.OnEmptied = &server.Scripts, func() { r.gate.LimitRefill() }
 	}

@@ -140,6 +140,9 @@ type Resource struct {
 	// StatelessModules name PostgreSQL libraries whose functions keep no state in a session. A session
 	// that has loaded an unknown library is closed at a handoff.
 	StatelessModules []string `yaml:"stateless_modules,omitempty"`
+	// StatelessFunctions name PostgreSQL functions that leave no state in a session, although they run
+	// computed SQL. A handoff closes the sessions that may have run any other such function.
+	StatelessFunctions []string `yaml:"stateless_functions,omitempty"`
 	// ClientTLS makes the proxies accept TLS from clients. A Redis then accepts nothing else.
 	ClientTLS *ClientTLS `yaml:"client_tls,omitempty"`
 	// Settings are server settings that every replica starts with.

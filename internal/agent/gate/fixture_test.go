@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/hba"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
@@ -197,6 +198,11 @@ func buildPostgresConfig(t testing.TB, server *testserver.Postgres) gate.Config 
 		ReadPolicy: func(ctx context.Context, user, database string) (hba.Policy, error) {
 			return policies.ReadPolicy(ctx, admin, user, database)
 		},
+		Catalogs: &pgwire.CatalogSet{Connect: func(ctx context.Context, database string) (*pgx.Conn, error) {
+			config := admin.Config().ConnConfig
+			config.Database = database
+			return pgx.ConnectConfig(ctx, config)
+		}},
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/hba"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	RefillRate int
 	// StatelessModules is pgwire.Config.StatelessModules.
 	StatelessModules []string
+	// Catalogs follows the stored code of a PostgreSQL.
+	Catalogs *pgwire.CatalogSet
 	// ReadPolicy returns what decides a login to a PostgreSQL.
 	ReadPolicy func(ctx context.Context, user, database string) (hba.Policy, error)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.

@@ -45,6 +45,7 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 		{"transaction-local computed name", "SELECT set_config('app.' || 'x', (1)::text, true)", "SELECT 'kept'", "kept"},
 		{"transaction-local computed name in a function", "SELECT set_for_transaction('app.x')", "SELECT 'kept'", "kept"},
 		{"custom setting in a dynamic statement", "SELECT set_quoted()", "SHOW app.quoted", "5"},
+		{"custom setting in concatenated literals", "DO $$ BEGIN EXECUTE 'SET app.' || 'x = 1'; END $$", "SHOW app.x", "1"},
 		{"setting of a module that is not loaded again", "SELECT set_limit(0.5)", "SHOW pg_trgm.similarity_threshold", "0.5"},
 		{"LOAD", "LOAD 'auto_explain'; SET auto_explain.log_min_duration = 7000", "SHOW auto_explain.log_min_duration", "7s"},
 		{"LOAD with a computed name", "DO $$ BEGIN EXECUTE 'LO' || 'AD ' || quote_literal('auto_explain'); END $$", "SHOW auto_explain.log_analyze", "off"},
@@ -161,7 +162,6 @@ func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
 		CREATE FUNCTION reseed() RETURNS void BEGIN ATOMIC SELECT setseed(0.5); END;
 		CREATE FUNCTION get_id() RETURNS bigint LANGUAGE plpgsql AS $$
 			BEGIN RETURN currval('ids'); EXCEPTION WHEN OTHERS THEN RETURN nextval('ids'); END $$`)
-	// The trigger makes every later session immovable, so its case is the last.
 	const trigger = `CREATE FUNCTION on_insert() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM log_in(); RETURN NEW; END $$;
 		CREATE TRIGGER on_insert BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION on_insert()`
 	for _, test := range []struct{ reason, schema, setup string }{
@@ -170,7 +170,7 @@ func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
 		{reason: "LISTEN channels", setup: "LISTEN events"},
 		{reason: "held cursors", setup: "DECLARE page CURSOR WITH HOLD FOR SELECT 1"},
 		{reason: "custom settings", setup: "SELECT set_config('app.' || 'x', '1', false)"},
-		{reason: "custom settings", setup: "DO $$ BEGIN EXECUTE 'SET app.' || 'x = 1'; END $$"},
+		{reason: "custom settings", setup: "DO $$ BEGIN EXECUTE 'SET app.' || quote_ident('x') || ' = 1'; END $$"},
 		{reason: "set_any(text)", setup: `SELECT public."set_any" ('x')`},
 		{reason: "set_any(text)", setup: "SELECT LOG_IN()"},
 		{reason: "set_dynamic(text)", setup: "CALL set_dynamic('x')"},

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -33,11 +34,12 @@ type protocol interface {
 	EncodeRequestError(message string) []byte
 }
 
-func (g *Gate) newProtocol(client gatewire.Client, encodedState []byte) (protocol, error) {
+func (g *Gate) newProtocol(ctx context.Context, client gatewire.Client, encodedState []byte) (protocol, error) {
 	switch g.config.Kind {
 	case domain.KindPostgres:
 		return pgwire.NewSession(encodedState, pgwire.Config{
 			Client: client, ReadPolicy: g.config.ReadPolicy, GateAddress: g.getOwnAddress(), StatelessModules: g.config.StatelessModules,
+			WatchCatalog: func(database string) *pgwire.Catalog { return g.config.Catalogs.WatchCatalog(ctx, database) },
 		})
 	case domain.KindRedis:
 		session, err := resp.NewSession(encodedState)

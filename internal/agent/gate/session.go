@@ -77,7 +77,7 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, hello gatewire.
 	}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
-	if s.protocol, err = g.newProtocol(s.client, hello.State); err != nil {
+	if s.protocol, err = g.newProtocol(s.ctx, s.client, hello.State); err != nil {
 		return err
 	}
 	defer context.AfterFunc(s.ctx, s.wakeUp)()

@@ -45,14 +45,23 @@ func (e *Engine) createAdminPool() (*pgxpool.Pool, error) {
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
-// withConnection calls use on a new connection to the server's own socket or a tunnel's.
-func (e *Engine) withConnection(ctx context.Context, port, database string, use func(*pgx.Conn) error) error {
+// ConnectDatabase opens an administrative connection to database.
+func (e *Engine) ConnectDatabase(ctx context.Context, database string) (*pgx.Conn, error) {
+	return e.connectToPort(ctx, e.port, database)
+}
+
+func (e *Engine) connectToPort(ctx context.Context, port, database string) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig(e.buildConnectionString(port, database))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, adminSettings)
-	connection, err := pgx.ConnectConfig(ctx, config)
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// withConnection calls use on a new connection to the server's own socket or a tunnel's.
+func (e *Engine) withConnection(ctx context.Context, port, database string, use func(*pgx.Conn) error) error {
+	connection, err := e.connectToPort(ctx, port, database)
 	if err != nil {
 		return err
 	}

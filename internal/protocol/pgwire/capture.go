@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -34,19 +35,9 @@ UNION ALL SELECT 'setting', 'role', pg_catalog.current_setting('role'), ''`
 	isolateCaptureQuery = `SELECT WHERE pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true) IS NULL`
 	limitLockWaitQuery  = `SELECT WHERE pg_catalog.set_config('lock_timeout', '10ms', true) IS NULL`
 
-	// Custom setting names come from the client's SQL ($1) and from the bodies of user-defined
-	// functions, whose OIDs start at 16384. The bodies that may hide state are returned for a scan.
+	// $1 lists the custom setting names in the client's SQL and in the database's stored code.
 	captureObjectsQuery = `
-WITH functions AS MATERIALIZED (
-	SELECT oid, coalesce(pg_get_function_sqlbody(oid), prosrc) AS body FROM pg_proc
-	WHERE oid >= 16384 AND probin IS NULL AND (prosqlbody IS NOT NULL OR lower(prosrc) LIKE ANY ('{%set%,%rval%,%tval%,%pg_backup%}')))
-SELECT 'custom', name::text, current_setting(name, true), '' FROM (
-	SELECT unnest(string_to_array($1, ' '))
-	UNION SELECT (regexp_matches(body, $$(?:\mset\s+(?:session\s+)?|(?:set_config|current_setting)"?\s*\(\s*e?'+)([\w"]+(?:\.[\w"]+)+)$$, 'gi'))[1]
-	FROM functions) AS candidates(quoted), replace(quoted, '"', '') AS name
-UNION ALL SELECT 'function', oid::text, body, '' FROM functions
-	WHERE lower(body) LIKE ANY ('{%set_config%,%seed%,%execute%set%,%currval%,%lastval%,%pg_backup%,%session_setup%}')
-UNION ALL SELECT DISTINCT 'library', probin, '', '' FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL
+SELECT 'custom', name, current_setting(name, true), '' FROM unnest(string_to_array($1, ' ')) AS name
 UNION ALL SELECT CASE WHEN from_sql THEN 'sql' ELSE 'protocol' END, name::text, statement, parameter_types::oid[]::text
 	FROM pg_prepared_statement()
 UNION ALL SELECT 'immovable', 'temporary objects', '', '' WHERE pg_my_temp_schema() <> 0 AND EXISTS (
@@ -78,36 +69,30 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 	if err := s.captureTrackedState(); err != nil {
 		return nil, err
 	}
+	code, err := s.catalog.readCode(time.Now())
+	if err == nil {
+		err = code.checkUsage(&s.usage, s.connectedAt)
+	}
+	if err != nil {
+		return nil, err
+	}
 	rows, err := s.runCaptureQueries(server, func(requests *batch) {
+		names := slices.AppendSeq(slices.Clone(code.settingNames), maps.Keys(s.state.Effects.Names))
+		slices.Sort(names)
 		requests.addQuery(captureSettingsQuery)
 		requests.addQuery(isolateCaptureQuery)
-		requests.addQuery(captureObjectsQuery, strings.Join(slices.Collect(maps.Keys(s.state.Effects.Names)), " "))
+		requests.addQuery(captureObjectsQuery, strings.Join(slices.Compact(names), " "))
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.state.Settings, s.state.Statements = nil, nil
-	var libraries []string
-	hiddenStateByOID := map[string]string{}
 	for _, row := range rows {
-		switch row.kind {
-		case "library":
-			libraries = append(libraries, row.name)
-		case "function":
-			var effects sqlEffects
-			if effects.observeQuery(row.value); effects.HiddenState != "" {
-				hiddenStateByOID[row.name] = effects.HiddenState
-			}
-		default:
-			if err := s.state.addRow(row); err != nil {
-				return nil, err
-			}
+		if err := s.state.addRow(row); err != nil {
+			return nil, err
 		}
 	}
-	if err := s.checkFunctionCalls(server, hiddenStateByOID); err != nil {
-		return nil, err
-	}
-	if err := s.captureModules(libraries); err != nil {
+	if err := s.captureModules(code.libraries); err != nil {
 		return nil, err
 	}
 	if err := s.describeStatements(server); err != nil {
@@ -173,7 +158,7 @@ func (state *sessionState) addRow(row captureRow) error {
 		state.Settings = append(state.Settings, setting{Name: name, Value: string(value), IsImplicit: row.detail != "session"})
 		// The next server does not list the setting of a module until it has loaded that module.
 		if strings.Contains(name, ".") {
-			state.Effects.addName([]byte(name))
+			state.Effects.addName(name)
 		}
 	case kind == "sql":
 		text, isFound := findPrepareStatement(value, name)

@@ -2,41 +2,20 @@ package pgwire
 
 import (
 	"bytes"
-	"regexp"
+	"cmp"
+	"errors"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
 	maxCustomSettingCount = 1024
-	maxSettingNameSize    = 256
-	// maxCallSize bounds the text that is searched for the end of one set_config call.
-	maxCallSize = 4096
+	// maxPendingDefinitionCount bounds the DDL statements that a session buffers until its transaction ends.
+	maxPendingDefinitionCount = 4096
 )
 
-// setConfigName matches the start of a set_config call whose first argument is a string literal
-// (group 1) or a parameter (group 2). Quotes are doubled inside another literal.
-var setConfigName = regexp.MustCompile(`^\(\s*(?:[eE]?'+([^'\\]*)'+|\$(\d+))\s*(?:::\s*\w+\s*)?,`)
-
-// The values of sqlEffects.HiddenState.
-const (
-	unknownSettings  = "custom settings whose names are computed or too many"
-	seededRandom     = "a seeded random number generator"
-	caughtSequence   = "sequence values that it reads under an exception handler"
-	openBackup       = "started a backup"
-	originAssignment = "a replication origin"
-)
-
-// statefulFunctions are the built-in functions whose effect on a session no catalog shows.
-var statefulFunctions = [...]struct{ name, hiddenState string }{
-	{"setseed", seededRandom}, {"pg_backup_start", openBackup}, {"pg_replication_origin_session_setup", originAssignment},
-}
-
-// sqlEffects collects what SQL text may have done to a session that no catalog lists. It reads string
-// literals too, because a DO block and a dynamic statement are in one.
+// sqlEffects collects what a session's SQL may have done to it that no catalog lists.
 type sqlEffects struct {
 	// Names are those of custom settings, such as app.tenant. A surplus name is harmless: Capture asks
 	// the server for each value.
@@ -45,21 +24,28 @@ type sqlEffects struct {
 	NameParameters map[string][]int
 	// HiddenState, unless empty, describes state that the session may have and Capture cannot read.
 	HiddenState string
-	// Calls holds the names of the functions that the text calls.
-	Calls nameFilter
 }
 
-func (e *sqlEffects) observeQuery(text []byte) {
-	if len(e.scanText(text)) > 0 {
-		e.HiddenState = unknownSettings // the parameter belongs to a PREPARE statement or a function body
+func (e *sqlEffects) addName(name string) {
+	switch {
+	case e.Names[name]:
+	case len(e.Names) >= maxCustomSettingCount:
+		e.HiddenState = unknownSettings
+	case e.Names == nil:
+		e.Names = map[string]bool{name: true}
+	default:
+		e.Names[name] = true
 	}
 }
 
-func (e *sqlEffects) observeParse(statementName string, text []byte) {
-	indexes := e.scanText(text)
-	if len(indexes) == 0 {
-		return
+func (e *sqlEffects) addSummary(summary *codeSummary) {
+	e.HiddenState = cmp.Or(e.HiddenState, summary.hiddenState)
+	for _, name := range summary.settingNames {
+		e.addName(name)
 	}
+}
+
+func (e *sqlEffects) addNameParameters(statementName string, indexes []int) {
 	if len(e.NameParameters) >= maxCustomSettingCount {
 		e.HiddenState = unknownSettings
 		return
@@ -82,151 +68,61 @@ func (e *sqlEffects) observeBind(body []byte) {
 		e.HiddenState = unknownSettings
 		return
 	}
+	var summary codeSummary
 	for index, value := range bind.Parameters {
 		if slices.Contains(indexes, index) {
-			e.addName(value)
+			summary.addSettingName(value)
 		}
 	}
+	e.addSummary(&summary)
 }
 
-func (e *sqlEffects) addName(name []byte) {
-	if bytes.IndexByte(name, '.') < 0 {
-		if isKeyword(bytes.Trim(name, `"`), "seed") {
-			e.HiddenState = seededRandom
-		}
-		return
-	}
-	key := strings.ReplaceAll(string(name), `"`, "")
-	switch {
-	case e.Names[key]:
-	case len(e.Names) >= maxCustomSettingCount || len(key) >= maxSettingNameSize:
-		e.HiddenState = unknownSettings
-	case e.Names == nil:
-		e.Names = map[string]bool{key: true}
-	default:
-		e.Names[key] = true
-	}
-}
+var errLostSequenceValue = errors.New(lostSequenceValue)
 
-// scanText records the effects of text. It returns the indexes of the parameters that set_config
-// calls take their name from.
-func (e *sqlEffects) scanText(text []byte) (parameterIndexes []int) {
-	var hasExecute, hasHandler, readsSequence bool
-	// previous is the last byte before the current word that is not white space.
-	for previous := byte(';'); len(text) > 0; {
-		if !isWordByte(text[0]) {
-			if text[0] > ' ' {
-				previous = text[0]
-			}
-			text = text[1:]
-			continue
-		}
-		var word []byte
-		word, text = cutWord(text)
+// observeSQL records the effects of the text of a Query or Parse message. It fails if the text may
+// catch the error that would reveal the loss of currval in an earlier handoff.
+func (s *Session) observeSQL(text []byte, isParse bool) (err error) {
+	s.scanner.scanStatements(text, s.isRequestTruncated, func(statement *codeSummary) {
+		effects := &s.state.Effects
+		effects.addSummary(statement)
+		s.usage.addSummary(statement)
 		switch {
-		case isKeyword(word, "set"):
-			e.scanSet(text[:min(len(text), maxCallSize)], strings.IndexByte(`;'$/`, previous) >= 0, hasExecute)
-		case isKeyword(word, "execute"):
-			hasExecute = true
-		case isKeyword(word, "exception"):
-			hasHandler = hasHandler || previous == ';'
-		case !isCall(text):
-		case isKeyword(word, "set_config"):
-			parameterIndexes = e.scanSetConfig(text[:min(len(text), maxCallSize)], parameterIndexes)
+		case len(statement.nameParameters) == 0:
+		case isParse:
+			effects.addNameParameters(s.statementName, statement.nameParameters)
 		default:
-			e.observeCall(word)
-			readsSequence = readsSequence || isKeyword(word, "currval") || isKeyword(word, "lastval")
+			effects.HiddenState = unknownSettings
 		}
-		previous = word[len(word)-1]
-	}
-	if readsSequence && hasHandler {
-		e.HiddenState = caughtSequence
-	}
-	return parameterIndexes
-}
-
-// isCall reports whether the text after a name may begin with an argument list.
-func isCall(text []byte) bool {
-	for index, character := range text {
-		if character > ' ' && character != '"' {
-			return character == '(' || isCommentStart(text[index:])
-		}
-	}
-	return false
-}
-
-func (e *sqlEffects) observeCall(name []byte) {
-	e.Calls.addName(name)
-	for _, function := range &statefulFunctions {
-		if isKeyword(name, function.name) {
-			e.HiddenState = function.hiddenState
-		}
-	}
-}
-
-// scanSetConfig records the name in the text that follows set_config, or appends its parameter's index.
-func (e *sqlEffects) scanSetConfig(text []byte, parameterIndexes []int) []int {
-	call := skipSpace(bytes.TrimPrefix(text, []byte(`"`)))
-	switch match := setConfigName.FindSubmatch(call); {
-	case match != nil && match[2] == nil:
-		e.addName(match[1])
-	case isLocalCall(call):
-	case match != nil:
-		number, _ := strconv.Atoi(string(match[2]))
-		return append(parameterIndexes, number-1)
-	case bytes.HasPrefix(call, []byte("(")):
-		e.HiddenState = unknownSettings
-	}
-	return parameterIndexes
-}
-
-// scanSet records the name in the text that follows the keyword SET. isStatement is false where SET
-// may be a clause of UPDATE. isDynamic is true where it may be part of a string that is executed.
-func (e *sqlEffects) scanSet(text []byte, isStatement, isDynamic bool) {
-	text = skipSpace(text)
-	word, rest := cutWord(text)
-	isLocal := isKeyword(word, "local")
-	if (isLocal || isKeyword(word, "session")) && !bytes.HasPrefix(rest, []byte(".")) {
-		text = skipSpace(rest)
-	} else {
-		isLocal = false
-	}
-	var buffer [maxSettingNameSize]byte
-	name := buffer[:0]
-	for isInName := true; isInName && len(text) > 0 && len(name) < maxSettingNameSize; {
-		switch character := text[0]; {
-		case character == '.':
-			name, text = append(name, character), skipSpace(text[1:])
-		case isWordByte(character) || character == '"':
-			name, text = append(name, character), text[1:]
-		case isStatement && isDynamic && !isLocal && strings.IndexByte(`'$%`, character) >= 0:
-			// The literal ends, or format substitutes a value, inside the name.
-			e.HiddenState = unknownSettings
-			return
-		default:
-			text = skipSpace(text)
-			isInName = bytes.HasPrefix(text, []byte("."))
-		}
-	}
-	if isStatement || bytes.IndexByte(name, '.') >= 0 {
-		e.addName(name)
-	}
-}
-
-// isLocalCall reports whether the argument list at the start of call ends with the literal true,
-// which limits the setting to the transaction.
-func isLocalCall(call []byte) bool {
-	depth := 0
-	for rest := call; len(rest) > 0; rest = rest[getTokenSize(rest):] {
-		switch rest[0] {
-		case '(':
-			depth++
-		case ')':
-			if depth--; depth == 0 {
-				arguments := call[:len(call)-len(rest)]
-				return isKeyword(bytes.TrimSpace(arguments[bytes.LastIndexByte(arguments, ',')+1:]), "true")
+		if len(statement.definedNames) > 0 {
+			if s.pendingDefinitions = append(s.pendingDefinitions, statement.clone()); len(s.pendingDefinitions) >= maxPendingDefinitionCount {
+				s.reportDefinitions()
 			}
 		}
+		if s.isRestored && s.catalog.catchesSequenceError(statement) {
+			err = errLostSequenceValue
+		}
+	})
+	return err
+}
+
+// reportDefinitions passes on the session's DDL statements, whose objects other sessions can now use.
+func (s *Session) reportDefinitions() {
+	if s.catalog != nil {
+		s.catalog.addDefinitions(s.pendingDefinitions)
 	}
-	return false
+	s.pendingDefinitions = nil
+}
+
+// resetUsage starts the record of a new server process, which has run nothing yet. The client can
+// execute the restored statements without sending their text again.
+func (s *Session) resetUsage() {
+	s.usage = codeUsage{}
+	for _, statement := range s.state.Statements {
+		s.scanner.scanStatements([]byte(statement.Text), false, s.usage.addSummary)
+		s.usage.addParameterTypes(statement.ParameterOIDs)
+	}
+	if unnamed := new(pgproto3.Parse); s.state.Unnamed != nil && unnamed.Decode(s.state.Unnamed.ParseBody) == nil {
+		s.scanner.scanStatements([]byte(unnamed.Query), false, s.usage.addSummary)
+		s.usage.addParameterTypes(unnamed.ParameterOIDs)
+	}
 }

@@ -47,27 +47,45 @@ func TestOnlyRepliesWithoutDataSkipTheBarrier(t *testing.T) {
 func TestCustomSettingNamesAreFoundInSQL(t *testing.T) {
 	const unknown = "unknown"
 	for text, expected := range map[string]string{
-		"UPDATE t SET a = b.c":                           "",
-		"set a.b=1; SET\nSESSION c . d TO 1":             "a.b c.d",
-		`SET "a.b" = 1; SET session.id = 2`:              "a.b session.id",
-		"SET --c\n a.b = 1":                              "a.b",
-		"select SET_CONFIG ( 'a.b'::text, 'v', false)":   "a.b",
-		"select set_config('search_path', '', false)":    "",
-		"select set_config(k, f(v, ')'), TRUE) FROM t":   "",
-		"select set_config(k, v, false) FROM t":          unknown,
-		"select set_config('a.' || k, f(v, true), flag)": unknown,
-		"PREPARE p AS select set_config($1, $2, false)":  unknown,
-		"PREPARE p AS select set_config($1, $2, true)":   "",
-		"EXECUTE 'SET ' || k || ' = 1'":                  unknown,
-		"EXECUTE format($$SET SESSION a.%I = 1$$, k)":    unknown,
-		"EXECUTE format('SET a.b = %L', v)":              "a.b",
-		"EXECUTE format('SET LOCAL %s = 1', k)":          "",
-		"EXECUTE format('UPDATE %I SET %I = 1', t, c)":   "",
-		"INSERT INTO t VALUES ('set ', 'setseed')":       "",
-		"UPDATE t SET seed = 1":                          "",
+		"UPDATE t SET a = b.c":                                         "",
+		"set a.b=1; SET\nSESSION c . d TO 1":                           "a.b c.d",
+		`SET "a.b" = 1; SET session.id = 2`:                            "a.b session.id",
+		"SET --c\n a.b = 1":                                            "a.b",
+		"select SET_CONFIG ( 'a.b'::text, 'v', false)":                 "a.b",
+		"select set_config('search_path', '', false)":                  "",
+		"select set_config(k, f(v, ')'), TRUE) FROM t":                 "",
+		"select set_config(k, v, false) FROM t":                        unknown,
+		"select set_config('a.' || k, f(v, true), flag)":               unknown,
+		"PREPARE p AS select set_config($1, $2, false)":                unknown,
+		"PREPARE p AS select set_config($1, $2, true)":                 "",
+		"EXECUTE 'SET ' || k || ' = 1'":                                unknown,
+		"EXECUTE format($$SET SESSION a.%I = 1$$, k)":                  unknown,
+		"EXECUTE format('SET a.b = %L', v)":                            "a.b",
+		"EXECUTE format('SET LOCAL %s = 1', k)":                        unknown,
+		"EXECUTE format('SET LOCAL %I = 1', k)":                        "",
+		"EXECUTE format('UPDATE %I SET %I = 1', t, c)":                 "",
+		"INSERT INTO t VALUES ('set ', 'setseed')":                     "",
+		"EXECUTE statement":                                            unknown,
+		"EXECUTE format('SELECT %s', v)":                               unknown,
+		"EXECUTE format('SELECT s.%I(1)', f)":                          unknown,
+		"EXECUTE format('DO %L', v)":                                   unknown,
+		"EXECUTE 'SELECT 1' || lower(v)":                               unknown,
+		"EXECUTE format('INSERT INTO %I.%I (a) VALUES (%L)', s, t, v)": "",
+		"EXECUTE 'TABLE ' || quote_ident(t) INTO r":                    "",
+		"SELECT 1; EXECUTE p(1)":                                       "",
+		"SELECT (0.5::float8).setseed":                                 unknown,
+		`SELECT U&"s\0065tseed"(0.5)`:                                  unknown,
+		`DO E'BEGIN PERFORM s\x65tseed(0.5); END'`:                     unknown,
+		`SELECT 'a\'', setseed(0.5)`:                                   unknown,
+		"SELECT 'do $$ execute setseed(1)' -- setseed(1)":              "",
+		"UPDATE t SET seed = 1":                                        "",
 	} {
-		var settings sqlEffects
-		settings.observeQuery([]byte(text))
+		if strings.HasPrefix(text, "EXECUTE") {
+			text = "DO $body$ BEGIN " + text + "; END $body$"
+		}
+		session := startSession(t)
+		require.NoError(t, session.observeSQL([]byte(text), false))
+		settings := session.state.Effects
 		actual := strings.Join(slices.Sorted(maps.Keys(settings.Names)), " ")
 		if settings.HiddenState != "" {
 			actual = unknown

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -24,6 +25,11 @@ func (s *Session) Restore(server io.ReadWriter) error {
 	if err != nil {
 		return fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
 	}
+	if s.catalog == nil {
+		s.catalog = s.config.WatchCatalog(s.state.Database)
+	}
+	s.connectedAt = time.Now()
+	s.resetUsage()
 	if !s.IsLoggedIn() {
 		s.state.CancelKey, s.deferredReplies = s.serverKey, append(s.deferredReplies, greeting...)
 		return nil

@@ -10,6 +10,9 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/hba"
@@ -51,6 +54,8 @@ type Config struct {
 	GateAddress netip.Addr
 	// StatelessModules name further libraries whose functions keep no state in a session.
 	StatelessModules []string
+	// WatchCatalog returns a Catalog that stays current for as long as the session lasts.
+	WatchCatalog func(database string) *Catalog
 }
 
 // Session tracks one client session. Its methods must not be called concurrently.
@@ -68,6 +73,14 @@ type Session struct {
 	// deferredReplies have not been sent to the client: the end of its login, or notifications that
 	// arrived during Capture.
 	deferredReplies []byte
+
+	catalog *Catalog
+	scanner scanner
+	// usage covers the SQL since connectedAt, when the current server process accepted the session.
+	usage       codeUsage
+	connectedAt time.Time
+	// pendingDefinitions are the DDL statements of the open transaction.
+	pendingDefinitions []*codeSummary
 
 	requests, replies      framer
 	requestBody, replyBody []byte
@@ -97,12 +110,16 @@ func (s *Session) EncodeError(message string) []byte { return EncodeRetryableErr
 
 // EncodeRequestError returns the error for a request that ScanRequest has rejected.
 func (s *Session) EncodeRequestError(message string) []byte {
+	if message == lostSequenceValue {
+		return EncodeRetryableError(message)
+	}
 	return EncodeFatalError(CodeProtocolViolation, message)
 }
 
 // ScanRequest consumes at most one message from input, and returns the bytes for the server. It
 // consumes nothing if it needs more input.
 func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, err error) {
+	wasIdle := s.IsIdle()
 	consumedCount, part, err := s.requests.scanFragment(input)
 	if part.isFirst {
 		s.pipeline.observeRequest(part.kind)
@@ -110,33 +127,36 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	}
 	switch part.kind {
 	case requestQuery, requestParse:
-		s.inspectRequest(part)
+		if err := s.inspectRequest(part); err != nil {
+			s.pipeline.isBusy = !wasIdle
+			return 0, nil, err
+		}
 	case requestFunctionCall:
-		s.state.Effects.Calls.MatchesAll = true
+		s.usage.matchesAll = true
 	case requestBind:
 		if len(s.state.Effects.NameParameters) > 0 {
-			s.inspectRequest(part)
+			err = s.inspectRequest(part)
 		}
 	}
 	return consumedCount, input[:consumedCount], err
 }
 
 // inspectRequest buffers a message, and records what it means for the session's state.
-func (s *Session) inspectRequest(part fragment) {
+func (s *Session) inspectRequest(part fragment) (err error) {
 	s.requestBody = append(s.requestBody, part.body...)
 	if !part.isLast && len(s.requestBody) < maxInspectedSize {
-		return
+		return nil
 	}
-	body, effects := s.requestBody, &s.state.Effects
+	body := s.requestBody
 	switch part.kind {
 	case requestQuery:
-		effects.observeQuery(body)
+		err = s.observeSQL(body, false)
 	case requestBind:
 		if !s.isRequestTruncated {
-			effects.observeBind(body)
+			s.state.Effects.observeBind(body)
 		}
 	case requestParse:
-		s.inspectParse(body, part.isLast)
+		err = s.inspectParse(body, part.isLast)
 	}
 	switch {
 	case !part.isLast:
@@ -146,9 +166,10 @@ func (s *Session) inspectRequest(part fragment) {
 	default:
 		s.requestBody = body[:0]
 	}
+	return err
 }
 
-func (s *Session) inspectParse(body []byte, isLast bool) {
+func (s *Session) inspectParse(body []byte, isLast bool) error {
 	text := body
 	if !s.isRequestTruncated {
 		var name []byte
@@ -156,7 +177,11 @@ func (s *Session) inspectParse(body []byte, isLast bool) {
 		s.statementName = string(name)
 		delete(s.state.Effects.NameParameters, s.statementName)
 	}
-	s.state.Effects.observeParse(s.statementName, text)
+	text, parameterTypes, _ := bytes.Cut(text, []byte{0})
+	// The list has the encoding of a ParameterDescription.
+	if types := new(pgproto3.ParameterDescription); len(parameterTypes) > 2 && types.Decode(parameterTypes) == nil {
+		s.usage.addParameterTypes(types.ParameterOIDs)
+	}
 	if isLast && s.statementName == "" {
 		statement := &unnamedStatement{}
 		if !s.isRequestTruncated {
@@ -164,6 +189,7 @@ func (s *Session) inspectParse(body []byte, isLast bool) {
 		}
 		s.pipeline.observeUnnamedParse(statement)
 	}
+	return s.observeSQL(text, true)
 }
 
 // ScanReplies observes bytes from the server, and reports whether they can reveal data or confirm
@@ -197,6 +223,9 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			}
 			s.replyBody = s.replyBody[:0]
 		}
+	}
+	if len(s.pendingDefinitions) > 0 && !s.pipeline.isBusy {
+		s.reportDefinitions()
 	}
 	return revealsData, nil
 }

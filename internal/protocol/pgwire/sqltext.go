@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 )
 
@@ -124,11 +125,79 @@ func parseIdentifier(token []byte) string {
 	if len(token) >= 2 && token[0] == '"' {
 		return strings.ReplaceAll(string(token[1:len(token)-1]), `""`, `"`)
 	}
-	folded := bytes.Clone(token)
-	for index, character := range folded {
+	return string(appendLowerCase(nil, token))
+}
+
+// appendLowerCase folds ASCII letters only, as PostgreSQL does in an identifier.
+func appendLowerCase(destination, word []byte) []byte {
+	for _, character := range word {
 		if character >= 'A' && character <= 'Z' {
-			folded[index] |= 0x20
+			character |= 0x20
+		}
+		destination = append(destination, character)
+	}
+	return destination
+}
+
+// findObjectName returns the last part of the qualified name that follows a keyword such as TABLE.
+func findObjectName(text []byte) (name []byte) {
+	for text = skipSpace(text); len(text) > 0; {
+		name = text[:getTokenSize(text)]
+		text = skipSpace(text[len(name):])
+		if !isAnyKeyword(name, "if", "not", "exists", "only", "(", ".") && !bytes.HasPrefix(text, []byte(".")) {
+			break
 		}
 	}
-	return string(folded)
+	return bytes.Trim(name, `"`)
+}
+
+func isLiteralStart(text []byte) bool {
+	switch {
+	case len(text) < 2:
+		return false
+	case text[0] == '$':
+		_, afterTag := cutWord(text[1:])
+		return (text[1] < '0' || text[1] > '9') && bytes.HasPrefix(afterTag, []byte("$"))
+	}
+	return text[0] == '\'' || text[0]|0x20 == 'e' && text[1] == '\''
+}
+
+var (
+	escapeReplacer = strings.NewReplacer(`\\`, `\`, `\'`, `'`, `''`, `'`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+	// decodableEscapes matches the content of an E'...' literal that escapeReplacer decodes.
+	decodableEscapes = regexp.MustCompile(`^(?:[^\\]|\\[\\'nrt])*$`)
+)
+
+// cutLiteral returns the value of the string literal at the start of text. isExact is false if the
+// server may read another value.
+func cutLiteral(text []byte) (value, rest []byte, isExact bool) {
+	size := getTokenSize(text)
+	token, rest := text[:size], text[size:]
+	if token[0] == '$' {
+		tag, _ := cutWord(token[1:])
+		return bytes.TrimSuffix(token[len(tag)+2:], token[:len(tag)+2]), rest, true
+	}
+	_, content, _ := bytes.Cut(token, []byte("'"))
+	content = bytes.TrimSuffix(content, []byte("'"))
+	isContinued := bytes.HasPrefix(skipSpace(rest), []byte("'"))
+	if token[0] == '\'' {
+		return bytes.ReplaceAll(content, []byte("''"), []byte("'")), rest, !isContinued && !bytes.Contains(token, []byte(`\'`))
+	}
+	return []byte(escapeReplacer.Replace(string(content))), rest, !isContinued && decodableEscapes.Match(content)
+}
+
+// cutArguments splits text after the parenthesized list at its start.
+func cutArguments(text []byte) (arguments, rest []byte, isComplete bool) {
+	depth := 0
+	for rest = text; len(rest) > 0 && text[0] == '('; rest = rest[getTokenSize(rest):] {
+		switch rest[0] {
+		case '(':
+			depth++
+		case ')':
+			if depth--; depth == 0 {
+				return text[1 : len(text)-len(rest)], rest[1:], true
+			}
+		}
+	}
+	return nil, nil, false
 }

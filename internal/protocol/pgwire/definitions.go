@@ -1,0 +1,120 @@
+package pgwire
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// catalogVersionQuery returns a value that changes with every row that definitionsQuery reads.
+const catalogVersionQuery = `
+SELECT count(*) || ' ' || coalesce(sum(hashint8extended(oid::int8, xmin::text::int8)), 0) FROM (
+	SELECT oid, xmin FROM pg_proc UNION ALL SELECT oid, xmin FROM pg_rewrite UNION ALL SELECT oid, xmin FROM pg_trigger
+	UNION ALL SELECT oid, xmin FROM pg_policy UNION ALL SELECT oid, xmin FROM pg_attrdef UNION ALL SELECT oid, xmin FROM pg_constraint
+	UNION ALL SELECT oid, xmin FROM pg_class WHERE relpersistence <> 't' UNION ALL SELECT oid, xmin FROM pg_type WHERE typtype IN ('d', 'r')
+	UNION ALL SELECT inhrelid, xmin FROM pg_inherits UNION ALL SELECT oid, xmin FROM pg_event_trigger
+	UNION ALL SELECT refobjid, xmin FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
+	UNION ALL SELECT refobjid, xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND objsubid > 0
+	UNION ALL SELECT oid, xmin FROM pg_operator UNION ALL SELECT oid, xmin FROM pg_cast) AS rows
+WHERE oid >= 16384`
+
+// definitionsQuery returns the fields of definitionRow. pg_depend gives the references between
+// objects, but omits built-in functions and function bodies. An expression is deparsed only if it
+// calls one of the built-in functions that scanName knows, because deparsing locks its table.
+// A condition is 1 for conditionWrite and 2 for conditionDDL.
+const definitionsQuery = `
+WITH builtins AS MATERIALIZED (
+	SELECT oid, proname, prosrc FROM pg_proc WHERE oid < 16384 AND proname ~
+	'^(set_config|setseed|currval|lastval|pg_backup_start|pg_replication_origin_session_setup|ts_stat|ts_rewrite|(query|table|schema|database)_to_xml.*)$'),
+parts(catalog, oid, relation, type, condition, tree) AS MATERIALIZED (
+	SELECT tableoid, oid, ev_class, 0::oid, (ev_type <> '1')::int, concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
+	UNION ALL SELECT tableoid, oid, tgrelid, 0, 1, tgqual::text FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
+	UNION ALL SELECT tableoid, oid, polrelid, 0, 0, concat(polqual, polwithcheck) FROM pg_policy
+	UNION ALL SELECT tableoid, oid, adrelid, 0, 1, adbin::text FROM pg_attrdef
+	UNION ALL SELECT tableoid, oid, conrelid, contypid, (conrelid <> 0)::int, conbin::text FROM pg_constraint WHERE oid >= 16384 AND contype <> 'f'
+	UNION ALL SELECT tableoid, oid, stxrelid, 0, 0, NULL FROM pg_statistic_ext
+	UNION ALL SELECT pg_class.tableoid, oid, coalesce(indrelid, oid), 0, 0, NULL FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
+		WHERE oid >= 16384 AND relkind NOT IN ('S', 't')
+	UNION ALL SELECT tableoid, oid, 0, oid, 0, typdefaultbin::text FROM pg_type WHERE oid >= 16384),
+objects(catalog, oid, name, kind, condition, tree) AS MATERIALIZED (
+	SELECT catalog, parts.oid, coalesce(relname, typname), CASE type WHEN 0 THEN 'relation' ELSE 'type' END, condition, tree
+		FROM parts LEFT JOIN pg_class ON pg_class.oid = relation LEFT JOIN pg_type ON pg_type.oid = type
+	UNION ALL SELECT tableoid, oid, proname, CASE WHEN proargtypes[0] >= 16384 THEN 'attribute' ELSE 'function' END, 0, NULL FROM pg_proc WHERE oid >= 16384
+	UNION ALL SELECT tableoid, oid, evtname, 'implicit', 2 * (evtevent <> 'login')::int, NULL FROM pg_event_trigger
+	UNION ALL SELECT tableoid, oid, oprname, 'implicit', 0, ':funcid ' || oprcode::oid || ' ' FROM pg_operator WHERE oid >= 16384
+	UNION ALL SELECT tableoid, oid, 'cast', 'implicit', 0, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384
+	UNION ALL SELECT tableoid, oid, 'operator class', 'implicit', 0, NULL FROM pg_amproc WHERE oid >= 16384)
+SELECT name::text, kind, condition, '', '', '', array_agg(DISTINCT referenced::text) FROM (
+	SELECT dependent.name, dependent.kind, dependent.condition | (objsubid > 0)::int, referenced.name
+		FROM pg_depend JOIN objects AS dependent ON (dependent.catalog, dependent.oid) = (classid, objid)
+		JOIN objects AS referenced ON (referenced.catalog, referenced.oid) = (refclassid, refobjid)
+		WHERE refclassid IN ('pg_proc'::regclass, 'pg_class'::regclass, 'pg_type'::regclass)
+	UNION ALL SELECT parent.relname, 'relation', condition, child.relname FROM (
+		SELECT inhparent, inhrelid, 0 FROM pg_inherits
+		UNION ALL SELECT confrelid, conrelid, 1 FROM pg_constraint WHERE contype = 'f' AND concat(confupdtype, confdeltype) ~ '[cnd]'
+	) AS edges(parent_oid, child_oid, condition) JOIN pg_class AS parent ON parent.oid = parent_oid JOIN pg_class AS child ON child.oid = child_oid
+) AS edges(name, kind, condition, referenced) WHERE name <> referenced GROUP BY name, kind, condition
+UNION ALL SELECT name, kind, condition, '', coalesce(CASE catalog
+		WHEN 'pg_rewrite'::regclass THEN pg_get_ruledef(oid)
+		WHEN 'pg_trigger'::regclass THEN pg_get_triggerdef(oid)
+		WHEN 'pg_constraint'::regclass THEN pg_get_constraintdef(oid)
+		WHEN 'pg_policy'::regclass THEN (SELECT concat_ws(';', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = objects.oid)
+		WHEN 'pg_attrdef'::regclass THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objects.oid)
+		WHEN 'pg_type'::regclass THEN (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = objects.oid)
+	END, 'EXECUTE unknown'), '', '{}'
+	FROM objects WHERE tree LIKE ANY (ARRAY(SELECT '%:funcid ' || oid || ' %' FROM builtins))
+UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', concat_ws(E'\n;', prosrc, pg_get_expr(proargdefaults, 0),
+		CASE WHEN prosqlbody::text LIKE ANY (ARRAY(SELECT '%:funcid ' || oid || ' %' FROM builtins)) THEN pg_get_function_sqlbody(oid) END,
+		(SELECT string_agg('SET ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
+		(SELECT string_agg(builtins.proname || '(unknown)', ';') FROM builtins WHERE builtins.prosrc = pg_proc.prosrc
+			OR builtins.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)),
+		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|xpath_table)' THEN 'EXECUTE unknown' END), coalesce(probin, ''), '{}'
+	FROM objects JOIN pg_proc USING (oid) LEFT JOIN pg_aggregate ON aggfnoid = oid WHERE catalog = 'pg_proc'::regclass`
+
+// definitionRow is one piece of stored code, and the object whose use runs it.
+type definitionRow struct {
+	Name, Kind string
+	Required   conditions
+	// Signature and Library are empty unless the object is a function.
+	Signature, Text, Library string
+	References               []string
+}
+
+// readDefinitions summarizes the stored code of a database, and lists the libraries of its functions.
+func readDefinitions(ctx context.Context, connection *pgx.Conn) (definitions []*codeSummary, libraries []string, err error) {
+	rows, _ := connection.Query(ctx, definitionsQuery)
+	definitions, err = pgx.CollectRows(rows, func(result pgx.CollectableRow) (*codeSummary, error) {
+		row, err := pgx.RowToStructByPos[definitionRow](result)
+		if row.Library != "" && !slices.Contains(libraries, row.Library) {
+			libraries = append(libraries, row.Library)
+		}
+		return row.summarizeCode(), err
+	})
+	return definitions, libraries, err
+}
+
+func (row definitionRow) summarizeCode() *codeSummary {
+	summary := summarizeBody([]byte(row.Text))
+	// A name from a parameter is computed, and the client's encoding may differ from the catalog's.
+	if len(summary.nameParameters) > 0 || slices.ContainsFunc(summary.settingNames, isEncodingDependent) {
+		summary.hiddenState = unknownSettings
+	}
+	for _, name := range row.References {
+		summary.references = append(summary.references, hashDefinedName([]byte(name)))
+	}
+	if row.Signature == "" {
+		summary.definedNames = nil // the text is the object's own CREATE statement
+	}
+	names := []nameHash{hashDefinedName([]byte(row.Name))}
+	switch row.Kind {
+	case "implicit":
+		names[0] = implicitName
+	case "relation", "attribute":
+		names = append(names, computedName)
+	case "type":
+		names = append(names, computedName, userTypeName)
+	}
+	summary.definedNames, summary.required, summary.objectName = append(summary.definedNames, names...), row.Required, row.Name+row.Signature
+	return summary
+}
