@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/monitoring"
+)
+
+const mebibyte = 1 << 20
+
+// sample maps a role with a quantity, such as "agent goroutines", and a process to a value.
+type sample map[string]map[string]float64
+
+func (s sample) addValue(quantity, process string, value float64) {
+	if s[quantity] == nil {
+		s[quantity] = map[string]float64{}
+	}
+	s[quantity][process] += value
+}
+
+func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client) (sample, error) {
+	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
+	defer cancel()
+	inv, inventoryError := inventory.Load(running.GetInventoryPath())
+	admin, credentialError := identity.Load(running.GetCredentialDirectory(lab.AdminName))
+	status, err := running.GetStatus(ctx)
+	if err := errors.Join(inventoryError, credentialError, err); err != nil {
+		return nil, err
+	}
+	s := sample{}
+	for _, target := range monitoring.ListTargets(inv) {
+		err = errors.Join(err, s.addNode(ctx, admin, target))
+	}
+	for _, process := range status.Processes {
+		if process.Role == lab.RolePostgres {
+			err = errors.Join(err, s.addServer(ctx, inv, process))
+		}
+	}
+	return s, errors.Join(err, s.addStore(ctx, operator, inv.Controls[0]), s.addStore(ctx, operator, inv.Controls[len(inv.Controls)-1]))
+}
+
+func (s sample) addNode(ctx context.Context, admin *identity.Identity, target monitoring.Target) error {
+	values, err := monitoring.ReadMetrics(ctx, admin, target)
+	if err != nil {
+		return err
+	}
+	role := string(target.Role) + " "
+	s.addValue(role+"goroutines", target.Name, values["go_goroutines"])
+	s.addValue(role+"file_descriptors", target.Name, values["process_open_fds"])
+	// The collector's goal follows the live heap, without the garbage that the heap in use includes.
+	s.addValue(role+"heap_goal_mib", target.Name, values["go_memstats_next_gc_bytes"]/mebibyte)
+	s.addValue(role+"rss_mib", target.Name, values["process_resident_memory_bytes"]/mebibyte)
+	return filepath.Walk(target.StateDirectory, func(_ string, info fs.FileInfo, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err == nil {
+			s.addValue(role+"state_directory_mib", target.Name, float64(info.Size())/mebibyte)
+		}
+		return err
+	})
+}
+
+// addServer connects as the agent does, since a server that has been handed over refuses direct clients.
+func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process lab.Process) error {
+	config, err := pgx.ParseConfig(process.DirectURL)
+	if err != nil {
+		return err
+	}
+	agent, _ := inv.FindAgent(process.Agent)
+	config.Host = filepath.Join(cmp.Or(agent.SocketDirectory, agent.StateDirectory), process.Resource)
+	connection, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	const query = `SELECT json_build_object('replication_slots', (SELECT count(*) FROM pg_replication_slots), 'backends', (SELECT count(*) FROM pg_stat_activity),
+		'wal_mib', sum(size) / 1048576.0, 'history_files', count(*) FILTER (WHERE name LIKE '%.history')) FROM pg_ls_waldir()`
+	var values map[string]float64
+	if err := connection.QueryRow(ctx, query).Scan(&values); err != nil {
+		return fmt.Errorf("%s: %w", process.Name, err)
+	}
+	for name, value := range values {
+		s.addValue("postgres "+name, process.Name, value)
+	}
+	return nil
+}
+
+func (s sample) addStore(ctx context.Context, operator *client.Client, control inventory.Control) error {
+	backup, err := api.BackupStore.Call(ctx, operator.API(), control.API.Address, &api.Empty{})
+	if err != nil {
+		return err
+	}
+	for key, value := range backup.Entries {
+		quantity := "store other_content_mib"
+		if strings.HasPrefix(key, "/audit/") {
+			quantity = "store " + auditLogQuantity
+		}
+		s.addValue(quantity, string(control.Site), float64(len(key)+len(value))/mebibyte)
+	}
+	return nil
+}
