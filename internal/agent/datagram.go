@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
@@ -22,14 +23,18 @@ type datagram struct {
 	FormatVersion int              `json:"format_version"`
 	Resource      string           `json:"resource"`
 	Status        ownership.Status `json:"status"`
+	// AcceptsMAC is not set by an older build, which verifies only signatures.
+	AcceptsMAC bool `json:"accepts_mac,omitempty"`
 }
 
-// datagramSocket sends signed statuses over UDP, on every path. Unlike TCP, UDP still crosses a link
+// datagramSocket sends authenticated statuses over UDP, on every path. Unlike TCP, UDP still crosses a link
 // that has failed in one direction.
 type datagramSocket struct {
 	*net.UDPConn
 	credential   *identity.Identity
 	destinations map[string][]*net.UDPAddr
+	// acceptsMAC maps an agent's name to that field of its latest datagram.
+	acceptsMAC sync.Map
 }
 
 func listenForDatagrams(inv *inventory.Inventory, config inventory.Agent, credential *identity.Identity) (*datagramSocket, error) {
@@ -60,14 +65,21 @@ func (s *datagramSocket) sendMessages(resource string, messages []ownership.Mess
 	if len(messages) == 0 {
 		return
 	}
-	signed, err := s.encodeStatus(resource, messages[0].Status)
+	// An empty name gets a signature.
+	receivers := make([]string, len(messages))
+	for index := range messages {
+		if acceptsMAC, _ := s.acceptsMAC.Load(messages[index].To); acceptsMAC == true {
+			receivers[index] = messages[index].To
+		}
+	}
+	encoded, err := s.credential.AuthenticateMessage(datagram{FormatVersion: datagramFormatVersion, Resource: resource, Status: messages[0].Status, AcceptsMAC: true}, receivers)
 	if err != nil {
 		slog.Error("encoding a status failed", "resource", resource, "error", err)
 		return
 	}
-	for _, message := range messages {
-		for _, destination := range s.destinations[message.To] {
-			_, _ = s.WriteToUDP(signed, destination)
+	for index := range messages {
+		for _, destination := range s.destinations[messages[index].To] {
+			_, _ = s.WriteToUDP(encoded[index], destination)
 		}
 	}
 }
@@ -101,6 +113,7 @@ func (a *agent) deliverDatagram(signed []byte) error {
 	if resource := a.findResource(received.Resource); signer.Name != received.Status.Agent || !resource.IsReplicaAgent(signer.Subject) {
 		return fmt.Errorf("%s may not sign the status of agent %q for resource %q", signer.Subject, received.Status.Agent, received.Resource)
 	}
+	a.datagrams.acceptsMAC.Store(signer.Name, received.AcceptsMAC)
 	replica, err := a.findReplica(received.Resource)
 	if err == nil {
 		replica.observeStatus(received.Status)

@@ -146,7 +146,7 @@ func (s *supervisor) checkDirectClients(ctx context.Context) error {
 // monitorClients keeps the server's settings and its direct access as they should be, until ctx ends.
 func (r *replica) monitorClients(ctx context.Context) {
 	var lastFailure string
-	for clock.Sleep(ctx, clientSampleInterval) == nil {
+	for clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil {
 		if !r.getNodeStatus().Ready && r.management.Get().Adoption.Primary == "" {
 			continue
 		}

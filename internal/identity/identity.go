@@ -34,6 +34,8 @@ type Identity struct {
 	current     atomic.Pointer[state]
 	updateMutex sync.Mutex
 	serverNames atomic.Pointer[map[string]string]
+	// peerKeys maps the name of each sender of a message to its peerKey.
+	peerKeys sync.Map
 
 	watchMutex sync.Mutex
 	watches    map[*revocationWatch]struct{}
@@ -52,12 +54,16 @@ type state struct {
 	chain       tls.Certificate
 	roots       *x509.CertPool
 	trustDigest string
+	// previousKey is the key before the last renewal in this process, or nil.
+	previousKey *ecdsa.PrivateKey
 	// signers is keyed by the certificate of a CA.
 	signers map[string]*ecdsa.PrivateKey
 	// superseded is closed when a newer state exists.
 	superseded chan struct{}
 	// verifiedChains maps the hash of a valid chain to its verifiedLeaf.
 	verifiedChains sync.Map
+	// macKeys maps a macDirection to its key.
+	macKeys sync.Map
 	// hostCertificates maps a list of host names to its *tls.Certificate.
 	hostCertificates sync.Map
 }
@@ -204,6 +210,9 @@ func (i *Identity) applyChange(buildUpdate func(*state) (Bundle, error)) error {
 	}
 	if err != nil && (isRenewal || next.Trust.countRevocations() == previous.Trust.countRevocations()) {
 		return err
+	}
+	if next.previousKey = previous.previousKey; isRenewal {
+		next.previousKey = previous.key
 	}
 	i.current.Store(next)
 	close(previous.superseded)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -28,34 +29,78 @@ func (i *Identity) SignMessage(message any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	current := i.current.Load()
-	signature, err := ecdsa.SignASN1(rand.Reader, current.key, hashMessage(body))
+	return i.current.Load().signBody(body)
+}
+
+func (s *state) signBody(body []byte) ([]byte, error) {
+	signature, err := ecdsa.SignASN1(rand.Reader, s.key, hashMessage(body))
 	if err != nil {
 		return nil, err
 	}
+	return s.joinFields(body, signature)
+}
+
+// AuthenticateMessage is SignMessage for each of the nodes called receivers. For a node that was heard
+// just now, a MAC replaces the signature, at a hundredth of its cost.
+func (i *Identity) AuthenticateMessage(message any, receivers []string) ([][]byte, error) {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	current, encoded := i.current.Load(), make([][]byte, len(receivers))
+	getSigned := sync.OnceValues(func() ([]byte, error) { return current.signBody(body) })
+	for index, name := range receivers {
+		var mac []byte
+		if receiver, isRecent := i.findPeerKey(name); !isRecent {
+			encoded[index], err = getSigned()
+		} else if mac, err = current.computeMAC(body, receiver, true); err == nil {
+			encoded[index], err = current.joinFields(body, mac)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
+}
+
+func (s *state) joinFields(body, authenticator []byte) ([]byte, error) {
 	var builder cryptobyte.Builder
-	for _, field := range append([][]byte{body, signature}, current.chain.Certificate...) {
+	for _, field := range append([][]byte{body, authenticator}, s.chain.Certificate...) {
 		builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(field) })
 	}
 	return builder.Bytes()
 }
 
-// VerifyMessage checks the output of SignMessage, decodes it into destination and returns the signer.
-func (i *Identity) VerifyMessage(signed []byte, destination any) (Peer, error) {
-	var fields [][]byte
-	for input := cryptobyte.String(signed); !input.Empty(); {
+// splitFields returns nil for malformed input.
+func splitFields(encoded []byte) (fields [][]byte) {
+	for input := cryptobyte.String(encoded); !input.Empty(); {
 		var field cryptobyte.String
 		if !input.ReadUint16LengthPrefixed(&field) || len(fields) == 2+maxChainLength {
-			return Peer{}, ErrBadSignature
+			return nil
 		}
 		fields = append(fields, field)
 	}
+	return fields
+}
+
+// VerifyMessage checks the output of SignMessage or AuthenticateMessage, decodes it into destination
+// and returns the sender.
+func (i *Identity) VerifyMessage(encoded []byte, destination any) (Peer, error) {
+	fields, current := splitFields(encoded), i.current.Load()
 	if len(fields) < 3 {
 		return Peer{}, ErrBadSignature
 	}
-	leaf, err := i.current.Load().verifyChain(fields[2:])
-	if err != nil || !ecdsa.VerifyASN1(leaf.publicKey, hashMessage(fields[0]), fields[1]) {
+	sender, err := current.verifyChain(fields[2:])
+	if err != nil {
 		return Peer{}, errors.Join(ErrBadSignature, err)
 	}
-	return leaf.peer, json.Unmarshal(fields[0], destination)
+	body, authenticator := fields[0], fields[1]
+	hasValidMAC := len(authenticator) == sha256.Size && current.verifyMAC(body, authenticator, sender)
+	if !hasValidMAC && !ecdsa.VerifyASN1(sender.publicKey, hashMessage(body), authenticator) {
+		return Peer{}, ErrBadSignature
+	}
+	if sender.peer.Role == current.self.Role {
+		i.recordPeerKey(sender)
+	}
+	return sender.peer, json.Unmarshal(body, destination)
 }
