@@ -22,7 +22,7 @@ const (
 // the last. The first third is the warm-up.
 var tolerances = map[string]float64{
 	"goroutines": 15, "file_descriptors": 10, "heap_goal_mib": 8, "rss_mib": 16, "state_directory_mib": 8,
-	"replication_slots": 0, "backends": 5, "wal_mib": 17, "history_files": 4, "other_content_mib": 0.05,
+	"replication_slots": 0, "backends": 5, "wal_mib": 17, "surplus_history_files": 4, "other_content_mib": 0.05,
 }
 
 // trend holds the medians of the process in which a quantity has grown most.
@@ -67,8 +67,8 @@ func computeMedian(samples []sample, quantity, process string) float64 {
 }
 
 func printTrends(writer io.Writer, trends []trend) {
-	fmt.Fprintf(writer, "%-28s %8s %8s  %s\n", "quantity", "middle", "last", "process with the largest increase")
+	fmt.Fprintf(writer, "%-32s %8s %8s  %s\n", "quantity", "middle", "last", "process with the largest increase")
 	for _, next := range trends {
-		fmt.Fprintf(writer, "%-28s %8.2f %8.2f  %s\n", next.quantity, next.middle, next.last, next.process)
+		fmt.Fprintf(writer, "%-32s %8.2f %8.2f  %s\n", next.quantity, next.middle, next.last, next.process)
 	}
 }

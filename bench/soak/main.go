@@ -56,7 +56,7 @@ func shortenRetention(inv *inventory.Inventory) {
 	for index, resource := range inv.Resources {
 		if resource.Kind == domain.KindPostgres {
 			inv.Resources[index].Settings = maps.Clone(resource.Settings)
-			inv.Resources[index].Settings["wal_keep_size"] = "64MB"
+			maps.Copy(inv.Resources[index].Settings, map[string]string{"wal_keep_size": "64MB", "checkpoint_timeout": "30s"})
 		}
 	}
 }
@@ -114,7 +114,7 @@ func runCycles(ctx context.Context, running *lab.Lab, o options) (samples []samp
 		if handoffCount += movedCount; err != nil {
 			return samples, handoffCount, fmt.Errorf("cycle %d: %w", len(samples)+1, err)
 		}
-		taken, err := takeSample(ctx, running, operator)
+		taken, err := takeSample(ctx, running, operator, len(samples)+1)
 		if err := errors.Join(err, json.NewEncoder(sampleFile).Encode(taken)); err != nil {
 			return samples, handoffCount, err
 		}

@@ -31,7 +31,7 @@ func (s sample) addValue(quantity, process string, value float64) {
 	s[quantity][process] += value
 }
 
-func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client) (sample, error) {
+func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client, cycleCount int) (sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
 	defer cancel()
 	inv, inventoryError := inventory.Load(running.GetInventoryPath())
@@ -46,7 +46,7 @@ func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client) 
 	}
 	for _, process := range status.Processes {
 		if process.Role == lab.RolePostgres {
-			err = errors.Join(err, s.addServer(ctx, inv, process))
+			err = errors.Join(err, s.addServer(ctx, inv, process, 2*cycleCount))
 		}
 	}
 	return s, errors.Join(err, s.addStore(ctx, operator, inv.Controls[0]), s.addStore(ctx, operator, inv.Controls[len(inv.Controls)-1]))
@@ -75,7 +75,8 @@ func (s sample) addNode(ctx context.Context, admin *identity.Identity, target mo
 }
 
 // addServer connects as the agent does, since a server that has been handed over refuses direct clients.
-func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process lab.Process) error {
+// PostgreSQL keeps one history file for each promotion, so only those beyond handoffCount are counted.
+func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process lab.Process, handoffCount int) error {
 	config, err := pgx.ParseConfig(process.DirectURL)
 	if err != nil {
 		return err
@@ -88,9 +89,9 @@ func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process
 	}
 	defer connection.Close(ctx)
 	const query = `SELECT json_build_object('replication_slots', (SELECT count(*) FROM pg_replication_slots), 'backends', (SELECT count(*) FROM pg_stat_activity),
-		'wal_mib', sum(size) / 1048576.0, 'history_files', count(*) FILTER (WHERE name LIKE '%.history')) FROM pg_ls_waldir()`
+		'wal_mib', sum(size) / 1048576.0, 'surplus_history_files', count(*) FILTER (WHERE name LIKE '%.history') - $1) FROM pg_ls_waldir()`
 	var values map[string]float64
-	if err := connection.QueryRow(ctx, query).Scan(&values); err != nil {
+	if err := connection.QueryRow(ctx, query, handoffCount).Scan(&values); err != nil {
 		return fmt.Errorf("%s: %w", process.Name, err)
 	}
 	for name, value := range values {

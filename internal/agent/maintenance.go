@@ -105,7 +105,7 @@ func (m *maintenance) runMaintenance(ctx context.Context) {
 	var lastEpoch domain.Epoch
 	endDuties := context.CancelFunc(func() {})
 	defer func() { endDuties() }()
-	for clock.Sleep(ctx, readerCheckInterval) == nil {
+	for clock.Sleep(ctx, clock.UntilTick(readerCheckInterval)) == nil {
 		m.mutex.Lock()
 		goal, isReached, isTracking, epoch := m.goal, m.report.ReachedGoalID == m.goal.ID, m.trackPosition, m.tunnelPolicy.DialEpoch
 		m.mutex.Unlock()

@@ -119,7 +119,7 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 func (s *supervisor) watchPrimary(ctx context.Context, goal ownership.Goal) error {
 	nextPingAt := time.Now().Add(firstPingDelay)
 	for failureCount, answeredAt := 0, time.Now(); clock.Sleep(ctx, time.Until(nextPingAt)) == nil && ctx.Err() == nil; {
-		nextPingAt = time.Now().Add(pingInterval)
+		nextPingAt = time.Now().Add(clock.UntilTick(pingInterval))
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		if progress, err := s.engine.ReadProgress(pingContext); err == nil {
 			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
@@ -198,7 +198,7 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 			if s.trackPosition {
 				interval = trackingPollInterval
 			} else if report.isStreaming || report.streamTarget == (domain.Position{}) {
-				interval = idlePollInterval
+				interval = clock.UntilTick(idlePollInterval)
 			}
 		})
 		select {

@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/redis"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -177,7 +178,7 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 	var exit <-chan time.Time
 	for {
 		output := r.runStep(ctx, &tasks)
-		ticker.Reset(output.StepInterval)
+		ticker.Reset(clock.UntilTick(output.StepInterval))
 		if output.CanExit && exit == nil {
 			exit = time.After(redirectGracePeriod)
 		}

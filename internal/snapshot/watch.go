@@ -35,11 +35,11 @@ func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses 
 	}
 	// A random order spreads the watchers over the control nodes.
 	order := rand.Perm(len(controlAddresses))
-	isOutageLogged := false
+	isOutageLogged, request := false, &api.WatchSnapshotRequest{Node: node, Known: ComputeDigests(known)}
 	for {
 		for _, index := range order {
 			address := controlAddresses[index]
-			err := readStream(ctx, client, address, node, known, func(current api.Snapshot) {
+			err := readStream(ctx, client, address, request, known, func(current api.Snapshot) {
 				known, isOutageLogged = current, false
 				receive(address, current)
 			})
@@ -48,7 +48,7 @@ func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses 
 			}
 			if !isOutageLogged {
 				slog.Warn("snapshot stream ended; trying the other control nodes", "address", address, "error", err)
-				isOutageLogged = true
+				isOutageLogged, request.Known = true, ComputeDigests(known)
 			}
 		}
 		select {
@@ -59,7 +59,7 @@ func WatchWithAddress(ctx context.Context, client *api.Client, controlAddresses 
 	}
 }
 
-func readStream(ctx context.Context, client *api.Client, address, node string, known api.Snapshot, receive func(api.Snapshot)) error {
+func readStream(ctx context.Context, client *api.Client, address string, request *api.WatchSnapshotRequest, known api.Snapshot, receive func(api.Snapshot)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(silenceTimeout, func() { cancel(errSilentStream) })
@@ -67,7 +67,7 @@ func readStream(ctx context.Context, client *api.Client, address, node string, k
 
 	var current api.Snapshot
 	isFirstMessage := true
-	err := api.WatchSnapshot.Call(ctx, client, address, &api.WatchSnapshotRequest{Node: node, Known: ComputeDigests(known)}, func(delta *api.Snapshot) error {
+	err := api.WatchSnapshot.Call(ctx, client, address, request, func(delta *api.Snapshot) error {
 		// The time spent in receive is not silence of the control node.
 		silenceTimer.Stop()
 		defer silenceTimer.Reset(silenceTimeout)

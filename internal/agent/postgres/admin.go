@@ -98,7 +98,7 @@ func (e *Engine) readProgressWithHistory(ctx context.Context) (progress engine.P
 			return progress, nil, err
 		}
 	}
-	timeline, ancestors, err := readNewestHistory(e.walDirectory)
+	timeline, ancestors, err := e.histories.readNewestHistory(e.walDirectory, e.Process.GetPID())
 	progress.Position, progress.MajorityLSN = ancestors.findPosition(timeline, lsn), e.Downstreams.GetMajorityLSN()
 	return progress, ancestors, err
 }

@@ -55,7 +55,7 @@ func (e *Engine) getLimitArguments() []string {
 func (e *Engine) waitForRaisedLimit(ctx context.Context) error {
 	const query = `SELECT bool_or(current_setting(name)::int < required) FROM unnest($1::text[], $2::int[]) AS limits (name, required)`
 	var verified serverLimits
-	for clock.Sleep(ctx, limitCheckInterval) == nil {
+	for clock.Sleep(ctx, clock.UntilTick(limitCheckInterval)) == nil {
 		var isRaised bool
 		control, err := readControlFile(e.dataDirectory)
 		if err != nil || control.Limits == verified || e.pool.QueryRow(ctx, query, limitNames[:], control.Limits[:]).Scan(&isRaised) != nil {

@@ -45,6 +45,7 @@ type Engine struct {
 	dataDirectory, walDirectory string
 	socketDirectory             string
 	pool                        *pgxpool.Pool
+	histories                   historyCache
 	policies                    hba.Reader
 	barrier                     barrier
 	attachment                  attachment
