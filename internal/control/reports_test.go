@@ -1,0 +1,80 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
+)
+
+const testProxyCount = 100
+
+func newTestReportTable() *reportTable {
+	inv := &inventory.Inventory{}
+	for index := range testProxyCount {
+		inv.Proxies = append(inv.Proxies, inventory.Proxy{Node: inventory.Node{Name: fmt.Sprint(index)}})
+	}
+	return newReportTable(inv, inventory.Control{})
+}
+
+// storeFromProxies stores report for the first count proxies.
+func storeFromProxies(t *testing.T, table *reportTable, count int, report api.ProxyReport) {
+	for index := range count {
+		report.Proxy = fmt.Sprint(index)
+		require.NoError(t, table.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: report}}, nil))
+	}
+}
+
+func TestOnlyTheLastAcknowledgementWakesTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, state := newTestReportTable(), rollout.SiteState{RoutingVersion: 7}
+		acknowledged := table.acknowledged.getChannel()
+		storeFromProxies(t, table, testProxyCount-1, api.ProxyReport{RoutingVersion: 7})
+		require.Equal(t, []string{"99"}, table.summarizeSite(state).PendingProxies)
+		require.Equal(t, acknowledged, table.acknowledged.getChannel())
+		storeFromProxies(t, table, testProxyCount, api.ProxyReport{RoutingVersion: 7})
+		require.Empty(t, table.summarizeSite(state).PendingProxies)
+		<-acknowledged
+	})
+}
+
+func TestTotalsAreReusedButNeverAcrossRoutingVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, state := newTestReportTable(), rollout.SiteState{RoutingVersion: 7}
+		sumAfterReports := func(count uint64) int {
+			storeFromProxies(t, table, testProxyCount, api.ProxyReport{RoutingVersion: 7, Traffic: map[string]api.BatchTraffic{"shop": {PinnedCount: count}}})
+			return int(table.summarizeSite(state).Traffic["shop"].PinnedCount)
+		}
+		require.Equal(t, testProxyCount, sumAfterReports(1))
+		require.Equal(t, testProxyCount, sumAfterReports(2))
+		time.Sleep(testProxyCount * totalsLifetimePerProxy)
+		require.Equal(t, 2*testProxyCount, sumAfterReports(2))
+		state.RoutingVersion++
+		require.Zero(t, sumAfterReports(2))
+	})
+}
+
+func TestInstanceCountsCrossTheLinkOnlyWhenTheyChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := newTestReportTable(), newTestReportTable()
+		var sentInstances map[string]api.InstanceCount
+		for _, step := range []struct{ healthyCount, expectedSentCount int }{{3, 1}, {3, 0}, {2, 1}} {
+			counts := map[string]api.InstanceCount{"orders": {Total: 3, Healthy: step.healthyCount}}
+			storeFromProxies(t, sender, 1, api.ProxyReport{Instances: counts})
+			time.Sleep(time.Second)
+			summary := sender.summarizeSite(rollout.SiteState{})
+			sent := buildPeerReport(summary, sentInstances)
+			sentInstances = summary.Instances
+			require.Len(t, sent.Instances, step.expectedSentCount)
+			require.NoError(t, receiver.storeReports(sharedReports{Peer: &sent}, nil))
+			received, _ := receiver.getPeerReport()
+			require.Equal(t, counts, received.Instances)
+		}
+	})
+}
