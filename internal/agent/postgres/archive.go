@@ -149,6 +149,20 @@ func (e *Engine) recordArchiveProgress(end domain.Position) (domain.Position, er
 	return e.MergeArchivedPosition(archived)
 }
 
+// recordSealedArchive records the progress of a primary that is suspended at end, and so may not have
+// offered its last segment to the archiver. A failure makes a later primary archive a file twice.
+func (e *Engine) recordSealedArchive(end domain.Position) {
+	_, segmentSize, err := listSegments(e.walDirectory)
+	if err != nil || segmentSize == 0 || e.archiveProgress.ownTimeline.Load() == 0 && !isPresent(e.getArchiveProgressPath()) {
+		return
+	}
+	if name := (segmentFile{end.Timeline, end.LSN - segmentSize}).formatName(segmentSize); end.LSN%segmentSize == 0 &&
+		!isPresent(e.getArchiveStatusPath(name+doneSuffix)) && os.WriteFile(e.getArchiveStatusPath(name+readySuffix), nil, 0o600) != nil {
+		return
+	}
+	_, _ = e.recordArchiveProgress(end)
+}
+
 // releaseArchive leaves the unarchived WAL of a stopped server to the next primary. This replica would
 // otherwise archive it a second time after a later promotion, which is all that a failure here causes.
 func (e *Engine) releaseArchive() {
@@ -220,7 +234,9 @@ func (e *Engine) listInheritedFiles(ancestors history) (map[string]*inheritedFil
 	}
 	if archived == (domain.Position{}) {
 		// No earlier primary has reported, so the status files of this replica are all that is known.
+		// The segment that ends at the fork is the one that a seal has completed.
 		archived = ancestors[len(ancestors)-1]
+		archived.LSN--
 	}
 	for _, timeline := range timelines[:len(timelines)-1] {
 		if timeline > archived.Timeline {

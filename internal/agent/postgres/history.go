@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -83,9 +84,10 @@ func listHistoryTimelines(walDirectory string) ([]domain.Timeline, error) {
 	entries, err := os.ReadDir(walDirectory)
 	var timelines []domain.Timeline
 	for _, entry := range entries {
-		var timeline domain.Timeline
-		if _, err := fmt.Sscanf(entry.Name(), "%08X.history", &timeline); err == nil {
-			timelines = append(timelines, timeline)
+		if number, isHistory := strings.CutSuffix(entry.Name(), ".history"); isHistory {
+			if timeline, err := strconv.ParseUint(number, 16, 32); err == nil {
+				timelines = append(timelines, domain.Timeline(timeline))
+			}
 		}
 	}
 	return timelines, err

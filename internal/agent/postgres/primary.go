@@ -51,13 +51,18 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	e.primaryEpoch = goal.Epoch
 	isSignalled := false
 	// A server that is starting neither handles the signal nor tolerates a placeholder history.
-	err := e.waitUntilPrimary(ctx, func() error {
+	err := e.waitUntilPrimary(ctx, func(position domain.Position) error {
 		if isSignalled {
 			return nil
 		}
 		isSignalled = true
 		if err := reserveTimeline(e.walDirectory, timeline); err != nil {
 			return err
+		}
+		if position == goal.MinPosition {
+			if err := prepareFork(e.walDirectory, position, timeline); err != nil {
+				return err
+			}
 		}
 		if err := os.WriteFile(filepath.Join(e.dataDirectory, "promote"), nil, 0o600); err != nil {
 			return err
@@ -75,7 +80,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 }
 
 // waitUntilPrimary polls the server, and calls onStandby each time that it answers as a standby.
-func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) error {
+func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func(domain.Position) error) error {
 	for {
 		queryContext, cancel := context.WithTimeout(ctx, promotionQueryTimeout)
 		progress, err := e.ReadProgress(queryContext)
@@ -90,7 +95,7 @@ func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func() error) e
 		case !progress.IsStandby:
 			return nil
 		default:
-			if err := onStandby(); err != nil {
+			if err := onStandby(progress.Position); err != nil {
 				return err
 			}
 		}

@@ -2,43 +2,31 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/durable"
 )
 
-const (
-	startReplicationFormat = "START_REPLICATION %X/%X TIMELINE %d"
-	resumeQueryTimeout     = 200 * time.Millisecond
-	// temporarySegmentName has the prefix of the files that PostgreSQL removes after a crash.
-	temporarySegmentName = "xlogtemp.siteshift"
-)
+const resumeQueryTimeout = 200 * time.Millisecond
 
 // resumeReplication sends upstream a later start than the WAL receiver's query asks for, and reports
 // whether it has. The receiver always asks for the start of a segment, and so would fetch up to a whole
 // one again before it acknowledges anything new. It writes each message at the LSN that the message names.
-func (e *Engine) resumeReplication(ctx context.Context, query string, upstream io.Writer) (isSent bool, err error) {
-	var high, low domain.LSN
-	var requested segmentFile
-	if _, err := fmt.Sscanf(query, startReplicationFormat, &high, &low, &requested.timeline); err != nil {
-		return false, nil
-	}
-	requested.start = high<<32 | low
+func (e *Engine) resumeReplication(ctx context.Context, requested segmentFile, upstream io.Writer) (isSent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, resumeQueryTimeout)
 	defer cancel()
 	progress, err := e.ReadProgress(ctx)
 	if err != nil {
 		// A standby answers only once it is consistent.
 		return false, nil
+	}
+	if progress.Position.LSN == requested.start && progress.Position.Timeline < requested.timeline {
+		return false, prepareFork(e.walDirectory, progress.Position, requested.timeline)
 	}
 	start := prepareSegment(e.walDirectory, requested, progress.Position)
 	if start == requested.start {
@@ -76,22 +64,4 @@ func prepareSegment(walDirectory string, requested segmentFile, replayed domain.
 		return requested.start
 	}
 	return start
-}
-
-func copySegmentPrefix(source *os.File, path string, length, segmentSize domain.LSN) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), temporarySegmentName)
-	info, err := source.Stat()
-	if err != nil {
-		return err
-	}
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, info.Mode())
-	if err != nil {
-		return err
-	}
-	_, err = io.CopyN(file, source, int64(length))
-	err = errors.Join(err, unix.Fallocate(int(file.Fd()), 0, 0, int64(segmentSize)), file.Sync(), file.Close())
-	if err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
-	}
-	return errors.Join(os.Rename(temporaryPath, path), durable.SyncDirectory(filepath.Dir(path)))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 
 const (
 	// pauseTimeout is how long a seal waits for an instant at which the log is quiet.
-	pauseTimeout      = 40 * time.Millisecond
-	pausePollInterval = 200 * time.Microsecond
+	pauseTimeout     = 40 * time.Millisecond
+	sealPollInterval = 100 * time.Microsecond
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
 	preparationValidity = 2 * time.Minute
 )
@@ -39,17 +40,20 @@ func (e *Engine) Seal(ctx context.Context) (position domain.Position, err error)
 		return position, errors.New("the server is not a primary")
 	}
 	defer e.noteSavedPosition()
-	if err := e.writeStandbySignal(); err != nil {
-		return position, err
-	}
+	// The file is synced while the end of the log is on its way.
+	awaitSignal := sync.OnceValue(e.writeStandbySignal)
+	go func() { _ = awaitSignal() }()
 	if preparedAt := e.preparedAt.Swap(nil); preparedAt != nil && time.Since(*preparedAt) < preparationValidity {
 		if position, err = e.sealByPause(ctx); err == nil {
 			e.highestPosition = position
-			return position, nil
+			return position, awaitSignal()
 		} else if ctx.Err() != nil {
-			return position, ctx.Err()
+			return position, errors.Join(ctx.Err(), awaitSignal(), removeIfPresent(e.getStandbySignalPath()))
 		}
 		slog.Info("sealing by a shutdown", "resource", e.Resource.Name, "reason", err)
+	}
+	if err := awaitSignal(); err != nil {
+		return position, err
 	}
 	return e.sealByShutdown(ctx)
 }
@@ -65,15 +69,18 @@ func (e *Engine) noteSavedPosition() {
 // sealByPause ends the log where the streams end. No standby receives more, so no later commit can be
 // saved, whatever the server does. Suspending it only keeps its own log from running past that point.
 func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
-	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
-	defer cancel()
 	_, segmentSize, err := listSegments(e.walDirectory)
 	if err != nil || segmentSize == 0 {
 		return domain.Position{}, errors.Join(errors.New("the log cannot be read"), err)
 	}
 	reader := walReader{directory: e.walDirectory, timeline: e.primaryTimeline, segmentSize: segmentSize}
 	defer reader.closeFile()
-	logEnd := domain.LSN(e.lastMarkerLSN.Load())
+	logEnd, err := e.switchSegment(ctx, &reader, domain.LSN(e.lastMarkerLSN.Load()))
+	if err != nil {
+		return domain.Position{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	defer cancel()
 	for {
 		logEnd = reader.skipRecords(logEnd)
 		if e.Downstreams.CutStreams(logEnd) {
@@ -86,7 +93,7 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 				return domain.Position{}, err
 			}
 		}
-		if clock.Sleep(ctx, pausePollInterval) != nil {
+		if clock.Sleep(ctx, sealPollInterval) != nil {
 			return domain.Position{}, fmt.Errorf("the stream to the other site has not ended at the end of the log within %s", pauseTimeout)
 		}
 	}
@@ -136,14 +143,13 @@ func (e *Engine) reopenPrimary(ctx context.Context) error {
 	if err := errors.Join(removeIfPresent(e.getStandbySignalPath()), e.startServer()); err != nil {
 		return err
 	}
-	return e.waitUntilPrimary(ctx, func() error { return nil })
+	return e.waitUntilPrimary(ctx, func(domain.Position) error { return nil })
 }
 
 // stopSealedServer lets a shutdown finish for a moment, and kills a primary in any other state.
 func (e *Engine) stopSealedServer() {
 	if e.getSealMethod() == sealedByPause {
-		// The status files cannot change any more. A failure makes the next primary archive a file twice.
-		_, _ = e.recordArchiveProgress(e.highestPosition)
+		e.recordSealedArchive(e.highestPosition)
 	}
 	if e.getSealMethod() != sealedByShutdown || !e.Process.Stop(syscall.SIGINT, sealedStopTimeout) {
 		e.killServer()

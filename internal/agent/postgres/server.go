@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -48,7 +49,9 @@ type Engine struct {
 	histories                   historyCache
 	policies                    hba.Reader
 	barrier                     barrier
-	attachment                  attachment
+	// streams is the set of each *outboundStream that may omit padding.
+	streams    sync.Map
+	attachment attachment
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.
 	lastMarkerLSN atomic.Uint64
 	// isRewound is set from the end of a rewind until the server is consistent.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -136,6 +137,8 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
 		return err
 	}
 	var lastQuery string
+	var timeline atomic.Uint64
+	var gaps gapDetector
 	inspectQuery := func(ctx context.Context, messageType byte, prefix []byte, _ int) error {
 		if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
 			return nil
@@ -145,18 +148,24 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
 			return errors.New("the WAL receiver cannot follow the upstream's next timeline")
 		}
 		lastQuery = string(prefix)
+		start := parseStartPosition(lastQuery)
+		timeline.Store(uint64(start.Timeline))
 		// The receiver awaits each reply, so no earlier message is still buffered.
-		isSent, err := e.resumeReplication(ctx, lastQuery, upstream)
+		isSent, err := e.resumeReplication(ctx, segmentFile{start.Timeline, start.LSN}, upstream)
 		if isSent && err == nil {
 			return errOmitMessage
 		}
 		return err
 	}
-	inspectError := func(_ context.Context, messageType byte, prefix []byte, _ int) error {
+	inspectReply := func(_ context.Context, messageType byte, prefix []byte, bodySize int) error {
+		if tail, found := gaps.findTail(messageType, prefix, bodySize); found {
+			tail.timeline = domain.Timeline(timeline.Load())
+			e.announceTail(tail)
+		}
 		if messageType == 'E' && bytes.Contains(prefix, undefinedFileField) {
 			return errMissingWAL
 		}
 		return nil
 	}
-	return engine.Relay(ctx, receiver, upstream, forwardMessages(true, inspectQuery), forwardMessages(false, inspectError))
+	return engine.Relay(ctx, receiver, upstream, forwardMessages(true, inspectQuery), forwardMessages(false, inspectReply))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,19 +14,18 @@ import (
 
 // The WAL layout of PostgreSQL 15 to 18.
 const (
-	pageSize              = 8192
-	pageHeaderSize        = 24
-	firstPageHeaderSize   = 40
-	recordHeaderSize      = 24
-	recordChecksumOffset  = 20
-	recordAlignment       = 8
-	pageFlagContinuation  = 0x0001
-	pageFlagOverwrite     = 0x0008
-	resourceManagerXLOG   = 0
-	recordInfoMask        = 0xF0
-	recordInfoShutdown    = 0x00
-	recordInfoSwitch      = 0x40
-	segmentFileNameLength = 24
+	pageSize             = 8192
+	pageHeaderSize       = 24
+	firstPageHeaderSize  = 40
+	recordHeaderSize     = 24
+	recordChecksumOffset = 20
+	recordAlignment      = 8
+	pageFlagContinuation = 0x0001
+	pageFlagOverwrite    = 0x0008
+	resourceManagerXLOG  = 0
+	recordInfoMask       = 0xF0
+	recordInfoShutdown   = 0x00
+	recordInfoSwitch     = 0x40
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -45,48 +45,15 @@ type walReader struct {
 
 type walRecord struct {
 	start, end, previous domain.LSN
-	transactionID        uint32
-	resourceManager      byte
-	info                 byte
+	// paddingStart equals end, except in a switch record.
+	paddingStart    domain.LSN
+	transactionID   uint32
+	resourceManager byte
+	info            byte
 }
 
-type segmentFile struct {
-	timeline domain.Timeline
-	start    domain.LSN
-}
-
-func parseSegmentName(name string, segmentSize domain.LSN) (segment segmentFile, isSegment bool) {
-	var timeline, high, low uint32
-	_, err := fmt.Sscanf(name, "%08X%08X%08X", &timeline, &high, &low)
-	return segmentFile{domain.Timeline(timeline), domain.LSN(high)<<32 + domain.LSN(low)*segmentSize}, err == nil && len(name) == segmentFileNameLength
-}
-
-func (s segmentFile) getPosition() domain.Position {
-	return domain.Position{Timeline: s.timeline, LSN: s.start}
-}
-
-func (s segmentFile) formatName(segmentSize domain.LSN) string {
-	return fmt.Sprintf("%08X%08X%08X", uint64(s.timeline), uint64(s.start>>32), uint64((s.start&0xFFFFFFFF)/segmentSize))
-}
-
-// listSegments returns the segment files in directory, in ascending order, and their size.
-func listSegments(directory string) (segments []segmentFile, segmentSize domain.LSN, err error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, 0, err
-	}
-	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return len(entry.Name()) != segmentFileNameLength })
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			segmentSize = max(segmentSize, domain.LSN(info.Size()))
-		}
-	}
-	for _, entry := range entries {
-		if segment, isSegment := parseSegmentName(entry.Name(), segmentSize); isSegment && segmentSize > 0 {
-			segments = append(segments, segment)
-		}
-	}
-	return segments, segmentSize, nil
+func (r walRecord) isSwitch() bool {
+	return r.resourceManager == resourceManagerXLOG && r.info == recordInfoSwitch
 }
 
 // findLogEnd returns the end of the last complete record on the newest timeline that has one.
@@ -136,11 +103,20 @@ func (r *walReader) scanSegment(start, timelineStart domain.LSN) domain.LSN {
 	return last.end
 }
 
+// readRecords yields the complete records from start on.
+func (r *walReader) readRecords(start domain.LSN) iter.Seq[walRecord] {
+	return func(yield func(walRecord) bool) {
+		// The page that was read last may have grown since.
+		r.pageLSN = 0
+		for record, ok := r.readRecord(start); ok && yield(record); {
+			record, ok = r.readRecord(record.end)
+		}
+	}
+}
+
 // skipRecords returns the end of the last complete record that follows start, or start.
 func (r *walReader) skipRecords(start domain.LSN) domain.LSN {
-	// The page that was read last may have grown since.
-	r.pageLSN = 0
-	for record, ok := r.readRecord(start); ok; record, ok = r.readRecord(start) {
+	for record := range r.readRecords(start) {
 		start = record.end
 	}
 	return start
@@ -165,7 +141,7 @@ func (r *walReader) readRecord(lsn domain.LSN) (record walRecord, ok bool) {
 		start: lsn, end: alignLSN(next, recordAlignment), previous: domain.LSN(binary.NativeEndian.Uint64(header[8:])),
 		transactionID: binary.NativeEndian.Uint32(header[4:]), info: header[16] & recordInfoMask, resourceManager: header[17],
 	}
-	if record.resourceManager == resourceManagerXLOG && record.info == recordInfoSwitch {
+	if record.paddingStart = record.end; record.isSwitch() {
 		record.end = alignLSN(next, r.segmentSize)
 	}
 	return record, ok && checksum == binary.NativeEndian.Uint32(header[recordChecksumOffset:])

@@ -1,0 +1,157 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+const (
+	startReplicationFormat = "START_REPLICATION %X/%X TIMELINE %d"
+	// walHeaderSize is the part of an XLogData message that precedes the WAL.
+	walHeaderSize = 25
+	// feedbackSize is the part of a standby status update that ends with the replay position.
+	feedbackSize = 25
+)
+
+// outboundStream is one connection from a downstream replica to this server.
+type outboundStream struct {
+	downstream *engine.Downstream
+	registry   *engine.Downstreams
+	// tails holds a segmentTail that the stream has not looked at yet.
+	tails       chan segmentTail
+	isStreaming atomic.Bool
+	// timeline and sentLSN are the position that the downstream has been given.
+	timeline, sentLSN atomic.Uint64
+
+	mutex  sync.Mutex
+	writer *bufio.Writer
+	// header is that of the server's last XLogData message.
+	header [walHeaderSize]byte
+	tail   segmentTail
+}
+
+// parseStartPosition returns the position of a START_REPLICATION command. Its timeline is 0 if it names none.
+func parseStartPosition(query string) (start domain.Position) {
+	var high, low domain.LSN
+	_, _ = fmt.Sscanf(query, startReplicationFormat, &high, &low, &start.Timeline)
+	start.LSN = high<<32 | low
+	return start
+}
+
+func isWALData(body []byte) bool { return len(body) >= walHeaderSize && body[0] == 'w' }
+
+func getWALStart(body []byte) domain.LSN { return domain.LSN(binary.BigEndian.Uint64(body[1:])) }
+
+// ServeDownstream implements engine.Engine. It records what the downstream has flushed, and passes
+// WAL to the other site only once it is on a majority here, so that no election can strand it.
+func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downstream *engine.Downstream) error {
+	server, err := (&net.Dialer{}).DialContext(ctx, "unix", e.getSocketPath(e.port))
+	if err != nil {
+		return err
+	}
+	stream := &outboundStream{downstream: downstream, registry: e.Downstreams, tails: make(chan segmentTail, 1)}
+	// The tools that copy a replica require a contiguous stream.
+	if !downstream.IsCopy {
+		e.streams.Store(stream, nil)
+		defer e.streams.Delete(stream)
+	}
+	return engine.Relay(ctx, connection, server, forwardMessages(true, stream.inspectFeedback), stream.forwardReplies)
+}
+
+func (s *outboundStream) inspectFeedback(_ context.Context, messageType byte, prefix []byte, _ int) error {
+	if messageType == 'Q' {
+		// The server streams only from a position that is in its history.
+		start := parseStartPosition(string(prefix))
+		s.timeline.Store(uint64(start.Timeline))
+		s.sentLSN.Store(uint64(start.LSN))
+	}
+	if s.isStreaming.Load() && messageType == 'd' && len(prefix) >= feedbackSize && prefix[0] == 'r' {
+		// A standby first reports its own replay position, which may lie on an abandoned branch.
+		s.downstream.Acknowledge(domain.LSN(min(binary.BigEndian.Uint64(prefix[9:]), s.sentLSN.Load())))
+		s.downstream.ReportReplay(domain.LSN(binary.BigEndian.Uint64(prefix[17:])))
+	}
+	return nil
+}
+
+func (s *outboundStream) forwardReplies(ctx context.Context, destination io.Writer, source io.Reader) error {
+	s.writer = bufio.NewWriterSize(destination, tunnelBufferSize)
+	go s.sendTails(ctx)
+	server := pgproto3.NewFrontend(source, nil)
+	for {
+		message, err := server.Receive()
+		if err == nil {
+			err = s.forwardReply(ctx, message, server.ReadBufferLen() == 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *outboundStream) forwardReply(ctx context.Context, message pgproto3.BackendMessage, isLastBuffered bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch message.(type) {
+	case *pgproto3.CopyBothResponse:
+		s.isStreaming.Store(true)
+	case *pgproto3.CopyDone, *pgproto3.ErrorResponse, *pgproto3.CommandComplete:
+		// No WAL may follow, although acknowledgements may.
+		s.timeline.Store(0)
+	case *pgproto3.ReadyForQuery:
+		s.isStreaming.Store(false)
+	}
+	if data, isData := message.(*pgproto3.CopyData); isData && s.isStreaming.Load() && isWALData(data.Data) {
+		copy(s.header[:], data.Data)
+		err = s.forwardWALLocked(ctx, getWALStart(data.Data), data.Data[walHeaderSize:])
+	} else {
+		err = s.writeMessageLocked(message)
+	}
+	if err == nil && isLastBuffered {
+		err = s.writer.Flush()
+	}
+	return err
+}
+
+func (s *outboundStream) writeMessageLocked(message pgproto3.BackendMessage) error {
+	encoded, err := message.Encode(s.writer.AvailableBuffer())
+	if err == nil {
+		_, err = s.writer.Write(encoded)
+	}
+	return err
+}
+
+// writeWALLocked writes the part of data, which begins at start, that the downstream has not been given.
+func (s *outboundStream) writeWALLocked(ctx context.Context, start domain.LSN, data []byte) error {
+	end, sent := start+domain.LSN(len(data)), domain.LSN(s.sentLSN.Load())
+	if end <= sent {
+		return nil
+	} else if start < sent {
+		start, data = sent, data[sent-start:]
+	}
+	s.sentLSN.Store(uint64(end))
+	if s.downstream.IsRemote {
+		if err := s.registry.WaitForMajority(ctx, end); err != nil {
+			return err
+		}
+	}
+	if err := s.downstream.WaitToForward(ctx, end); err != nil {
+		return err
+	}
+	header := binary.BigEndian.AppendUint32(append(s.writer.AvailableBuffer(), 'd'), uint32(4+walHeaderSize+len(data)))
+	header = binary.BigEndian.AppendUint64(append(header, 'w'), uint64(start))
+	// The writer keeps its first error.
+	_, _ = s.writer.Write(append(header, s.header[9:]...))
+	_, err := s.writer.Write(data)
+	return err
+}
