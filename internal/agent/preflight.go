@@ -32,6 +32,7 @@ func (a *agent) readProfile(ctx context.Context, request *api.ProfileRequest) (*
 	}
 	if request.PrecedesHandoff {
 		m.expectTakeover()
+		go m.server.CreateSpareSegment()
 	}
 	profile, err := m.server.ReadProfile(ctx, request.WithUsage)
 	return &profile, err

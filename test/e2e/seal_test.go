@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,4 +31,9 @@ func TestOldPrimaryFollowsWithoutAShutdownARewindOrACopy(t *testing.T) {
 	require.NotContains(t, string(log), "rewinding the replica")
 	require.NotContains(t, string(log), "starting a copy")
 	require.Less(t, strings.Count(string(log), "sealing by a shutdown"), handoffCount/2)
+	histories, err := filepath.Glob(filepath.Join(oldPrimary.DataDirectory, "pg_wal", "*.history"))
+	require.NoError(t, err)
+	history, err := os.ReadFile(slices.Max(histories))
+	require.NoError(t, err)
+	require.Greater(t, strings.Count(string(history), "000000\t"), 0, "forks at a segment boundary in:\n%s", history)
 }

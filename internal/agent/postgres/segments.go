@@ -20,6 +20,7 @@ const (
 	segmentFileNameLength = 24
 	// temporarySegmentName has the prefix of the files that PostgreSQL removes after a crash.
 	temporarySegmentName = "xlogtemp.siteshift"
+	spareSegmentName     = "xlogtemp.siteshift-spare"
 	// sizeSampleCount is the number of files that tell the segment size. A copy can leave one incomplete.
 	sizeSampleCount = 4
 )
@@ -83,16 +84,27 @@ func prepareFork(walDirectory string, end domain.Position, timeline domain.Timel
 	if reader.loadPage(end.LSN) || !reader.loadPage(end.LSN-segmentSize) {
 		return nil
 	}
+	// PostgreSQL renames or creates a file itself if this fails.
+	renameSegment := func(path string, start domain.LSN) {
+		_ = unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, getPath(segmentFile{timeline, start}), unix.RENAME_NOREPLACE)
+	}
+	unusedStart := end.LSN
 	for _, segment := range segments {
-		if segment.timeline == end.Timeline && segment.start >= end.LSN {
-			// PostgreSQL renames a file that remains.
-			_ = unix.Renameat2(unix.AT_FDCWD, getPath(segment), unix.AT_FDCWD, getPath(segmentFile{timeline, segment.start}), unix.RENAME_NOREPLACE)
+		if segment.timeline == end.Timeline && segment.start == unusedStart {
+			renameSegment(getPath(segment), unusedStart)
+			unusedStart += segmentSize
 		}
 	}
-	if isPresent(getPath(first)) {
-		return durable.SyncDirectory(walDirectory)
+	renameSegment(filepath.Join(walDirectory, spareSegmentName), unusedStart)
+	return durable.SyncDirectory(walDirectory)
+}
+
+// CreateSpareSegment writes a file for prepareFork, before writes are held. A failure only costs time.
+func (e *Engine) CreateSpareSegment() {
+	path := filepath.Join(e.walDirectory, spareSegmentName)
+	if _, segmentSize, err := listSegments(e.walDirectory); err == nil && segmentSize > 0 && e.Process.GetPID() != 0 && !isPresent(path) {
+		_ = durable.WriteFile(path, make([]byte, segmentSize))
 	}
-	return copySegmentPrefix(reader.file, getPath(first), 0, segmentSize)
 }
 
 func copySegmentPrefix(source *os.File, path string, length, segmentSize domain.LSN) error {
