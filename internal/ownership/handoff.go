@@ -71,6 +71,7 @@ type handoff struct {
 	readTicket    uint64
 	arm           Arm
 	release       Release
+	early         earlyConfirmation
 	heldAt        time.Duration
 	// noticeTimeout is the attempt's GateGoal.NoticeTimeout. noticeDuration equals it until the gate holds.
 	noticeTimeout, noticeDuration time.Duration

@@ -32,6 +32,7 @@ func getPosition(log []logEntry) domain.Position {
 
 // machine models one data host: an agent with a real Node, and the contract of its supervisor.
 type machine struct {
+	goalDelay time.Duration
 	*simulation
 	name string
 	site domain.Site
@@ -130,7 +131,10 @@ func (m *machine) runStep() {
 	m.isFinalized = output.Tunnel.IsFinalized
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
-		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
+		if m.state.SavedPosition = (domain.Position{}); output.Goal.Mode == ownership.ModeSeal {
+			m.scheduleForNode(0, func() { m.state.SavedPosition = getPosition(m.log[:m.majorityLSN]) })
+		}
+		m.scheduleForNode(m.goalDelay+m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
 	}
 	if drainID := output.Gate.DrainID; drainID != 0 && output.Gate != previous.Gate && (!m.hasLongTransaction || output.Gate.Terminate) {
 		m.scheduleForNode(m.drawDuration(20*time.Millisecond), func() { m.node.ObserveDrained(drainID) })

@@ -110,6 +110,7 @@ func (n *Node) runBackOff(h *handoff) {
 
 // runSeal reads the final position only after the log has ended, so no write can follow it.
 func (n *Node) runSeal(h *handoff) {
+	n.requestEarlyConfirmation(h)
 	if n.hasReached(ModeSeal) {
 		position := n.replica.Position
 		h.result.Position, h.request.Position, h.release.Position = position, position, position
@@ -119,9 +120,9 @@ func (n *Node) runSeal(h *handoff) {
 }
 
 // runConfirm is the last phase that the source can abort by itself. Each site's store has answered
-// since the seal by its end, so that one which has died earlier does not strand a release.
+// since the seal began by its end, so that one which has died earlier does not strand a release.
 func (n *Node) runConfirm(h *handoff) {
-	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) {
+	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) || n.hasEarlyConfirmation(h) {
 		n.enterPhase(phaseRelease)
 	}
 }
