@@ -32,6 +32,7 @@ type agent struct {
 	store      *storeClient
 	datagrams  *datagramSocket
 	scheduler  *linkScheduler
+	rendezvous rendezvousTable
 	// keepsStandbys is set when the agent exits for a restart.
 	keepsStandbys atomic.Bool
 

@@ -13,6 +13,7 @@ import (
 func (a *agent) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	api.Handoff.Register(mux, a.runHandoff)
+	api.AwaitRendezvous.Register(mux, a.rendezvous.awaitRendezvous)
 	api.ListReplicas.Register(mux, a.listReplicas)
 	api.VerifyReplicas.Register(mux, a.verifyReplicas)
 	api.ExportRecord.Register(mux, a.exportRecord)

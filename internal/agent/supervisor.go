@@ -192,13 +192,18 @@ func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleReq
 	defer cancel()
 	sample := ownership.Sample{ID: request.ID}
 	var err error
-	if request.Preflight {
+	if startedAt := time.Now(); request.Preflight {
 		if err = s.checkDirectClients(ctx); err == nil {
 			err = s.maintenance.prepareHandoff(ctx)
 		}
 		if err == nil {
 			s.admitHandoff(ctx)
 			err = s.engine.Preflight(ctx)
+		}
+		if err == nil && time.Since(startedAt)+2*request.Order.Rendezvous.Timeout < ownership.PreflightTimeout {
+			s.awaitBatch(ctx, request.Order)
+		} else {
+			go s.awaitBatch(context.WithoutCancel(ctx), request.Order)
 		}
 	}
 	if err == nil {

@@ -36,3 +36,9 @@ func (n *Node) observeEarlyConfirmation() {
 func (n *Node) hasEarlyConfirmation(h *handoff) bool {
 	return h.early.isConfirmed && n.now-h.early.confirmedAt <= maxConfirmationAge && n.store.hasRead(h.early.readTicket)
 }
+
+// getConfirmationTimeout grows with the time that the target took for the last sample and the arm.
+func (h *handoff) getConfirmationTimeout() time.Duration {
+	const minTimeout, marginFactor = 180 * time.Millisecond, 5
+	return max(minTimeout, marginFactor*(h.heldAt-h.sampledAt))
+}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// preflightTimeout covers the checks and the checkpoint.
-	preflightTimeout = 20 * time.Second
+	// PreflightTimeout covers the checks and the checkpoint.
+	PreflightTimeout = 20 * time.Second
 	// maxLag is the longest time that the target may take to confirm a sample for writes to be held.
 	maxLag = 250 * time.Millisecond
 	// responseTimeout is how long the preparation waits for the other site or for a site store.
@@ -146,7 +146,7 @@ func (n *Node) startAttempt() {
 	h.attemptCount++
 	h.attemptID, h.drained, h.terminate = n.generateID(), false, false
 	h.request = HandoffRequest{AttemptID: h.attemptID}
-	h.sampleRequest = SampleRequest{ID: n.generateID(), Preflight: h.attemptCount == 1}
+	h.sampleRequest = SampleRequest{ID: n.generateID(), Preflight: h.attemptCount == 1, Order: h.order}
 }
 
 func (n *Node) generateID() uint64 { return n.random.Uint64() | 1 }

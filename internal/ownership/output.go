@@ -106,6 +106,8 @@ type SampleRequest struct {
 	ID uint64
 	// Preflight asks for the checks and the checkpoint that precede a handoff.
 	Preflight bool
+	// Order accompanies Preflight.
+	Order HandoffOrder
 }
 
 // Sample answers a SampleRequest.

@@ -28,8 +28,8 @@ var phaseFunctions = map[phase]func(*Node, *handoff){
 func (n *Node) runPreflight(h *handoff) {
 	if h.sample.ID == h.sampleRequest.ID {
 		n.enterPhase(phaseCatchUp)
-	} else if n.now-h.phaseAt >= preflightTimeout {
-		n.abortHandoff(fmt.Sprintf("the preflight checks and the checkpoint did not finish within %s", preflightTimeout))
+	} else if n.now-h.phaseAt >= PreflightTimeout {
+		n.abortHandoff(fmt.Sprintf("the preflight checks and the checkpoint did not finish within %s", PreflightTimeout))
 	}
 }
 
@@ -124,6 +124,8 @@ func (n *Node) runSeal(h *handoff) {
 func (n *Node) runConfirm(h *handoff) {
 	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) || n.hasEarlyConfirmation(h) {
 		n.enterPhase(phaseRelease)
+	} else if timeout := h.getConfirmationTimeout(); h.order.FailFast && n.now-h.phaseAt >= timeout {
+		n.abortHandoff(fmt.Sprintf("site %s has not confirmed the final position within %s", n.config.RemoteSite, timeout.Round(time.Millisecond)))
 	}
 }
 

@@ -22,6 +22,16 @@ type HandoffOrder struct {
 	TerminateStragglers bool `json:"terminate_stragglers,omitempty"`
 	// DryRun stops after the preparation, before writes are held.
 	DryRun bool `json:"dry_run,omitempty"`
+	// FailFast aborts as soon as the target's confirmation is overdue, because another order will follow.
+	FailFast   bool       `json:"fail_fast,omitempty"`
+	Rendezvous Rendezvous `json:"rendezvous,omitzero"`
+}
+
+// Rendezvous lets Count handoffs of one generation wait for each other at Agent, at the end of their preflight.
+type Rendezvous struct {
+	Agent   string        `json:"agent"`
+	Count   int           `json:"count"`
+	Timeout time.Duration `json:"timeout"`
 }
 
 // Outcome is the result of a HandoffOrder.

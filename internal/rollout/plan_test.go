@@ -19,7 +19,7 @@ func TestApplyRejectsInvalidPlans(t *testing.T) {
 		`"accounts" has no members`:    func(plan *domain.Plan) { plan.Batches[1].Members = nil },
 		`"carts" is listed twice`:      func(plan *domain.Plan) { plan.Batches[1].Members[0] = "carts" },
 		`belong to resource "orders"`:  func(plan *domain.Plan) { plan.Batches[1].Members[0] = "orders/archive" },
-		"expected at most 4194304":      func(plan *domain.Plan) { plan.Batches[1].Members[0] = strings.Repeat("x", maxPlanSize) },
+		"expected at most 4194304":     func(plan *domain.Plan) { plan.Batches[1].Members[0] = strings.Repeat("x", maxPlanSize) },
 		"no member of the plan":        func(plan *domain.Plan) { plan.Batches = []domain.Batch{{Name: "a", Members: []string{"b"}}} },
 	} {
 		plan := buildPlan()

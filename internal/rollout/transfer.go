@@ -16,6 +16,9 @@ const (
 	// resultGracePeriod is the wait for an agent's result once the records show the outcome, and for
 	// the records once the agent has reported a move.
 	resultGracePeriod = 2 * time.Second
+	// A resource that is ready waits this long, with writes flowing, for the rest of its batch.
+	forwardRendezvousTimeout = 3 * time.Second
+	returnRendezvousTimeout  = time.Second
 	// These limits bound the size of the audit log.
 	maxLoggedDeclines = 3
 	maxLoggedPhases   = 16
@@ -181,9 +184,27 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 		Handoff: ownership.HandoffOrder{
 			Generation: operation.Generation, StallBudget: c.computeStallBudget(operation, transfer),
 			TerminateStragglers: operation.TerminatesStragglers, DryRun: operation.Command.DryRun,
+			FailFast: transfer.AttemptCount == 1, Rendezvous: c.buildRendezvous(operation, transfer),
 		},
 	}
 	c.orders = append(c.orders, transfer.Pending)
+}
+
+// buildRendezvous aligns the first attempts of an operation's resources.
+func (c *change) buildRendezvous(operation *Operation, transfer *Transfer) (rendezvous ownership.Rendezvous) {
+	if transfer.AttemptCount > 1 || operation.Command.DryRun {
+		return rendezvous
+	}
+	for index := range operation.Transfers {
+		if origin := c.getOriginRecord(&operation.Transfers[index]); origin.Role == ownership.RoleOwner && origin.Primary != "" {
+			rendezvous.Agent = origin.Primary
+			rendezvous.Count++
+		}
+	}
+	if rendezvous.Timeout = forwardRendezvousTimeout; operation.Phase == PhaseReturn {
+		rendezvous.Timeout = returnRendezvousTimeout
+	}
+	return rendezvous
 }
 
 // findOrderBlocker returns "" if both records are fenced and settled, and the origin has a primary.
