@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	pollInterval = time.Millisecond
+	pollInterval         = time.Millisecond
+	maxStartPollInterval = 100 * time.Millisecond
 	// promotionQueryTimeout tells a server that hangs from one that is still replaying.
 	promotionQueryTimeout = 2 * time.Second
 )
@@ -81,7 +82,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 
 // waitUntilPrimary polls the server, and calls onStandby each time that it answers as a standby.
 func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func(domain.Position) error) error {
-	for {
+	for startedAt := time.Now(); ; {
 		queryContext, cancel := context.WithTimeout(ctx, promotionQueryTimeout)
 		progress, err := e.ReadProgress(queryContext)
 		cancel()
@@ -90,8 +91,8 @@ func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func(domain.Pos
 		case errors.Is(err, context.DeadlineExceeded):
 			return fmt.Errorf("the server has not answered for %s: %w", promotionQueryTimeout, err)
 		case err != nil:
-			// The server logs each connection that it refuses while starting.
-			interval *= 5
+			// The server forks and logs for each connection that it refuses while starting.
+			interval = min(5*pollInterval+time.Since(startedAt)/10, maxStartPollInterval)
 		case !progress.IsStandby:
 			return nil
 		default:
