@@ -75,7 +75,8 @@ func (s *RawSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *RawSocket) Write(data []byte) (writtenSize int, err error) {
-	for size := 0; writtenSize < len(data) && err == nil; writtenSize += size {
+	var size int
+	for ; writtenSize < len(data) && err == nil; writtenSize += size {
 		s.write.buffer = data[writtenSize:]
 		size, err = s.write.takeResult("write", s.raw.Write(s.write.attempt))
 	}

@@ -79,36 +79,40 @@ func (b *baggage) setSession(key string) {
 }
 
 func decodeBaggageText(text string) string {
-	if decoded, err := url.PathUnescape(text); err == nil {
-		text = decoded
+	if strings.Contains(text, "%") {
+		if decoded, err := url.PathUnescape(text); err == nil {
+			text = decoded
+		}
 	}
 	return strings.TrimSpace(text)
 }
 
 // writeHeader replaces the baggage in header. Foreign members that exceed the limits are dropped.
 func (b baggage) writeHeader(header http.Header) {
-	var members []string
+	line, memberCount := make([]byte, 0, 256), 0
+	addMember := func(start, end string) {
+		line, memberCount = append(append(append(line, start...), end...), ','), memberCount+1
+	}
 	if b.bucket != routing.NoBucket {
-		members = append(members, bucketKey+"="+strconv.Itoa(int(b.bucket)))
+		addMember(bucketKey+"=", strconv.Itoa(int(b.bucket)))
 	}
 	if b.trialRank > 0 {
-		members = append(members, trialKey+"="+strconv.Itoa(int(b.trialRank)))
+		addMember(trialKey+"=", strconv.Itoa(int(b.trialRank)))
 	}
 	if b.isMirror {
-		members = append(members, mirrorKey+"=true")
+		addMember(mirrorKey+"=", "true")
 	}
 	if b.batch != "" {
-		members = append(members, batchKey+"="+url.PathEscape(b.batch))
+		addMember(batchKey+"=", url.PathEscape(b.batch))
 	}
 	if b.resource != "" {
-		members = append(members, resourceKey+"="+url.PathEscape(b.resource))
+		addMember(resourceKey+"=", url.PathEscape(b.resource))
 	}
-	members = append(members, serviceKey+"="+url.PathEscape(b.service))
-	size := len(strings.Join(members, ","))
+	addMember(serviceKey+"=", url.PathEscape(b.service))
 	for _, member := range b.foreignMembers {
-		if nextSize := size + len(",") + len(member); nextSize <= maxBaggageSize && len(members) < maxBaggageMemberCount {
-			members, size = append(members, member), nextSize
+		if len(line)+len(member) <= maxBaggageSize && memberCount < maxBaggageMemberCount {
+			addMember(member, "")
 		}
 	}
-	header.Set(baggageHeader, strings.Join(members, ","))
+	header[baggageHeader] = append(header[baggageHeader][:0], string(line[:len(line)-len(",")]))
 }

@@ -1,10 +1,8 @@
 package httpproxy
 
 import (
-	"bytes"
 	"io"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,7 +12,6 @@ const (
 	// it can be sent elsewhere after a refusal. Larger bodies and those of unknown length stream.
 	maxBufferedBodySize = 64 << 10
 	bufferedBodyTimeout = time.Minute
-	copyBufferSize      = 32 << 10
 )
 
 // requestBody is the body of a call, across its attempts.
@@ -40,19 +37,15 @@ func readRequestBody(writer http.ResponseWriter, request *http.Request) (request
 	return requestBody{buffered: buffered}, nil
 }
 
-// attachTo makes the complete body the body of request. It requires isIntact.
-func (b requestBody) attachTo(request *http.Request) {
-	switch {
-	case b.stream != nil:
-		request.Body = b.stream
-	case len(b.buffered) > 0:
-		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(b.buffered)), nil }
-		request.Body, _ = request.GetBody()
-	}
-}
-
 // isIntact reports whether another attempt would send the complete body.
 func (b requestBody) isIntact() bool { return b.stream == nil || !b.stream.isStarted.Load() }
+
+// markStarted keeps a stream from any other attempt, since a transport may still read it.
+func (b requestBody) markStarted() {
+	if b.stream != nil {
+		b.stream.isStarted.Store(true)
+	}
+}
 
 // copyBody returns a body that can be sent again, if all of it has been kept.
 func (b requestBody) copyBody() (body requestBody, isComplete bool) {
@@ -65,7 +58,7 @@ func (b requestBody) copyBody() (body requestBody, isComplete bool) {
 	return requestBody{buffered: b.stream.copied}, true
 }
 
-// streamedBody records how far a request body has been read, and survives a failed attempt's Close.
+// streamedBody records how far a request body has been read.
 type streamedBody struct {
 	source                io.Reader
 	isStarted, isFinished atomic.Bool
@@ -87,24 +80,5 @@ func (b *streamedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (b *streamedBody) Close() error { return nil }
-
-// responseBody replaces the Close of a response body.
-type responseBody struct {
-	io.Reader
-	closeBody func() error
-}
-
-func (b responseBody) Close() error { return b.closeBody() }
-
-// bufferPool implements httputil.BufferPool.
-type bufferPool struct{ pool sync.Pool }
-
-func (p *bufferPool) Get() []byte {
-	if buffer, found := p.pool.Get().(*[copyBufferSize]byte); found {
-		return buffer[:]
-	}
-	return make([]byte, copyBufferSize)
-}
-
-func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*[copyBufferSize]byte)(buffer)) }
+// Unwrap lets http1.CopyBody splice.
+func (b *streamedBody) Unwrap() io.Reader { return b.source }

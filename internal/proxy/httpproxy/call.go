@@ -1,12 +1,7 @@
 package httpproxy
 
 import (
-	"context"
-	"errors"
-	"log/slog"
 	"net/http"
-	"net/http/httputil"
-	"strings"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -36,10 +31,8 @@ type call struct {
 	// holds counts the call until it is answered, if it is pinned.
 	holds  *holdTable
 	writer http.ResponseWriter
-	// cancel ends the outbound request.
-	cancel context.CancelFunc
-	// outbound is the request as instances receive it.
-	outbound *http.Request
+	// request is rewritten in place to what instances receive.
+	request *http.Request
 	// isRetry is set while the call uses the retry budget, which each attempt after the first needs.
 	hasFailedAttempt, isRetry bool
 	// isStream is set if the call is in the proxy's streamTable.
@@ -51,10 +44,6 @@ type call struct {
 	// responseTime is when the response headers arrived or the call failed.
 	responseTime time.Time
 }
-
-type callContextKey struct{}
-
-func getCall(request *http.Request) *call { return request.Context().Value(callContextKey{}).(*call) }
 
 // serveCall steers, forwards and counts one call.
 func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, serviceName string, c *call) {
@@ -89,17 +78,15 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	if c.origin != originPeer {
 		state := p.steerCall(request, c)
 		startTime := time.Now()
-		// The deferred call also counts a response that ReverseProxy aborts with a panic.
+		// The deferred call also counts a response that forwardCall aborts with a panic.
 		defer func() {
 			isTruncated := !isComplete && request.Context().Err() == nil
 			p.finishCall(c, state, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
 		}()
 	}
 
-	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), callContextKey{}, c))
-	defer cancel()
-	c.writer, c.cancel, c.servingSite = writer, cancel, c.decision.Site
-	p.reverseProxy.ServeHTTP(writer, request.WithContext(ctx))
+	c.writer, c.request, c.servingSite = writer, request, c.decision.Site
+	p.forwardCall(c)
 	isComplete = true
 }
 
@@ -126,7 +113,7 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 			continue
 		}
 		if c.baggage.batch = c.decision.Batch; c.body.stream != nil {
-			c.body.stream.isCopied = c.decision.IsMirrored
+			c.body.stream.isCopied = c.decision.IsMirrored && request.ContentLength < 0
 		}
 		return state
 	}
@@ -159,94 +146,3 @@ func (c *call) markAnswered() {
 		c.holds.finishCall(c.decision.Resource)
 	}
 }
-
-func newReverseProxy(proxy *Proxy) *httputil.ReverseProxy {
-	return &httputil.ReverseProxy{
-		Rewrite:        rewriteRequest,
-		Transport:      roundTripFunc(proxy.dispatchRequest),
-		ModifyResponse: proxy.prepareResponse,
-		ErrorHandler:   writeDispatchError,
-		BufferPool:     &bufferPool{},
-		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
-}
-
-func rewriteRequest(request *httputil.ProxyRequest) {
-	c, header := getCall(request.In), request.Out.Header
-	// ReverseProxy drops unparsable query parameters and the forwarding headers. Services must see
-	// what they saw without the proxy.
-	request.Out.URL.RawQuery = request.In.URL.RawQuery
-	for _, name := range [...]string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
-		if values, found := request.In.Header[name]; found {
-			header[name] = values
-		}
-	}
-	if c.origin == originIngress {
-		header.Set("X-Forwarded-For", strings.Join(append(header.Values("X-Forwarded-For"), stripPort(request.In.RemoteAddr)), ", "))
-	}
-	if c.origin != originPeer {
-		c.baggage.writeHeader(header)
-	}
-	// The server fills the inbound trailers when the body ends, which the cloned map would miss.
-	request.Out.Trailer = request.In.Trailer
-	// An h2c upgrade would tunnel the connection's later requests past the routing.
-	if strings.EqualFold(header.Get("Upgrade"), "h2c") {
-		header.Del("Upgrade")
-		header.Del("Connection")
-	}
-	// The proxy's server answers "Expect: 100-continue" when the body is first read.
-	header.Del("Expect")
-	deletePeerHeaders(header)
-}
-
-func (p *Proxy) prepareResponse(response *http.Response) error {
-	c := getCall(response.Request)
-	c.response = response
-	c.markAnswered()
-	response.Header.Del(notSentHeader)
-	if _, found := response.Header["Content-Type"]; !found {
-		// A nil entry stops the server from guessing a type.
-		c.writer.Header()["Content-Type"] = nil
-	}
-	if c.body.stream != nil && response.StatusCode != http.StatusSwitchingProtocols {
-		c.closeIfUploading(response.Request)
-		// Closing an HTTP/2 response waits for the upload, which the client may never end.
-		body := response.Body
-		response.Body = responseBody{Reader: body, closeBody: func() error {
-			c.cancel()
-			return body.Close()
-		}}
-	}
-	if body := newStreamBody(response, c.cancel); body != nil && c.origin != originPeer {
-		response.Body, c.isStream = body, true
-		p.addStream(c, body)
-	}
-	return nil
-}
-
-// closeIfUploading stops the reuse of an HTTP/1 client connection whose request body is unfinished.
-func (c *call) closeIfUploading(request *http.Request) {
-	if request.ProtoMajor == 1 && c.body.stream != nil && !c.body.stream.isFinished.Load() {
-		c.writer.Header().Set("Connection", "close")
-	}
-}
-
-func writeDispatchError(writer http.ResponseWriter, request *http.Request, err error) {
-	c := getCall(request)
-	c.markAnswered()
-	c.closeIfUploading(request)
-	// The error holds internal addresses, so it goes to the log and not to the client.
-	slog.Debug("call failed", "service", c.service.Name, "error", err)
-	if !errors.Is(err, errNotSent) {
-		writeError(writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.Name)
-		return
-	}
-	if c.origin == originPeer {
-		writer.Header().Set(notSentHeader, "true")
-	}
-	writeError(writer, http.StatusServiceUnavailable, "no instance of service %q is available; the request was not sent", c.service.Name)
-}
-
-type roundTripFunc func(*http.Request) (*http.Response, error)
-
-func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 // maxSpilloverCount limits the spilled calls to one service that await response headers, so that
@@ -13,24 +14,22 @@ import (
 const maxSpilloverCount = 256
 
 // errNotSent marks a failure that provably came before any instance received the request.
-var errNotSent = errors.New("the request was not sent")
+var errNotSent = httpmessage.ErrNotSent
 
 var errRetryBudget = fmt.Errorf("%w: the retry budget is exhausted", errNotSent)
 
 // dispatchRequest tries the selected site, then the other site if spill-over is allowed, then the
 // selected site's ejected upstreams, since an ejection may be out of date.
-func (p *Proxy) dispatchRequest(request *http.Request) (*http.Response, error) {
-	c := getCall(request)
-	c.outbound = request
+func (p *Proxy) dispatchRequest(c *call) (*http.Response, error) {
 	c.service.openCount.Add(1)
 	defer c.finishDispatch()
 	site, otherSite := c.decision.Site, p.inv.GetOtherSite(c.decision.Site)
 	canSpill := c.decision.AllowsSpillover && p.getUpstreamGroup(c.service, otherSite).hasUsableUpstream()
 
-	response, err := p.sendToSite(request, site, attemptOptions{hasFallback: canSpill})
+	response, err := p.sendToSite(c, site, attemptOptions{hasFallback: canSpill})
 	if canSpill && c.canRetry(err) {
 		if c.service.spilloverCount.Add(1) <= maxSpilloverCount {
-			response, err = p.sendToSite(request, otherSite, attemptOptions{hasFallback: true})
+			response, err = p.sendToSite(c, otherSite, attemptOptions{hasFallback: true})
 			if !errors.Is(err, errNotSent) {
 				c.servingSite = otherSite
 			}
@@ -38,7 +37,7 @@ func (p *Proxy) dispatchRequest(request *http.Request) (*http.Response, error) {
 		c.service.spilloverCount.Add(-1)
 	}
 	if !c.callerHasFallback && c.canRetry(err) {
-		response, err = p.sendToSite(request, site, attemptOptions{isLastResort: true})
+		response, err = p.sendToSite(c, site, attemptOptions{isLastResort: true})
 	}
 	return response, err
 }
@@ -68,12 +67,10 @@ func (p *Proxy) getUpstreamGroup(service *service, site domain.Site) upstreamGro
 }
 
 // sendToSite tries the upstreams that lead to site until one may have received the request.
-func (p *Proxy) sendToSite(request *http.Request, site domain.Site, options attemptOptions) (*http.Response, error) {
-	c, isRemote := getCall(request), site != p.node.Site
-	if isRemote {
-		request = request.WithContext(request.Context())
-		request.Header = request.Header.Clone()
-		setPeerHeaders(request.Header, c.service.Name, options.hasFallback)
+func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*http.Response, error) {
+	isRemote := site != p.node.Site
+	if deletePeerHeaders(c.request.Header); isRemote {
+		setPeerHeaders(c.request.Header, c.service.Name, options.hasFallback)
 	}
 	lastError := errNotSent
 	for upstream := range p.getUpstreamGroup(c.service, site).iterateUpstreams(options.isLastResort) {
@@ -82,15 +79,11 @@ func (p *Proxy) sendToSite(request *http.Request, site domain.Site, options atte
 				return nil, errRetryBudget
 			}
 		}
-		response, err := upstream.sendRequest(request, c.body)
+		response, err := upstream.sendCall(c)
 		c.hasFailedAttempt = true
 		if err == nil && isRemote && response.Header.Get(notSentHeader) != "" {
 			// The peer is healthy and has no instance. Other peers know the same instances.
-			if c.body.stream != nil {
-				// The transport may still read the stream, so no other attempt can have it.
-				c.body.stream.isStarted.Store(true)
-				c.cancel()
-			}
+			c.body.markStarted()
 			_ = response.Body.Close()
 			return nil, errNotSent
 		}

@@ -50,5 +50,5 @@ func (g upstreamGroup) closeIdleConnections() {
 
 func (u *upstream) closeIdleConnections() {
 	u.http1.closeIdleConnections(0)
-	u.http2.CloseIdleConnections()
+	u.http2.DrainConnections()
 }

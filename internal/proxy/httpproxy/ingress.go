@@ -66,6 +66,9 @@ func getClientAddress(request *http.Request) string {
 }
 
 func stripPort(address string) string {
+	if !strings.Contains(address, ":") {
+		return address
+	}
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		return host
 	}

@@ -31,9 +31,9 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.lifetime, mirrorTimeout)
-	mirror := &call{service: c.service, baggage: c.baggage, body: body, decision: routing.Decision{Site: p.inv.TargetSite}, cancel: cancel}
-	request := c.outbound.Clone(context.WithValue(ctx, callContextKey{}, mirror))
-	request.Body, request.ContentLength, request.TransferEncoding = nil, int64(len(body.buffered)), nil
+	mirror := &call{service: c.service, baggage: c.baggage, body: body, decision: routing.Decision{Site: p.inv.TargetSite}}
+	request := c.request.Clone(ctx)
+	mirror.request = request
 	mirror.baggage.isMirror, mirror.baggage.resource = true, ""
 	mirror.baggage.writeHeader(request.Header)
 	// A sampled mirror would double the operation's calls in the trace.
@@ -43,7 +43,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 	go func() {
 		defer c.service.mirrorCount.Add(-1)
 		defer cancel()
-		response, err := p.dispatchRequest(request)
+		response, err := p.dispatchRequest(mirror)
 		if err == nil {
 			_, err = io.Copy(io.Discard, io.LimitReader(response.Body, maxMirrorResponseSize))
 			_ = response.Body.Close()

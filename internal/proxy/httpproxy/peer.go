@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -45,8 +44,7 @@ func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, credential *id
 		for pathIndex, address := range peer.Peer.GetAddresses(node.Site, peer.Site) {
 			path := newUpstream(address, credential)
 			path.probeRequest = func(ctx context.Context) (*http.Request, error) {
-				request := &http.Request{URL: &url.URL{Scheme: "http", Host: address, Path: "/"}, Header: http.Header{}}
-				return request.WithContext(ctx), nil
+				return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/", nil)
 			}
 			if rank >= preferredPeerCount {
 				otherPeers = append(otherPeers, path)

@@ -2,20 +2,19 @@ package httpproxy
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/http1"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 const (
 	maxIdleConnectionCount = 1024
-	maxResponseHeaderSize  = 1 << 20
 
 	// A request that is written while the upstream closes an idle connection fails with an unknown
 	// outcome. maxIdleTime is therefore below the idle timeouts of common servers. If an upstream
@@ -33,102 +32,72 @@ type connectionPool struct {
 
 	mutex sync.Mutex
 	// idle is a stack, so the connection with the shortest idle time is reused first.
-	idle             []*pooledConnection
-	isSweepScheduled bool
-	observedTimeout  time.Duration
-	observationTime  time.Time
+	idle              []*pooledConnection
+	isSweepScheduled  bool
+	observedTimeout   time.Duration
+	observationExpiry time.Time
 }
 
 type pooledConnection struct {
-	net.Conn
-	pool       *connectionPool
-	client     *http.ClientConn
-	hasWritten atomic.Bool
-	// idleSince is guarded by the pool's mutex, and is zero while the connection is in use.
+	*http1.ClientConnection
 	idleSince time.Time
 }
 
-// RoundTrip implements http.RoundTripper. Its error wraps errNotSent if it wrote no byte.
-func (p *connectionPool) RoundTrip(request *http.Request) (*http.Response, error) {
-	connection := p.takeIdleConnection()
-	if connection == nil {
-		var err error
-		if connection, err = p.openConnection(request.Context()); err != nil {
-			return nil, err
+// sendRequest returns an error that wraps errNotSent if it wrote no byte.
+func (p *connectionPool) sendRequest(request httpmessage.Outbound) (*http.Response, error) {
+	for connection := p.takeIdleConnection(); connection != nil; connection = p.takeIdleConnection() {
+		if link.IsIdle(connection.Conn) {
+			return connection.SendRequest(request)
 		}
+		p.mutex.Lock()
+		p.closeIdleConnectionLocked(connection)
+		p.mutex.Unlock()
 	}
-	connection.hasWritten.Store(false)
-	response, err := connection.client.RoundTrip(request)
-	if err != nil {
-		_ = connection.client.Close()
-		if !connection.hasWritten.Load() && request.Context().Err() == nil {
-			err = fmt.Errorf("%w: %w", errNotSent, err)
-		}
-		return nil, err
-	}
-	if response.StatusCode != http.StatusSwitchingProtocols {
-		body := response.Body
-		response.Body = responseBody{Reader: body, closeBody: sync.OnceValue(func() error {
-			defer p.releaseConnection(connection)
-			return body.Close()
-		})}
-	}
-	return response, nil
-}
-
-func (p *connectionPool) openConnection(ctx context.Context) (*pooledConnection, error) {
-	socket, err := p.dial(ctx)
+	socket, err := p.dial(request.Context())
 	if err != nil {
 		return nil, err
 	}
-	connection := &pooledConnection{Conn: socket, pool: p}
-	transport := &http.Transport{
-		DialContext:            func(context.Context, string, string) (net.Conn, error) { return connection, nil },
-		DisableCompression:     true,
-		MaxResponseHeaderBytes: maxResponseHeaderSize,
-	}
-	if connection.client, err = transport.NewClientConn(ctx, "http", socket.RemoteAddr().String()); err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return connection, nil
+	connection := &pooledConnection{}
+	connection.ClientConnection = http1.NewClientConnection(socket, func() { p.releaseConnection(connection) })
+	return connection.SendRequest(request)
 }
 
 func (p *connectionPool) takeIdleConnection() *pooledConnection {
+	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	idleLimit := maxIdleTime
-	if time.Since(p.observationTime) < observedTimeoutLifetime {
+	idleLimit, lastIndex := maxIdleTime, len(p.idle)-1
+	if now.Before(p.observationExpiry) {
 		idleLimit = max(p.observedTimeout/2, minIdleTime)
 	}
-	for len(p.idle) > 0 {
-		lastIndex := len(p.idle) - 1
-		connection := p.idle[lastIndex]
-		if time.Since(connection.idleSince) > idleLimit {
-			return nil
-		}
-		p.idle, connection.idleSince = slices.Delete(p.idle, lastIndex, lastIndex+1), time.Time{}
-		if connection.client.Reserve() == nil {
-			return connection
-		}
-		_ = connection.client.Close()
+	if lastIndex < 0 || now.Sub(p.idle[lastIndex].idleSince) > idleLimit {
+		return nil
 	}
-	return nil
+	connection := p.idle[lastIndex]
+	p.idle = slices.Delete(p.idle, lastIndex, lastIndex+1)
+	return connection
 }
 
 func (p *connectionPool) releaseConnection(connection *pooledConnection) {
-	if connection.client.Available() == 0 {
-		_ = connection.client.Close()
-		return
-	}
+	connection.idleSince = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == maxIdleConnectionCount {
-		_ = p.idle[0].client.Close()
+		p.closeIdleConnectionLocked(p.idle[0])
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
-	connection.idleSince = time.Now()
 	p.idle = append(p.idle, connection)
 	p.scheduleSweepLocked()
+}
+
+// closeIdleConnectionLocked observes the upstream's idle timeout if the upstream has closed first.
+func (p *connectionPool) closeIdleConnectionLocked(connection *pooledConnection) {
+	if !link.IsIdle(connection.Conn) {
+		if idleTime := time.Since(connection.idleSince) - link.GetTimeSinceLastSegment(connection.Conn); idleTime < 2*maxIdleTime {
+			p.observedTimeout, p.observationExpiry = idleTime, time.Now().Add(observedTimeoutLifetime)
+		}
+	}
+	_ = connection.Close()
 }
 
 func (p *connectionPool) scheduleSweepLocked() {
@@ -145,38 +114,10 @@ func (p *connectionPool) closeIdleConnections(idleTime time.Duration) {
 	p.idle = slices.DeleteFunc(p.idle, func(connection *pooledConnection) bool {
 		isExpired := time.Since(connection.idleSince) >= idleTime
 		if isExpired {
-			_ = connection.client.Close()
+			p.closeIdleConnectionLocked(connection)
 		}
 		return isExpired
 	})
 	p.isSweepScheduled = false
 	p.scheduleSweepLocked()
-}
-
-// CloseWrite passes on the half-close of an upgraded connection.
-func (c *pooledConnection) CloseWrite() error {
-	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
-}
-
-// Read observes the upstream's idle timeout: the HTTP client keeps reading an idle connection.
-func (c *pooledConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		c.pool.mutex.Lock()
-		defer c.pool.mutex.Unlock()
-		if idleTime := time.Since(c.idleSince); idleTime < 2*maxIdleTime {
-			c.pool.observedTimeout, c.pool.observationTime = idleTime, time.Now()
-		}
-	}
-	return count, err
-}
-
-func (c *pooledConnection) Write(buffer []byte) (int, error) {
-	// The flag is set first, so that it is visible whenever the upstream can have seen a byte.
-	hadWritten := c.hasWritten.Swap(true)
-	count, err := c.Conn.Write(buffer)
-	if count == 0 {
-		c.hasWritten.Store(hadWritten)
-	}
-	return count, err
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httputil"
 	"strings"
 	"sync/atomic"
 
@@ -27,10 +26,9 @@ type Proxy struct {
 	credential *identity.Identity
 	ingress    ingressRouter
 	// services is keyed by the lowercase name, since host names ignore case.
-	services     map[string]*service
-	peers        upstreamGroup
-	reverseProxy *httputil.ReverseProxy
-	state        atomic.Pointer[routingState]
+	services map[string]*service
+	peers    upstreamGroup
+	state    atomic.Pointer[routingState]
 	// instanceCounts is the result of the latest survey.
 	instanceCounts atomic.Pointer[map[string]api.InstanceCount]
 	holds          *holdTable
@@ -58,13 +56,12 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 		holds:    newHoldTable(),
 	}
 	proxy.streams.streams, proxy.droppedBaggage.entries = map[*call]*streamState{}, map[[2]string]droppedBaggageEntry{}
-	proxy.state.Store(&routingState{})
+	proxy.state.Store(&routingState{steering: routing.NewSteering(inv, node.Site, table, api.Snapshot{})})
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
 	for _, definition := range inv.Services {
 		proxy.services[strings.ToLower(definition.Name)] = newService(definition, definition.Instances[node.Site])
 	}
 	proxy.peers = newPeerGroup(inv, node, credential)
-	proxy.reverseProxy = newReverseProxy(proxy)
 	proxy.Update(api.Snapshot{})
 	return proxy
 }
@@ -72,12 +69,12 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 // Update applies the plan, weights and instances of snapshot. A new routing version resets the
 // traffic counters. Calls of Update must be sequential.
 func (p *Proxy) Update(snapshot api.Snapshot) {
+	previous := p.state.Load()
 	next := &routingState{
 		version:  snapshot.RoutingVersion,
-		steering: routing.NewSteering(p.inv, p.node.Site, p.table, snapshot),
+		steering: previous.steering.DeriveSteering(p.inv, snapshot),
 		traffic:  map[string]*batchCounters{},
 	}
-	previous := p.state.Load()
 	next.operations = carryOperationCounters(previous.operations, next.steering.ListShiftingOperations())
 	for name, addresses := range snapshot.Instances {
 		if service := p.findService(name); service != nil {

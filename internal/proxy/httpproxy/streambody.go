@@ -2,9 +2,7 @@ package httpproxy
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -13,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	"siteshift.example/siteshift/internal/proxy/http1"
 )
 
 // messageTimeout is the time that a draining stream has to finish its current message.
@@ -28,8 +28,6 @@ type headerParser func(header []byte) (payloadSize uint64, isComplete bool)
 // the way that the protocol's clients answer by reconnecting.
 type streamBody struct {
 	io.ReadCloser
-	// cancel ends the outbound request.
-	cancel context.CancelFunc
 	// parseHeader is nil if the stream may end at any byte.
 	parseHeader headerParser
 	// startEnding returns the last bytes of a drained stream.
@@ -44,9 +42,12 @@ type streamBody struct {
 }
 
 // newStreamBody returns nil unless response is an upgraded connection, a gRPC call or an event stream.
-func newStreamBody(response *http.Response, cancel context.CancelFunc) *streamBody {
-	body := &streamBody{ReadCloser: response.Body, cancel: cancel, startEnding: func() []byte { return nil }}
+func newStreamBody(response *http.Response) *streamBody {
 	isUpgraded := response.StatusCode == http.StatusSwitchingProtocols
+	if !isUpgraded && !isGRPC(response.Header) && !hasContentType(response.Header, "text/event-stream") {
+		return nil
+	}
+	body := &streamBody{ReadCloser: response.Body, startEnding: func() []byte { return nil }}
 	switch {
 	case isUpgraded && strings.EqualFold(response.Header.Get("Upgrade"), "websocket"):
 		body.parseHeader, body.startEnding = parseWebSocketHeader, func() []byte { return webSocketCloseFrame }
@@ -55,15 +56,17 @@ func newStreamBody(response *http.Response, cancel context.CancelFunc) *streamBo
 			response.Trailer = http.Header{"Grpc-Status": {strconv.Itoa(int(codes.Unavailable))}, "Grpc-Message": {"siteshift proxy: the service has moved to the other site"}}
 			return nil
 		}
-	case !isUpgraded && !strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"):
-		return nil
 	}
 	return body
 }
 
+func hasContentType(header http.Header, prefix string) bool {
+	values := header["Content-Type"]
+	return len(values) > 0 && strings.HasPrefix(values[0], prefix)
+}
+
 func isGRPC(header http.Header) bool {
-	contentType := header.Get("Content-Type")
-	return strings.HasPrefix(contentType, "application/grpc") && !strings.HasPrefix(contentType, "application/grpc-web")
+	return hasContentType(header, "application/grpc") && !hasContentType(header, "application/grpc-web")
 }
 
 func parseGRPCHeader(header []byte) (payloadSize uint64, isComplete bool) {
@@ -98,12 +101,7 @@ func (b *streamBody) startDrain() {
 	}
 }
 
-// interruptRead also closes the body, because HTTP/2 ignores a cancellation while it awaits more of
-// the request's body.
-func (b *streamBody) interruptRead() {
-	b.cancel()
-	_ = b.Close()
-}
+func (b *streamBody) interruptRead() { _ = b.Close() }
 
 func (b *streamBody) isDrainedLocked() bool {
 	return b.isDraining && len(b.header) == 0 && b.remainingSize == 0
@@ -122,7 +120,7 @@ func (b *streamBody) Read(buffer []byte) (int, error) {
 	if !b.isDrainedLocked() {
 		return size, err
 	}
-	b.cancel()
+	b.interruptRead()
 	b.ending = bytes.NewReader(b.startEnding())
 	return size, nil
 }
@@ -147,9 +145,4 @@ func (b *streamBody) scanMessagesLocked(data []byte) (size int) {
 func (b *streamBody) Write(data []byte) (int, error) { return b.ReadCloser.(io.Writer).Write(data) }
 
 // CloseWrite passes on the client's half-close of an upgraded connection.
-func (b *streamBody) CloseWrite() error {
-	if connection, found := b.ReadCloser.(interface{ CloseWrite() error }); found {
-		return connection.CloseWrite()
-	}
-	return errors.ErrUnsupported
-}
+func (b *streamBody) CloseWrite() error { return http1.CloseWrite(b.ReadCloser) }

@@ -1,9 +1,11 @@
 package httpproxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -12,6 +14,8 @@ import (
 
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/h2c"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 const (
@@ -20,15 +24,16 @@ const (
 	probeInterval        = time.Second
 	ejectedProbeInterval = 250 * time.Millisecond
 	probeTimeout         = time.Second
+	maxProbeBodySize     = 4 << 10
 
 	// An instance is an outlier for outlierDuration after outlierFailureCount failures in a row.
 	outlierFailureCount = 5
 	outlierDuration     = 5 * time.Second
 
-	// An HTTP/2 connection is closed after pingInterval without a frame and pingTimeout without the
-	// reply to a ping.
-	pingInterval = time.Second
-	pingTimeout  = 3 * time.Second
+	// instanceHandshakeTimeout outlasts a pause of an instance that has accepted the connection.
+	instanceHandshakeTimeout = 10 * time.Second
+	pingInterval             = time.Second
+	pingTimeout              = 3 * time.Second
 )
 
 // upstreamHealth orders upstreams, best first.
@@ -53,8 +58,8 @@ type upstream struct {
 	address    string
 	isPeer     bool
 	credential *identity.Identity
-	http1      *connectionPool
-	http2      *http.Transport
+	http1      connectionPool
+	http2      h2c.Transport
 	// probeRequest is the health check. Without one, only an ejected upstream is probed, by a dial.
 	probeRequest func(ctx context.Context) (*http.Request, error)
 
@@ -69,21 +74,24 @@ type upstream struct {
 func newUpstream(address string, credential *identity.Identity) *upstream {
 	u := &upstream{address: address, isPeer: credential != nil, credential: credential}
 	u.lastProbeTime.Store(-int64(probeInterval))
-	u.http1 = &connectionPool{dial: u.dialConnection}
-	u.http2 = &http.Transport{
-		DialContext:            func(ctx context.Context, _, _ string) (net.Conn, error) { return u.dialConnection(ctx) },
-		Protocols:              &http.Protocols{},
-		DisableCompression:     true,
-		IdleConnTimeout:        time.Minute,
-		MaxResponseHeaderBytes: maxResponseHeaderSize,
-	}
-	u.http2.Protocols.SetUnencryptedHTTP2(true)
-	if u.isPeer {
-		// gRPC servers close connections that ping this often, so only peers are pinged.
-		u.http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
-		u.http2.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return u.dialPeerConnection(ctx) }
-	}
+	u.http1.dial, u.http2.Connect = u.dialConnection, u.connectHTTP2
 	return u
+}
+
+func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
+	socket, err := u.dialConnection(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	if !u.isPeer {
+		// gRPC servers close connections that ping often.
+		return h2c.NewClientConnection(socket, instanceHandshakeTimeout, h2c.Keepalive{})
+	}
+	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{Interval: pingInterval, Timeout: pingTimeout})
+	if err != nil {
+		u.setEjection(err)
+	}
+	return connection, err
 }
 
 // dialConnection ejects the upstream if it does not accept the connection.
@@ -102,25 +110,31 @@ func (u *upstream) dialConnection(ctx context.Context) (connection net.Conn, err
 	return nil, fmt.Errorf("%w: %w", errNotSent, err)
 }
 
-// sendRequest sends request with body at most once. It does not modify request.
-func (u *upstream) sendRequest(request *http.Request, body requestBody) (*http.Response, error) {
+// sendCall sends the request of c at most once.
+func (u *upstream) sendCall(c *call) (*http.Response, error) {
 	if u.isPeer && u.isEjected.Load() {
 		// The connection of a cut path still takes writes, whose outcome would be unknown.
 		if err := u.probeHealth(); err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 	}
-	attempt, target := *request, *request.URL
-	target.Scheme, target.Host = "http", u.address
-	attempt.URL = &target
-	sendAttempt := func(attempt http.Request) (*http.Response, error) {
-		body.attachTo(&attempt)
-		return u.selectTransport(&attempt).RoundTrip(&attempt)
+	request := httpmessage.Outbound{Request: c.request, BufferedBody: c.body.buffered, Interim: c}
+	if c.body.stream != nil {
+		request.StreamedBody = c.body.stream
 	}
-	response, err := sendAttempt(attempt)
-	if errors.Is(err, errNotSent) && body.isIntact() && !u.isEjected.Load() {
-		// The upstream closed an idle connection, which says nothing about its health.
-		response, err = sendAttempt(attempt)
+	// An HTTP/1.0 request needs no Host.
+	request.Host = cmp.Or(request.Host, u.address)
+	sendAttempt := func() (*http.Response, error) {
+		response, err := u.sendRequest(request)
+		if errors.Is(err, h2c.ErrRefused) {
+			c.body.markStarted()
+		}
+		return response, err
+	}
+	response, err := sendAttempt()
+	if errors.Is(err, errNotSent) && c.body.isIntact() && !u.isEjected.Load() {
+		// The upstream closed one connection, which says nothing about its health.
+		response, err = sendAttempt()
 	}
 	if !u.isPeer && request.Context().Err() == nil && !errors.Is(err, errNotSent) {
 		u.recordOutcome(err != nil || response.StatusCode >= http.StatusInternalServerError)
@@ -128,13 +142,13 @@ func (u *upstream) sendRequest(request *http.Request, body requestBody) (*http.R
 	return response, err
 }
 
-// selectTransport uses HTTP/2 for gRPC, and to peers, where one warm connection spares each burst of
+// sendRequest uses HTTP/2 for gRPC, and to peers, where one warm connection spares each burst of
 // calls a handshake across the link. Upgrades exist only in HTTP/1.1.
-func (u *upstream) selectTransport(request *http.Request) http.RoundTripper {
-	if (u.isPeer || isGRPC(request.Header)) && request.Header.Get("Upgrade") == "" {
-		return u.http2
+func (u *upstream) sendRequest(request httpmessage.Outbound) (*http.Response, error) {
+	if (u.isPeer || isGRPC(request.Header)) && request.Header["Upgrade"] == nil {
+		return u.http2.SendRequest(request)
 	}
-	return u.http1
+	return u.http1.sendRequest(request)
 }
 
 func (u *upstream) recordOutcome(isFailure bool) {
@@ -182,11 +196,12 @@ func (u *upstream) probeHealth() error {
 	if err != nil {
 		return err
 	}
-	response, err := u.selectTransport(request).RoundTrip(request)
+	response, err := u.sendRequest(httpmessage.Outbound{Request: request})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxProbeBodySize) // Reading to the end keeps the connection.
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return fmt.Errorf("health check %s returned status %d, expected 2xx", request.URL.Path, response.StatusCode)
 	}

@@ -48,8 +48,11 @@ type Decision struct {
 type Steering struct {
 	site, sourceSite, targetSite domain.Site
 	table                        *Table
-	services                     map[string]servicePolicy
-	weights                      map[string]domain.Weight
+	// The rules were compiled from plan and corrections.
+	plan        *domain.Plan
+	corrections *api.AffinityCorrections
+	services    map[string]servicePolicy
+	weights     map[string]domain.Weight
 	// trialLimits maps a batch to the highest trialLimit of its affinity rules.
 	trialLimits map[string]TrialRank
 	// batchResources maps a resource to those that move with it, itself included.
@@ -68,7 +71,7 @@ type servicePolicy struct {
 // the routes from table, so it follows a handoff without a new Steering.
 func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snapshot api.Snapshot) *Steering {
 	s := &Steering{
-		site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table,
+		site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table, plan: snapshot.Plan, corrections: snapshot.Affinity,
 		services: map[string]servicePolicy{}, weights: snapshot.Weights, trialLimits: map[string]TrialRank{}, batchResources: map[string][]string{},
 	}
 	plan := *cmp.Or(snapshot.Plan, &domain.Plan{})
@@ -97,6 +100,16 @@ func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snaps
 		s.services[rule.Service], s.trialLimits[rule.Batch] = policy, max(s.trialLimits[rule.Batch], policy.trialLimit)
 	}
 	return s
+}
+
+// DeriveSteering returns the steering of a later snapshot. It compiles the rules only if they have changed.
+func (s *Steering) DeriveSteering(inv *inventory.Inventory, snapshot api.Snapshot) *Steering {
+	if snapshot.Plan != s.plan || snapshot.Affinity != s.corrections {
+		return NewSteering(inv, s.site, s.table, snapshot)
+	}
+	next := *s
+	next.weights = snapshot.Weights
+	return &next
 }
 
 // ListShiftingOperations returns the pinned operations whose batch is between weight 0 and 100.

@@ -1,0 +1,123 @@
+package h2c
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
+)
+
+const (
+	// clientStreamWindowSize exceeds the bandwidth-delay product of the link.
+	clientStreamWindowSize = 4 << 20
+	clientIdleTimeout      = time.Minute
+	clientCloseDelay       = 50 * time.Millisecond
+	// maxInterimCount limits the 1xx responses that wait to be passed on.
+	maxInterimCount = 16
+)
+
+// Keepalive closes a connection after Interval without input and a further Timeout without the reply
+// to a ping. The zero value sends no pings.
+type Keepalive struct{ Interval, Timeout time.Duration }
+
+// ClientConnection is a connection on which the server has answered.
+type ClientConnection struct {
+	connection
+	keepalive Keepalive
+}
+
+// NewClientConnection waits up to timeout for the server's settings, and closes socket if it fails.
+// A relay or a load balancer accepts connections even if the server is dead or cut off, and a request
+// that was written to such a connection could not be sent elsewhere.
+func NewClientConnection(socket net.Conn, timeout time.Duration, keepalive Keepalive) (*ClientConnection, error) {
+	c := &ClientConnection{}
+	c.role, c.socket, c.streamWindowSize, c.idleTimeout, c.closeDelay = c, link.NewRawSocket(socket), clientStreamWindowSize, clientIdleTimeout, clientCloseDelay
+	_ = socket.SetReadDeadline(time.Now().Add(timeout))
+	if err := c.shakeHands(httpmessage.ReaderFunc(c.readSocket), http2.ClientPreface, httpmessage.MaxResponseHeaderSize, http2.Setting{ID: http2.SettingEnablePush}); err != nil {
+		return nil, fmt.Errorf("%w: HTTP/2 handshake: %w", httpmessage.ErrNotSent, err)
+	}
+	_ = socket.SetReadDeadline(time.Time{})
+	c.keepalive = keepalive
+	go c.receiveFrames()
+	return c, nil
+}
+
+func (c *ClientConnection) readSocket(buffer []byte) (int, error) {
+	if c.keepalive.Interval > 0 {
+		_ = c.socket.SetReadDeadline(time.Now().Add(c.keepalive.Interval))
+		if size, err := c.socket.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return size, err
+		}
+		c.mutex.Lock()
+		_ = c.framer.WritePing(false, [8]byte{})
+		c.mutex.Unlock()
+		_ = c.socket.SetReadDeadline(time.Now().Add(c.keepalive.Timeout))
+	}
+	return c.socket.Read(buffer)
+}
+
+func (c *ClientConnection) startClosingLocked() { c.refuseStreamsLocked() }
+
+func (c *ClientConnection) receiveGoAwayLocked(lastStreamID uint32) {
+	c.refuseStreamsLocked()
+	for id, open := range c.streams {
+		if id > lastStreamID {
+			open.failLocked(ErrRefused)
+		}
+	}
+}
+
+func (c *ClientConnection) receiveHeadLocked(frame *http2.MetaHeadersFrame, s *stream) error {
+	if s == nil {
+		return c.checkClosedStreamLocked(frame.StreamID)
+	}
+	header, status := c.fields.buildHeader(frame), frame.PseudoValue("status")
+	code, _ := strconv.Atoi(status)
+	length, isValid := httpmessage.ParseContentLength(header)
+	isInterim := code < http.StatusOK
+	if !isValid || frame.Truncated || len(status) != 3 || code < http.StatusContinue || code == http.StatusSwitchingProtocols ||
+		isInterim && (frame.StreamEnded() || len(s.responses) == maxInterimCount) {
+		return s.newError(http2.ErrCodeProtocol)
+	}
+	//nolint:bodyclose // It has no body yet.
+	s.responses = append(s.responses, &http.Response{Status: status, StatusCode: code, ProtoMajor: 2, Header: header, Trailer: parseTrailerNames(header), ContentLength: length})
+	if s.changed.Broadcast(); isInterim {
+		return nil
+	}
+	if !httpmessage.AllowsBody(s.method, code) {
+		length = 0
+	}
+	return s.startInputLocked(length, frame.StreamEnded())
+}
+
+// openStream sends the head of request, or returns nil if the connection cannot take it.
+func (c *ClientConnection) openStream(request httpmessage.Outbound) *clientStream {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lastStreamID == maxStreamID {
+		c.refuseStreamsLocked()
+	}
+	if c.isClosing || int64(len(c.streams)) >= c.peerMaxStreamCount {
+		return nil
+	}
+	s := &clientStream{stream: stream{method: request.Method}}
+	s.openLocked(&c.connection, (c.lastStreamID+1)|1)
+	s.sendFieldsLocked(request.Header, request.StreamedBody == nil && len(request.BufferedBody) == 0,
+		":method", request.Method, ":scheme", "http", ":authority", request.Host, ":path", request.URL.RequestURI())
+	return s
+}
+
+// getUsage reports whether the connection has ever taken a request, and whether it takes no more.
+func (c *ClientConnection) getUsage() (isUsed, isClosing bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastStreamID > 0, c.isClosing
+}

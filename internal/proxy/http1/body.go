@@ -1,0 +1,86 @@
+package http1
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"siteshift.example/siteshift/internal/link"
+)
+
+const (
+	copyBufferSize = 32 << 10
+	minSpliceSize  = 64 << 10
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+
+// sizedBody is a body with a Content-Length. Its Read returns io.EOF together with the last bytes.
+type sizedBody struct {
+	socket *bufferedSocket
+	// Once remainingSize is 0, the body no longer uses the socket.
+	remainingSize atomic.Int64
+}
+
+func (b *sizedBody) Read(buffer []byte) (int, error) {
+	remainingSize := b.remainingSize.Load()
+	if remainingSize == 0 {
+		return 0, io.EOF
+	}
+	size, err := b.socket.Read(buffer[:min(int64(len(buffer)), remainingSize)])
+	if b.remainingSize.Add(-int64(size)) == 0 {
+		return size, io.EOF
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return size, err
+}
+
+func (b *sizedBody) Close() error { return nil }
+
+// CopyBody copies source to destination, and calls flush before it waits for more. A large body with a
+// Content-Length passes between two sockets of this package without a copy. A source that wraps such a
+// body allows this with a method `Unwrap() io.Reader`, and still reads its first and its last byte.
+func CopyBody(destination io.Writer, source io.Reader, flush func() error) error {
+	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+	defer copyBuffers.Put(buffer)
+	for {
+		size, readError := source.Read(buffer[:])
+		if size > 0 {
+			if _, err := destination.Write(buffer[:size]); err != nil {
+				return err
+			}
+		}
+		if readError == io.EOF {
+			return nil
+		}
+		if err := errors.Join(readError, flush()); err != nil {
+			return err
+		}
+		if err := spliceBody(destination, source); err != nil {
+			return err
+		}
+	}
+}
+
+// spliceBody moves all but the last byte of source, or nothing if it cannot do so without a copy.
+func spliceBody(destination io.Writer, source io.Reader) error {
+	switch body := source.(type) {
+	case interface{ Unwrap() io.Reader }:
+		return spliceBody(destination, body.Unwrap())
+	case *sizedBody:
+		splicer, canSplice := destination.(interface {
+			spliceFrom(source *net.TCPConn, size int64) (int64, error)
+		})
+		socket, isTCP := body.socket.Conn.(*link.RawSocket)
+		if size := body.remainingSize.Load(); canSplice && isTCP && size >= minSpliceSize && !body.socket.hasBufferedInput() {
+			movedSize, err := splicer.spliceFrom(socket.TCPConn, size-1)
+			body.remainingSize.Add(-movedSize)
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package http1
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
+)
+
+// uploadEndTimeout is how long a complete response waits for the last write of its request to return.
+const uploadEndTimeout = 10 * time.Millisecond
+
+// ClientConnection sends one request at a time. It does not read while it is idle.
+type ClientConnection struct {
+	*bufferedSocket
+	output      messageWriter
+	release     func()
+	closeSocket func()
+}
+
+// NewClientConnection returns a client that calls release each time that it can take another request.
+func NewClientConnection(socket net.Conn, release func()) *ClientConnection {
+	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release}
+	c.output.socket, c.closeSocket = c.Conn, func() { _ = c.Close() }
+	return c
+}
+
+// exchange is one request and its response. It implements httpmessage.ResponseBody.
+type exchange struct {
+	connection *ClientConnection
+	response   *http.Response
+	body       io.Reader
+	// A plain response is stored in the exchange, which saves two allocations.
+	plain http.Response
+	sized sizedBody
+	// uploadResult is nil without a streamed body.
+	uploadResult     chan error
+	stopCancellation func() bool
+	isFinished       atomic.Bool
+	readError        error
+}
+
+// SendRequest returns the final response to request. After an error the connection is closed. It is
+// also closed by the end of the request's context, and by closing a body before its end. The body of
+// a 101 response is the connection.
+func (c *ClientConnection) SendRequest(request httpmessage.Outbound) (*http.Response, error) {
+	e := &exchange{connection: c, stopCancellation: context.AfterFunc(request.Context(), c.closeSocket)}
+	err := e.writeRequest(request)
+	if err == nil {
+		err = e.readResponse(request)
+	}
+	if err != nil {
+		return nil, errors.Join(cmp.Or(request.Context().Err(), err), e.Close())
+	}
+	return e.response, nil
+}
+
+func (e *exchange) writeRequest(request httpmessage.Outbound) error {
+	if err := request.Context().Err(); err != nil {
+		return err
+	}
+	output, length := &e.connection.output, int64(len(request.BufferedBody))
+	if request.StreamedBody != nil {
+		length = request.ContentLength
+	}
+	output.buffer = appendStrings(output.buffer, request.Method, " ", request.URL.RequestURI(), " "+protocol+lineEnd+"Host: ", request.Host, lineEnd)
+	if length != 0 || request.Method == http.MethodPost || request.Method == http.MethodPut || request.Method == http.MethodPatch {
+		output.appendFraming(length)
+	}
+	output.buffer, output.hasSent = appendFields(output.buffer, request.Header), false
+	_, _ = output.Write(request.BufferedBody) // FlushError repeats the error.
+	// After a partial write, the server's response says more than the error.
+	if err := output.FlushError(); !output.hasSent {
+		return fmt.Errorf("%w: %w", httpmessage.ErrNotSent, err)
+	}
+	if request.StreamedBody != nil {
+		e.uploadResult = make(chan error, 1)
+		go e.uploadBody(request.StreamedBody, request.Trailer)
+	}
+	return nil
+}
+
+func (e *exchange) uploadBody(body io.Reader, trailer http.Header) {
+	output := &e.connection.output
+	err := CopyBody(output, body, output.FlushError)
+	if err == nil {
+		err = output.finishMessage(trailer)
+	}
+	if err != nil {
+		// The server must not wait for the rest. If it has caused the error, its response is readable.
+		_ = e.connection.CloseWrite()
+		_ = e.connection.SetReadDeadline(time.Now().Add(resetDelay))
+	}
+	e.uploadResult <- err
+}
+
+func (e *exchange) readResponse(request httpmessage.Outbound) error {
+	c := e.connection
+	head, err := peekHead(c.reader)
+	if err != nil {
+		return err
+	}
+	if parseResponse(head, request.Method, &e.plain) {
+		_, _ = c.reader.Discard(len(head))
+		e.sized.remainingSize.Store(e.plain.ContentLength)
+		e.sized.socket, e.body, e.plain.Body, e.response = c.bufferedSocket, &e.sized, e, &e.plain
+		return nil
+	}
+	c.readLimit = httpmessage.MaxResponseHeaderSize
+	defer func() { c.readLimit = noReadLimit }()
+	for {
+		response, err := http.ReadResponse(c.reader, request.Request) //nolint:bodyclose // Its Close would read the body to the end.
+		if err != nil {
+			return err
+		}
+		e.response, e.body = response, response.Body
+		switch {
+		case response.StatusCode < http.StatusContinue:
+			return fmt.Errorf("response status is %d, expected at least 100", response.StatusCode)
+		case response.StatusCode == http.StatusSwitchingProtocols:
+			e.response.Body, e.response.Close, e.body = upgradedBody{e}, true, c
+			return nil
+		case response.StatusCode >= http.StatusOK:
+			e.response.Body = e
+			return nil
+		case request.Interim != nil:
+			request.Interim.WriteInterim(response.StatusCode, response.Header)
+		}
+	}
+}
+
+// Read releases the connection at the end of the body.
+func (e *exchange) Read(buffer []byte) (size int, err error) {
+	if e.readError != nil {
+		return 0, e.readError
+	}
+	if size, e.readError = e.body.Read(buffer); errors.Is(e.readError, io.EOF) && e.isReusable() && !e.isFinished.Swap(true) && e.stopCancellation() {
+		e.connection.release()
+	}
+	return size, e.readError
+}
+
+func (e *exchange) isReusable() bool {
+	if e.response.Close || e.connection.hasBufferedInput() {
+		return false
+	}
+	if e.uploadResult == nil {
+		return e.connection.output.err == nil
+	}
+	select {
+	case err := <-e.uploadResult:
+		return err == nil
+	case <-time.After(uploadEndTimeout):
+		return false
+	}
+}
+
+func (e *exchange) Close() error {
+	if !e.isFinished.Swap(true) {
+		e.stopCancellation()
+		e.connection.closeSocket()
+	}
+	return nil
+}
+
+// Unwrap lets CopyBody splice.
+func (e *exchange) Unwrap() io.Reader { return e.body }
+
+func (e *exchange) IsReadable() bool { return e.body == http.NoBody || e.connection.hasBufferedInput() }
+
+// upgradedBody carries both directions of an upgraded connection.
+type upgradedBody struct{ *exchange }
+
+func (b upgradedBody) Write(data []byte) (int, error) { return b.connection.Write(data) }
+
+func (b upgradedBody) CloseWrite() error { return b.connection.CloseWrite() }

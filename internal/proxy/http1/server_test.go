@@ -1,0 +1,45 @@
+package http1
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
+	const short, long = 200 * time.Millisecond, time.Hour
+	for name, test := range map[string]struct {
+		input                      string
+		headerTimeout, idleTimeout time.Duration
+		maxConnectionCount         int
+	}{
+		"silent":       {"", short, long, 1},
+		"partial head": {"GET / HTTP/1.1\r\nHost: a\r\n", short, long, 1},
+		"idle":         {"GET / HTTP/1.1\r\nHost: a\r\n\r\n", long, short, 1},
+		"excess":       {"", long, long, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer listener.Close()
+			standard := &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: test.headerTimeout, IdleTimeout: test.idleTimeout}
+			server := NewServer(standard, nil, test.maxConnectionCount)
+			go server.Serve(t.Context(), listener)
+			client, err := net.Dial("tcp", listener.Addr().String())
+			require.NoError(t, err)
+			defer client.Close()
+			require.NoError(t, client.SetDeadline(time.Now().Add(20*time.Second)))
+			_, err = io.WriteString(client, test.input)
+			require.NoError(t, err)
+			output, err := io.ReadAll(client)
+			require.NoError(t, err)
+			require.Equal(t, name == "idle", bytes.HasPrefix(output, []byte("HTTP/1.1 404")))
+			require.Eventually(t, func() bool { return server.CountConnections() == 0 }, 20*time.Second, time.Millisecond)
+		})
+	}
+}

@@ -1,0 +1,161 @@
+package http1
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
+)
+
+// resetDelay lets a client read its response before closing a socket with unread input resets it.
+const resetDelay = 500 * time.Millisecond
+
+type connectionState int
+
+const (
+	// stateNew and stateIdle await the first and a later request.
+	stateNew connectionState = iota
+	stateIdle
+	stateServing
+	// stateUnmonitored is that of a connection that is closing, or that another server has.
+	stateUnmonitored
+)
+
+// serverConnection is the connection of one client.
+type serverConnection struct {
+	*bufferedSocket
+	server *Server
+	// ctx ends when the client has disconnected.
+	ctx    context.Context
+	cancel context.CancelFunc
+	writer responseWriter
+
+	// mutex guards the following fields against the sweep.
+	mutex        sync.Mutex
+	state        connectionState
+	idleDuration time.Duration
+	body         *sizedBody
+	// watchEnded is non-nil once a goroutine has started to wait for the client's disconnection.
+	watchEnded chan struct{}
+}
+
+func newServerConnection(ctx context.Context, server *Server, socket net.Conn) *serverConnection {
+	c := &serverConnection{bufferedSocket: newBufferedSocket(socket), server: server}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.writer = responseWriter{connection: c, header: http.Header{}, output: messageWriter{socket: c.Conn}}
+	return c
+}
+
+func (c *serverConnection) Close() error {
+	c.cancel()
+	c.server.mutex.Lock()
+	delete(c.server.connections, c)
+	c.server.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *serverConnection) serveProtocol() {
+	httpmessage.GrowStack()
+	if startsWithPreface(c.reader) && c.leaveIdleState() {
+		c.server.serveHTTP2(c)
+	} else {
+		c.serveRequests(nil)
+	}
+}
+
+// serveRequests serves first, unless that is nil, and the plain requests that follow.
+func (c *serverConnection) serveRequests(first *http.Request) {
+	emptyRequest := (&http.Request{Header: http.Header{}, RemoteAddr: c.RemoteAddr().String()}).WithContext(c.ctx)
+	var request http.Request
+	for isReusable := first == nil || c.serveRequest(first); isReusable; isReusable = c.serveRequest(&request) {
+		head, err := peekHead(c.reader)
+		if err != nil || !c.leaveIdleState() {
+			break
+		}
+		clear(emptyRequest.Header)
+		if request = *emptyRequest; !parseRequest(head, &request) {
+			c.server.passToStandardServer(c)
+			return
+		}
+		_, _ = c.reader.Discard(len(head))
+	}
+	_ = c.Close()
+}
+
+// leaveIdleState returns false if the sweep has closed the connection.
+func (c *serverConnection) leaveIdleState() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasIdle := c.state != stateUnmonitored
+	c.state = stateUnmonitored
+	return wasIdle
+}
+
+func (c *serverConnection) serveRequest(request *http.Request) (isReusable bool) {
+	body := &sizedBody{socket: c.bufferedSocket}
+	body.remainingSize.Store(request.ContentLength)
+	request.Body = body
+	c.writer.startResponse(request, request.ContentLength <= int64(c.reader.Buffered()))
+	c.mutex.Lock()
+	c.state, c.body = stateServing, body
+	c.mutex.Unlock()
+
+	isReusable = httpmessage.RunHandler(c.server.handler, &c.writer, request) && c.writer.finishResponse()
+	c.stopWatch()
+	if c.writer.isBodyBuffered {
+		_, _ = c.reader.Discard(int(body.remainingSize.Swap(0)))
+	} else if body.remainingSize.Load() > 0 && c.CloseWrite() == nil {
+		time.Sleep(resetDelay)
+	}
+	return isReusable && c.ctx.Err() == nil
+}
+
+// checkExpiry runs once in each sweep, and reports whether the connection must be closed.
+func (c *serverConnection) checkExpiry() (isExpired bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	timeout := c.server.standard.IdleTimeout
+	switch c.state {
+	case stateNew:
+		timeout = c.server.standard.ReadHeaderTimeout
+		fallthrough
+	case stateIdle:
+		// A shutdown spares a connection for one sweep, in which it reads a request that has already arrived.
+		if isExpired = c.idleDuration >= timeout || c.idleDuration > 0 && c.server.isShuttingDown.Load(); isExpired {
+			c.state = stateUnmonitored
+		}
+		c.idleDuration += sweepInterval
+	case stateServing:
+		if c.watchEnded == nil && c.body.remainingSize.Load() == 0 {
+			c.watchEnded = make(chan struct{})
+			go c.watchDisconnection(c.watchEnded)
+		}
+	case stateUnmonitored:
+	}
+	return isExpired
+}
+
+func (c *serverConnection) watchDisconnection(ended chan<- struct{}) {
+	defer close(ended)
+	if _, err := c.reader.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.cancel()
+	}
+}
+
+// stopWatch makes the connection idle, and its reader free.
+func (c *serverConnection) stopWatch() {
+	c.mutex.Lock()
+	watchEnded := c.watchEnded
+	c.state, c.idleDuration, c.watchEnded = stateIdle, 0, nil
+	c.mutex.Unlock()
+	if watchEnded != nil {
+		_ = c.SetReadDeadline(time.Unix(1, 0))
+		<-watchEnded
+		_ = c.SetReadDeadline(time.Time{})
+	}
+}

@@ -1,0 +1,115 @@
+// Package httpmessage holds what the proxy's HTTP/1.1 and HTTP/2 implementations share.
+package httpmessage
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// MaxResponseHeaderSize limits the header fields of a response.
+const MaxResponseHeaderSize = 1 << 20
+
+// ErrNotSent marks a failure that provably came before the server processed the request.
+var ErrNotSent = errors.New("the request was not sent")
+
+// Outbound is a valid request to send, without hop-by-hop fields. Its body replaces Request.Body.
+type Outbound struct {
+	*http.Request
+	// BufferedBody is the body unless StreamedBody is set. That has Request.ContentLength bytes, or is
+	// followed by Request.Trailer if its length is unknown.
+	BufferedBody []byte
+	StreamedBody io.Reader
+	// Interim, unless nil, receives the 1xx responses.
+	Interim InterimWriter
+}
+
+// InterimWriter passes a 1xx response on.
+type InterimWriter interface {
+	WriteInterim(status int, header http.Header)
+}
+
+// ResponseBody is the body of every response to an Outbound. Close may run concurrently with Read,
+// and interrupts it.
+type ResponseBody interface {
+	io.ReadCloser
+	// IsReadable reports whether a part or the end of the body has arrived. It is valid before the first Read.
+	IsReadable() bool
+}
+
+// ReaderFunc implements io.Reader.
+type ReaderFunc func(buffer []byte) (int, error)
+
+func (f ReaderFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+// AllowsBody reports whether a response with status can have a body.
+func AllowsBody(requestMethod string, status int) bool {
+	return requestMethod != http.MethodHead && status >= http.StatusOK && status != http.StatusNoContent && status != http.StatusNotModified
+}
+
+// ParseContentLength returns the Content-Length of header, or -1. A repeated field is invalid.
+func ParseContentLength(header http.Header) (length int64, isValid bool) {
+	values := header["Content-Length"]
+	if len(values) == 1 {
+		if length, err := strconv.ParseUint(values[0], 10, 63); err == nil {
+			return int64(length), true
+		}
+	}
+	return -1, len(values) == 0
+}
+
+// AddMissingDate completes the header of a final response.
+func AddMissingDate(header http.Header) {
+	if _, found := header["Date"]; !found {
+		header["Date"] = []string{time.Now().UTC().Format(http.TimeFormat)}
+	}
+}
+
+// ExtractTrailer returns the fields of header that have http.TrailerPrefix, without it, or nil.
+func ExtractTrailer(header http.Header) (trailer http.Header) {
+	for name, values := range header {
+		if name, isTrailer := strings.CutPrefix(name, http.TrailerPrefix); isTrailer {
+			if trailer == nil {
+				trailer = http.Header{}
+			}
+			trailer[name] = values
+		}
+	}
+	return trailer
+}
+
+// RunHandler returns false if handler panics, and logs any other cause than http.ErrAbortHandler.
+func RunHandler(handler http.Handler, writer http.ResponseWriter, request *http.Request) (hasReturned bool) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
+			slog.Error("HTTP handler panicked", "client", request.RemoteAddr, "panic", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	handler.ServeHTTP(writer, request)
+	return true
+}
+
+// AddField adds storage[0] to the values of the canonical name. The first value of a name stays in
+// storage, so that all the fields of a message share one allocation.
+func AddField(header http.Header, name string, storage []string) {
+	if previous, found := header[name]; found {
+		header[name] = append(previous, storage[0])
+	} else {
+		header[name] = storage[:1:1]
+	}
+}
+
+// GrowStack gives a new goroutine the stack that a handler needs. Copying it now, with two frames, is
+// far cheaper than in the middle of a call.
+//
+//go:noinline
+func GrowStack() {
+	var frame [5 << 10]byte
+	runtime.KeepAlive(&frame)
+}

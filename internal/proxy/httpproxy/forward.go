@@ -1,0 +1,149 @@
+package httpproxy
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"siteshift.example/siteshift/internal/proxy/http1"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
+)
+
+// forwardCall dispatches c and writes the response. It panics with http.ErrAbortHandler if it cannot
+// finish a response that it has started.
+func (p *Proxy) forwardCall(c *call) {
+	c.rewriteRequest()
+	response, err := p.dispatchRequest(c)
+	c.markAnswered()
+	if err != nil {
+		c.writeDispatchError(err)
+		return
+	}
+	defer response.Body.Close()
+	c.response = response
+	delete(response.Header, notSentHeader)
+	isBodyDue := response.ContentLength == 0 || response.Body.(httpmessage.ResponseBody).IsReadable()
+	if c.origin != originPeer {
+		if body := newStreamBody(response); body != nil {
+			response.Body, c.isStream = body, true
+			p.addStream(c, body)
+		}
+	}
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		c.relayUpgradedConnection()
+	} else if err := c.writeResponse(isBodyDue); err != nil {
+		slog.Debug("response aborted", "service", c.service.Name, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// deleteHopByHopFields deletes the fields that describe one connection.
+func deleteHopByHopFields(header http.Header) {
+	for _, options := range header["Connection"] {
+		for option := range strings.SplitSeq(options, ",") {
+			header.Del(strings.TrimSpace(option))
+		}
+	}
+	for name := range header {
+		switch name {
+		case "Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade":
+			delete(header, name)
+		}
+	}
+}
+
+func announceTrailer(header, trailer http.Header) {
+	for name := range trailer {
+		header.Add("Trailer", name)
+	}
+}
+
+func getUpgradeProtocol(header http.Header) string {
+	if !httpguts.HeaderValuesContainsToken(header["Connection"], "upgrade") {
+		return ""
+	}
+	return header.Get("Upgrade")
+}
+
+func (c *call) rewriteRequest() {
+	header := c.request.Header
+	upgrade, acceptsTrailers := getUpgradeProtocol(header), httpguts.HeaderValuesContainsToken(header["Te"], "trailers")
+	deleteHopByHopFields(header)
+	announceTrailer(header, c.request.Trailer)
+	if acceptsTrailers {
+		header["Te"] = []string{"trailers"}
+	}
+	// An h2c upgrade would tunnel the connection's later requests past the routing.
+	if upgrade != "" && !httpguts.HeaderValuesContainsToken([]string{upgrade}, "h2c") {
+		header["Connection"], header["Upgrade"] = []string{"Upgrade"}, []string{upgrade}
+	}
+	if c.origin == originIngress {
+		header["X-Forwarded-For"] = []string{strings.Join(append(header["X-Forwarded-For"], stripPort(c.request.RemoteAddr)), ", ")}
+	}
+	if c.origin != originPeer {
+		c.baggage.writeHeader(header)
+	}
+	// The proxy's server answers "Expect: 100-continue" when the body is first read.
+	delete(header, "Expect")
+}
+
+// WriteInterim implements httpmessage.InterimWriter.
+func (c *call) WriteInterim(status int, header http.Header) {
+	if c.writer != nil && c.request.ProtoAtLeast(1, 1) {
+		deleteHopByHopFields(header)
+		maps.Copy(c.writer.Header(), header)
+		c.writer.WriteHeader(status)
+		clear(c.writer.Header())
+	}
+}
+
+// writeResponse sends the head together with the start of the body if isBodyDue, and otherwise at once.
+func (c *call) writeResponse(isBodyDue bool) error {
+	header, flush := c.writer.Header(), http.NewResponseController(c.writer).Flush
+	deleteHopByHopFields(c.response.Header)
+	maps.Copy(header, c.response.Header)
+	announceTrailer(header, c.response.Trailer)
+	for _, name := range [...]string{"Content-Type", "Content-Length"} {
+		if _, found := header[name]; !found {
+			// A nil entry stops net/http from guessing a type, or a length that would exclude trailers.
+			header[name] = nil
+		}
+	}
+	c.closeIfUploading()
+	c.writer.WriteHeader(c.response.StatusCode)
+	if !isBodyDue {
+		_ = flush() // The next write repeats the error.
+	}
+	if err := http1.CopyBody(c.writer, c.response.Body, flush); err != nil {
+		return err
+	}
+	for name, values := range c.response.Trailer {
+		header[http.TrailerPrefix+name] = values
+	}
+	return nil
+}
+
+// closeIfUploading stops the reuse of an HTTP/1 client connection whose request body is unfinished.
+func (c *call) closeIfUploading() {
+	if c.request.ProtoMajor == 1 && c.body.stream != nil && !c.body.stream.isFinished.Load() {
+		c.writer.Header().Set("Connection", "close")
+	}
+}
+
+func (c *call) writeDispatchError(err error) {
+	c.closeIfUploading()
+	// The error holds internal addresses, so it goes to the log and not to the client.
+	slog.Debug("call failed", "service", c.service.Name, "error", err)
+	if !errors.Is(err, errNotSent) {
+		writeError(c.writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.Name)
+		return
+	}
+	if c.origin == originPeer {
+		c.writer.Header().Set(notSentHeader, "true")
+	}
+	writeError(c.writer, http.StatusServiceUnavailable, "no instance of service %q is available; the request was not sent", c.service.Name)
+}

@@ -1,0 +1,42 @@
+package httpproxy
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"siteshift.example/siteshift/internal/proxy/http1"
+)
+
+// relayUpgradedConnection passes on a 101 response, and then copies both directions until both have
+// ended or one fails.
+func (c *call) relayUpgradedConnection() {
+	requested, accepted := getUpgradeProtocol(c.request.Header), getUpgradeProtocol(c.response.Header)
+	if requested == "" || !strings.EqualFold(requested, accepted) {
+		c.writeDispatchError(fmt.Errorf("the instance switched to protocol %q, expected %q", accepted, requested))
+		return
+	}
+	client, buffers, err := http.NewResponseController(c.writer).Hijack()
+	if err != nil {
+		c.writeDispatchError(err)
+		return
+	}
+	defer client.Close()
+	head := *c.response
+	head.Body, head.Close = nil, false
+	if head.Write(buffers) != nil || buffers.Flush() != nil {
+		return
+	}
+	instance, successes := c.response.Body.(io.ReadWriter), make(chan bool, 2)
+	copyDirection := func(destination io.Writer, source io.Reader) {
+		err := http1.CopyBody(destination, source, func() error { return nil })
+		successes <- err == nil && http1.CloseWrite(destination) == nil
+	}
+	// The buffer holds what the client sent directly after its request.
+	go copyDirection(instance, io.MultiReader(io.LimitReader(buffers, int64(buffers.Reader.Buffered())), client))
+	go copyDirection(client, instance)
+	if <-successes {
+		<-successes
+	}
+}
