@@ -1,0 +1,54 @@
+package eventloop
+
+import "sync"
+
+// smallSize is the most that a queue stores in memory of its own.
+const smallSize = 2 << 10
+
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// queue is a FIFO of bytes. It borrows a large buffer only until it is empty, so an idle connection has none.
+type queue struct {
+	// content lies within large if that is set, and otherwise within small.
+	content []byte
+	small   []byte
+	large   *[]byte
+}
+
+func (q *queue) getSize() int { return len(q.content) }
+
+// getBytes returns the content, which is valid until the next change.
+func (q *queue) getBytes() []byte { return q.content }
+
+// reserve returns size bytes behind the content, for extend to add.
+func (q *queue) reserve(size int) []byte {
+	totalSize := len(q.content) + size
+	if totalSize > cap(q.content) {
+		if q.large == nil && totalSize > smallSize {
+			q.large = largeBuffers.Get().(*[]byte)
+		}
+		storage, capacity := &q.small, min(2*totalSize, smallSize)
+		if q.large != nil {
+			storage, capacity = q.large, totalSize+len(q.content)
+		}
+		if cap(*storage) < capacity {
+			*storage = make([]byte, capacity)
+		}
+		q.content = append((*storage)[:0], q.content...)
+	}
+	return q.content[len(q.content):totalSize]
+}
+
+func (q *queue) extend(size int) { q.content = q.content[:len(q.content)+size] }
+
+func (q *queue) append(data []byte) { q.extend(copy(q.reserve(len(data)), data)) }
+
+func (q *queue) discard(size int) {
+	if q.content = q.content[size:]; len(q.content) > 0 {
+		return
+	}
+	if q.content = q.small[:0]; q.large != nil {
+		largeBuffers.Put(q.large)
+		q.large = nil
+	}
+}
