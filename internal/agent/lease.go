@@ -5,10 +5,12 @@ import (
 	"errors"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/clock"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -20,8 +22,9 @@ var errNotPrimary = errors.New("this replica is no longer the primary")
 // readClock reads a monotonic clock that also counts the time for which the machine was suspended.
 func readClock() time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
-		panic(err)
+	// unix.ClockGettime would tell the scheduler of the call, and thereby wake its monitor thread.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic(errno)
 	}
 	return time.Duration(reading.Nano())
 }
@@ -50,26 +53,40 @@ func (h *leaseHolder) publishLease(lease ownership.Lease) {
 	h.lease = lease
 }
 
-// runUnderLease calls wait, and then returns nil once the lease of the same epoch is valid. Nothing
-// that the server returned before the call can then have been overwritten by a later primary.
-func (h *leaseHolder) runUnderLease(ctx context.Context, wait func(context.Context) error) error {
+type barrierCallback = func(wait func(context.Context) error)
+
+// addLeaseCheck returns a callback that makes finish wait for a valid lease of the current epoch as well.
+// Nothing that the server returned before this call can then have been overwritten by a later primary.
+func (h *leaseHolder) addLeaseCheck(finish barrierCallback) barrierCallback {
 	h.mutex.Lock()
 	epoch, epochContext := h.lease.Epoch, h.epochContext
 	h.mutex.Unlock()
-	if epochContext == nil {
-		return errNotPrimary
-	}
-	waitContext, cancel := context.WithTimeout(epochContext, ownership.StallLimit)
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	err := wait(waitContext)
-	for ; err == nil; err = clock.Sleep(waitContext, leasePollInterval) {
-		h.mutex.Lock()
-		lease := h.lease
-		h.mutex.Unlock()
-		if lease.Epoch == epoch && readClock() < lease.Expiry {
-			return nil
+	return func(wait func(context.Context) error) {
+		switch {
+		case epochContext == nil:
+			finish(func(context.Context) error { return errNotPrimary })
+		case wait == nil && h.hasLease(epoch):
+			finish(nil)
+		default:
+			finish(func(ctx context.Context) (err error) {
+				waitContext, cancel := context.WithTimeout(epochContext, ownership.StallLimit)
+				defer cancel()
+				defer context.AfterFunc(ctx, cancel)()
+				if wait != nil {
+					err = wait(waitContext)
+				}
+				for err == nil && !h.hasLease(epoch) {
+					err = clock.Sleep(waitContext, leasePollInterval)
+				}
+				return err
+			})
 		}
 	}
-	return err
+}
+
+func (h *leaseHolder) hasLease(epoch domain.Epoch) bool {
+	h.mutex.Lock()
+	lease := h.lease
+	h.mutex.Unlock()
+	return lease.Epoch == epoch && readClock() < lease.Expiry
 }

@@ -29,11 +29,18 @@ func TestAReplyNeedsAValidLeaseOfTheEpochInWhichItWasProduced(t *testing.T) {
 			holder.publishLease(test.before)
 			ctx, cancel := context.WithTimeout(t.Context(), 10*leasePollInterval)
 			defer cancel()
-			err := holder.runUnderLease(ctx, func(context.Context) error {
+			callCount := 0
+			check := holder.addLeaseCheck(func(wait func(context.Context) error) {
+				callCount++
+				require.Equal(t, test.isReleased, wait == nil || wait(ctx) == nil)
+			})
+			// The lease changes during the engine's wait, and then also before a barrier that needs none.
+			check(func(context.Context) error {
 				holder.publishLease(test.after)
 				return nil
 			})
-			require.Equal(t, test.isReleased, err == nil, "error: %v", err)
+			check(nil)
+			require.Equal(t, 2, callCount)
 		})
 	}
 }

@@ -79,11 +79,12 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	gateConfig := gate.Config{
 		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address,
 		StatelessModules: resource.StatelessModules, RefillRate: resource.RefillRate,
-		ObserveDial: r.supervisor.directClients.observeGateDial,
-		Barrier:     func(ctx context.Context) error { return r.lease.runUnderLease(ctx, server.Barrier) },
+		ObserveDial:  r.supervisor.directClients.observeGateDial,
+		StartBarrier: func(finish barrierCallback) { server.StartBarrier(r.lease.addLeaseCheck(finish)) },
 	}
 	switch server := server.(type) {
 	case *postgres.Engine:
+		gateConfig.Loop = server.GetLoop()
 		gateConfig.ReadPolicy = server.ReadPolicy
 		gateConfig.Catalogs = &pgwire.CatalogSet{Connect: server.ConnectDatabase, StatelessFunctions: resource.StatelessFunctions}
 	case *redis.Engine:

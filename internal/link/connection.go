@@ -73,3 +73,21 @@ func AcceptConnections(listener net.Listener, start func(net.Conn)) {
 		start(connection)
 	}
 }
+
+// ObserveClose returns a listener that calls onClosed when its Accept finds it closed.
+func ObserveClose(listener net.Listener, onClosed func()) net.Listener {
+	return observedListener{listener, onClosed}
+}
+
+type observedListener struct {
+	net.Listener
+	onClosed func()
+}
+
+func (l observedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if errors.Is(err, net.ErrClosed) {
+		l.onClosed()
+	}
+	return connection, err
+}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,11 +17,11 @@ const (
 // exponential backoff, a cut of 4 s silences it for more than 6 s. A kernel that lacks an option keeps
 // its default.
 func limitRetransmitBackoff(connection net.Conn) {
-	tcp, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
 		return
 	}
-	if raw, err := tcp.SyscallConn(); err == nil {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmitTimeout, maxRetransmitTimeoutMilliseconds)

@@ -62,9 +62,17 @@ func GetPeer(connection net.Conn) identity.Peer {
 
 // DialNode opens a mutual TLS connection to the first of addresses at which a node of role answers.
 func DialNode(ctx context.Context, self *identity.Identity, role identity.Role, addresses []string) (net.Conn, error) {
+	return DialNodeOver(ctx, self, role, addresses, func(socket net.Conn) (net.Conn, error) { return socket, nil })
+}
+
+// DialNodeOver is DialNode with the layer that wrap returns beneath TLS. If wrap fails, it must close socket.
+func DialNodeOver(ctx context.Context, self *identity.Identity, role identity.Role, addresses []string, wrap func(socket net.Conn) (net.Conn, error)) (net.Conn, error) {
 	var failures error
 	for _, address := range addresses {
 		socket, err := Dial(ctx, []string{address})
+		if err == nil {
+			socket, err = wrap(socket)
+		}
 		if err == nil {
 			connection := &Connection{socket: socket}
 			handshakeContext, cancel := context.WithTimeout(ctx, clientHandshakeTimeout)

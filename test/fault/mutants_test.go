@@ -29,7 +29,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	}{
 		{
 			scenario{name: "mutant/no_barrier", run: runPrimaryLostWithoutStandbys},
-			[]mutant.Edit{{File: "internal/agent/postgres/barrier.go", Old: "return e.Downstreams.WaitForMajority(ctx, round.lsn)", New: "return nil"}},
+			[]mutant.Edit{{File: "internal/agent/postgres/barrier.go", Old: "return e.Downstreams.WaitForMajority(ctx, lsn)", New: "return nil"}},
 			history.RuleLostWrite,
 		},
 		{

@@ -62,8 +62,9 @@ type Engine interface {
 	ReadProgress(ctx context.Context) (Progress, error)
 	// Ping checks that the server accepts a new connection.
 	Ping(ctx context.Context) error
-	// Barrier returns once everything that the primary had made visible before the call is saved.
-	Barrier(ctx context.Context) error
+	// StartBarrier establishes that everything which the primary had made visible before the call is saved.
+	// It does not block, and calls finish once: with nil if that holds, or with a function that waits for it.
+	StartBarrier(finish func(wait func(context.Context) error))
 	// Describe returns what a downstream replica needs to decide whether it can follow this one.
 	Describe(ctx context.Context) (Description, error)
 	// ServeDownstream relays connection to the server until either end closes.

@@ -59,14 +59,21 @@ func startFixture(t testing.TB, config gate.Config) *fixture { return startTLSFi
 
 func startTLSFixture(t testing.TB, config gate.Config, clientTLS *clienttls.Server) *fixture {
 	f := &fixture{TB: t, epoch: 1, proxyListener: listen(t), proxyStopped: make(chan struct{})}
-	f.setBarrier(func(context.Context) error { return nil })
+	f.setBarrier(nil)
 	config.Resource = resourceName
-	config.Barrier = func(ctx context.Context) error { return (*f.barrier.Load())(ctx) }
+	var barrierCount atomic.Int64
+	config.StartBarrier = func(finish func(func(context.Context) error)) {
+		if wait := *f.barrier.Load(); barrierCount.Add(1)%2 == 0 {
+			finish(wait)
+		} else {
+			go finish(wait)
+		}
+	}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: resourceName}}}
 	for index := range f.gates {
-		f.gates[index], f.gateListeners[index] = gate.New(config), &recordingListener{Listener: cuttableListener{listen(t), &f.replyCut}}
+		f.gates[index], f.gateListeners[index] = gate.New(config), &recordingListener{Listener: listen(t)}
 		route := getRoute(domain.Epoch(index))
 		inv.Agents = append(inv.Agents, inventory.Agent{
 			Node: inventory.Node{Name: route.Agent, Site: route.Site},
@@ -74,7 +81,7 @@ func startTLSFixture(t testing.TB, config gate.Config, clientTLS *clienttls.Serv
 		})
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
 		servers.Go(func() {
-			gate.Serve(t.Context(), f.gateListeners[index], agentCredential, func(name string) *gate.Gate { return map[string]*gate.Gate{resourceName: f.gates[index]}[name] })
+			gate.Serve(t.Context(), cuttableListener{f.gateListeners[index], t, &f.replyCut}, agentCredential, func(name string) *gate.Gate { return map[string]*gate.Gate{resourceName: f.gates[index]}[name] })
 		})
 	}
 	f.table = routing.NewTable(inv, "north")

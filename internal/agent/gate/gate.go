@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/hba"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
@@ -27,10 +28,13 @@ type Config struct {
 	Kind     domain.ResourceKind
 	// BackendAddress is the TCP address of the local server.
 	BackendAddress string
-	// Barrier returns nil once everything that the server had made visible before the call is saved
-	// on a majority and the lease is still valid. After an error the pending reply is dropped and
-	// its session is closed.
-	Barrier func(ctx context.Context) error
+	// Loop, if set, is the event loop that StartBarrier uses too.
+	Loop *eventloop.Loop
+	// StartBarrier establishes that everything which the server had made visible before the call is saved
+	// on a majority, and that the lease is still valid. It does not block, and calls finish once: with nil
+	// if both hold, and otherwise with a function that waits for them. If that fails, the pending reply
+	// is dropped and its session is closed.
+	StartBarrier func(finish func(wait func(context.Context) error))
 	// Scripts, if set, collects the scripts that the clients of a Redis load.
 	Scripts *resp.ScriptCache
 	// RefillRate is the number of misses a second after LimitRefill. Zero selects the default.
@@ -105,6 +109,9 @@ type Gate struct {
 
 // New returns a gate that redirects to the zero route.
 func New(config Config) *Gate {
+	if config.Loop == nil {
+		config.Loop = eventloop.SelectLoop()
+	}
 	gate := &Gate{config: config, sessions: map[*session]struct{}{}, watchers: map[net.Conn]struct{}{}, drainChanged: make(chan struct{})}
 	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return findSourceAddress(config.BackendAddress) })
 	gate.status.Store(&status{})

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
@@ -67,7 +68,7 @@ func (s *session) continueLogin(login *pgwire.Session, current *status) error {
 		slog.Warn("cannot complete a login", "resource", s.gate.config.Resource, "error", err)
 		return s.redirect(s.route) // the proxy retries until its timeout
 	}
-	_, _ = s.input.Discard(step.ConsumedCount)
+	s.input.Discard(step.ConsumedCount)
 	s.consumedCount.Add(uint64(step.ConsumedCount))
 	if s.heldSince, s.encodedState = (time.Time{}), step.State; step.Challenge != nil {
 		return s.writeReply(step.Challenge)
@@ -113,8 +114,7 @@ func (s *session) restoreOnServer(current *status, usesTLS bool) (err error) {
 		if err != nil {
 			return err
 		}
-		s.server.Conn = encrypted
-		s.server.reader.Reset(encrypted)
+		s.server.Conn, s.server.reader = encrypted, eventloop.NewReader(encrypted)
 	}
 	return s.protocol.Restore(s.server)
 }

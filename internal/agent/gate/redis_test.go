@@ -197,7 +197,10 @@ func TestRedisPipelineLargerThanAllBuffersCompletesAfterAHalfClose(t *testing.T)
 	const commandCount = 80
 	value := fmt.Sprintf("$%d\r\n%s\r\n", 1<<20, strings.Repeat("v", 1<<20))
 	client := f.dial(f.getAddress())
-	f.exchange(client, strings.Repeat("*2\r\n$4\r\nECHO\r\n"+value, commandCount), "")
+	// Under the race detector, one string of this size would stall the garbage collector for seconds.
+	for range commandCount {
+		f.exchange(client, "*2\r\n$4\r\nECHO\r\n"+value, "")
+	}
 	size, err := io.CopyN(io.Discard, client, int64(commandCount*len(value)))
 	require.NoError(t, err, "read %d bytes", size)
 

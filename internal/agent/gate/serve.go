@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -24,25 +26,52 @@ const (
 // Serve accepts proxy connections for the gates that findGate returns by resource name. It returns after ctx
 // has ended and every session is closed.
 func Serve(ctx context.Context, listener net.Listener, credential *identity.Identity, findGate func(resource string) *Gate) {
-	listener = link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}})
-	link.ServeConnections(ctx, listener, func(ctx context.Context, proxy net.Conn) {
-		_ = proxy.SetDeadline(time.Now().Add(gatewire.HelloTimeout))
-		hello, err := gatewire.ReadHello(proxy)
-		_ = proxy.SetDeadline(time.Now().Add(answerTimeout))
-		gate := findGate(hello.Resource)
-		if err == nil && gate == nil {
-			err = fmt.Errorf("this agent has no replica of resource %q", hello.Resource)
-		}
-		if err == nil {
-			err = gate.serveConnection(ctx, proxy, hello)
-		}
-		if err != nil {
-			slog.Debug("gate refused a connection", "address", proxy.RemoteAddr(), "error", err)
-			_ = gatewire.WriteFrame(proxy, gatewire.FrameRefusal, 0, []byte(err.Error()))
-			defer time.AfterFunc(answerTimeout, func() { _ = proxy.Close() }).Stop()
-		}
-		awaitProxyClose(proxy)
-	})
+	d := &dispatcher{findGate: findGate}
+	listener = link.ObserveClose(eventloop.SelectLoop().AttachListener(listener), func() { d.isListenerClosed.Store(true) })
+	link.ServeConnections(ctx, link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleProxy}}), d.serveProxy)
+}
+
+// dispatcher passes each connection, and each stream of a shared one, to the gate that its Hello names.
+type dispatcher struct {
+	findGate func(resource string) *Gate
+	// isListenerClosed refuses new streams too.
+	isListenerClosed atomic.Bool
+}
+
+func (d *dispatcher) serveProxy(ctx context.Context, proxy net.Conn) {
+	_ = proxy.SetReadDeadline(time.Now().Add(gatewire.HelloTimeout))
+	hello, err := gatewire.ReadHello(proxy)
+	_ = proxy.SetReadDeadline(time.Time{})
+	if err == nil {
+		err = d.serveHello(ctx, proxy, hello)
+	}
+	if err != nil {
+		slog.Debug("gate refused a connection", "address", proxy.RemoteAddr(), "error", err)
+		_ = gatewire.WriteFrame(proxy, gatewire.FrameRefusal, 0, []byte(err.Error()))
+		defer time.AfterFunc(answerTimeout, func() { _ = proxy.Close() }).Stop()
+	}
+	awaitProxyClose(proxy)
+}
+
+// serveHello returns an error only if it refuses hello.
+func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, hello gatewire.Hello) error {
+	gate := d.findGate(hello.Resource)
+	_, isStream := proxy.(*eventloop.Conn)
+	switch {
+	case gate == nil:
+		return fmt.Errorf("this agent has no replica of resource %q", hello.Resource)
+	case d.isListenerClosed.Load():
+		return errors.New("this agent has stopped listening")
+	case hello.Purpose != gatewire.PurposeMultiplex || isStream:
+		return gate.serveConnection(ctx, proxy, hello)
+	}
+	if err := eventloop.Unwrap(proxy).MoveToLoop(gate.config.Loop); err != nil {
+		return err
+	}
+	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, 0, nil)
+	err := eventloop.NewMultiplexer(proxy).Serve(func(stream *eventloop.Conn) { d.serveProxy(ctx, stream) })
+	slog.Debug("shared connection ended", "address", proxy.RemoteAddr(), "reason", err)
+	return nil
 }
 
 // awaitProxyClose discards input until the proxy closes the connection. Closing a socket that has
@@ -75,7 +104,6 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, hello gatewi
 		g.closeRelaySessions(hello.RelayID)
 		return nil
 	case gatewire.PurposeSession:
-		_ = proxy.SetDeadline(time.Time{})
 		return g.serveSession(ctx, proxy, hello)
 	}
 	return fmt.Errorf("unknown purpose %q", hello.Purpose)

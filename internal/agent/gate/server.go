@@ -1,13 +1,13 @@
 package gate
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"time"
 
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/protocol/resp"
@@ -24,7 +24,7 @@ const (
 // serverConnection is a buffered connection to the local server.
 type serverConnection struct {
 	net.Conn
-	reader *bufio.Reader
+	reader *eventloop.Reader
 	// detachCount is the gate's status.detachCount when the connection was opened.
 	detachCount  int
 	stopWatching func() bool
@@ -35,6 +35,9 @@ type serverConnection struct {
 // dialServer opens a connection that closes when ctx ends, with a deadline of serverTimeout.
 func (g *Gate) dialServer(ctx context.Context) (*serverConnection, error) {
 	connection, err := (&net.Dialer{Timeout: serverTimeout}).DialContext(ctx, "tcp", g.config.BackendAddress)
+	if err == nil {
+		connection, err = g.config.Loop.Attach(connection)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func (g *Gate) dialServer(ctx context.Context) (*serverConnection, error) {
 	}
 	_ = connection.SetDeadline(time.Now().Add(serverTimeout))
 	return &serverConnection{
-		Conn: connection, reader: bufio.NewReaderSize(connection, bufferSize),
+		Conn: connection, reader: eventloop.NewReader(connection),
 		stopWatching: context.AfterFunc(ctx, func() { _ = connection.Close() }),
 	}, nil
 }

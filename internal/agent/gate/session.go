@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -13,15 +12,13 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
-const (
-	bufferSize = resp.MaxInspectedSize
-	// progressInterval is the number of consumed bytes after which the proxy is told to free them.
-	progressInterval = 1 << 20
-)
+// progressInterval is the number of consumed bytes after which the proxy is told to free them.
+const progressInterval = 1 << 20
 
 var (
 	errRedirected = errors.New("session was redirected")
@@ -30,7 +27,8 @@ var (
 
 // session is one client's connection through the gate. One goroutine forwards its requests and
 // follows the gate's status. While the session is active, a second one forwards its replies; while
-// it is parked, the first has exclusive use of protocol and server.
+// it is parked, the first has exclusive use of protocol and server. In the steady state both sleep, and
+// the event loop does their work.
 type session struct {
 	gate    *Gate
 	route   domain.Route
@@ -40,12 +38,13 @@ type session struct {
 	// stop ends the session and closes its server connection.
 	stop   context.CancelCauseFunc
 	proxy  net.Conn
-	input  *bufio.Reader
+	input  *eventloop.Reader
 	output []byte
 	wakeup chan struct{}
+	// requestErr is why the protocol has rejected the next request.
+	requestErr error
 
-	consumedCount       atomic.Uint64
-	isReportingProgress atomic.Bool
+	consumedCount atomic.Uint64
 	// sweptCount is consumedCount at the last sweep. The gate's mutex guards it.
 	sweptCount uint64
 	// isClosing is set when the proxy is stopping.
@@ -71,7 +70,7 @@ type session struct {
 
 func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, hello gatewire.Hello) (err error) {
 	s := &session{
-		gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, input: bufio.NewReaderSize(proxy, bufferSize),
+		gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, input: eventloop.NewReader(proxy),
 		wakeup: make(chan struct{}, 1), heldSince: time.Now().Add(-hello.HeldFor), encodedState: hello.State,
 		client: describeClient(hello.Client, proxy.RemoteAddr()),
 	}
@@ -88,6 +87,7 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, hello gatewire.
 	if s.repliesDone != nil {
 		_ = proxy.SetWriteDeadline(time.Now().Add(serverTimeout))
 		<-s.repliesDone
+		_ = proxy.SetWriteDeadline(time.Time{})
 	}
 	slog.Debug("session ended", "resource", g.config.Resource, "reason", context.Cause(s.ctx))
 	return nil
@@ -123,14 +123,10 @@ func (s *session) run() error {
 
 // forwardRequests sends the admissible buffered requests to the server, or waits for some.
 func (s *session) forwardRequests() error {
-	consumedCount, isHeld, err := s.admitRequests()
-	if consumedCount > 0 {
-		s.heldSince, s.encodedState, s.stateErr = time.Time{}, nil, errNotCaptured
-		if _, err := s.server.Write(s.output); err != nil {
-			// The reply goroutine still has to deliver the server's reason for closing.
-			return s.awaitServerClose()
-		}
-		s.reportProgress(consumedCount)
+	consumedCount, isHeld, err := s.sendRequests()
+	if eventloop.Unwrap(s.server.Conn).Flush() != nil {
+		// The reply goroutine still has to deliver the server's reason for closing.
+		return s.awaitServerClose()
 	}
 	switch {
 	case err != nil && s.tryPark():
@@ -150,17 +146,48 @@ func (s *session) forwardRequests() error {
 		<-s.wakeup
 		return nil
 	}
-	if err = s.awaitInput(); errors.Is(err, io.EOF) {
+	if s.input.Buffered() == 0 && s.isSteady() {
+		err = s.ignoreWakeUp(s.input.Consume(s.forwardSteadily))
+	} else {
+		err = s.awaitInput()
+	}
+	if errors.Is(err, io.EOF) {
 		gatewire.CloseWrite(s.server.Conn)
 		return s.awaitServerClose()
 	}
 	return err
 }
 
+// isSteady is false while the request goroutine has to see each transaction boundary. Whatever makes
+// it false must call wakeUp.
+func (s *session) isSteady() bool {
+	return s.gate.status.Load().admitsEpoch(s.route.Epoch) && !s.isClosing.Load()
+}
+
+// forwardSteadily is the handler of the proxy's input, for as long as every request passes at once.
+func (s *session) forwardSteadily() eventloop.Action {
+	for s.input.Buffered() > 0 {
+		if consumedCount, _, err := s.sendRequests(); consumedCount == 0 || err != nil || eventloop.Unwrap(s.server.Conn).IsCongested() {
+			return eventloop.Stop
+		}
+	}
+	return eventloop.ReadMore
+}
+
+// sendRequests does not block. The server's Flush reports a failed write.
+func (s *session) sendRequests() (consumedCount int, isHeld bool, err error) {
+	if consumedCount, isHeld = s.admitRequests(); consumedCount > 0 {
+		s.heldSince, s.encodedState, s.stateErr = time.Time{}, nil, errNotCaptured
+		_, _ = s.server.Write(s.output)
+		s.reportProgress(consumedCount)
+	}
+	return consumedCount, isHeld, s.requestErr
+}
+
 // admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
 // concurrent abortIfInFlight either finds the request in flight or precedes a check that holds it.
-func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
-	input, _ := s.input.Peek(s.input.Buffered())
+func (s *session) admitRequests() (consumedCount int, isHeld bool) {
+	input, _ := s.input.Peek(min(s.input.Buffered(), resp.MaxInspectedSize))
 	s.output = s.output[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -168,7 +195,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
 	if limit == nil || !current.admitsEpoch(s.route.Epoch) || s.isClosing.Load() {
 		limit, s.refill.hasTicket = nil, false
 	}
-	for consumedCount < len(input) && err == nil {
+	for consumedCount < len(input) && s.requestErr == nil {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest())
 		if isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest(); isHeld {
 			break
@@ -178,19 +205,23 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool, err error) {
 		}
 		var size int
 		var output []byte
-		if size, output, err = s.protocol.ScanRequest(input[consumedCount:]); size == 0 {
+		if size, output, s.requestErr = s.protocol.ScanRequest(input[consumedCount:]); size == 0 {
 			break
 		}
 		s.output, consumedCount = append(s.output, output...), consumedCount+size
 	}
-	_, _ = s.input.Discard(consumedCount)
+	s.input.Discard(consumedCount)
 	s.consumedCount.Add(uint64(consumedCount))
-	return consumedCount, isHeld, err
+	return consumedCount, isHeld
 }
 
 // awaitInput returns once more input is buffered or wakeUp has been called.
 func (s *session) awaitInput() error {
 	_, err := s.input.Peek(s.input.Buffered() + 1)
+	return s.ignoreWakeUp(err)
+}
+
+func (s *session) ignoreWakeUp(err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return s.proxy.SetReadDeadline(time.Time{})
 	}
@@ -203,75 +234,15 @@ func (s *session) awaitServerClose() error {
 	return context.Cause(s.ctx)
 }
 
-// reportProgress lets the proxy free its copy of a long upload. The write must not block the
-// requests, because a client may send a whole pipeline before it reads any reply.
+// reportProgress lets the proxy free its copy of a long upload.
 func (s *session) reportProgress(addedCount int) {
-	total := s.consumedCount.Load()
-	if total/progressInterval != (total-uint64(addedCount))/progressInterval && s.isReportingProgress.CompareAndSwap(false, true) {
-		go func() {
-			defer s.isReportingProgress.Store(false)
-			_ = s.writeReply(nil)
-		}()
+	if total := s.consumedCount.Load(); total/progressInterval != (total-uint64(addedCount))/progressInterval {
+		_ = s.writeReply(nil)
 	}
 }
 
 func (s *session) writeReply(reply []byte) error {
 	return gatewire.WriteFrame(s.proxy, gatewire.FrameReply, s.consumedCount.Load(), reply)
-}
-
-// forwardReplies runs until the session is parked or ends.
-func (s *session) forwardReplies(server *serverConnection, deferred []byte) error {
-	if len(deferred) > 0 {
-		if err := s.releaseReply(deferred, true); err != nil {
-			return err
-		}
-	}
-	for {
-		_, err := server.reader.Peek(1)
-		reply, _ := server.reader.Peek(server.reader.Buffered())
-		s.mutex.Lock()
-		isActive, revealsData := s.isActive, true
-		if isActive && err == nil {
-			s.isReplying = true
-			revealsData, err = s.protocol.ScanReplies(reply)
-			if len(s.refill.filled) > 0 {
-				s.finishFillsLocked()
-			}
-		}
-		s.mutex.Unlock()
-		if !isActive {
-			return nil
-		}
-		if err == nil {
-			err = s.releaseReply(reply, revealsData)
-		} else if final, isFinal := errors.AsType[*gatewire.FinalReplyError](err); isFinal {
-			server.close()
-			err = errors.Join(err, s.releaseReply(final.Reply, true))
-		}
-		if err != nil {
-			return err
-		}
-		_, _ = server.reader.Discard(len(reply))
-	}
-}
-
-// releaseReply sends bytes that have already been read from the server to the client.
-func (s *session) releaseReply(reply []byte, needsBarrier bool) error {
-	if needsBarrier {
-		if err := s.gate.config.Barrier(s.ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.writeReply(reply); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	s.isReplying = false
-	s.mutex.Unlock()
-	if !s.gate.status.Load().admitsEpoch(s.route.Epoch) || s.isClosing.Load() {
-		s.wakeUp()
-	}
-	return nil
 }
 
 func (s *session) isInFlightLocked() bool {

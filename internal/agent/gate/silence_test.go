@@ -15,32 +15,49 @@ import (
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
-// cuttableListener accepts connections whose writes block while cut is locked.
+// cuttableListener relays each connection to a second socket, and passes on nothing from that while cut is locked.
 type cuttableListener struct {
 	net.Listener
+	t   testing.TB
 	cut *sync.RWMutex
 }
 
-type cuttableConnection struct {
-	net.Conn
+type cuttableWriter struct {
+	io.Writer
 	cut *sync.RWMutex
 }
 
 func (l cuttableListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+	proxy, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return cuttableConnection{connection, l.cut}, nil
+	inner := listen(l.t)
+	defer inner.Close()
+	gate, err := net.Dial("tcp", inner.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		defer gate.Close()
+		defer proxy.Close()
+		var directions sync.WaitGroup
+		defer directions.Wait()
+		directions.Go(func() {
+			_, _ = io.Copy(cuttableWriter{proxy, l.cut}, gate)
+			gatewire.CloseWrite(proxy)
+		})
+		_, _ = io.Copy(gate, proxy)
+		gatewire.CloseWrite(gate)
+	}()
+	return inner.Accept()
 }
 
-func (c cuttableConnection) Write(data []byte) (int, error) {
-	c.cut.RLock()
-	defer c.cut.RUnlock()
-	return c.Conn.Write(data)
+func (w cuttableWriter) Write(data []byte) (int, error) {
+	w.cut.RLock()
+	defer w.cut.RUnlock()
+	return w.Writer.Write(data)
 }
-
-func (c cuttableConnection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
 func TestTransactionsOfAnUnreachableProxyReleaseTheirLocks(t *testing.T) {
 	t.Parallel()

@@ -218,9 +218,9 @@ func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
 // Preflight implements engine.Engine. It sends the scripts ahead, so that Seal seldom has to.
 func (e *Engine) Preflight(ctx context.Context) error { return e.publishScripts(ctx) }
 
-// Barrier implements engine.Engine. The server logs a write before it replies, and a failover either
+// StartBarrier implements engine.Engine. The server logs a write before it replies, and a failover either
 // empties a cache or is ordered by the operator.
-func (*Engine) Barrier(context.Context) error { return nil }
+func (*Engine) StartBarrier(finish func(wait func(context.Context) error)) { finish(nil) }
 
 // ReadProgress implements engine.Engine. The timeline is the start of the replication ID.
 func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {

@@ -1,6 +1,6 @@
-// Package gatewire defines the protocol between a proxy and a gate. The proxy opens one connection
-// for each client session and sends a Hello, the session's state and then the client's bytes
-// unchanged. The gate answers with frames: replies for the client, and at most one redirect. Each
+// Package gatewire defines the protocol between a proxy and a gate. The proxy opens one stream of
+// a shared connection for each client session, and sends a Hello, the session's state and then the client's
+// bytes unchanged. The gate answers with frames: replies for the client, and at most one redirect. Each
 // frame says how many of the client's bytes the gate has passed to the server, so after a redirect
 // the proxy sends exactly the remaining bytes, and the state from the redirect, to the next gate.
 package gatewire
@@ -24,13 +24,12 @@ const (
 	// HoldTimeout is the longest time that a request waits for a primary, summed over all gates
 	// and the proxy. The rest of the stall limit is for delivering the error.
 	HoldTimeout = ownership.StallLimit - 200*time.Millisecond
-	// HelloTimeout is how long a gate waits for the Hello of an authenticated proxy, which connects
-	// to a handoff's target in advance.
+	// HelloTimeout is how long a gate waits for the Hello of an authenticated proxy.
 	HelloTimeout = 2 * time.Minute
 	// MaxStateSize is the largest encoded session state, in bytes.
 	MaxStateSize = 16 << 20
-
-	frameHeaderSize = 13
+	// FrameHeaderSize is the size of an encoded Frame.
+	FrameHeaderSize = 13
 )
 
 // Purpose says what a connection to a gate is for.
@@ -38,6 +37,9 @@ type Purpose string
 
 // The purposes of a connection.
 const (
+	// PurposeMultiplex makes the connection an eventloop.Multiplexer, after an empty FrameReply. Each of
+	// its streams starts with a Hello of another purpose.
+	PurposeMultiplex Purpose = "multiplex"
 	// PurposeSession carries a client session.
 	PurposeSession Purpose = "session"
 	// PurposeRoute asks for the route that the gate knows. The answer is a redirect.
@@ -139,13 +141,18 @@ func WriteFrame(writer io.Writer, kind FrameKind, consumedCount uint64, payload 
 
 // ReadFrame reads the header of the next frame.
 func ReadFrame(reader io.Reader) (Frame, error) {
-	var header [frameHeaderSize]byte
+	var header [FrameHeaderSize]byte
 	_, err := io.ReadFull(reader, header[:])
+	return DecodeFrame(header[:]), err
+}
+
+// DecodeFrame decodes the first FrameHeaderSize bytes of header.
+func DecodeFrame(header []byte) Frame {
 	return Frame{
 		Kind:          FrameKind(header[0]),
 		ConsumedCount: binary.BigEndian.Uint64(header[1:]),
 		PayloadSize:   int(binary.BigEndian.Uint32(header[9:])),
-	}, err
+	}
 }
 
 // WriteRedirect sends a FrameRedirect.

@@ -80,6 +80,8 @@ type prefixedConnection struct {
 
 func (c prefixedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
+func (c prefixedConnection) NetConn() net.Conn { return c.Conn }
+
 // startTLS answers packet: an SSLRequest or, with sslnegotiation=direct, the start of the handshake.
 func startTLS(server *clienttls.Server, client net.Conn, packet []byte, isDirect bool) (net.Conn, error) {
 	if isDirect {

@@ -27,6 +27,9 @@ type movedSession struct {
 func (r *Relay) receiveSessions(_ context.Context, predecessor net.Conn) {
 	client, moved, err := receiveSession(predecessor.(*net.UnixConn))
 	_ = predecessor.Close()
+	if err == nil {
+		client, err = r.loop.Attach(client)
+	}
 	if err != nil {
 		slog.Warn("cannot take over a session", "resource", r.Resource, "error", err)
 		return

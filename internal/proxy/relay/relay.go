@@ -6,14 +6,13 @@ package relay
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -42,15 +41,15 @@ type Config struct {
 // Relay serves the sessions of one resource.
 type Relay struct {
 	Config
-	ctx context.Context
+	loop *eventloop.Loop
+	ctx  context.Context
 	// shutdown ends when the listener is closed.
 	shutdown    context.Context
 	id          string
 	encodeError func(message string) []byte
-	// isQuerying has a flag for each agent, which is set while a route query to it is running.
-	isQuerying map[string]*atomic.Bool
+	// gates has an entry for each agent with a replica.
+	gates      map[string]*gateClient
 	background sync.WaitGroup
-	heartbeats heartbeats
 }
 
 // Serve calls handle for each client connection. Closing listener passes each session to the
@@ -63,11 +62,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config,
 	ctx, cancel := context.WithCancel(ctx)
 	shutdown, beginShutdown := context.WithCancel(ctx)
 	relay := &Relay{
-		ctx: ctx, shutdown: shutdown, id: rand.Text(), Config: config,
-		encodeError: encodeError, isQuerying: map[string]*atomic.Bool{},
+		ctx: ctx, shutdown: shutdown, id: rand.Text(), Config: config, loop: eventloop.SelectLoop(),
+		encodeError: encodeError, gates: map[string]*gateClient{},
 	}
 	for _, agent := range config.Table.ListAgents(config.Resource) {
-		relay.isQuerying[agent] = &atomic.Bool{}
+		relay.gates[agent] = &gateClient{relay: relay, agent: agent}
 	}
 	var inherited sync.WaitGroup
 	onClosed := beginShutdown
@@ -80,24 +79,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config,
 		}
 	}
 	relay.background.Go(relay.announceShutdown)
-	link.ServeConnections(ctx, observedListener{listener, onClosed}, func(_ context.Context, client net.Conn) { handle(relay, client) })
+	listener = link.ObserveClose(relay.loop.AttachListener(listener), onClosed)
+	link.ServeConnections(ctx, listener, func(_ context.Context, client net.Conn) { handle(relay, client) })
 	inherited.Wait()
 	cancel()
 	relay.background.Wait()
-}
-
-// observedListener reports that its listener has been closed.
-type observedListener struct {
-	net.Listener
-	onClosed func()
-}
-
-func (l observedListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if errors.Is(err, net.ErrClosed) {
-		l.onClosed()
-	}
-	return connection, err
 }
 
 // announceShutdown asks the primary's gate, which knows the transaction boundaries, to return this
@@ -121,12 +107,12 @@ func (r *Relay) CancelQuery(key []byte) {
 // discoverRoute asks every gate for its route in the background, so that sessions find a new
 // primary without the control plane.
 func (r *Relay) discoverRoute() {
-	for agent, isQuerying := range r.isQuerying {
-		if !isQuerying.CompareAndSwap(false, true) {
+	for agent, gate := range r.gates {
+		if !gate.isQuerying.CompareAndSwap(false, true) {
 			continue
 		}
 		r.background.Go(func() {
-			defer isQuerying.Store(false)
+			defer gate.isQuerying.Store(false)
 			r.callGate(gatewire.Hello{Purpose: gatewire.PurposeRoute, Route: domain.Route{Agent: agent}}, queryTimeout, r.observeRoute)
 			time.Sleep(retryInterval)
 		})

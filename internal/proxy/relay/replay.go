@@ -2,9 +2,12 @@ package relay
 
 import "bytes"
 
-// maxReplaySize is well above what the socket buffers on the way to a holding gate can take in. If
+// maxReplaySize is well above what the buffers on the way to a holding gate can take in. If
 // a session exceeds it, only a redirect that needs the oldest bytes fails.
-const maxReplaySize = 64 << 20
+const maxReplaySize = 16 << 20
+
+// maxIdleCapacity is the most memory that a nearly empty replayBuffer keeps.
+const maxIdleCapacity = 256 << 10
 
 // replayBuffer holds the client's bytes that the gate has not yet reported as consumed.
 type replayBuffer struct {
@@ -26,7 +29,7 @@ func (b *replayBuffer) discardUpTo(offset uint64) bool {
 		return false
 	}
 	b.offset += uint64(len(b.Next(int(offset - b.offset))))
-	if b.Len() < bufferSize/8 && b.Cap() > 8*bufferSize {
+	if b.Len() < maxIdleCapacity/64 && b.Cap() > maxIdleCapacity {
 		b.Buffer = *bytes.NewBuffer(bytes.Clone(b.Bytes()))
 	}
 	return b.offset == offset

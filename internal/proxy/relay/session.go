@@ -1,27 +1,24 @@
 package relay
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 const (
-	bufferSize = 32 << 10
 	// supersededTimeout is how long a gate may keep a session after the route has moved on, and
 	// how long it may be silent at the start of one before the proxy looks for another route.
 	supersededTimeout = time.Second
@@ -32,10 +29,10 @@ var errOutcomeUnknown = errors.New("connection to the gate ended")
 // session is one client connection, which outlives its connections to gates.
 type session struct {
 	*Relay
-	client     net.Conn
-	readBuffer []byte
-	unsent     replayBuffer
-	state      []byte
+	client net.Conn
+	input  *eventloop.Reader
+	unsent replayBuffer
+	state  []byte
 	// heldSince is when the first request in unsent began to wait.
 	heldSince time.Time
 	// startupSize is the size of the startup packet until a gate answers it, and then zero.
@@ -43,7 +40,6 @@ type session struct {
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
 	readCount *atomic.Int64
-	spare     *spareConnection
 }
 
 // RunSession relays client until either side closes. startup is a packet that the caller has
@@ -55,11 +51,11 @@ func (r *Relay) RunSession(client net.Conn, startup []byte, clientName string) {
 
 func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 	s := &session{
-		Relay: r, client: client, readBuffer: make([]byte, bufferSize),
+		Relay: r, client: client, input: eventloop.NewReader(client),
 		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize,
 		clientName: moved.ClientName, readCount: r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, r.Resource),
 	}
-	defer s.discardSpare()
+	defer eventloop.Unwrap(client).Flush()
 	if r.Table.Darkness.IsDark() {
 		s.readCount.Add(1)
 		_, _ = client.Write(r.encodeError(routing.DarkReason))
@@ -105,22 +101,14 @@ func (s *session) awaitRequest() error {
 		_ = s.client.SetReadDeadline(gatewire.ExpiredDeadline)
 		close(interrupted)
 	})
-	_, err := s.readClient()
+	_, err := s.input.Peek(1)
+	s.takeRequests()
 	s.heldSince = time.Now()
 	if stopWatching() {
 		return err
 	}
 	<-interrupted
 	return s.client.SetReadDeadline(time.Time{})
-}
-
-func (s *session) readClient() ([]byte, error) {
-	size, err := s.client.Read(s.readBuffer)
-	if size > 0 {
-		s.readCount.Add(1)
-	}
-	s.unsent.append(s.readBuffer[:size])
-	return s.readBuffer[:size], err
 }
 
 // attemptRoute runs the session at the current route. It returns nil if the session can continue.
@@ -158,16 +146,21 @@ func (s *session) attemptRoute() error {
 // runAtGate returns why the session left the gate. Unless that is errOutcomeUnknown, s.unsent and
 // s.state are ready for the next gate.
 func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
+	target, isKnown := s.gates[route.Agent]
+	if !isKnown {
+		return fmt.Errorf("the inventory has no replica on agent %q", route.Agent)
+	}
+	target.countSessions(1)
+	defer target.countSessions(-1)
 	ctx, cancel := context.WithCancel(s.ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
-	defer s.beginHeartbeats(route.Agent)()
 	var hasAnswered atomic.Bool
 	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered) })
 
 	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
-	gate, err := s.dialGate(dialCtx, route.Agent)
+	gate, err := target.openStream(dialCtx, target.prepareConnection())
 	cancelDial()
 	if err != nil {
 		return err
@@ -238,68 +231,4 @@ func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan
 	}
 	slog.Info("abandoning a gate that is no longer the primary", "resource", s.Resource)
 	abandon()
-}
-
-// uploadRequests returns an error only if the client's connection has failed. After a failed write,
-// a redirect may still be waiting to be read.
-func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
-	for writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes()); writeErr == nil; {
-		requests, err := s.readClient()
-		switch {
-		case errors.Is(err, io.EOF):
-			gatewire.CloseWrite(gate)
-			return nil
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return nil
-		case err != nil:
-			return err
-		}
-		s.unsent.discardUpTo(consumedCount.Load())
-		_, writeErr = gate.Write(requests)
-	}
-	return nil
-}
-
-func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (gatewire.Redirect, error) {
-	reader := bufio.NewReaderSize(gate, bufferSize)
-	for {
-		frame, err := gatewire.ReadFrame(reader)
-		if err == nil && frame.Kind == gatewire.FrameNextGate {
-			if err = s.prepareNextGate(reader, frame.PayloadSize); err == nil {
-				continue
-			}
-		}
-		if err == nil {
-			consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
-			hasAnswered.Store(true)
-		}
-		if err == nil && frame.Kind != gatewire.FrameReply {
-			var redirect gatewire.Redirect
-			if redirect, err = gatewire.ReadRedirect(reader, frame); err == nil || frame.Kind == gatewire.FrameRefusal {
-				return redirect, err
-			}
-		}
-		if err == nil {
-			err = copyPayload(s.client, reader, frame.PayloadSize)
-		}
-		if err != nil {
-			return gatewire.Redirect{}, fmt.Errorf("%w: %w", errOutcomeUnknown, err)
-		}
-	}
-}
-
-// copyPayload writes straight from the reader's buffer, where io.CopyN would allocate one per reply.
-func copyPayload(client io.Writer, reader *bufio.Reader, size int) error {
-	for size > 0 {
-		part, err := reader.Peek(min(size, bufferSize))
-		if err != nil {
-			return err
-		}
-		if _, err := client.Write(part); err != nil {
-			return err
-		}
-		_, _ = reader.Discard(len(part))
-		size -= len(part)
-	}
-	return nil
 }

@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+
+	"siteshift.example/siteshift/internal/eventloop"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+// maxAgentNameSize limits the payload of a gatewire.FrameNextGate.
+const maxAgentNameSize = 1 << 10
+
+// takeRequests moves the client's buffered input to s.unsent.
+func (s *session) takeRequests() {
+	if requests := s.input.Bytes(); len(requests) > 0 {
+		s.readCount.Add(1)
+		s.unsent.append(requests)
+		s.input.Discard(len(requests))
+	}
+}
+
+// uploadRequests returns an error only if the client's connection has failed. After a failed write,
+// a redirect may still be waiting to be read.
+func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
+	output := eventloop.Unwrap(gate)
+	writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes())
+	forwardInput := func() eventloop.Action {
+		if s.input.Buffered() == 0 {
+			return eventloop.ReadMore
+		}
+		s.unsent.discardUpTo(consumedCount.Load())
+		_, writeErr = gate.Write(s.input.Bytes())
+		if s.takeRequests(); writeErr != nil || output.IsCongested() {
+			return eventloop.Stop
+		}
+		return eventloop.ReadMore
+	}
+	for writeErr == nil && output.Flush() == nil {
+		switch err := s.input.Consume(forwardInput); {
+		case errors.Is(err, io.EOF):
+			gatewire.CloseWrite(gate)
+			return nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (redirect gatewire.Redirect, err error) {
+	reader, output := eventloop.NewReader(gate), eventloop.Unwrap(s.client)
+	// frame.PayloadSize counts down while a reply is forwarded.
+	frame := gatewire.Frame{Kind: gatewire.FrameReply}
+	var writeErr error
+	forwardInput := func() eventloop.Action {
+		for frame.Kind == gatewire.FrameReply {
+			input := reader.Bytes()
+			if size := min(frame.PayloadSize, len(input)); size > 0 {
+				_, writeErr = s.client.Write(input[:size])
+				reader.Discard(size)
+				if frame.PayloadSize -= size; writeErr != nil || output.IsCongested() {
+					break
+				}
+				continue
+			}
+			if frame.PayloadSize > 0 || len(input) < gatewire.FrameHeaderSize {
+				return eventloop.ReadMore
+			}
+			if frame = gatewire.DecodeFrame(input); frame.Kind != gatewire.FrameNextGate {
+				consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
+				hasAnswered.Store(true)
+			}
+			reader.Discard(gatewire.FrameHeaderSize)
+		}
+		return eventloop.Stop
+	}
+	for err == nil {
+		err = reader.Consume(forwardInput)
+		switch err = cmp.Or(err, writeErr); {
+		case err != nil:
+		case frame.Kind == gatewire.FrameReply:
+			err = output.Flush()
+		case frame.Kind == gatewire.FrameNextGate:
+			err, frame = s.prepareNextGate(reader, frame.PayloadSize), gatewire.Frame{Kind: gatewire.FrameReply}
+		default:
+			if redirect, err = gatewire.ReadRedirect(reader, frame); err == nil || frame.Kind == gatewire.FrameRefusal {
+				return redirect, err
+			}
+		}
+	}
+	return gatewire.Redirect{}, fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+}
+
+// prepareNextGate reads the payload of a gatewire.FrameNextGate, and connects to that agent while
+// requests still flow. That takes three round trips of the link out of the write stall.
+func (s *session) prepareNextGate(reader io.Reader, payloadSize int) error {
+	agent := make([]byte, min(payloadSize, maxAgentNameSize))
+	if _, err := io.ReadFull(reader, agent); err != nil || payloadSize > maxAgentNameSize {
+		return errors.Join(errors.New("the name of the next gate is truncated or too long"), err)
+	}
+	if next, isKnown := s.gates[string(agent)]; isKnown {
+		next.prepareConnection()
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/clock"
+	"siteshift.example/siteshift/internal/eventloop"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/link"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+const (
+	// maxSilence is the time without a heartbeat after which a gate gets no new session. The outcome of a
+	// request is unknown once it is written, whereas one that waits here can go to the next primary.
+	maxSilence = 2 * gatewire.HeartbeatInterval
+	// echoTimeout replaces a connection that an outage has left in a long retransmission backoff.
+	echoTimeout = time.Second
+	// unusedTimeout is how long a connection without sessions stays open. It covers a handoff's preparation.
+	unusedTimeout = 2 * time.Minute
+)
+
+// gateClient carries a relay's sessions to one agent, over one connection while that works.
+type gateClient struct {
+	relay *Relay
+	agent string
+	// isQuerying is set while a route query to the agent is running.
+	isQuerying atomic.Bool
+
+	mutex        sync.Mutex
+	current      *sharedConnection
+	sessionCount int
+	usedAt       time.Time
+}
+
+// sharedConnection is one attempt to connect to a gate.
+type sharedConnection struct {
+	// dialed is closed once multiplexer and err are set. Both are nil if the gate is of an earlier version.
+	dialed      chan struct{}
+	multiplexer *eventloop.Multiplexer
+	err         error
+	heardAt     atomic.Pointer[time.Time]
+}
+
+// prepareConnection starts to connect, unless there is a connection.
+func (g *gateClient) prepareConnection() *sharedConnection {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.usedAt = time.Now(); g.current == nil {
+		created := &sharedConnection{dialed: make(chan struct{})}
+		g.current = created
+		g.relay.background.Go(func() { g.maintainConnection(created) })
+	}
+	return g.current
+}
+
+// countSessions adds delta to the sessions, for which the gate needs heartbeats.
+func (g *gateClient) countSessions(delta int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sessionCount, g.usedAt = g.sessionCount+delta, time.Now()
+}
+
+// wasUsedWithin is also true while there are sessions.
+func (g *gateClient) wasUsedWithin(duration time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.sessionCount > 0 || time.Since(g.usedAt) < duration
+}
+
+// openStream returns a connection for one Hello. It takes no round trip once the gate is connected.
+func (g *gateClient) openStream(ctx context.Context, shared *sharedConnection) (net.Conn, error) {
+	select {
+	case <-shared.dialed:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	switch {
+	case shared.err != nil:
+		return nil, shared.err
+	case shared.multiplexer == nil:
+		return g.dialGate(ctx)
+	case time.Since(*shared.heardAt.Load()) > maxSilence:
+		return nil, fmt.Errorf("the gate of %s has been silent for more than %s", g.agent, maxSilence)
+	}
+	return shared.multiplexer.OpenStream()
+}
+
+func (g *gateClient) dialGate(ctx context.Context) (net.Conn, error) {
+	r := g.relay
+	attachSocket := func(socket net.Conn) (net.Conn, error) { return r.loop.Attach(socket) }
+	return link.DialNodeOver(ctx, r.Credential, identity.RoleAgent, r.Table.GetGateAddresses(g.agent), attachSocket)
+}
+
+// maintainConnection connects, and sends heartbeats until they fail or are not needed. Open sessions
+// keep the connection after that, since it may recover.
+func (g *gateClient) maintainConnection(shared *sharedConnection) {
+	nextAttempt := time.Now().Add(gatewire.HeartbeatInterval)
+	shared.multiplexer, shared.err = g.startMultiplexer()
+	shared.heardAt.Store(new(time.Now()))
+	close(shared.dialed)
+	g.echoHeartbeats(shared)
+	g.mutex.Lock()
+	g.current = nil
+	g.mutex.Unlock()
+	if shared.multiplexer != nil {
+		shared.multiplexer.Retire()
+	}
+	if clock.Sleep(g.relay.ctx, time.Until(nextAttempt)) == nil && g.wasUsedWithin(0) {
+		g.prepareConnection()
+	}
+}
+
+func (g *gateClient) startMultiplexer() (*eventloop.Multiplexer, error) {
+	r := g.relay
+	gate, err := g.dialGate(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	var answer gatewire.Frame
+	_ = gate.SetDeadline(time.Now().Add(queryTimeout))
+	if err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeMultiplex, Resource: r.Resource}, nil); err == nil {
+		answer, err = gatewire.ReadFrame(gate)
+	}
+	if err != nil || answer.Kind == gatewire.FrameRefusal {
+		_ = gate.Close()
+		return nil, err
+	}
+	_ = gate.SetDeadline(time.Time{})
+	multiplexer := eventloop.NewMultiplexer(gate)
+	r.background.Go(func() {
+		defer context.AfterFunc(r.ctx, func() { _ = gate.Close() })()
+		_ = multiplexer.Serve(nil) // Each session reports the end of its stream.
+	})
+	return multiplexer, nil
+}
+
+func (g *gateClient) echoHeartbeats(shared *sharedConnection) {
+	r := g.relay
+	gate, err := g.openStream(r.ctx, shared)
+	if err != nil {
+		return
+	}
+	defer gate.Close()
+	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id}, nil)
+	for heartbeat := []byte{0}; err == nil && r.ctx.Err() == nil && g.wasUsedWithin(unusedTimeout); _, err = gate.Write(heartbeat) {
+		_ = gate.SetReadDeadline(time.Now().Add(echoTimeout))
+		if _, err := io.ReadFull(gate, heartbeat); err != nil {
+			return
+		}
+		shared.heardAt.Store(new(time.Now()))
+		// The gate sends nothing before the echo, so this read is a pause that ends with the connection.
+		_ = gate.SetReadDeadline(time.Now().Add(gatewire.HeartbeatInterval))
+		if _, err := gate.Read(heartbeat); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+}
