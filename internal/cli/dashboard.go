@@ -22,6 +22,7 @@ func newDashboardCommand(output *printer) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			output.setActivity("")
 			output.printProgress("Open %s", gateway.GetURL())
 			output.printProgress("Whoever has this address on this host acts as %s. Press Ctrl-C to stop.", controls.GetCaller(ctx))
 			if hostName, err := os.Hostname(); err == nil && os.Getenv("SSH_CONNECTION") != "" {
