@@ -91,13 +91,17 @@ type ProxyReport struct {
 	Edges []EdgeCount `json:"edges,omitempty"`
 	// Instances maps each service that this proxy probes to its instances at the proxy's site.
 	Instances map[string]InstanceCount `json:"instances,omitempty"`
-	Routing   RoutingReport            `json:"routing,omitzero"`
+	// KeepsInstances says that Instances is omitted, because it is that of the previous report.
+	KeepsInstances bool          `json:"keeps_instances,omitempty"`
+	Routing        RoutingReport `json:"routing,omitzero"`
 }
 
 // ReportReceipt is the response of ReportProxy.
 type ReportReceipt struct {
 	// SampledBatches are the batches whose Strata the following reports must hold.
 	SampledBatches []string `json:"sampled_batches,omitempty"`
+	// HasInstances is set if the node holds the proxy's Instances, so that the next report may omit them.
+	HasInstances bool `json:"has_instances,omitempty"`
 }
 
 // BatchTraffic counts the calls that entered a batch, by the site that served them.

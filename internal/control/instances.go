@@ -59,13 +59,7 @@ func (l *leader) storeLookups(ctx context.Context, resolver *discovery.Resolver)
 	for _, entry := range resolver.FindChanges(ctx, *cmp.Or(l.sources.reloaded.Load(), &l.inv.Services), current.instances) {
 		writes = append(writes, clientv3.OpPut(entry.Key, entry.Value))
 	}
-	// A chunk of the largest lookups must stay below the store's limit on a request's size.
-	for chunk := range slices.Chunk(writes, maxWritesPerTransaction/4) {
-		if _, err := l.views.commitWrites(ctx, nil, chunk...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.views.commitInChunks(ctx, writes)
 }
 
 // reloadInstances serves api.ReloadInstances. An invalid file changes nothing.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"reflect"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,8 +23,6 @@ const (
 	mirrorSilenceTimeout = time.Second
 	mirrorRetryDelay     = 50 * time.Millisecond
 	closedSiteRetryDelay = 5 * time.Second
-	// maxWritesPerTransaction limits the size of one request to the store.
-	maxWritesPerTransaction = 100
 )
 
 // watchSiteProcedure streams a site's state to the leader of the other site: everything in the
@@ -56,7 +53,7 @@ func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelt
 	var sentMigration *rollout.State
 	var sentRecords map[string]ownership.Record
 	var sent siteDelta
-	var sentInstances map[string]api.InstanceCount
+	var sentInstances instanceCounts
 	return n.streamChanges(ctx, mirrorHeartbeatInterval, func(isHeartbeatDue bool) (bool, []<-chan struct{}, error) {
 		acknowledged, current := n.reports.acknowledged.getChannel(), n.views.latest.Load()
 		changes, report := []<-chan struct{}{acknowledged, current.superseded}, n.reports.summarizeSite(current.state)
@@ -172,10 +169,5 @@ func (l *leader) writePeerRecords(ctx context.Context, records map[string]owners
 		}
 		writes = append(writes, clientv3.OpPut(peerRecordPrefix+resource, string(encoded)))
 	}
-	for chunk := range slices.Chunk(writes, maxWritesPerTransaction) {
-		if _, err := l.views.commitWrites(ctx, nil, chunk...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.views.commitInChunks(ctx, writes)
 }

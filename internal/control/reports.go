@@ -28,6 +28,8 @@ const (
 	// site's reports wait only until urgentShareInterval after the previous call.
 	routineShareInterval = 100 * time.Millisecond
 	urgentShareInterval  = 2 * time.Millisecond
+	// shareTimeout allows for a call with the instance counts of every proxy.
+	shareTimeout = 2 * time.Second
 )
 
 // shareReportsProcedure passes reports to another control node of the same site. Reports are too
@@ -40,8 +42,8 @@ type sharedReports struct {
 }
 
 type sharingReceipt struct {
-	// HasPeerInstances is not set by a node that has restarted since it received the counts.
-	HasPeerInstances bool `json:"has_peer_instances,omitempty"`
+	// RunID changes when the recipient loses its reports.
+	RunID string `json:"run_id"`
 }
 
 // peerReport is the other site's report. It omits the instance counts while they are unchanged.
@@ -50,13 +52,22 @@ type peerReport struct {
 	KeepsInstances bool `json:"keeps_instances,omitempty"`
 }
 
-// buildPeerReport encodes report for a recipient that has the counts sentInstances.
-func buildPeerReport(report rollout.SiteReport, sentInstances map[string]api.InstanceCount) peerReport {
-	if sentInstances == nil || reflect.ValueOf(report.Instances).UnsafePointer() != reflect.ValueOf(sentInstances).UnsafePointer() {
-		return peerReport{SiteReport: report}
+// instanceCounts maps a service name to its instances. Unchanged counts keep their map.
+type instanceCounts = map[string]api.InstanceCount
+
+// omitIfSent returns nil and true if counts is the same map as sent.
+func omitIfSent(counts, sent instanceCounts) (_ instanceCounts, isOmitted bool) {
+	if sent != nil && reflect.ValueOf(counts).UnsafePointer() == reflect.ValueOf(sent).UnsafePointer() {
+		return nil, true
 	}
-	report.Instances = nil
-	return peerReport{SiteReport: report, KeepsInstances: true}
+	return counts, false
+}
+
+// buildPeerReport encodes report for a recipient that has the counts sent.
+func buildPeerReport(report rollout.SiteReport, sent instanceCounts) peerReport {
+	encoded := peerReport{SiteReport: report}
+	encoded.Instances, encoded.KeepsInstances = omitIfSent(report.Instances, sent)
+	return encoded
 }
 
 // sibling is another control node of this site.
@@ -104,7 +115,7 @@ func newReportTable(inv *inventory.Inventory, self inventory.Control) *reportTab
 	return table
 }
 
-// storeReports stores reports, and queues them for recipients.
+// storeReports fills in the omitted counts of reports, stores them, and queues them for recipients.
 func (t *reportTable) storeReports(reports sharedReports, recipients []*sibling) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -114,7 +125,10 @@ func (t *reportTable) storeReports(reports sharedReports, recipients []*sibling)
 		if !found {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("proxy %q is not in this site's inventory", name))
 		}
-		t.proxies[name] = receivedReport[*api.ProxyReport]{&report, now}
+		if report.KeepsInstances || maps.Equal(report.Instances, previous.report.Instances) {
+			report.Instances = previous.report.Instances
+		}
+		t.proxies[name], reports.Proxies[name] = receivedReport[*api.ProxyReport]{&report, now}, report
 		hasAcknowledgement = hasAcknowledgement || report.RoutingVersion != previous.report.RoutingVersion
 	}
 	if hasAcknowledgement && t.hasSingleVersionLocked(now) {
@@ -177,6 +191,12 @@ func (t *reportTable) takeUnsent(recipient *sibling) (reports sharedReports) {
 	return reports
 }
 
+func (t *reportTable) hasInstances(proxy string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.proxies[proxy].report.Instances != nil
+}
+
 func (t *reportTable) getPeerReport() (report rollout.SiteReport, isLinkUp bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -193,35 +213,55 @@ func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) 
 	n.crossings.addCalls(time.Now(), calls, n.self.Site, n.otherSite, n.views.latest.Load().routes)
 	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: calls})
 	report.Edges, report.InboundCalls = nil, nil
-	receipt := &api.ReportReceipt{SampledBatches: n.views.latest.Load().state.Migration.ListSampledBatches()}
-	return receipt, n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings)
+	if err := n.reports.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.siblings); err != nil {
+		return nil, err
+	}
+	return &api.ReportReceipt{SampledBatches: n.views.latest.Load().state.Migration.ListSampledBatches(), HasInstances: n.reports.hasInstances(report.Proxy)}, nil
 }
 
 func (n *node) receiveSharedReports(_ context.Context, reports *sharedReports) (*sharingReceipt, error) {
-	err := n.reports.storeReports(*reports, nil)
-	peer, _ := n.reports.getPeerReport()
-	return &sharingReceipt{HasPeerInstances: peer.Instances != nil}, err
+	return &sharingReceipt{RunID: n.clock.id}, n.reports.storeReports(*reports, nil)
+}
+
+// sharedCounts holds the instance counts that one run of a sibling has received.
+type sharedCounts struct {
+	runID   string
+	proxies map[string]instanceCounts
+	peer    instanceCounts
+}
+
+// omitSharedCounts removes the counts that s holds from reports, and adds the others to s.
+func (s *sharedCounts) omitSharedCounts(reports *sharedReports) {
+	if s.proxies == nil {
+		s.proxies = map[string]instanceCounts{}
+	}
+	for name, report := range reports.Proxies {
+		counts := report.Instances
+		report.Instances, report.KeepsInstances = omitIfSent(counts, s.proxies[name])
+		reports.Proxies[name], s.proxies[name] = report, counts
+	}
+	if peer := reports.Peer; peer != nil {
+		reports.Peer, s.peer = new(buildPeerReport(peer.SiteReport, s.peer)), peer.Instances
+	}
 }
 
 // shareReports sends the queued reports to recipient until ctx ends.
 func (n *node) shareReports(ctx context.Context, recipient *sibling) error {
-	var sentInstances map[string]api.InstanceCount
+	var shared sharedCounts
 	for clock.Sleep(ctx, urgentShareInterval) == nil && waitForChange(ctx, routineShareInterval, recipient.urgent) {
 		reports := n.reports.takeUnsent(recipient)
-		if peer := reports.Peer; peer != nil {
-			reports.Peer, sentInstances = new(buildPeerReport(peer.SiteReport, sentInstances)), peer.Instances
-		} else if len(reports.Proxies) == 0 {
+		if reports.Peer == nil && len(reports.Proxies) == 0 {
 			continue
 		}
-		callContext, cancel := context.WithTimeout(ctx, api.SnapshotHeartbeatInterval)
-		receipt, err := shareReportsProcedure.Call(callContext, n.client, recipient.address, &reports)
-		cancel()
-		if err != nil {
+		shared.omitSharedCounts(&reports)
+		callContext, cancel := context.WithTimeout(ctx, shareTimeout)
+		if receipt, err := shareReportsProcedure.Call(callContext, n.client, recipient.address, &reports); err != nil {
 			slog.Debug("sharing reports failed", "address", recipient.address, "error", err)
+			shared = sharedCounts{runID: shared.runID}
+		} else if receipt.RunID != shared.runID {
+			shared = sharedCounts{runID: receipt.RunID}
 		}
-		if err != nil || !receipt.HasPeerInstances {
-			sentInstances = nil
-		}
+		cancel()
 	}
 	return nil
 }

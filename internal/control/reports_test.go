@@ -78,3 +78,25 @@ func TestInstanceCountsCrossTheLinkOnlyWhenTheyChange(t *testing.T) {
 		}
 	})
 }
+
+func TestSiblingKeepsAChangedCountThatALaterReportOmits(t *testing.T) {
+	sender, receiver, recipient := newTestReportTable(), newTestReportTable(), &sibling{}
+	counts := instanceCounts{"orders": {Total: 3, Healthy: 2}}
+	var shared sharedCounts
+	for _, step := range []struct {
+		reports           []api.ProxyReport
+		expectedSentCount int
+	}{
+		{[]api.ProxyReport{{Instances: counts}, {KeepsInstances: true}}, 1},
+		{[]api.ProxyReport{{KeepsInstances: true}}, 0},
+	} {
+		for _, report := range step.reports {
+			require.NoError(t, sender.storeReports(sharedReports{Proxies: map[string]api.ProxyReport{"0": report}}, []*sibling{recipient}))
+		}
+		sent := sender.takeUnsent(recipient)
+		shared.omitSharedCounts(&sent)
+		require.Len(t, sent.Proxies["0"].Instances, step.expectedSentCount)
+		require.NoError(t, receiver.storeReports(sent, nil))
+		require.Equal(t, counts, receiver.proxies["0"].report.Instances)
+	}
+}

@@ -20,7 +20,9 @@ type reportTotals struct {
 	summary         rollout.SiteReport
 	routingVersion  uint64
 	analyzedBatches []string
-	computedAt      time.Time
+	// countedInstances maps the name of each proxy in summary.Instances to its counts.
+	countedInstances map[string]instanceCounts
+	computedAt       time.Time
 }
 
 // summarizeSite compares the proxies' reports with state. The caller must not modify the result's maps.
@@ -62,12 +64,27 @@ func (t *reportTable) getTotals(state rollout.SiteState) rollout.SiteReport {
 	totals.summary.Traffic, totals.summary.Strata = sumTraffic(current, analyzedBatches)
 	if isExpired {
 		totals.summary.Routing, totals.computedAt = mergeRouting(reachable), time.Now()
-		// Unchanged counts keep their map, by which the senders recognize them.
-		if counts := countInstances(reachable, len(totals.summary.Instances)); !maps.Equal(counts, totals.summary.Instances) {
-			totals.summary.Instances = counts
-		}
+		totals.updateInstances(reachable)
 	}
 	return totals.summary
+}
+
+// updateInstances keeps the map of the site's counts unless they have changed.
+func (t *reportTotals) updateInstances(reports []*api.ProxyReport) {
+	counted, isUnchanged := make(map[string]instanceCounts, len(reports)), true
+	for _, report := range reports {
+		if report.Instances != nil {
+			_, isCounted := omitIfSent(report.Instances, t.countedInstances[report.Proxy])
+			counted[report.Proxy], isUnchanged = report.Instances, isUnchanged && isCounted
+		}
+	}
+	if isUnchanged && len(counted) == len(t.countedInstances) {
+		return
+	}
+	t.countedInstances = counted
+	if counts := countInstances(reports, len(t.summary.Instances)); !maps.Equal(counts, t.summary.Instances) {
+		t.summary.Instances = counts
+	}
 }
 
 func sumTraffic(reports []*api.ProxyReport, analyzedBatches []string) (map[string]api.BatchTraffic, map[string]api.Strata) {

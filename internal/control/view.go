@@ -189,6 +189,22 @@ func (c *viewCache) commitWrites(ctx context.Context, conditions []clientv3.Cmp,
 	return response.Succeeded, err
 }
 
+// commitInChunks applies independent writes in as few transactions as the store's limits allow.
+func (c *viewCache) commitInChunks(ctx context.Context, writes []clientv3.Op) error {
+	const maxChunkLength, maxChunkSize = 1000, 1 << 20
+	for len(writes) > 0 {
+		length := 0
+		for size := 0; length < min(len(writes), maxChunkLength) && size < maxChunkSize; length++ {
+			size += len(writes[length].ValueBytes())
+		}
+		if _, err := c.commitWrites(ctx, nil, writes[:length]...); err != nil {
+			return err
+		}
+		writes = writes[length:]
+	}
+	return nil
+}
+
 func (c *viewCache) waitForRevision(ctx context.Context, revision int64) (*view, error) {
 	for {
 		current := c.latest.Load()

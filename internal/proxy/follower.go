@@ -5,9 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +16,8 @@ import (
 	"siteshift.example/siteshift/internal/snapshot"
 )
 
-const (
-	reportTimeout = time.Second
-	// firstSnapshotTimeout limits how long a proxy with no saved snapshot delays the calls it steers.
-	firstSnapshotTimeout = 2 * time.Second
-)
+// firstSnapshotTimeout limits how long a proxy with no saved snapshot delays the calls it steers.
+const firstSnapshotTimeout = 2 * time.Second
 
 // follower applies, saves and acknowledges the snapshots of the proxy's site.
 type follower struct {
@@ -112,7 +107,7 @@ func (f *follower) watchSnapshots(ctx context.Context) {
 func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 	ticker := time.NewTicker(api.SnapshotHeartbeatInterval)
 	defer ticker.Stop()
-	var sampledBatches []string
+	sender := reportSender{client: f.client}
 	for {
 		select {
 		case <-ctx.Done():
@@ -128,15 +123,8 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 		if err := f.store.saveSnapshot(latest.snapshot); err != nil {
 			slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
 		}
-		maps.DeleteFunc(report.Strata, func(batch string, _ api.Strata) bool { return !slices.Contains(sampledBatches, batch) })
 		report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
 		report.InboundCalls = f.table.Inbound.TakeCounts()
-		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
-		if receipt, err := api.ReportProxy.Call(reportCtx, f.client, latest.controlAddress, &report); err == nil {
-			sampledBatches = receipt.SampledBatches
-		} else {
-			slog.Debug("report failed", "address", latest.controlAddress, "error", err)
-		}
-		cancel()
+		sender.sendReport(ctx, latest.controlAddress, report)
 	}
 }

@@ -1,0 +1,54 @@
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+)
+
+const (
+	reportTimeout = time.Second
+	// instancesRepeatInterval bounds the time for which a delayed report can hide newer instance counts.
+	instancesRepeatInterval = 10 * time.Second
+)
+
+// reportSender omits from each report what the control node does not need. It is not safe for concurrent use.
+type reportSender struct {
+	client         *api.Client
+	sampledBatches []string
+	// The control node at address holds instances, which were sent at instancesSentAt.
+	address         string
+	instances       map[string]api.InstanceCount
+	instancesSentAt time.Time
+}
+
+func (s *reportSender) sendReport(ctx context.Context, address string, report api.ProxyReport) {
+	s.trimReport(address, &report)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if receipt, err := api.ReportProxy.Call(ctx, s.client, address, &report); err != nil {
+		slog.Debug("report failed", "address", address, "error", err)
+	} else {
+		s.applyReceipt(address, *receipt)
+	}
+}
+
+func (s *reportSender) trimReport(address string, report *api.ProxyReport) {
+	maps.DeleteFunc(report.Strata, func(batch string, _ api.Strata) bool { return !slices.Contains(s.sampledBatches, batch) })
+	if address == s.address && time.Since(s.instancesSentAt) < instancesRepeatInterval && maps.Equal(report.Instances, s.instances) {
+		report.Instances, report.KeepsInstances = nil, true
+	} else {
+		s.instances, s.instancesSentAt = report.Instances, time.Now()
+	}
+	s.address = ""
+}
+
+func (s *reportSender) applyReceipt(address string, receipt api.ReportReceipt) {
+	if s.sampledBatches = receipt.SampledBatches; receipt.HasInstances {
+		s.address = address
+	}
+}
