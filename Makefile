@@ -1,4 +1,4 @@
-.PHONY: build package docs tools demo test fault-test bench bench-stall lint
+.PHONY: build package docs tools demo test fault-test bench bench-database bench-stall lint
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -34,6 +34,10 @@ fault-test: tools
 
 bench: tools
 	@go run ./bench --siteshift bin/siteshift
+
+bench-database: tools
+	scripts/install-tools pgbouncer
+	@go run ./bench/database -siteshift bin/siteshift $(DATABASE_FLAGS)
 
 bench-stall: tools
 	$(if $(findstring patroni,$(STALL_FLAGS)),scripts/install-tools stall-peer)

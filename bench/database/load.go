@@ -82,7 +82,8 @@ func runLoad(ctx context.Context, clients []client, rate float64, duration time.
 // scheduleCalls draws Poisson arrivals. It sleeps in the kernel, since Go's timers are up to 1 ms late.
 func scheduleCalls(ctx context.Context, rate float64, starts chan<- time.Time) {
 	defer close(starts)
-	runtime.LockOSThread() // The thread ends with the goroutine, and so does its timer slack.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 	for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 		for remaining := time.Until(next); remaining > 0; remaining = time.Until(next) {

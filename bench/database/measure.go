@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,6 +44,9 @@ func (c *cluster) measureCase(ctx context.Context, workload benchmarkCase, kind 
 	var clients, writers []client
 	defer func() {
 		err = errors.Join(err, finishClients(clients), finishClients(writers), poolers.StopProcesses(), admin.Close(ctx))
+		if log, _ := os.ReadFile(poolers.GetPath("outer.log")); err != nil && kind.poolerCount > 0 {
+			err = fmt.Errorf("%w; PgBouncer has logged:\n%s", err, log)
+		}
 	}()
 	resource := estate.OrdersDatabase
 	if workload.isRedis {
