@@ -11,6 +11,8 @@ var (
 	ReadProfile = NewUnary[ProfileRequest, preflight.Profile]("/siteshift.v1.Agent/ReadProfile", Agent)
 	// WarmBuffers makes the called standby read blocks. It goes on if the caller disconnects.
 	WarmBuffers = NewUnary[WarmRequest, Empty]("/siteshift.v1.Agent/WarmBuffers", Agent)
+	// RunCheckpoint completes a checkpoint on the called replica.
+	RunCheckpoint = NewUnary[CheckpointRequest, Empty]("/siteshift.v1.Agent/RunCheckpoint", Agent)
 	// ExchangeArchivedPosition returns the higher of the caller's position and the called replica's.
 	ExchangeArchivedPosition = NewUnary[ArchivedPosition, ArchivedPosition]("/siteshift.v1.Agent/ExchangeArchivedPosition", Agent)
 )
@@ -21,6 +23,11 @@ type ProfileRequest struct {
 	WithUsage bool   `json:"with_usage,omitempty"`
 	// PrecedesHandoff makes a standby end the readers that delay its replay.
 	PrecedesHandoff bool `json:"precedes_handoff,omitempty"`
+}
+
+// CheckpointRequest is the request of RunCheckpoint.
+type CheckpointRequest struct {
+	Resource string `json:"resource"`
 }
 
 // WarmRequest is the request of WarmBuffers.

@@ -56,6 +56,7 @@ func newMaintenance(s *supervisor) *maintenance {
 func (a *agent) registerMaintenance(mux *http.ServeMux) {
 	api.ReadProfile.Register(mux, a.readProfile)
 	api.WarmBuffers.Register(mux, a.warmBuffers)
+	api.RunCheckpoint.Register(mux, a.runCheckpoint)
 	api.ExchangeArchivedPosition.Register(mux, a.exchangeArchivedPosition)
 }
 

@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -51,4 +55,43 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 	after, err := os.Stat(retainedPath)
 	require.NoError(t, err)
 	require.Equal(t, before.ModTime(), after.ModTime())
+}
+
+func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	oldPrimary, diverged := l.WaitForPrimary(t, database), l.GetProcess(t, "north-"+database+"-3")
+	if diverged.Name == oldPrimary.Name {
+		diverged = l.GetProcess(t, "north-"+database+"-2")
+	}
+	var oldTimeline string
+	require.NoError(t, labtest.ConnectPostgres(t, oldPrimary.DirectURL).QueryRow(t.Context(), "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)").Scan(&oldTimeline))
+	// Dirty buffers prolong the checkpoint after the promotion, so the last one stays on the old timeline.
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), buildIncompressibleTableSQL("backlog", 10))
+	require.NoError(t, l.StopProcess(t.Context(), diverged.Agent))
+	earlierLog, err := os.ReadFile(diverged.Log)
+	require.NoError(t, err)
+
+	handOverDatabase(t, l, lab.Ridge).RequireExitCode(t, exitDone)
+	// This leaves the data directory of a primary that has written past its seal.
+	require.NoError(t, l.RunAsMember(exec.Command("sh", "-c", `cp "$0/pg_wal/$1"* "$2/pg_wal"`, oldPrimary.DataDirectory, oldTimeline, diverged.DataDirectory)))
+	binDirectory, err := toolchain.FindPostgres()
+	require.NoError(t, errors.Join(err, os.Remove(filepath.Join(diverged.DataDirectory, "standby.signal"))))
+	single := exec.Command(filepath.Join(binDirectory, "postgres"), "--single", "-D", diverged.DataDirectory, "-c", "wal_log_hints=on", "-c", "wal_keep_size=1GB", "postgres")
+	single.Stdin = strings.NewReader("CREATE ROLE unsaved\n")
+	require.NoError(t, l.RunAsMember(single))
+
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 1)
+	runLabCommand(t, l, "start", diverged.Agent)
+	l.RequireHealthy(t)
+	log, err := os.ReadFile(diverged.Log)
+	require.NoError(t, err)
+	require.Contains(t, string(log[len(earlierLog):]), "rewinding the replica")
+	require.NotContains(t, string(log[len(earlierLog):]), "starting a copy")
+	rewound := labtest.ConnectPostgres(t, diverged.DirectURL)
+	require.Equal(t, []int{1}, listEntries(t, rewound))
+	var hasUnsavedRole bool
+	require.NoError(t, rewound.QueryRow(t.Context(), "SELECT to_regrole('unsaved') IS NOT NULL").Scan(&hasUnsavedRole))
+	require.False(t, hasUnsavedRole)
+	l.MustRunCommand(t, "verify", database)
 }

@@ -104,6 +104,8 @@ type Upstream interface {
 	Dial(ctx context.Context, isCopy bool) (net.Conn, Description, error)
 	// DialCopy opens a connection to the upstream's CopySource.
 	DialCopy(ctx context.Context, part CopyPart) (net.Conn, Description, error)
+	// RunOwnerCheckpoint completes a checkpoint on the other site's primary.
+	RunOwnerCheckpoint(ctx context.Context) error
 	// ReportStreaming reports that the replica is a prefix of the upstream, which was at position.
 	ReportStreaming(position domain.Position)
 	// ReportRebuild reports that the replica is about to discard data.

@@ -74,14 +74,20 @@ func (s copiedServer) WriteRecord(ctx context.Context) (domain.Position, error) 
 	return written.position, err
 }
 
-// RunCheckpoint uses its own connection, since it can take minutes. On a primary it begins a new
-// segment first, because a copy needs all of the segment in which the checkpoint starts.
+// RunCheckpoint begins a new segment first on a primary, because a copy needs all of the segment in
+// which the checkpoint starts.
 func (s copiedServer) RunCheckpoint(ctx context.Context) error {
-	return s.engine.withConnection(ctx, s.engine.port, adminDatabase, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, "SELECT pg_switch_wal() WHERE NOT pg_is_in_recovery()")
-		if err == nil {
-			_, err = connection.Exec(ctx, "CHECKPOINT")
-		}
+	if _, err := s.engine.pool.Exec(ctx, "SELECT pg_switch_wal() WHERE NOT pg_is_in_recovery()"); err != nil {
+		return err
+	}
+	return s.engine.RunCheckpoint(ctx)
+}
+
+// RunCheckpoint completes a checkpoint or a restartpoint. It uses its own connection, since that can
+// take minutes.
+func (e *Engine) RunCheckpoint(ctx context.Context) error {
+	return e.withConnection(ctx, e.port, adminDatabase, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, "CHECKPOINT")
 		return err
 	})
 }

@@ -4,15 +4,19 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
@@ -20,7 +24,8 @@ const (
 	// fileListColumnCount is the width of a row in pg_rewind's list of the source's files. The path is first.
 	fileListColumnCount = 4
 	// firstValueOffset is the part of a DataRow's body that precedes its first value.
-	firstValueOffset = 6
+	firstValueOffset     = 6
+	restartpointInterval = 200 * time.Millisecond
 )
 
 // rewindToUpstream discards the unsaved WAL that a failed primary wrote beyond the fork. The replica
@@ -39,6 +44,9 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 		return err
 	}
 	fork := append(ancestors, position).findFork(append(slices.Clone(description.History), description.Position))
+	if err := e.ensureCheckpointAfterFork(ctx, upstream, fork); err != nil {
+		return fmt.Errorf("a rewind needs a checkpoint after timeline %d: %w", fork.Timeline, err)
+	}
 	if err := errors.Join(e.beginRebuild(upstream), removeIfPresent(e.getStandbySignalPath()), e.removeLockFiles()); err != nil {
 		return err
 	}
@@ -54,18 +62,33 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	defer e.preserveSegments(slices.DeleteFunc(segments, func(segment segmentFile) bool { return !segment.endsBefore(fork, segmentSize) }), segmentSize)()
 	copyReplies := forwardMessages(false, omitSegmentsOutside(fork, description.Position.LSN, segmentSize))
 	err = e.withCopyTunnel(ctx, upstream, copyReplies, func(connectionString string) error {
-		// pg_rewind 15 reads the source's timeline from its last checkpoint.
-		err := e.withConnection(ctx, copyTunnelPort, adminDatabase, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, "CHECKPOINT")
-			return err
-		})
-		if err != nil {
-			return err
-		}
 		return e.Process.RunTool(ctx, e.getToolPath("pg_rewind"), "--source-server", connectionString, "--target-pgdata", e.dataDirectory, "--no-ensure-shutdown")
 	})
 	e.isRewound.Store(err == nil)
 	return err
+}
+
+// ensureCheckpointAfterFork returns once the upstream's last checkpoint is on a later timeline than
+// fork, since pg_rewind 15 takes that for the upstream's timeline. On a standby, CHECKPOINT can only
+// adopt a checkpoint that the owner has written.
+func (e *Engine) ensureCheckpointAfterFork(ctx context.Context, upstream engine.Upstream, fork domain.Position) error {
+	return e.withCopyTunnel(ctx, upstream, engine.CopyBytes, func(string) error {
+		return e.withConnection(ctx, copyTunnelPort, adminDatabase, func(connection *pgx.Conn) error {
+			requestCheckpoint := sync.OnceValue(func() error { return upstream.RunOwnerCheckpoint(ctx) })
+			for {
+				if _, err := connection.Exec(ctx, "CHECKPOINT"); err != nil {
+					return err
+				}
+				var timeline domain.Timeline
+				if err := connection.QueryRow(ctx, "SELECT timeline_id FROM pg_control_checkpoint()").Scan(&timeline); err != nil || timeline > fork.Timeline {
+					return err
+				}
+				if err := errors.Join(requestCheckpoint(), clock.Sleep(ctx, restartpointInterval)); err != nil {
+					return err
+				}
+			}
+		})
+	})
 }
 
 func (s segmentFile) endsBefore(position domain.Position, segmentSize domain.LSN) bool {
