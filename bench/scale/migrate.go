@@ -67,7 +67,7 @@ func runMigration(ctx context.Context, d *deployment, o options) (err error) {
 
 // waitForSource returns when every resource has three healthy replicas.
 func (m *migration) waitForSource(ctx context.Context) error {
-	controls, err := client.Load(filepath.Join(m.deployment.directory, clientFile))
+	controls, err := client.Load(filepath.Join(m.directory, clientFile))
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func waitForReplicas(ctx context.Context, controls *client.Client, names []strin
 
 // buildRecorderConfig selects the checkout's database, the busiest one and a cache.
 func (m *migration) buildRecorderConfig() history.Config {
-	config := history.Config{ClientConfigPath: filepath.Join(m.deployment.directory, clientFile), Rate: recorderRate, Seed: m.Seed}
+	config := history.Config{ClientConfigPath: filepath.Join(m.directory, clientFile), Rate: recorderRate, Seed: m.Seed}
 	busiest := slices.MaxFunc(m.workload.Databases, func(a, b generated.Database) int { return cmp.Compare(a.Share, b.Share) })
 	for _, name := range slices.Compact([]string{generated.CheckoutDatabase, busiest.Name, m.workload.Caches[0]}) {
 		resource := history.Resource{Name: name}
@@ -140,11 +140,11 @@ func (m *migration) applyPlan(ctx context.Context) error {
 	path := filepath.Join(m.outputDirectory, planFile)
 	return waitUntil(ctx, func() error {
 		for _, arguments := range [][]string{
-			{"plan", "@cluster", "--inventory", filepath.Join(m.deployment.directory, inventoryFile), "--rtt", m.roundTripTime.String(), "--output", path},
+			{"plan", "@cluster", "--inventory", filepath.Join(m.directory, inventoryFile), "--rtt", m.roundTripTime.String(), "--output", path},
 			{"apply", path},
 		} {
 			command := exec.CommandContext(ctx, m.executable, arguments...)
-			command.Env = append(os.Environ(), "SITESHIFT_CONFIG="+filepath.Join(m.deployment.directory, clientFile))
+			command.Env = append(os.Environ(), "SITESHIFT_CONFIG="+filepath.Join(m.directory, clientFile))
 			output, err := command.CombinedOutput()
 			slog.Info("siteshift "+arguments[0], "error", err, "output", fmt.Sprintf("%.600s", output))
 			if err != nil {

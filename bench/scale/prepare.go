@@ -177,15 +177,20 @@ func (d *deployment) buildResources() (resources []inventory.Resource) {
 func (d *deployment) placeReplicas(resources []inventory.Resource) {
 	counts := d.workload.CountCalls()
 	names := slices.SortedStableFunc(slices.Values(d.resourceNames), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
-	loads := map[*host]float64{}
+	loads, primaryLoads := map[*host]float64{}, map[*host]float64{}
 	for _, site := range sites {
 		hosts := d.listHosts(site, roleAgent)
 		for _, name := range names {
 			index := slices.Index(d.resourceNames, name)
 			slices.SortStableFunc(hosts, func(a, b *host) int { return cmp.Compare(loads[a], loads[b]) })
+			// A site's first replica becomes its primary, which costs about three standbys.
+			slices.SortStableFunc(hosts[:replicaCount], func(a, b *host) int { return cmp.Compare(primaryLoads[a], primaryLoads[b]) })
+			// The second term is the cost of an idle replica, and spreads the use of the disks.
+			cost := counts[name] + 2/float64(len(names))
+			primaryLoads[hosts[0]] += cost
+			loads[hosts[0]] += 2 * cost
 			for _, h := range hosts[:replicaCount] {
-				// The second term is the cost of an idle replica, and spreads the use of the disks.
-				loads[h] += counts[name] + 1/float64(len(names))
+				loads[h] += cost
 				resources[index].Replicas = append(resources[index].Replicas, inventory.Replica{
 					Agent: h.formatNodeName(roleAgent), Address: h.formatAddress(firstServerPort + index), DataDirectory: d.getHostDirectory(h, name),
 				})

@@ -53,7 +53,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		Agent: a.config.Name, Site: a.config.Site, RemoteSite: a.inventory.GetOtherSite(a.config.Site),
 		IsSourceSite: a.config.Site == a.inventory.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(), NoticeTimeout: gatewire.NoticeTimeout,
 	}
-	config.IsAsynchronous = resource.IsAsynchronous()
+	config.IsAsynchronous, config.FirstAgent = resource.IsAsynchronous(), a.inventory.ListReplicaAgents(resource, config.Site)[0].Name
 	for _, peer := range a.inventory.ListReplicaAgents(resource, config.Site) {
 		if peer.Name != config.Agent {
 			config.LocalPeers = append(config.LocalPeers, peer.Name)

@@ -110,6 +110,9 @@ func (n *Node) chooseFollowerPrimary() *Transition {
 	if !n.isPrimarySuspected() && n.now-n.upstreamCheckedAt < disconnectionTimeout && (primaryIndex < 0 || !statuses[primaryIndex].Leaving) {
 		return nil
 	}
+	if first, found := n.findFirstPrimary(); found {
+		return &Transition{Kind: Appoint, Agent: first.Agent, Incarnation: first.Incarnation}
+	}
 	best := slices.MaxFunc(statuses, func(a, b Status) int {
 		return cmp.Or(compareBools(!a.Leaving, !b.Leaving), compareBools(a.Ready, b.Ready), cmp.Compare(a.Position.Timeline, b.Position.Timeline),
 			compareBools(a.Agent > n.record.Primary, b.Agent > n.record.Primary), cmp.Compare(b.Agent, a.Agent))
@@ -122,6 +125,17 @@ func (n *Node) chooseFollowerPrimary() *Transition {
 		return nil
 	}
 	return &Transition{Kind: Appoint, Agent: best.Agent, Incarnation: best.Incarnation}
+}
+
+// findFirstPrimary returns Config.FirstAgent for a site without a primary and without data. A choice by
+// name would put the primaries of all resources on the same few hosts.
+func (n *Node) findFirstPrimary() (first Status, found bool) {
+	statuses := n.listLocalStatuses()
+	index := slices.IndexFunc(statuses, func(status Status) bool { return status.Agent == n.config.FirstAgent && !status.Leaving })
+	if index < 0 || n.record.Primary != "" || slices.ContainsFunc(statuses, func(status Status) bool { return status.Position != domain.Position{} }) {
+		return first, false
+	}
+	return statuses[index], true
 }
 
 func compareBools(a, b bool) int {

@@ -16,6 +16,8 @@ const (
 	// maxGrantDelay is the age of a status after which its sender ignores a grant for it. A primary that
 	// sends but does not receive is thereby suspected, and free of its grants, before they run out.
 	maxGrantDelay = 2 * localHeartbeatInterval
+	// maxBackoffExponent limits the election backoff to 32 lease periods.
+	maxBackoffExponent = 5
 )
 
 type leaseState struct {
@@ -30,6 +32,25 @@ type leaseState struct {
 	grantUnsent bool
 
 	primarySeenAt time.Duration
+	// appointmentCount counts the peers that were appointed in a row without becoming writable.
+	appointmentCount int
+	// Until backoffExpiry, a primary that is heard is not suspected for failing to renew its lease.
+	backoffExpiry time.Duration
+}
+
+// updateElectionBackoff gives a primary twice as long as its predecessor, from the third appointment in a
+// row. Each election restarts a server, so elections would otherwise keep an overloaded host too slow to
+// renew a lease.
+func (n *Node) updateElectionBackoff(record Record) {
+	lease := &n.lease
+	lease.backoffExpiry = 0
+	if record.Role != RoleOwner || record.Primary == n.config.Agent {
+		lease.appointmentCount = 0
+	} else if record.Primary != "" {
+		if lease.appointmentCount++; lease.appointmentCount > 2 {
+			lease.backoffExpiry = n.now + LeaseDuration<<min(lease.appointmentCount-1, maxBackoffExponent)
+		}
+	}
 }
 
 // updateLease handles the status of a local peer.
@@ -55,7 +76,10 @@ func (n *Node) updateLease(status Status) {
 	}
 	lease.grant = Grant{Epoch: n.record.Epoch, Incarnation: status.Incarnation, SentAt: status.SentAt}
 	lease.grantee, lease.grantExpiry, lease.grantUnsent = status.Agent, n.now+LeaseDuration, true
-	if status.Renewed && (status.Ready || n.record.Role != RoleFollower) {
+	if status.Writable {
+		lease.appointmentCount, lease.backoffExpiry = 0, 0
+	}
+	if status.Renewed && (status.Ready || n.record.Role != RoleFollower) || n.now < lease.backoffExpiry {
 		lease.primarySeenAt = n.now
 	}
 }

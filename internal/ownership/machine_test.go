@@ -44,6 +44,7 @@ type machine struct {
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
+	receiveDelay         time.Duration
 	// dropsInbound keeps the statuses that the machine does not receive in droppedStatuses.
 	dropsInbound            bool
 	droppedStatuses         []ownership.Status
@@ -71,7 +72,7 @@ func (m *machine) isActive() bool { return m.node != nil && !m.isPaused }
 
 func (m *machine) startAgent() {
 	config := ownership.Config{Agent: m.name, Site: m.site, IsSourceSite: m.site == sites[0], Seed: m.random.Uint64(), StartTime: time.Unix(0, int64(m.now))}
-	config.NoticeTimeout = m.noticeTimeout
+	config.NoticeTimeout, config.FirstAgent = m.noticeTimeout, m.firstAgent
 	for _, peer := range m.machines {
 		if peer.site != m.site {
 			config.RemotePeers, config.RemoteSite = append(config.RemotePeers, peer.name), peer.site
@@ -159,9 +160,9 @@ func (m *machine) runStep() {
 }
 
 func (m *machine) sendMessage(recipient *machine, status *ownership.Status) {
-	var delay time.Duration
+	delay := recipient.receiveDelay
 	if recipient.site != m.site {
-		delay = oneWayLinkDelay
+		delay += oneWayLinkDelay
 	}
 	if recipient.dropsInbound {
 		recipient.droppedStatuses = append(recipient.droppedStatuses, *status)

@@ -33,6 +33,8 @@ type Config struct {
 	NoticeTimeout time.Duration
 	// LocalPeers are the other agents of this site, and RemotePeers the agents of the other site.
 	LocalPeers, RemotePeers []string
+	// FirstAgent is the first primary of a site that starts as the follower, if it is heard then.
+	FirstAgent string
 	// Seed must differ between runs of an agent. It yields attempt IDs and jitter.
 	Seed uint64
 	// StartTime is the wall clock at the agent's start. It only orders reconstructed records.
@@ -172,6 +174,7 @@ func (n *Node) mergeRecord(record Record) {
 func (n *Node) adoptRecord(record Record) {
 	if !record.hasSamePrimary(n.record) {
 		n.lease.expiry, n.lease.primarySeenAt, n.upstreamCheckedAt = 0, n.now, n.now
+		n.updateElectionBackoff(record)
 	}
 	if record.Arm != n.record.Arm {
 		n.armedAt = n.now

@@ -24,6 +24,7 @@ type simulation struct {
 	stores   map[domain.Site]*siteStore
 	// noticeTimeout applies to the agents that start afterwards.
 	noticeTimeout time.Duration
+	firstAgent    string
 
 	// lossRate and maxDelay apply to every datagram and every store call.
 	lossRate float64

@@ -200,11 +200,11 @@ func GenerateEstate(parameters Shape, seed uint64) *Estate {
 }
 
 // newEstate distributes the requests over routes, the first of which is the busiest.
-func newEstate(routes []*Handler, TrafficSkew float64) *Estate {
+func newEstate(routes []*Handler, trafficSkew float64) *Estate {
 	result := &Estate{routes: routes}
 	var total float64
 	for rank := range result.routes {
-		total += math.Pow(float64(rank+1), -TrafficSkew)
+		total += math.Pow(float64(rank+1), -trafficSkew)
 		result.cumulativeWeights = append(result.cumulativeWeights, total)
 	}
 	return result
