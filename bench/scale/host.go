@@ -124,8 +124,7 @@ func (r *hostRunner) createDatabase(ctx context.Context, directory string) error
 	if err := toolchain.RunInitdb(ctx, r.account, r.PostgresBinDirectory, directory, r.password); err != nil {
 		return err
 	}
-	// The gate connects from the address of the replica's own host.
-	rules := "local all all trust\nlocal replication all trust\nhost all all samehost scram-sha-256\nhost all all 127.0.0.0/8 scram-sha-256\n"
+	rules := "local all all trust\nlocal replication all trust\nhost all " + applicationName + " all scram-sha-256\n"
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, "pg_hba.conf"), []byte(rules), 0o600),
 		toolchain.CreateApplication(ctx, r.account, r.PostgresBinDirectory, directory, applicationName, r.password),

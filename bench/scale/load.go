@@ -12,6 +12,7 @@ import (
 	"sort"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,14 +31,17 @@ const (
 	// hostProbeInterval is the time between two writes of a load generator that has a host of its own.
 	hostProbeInterval = time.Second
 	pollInterval      = 500 * time.Millisecond
+	// A generator fails a request, as a load balancer would, if its database has maxBacklog of its requests
+	// open through that site's ingress. A cut link would otherwise exhaust the hosts' file descriptors.
+	maxBacklog          = 1500 * time.Millisecond
+	minOpenRequestLimit = 8
 )
 
 // loadGenerator sends its share of the requests.
 type loadGenerator struct {
 	*deployment
 	*recorder
-	// drawIngress returns the base URL for one request.
-	drawIngress func() string
+	drawIngress func() *host
 }
 
 // runLoad sends requests until ctx or the duration ends. Each goes to a random ingress of either site,
@@ -57,12 +61,12 @@ func runLoad(ctx context.Context, d *deployment, o options) (err error) {
 	}
 	redirection, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
 	defer stop()
-	g := &loadGenerator{deployment: d, drawIngress: func() string {
+	g := &loadGenerator{deployment: d, drawIngress: func() *host {
 		hosts := allHosts
 		if redirection.Err() != nil {
 			hosts = targetHosts
 		}
-		return "http://" + hosts[rand.IntN(len(hosts))].formatAddress(ingressPort)
+		return hosts[rand.IntN(len(hosts))]
 	}}
 	if g.recorder, err = startRecorder(o.outputDirectory); err != nil {
 		return err
@@ -84,15 +88,19 @@ func runLoad(ctx context.Context, d *deployment, o options) (err error) {
 		schedules.Go(func() { runProbes(ctx) })
 	}
 	schedules.Go(func() { g.probeSite(ctx) })
-	g.sendRequests(ctx, rand.New(rand.NewPCG(d.Seed, uint64(o.generatorIndex))), cmp.Or(o.requestRate, d.RequestRate)/float64(o.generatorCount))
+	g.sendRequests(ctx, rand.New(rand.NewPCG(d.Seed, uint64(o.generatorIndex))), cmp.Or(o.requestRate, d.RequestRate)/float64(o.generatorCount), max(0, o.rampDuration))
 	return nil
 }
 
 // waitUntil calls check until it returns nil. If ctx ends first, it returns check's last error.
 func waitUntil(ctx context.Context, check func() error) error {
-	for {
-		if err := check(); err == nil || clock.Sleep(ctx, pollInterval) != nil {
+	for count := 1; ; count++ {
+		err := check()
+		if err == nil || clock.Sleep(ctx, pollInterval) != nil {
 			return err
+		}
+		if count%20 == 0 {
+			slog.Info("still waiting", "error", fmt.Sprintf("%.400v", err))
 		}
 	}
 }
@@ -105,7 +113,7 @@ func (g *loadGenerator) waitForRoutes(ctx context.Context) error {
 			return waitUntil(ctx, func() error {
 				ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 				defer cancel()
-				_, err := g.sendRequest(ctx, &operation{}, g.drawIngress()+"/"+database.Name+"?0.0.0", "warm-up")
+				_, err := g.sendRequest(ctx, &operation{}, g.drawIngress(), "/"+database.Name+"?0.0.0", "warm-up")
 				return err
 			})
 		})
@@ -114,10 +122,12 @@ func (g *loadGenerator) waitForRoutes(ctx context.Context) error {
 }
 
 // sendRequests has Poisson arrivals, and Zipf-distributed databases and keys. Each key is one session.
-func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, requestRate float64) {
+func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, requestRate float64, rampDuration time.Duration) {
 	keys := rand.NewZipf(random, 1.1, 20, keyCount-1)
 	var cumulativeShares []float64
 	var total float64
+	openCounts := make([][2]atomic.Int32, len(g.workload.Databases))
+	var elapsed time.Duration
 	for _, database := range g.workload.Databases {
 		total += database.Share
 		cumulativeShares = append(cumulativeShares, total)
@@ -130,14 +140,30 @@ func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, req
 		case share < generated.WriteShare:
 			o.Kind = kindWrite
 		}
-		return o, time.Duration(random.ExpFloat64() / requestRate * float64(time.Second))
+		rampFactor := min(1, 0.05+float64(elapsed+1)/float64(rampDuration))
+		interval := time.Duration(random.ExpFloat64() / (rampFactor * requestRate) * float64(time.Second))
+		elapsed += interval
+		return o, interval
 	}, func(ctx context.Context, o *operation, query string) (string, error) {
 		path := checkoutPath
 		if o.Kind != kindCheckout {
 			path = "/" + g.resourceNames[o.Database]
 		}
-		return g.sendRequest(ctx, o, g.drawIngress()+path+"?"+query, fmt.Sprint(g.clientID, "-", o.Database, "-", o.Key))
+		ingress := g.drawIngress()
+		openCount := &openCounts[o.Database][slices.Index(sites, ingress.Site)]
+		defer openCount.Add(-1)
+		if limit := minOpenRequestLimit + int32(g.getRequestShare(o.Database)*requestRate*maxBacklog.Seconds()); openCount.Add(1) > limit {
+			return "", fmt.Errorf("%w: %d requests are open", errNotSent, limit)
+		}
+		return g.sendRequest(ctx, o, ingress, path+"?"+query, fmt.Sprint(g.clientID, "-", o.Database, "-", o.Key))
 	})
+}
+
+func (g *loadGenerator) getRequestShare(databaseIndex uint16) float64 {
+	if databaseIndex == 0 {
+		return g.workload.Databases[0].Share + g.CheckoutShare
+	}
+	return g.workload.Databases[databaseIndex].Share
 }
 
 // probeSite asks which site serves a session that every weight above 0 shifts.
@@ -148,6 +174,6 @@ func (g *loadGenerator) probeSite(ctx context.Context) {
 	}
 	g.runSchedule(ctx, func() (operation, time.Duration) { return operation{Kind: kindSiteProbe}, siteProbeInterval },
 		func(ctx context.Context, o *operation, _ string) (string, error) {
-			return g.sendRequest(ctx, o, g.drawIngress()+sitePath, strconv.Itoa(session))
+			return g.sendRequest(ctx, o, g.drawIngress(), sitePath, strconv.Itoa(session))
 		})
 }

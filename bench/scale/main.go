@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -21,7 +22,7 @@ type options struct {
 
 	generatorIndex, generatorCount int
 	requestRate                    float64
-	duration                       time.Duration
+	duration, rampDuration         time.Duration
 
 	traceDuration, stateDuration, roundTripTime time.Duration
 	rollbackCount                               int
@@ -29,6 +30,8 @@ type options struct {
 }
 
 func main() {
+	// The services and the load generators have small heaps, and should leave the processors to siteshift.
+	debug.SetGCPercent(400)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
@@ -71,6 +74,7 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&o.generatorCount, "count", 1, "number of load generators")
 	flags.Float64Var(&o.requestRate, "rate", 0, "requests a second of all load generators (default: request_rate)")
 	flags.DurationVar(&o.duration, "duration", time.Hour, "time after which the load ends, unless a signal ends it first")
+	flags.DurationVar(&o.rampDuration, "ramp", 15*time.Second, "time in which the rate rises to its full value, while the pools connect")
 	flags.StringVar(&o.hostAddress, "host", "", "use only this host's proxy, and also write to the checkout's database through it")
 
 	flags = addCommand("migrate", "Plan from the estate's traces, and move every batch and the migration state", runMigration)

@@ -164,12 +164,12 @@ func (r *recorder) recordOperation(o operation, send func(ctx context.Context, o
 	}
 }
 
-func (r *recorder) sendRequest(ctx context.Context, o *operation, url, session string) (string, error) {
+func (r *recorder) sendRequest(ctx context.Context, o *operation, ingress *host, target, session string) (string, error) {
 	method := http.MethodGet
 	if o.Kind.isWrite() {
 		method = http.MethodPost
 	}
-	outgoing, err := http.NewRequestWithContext(ctx, method, url, nil)
+	outgoing, err := http.NewRequestWithContext(ctx, method, "http://"+ingress.formatAddress(ingressPort)+target, nil)
 	if err != nil {
 		return "", err
 	}

@@ -47,7 +47,7 @@ func TestTinyEstateMigratesWithoutViolation(t *testing.T) {
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	var generators errgroup.Group
 	for _, index := range []string{"0", "1"} {
-		generators.Go(func() error { return runCommand(loadCtx, "load", "--count", "2", "--index", index) })
+		generators.Go(func() error { return runCommand(loadCtx, "load", "--count", "2", "--index", index, "--ramp", "0") })
 	}
 	migrationError := runCommand(ctx, "migrate", "--siteshift", executable, "--trace-duration", "4s", "--state-duration", "500ms", "--skip-analysis")
 	stopLoad()

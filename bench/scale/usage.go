@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -52,8 +53,9 @@ func (r *hostRunner) recordUsage(ctx context.Context) error {
 	}
 	// The samples of all hosts cover the same seconds.
 	for _, err = s.takeSample(); err == nil && clock.Sleep(ctx, time.Until(time.Now().Truncate(time.Second).Add(time.Second))) == nil; {
-		var sample usageSample
-		if sample, err = s.takeSample(); err == nil {
+		if sample, sampleError := s.takeSample(); sampleError != nil {
+			slog.Warn("skipping a usage sample", "error", sampleError)
+		} else {
 			err = file.appendRecord(sample)
 		}
 	}
