@@ -34,7 +34,7 @@ const (
 	scenarioAbort    = "abort"
 )
 
-var systemStarters = map[string]func(ctx context.Context, o options, directory string) (system, error){"siteshift": startSiteshift, "patroni": startPatroni}
+var systemStarters = map[string]func(ctx context.Context, o options, directory string) (system, error){"siteshift": startSiteshift, "patroni": startPatroni, logicalSystemName: startLogical}
 
 type options struct {
 	systemName, scenario string
@@ -81,7 +81,7 @@ type handoff struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.systemName, "system", "siteshift", "siteshift, or patroni")
+	flag.StringVar(&o.systemName, "system", "siteshift", "siteshift, patroni, or logical (Patroni with logical replication)")
 	flag.StringVar(&o.scenario, "scenario", scenarioHandoff, "handoff; or, for siteshift: batch, rollback (right after each cutover), abort (after the seal)")
 	flag.StringVar(&o.executable, "siteshift", "bin/siteshift", "the siteshift binary")
 	flag.IntVar(&o.handoffCount, "handoffs", 30, "number of handoffs")
@@ -117,7 +117,7 @@ func (o options) validate() error {
 	scenarios := []string{scenarioHandoff, scenarioBatch, scenarioRollback, scenarioAbort}
 	switch {
 	case systemStarters[o.systemName] == nil:
-		return fmt.Errorf("-system is %q, expected siteshift or patroni", o.systemName)
+		return fmt.Errorf("-system is %q, expected siteshift, patroni or logical", o.systemName)
 	case !slices.Contains(scenarios, o.scenario):
 		return fmt.Errorf("-scenario is %q, expected one of %q", o.scenario, scenarios)
 	case o.systemName != "siteshift" && o.scenario != scenarioHandoff:

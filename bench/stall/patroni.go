@@ -136,10 +136,11 @@ func (s *patroniSystem) startClusters(ctx context.Context) error {
 			}
 		}
 	}
-	if err := s.waitUntilHealthy(ctx); err != nil {
-		return err
+	waitForFollower := s.waitUntilHealthy
+	if s.options.systemName == logicalSystemName {
+		waitForFollower = func(ctx context.Context) error { return s.createDatabase(ctx, lab.Ridge) }
 	}
-	if err := s.createDatabase(ctx); err != nil {
+	if err := errors.Join(waitForFollower(ctx), s.createDatabase(ctx, s.owner)); err != nil {
 		return err
 	}
 	clientCount := s.options.workload.connectionCount
@@ -163,7 +164,9 @@ func (s *patroniSystem) startMember(ctx context.Context, site domain.Site, numbe
 	settings["wal_retrieve_retry_interval"], settings["wal_receiver_status_interval"], settings["unix_socket_directories"] = "5ms", "1s", ""
 	// Without pg_rewind, a server that has diverged fails the run.
 	cluster := object{"loop_wait": 1, "synchronous_mode": true, "synchronous_mode_strict": true, "postgresql": object{"use_pg_rewind": false, "parameters": settings}}
-	if site != s.owner {
+	if s.options.systemName == logicalSystemName {
+		settings["wal_level"], cluster["ignore_slots"] = "logical", []object{{"type": "logical"}}
+	} else if site != s.owner {
 		cluster["standby_cluster"] = s.buildStandbyConfig(site)
 	}
 	server := object{
@@ -190,8 +193,8 @@ func (s *patroniSystem) startMember(ctx context.Context, site domain.Site, numbe
 	return waitUntil(ctx, slowPollInterval, func(ctx context.Context) error { return s.checkRole(ctx, site, number) })
 }
 
-func (s *patroniSystem) createDatabase(ctx context.Context) error {
-	primary, err := s.connectToMember(ctx, s.owner, leaderNumber)
+func (s *patroniSystem) createDatabase(ctx context.Context, site domain.Site) error {
+	primary, err := s.connectToMember(ctx, site, leaderNumber)
 	if err != nil {
 		return err
 	}
@@ -211,7 +214,7 @@ func (s *patroniSystem) connectToMember(ctx context.Context, site domain.Site, n
 func (s *patroniSystem) checkRole(ctx context.Context, site domain.Site, number int) error {
 	role := "replica"
 	if number == leaderNumber {
-		role = map[bool]string{true: "primary", false: "standby-leader"}[site == s.owner]
+		role = map[bool]string{true: "primary", false: "standby-leader"}[site == s.owner || s.options.systemName == logicalSystemName]
 	}
 	return sendRequest(ctx, http.MethodGet, fmt.Sprintf("http://%s/%s", s.getAddress(site, number, restPort), role), "")
 }

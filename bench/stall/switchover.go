@@ -57,11 +57,7 @@ func (s *patroniSystem) handOver(ctx context.Context, site domain.Site) (report 
 	}
 	defer w.newLeader.Close(ctx)
 	defer func() { _ = w.approval.Close() }()
-	report.phases = map[string]time.Duration{}
-	for _, phase := range []struct {
-		name string
-		run  func(context.Context) error
-	}{
+	return s.runPhases(ctx, site, []scriptPhase{
 		{"arm", w.armPromotion},
 		{"checkpoint", w.runCheckpoints},
 		{"catch_up", w.waitForCatchUp},
@@ -70,7 +66,18 @@ func (s *patroniSystem) handOver(ctx context.Context, site domain.Site) (report 
 		{"confirm", func(ctx context.Context) error { return w.waitForReplay(ctx, ">", w.finalPosition) }},
 		{"promote", w.exchangeRoles},
 		{"resume", func(ctx context.Context) error { return s.pooler.runAdminCommand(ctx, "RESUME") }},
-	} {
+	})
+}
+
+type scriptPhase struct {
+	name string
+	run  func(context.Context) error
+}
+
+// runPhases makes site the owner.
+func (s *patroniSystem) runPhases(ctx context.Context, site domain.Site, phases []scriptPhase) (handoffReport, error) {
+	report := handoffReport{phases: map[string]time.Duration{}}
+	for _, phase := range phases {
 		start := time.Now()
 		if err := phase.run(ctx); err != nil {
 			// Paused clients would wait for ever.
@@ -118,16 +125,16 @@ func (w *switchover) waitForCatchUp(ctx context.Context) error {
 }
 
 func (w *switchover) waitForReplay(ctx context.Context, operator, position string) error {
-	return w.waitForTarget(ctx, fmt.Sprintf("pg_last_wal_replay_lsn() %s '%s'", operator, position))
+	return waitForCondition(ctx, w.newLeader, fmt.Sprintf("pg_last_wal_replay_lsn() %s '%s'", operator, position))
 }
 
-func (w *switchover) waitForTarget(ctx context.Context, condition string) error {
+func waitForCondition(ctx context.Context, server *pgx.Conn, condition string) error {
 	return waitUntil(ctx, fastPollInterval, func(ctx context.Context) error {
 		var isTrue bool
-		if err := w.newLeader.QueryRow(ctx, "SELECT "+condition, pgx.QueryExecModeSimpleProtocol).Scan(&isTrue); err != nil || isTrue {
+		if err := server.QueryRow(ctx, "SELECT "+condition, pgx.QueryExecModeSimpleProtocol).Scan(&isTrue); err != nil || isTrue {
 			return err
 		}
-		return fmt.Errorf("%s is false at %s", condition, w.target)
+		return fmt.Errorf("%s is false at %s", condition, server.Config().Host)
 	})
 }
 
@@ -172,7 +179,7 @@ func (w *switchover) exchangeRoles(ctx context.Context) error {
 		return err
 	})
 	steps.Go(func() error {
-		return w.waitForTarget(ctx, "NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') <> ''")
+		return waitForCondition(ctx, w.newLeader, "NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') <> ''")
 	})
 	return steps.Wait()
 }

@@ -51,6 +51,10 @@ func (o workloadOptions) divide(databaseCount int) workloadOptions {
 	return o
 }
 
+func (o workloadOptions) formatSchema() string {
+	return fmt.Sprintf(schemaSQL, branchCount-1, tellerCount-1, o.accountCount-1)
+}
+
 type write struct {
 	id, account, teller, delta int
 	isLong                     bool
@@ -78,7 +82,7 @@ func createWorkload(ctx context.Context, url string, options workloadOptions) (*
 			return nil, err
 		}
 	}
-	if _, err := connections[0].Exec(ctx, fmt.Sprintf(schemaSQL, branchCount-1, tellerCount-1, options.accountCount-1)); err != nil {
+	if _, err := connections[0].Exec(ctx, options.formatSchema()); err != nil {
 		return nil, err
 	}
 	return &workload{url: url, options: options, connections: connections}, nil
