@@ -3,23 +3,21 @@ package clock
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// timerResolution is what an idle Go runtime rounds shorter timers up to.
-const timerResolution = time.Millisecond
+// SleepPrecisely blocks its thread for duration, where an idle Go runtime would round a timer up to a
+// millisecond. It returns the reason that ctx has ended, if it has.
+func SleepPrecisely(ctx context.Context, duration time.Duration) error {
+	// A signal may end it early.
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil)
+	return context.Cause(ctx)
+}
 
 // Sleep returns nil after duration, or the reason that ctx has ended earlier.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration > 0 && duration < timerResolution {
-		for remaining := unix.NsecToTimespec(int64(duration)); errors.Is(unix.Nanosleep(&remaining, &remaining), unix.EINTR); {
-			continue
-		}
-		return context.Cause(ctx)
-	}
 	select {
 	case <-time.After(duration):
 		return nil

@@ -93,7 +93,7 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 				return domain.Position{}, err
 			}
 		}
-		if clock.Sleep(ctx, sealPollInterval) != nil {
+		if clock.SleepPrecisely(ctx, sealPollInterval) != nil {
 			return domain.Position{}, fmt.Errorf("the stream to the other site has not ended at the end of the log within %s", pauseTimeout)
 		}
 	}

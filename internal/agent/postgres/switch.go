@@ -49,7 +49,7 @@ func (e *Engine) switchSegment(ctx context.Context, reader *walReader, flushedLS
 		if isAnswered {
 			return logEnd, <-answer
 		}
-		if err := clock.Sleep(ctx, sealPollInterval); err != nil {
+		if err := clock.SleepPrecisely(ctx, sealPollInterval); err != nil {
 			return logEnd, err
 		}
 	}
