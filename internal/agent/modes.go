@@ -40,12 +40,6 @@ func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previo
 	if !keepsStreams {
 		s.downstreams.Reset()
 	}
-	savedLSN := s.downstreams.GetMajorityLSN()
-	s.updateReport(goal, func(report *serverReport) {
-		if report.SavedPosition = (domain.Position{}); goal.Mode == ownership.ModeSeal {
-			report.SavedPosition = domain.Position{Timeline: report.Position.Timeline, LSN: savedLSN}
-		}
-	})
 	switch goal.Mode {
 	case ownership.ModeFollow:
 		return s.followUpstream(ctx, goal)

@@ -127,7 +127,8 @@ func (n *Node) ObserveSample(now time.Duration, sample Sample) {
 // ObserveHolding reports that the gate has ended the notice of drainID, and holds new transactions.
 func (n *Node) ObserveHolding(now time.Duration, drainID uint64) {
 	if h := n.handoff; h != nil && h.attemptID == drainID && h.phase == phaseHold {
-		h.noticeDuration = min(now-h.phaseAt, h.noticeTimeout)
+		n.now, h.noticeDuration = now, min(now-h.phaseAt, h.noticeTimeout)
+		n.requestEarlyConfirmation(h)
 	}
 }
 
@@ -145,7 +146,7 @@ func (n *Node) startAttempt() {
 	h := n.handoff
 	h.attemptCount++
 	h.attemptID, h.drained, h.terminate = n.generateID(), false, false
-	h.request = HandoffRequest{AttemptID: h.attemptID}
+	h.request, h.early = HandoffRequest{AttemptID: h.attemptID}, earlyConfirmation{}
 	h.sampleRequest = SampleRequest{ID: n.generateID(), Preflight: h.attemptCount == 1, Order: h.order}
 }
 

@@ -125,6 +125,9 @@ func (m *machine) deliverRecord(record ownership.Record) {
 }
 
 func (m *machine) runStep() {
+	if m.output.Goal.Mode == ownership.ModeLead {
+		m.state.MajorityLSN = domain.LSN(m.majorityLSN)
+	}
 	m.node.ObserveReplica(m.state)
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
@@ -132,9 +135,6 @@ func (m *machine) runStep() {
 	m.isFinalized = output.Tunnel.IsFinalized
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
-		if m.state.SavedPosition = (domain.Position{}); output.Goal.Mode == ownership.ModeSeal {
-			m.scheduleForNode(0, func() { m.state.SavedPosition = getPosition(m.log[:m.majorityLSN]) })
-		}
 		m.scheduleForNode(m.goalDelay+m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
 	}
 	if drainID := output.Gate.DrainID; drainID != 0 && output.Gate != previous.Gate && (!m.hasLongTransaction || output.Gate.Terminate) {

@@ -142,8 +142,6 @@ type ReplicaState struct {
 	Position domain.Position
 	// MajorityLSN is the highest LSN that a standby of this site has acknowledged to this server.
 	MajorityLSN domain.LSN
-	// SavedPosition, which is optional, is how far the log was saved when ModeSeal began.
-	SavedPosition domain.Position
 	// CaughtUp is set once this incarnation has reached a position that its upstream sampled after
 	// the incarnation began, or has been promoted.
 	CaughtUp bool

@@ -89,6 +89,7 @@ func (n *Node) runHold(h *handoff) {
 	case n.now-h.heldAt > sealDeadline:
 		n.abortHandoff(fmt.Sprintf("the drain left less than %s of the stall budget for the seal", sealAllowance))
 	case h.drained:
+		n.requestEarlyConfirmation(h)
 		n.enterPhase(phaseSeal)
 	case n.now-h.phaseAt < drainTimeout:
 	case !isLastAttempt:
@@ -110,7 +111,6 @@ func (n *Node) runBackOff(h *handoff) {
 
 // runSeal reads the final position only after the log has ended, so no write can follow it.
 func (n *Node) runSeal(h *handoff) {
-	n.requestEarlyConfirmation(h)
 	if n.hasReached(ModeSeal) {
 		position := n.replica.Position
 		h.result.Position, h.request.Position, h.release.Position = position, position, position
@@ -120,7 +120,7 @@ func (n *Node) runSeal(h *handoff) {
 }
 
 // runConfirm is the last phase that the source can abort by itself. Each site's store has answered
-// since the seal began by its end, so that one which has died earlier does not strand a release.
+// since the hold by its end, so that one which has died earlier does not strand a release.
 func (n *Node) runConfirm(h *handoff) {
 	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) || n.hasEarlyConfirmation(h) {
 		n.enterPhase(phaseRelease)
