@@ -3,6 +3,7 @@ package postgres
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,7 @@ func TestAForkTakesTheSpareAndTheRecycledSegmentsButNoneThatHoldsRecords(t *test
 	require.Equal(t, before, listAfterFork(end.LSN-segmentSize))
 	require.Equal(t, before, listAfterFork(end.LSN-pageSize))
 
-	expected := append(before, segmentFile{start: before[len(before)-1].start + segmentSize})
+	expected := append(slices.Clone(before), segmentFile{start: before[len(before)-1].start + segmentSize})
 	for index, segment := range expected {
 		if segment.start >= end.LSN {
 			expected[index].timeline = 5

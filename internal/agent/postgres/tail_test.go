@@ -26,7 +26,8 @@ func streamLog(t *testing.T, random *rand.Rand, log []byte, tail segmentTail) *b
 	require.NoError(t, stream.inspectFeedback(t.Context(), 'Q', []byte("START_REPLICATION 0/8 TIMELINE 2"), 0))
 	require.NoError(t, stream.forwardReply(t.Context(), &pgproto3.CopyBothResponse{}, true))
 	announcedAt := 8 + random.IntN(int(tail.end))
-	for start, end := 8, 0; start < len(log); start = end {
+	var end int
+	for start := 8; start < len(log); start = end {
 		if end = min(start+1+random.IntN(200), len(log)); start <= announcedAt && announcedAt < end {
 			stream.tail = tail
 			require.NoError(t, stream.sendTailLocked(t.Context()))
