@@ -13,6 +13,8 @@ var (
 	WarmBuffers = NewUnary[WarmRequest, Empty]("/siteshift.v1.Agent/WarmBuffers", Agent)
 	// RunCheckpoint completes a checkpoint on the called replica.
 	RunCheckpoint = NewUnary[CheckpointRequest, Empty]("/siteshift.v1.Agent/RunCheckpoint", Agent)
+	// PrepareSession makes the called standby open a server connection for a session of its primary.
+	PrepareSession = NewUnary[SessionRequest, Empty]("/siteshift.v1.Agent/PrepareSession", Agent)
 	// ExchangeArchivedPosition returns the higher of the caller's position and the called replica's.
 	ExchangeArchivedPosition = NewUnary[ArchivedPosition, ArchivedPosition]("/siteshift.v1.Agent/ExchangeArchivedPosition", Agent)
 )
@@ -28,6 +30,17 @@ type ProfileRequest struct {
 // CheckpointRequest is the request of RunCheckpoint.
 type CheckpointRequest struct {
 	Resource string `json:"resource"`
+}
+
+// SessionRequest is the request of PrepareSession.
+type SessionRequest struct {
+	Resource string `json:"resource"`
+	// PreparationID is the same for all the sessions of one handoff.
+	PreparationID uint64 `json:"preparation_id"`
+	// State contains the session's credential.
+	State []byte `json:"state"`
+	// IsDormant marks a session that has sent no request since the previous handoff.
+	IsDormant bool `json:"is_dormant,omitempty"`
 }
 
 // WarmRequest is the request of WarmBuffers.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
@@ -34,6 +35,7 @@ type maintenance struct {
 	*supervisor
 	server *postgres.Engine
 	config inventory.Resource
+	gate   *gate.Gate
 
 	findings atomic.Pointer[[]domain.Finding]
 	// isCopyChecked is set once this host has passed the checks for a copy.
@@ -57,6 +59,7 @@ func (a *agent) registerMaintenance(mux *http.ServeMux) {
 	api.ReadProfile.Register(mux, a.readProfile)
 	api.WarmBuffers.Register(mux, a.warmBuffers)
 	api.RunCheckpoint.Register(mux, a.runCheckpoint)
+	api.PrepareSession.Register(mux, a.prepareSession)
 	api.ExchangeArchivedPosition.Register(mux, a.exchangeArchivedPosition)
 }
 

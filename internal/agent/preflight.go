@@ -106,7 +106,10 @@ func (m *maintenance) prepareHandoff(ctx context.Context) error {
 		return blocker
 	}
 	if err == nil {
-		m.warmTarget(ctx)
+		var tasks sync.WaitGroup
+		tasks.Go(func() { m.warmTarget(ctx) })
+		m.prepareSessions(ctx)
+		tasks.Wait()
 	}
 	return err
 }

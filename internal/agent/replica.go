@@ -78,7 +78,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	server := r.supervisor.engine
 	gateConfig := gate.Config{
 		Resource: resource.Name, Kind: resource.Kind, BackendAddress: placement.Address,
-		StatelessModules: resource.StatelessModules, RefillRate: resource.RefillRate,
+		RefillRate:   resource.RefillRate,
 		ObserveDial:  r.supervisor.directClients.observeGateDial,
 		StartBarrier: func(finish barrierCallback) { server.StartBarrier(r.lease.addLeaseCheck(finish)) },
 	}
@@ -86,11 +86,13 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	case *postgres.Engine:
 		gateConfig.Loop = server.GetLoop()
 		gateConfig.ReadPolicy = server.ReadPolicy
-		gateConfig.Catalogs = &pgwire.CatalogSet{Connect: server.ConnectDatabase, StatelessFunctions: resource.StatelessFunctions}
+		gateConfig.Catalogs = &pgwire.CatalogSet{Connect: server.ConnectDatabase, StatelessFunctions: resource.StatelessFunctions, StatelessModules: resource.StatelessModules}
 	case *redis.Engine:
 		gateConfig.Scripts, server.OnEmptied = &server.Scripts, func() { r.gate.LimitRefill() }
 	}
-	r.gate = gate.New(gateConfig)
+	if r.gate = gate.New(gateConfig); r.supervisor.maintenance != nil {
+		r.supervisor.maintenance.gate = r.gate
+	}
 	return r, nil
 }
 

@@ -10,7 +10,9 @@ func (g *Gate) SetHandoffTarget(agent string) {
 	if agent == g.handoffTarget {
 		return
 	}
-	g.handoffTarget = agent
+	if g.handoffTarget = agent; agent == "" {
+		g.durations.Store(nil)
+	}
 	for session := range g.sessions {
 		g.announceTargetLocked(session)
 	}

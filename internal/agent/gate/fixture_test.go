@@ -191,7 +191,7 @@ type postgresFixture struct {
 
 func startPostgresFixture(t testing.TB, server *testserver.Postgres, statelessModules ...string) postgresFixture {
 	config := buildPostgresConfig(t, server)
-	config.StatelessModules = statelessModules
+	config.Catalogs.StatelessModules = statelessModules
 	return postgresFixture{server: server, fixture: startFixture(t, config)}
 }
 

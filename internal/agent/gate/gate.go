@@ -39,8 +39,6 @@ type Config struct {
 	Scripts *resp.ScriptCache
 	// RefillRate is the number of misses a second after LimitRefill. Zero selects the default.
 	RefillRate int
-	// StatelessModules is pgwire.Config.StatelessModules.
-	StatelessModules []string
 	// Catalogs follows the stored code of a PostgreSQL.
 	Catalogs *pgwire.CatalogSet
 	// ReadPolicy returns what decides a login to a PostgreSQL.
@@ -90,6 +88,9 @@ type Gate struct {
 	status        atomic.Pointer[status]
 	refill        atomic.Pointer[refill]
 	getOwnAddress func() netip.Addr
+	prepared      preparedServers
+	// durations is set from PrepareHandoff until the handoff ends.
+	durations atomic.Pointer[durationTracker]
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -122,6 +123,7 @@ func New(config Config) *Gate {
 // epoch are redirected to this one if they are idle, and closed if they are in flight.
 func (g *Gate) Open(epoch domain.Epoch) {
 	g.updateStatus(func(next *status) { next.mode, next.epoch, next.holdID = modeOpen, epoch, 0 })
+	g.prepared.observeOpening()
 	g.abortSessions(func(s *session) bool { return s.route.Epoch != epoch })
 }
 
@@ -155,9 +157,9 @@ func (g *Gate) WaitDrained(ctx context.Context) error {
 // TerminateTransactions closes the sessions that are in flight.
 func (g *Gate) TerminateTransactions() { g.abortSessions(func(*session) bool { return true }) }
 
-// DetachSessions closes the server connections of a drained gate. Clients stay connected and held,
-// and their sessions are restored after the next Open or Redirect. Sessions with state that cannot
-// move are closed with a retryable error.
+// DetachSessions tells a drained gate that its server connections may end. Clients stay connected and
+// held. A PostgreSQL session keeps its connection if that still works at the next Open. Any other session
+// is restored, or closed with a retryable error if its state cannot move.
 func (g *Gate) DetachSessions() {
 	g.updateStatus(func(next *status) { next.detachCount++ })
 	g.TerminateTransactions()
@@ -180,6 +182,12 @@ func (g *Gate) updateStatus(update func(next *status)) {
 	}
 	next.isPromoting = next.mode == modeHolding && (previous.mode == modeRedirecting || previous.isPromoting)
 	g.status.Store(&next)
+	if next.detachCount != previous.detachCount && g.config.Kind == domain.KindPostgres && next.mode == modeHolding && len(g.undrained) == 0 {
+		return // parked sessions have nothing to do until the next change
+	}
+	if next.mode != modeOpen || next.holdID == 0 {
+		g.durations.Load().endDeferral()
+	}
 	if g.undrained = nil; next.mode == modeHolding {
 		g.undrained = maps.Clone(g.sessions)
 	}
@@ -232,6 +240,7 @@ func (g *Gate) removeSession(s *session) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.sessions, s)
+	g.durations.Load().endTransaction(s)
 	g.markDrainedLocked(s)
 }
 

@@ -79,9 +79,9 @@ func (s *session) continueLogin(login *pgwire.Session, current *status) error {
 	return nil
 }
 
-// connectServer opens the session's server connection and restores its state. If pg_hba.conf refuses
+// openServer opens the session's server connection and restores its state. If pg_hba.conf refuses
 // the gate, it tries again with the other choice of TLS, since the rules may differ between servers.
-func (s *session) connectServer(current *status) error {
+func (s *session) openServer(current *status) error {
 	postgres, isPostgres := s.protocol.(*pgwire.Session)
 	usesTLS := isPostgres && postgres.NeedsTLS()
 	err := s.restoreOnServer(current, usesTLS)

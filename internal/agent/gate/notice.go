@@ -13,8 +13,8 @@ import (
 
 // HoldAfterNotice is Hold for a planned handoff. An open gate first notifies the watching proxies
 // and stays open until their pinned HTTP calls have finished, for at most timeout.
-// Those calls would otherwise make their remaining round trips across the link. WaitDrained
-// includes that time.
+// Those calls would otherwise make their remaining round trips across the link. Within the same timeout, it
+// then waits for the transactions that are predicted to be long. WaitDrained includes that time.
 func (g *Gate) HoldAfterNotice(epoch domain.Epoch, timeout time.Duration) {
 	g.updateStatus(func(next *status) {
 		if next.admitsEpoch(epoch) && next.holdID == 0 {
@@ -23,7 +23,7 @@ func (g *Gate) HoldAfterNotice(epoch domain.Epoch, timeout time.Duration) {
 			next.holdID, g.unacknowledged = holdID, maps.Clone(g.watchers)
 			time.AfterFunc(timeout, func() { g.expireNotice(holdID) })
 		}
-		if !next.admitsEpoch(epoch) || len(g.unacknowledged) == 0 {
+		if !next.admitsEpoch(epoch) || len(g.unacknowledged) == 0 && !g.defersHold(next.holdID) {
 			next.mode, next.epoch = modeHolding, epoch
 		}
 	})
@@ -60,7 +60,7 @@ func (g *Gate) acknowledgeNotice(proxy net.Conn, holdID uint64) {
 		if holdID == 0 || holdID != next.holdID {
 			return
 		}
-		if delete(g.unacknowledged, proxy); len(g.unacknowledged) == 0 {
+		if delete(g.unacknowledged, proxy); len(g.unacknowledged) == 0 && next.mode == modeOpen && !g.defersHold(holdID) {
 			next.mode = modeHolding
 		}
 	})

@@ -60,6 +60,7 @@ func TestStateFromStoredCodeIsRestoredOrClosesTheConnection(t *testing.T) {
 		"set_config('app.effect', 'on', false)":              "",
 		"set_config('app.' || lower('EFFECT'), 'on', false)": "custom settings",
 		"setseed(0.5)::text":                                 "seeded random",
+		"pg_advisory_lock_shared(1)::text":                   "advisory locks",
 		"run_script()":                                       "run_script()",
 	} {
 		t.Run(effect, func(t *testing.T) {
@@ -75,7 +76,7 @@ func TestStateFromStoredCodeIsRestoredOrClosesTheConnection(t *testing.T) {
 							admin = f.connect()
 						}
 						require.NoError(t, f.execute(admin, schema))
-						connection, unrelated := f.connect(test.use), f.connect("INSERT INTO unrelated VALUES (1)")
+						connection, unrelated := f.connectAndPrepare(test.use), f.connect("INSERT INTO unrelated VALUES (1)")
 						require.NoError(t, f.execute(admin, test.change))
 						f.handOff()
 						require.NoError(t, f.execute(unrelated, "SELECT"), "a session that cannot have run the code must survive")

@@ -58,6 +58,10 @@ func TestPostgresStateSurvivesHandoffs(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := startPostgresFixture(t, server)
+			prepared := f.connectAndPrepare(test.setup)
+			f.handOff()
+			require.Equal(t, test.expected, f.queryText(prepared, test.query), "a change after the preparation")
+			f.connectDirectly("TRUNCATE log")
 			connection := f.connect(test.setup)
 			for range 2 {
 				previousPID := f.queryText(connection, "SELECT pg_backend_pid()::text")
@@ -193,6 +197,9 @@ func TestPostgresStateThatCannotMoveClosesTheConnection(t *testing.T) {
 			_, err := connection.PgConn().ReceiveMessage(t.Context())
 			requireSQLState(t, err, "57P03")
 			require.ErrorContains(t, err, reason)
+			prepared := f.connectAndPrepare(test.setup)
+			f.handOff()
+			requireClosedAtHandoff(t, prepared, reason)
 		})
 	}
 }

@@ -38,7 +38,7 @@ func (g *Gate) newProtocol(ctx context.Context, client gatewire.Client, encodedS
 	switch g.config.Kind {
 	case domain.KindPostgres:
 		return pgwire.NewSession(encodedState, pgwire.Config{
-			Client: client, ReadPolicy: g.config.ReadPolicy, GateAddress: g.getOwnAddress(), StatelessModules: g.config.StatelessModules,
+			Client: client, ReadPolicy: g.config.ReadPolicy, GateAddress: g.getOwnAddress(),
 			WatchCatalog: func(database string) *pgwire.Catalog { return g.config.Catalogs.WatchCatalog(ctx, database) },
 		})
 	case domain.KindRedis:

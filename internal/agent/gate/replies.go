@@ -113,6 +113,7 @@ func (f *replyForwarder) releaseReply() {
 	}
 	s.mutex.Lock()
 	s.isReplying = false
+	s.observeReplyLocked()
 	s.mutex.Unlock()
 	if !s.isSteady() {
 		s.wakeUp()

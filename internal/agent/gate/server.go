@@ -28,7 +28,7 @@ type serverConnection struct {
 	// detachCount is the gate's status.detachCount when the connection was opened.
 	detachCount  int
 	stopWatching func() bool
-	// isProvisional marks a connection that was opened before the promotion and is not yet checked.
+	// isProvisional marks a connection that was opened before a promotion or a seal, and is not yet checked.
 	isProvisional bool
 }
 

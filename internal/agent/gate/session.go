@@ -49,6 +49,8 @@ type session struct {
 	sweptCount uint64
 	// isClosing is set when the proxy is stopping.
 	isClosing atomic.Bool
+	// captureResult is set while requestCapture waits.
+	captureResult atomic.Pointer[chan []byte]
 
 	// heldSince is when the next request began to wait, or zero.
 	heldSince time.Time
@@ -112,6 +114,8 @@ func (s *session) run() error {
 			err = s.returnToProxy(current)
 		case !isAdmitted && s.tryPark():
 			err = s.serveParked(current)
+		case s.captureResult.Load() != nil && isAdmitted && s.tryPark():
+			err = s.captureOnRequest(current)
 		case !s.isActive:
 			err = s.activate(current)
 		default:
@@ -161,7 +165,7 @@ func (s *session) forwardRequests() error {
 // isSteady is false while the request goroutine has to see each transaction boundary. Whatever makes
 // it false must call wakeUp.
 func (s *session) isSteady() bool {
-	return s.gate.status.Load().admitsEpoch(s.route.Epoch) && !s.isClosing.Load()
+	return s.gate.status.Load().admitsEpoch(s.route.Epoch) && !s.isClosing.Load() && s.captureResult.Load() == nil
 }
 
 // forwardSteadily is the handler of the proxy's input, for as long as every request passes at once.
@@ -197,7 +201,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 	}
 	for consumedCount < len(input) && s.requestErr == nil {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest())
-		if isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest(); isHeld {
+		if isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest() || s.defersTransactionLocked(input[consumedCount:]); isHeld {
 			break
 		}
 		if limit != nil && s.isDelayedLocked(limit, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)) {

@@ -131,22 +131,33 @@ func (s *session) restoreEarly(current *status) {
 	}
 }
 
-// checkEarlyRestore discards the result of restoreEarly unless it equals that of a restore now.
-func (s *session) checkEarlyRestore() {
-	postgres, isPostgres := s.protocol.(*pgwire.Session)
-	if !isPostgres || s.server == nil || !s.server.isProvisional {
-		return
+// checkServer closes a provisional server connection unless it is alive and has the session's state.
+func (s *session) checkServer(current *status) error {
+	if err := s.detachIfOrdered(current); err != nil || s.server == nil || !s.server.isProvisional {
+		return err
 	}
-	if s.server.isProvisional = false; !postgres.IsFullyRestored(s.server) {
-		s.closeServer()
+	s.server.isProvisional = false
+	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
+	if s.protocol.(*pgwire.Session).IsFullyRestored(s.server) {
+		return nil
 	}
+	return s.detachServer()
 }
 
-// detachIfOrdered closes a server connection that was opened before the last DetachSessions.
+// detachIfOrdered handles a server connection that was opened before the last DetachSessions. A sealed
+// PostgreSQL is usually only suspended, and its connections then outlive an abort.
 func (s *session) detachIfOrdered(current *status) error {
 	if s.server == nil || s.server.detachCount == current.detachCount {
 		return nil
 	}
+	if s.gate.config.Kind != domain.KindPostgres || errors.Is(s.stateErr, errNotCaptured) {
+		return s.detachServer()
+	}
+	s.server.detachCount, s.server.isProvisional = current.detachCount, true
+	return nil
+}
+
+func (s *session) detachServer() error {
 	s.closeServer()
 	if s.stateErr != nil {
 		return s.failImmovableSession()
@@ -162,13 +173,12 @@ func (s *session) closeServer() {
 // activate resumes a parked session. Without a server connection it first waits for a request, so
 // that idle sessions do not compete with held ones for a new primary.
 func (s *session) activate(current *status) error {
-	if err := s.detachIfOrdered(current); err != nil {
+	if err := s.checkServer(current); err != nil {
 		return err
 	}
 	if login, isPending := s.findLogin(); isPending {
 		return s.continueLogin(login, current)
 	}
-	s.checkEarlyRestore()
 	if s.server == nil {
 		if s.input.Buffered() == 0 {
 			return s.awaitInput()

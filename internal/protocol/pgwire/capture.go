@@ -27,7 +27,7 @@ const (
 	captureSettingsQuery = `
 SELECT 'setting', name, pg_catalog.current_setting(name), source FROM pg_catalog.pg_settings
 	WHERE source OPERATOR(pg_catalog.=) ANY ('{session,global,database,user,database user}')
-	OR name OPERATOR(pg_catalog.=) ANY ('{DateStyle,IntervalStyle,TimeZone,search_path,standard_conforming_strings}')
+	OR name OPERATOR(pg_catalog.=) ANY ('{DateStyle,IntervalStyle,TimeZone,search_path,standard_conforming_strings,default_transaction_isolation}')
 UNION ALL SELECT 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), ''
 UNION ALL SELECT 'setting', 'role', pg_catalog.current_setting('role'), ''`
 
@@ -63,19 +63,41 @@ type preparedStatement struct {
 	ColumnChecksum uint32
 }
 
-// Capture reads the state of the idle session from server and encodes it for NewSession. After a
-// *gatewire.ImmovableError the connection remains usable.
-func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
+// Capture encodes the state of the idle session for NewSession. It reads that state from server, unless
+// nothing can have changed it since the last call. After a *gatewire.ImmovableError the connection
+// remains usable.
+func (s *Session) Capture(server io.ReadWriter) (encoded []byte, err error) {
+	s.hasOmittedStatements = false
+	if s.state.Unnamed != s.pipeline.unnamed {
+		s.encodedState = nil
+	}
 	if err := s.captureTrackedState(); err != nil {
 		return nil, err
 	}
 	code, err := s.catalog.readCode(time.Now())
-	if err == nil {
-		err = code.checkUsage(&s.usage, s.connectedAt)
-	}
 	if err != nil {
 		return nil, err
 	}
+	mayHaveChanged, err := code.checkUsage(&s.usage, s.stateKnownAt)
+	if err != nil {
+		return nil, err
+	}
+	if mayHaveChanged || !s.isCaptured {
+		s.isCaptured, s.encodedState = false, nil
+		if err := s.readState(server, code); err != nil {
+			return nil, err
+		}
+		s.resetUsage()
+		s.isCaptured = !slices.ContainsFunc(s.state.Statements, func(statement preparedStatement) bool { return statement.ColumnChecksum == 0 })
+	}
+	if s.encodedState == nil {
+		s.encodedState, err = gatewire.EncodeState(s.state)
+	}
+	return s.encodedState, err
+}
+
+// readState completes the part of the state that the server lists.
+func (s *Session) readState(server io.ReadWriter, code *storedCode) error {
 	rows, err := s.runCaptureQueries(server, func(requests *batch) {
 		names := slices.AppendSeq(slices.Clone(code.settingNames), maps.Keys(s.state.Effects.Names))
 		slices.Sort(names)
@@ -84,21 +106,18 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 		requests.addQuery(captureObjectsQuery, strings.Join(slices.Compact(names), " "))
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.state.Settings, s.state.Statements = nil, nil
 	for _, row := range rows {
 		if err := s.state.addRow(row); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := s.captureModules(code.libraries); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.describeStatements(server); err != nil {
-		return nil, err
-	}
-	return gatewire.EncodeState(s.state)
+	return s.describeStatements(server)
 }
 
 // captureRow is a row of a capture query. value is nil for NULL.

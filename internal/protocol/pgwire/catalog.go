@@ -31,6 +31,8 @@ type CatalogSet struct {
 	Connect func(ctx context.Context, database string) (*pgx.Conn, error)
 	// StatelessFunctions name the stored code that leaves no state in a session, whatever its text suggests.
 	StatelessFunctions []string
+	// StatelessModules name further libraries whose functions keep no state in a session.
+	StatelessModules []string
 
 	mutex    sync.Mutex
 	catalogs map[string]*Catalog
@@ -167,7 +169,7 @@ func (c *Catalog) refreshLocked(ctx context.Context) error {
 	previous := c.definitions
 	var libraries []string
 	if version != c.version {
-		current, currentLibraries, err := readDefinitions(ctx, c.connection)
+		current, currentLibraries, err := readDefinitions(ctx, c.connection, c.set.StatelessModules)
 		if err != nil {
 			return err
 		}

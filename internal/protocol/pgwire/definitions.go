@@ -26,7 +26,9 @@ WHERE oid >= 16384`
 const definitionsQuery = `
 WITH builtins AS MATERIALIZED (
 	SELECT oid, proname, prosrc FROM pg_proc WHERE oid < 16384 AND proname ~
-	'^(set_config|setseed|currval|lastval|pg_backup_start|pg_replication_origin_session_setup|ts_stat|ts_rewrite|(query|table|schema|database)_to_xml.*)$'),
+	'^(set_config|setseed|pg_(try_)?advisory_lock.*|currval|lastval|pg_backup_start|pg_replication_origin_session_setup|ts_stat|ts_rewrite|(query|table|schema|database)_to_xml.*)$'),
+patterns(pattern) AS MATERIALIZED (
+	SELECT '%:funcid ' || oid || ' %' FROM builtins UNION ALL SELECT '%:relid ' || 'pg_settings'::regclass::oid || ' %'),
 parts(catalog, oid, relation, type, condition, tree) AS MATERIALIZED (
 	SELECT tableoid, oid, ev_class, 0::oid, (ev_type <> '1')::int, concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, tgrelid, 0, 1, tgqual::text FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
@@ -45,7 +47,7 @@ objects(catalog, oid, name, kind, condition, tree) AS MATERIALIZED (
 	UNION ALL SELECT tableoid, oid, oprname, 'implicit', 0, ':funcid ' || oprcode::oid || ' ' FROM pg_operator WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'cast', 'implicit', 0, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'operator class', 'implicit', 0, NULL FROM pg_amproc WHERE oid >= 16384)
-SELECT name::text, kind, condition, '', '', '', array_agg(DISTINCT referenced::text) FROM (
+SELECT name::text, kind, condition, '', '', '', false, array_agg(DISTINCT referenced::text) FROM (
 	SELECT dependent.name, dependent.kind, dependent.condition | (objsubid > 0)::int, referenced.name
 		FROM pg_depend JOIN objects AS dependent ON (dependent.catalog, dependent.oid) = (classid, objid)
 		JOIN objects AS referenced ON (referenced.catalog, referenced.oid) = (refclassid, refobjid)
@@ -62,14 +64,16 @@ UNION ALL SELECT name, kind, condition, '', coalesce(CASE catalog
 		WHEN 'pg_policy'::regclass THEN (SELECT concat_ws(';', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = objects.oid)
 		WHEN 'pg_attrdef'::regclass THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objects.oid)
 		WHEN 'pg_type'::regclass THEN (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = objects.oid)
-	END, 'EXECUTE unknown'), '', '{}'
-	FROM objects WHERE tree LIKE ANY (ARRAY(SELECT '%:funcid ' || oid || ' %' FROM builtins))
+	END, 'EXECUTE unknown'), '', false, '{}'
+	FROM objects WHERE tree LIKE ANY (ARRAY(TABLE patterns))
 UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', concat_ws(E'\n;', prosrc, pg_get_expr(proargdefaults, 0),
-		CASE WHEN prosqlbody::text LIKE ANY (ARRAY(SELECT '%:funcid ' || oid || ' %' FROM builtins)) THEN pg_get_function_sqlbody(oid) END,
-		(SELECT string_agg('SET ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
+		CASE WHEN prosqlbody::text LIKE ANY (ARRAY(TABLE patterns)) THEN pg_get_function_sqlbody(oid) END,
+		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
 		(SELECT string_agg(builtins.proname || '(unknown)', ';') FROM builtins WHERE builtins.prosrc = pg_proc.prosrc
 			OR builtins.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)),
-		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|xpath_table)' THEN 'EXECUTE unknown' END), coalesce(probin, ''), '{}'
+		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|xpath_table)' THEN 'EXECUTE unknown' END),
+	coalesce(probin, (SELECT handler.probin FROM pg_language JOIN pg_proc AS handler ON handler.oid = lanplcallfoid WHERE pg_language.oid = pg_proc.prolang), ''),
+	provolatile = 'v', '{}'
 	FROM objects JOIN pg_proc USING (oid) LEFT JOIN pg_aggregate ON aggfnoid = oid WHERE catalog = 'pg_proc'::regclass`
 
 // definitionRow is one piece of stored code, and the object whose use runs it.
@@ -78,24 +82,31 @@ type definitionRow struct {
 	Required   conditions
 	// Signature and Library are empty unless the object is a function.
 	Signature, Text, Library string
+	IsVolatile               bool
 	References               []string
 }
 
 // readDefinitions summarizes the stored code of a database, and lists the libraries of its functions.
-func readDefinitions(ctx context.Context, connection *pgx.Conn) (definitions []*codeSummary, libraries []string, err error) {
+func readDefinitions(ctx context.Context, connection *pgx.Conn, extraStatelessModules []string) (definitions []*codeSummary, libraries []string, err error) {
 	rows, _ := connection.Query(ctx, definitionsQuery)
 	definitions, err = pgx.CollectRows(rows, func(result pgx.CollectableRow) (*codeSummary, error) {
 		row, err := pgx.RowToStructByPos[definitionRow](result)
 		if row.Library != "" && !slices.Contains(libraries, row.Library) {
 			libraries = append(libraries, row.Library)
 		}
-		return row.summarizeCode(), err
+		return row.summarizeCode(extraStatelessModules), err
 	})
 	return definitions, libraries, err
 }
 
-func (row definitionRow) summarizeCode() *codeSummary {
+// pureModules are those whose volatile functions change no setting. The code of plpgsql is scanned.
+var pureModules = []string{"plpgsql", "uuid", "pgcrypto", "moddatetime", "autoinc", "insert_username"}
+
+func (row definitionRow) summarizeCode(extraStatelessModules []string) *codeSummary {
 	summary := summarizeBody([]byte(row.Text))
+	if module := getModuleName(row.Library); row.Library != "" && !slices.Contains(pureModules, module) {
+		summary.changesState = summary.changesState || row.IsVolatile || !isStatelessModule(module, extraStatelessModules)
+	}
 	// A name from a parameter is computed, and the client's encoding may differ from the catalog's.
 	if len(summary.nameParameters) > 0 || slices.ContainsFunc(summary.settingNames, isEncodingDependent) {
 		summary.hiddenState = unknownSettings

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -84,8 +85,10 @@ var errLostSequenceValue = errors.New(lostSequenceValue)
 func (s *Session) observeSQL(text []byte, isParse bool) (err error) {
 	s.scanner.scanStatements(text, s.isRequestTruncated, func(statement *codeSummary) {
 		effects := &s.state.Effects
+		nameCount := len(effects.Names)
 		effects.addSummary(statement)
 		s.usage.addSummary(statement)
+		s.usage.changesState = s.usage.changesState || len(effects.Names) > nameCount
 		switch {
 		case len(statement.nameParameters) == 0:
 		case isParse:
@@ -113,10 +116,10 @@ func (s *Session) reportDefinitions() {
 	s.pendingDefinitions = nil
 }
 
-// resetUsage starts the record of a new server process, which has run nothing yet. The client can
-// execute the restored statements without sending their text again.
+// resetUsage records that s.state is all the state of the server process. The client can execute the
+// prepared statements without sending their text again.
 func (s *Session) resetUsage() {
-	s.usage = codeUsage{}
+	s.usage, s.stateKnownAt = codeUsage{}, time.Now()
 	for _, statement := range s.state.Statements {
 		s.scanner.scanStatements([]byte(statement.Text), false, s.usage.addSummary)
 		s.usage.addParameterTypes(statement.ParameterOIDs)

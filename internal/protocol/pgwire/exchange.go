@@ -40,6 +40,12 @@ func (b *batch) addQuery(text string, parameters ...string) {
 	b.closeInternalStatement()
 }
 
+// addSimpleQuery has a result of its own, and closes the unnamed statement.
+func (b *batch) addSimpleQuery(text string) {
+	b.addMessages(&pgproto3.Query{String: text})
+	b.syncCount++
+}
+
 func (b *batch) closeInternalStatement() {
 	b.addMessages(&pgproto3.Close{ObjectType: 'S', Name: internalStatement})
 }
@@ -54,8 +60,10 @@ func (b *batch) endTransaction() {
 // runBatch sends requests and returns one result for each endTransaction call.
 func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transactionResult, error) {
 	requests.addMessages(&pgproto3.Sync{})
-	// The server stops reading while its replies are unread. A failed write also fails the read.
-	go server.Write(requests.encoded) //nolint:errcheck // See above.
+	// The server stops reading while its replies are unread, so Write must buffer rather than block.
+	if _, err := server.Write(requests.encoded); err != nil {
+		return nil, err
+	}
 	results := make([]transactionResult, requests.syncCount+1)
 	for index := 0; index < len(results); {
 		kind, body, err := readMessage(server)

@@ -25,6 +25,10 @@ var statelessModules = strings.Fields(`plpgsql llvmjit dict_snowball euc2004_sji
 	tsm_system_rows tsm_system_time unaccent uuid
 	pg_cron pg_partman_bgw pg_repack pgaudit postgis postgis_raster postgis_topology timescaledb vector`)
 
+func isStatelessModule(name string, extraStatelessModules []string) bool {
+	return slices.Contains(statelessModules, name) || slices.Contains(extraStatelessModules, name)
+}
+
 // getModuleName reduces a path such as $libdir/postgis-3.so to postgis.
 func getModuleName(path string) string {
 	name := filepath.Base(path)
@@ -45,7 +49,7 @@ func (s *Session) captureModules(functionLibraries []string) error {
 		name := getModuleName(path)
 		isEncodingConversion := strings.Contains(name, "_and_")
 		switch {
-		case isEncodingConversion || slices.Contains(statelessModules, name) || slices.Contains(s.config.StatelessModules, name):
+		case isEncodingConversion || isStatelessModule(name, s.catalog.set.StatelessModules):
 		case slices.ContainsFunc(functionLibraries, func(library string) bool { return getModuleName(library) == name }):
 			return &gatewire.ImmovableError{Reason: fmt.Sprintf("loaded module %q, which is not in stateless_modules", name)}
 		case !slices.Contains(preloaded, path) && isServerModule(path):

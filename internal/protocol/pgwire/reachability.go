@@ -14,12 +14,21 @@ import (
 type entryPoint struct {
 	name     nameHash
 	required conditions
-	// isSequenceRead separates the paths to currval, which also matter after a handoff.
-	isSequenceRead bool
+	kind     effectKind
 }
 
-// hiddenEffect is state that Capture cannot read, and that the code at an entryPoint may leave.
-type hiddenEffect struct {
+type effectKind uint8
+
+const (
+	effectHiddenState effectKind = iota
+	// effectSequenceRead also matters after a handoff.
+	effectSequenceRead
+	// effectVisibleState makes an earlier capture outdated, and does not prevent the next.
+	effectVisibleState
+)
+
+// codeEffect is what the code at an entryPoint may do to a session.
+type codeEffect struct {
 	hiddenState, objectName string
 	// lastPossibleAt is the last read of the catalog before which the entry point may have existed. It
 	// is zero while the entry point exists.
@@ -29,27 +38,28 @@ type hiddenEffect struct {
 // sequenceReaders are the built-in functions whose error reveals that a handoff has lost their value.
 var sequenceReaders = &codeSummary{
 	definedNames: []nameHash{hashName([]byte("currval")), hashName([]byte("lastval"))},
-	required:     conditionHandler, objectName: "currval", hiddenState: caughtSequence,
+	required:     conditionHandler,
 }
 
-// findHiddenEffects returns every entry point that leads to a definition with hidden state. No path
-// passes through an object in statelessNames.
-func findHiddenEffects(definitions []*codeSummary, statelessNames []string) map[entryPoint]hiddenEffect {
-	effects, referrers := map[entryPoint]hiddenEffect{}, map[nameHash][]*codeSummary{}
+// findEffects returns every entry point that leads to a definition with an effect on the session. No
+// path to hidden state passes through an object in statelessNames.
+func findEffects(definitions []*codeSummary, statelessNames []string) map[entryPoint]codeEffect {
+	effects, referrers := map[entryPoint]codeEffect{}, map[nameHash][]*codeSummary{}
 	var queue []entryPoint
-	addEntries := func(definition *codeSummary, unmet conditions, effect hiddenEffect) {
+	addEntries := func(definition *codeSummary, unmet conditions, kind effectKind, effect codeEffect) {
+		name, _, _ := strings.Cut(definition.objectName, "(")
+		if kind != effectVisibleState && slices.ContainsFunc(statelessNames, func(stateless string) bool { return strings.EqualFold(stateless, name) }) {
+			return
+		}
 		for _, name := range definition.definedNames {
-			entry := entryPoint{name, unmet | definition.required, effect.hiddenState == caughtSequence}
+			entry := entryPoint{name, unmet | definition.required, kind}
 			if _, isKnown := effects[entry]; !isKnown {
 				effects[entry], queue = effect, append(queue, entry)
 			}
 		}
 	}
-	for _, definition := range append(slices.Clip(definitions), sequenceReaders) {
-		name, _, _ := strings.Cut(definition.objectName, "(")
-		if slices.ContainsFunc(statelessNames, func(stateless string) bool { return strings.EqualFold(stateless, name) }) {
-			continue
-		}
+	addEntries(sequenceReaders, 0, effectSequenceRead, codeEffect{hiddenState: caughtSequence, objectName: "currval"})
+	for _, definition := range definitions {
 		for _, name := range definition.references {
 			referrers[name] = append(referrers[name], definition)
 		}
@@ -57,7 +67,10 @@ func findHiddenEffects(definitions []*codeSummary, statelessNames []string) map[
 			referrers[implicitName] = append(referrers[implicitName], definition)
 		}
 		if definition.hiddenState != "" {
-			addEntries(definition, 0, hiddenEffect{hiddenState: definition.hiddenState, objectName: definition.objectName})
+			addEntries(definition, 0, effectHiddenState, codeEffect{hiddenState: definition.hiddenState, objectName: definition.objectName})
+		}
+		if definition.mayChangeState() {
+			addEntries(definition, 0, effectVisibleState, codeEffect{})
 		}
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -66,7 +79,7 @@ func findHiddenEffects(definitions []*codeSummary, statelessNames []string) map[
 			if queue[0].required&referrer.met&conditionHandler != 0 {
 				effect.objectName = referrer.objectName
 			}
-			addEntries(referrer, queue[0].required&^referrer.met, effect)
+			addEntries(referrer, queue[0].required&^referrer.met, queue[0].kind, effect)
 		}
 	}
 	return effects
@@ -76,7 +89,7 @@ func findHiddenEffects(definitions []*codeSummary, statelessNames []string) map[
 type storedCode struct {
 	// knownSince is the end of the first read.
 	knownSince time.Time
-	effects    map[entryPoint]hiddenEffect
+	effects    map[entryPoint]codeEffect
 	// hasSequenceHandler is true if stored code catches the error of currval.
 	hasSequenceHandler bool
 	settingNames       []string
@@ -88,7 +101,7 @@ type storedCode struct {
 // are other definitions that may have existed since the previous read.
 func (c storedCode) addDefinitions(current, transient []*codeSummary, statelessNames []string, readAt time.Time) storedCode {
 	all, previous := slices.Concat(current, transient), c.effects
-	c.effects = findHiddenEffects(all, statelessNames)
+	c.effects = findEffects(all, statelessNames)
 	for entry, effect := range previous {
 		if _, isKnown := c.effects[entry]; !isKnown {
 			c.effects[entry] = effect
@@ -99,9 +112,9 @@ func (c storedCode) addDefinitions(current, transient []*codeSummary, statelessN
 			effect.lastPossibleAt = readAt
 			c.effects[entry] = effect
 		}
-		c.hasSequenceHandler = c.hasSequenceHandler || entry.isSequenceRead && entry.required&conditionHandler == 0
+		c.hasSequenceHandler = c.hasSequenceHandler || entry.kind == effectSequenceRead && entry.required&conditionHandler == 0
 	}
-	maps.Copy(c.effects, findHiddenEffects(current, statelessNames))
+	maps.Copy(c.effects, findEffects(current, statelessNames))
 	c.settingNames = slices.Clone(c.settingNames)
 	for _, definition := range all {
 		c.settingNames = append(c.settingNames, definition.settingNames...)
@@ -115,22 +128,25 @@ func isEncodingDependent(name string) bool {
 	return strings.ContainsFunc(name, func(character rune) bool { return character >= 0x80 })
 }
 
-// checkUsage returns a *gatewire.ImmovableError if a server process that has received usage since
-// connectedAt may have hidden state. The server does not record a session's calls, so any path counts.
-func (c *storedCode) checkUsage(usage *codeUsage, connectedAt time.Time) error {
-	if connectedAt.Before(c.knownSince) {
-		return &gatewire.ImmovableError{Reason: "state from stored code that could not be read when it logged in"}
+// checkUsage reports whether the state of a server process, known at knownAt, may have changed through
+// usage. It returns a *gatewire.ImmovableError if the process may have hidden state. The server does not
+// record a session's calls, so any path counts.
+func (c *storedCode) checkUsage(usage *codeUsage, knownAt time.Time) (mayHaveChanged bool, err error) {
+	if knownAt.Before(c.knownSince) {
+		return true, &gatewire.ImmovableError{Reason: "state from stored code that could not be read when it logged in"}
 	}
 	var reasons []string
 	for entry, effect := range c.effects {
-		if (effect.lastPossibleAt.IsZero() || effect.lastPossibleAt.After(connectedAt)) && usage.mayHaveRun(entry) {
-			reasons = append(reasons, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
+		if (effect.lastPossibleAt.IsZero() || effect.lastPossibleAt.After(knownAt)) && usage.mayHaveRun(entry) {
+			if mayHaveChanged = true; entry.kind != effectVisibleState {
+				reasons = append(reasons, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
+			}
 		}
 	}
-	if len(reasons) == 0 {
-		return nil
+	if len(reasons) > 0 {
+		return true, &gatewire.ImmovableError{Reason: slices.Min(reasons)}
 	}
-	return &gatewire.ImmovableError{Reason: slices.Min(reasons)}
+	return mayHaveChanged || usage.changesState, nil
 }
 
 // catchesSequenceError reports whether statement can read currval under an exception handler.
@@ -140,7 +156,7 @@ func (c *storedCode) catchesSequenceError(statement *codeSummary) bool {
 	}
 	for required := range statement.met + 1 {
 		for _, name := range statement.references {
-			if effect, isKnown := c.effects[entryPoint{name, required & statement.met, true}]; isKnown && effect.lastPossibleAt.IsZero() {
+			if effect, isKnown := c.effects[entryPoint{name, required & statement.met, effectSequenceRead}]; isKnown && effect.lastPossibleAt.IsZero() {
 				return true
 			}
 		}

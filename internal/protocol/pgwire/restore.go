@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -25,23 +24,49 @@ func (s *Session) Restore(server io.ReadWriter) error {
 	if err != nil {
 		return fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
 	}
-	if s.catalog == nil {
-		s.catalog = s.config.WatchCatalog(s.state.Database)
-	}
-	s.connectedAt = time.Now()
-	s.resetUsage()
+	s.attachServer()
 	if !s.IsLoggedIn() {
 		s.state.CancelKey, s.deferredReplies = s.serverKey, append(s.deferredReplies, greeting...)
 		return nil
 	}
-	s.isRestored = true
-	var requests batch
-	if err := s.loadMissingModules(&requests); err != nil {
-		return err
+	return s.restoreState(server)
+}
+
+// attachServer starts to follow a server process that has run none of the client's requests.
+func (s *Session) attachServer() {
+	if s.catalog == nil {
+		s.catalog = s.config.WatchCatalog(s.state.Database)
 	}
+	s.isRestored, s.isCaptured, s.pipeline.unnamed = s.IsLoggedIn(), false, s.state.Unnamed
+	s.resetUsage()
 	slices.SortStableFunc(s.state.Settings, func(left, right setting) int {
 		return cmp.Compare(settingOrder[left.Name], settingOrder[right.Name])
 	})
+}
+
+// beginRestoreTransaction overrides a default isolation level that a standby would refuse.
+func (s *Session) beginRestoreTransaction(requests *batch) {
+	if slices.ContainsFunc(s.state.Settings, func(setting setting) bool {
+		return setting.Name == "default_transaction_isolation" && setting.Value == "serializable"
+	}) {
+		requests.addQuery(`SET transaction_isolation = 'read committed'`)
+	}
+}
+
+func (s *Session) addUnnamedStatement(requests *batch) {
+	if s.state.Unnamed != nil {
+		s.beginRestoreTransaction(requests)
+		requests.encoded = appendMessage(requests.encoded, requestParse, s.state.Unnamed.ParseBody)
+		requests.endTransaction()
+	}
+}
+
+func (s *Session) restoreState(server io.ReadWriter) error {
+	var requests batch
+	s.beginRestoreTransaction(&requests)
+	if err := s.loadMissingModules(&requests); err != nil {
+		return err
+	}
 	for _, setting := range s.state.Settings {
 		query := `SELECT pg_catalog.set_config($1, $2, false)`
 		if setting.IsImplicit {
@@ -51,6 +76,7 @@ func (s *Session) Restore(server io.ReadWriter) error {
 	}
 	requests.endTransaction()
 	for _, statement := range s.state.Statements {
+		s.beginRestoreTransaction(&requests)
 		if statement.IsSQL {
 			requests.addQuery(statement.Text)
 		} else {
@@ -59,10 +85,7 @@ func (s *Session) Restore(server io.ReadWriter) error {
 		requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: statement.Name})
 		requests.endTransaction()
 	}
-	if s.pipeline.unnamed = s.state.Unnamed; s.state.Unnamed != nil {
-		requests.encoded = appendMessage(requests.encoded, requestParse, s.state.Unnamed.ParseBody)
-		requests.endTransaction()
-	}
+	s.addUnnamedStatement(&requests)
 	results, err := s.runBatch(server, &requests)
 	if err != nil {
 		return err

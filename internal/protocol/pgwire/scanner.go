@@ -42,6 +42,7 @@ func (s *scanner) scanStatements(text []byte, isContinuation bool, observe func(
 		s.summary = codeSummary{references: s.summary.references[:0]}
 		s.isDefining, s.isPreparing, s.isCompound = false, false, false
 		text = s.scanCode(text, 0, false)
+		s.summary.changesState = s.summary.changesState || s.isUntokenized
 		observe(&s.summary)
 	}
 	if cap(s.summary.references) > maxReusedReferenceCount {
@@ -53,6 +54,7 @@ func (s *scanner) scanStatements(text []byte, isContinuation bool, observe func(
 func summarizeBody(text []byte) *codeSummary {
 	var s scanner
 	s.scanCode(text, 1, true)
+	s.summary.changesState = s.summary.changesState || s.isUntokenized
 	return s.summary.clone()
 }
 
@@ -121,6 +123,7 @@ func (s *scanner) scanNestedBody(text []byte, depth int) (size int) {
 		s.summary.hiddenState = unknownSQL
 	}
 	s.scanCode(body, depth+1, true)
+	s.summary.changesState = true // the body may be in any language
 	// The next window of a long text may continue this body.
 	s.mayBeInBody = s.mayBeInBody || len(rest) == 0 && depth == 0
 	return len(text) - len(rest)
@@ -149,10 +152,15 @@ func (s *scanner) scanWord(word, previous, rest []byte, depth int, isBody bool) 
 		if !isBody && !isAnyKeyword(previous, "insert", "merge") {
 			s.summary.met |= conditionDDL
 		}
+	case "reset", "deallocate", "discard", "listen", "load":
+		s.summary.changesState = s.summary.changesState || s.isStatementStart(previous)
+	case "hold":
+		s.summary.changesState = s.summary.changesState || isKeyword(previous, "with")
 	case "temp", "temporary":
+		s.summary.changesState = true
 		s.isDefining = s.isDefining && !isAnyKeyword(previous, "create", "replace") // no other session can use the object
 	case "prepare":
-		s.isPreparing = true
+		s.isPreparing, s.summary.changesState = true, true
 	case "atomic", "rule":
 		s.isCompound = s.isCompound || s.isDefining
 	case "others", "sqlstate", "object_not_in_prerequisite_state":
@@ -182,8 +190,8 @@ func (s *scanner) scanName(name, previous, rest []byte) {
 	if s.isDefining {
 		s.scanDefinedName(name, rest)
 	}
-	// The built-in functions below have an effect on the session that no catalog shows. They count
-	// without an argument list too, since argument.name is a call.
+	// The built-in functions below have an effect on the session. They count without an argument list
+	// too, since argument.name is a call.
 	var buffer [maxIdentifierSize]byte
 	switch string(appendLowerCase(buffer[:0], name[:min(len(name), maxIdentifierSize)])) {
 	case "set_config":
@@ -192,6 +200,8 @@ func (s *scanner) scanName(name, previous, rest []byte) {
 		if match := settingArgument.FindSubmatch(findArguments(rest)); match != nil && bytes.IndexByte(match[1], '.') >= 0 {
 			s.summary.addSettingName(match[1])
 		}
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_settings", "pg_temp":
+		s.summary.changesState = true
 	case "setseed":
 		s.summary.hiddenState = seededRandom
 	case "pg_backup_start":
@@ -230,11 +240,15 @@ func (s *scanner) scanDefinedName(keyword, rest []byte) {
 
 // scanSetConfig records the name in the argument list at the start of call.
 func (s *scanner) scanSetConfig(call []byte) {
+	if call == nil {
+		return
+	}
+	isLocal := isLocalCall(call)
+	s.summary.changesState = s.summary.changesState || !isLocal
 	switch match := settingArgument.FindSubmatch(call); {
-	case call == nil:
 	case match != nil && match[2] == nil:
 		s.summary.addSettingName(match[1])
-	case isLocalCall(call):
+	case isLocal:
 	case match != nil && !s.isPreparing && len(s.summary.definedNames) == 0:
 		number, _ := strconv.Atoi(string(match[2]))
 		s.summary.nameParameters = append(s.summary.nameParameters, number-1)
@@ -267,6 +281,8 @@ func (s *scanner) scanSet(text, previous []byte) {
 		}
 	}
 	// Elsewhere than at the start of a statement, SET is usually a clause of UPDATE.
+	isTransactional := isLocal || isAnyKeyword(name, "transaction", "constraints")
+	s.summary.changesState = s.summary.changesState || !isTransactional && s.isStatementStart(previous)
 	isComputed := bytes.IndexByte(name, computedByte) >= 0
 	if isComputed && !isLocal && s.isStatementStart(previous) || !isComputed && (bytes.IndexByte(name, '.') >= 0 || s.isStatementStart(previous)) {
 		s.summary.addSettingName(name)

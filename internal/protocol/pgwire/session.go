@@ -52,8 +52,6 @@ type Config struct {
 	ReadPolicy func(ctx context.Context, user, database string) (hba.Policy, error)
 	// GateAddress is the address from which the server sees the gate connect.
 	GateAddress netip.Addr
-	// StatelessModules name further libraries whose functions keep no state in a session.
-	StatelessModules []string
 	// WatchCatalog returns a Catalog that stays current for as long as the session lasts.
 	WatchCatalog func(database string) *Catalog
 }
@@ -76,9 +74,13 @@ type Session struct {
 
 	catalog *Catalog
 	scanner scanner
-	// usage covers the SQL since connectedAt, when the current server process accepted the session.
-	usage       codeUsage
-	connectedAt time.Time
+	// usage covers the SQL since stateKnownAt: the last login, restore or capture.
+	usage        codeUsage
+	stateKnownAt time.Time
+	// isCaptured is set if state was read from the current server process at stateKnownAt.
+	// encodedState caches its encoding.
+	isCaptured   bool
+	encodedState []byte
 	// pendingDefinitions are the DDL statements of the open transaction.
 	pendingDefinitions []*codeSummary
 
@@ -132,7 +134,9 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 			return 0, nil, err
 		}
 	case requestFunctionCall:
-		s.usage.matchesAll = true
+		s.usage.matchesAll, s.usage.changesState = true, true
+	case requestClose:
+		s.usage.changesState = true
 	case requestBind:
 		if len(s.state.Effects.NameParameters) > 0 {
 			err = s.inspectRequest(part)
@@ -174,7 +178,7 @@ func (s *Session) inspectParse(body []byte, isLast bool) error {
 	if !s.isRequestTruncated {
 		var name []byte
 		name, text, _ = bytes.Cut(body, []byte{0})
-		s.statementName = string(name)
+		s.statementName, s.usage.changesState = string(name), s.usage.changesState || len(name) > 0
 		delete(s.state.Effects.NameParameters, s.statementName)
 	}
 	text, parameterTypes, _ := bytes.Cut(text, []byte{0})

@@ -78,10 +78,16 @@ type codeSummary struct {
 	met        conditions
 	// hiddenState, unless empty, describes state that the code may leave and Capture cannot read.
 	hiddenState string
+	// changesState is set if the code may change state that Capture reads.
+	changesState bool
 	// settingNames are the custom settings that the code sets or reads.
 	settingNames []string
 	// nameParameters are the indexes of the parameters that set_config calls take their name from.
 	nameParameters []int
+}
+
+func (c *codeSummary) mayChangeState() bool {
+	return c.changesState || c.hiddenState != "" || c.met&conditionDDL != 0
 }
 
 func (c *codeSummary) clone() *codeSummary {
@@ -104,11 +110,12 @@ func (c *codeSummary) addSettingName(name []byte) {
 // usageBitCount gives 0.02% false positives with 300 names.
 const usageBitCount = 1 << 14
 
-// codeUsage summarizes all the SQL that one server process has received. It is a Bloom filter of the
-// identifiers.
+// codeUsage summarizes the SQL that a server process has received since its state was last known. It
+// holds a Bloom filter of the identifiers.
 type codeUsage struct {
-	words [usageBitCount / 64]uint64
-	met   conditions
+	words        [usageBitCount / 64]uint64
+	met          conditions
+	changesState bool
 	// matchesAll is set after a function call by OID.
 	matchesAll bool
 }
@@ -126,6 +133,7 @@ func (u *codeUsage) addName(name nameHash) {
 
 func (u *codeUsage) addSummary(summary *codeSummary) {
 	u.met |= summary.met
+	u.changesState = u.changesState || summary.mayChangeState()
 	for _, name := range summary.references {
 		u.addName(name)
 	}

@@ -1,0 +1,128 @@
+package gate
+
+import (
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/protocol/pgwire"
+)
+
+const (
+	// longTransactionDuration is the least duration of a transaction that should not be open at a hold.
+	longTransactionDuration = 50 * time.Millisecond
+	maxTransactionKeyCount  = 1 << 16
+)
+
+// durationTracker learns, while a handoff is being prepared, which kinds of transaction are long. The
+// gate defers those before it holds the others, so that the short ones wait only for each other.
+type durationTracker struct {
+	mutex sync.Mutex
+	open  map[*session]openTransaction
+	// longExcess maps a transaction key to the number of its long runs minus that of its short ones.
+	longExcess map[uint64]int
+	// deferredKeys is nil unless long transactions are being deferred. awaited then holds the sessions
+	// that have one open, and the last of them calls startHold.
+	deferredKeys map[uint64]bool
+	awaited      map[*session]bool
+	startHold    func()
+}
+
+type openTransaction struct {
+	key       uint64
+	startedAt time.Time
+}
+
+func newDurationTracker() *durationTracker {
+	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}}
+}
+
+// defersTransactionLocked reports whether input starts a transaction that has to wait for the hold.
+func (s *session) defersTransactionLocked(input []byte) bool {
+	tracker := s.gate.durations.Load()
+	if tracker == nil || !s.protocol.IsIdle() {
+		return false
+	}
+	tracker.endTransaction(s)
+	return !tracker.tryBeginTransaction(s, s.protocol.(*pgwire.Session).ComputeTransactionKey(input))
+}
+
+// observeReplyLocked follows each reply that has been released.
+func (s *session) observeReplyLocked() {
+	if tracker := s.gate.durations.Load(); tracker != nil && s.protocol.IsIdle() {
+		tracker.endTransaction(s)
+	}
+}
+
+func (t *durationTracker) tryBeginTransaction(s *session, key uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.deferredKeys[key] {
+		return false
+	}
+	t.open[s] = openTransaction{key, time.Now()}
+	return true
+}
+
+// endTransaction does nothing if the receiver is nil or s has no open transaction.
+func (t *durationTracker) endTransaction(s *session) {
+	if t == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	transaction, isOpen := t.open[s]
+	switch delete(t.open, s); {
+	case !isOpen || len(t.longExcess) >= maxTransactionKeyCount:
+	case time.Since(transaction.startedAt) >= longTransactionDuration:
+		t.longExcess[transaction.key]++
+	default:
+		t.longExcess[transaction.key]--
+	}
+	if t.awaited[s] {
+		if delete(t.awaited, s); len(t.awaited) == 0 {
+			go t.startHold()
+		}
+	}
+}
+
+// beginDeferral reports whether a transaction that is predicted to be long is open. If so, no other
+// such transaction begins until endDeferral, and the end of the last calls startHold. The receiver may be nil.
+func (t *durationTracker) beginDeferral(startHold func()) bool {
+	if t == nil {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deferredKeys, t.awaited, t.startHold = map[uint64]bool{}, map[*session]bool{}, startHold
+	for key, excess := range t.longExcess {
+		if excess > 0 {
+			t.deferredKeys[key] = true
+		}
+	}
+	for _, transaction := range t.open {
+		if time.Since(transaction.startedAt) >= longTransactionDuration && t.longExcess[transaction.key] >= 0 {
+			t.deferredKeys[transaction.key] = true
+		}
+	}
+	for s, transaction := range t.open {
+		if t.deferredKeys[transaction.key] {
+			t.awaited[s] = true
+		}
+	}
+	return len(t.awaited) > 0
+}
+
+// endDeferral does nothing if the receiver is nil.
+func (t *durationTracker) endDeferral() {
+	if t != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.deferredKeys, t.awaited = nil, nil
+	}
+}
+
+// defersHold reports whether the hold with holdID has to wait for long transactions. It then starts when
+// they have ended, or at the timeout of its notice.
+func (g *Gate) defersHold(holdID uint64) bool {
+	return g.durations.Load().beginDeferral(func() { g.expireNotice(holdID) })
+}
