@@ -83,6 +83,7 @@ resources:
       - {agent: ridge-data-1, address: "127.0.0.1:5432", data_directory: /var/lib/postgresql/orders}
       - {agent: ridge-data-2, address: "127.0.0.1:5432", data_directory: /var/lib/postgresql/orders}
       - {agent: ridge-data-3, address: "127.0.0.1:5432", data_directory: /var/lib/postgresql/orders}
+  # An agent's user must own its data directories. If Redis runs as another user than PostgreSQL, give it agents of its own.
   - name: sessions
     kind: redis
     cache: true
