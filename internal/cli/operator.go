@@ -30,7 +30,11 @@ func loadClient() (*client.Client, error) {
 	if path == "" {
 		return nil, errors.New(configVariable + " is not set; run `export " + configVariable + "=FILE` with your client configuration, which for a lab is client.yaml in its directory")
 	}
-	return client.Load(path)
+	controls, err := client.Load(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot use the client configuration that %s names: %w", configVariable, err)
+	}
+	return controls, nil
 }
 
 // bindClientAction is bindAction for a command that calls the control nodes.

@@ -160,7 +160,7 @@ func (c *change) predictStall(name string, destination domain.Site) api.StallPre
 		prediction.Basis, holds = string(resource.Kind), kindHolds
 	}
 	if holds = slices.Sorted(slices.Values(keepLast(holds, maxStallSampleCount))); len(holds) > 0 {
-		prediction.Median, prediction.Worst, prediction.SampleCount = holds[len(holds)/2], holds[len(holds)-1], len(holds)
+		prediction.Median, prediction.Worst, prediction.SampleCount = (holds[(len(holds)-1)/2]+holds[len(holds)/2])/2, holds[len(holds)-1], len(holds)
 	}
 	return prediction
 }
