@@ -41,17 +41,18 @@ type node struct {
 	store     *store.Store
 	client    *api.Client
 	// peerControls are the other site's control nodes, on every path.
-	peerControls *client.AddressGroup
-	views        *viewCache
-	reports      *reportTable
-	feed         proxyFeed
-	sources      *instanceSources
-	link         linkTable
-	traffic      *intake.Window
-	clock        monotonicClock
-	credential   *identity.Identity
-	crossings    crossingMeter
-	watchers     trafficWatchers
+	peerControls  *client.AddressGroup
+	views         *viewCache
+	reports       *reportTable
+	feed          proxyFeed
+	sources       *instanceSources
+	link          linkTable
+	traffic       *intake.Window
+	clock         monotonicClock
+	credential    *identity.Identity
+	crossings     crossingMeter
+	dashboardPoll sharedPoll
+	watchers      trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 }

@@ -31,7 +31,7 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	if request.IncludeOverview {
 		go func() { crossings <- n.gatherCrossings(ctx) }()
 	}
-	health, answers := n.pollAgents(ctx, n.inv.Resources)
+	health, answers := n.pollAllAgents(ctx, request.IncludeOverview)
 	current, err := n.views.readCurrent(ctx)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/dashboard"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -105,4 +106,17 @@ func TestSilentControlPlaneMakesTheDataStaleUntilItAnswers(t *testing.T) {
 	require.Regexp(t, "^STALE", evaluateScript[string](p, "document.title"))
 	backend.silence.Unlock()
 	p.waitForText("#banners", "^$")
+}
+
+func TestFinalizedMigrationOffersNoCommandAndDoesNotReportTheLinkAsDown(t *testing.T) {
+	backend := generateBackend("")
+	backend.status.IsFinalized, backend.status.IsLinkUp = true, false
+	for index := range backend.status.Batches {
+		batch := &backend.status.Batches[index]
+		batch.Weight, batch.State, batch.IsReversible = 100, api.BatchFinalized, false
+	}
+	p := openGeneratedPage(t, backend)
+	p.waitForText("#banners", "^The migration is finalized. Site north is closed.$")
+	require.NotContains(t, p.readText(".problems"), "Batch")
+	require.Zero(t, p.countElements("button"))
 }

@@ -25,6 +25,7 @@ import (
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
+	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -37,7 +38,6 @@ type cluster struct {
 
 func startCluster(t *testing.T, options lab.Options) cluster {
 	labtest.RequireTool(t, "chromium")
-	t.Parallel()
 	return cluster{labtest.StartLab(t, options), t}
 }
 
@@ -98,7 +98,7 @@ func TestOperatorMovesABatchAndRollsItBackByClicking(t *testing.T) {
 	c := startCluster(t, lab.Options{})
 	loadContext, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
-	load := c.BuildCommand(loadContext, "lab", "load", "--directory", filepath.Dir(c.GetClientConfigPath()), "--duration", "30m", "--trace-rate", "40")
+	load := c.BuildCommand(loadContext, "lab", "load", "--directory", c.GetDirectory(), "--duration", "30m", "--trace-rate", "40")
 	require.NoError(t, load.Start())
 	t.Cleanup(func() { _ = load.Wait() })
 	gatewayContext, stopGateway := context.WithCancel(t.Context())
@@ -230,4 +230,30 @@ func TestRolesAndApprovalHoldAtTheGatewayAndAtAControlNode(t *testing.T) {
 	p.confirmDialog("^done ")
 	c.requireState(0, lab.North)
 	require.Equal(t, api.Attribution{Actor: "approver", Reason: "INC-8"}, c.findLastAuditEntry(isHandoff).Attribution)
+}
+
+func TestSeedingShowsAnEstimateAndIsNotAProblem(t *testing.T) {
+	var targets []monitoring.Target
+	c := startCluster(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) { targets = monitoring.ListTargets(inv) }})
+	p := openPage(t, c.startGateway(t.Context(), c.GetClientConfigPath()))
+	p.waitForText("[data-key=Batches]", "No plan is applied")
+	connection := labtest.ConnectPostgres(t, c.GetURL(database, lab.North))
+	_, err := connection.Exec(t.Context(), "CREATE TABLE filler AS SELECT gen_random_uuid() a, gen_random_uuid() b, gen_random_uuid() c FROM generate_series(1, 400000)")
+	require.NoError(t, err)
+	// A dry run waits until the table has crossed the link.
+	c.MustRunCommand(t, "resource", "handoff", database, "--to", "ridge", "--dry-run")
+	_, err = c.ChangeLink(t.Context(), linkemulator.Change{Bandwidth: 5 * domain.Mbit})
+	require.NoError(t, err)
+	c.WipeRidgeReplicas(t, database)
+	p.waitForText("[data-key=Seeding]", `MB to copy, all done in about \d.* `+database+` ridge-agent-\d .* copying`)
+	p.waitForText(".direction[data-key=north]", `seeding [1-9]`)
+	p.waitForText(".problems, [data-key=Seeding] h2", "^Seeding$")
+	p.saveScreenshot("seeding")
+
+	// The alert rules recognize seeding by these values.
+	agent := c.WaitForPrimary(t, database).Agent
+	target := targets[slices.IndexFunc(targets, func(target monitoring.Target) bool { return target.Name == agent })]
+	values, err := monitoring.ReadMetrics(t.Context(), c.LoadCredential(t, lab.AdminName), target)
+	require.NoError(t, err)
+	require.Subset(t, values, map[string]float64{`siteshift_replica_copies{resource="orders-db"}`: 1, `siteshift_replication_streaming{resource="orders-db"}`: 0})
 }

@@ -61,18 +61,6 @@ func waitForRemoteCopy(t *testing.T, l *labtest.Lab, isExpected func(api.CopySta
 	return found
 }
 
-func wipeRidgeReplicas(t *testing.T, l *labtest.Lab) {
-	for _, command := range []string{"pause", "wipe", "resume"} {
-		for number := 1; number <= 3; number++ {
-			name := fmt.Sprintf("ridge-agent-%d", number)
-			if command == "wipe" {
-				name = fmt.Sprintf("ridge-%s-%d", seededDatabase, number)
-			}
-			runLabCommand(t, l, command, name)
-		}
-	}
-}
-
 func countBytesFromNorth(t *testing.T, l *labtest.Lab) (byteCount uint64) {
 	state, err := l.ChangeLink(t.Context(), linkemulator.Change{})
 	require.NoError(t, err)
@@ -93,7 +81,7 @@ func TestCopyAcrossTheLinkResumesAfterEachFaultAndPausesForAHandoff(t *testing.T
 	for _, sql := range []string{createTableSQL, buildIncompressibleTableSQL("archive", megabyteCount), "VACUUM FREEZE archive"} {
 		executeSQL(t, connection, sql)
 	}
-	wipeRidgeReplicas(t, l)
+	l.WipeRidgeReplicas(t, seededDatabase)
 	current := waitForRemoteCopy(t, l, func(sent api.CopyStatus) bool { return sent.CopiedBytes > 0 })
 	startBytes, receiver := countBytesFromNorth(t, l), current.Receiver
 	waitForProgress := func() {
