@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -173,31 +171,5 @@ func (p *Process) Kill(names ...string) {
 		return
 	}
 	p.Stop(syscall.SIGKILL, exitTimeout)
-	for deadline := time.Now().Add(exitTimeout); p.killLeftovers(names) && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func (p *Process) killLeftovers(names []string) (found bool) {
-	directory, err := filepath.EvalSymlinks(p.dataDirectory)
-	entries, listErr := os.ReadDir("/proc")
-	if errors.Join(err, listErr) != nil {
-		return false
-	}
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil {
-			continue
-		}
-		if workingDirectory, _ := os.Readlink("/proc/" + entry.Name() + "/cwd"); workingDirectory != directory {
-			continue
-		}
-		commandName, _ := os.ReadFile("/proc/" + entry.Name() + "/comm")
-		for _, name := range names {
-			if strings.TrimSpace(string(commandName)) == name && syscall.Kill(pid, syscall.SIGKILL) == nil {
-				found = true
-			}
-		}
-	}
-	return found
+	p.killLeftovers(names, exitTimeout)
 }

@@ -1,0 +1,27 @@
+package engine
+
+import (
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestConcurrentKillsFindProcessesThatAreNewerThanARunningScan(t *testing.T) {
+	var kills sync.WaitGroup
+	for index := range 16 {
+		command := exec.CommandContext(t.Context(), "sleep", "600")
+		command.Dir = t.TempDir()
+		t.Cleanup(func() { _ = command.Wait() })
+		kills.Go(func() {
+			if assert.NoError(t, command.Start()) {
+				name := []string{"sleep", "other"}[index%2]
+				(&Process{dataDirectory: command.Dir}).killLeftovers([]string{name}, time.Minute)
+				assert.Equal(t, name == "sleep", readWorkingDirectory(command.Process.Pid) == "")
+			}
+		})
+	}
+	kills.Wait()
+}
