@@ -149,17 +149,19 @@ func (l *Loop) RunAfterEvents(action func()) {
 	}
 }
 
+// runDeferred also runs the actions that actions defer.
 func (l *Loop) runDeferred() (hasPostponed bool) {
 	l.mutex.Lock()
-	// No action is appended before the next dispatch, so the array can be reused.
-	actions := l.deferred
-	l.isDispatching, l.deferred, hasPostponed = false, actions[:0], len(l.postponed) > 0
-	l.mutex.Unlock()
-	for _, action := range actions {
+	defer l.mutex.Unlock()
+	for index := 0; index < len(l.deferred); index++ {
+		action := l.deferred[index]
+		l.deferred[index] = nil
+		l.mutex.Unlock()
 		action()
+		l.mutex.Lock()
 	}
-	clear(actions)
-	return hasPostponed
+	l.isDispatching, l.deferred = false, l.deferred[:0]
+	return len(l.postponed) > 0
 }
 
 func (l *Loop) addSocket(s *socket) error {

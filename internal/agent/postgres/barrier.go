@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -18,8 +19,6 @@ const (
 	sampleTimeout = 5 * time.Second
 	// samplerIdleTimeout is how long the sampler's connection stays open without a reply to release.
 	samplerIdleTimeout = time.Minute
-	// maxInlineScanSize is the most WAL, in bytes, that a sample reads on the event loop.
-	maxInlineScanSize = 128 << 10
 )
 
 type barrierCallback = func(wait func(context.Context) error)
@@ -31,9 +30,10 @@ type barrier struct {
 	// round holds the callers that the running sample serves, and waiting those of the next one.
 	round, waiting []barrierCallback
 	// isRunning is set while runSampler runs, and the other two while that is connected.
-	isRunning     bool
-	sampler       *sampler
-	scheduleRound func()
+	isRunning      bool
+	sampler        *sampler
+	scheduleRound  func()
+	counterWarning sync.Once
 
 	proofMutex sync.Mutex
 	proof      visibilityProof
@@ -57,14 +57,26 @@ func (e *Engine) StartBarrier(finish barrierCallback) {
 	b.mutex.Lock()
 	b.waiting = append(b.waiting, finish)
 	scheduleRound, isFirst := b.scheduleRound, len(b.waiting) == 1 && len(b.round) == 0
-	if !b.isRunning {
-		b.isRunning = true
-		go e.runSampler()
-	}
+	e.startSamplerLocked()
 	b.mutex.Unlock()
 	if isFirst && scheduleRound != nil {
 		scheduleRound()
 	}
+}
+
+func (e *Engine) startSamplerLocked() {
+	if !e.barrier.isRunning {
+		e.barrier.isRunning = true
+		go e.runSampler()
+	}
+}
+
+// prepareBarrier connects in the background, so that the first reply need not wait for that. A
+// connection to a standby stays valid through its promotion.
+func (e *Engine) prepareBarrier() {
+	e.barrier.mutex.Lock()
+	defer e.barrier.mutex.Unlock()
+	e.startSamplerLocked()
 }
 
 // runSampler connects for as long as callers wait. A user can cancel or terminate the agent's backend
@@ -78,7 +90,7 @@ func (e *Engine) runSampler() {
 		}
 		var failed []barrierCallback
 		b.mutex.Lock()
-		b.sampler, b.scheduleRound, b.round, b.waiting = nil, nil, nil, slices.Concat(b.round, b.waiting)
+		b.round, b.waiting = nil, slices.Concat(b.round, b.waiting)
 		if isRetry = hasSampled || !isRetry; !isRetry {
 			failed, b.waiting = b.waiting, nil
 		}
@@ -96,23 +108,28 @@ func (e *Engine) serveRounds() (hasSampled bool, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
 	loop := e.GetLoop()
-	// The connection still counts toward the pool's limit, which the server's reserved slots cover.
-	admin, err := e.pool.Acquire(ctx)
+	admin, err := e.ConnectDatabase(ctx, adminDatabase)
 	if err != nil {
 		return false, err
 	}
-	defer admin.Release()
-	defer admin.Conn().Close(context.Background())
-	s, err := newSampler(ctx, admin.Conn(), loop)
+	defer admin.Close(context.Background())
+	counter, err := openCompletionCounter(ctx, admin)
+	if err != nil {
+		e.barrier.counterWarning.Do(func() {
+			slog.Info("each batch of replies needs a query, since the server's transaction counter cannot be read", "resource", e.Resource.Name, "error", err)
+		})
+	}
+	defer counter.close()
+	s, err := newSampler(ctx, admin, loop)
 	if err != nil {
 		return false, err
 	}
 	defer s.connection.Close()
 	b := &e.barrier
-	startRound := func() { b.startRound(s) }
-	b.mutex.Lock()
-	b.sampler, b.scheduleRound = s, func() { loop.RunAfterEvents(startRound) }
-	b.mutex.Unlock()
+	startRound := func() { e.startRound(s) }
+	s.counter = counter
+	b.setSampler(s, func() { loop.RunAfterEvents(startRound) })
+	defer b.setSampler(nil, nil)
 	startRound()
 	for idleTime, wasPending := time.Duration(0), false; idleTime < samplerIdleTimeout; idleTime += sampleTimeout {
 		_ = s.connection.SetReadDeadline(time.Now().Add(sampleTimeout))
@@ -121,23 +138,39 @@ func (e *Engine) serveRounds() (hasSampled bool, err error) {
 			return hasSampled, err
 		}
 		b.mutex.Lock()
-		if wasPending = len(b.round) > 0; wasPending || roundCount > 0 {
-			idleTime = 0
+		if wasPending = len(b.round) > 0; wasPending || s.isUsed {
+			idleTime, s.isUsed = 0, false
 		}
 		b.mutex.Unlock()
 	}
 	return hasSampled, nil
 }
 
-// startRound requests a sample for the waiting callers, unless one is running.
-func (b *barrier) startRound(s *sampler) {
+func (b *barrier) setSampler(s *sampler, scheduleRound func()) {
 	b.mutex.Lock()
-	canStart := b.sampler == s && len(b.round) == 0 && len(b.waiting) > 0
-	if canStart {
-		b.round, b.waiting = b.waiting, b.round
+	defer b.mutex.Unlock()
+	b.sampler, b.scheduleRound = s, scheduleRound
+}
+
+// startRound serves the waiting callers, unless a sample is running. If no transaction has ended since
+// before the last sample, that one serves them too.
+func (e *Engine) startRound(s *sampler) {
+	b := &e.barrier
+	b.mutex.Lock()
+	callers := b.waiting
+	if b.sampler != s || len(b.round) > 0 || len(callers) == 0 {
+		b.mutex.Unlock()
+		return
+	}
+	b.waiting, s.requested, s.isUsed = nil, s.counter.readCompletions(), true
+	lsn, isUnchanged := s.provenLSN, s.requested == s.proven && s.proven != completions{}
+	if !isUnchanged {
+		b.round = callers
 	}
 	b.mutex.Unlock()
-	if canStart {
+	if isUnchanged {
+		e.answerCallers(callers, lsn)
+	} else {
 		s.requestSample()
 	}
 }
@@ -159,7 +192,7 @@ func (e *Engine) finishRounds(s *sampler) (roundCount int, err error) {
 				return eventloop.Stop
 			}
 			roundCount++
-			e.finishRound(lsn)
+			e.finishRound(s, lsn)
 			return eventloop.ReadMore
 		})
 		if err = cmp.Or(err, scanErr); err != nil {
@@ -170,93 +203,30 @@ func (e *Engine) finishRounds(s *sampler) (roundCount int, err error) {
 			return roundCount, fmt.Errorf("commit a marker: %v", err) //nolint:errorlint // Its timeout is not that of the read.
 		}
 		roundCount++
-		e.finishRound(lsn)
+		e.finishRound(s, lsn)
 	}
 	return roundCount, err
 }
 
 // finishRound answers the callers of the running round, whose sample is saved once lsn is on a majority.
-func (e *Engine) finishRound(lsn domain.LSN) {
+func (e *Engine) finishRound(s *sampler, lsn domain.LSN) {
 	b := &e.barrier
-	var wait func(context.Context) error
-	if e.Downstreams.GetMajorityLSN() < lsn {
-		wait = func(ctx context.Context) error { return e.Downstreams.WaitForMajority(ctx, lsn) }
-	}
 	b.mutex.Lock()
-	round := b.round
-	b.mutex.Unlock()
-	for _, finish := range round {
-		finish(wait)
-	}
-	clear(round)
-	b.mutex.Lock()
-	b.round = round[:0]
-	scheduleRound, hasWaiting := b.scheduleRound, len(b.waiting) > 0
+	callers, scheduleRound, hasWaiting := b.round, b.scheduleRound, len(b.waiting) > 0
+	b.round, s.proven, s.provenLSN = nil, s.requested, lsn
 	b.mutex.Unlock()
 	if hasWaiting {
 		scheduleRound()
 	}
+	e.answerCallers(callers, lsn)
 }
 
-// proveAtOnce is proveSample for the samples that need no waiting.
-func (e *Engine) proveAtOnce(taken sample) (lsn domain.LSN, isProven bool) {
-	b := &e.barrier
-	if !b.proofMutex.TryLock() {
-		return 0, false
+func (e *Engine) answerCallers(callers []barrierCallback, lsn domain.LSN) {
+	var wait func(context.Context) error
+	if e.Downstreams.GetMajorityLSN() < lsn {
+		wait = func(ctx context.Context) error { return e.Downstreams.WaitForMajority(ctx, lsn) }
 	}
-	defer b.proofMutex.Unlock()
-	majorityLSN := e.Downstreams.GetMajorityLSN()
-	isProven = !taken.hasPrepared && majorityLSN <= b.proof.cursor+maxInlineScanSize && b.proof.extendByWAL(taken.snapshot, majorityLSN)
-	return b.proof.provenLSN, isProven
-}
-
-// proveSample returns an LSN that covers every commit in taken which is not known to be saved.
-func (e *Engine) proveSample(taken sample) (domain.LSN, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
-	defer cancel()
-	b := &e.barrier
-	b.proofMutex.Lock()
-	defer b.proofMutex.Unlock()
-	if !b.proof.extendByWAL(taken.snapshot, e.Downstreams.GetMajorityLSN()) || taken.hasPrepared {
-		written, err := e.commitMarker(ctx)
-		if err != nil {
-			return 0, err
-		}
-		b.proof.extendByMarker(taken.snapshot, written)
+	for _, finish := range callers {
+		finish(wait)
 	}
-	return b.proof.provenLSN, nil
-}
-
-// resetBarrier starts a new proof for a primary that has started or been promoted.
-func (e *Engine) resetBarrier(timeline domain.Timeline) error {
-	_, segmentSize, err := listSegments(e.walDirectory)
-	b := &e.barrier
-	b.proofMutex.Lock()
-	defer b.proofMutex.Unlock()
-	b.proof.reader.closeFile()
-	b.proof = visibilityProof{reader: walReader{directory: e.walDirectory, timeline: timeline, segmentSize: segmentSize}}
-	return err
-}
-
-type marker struct {
-	position      domain.Position
-	transactionID uint64
-}
-
-// commitMarker appends a record to the WAL and flushes it, with everything before it.
-func (e *Engine) commitMarker(ctx context.Context) (written marker, err error) {
-	const query = `SELECT (pg_logical_emit_message(true, 'siteshift', 'marker') - '0/0')::int8,
-		('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8, pg_current_xact_id()::text::int8`
-	err = e.pool.QueryRow(ctx, query).Scan(&written.position.LSN, &written.position.Timeline, &written.transactionID)
-	return written, err
-}
-
-// WriteMarker implements engine.Engine.
-func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
-	written, err := e.commitMarker(ctx)
-	if err != nil {
-		return domain.Position{}, err
-	}
-	e.lastMarkerLSN.Store(uint64(written.position.LSN))
-	return written.position, e.Downstreams.WaitForMajority(ctx, written.position.LSN)
 }

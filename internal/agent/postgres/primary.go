@@ -57,6 +57,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 			return nil
 		}
 		isSignalled = true
+		e.prepareBarrier()
 		if err := reserveTimeline(e.walDirectory, timeline); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/eventloop"
 )
 
@@ -24,6 +25,8 @@ type sample struct {
 	// hasPrepared is set if a transaction is prepared. It stays running in snapshots, so only a marker
 	// can cover its record.
 	hasPrepared bool
+	// canPrepare is set if the server allows prepared transactions, whose rollbacks must be saved too.
+	canPrepare bool
 }
 
 // sampler takes samples over a connection on the event loop. It calls pg_current_snapshot through the
@@ -35,6 +38,14 @@ type sampler struct {
 	// A sample is complete after readyCount ReadyForQuery messages, of which receivedCount have arrived.
 	readyCount, receivedCount int
 	partial                   sample
+
+	// The barrier's mutex guards the rest. counter is nil if the server's memory cannot be read.
+	counter *completionCounter
+	// requested was read before the running sample, and proven before the last finished one, which is
+	// saved once provenLSN is on a majority.
+	requested, proven completions
+	provenLSN         domain.LSN
+	isUsed            bool
 }
 
 // newSampler takes over the socket of admin.
@@ -43,7 +54,7 @@ func newSampler(ctx context.Context, admin *pgx.Conn, loop *eventloop.Loop) (*sa
 	var canPrepare bool
 	err := admin.QueryRow(ctx, "SELECT 'pg_current_snapshot'::regproc::oid, current_setting('max_prepared_transactions') <> '0'").Scan(&call.Function, &canPrepare)
 	var request bytes.Buffer
-	s, encoder := &sampler{readyCount: 1}, pgproto3.NewFrontend(nil, &request)
+	s, encoder := &sampler{readyCount: 1, partial: sample{canPrepare: canPrepare}}, pgproto3.NewFrontend(nil, &request)
 	if err == nil && canPrepare {
 		// This check comes first, so a transaction that it no longer lists has ended in the snapshot.
 		_, err = admin.PgConn().Prepare(ctx, preparedCheckName, "SELECT FROM pg_prepared_xact() LIMIT 1", nil)
@@ -88,7 +99,7 @@ func (s *sampler) scanSample() (taken sample, isComplete bool, err error) {
 			s.receivedCount++
 		}
 		if s.reader.Discard(size); s.receivedCount == s.readyCount {
-			taken, s.partial, s.receivedCount = s.partial, sample{}, 0
+			taken, s.partial.hasPrepared, s.receivedCount = s.partial, false, 0
 			return taken, true, nil
 		}
 	}

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,7 +21,15 @@ const (
 	transactionOperationMask   = 0x70
 	transactionCommit          = 0x00
 	transactionAbort           = 0x20
+	transactionHasFlags        = 0x80
+	// These two are flags in the record's data.
+	transactionHasDatabase        = 1 << 0
+	transactionHasSubtransactions = 1 << 1
+	maxEndRecordSize              = 4 * maxTransactionCount
 )
+
+// mainDataHeaderSizes is indexed by the first byte of the short and of the long header.
+var mainDataHeaderSizes = map[byte]int{0xFF: 2, 0xFE: 5}
 
 // snapshot is a pg_snapshot: every transaction below xmax has ended, except the running ones.
 type snapshot struct {
@@ -83,23 +92,60 @@ func (p *visibilityProof) extendByWAL(next snapshot, majorityLSN domain.LSN) boo
 		}
 		p.cursor = record.end
 		if operation := record.info & transactionOperationMask; record.resourceManager == resourceManagerTransaction && (operation == transactionCommit || operation == transactionAbort) {
-			p.saved[next.widenID(record.transactionID)] = struct{}{}
+			for _, id := range append(p.reader.readSubtransactions(record), record.transactionID) {
+				p.saved[next.widenID(id)] = struct{}{}
+			}
 		}
 	}
-	isUnproven := func(id uint64) bool {
-		_, isSaved := p.saved[id]
-		return next.hasEnded(id) && !isSaved
-	}
-	for id := p.proven.xmax; id < next.xmax; id++ {
-		if isUnproven(id) {
-			return false
-		}
-	}
-	if slices.ContainsFunc(p.proven.running, isUnproven) {
+	if len(p.listUnproven(next)) > 0 {
 		return false
 	}
 	p.setProven(next)
 	return true
+}
+
+// listUnproven returns the transactions that have ended since p.proven and are not known to be saved.
+// A snapshot lists no subtransaction as running.
+func (p *visibilityProof) listUnproven(next snapshot) []uint64 {
+	ids := slices.Clone(p.proven.running)
+	for id := p.proven.xmax; id < next.xmax; id++ {
+		ids = append(ids, id)
+	}
+	return slices.DeleteFunc(ids, func(id uint64) bool {
+		_, isSaved := p.saved[id]
+		return isSaved || !next.hasEnded(id)
+	})
+}
+
+// readSubtransactions returns the subtransactions that a commit or abort record ends, as far as they lie
+// within maxEndRecordSize.
+func (r *walReader) readSubtransactions(record walRecord) (ids []uint32) {
+	if record.info&transactionHasFlags == 0 {
+		return nil
+	}
+	var data []byte
+	r.readBytes(record.start, min(int(record.end-record.start), maxEndRecordSize), func(chunk []byte) { data = append(data, chunk...) })
+	skipBytes := func(size int) { data = data[min(size, len(data)):] }
+	takeWord := func() (word uint32) {
+		if len(data) >= 4 {
+			word = binary.NativeEndian.Uint32(data)
+		}
+		skipBytes(4)
+		return word
+	}
+	// The main data starts with a timestamp. A record with another header before it is left to a marker.
+	if skipBytes(recordHeaderSize); len(data) == 0 || mainDataHeaderSizes[data[0]] == 0 {
+		return nil
+	}
+	skipBytes(mainDataHeaderSizes[data[0]] + 8)
+	flags := takeWord()
+	if flags&transactionHasDatabase != 0 {
+		skipBytes(8)
+	}
+	for count := takeWord(); flags&transactionHasSubtransactions != 0 && count > 0 && len(data) >= 4; count-- {
+		ids = append(ids, takeWord())
+	}
+	return ids
 }
 
 // extendByMarker proves next by a marker that was written after next was taken.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
 // GetDataDirectory returns the server's data directory.
@@ -19,3 +21,6 @@ func (p *Postgres) StartCopy(t testing.TB, createCopy func(dataDirectory string)
 	server.startPostgres(t, settings)
 	return server
 }
+
+// GetAccount returns the account that the server runs under.
+func (p *Postgres) GetAccount() toolchain.Account { return p.account }
