@@ -31,6 +31,8 @@ const (
 	controlThreadCount = 4
 )
 
+var adminSubject = identity.Subject{Role: identity.RoleAdmin, Name: "bench"}
+
 // cluster is the running deployment.
 type cluster struct {
 	inv      *inventory.Inventory
@@ -59,7 +61,11 @@ func createCluster(ctx context.Context, o options, directory string) (*cluster, 
 	if c.inv, err = inventory.LoadDeployment(path); err != nil {
 		return nil, err
 	}
-	admin, err := createCredentials(c.inv, o.usesTokens)
+	createCredentials := installCredentials
+	if o.usesTokens {
+		createCredentials = createTokens
+	}
+	admin, err := createCredentials(c.inv)
 	if err != nil {
 		return nil, err
 	}
@@ -73,31 +79,45 @@ func createCluster(ctx context.Context, o options, directory string) (*cluster, 
 	return c, nil
 }
 
-// createCredentials returns an admin's credential.
-func createCredentials(inv *inventory.Inventory, usesTokens bool) (*identity.Identity, error) {
+// createTokens writes a token for every node, and returns an admin's credential.
+func createTokens(inv *inventory.Inventory) (*identity.Identity, error) {
 	issuer, _, err := enrolment.InitializeCluster(inv, inv.Controls[0].Name)
 	if err != nil {
 		return nil, err
 	}
-	subjects := []identity.Subject{{Role: identity.RoleAdmin, Name: "bench"}}
-	if !usesTokens {
-		subjects = append(subjects, inv.ListSubjects()[1:]...)
+	bundle, err := issuer.IssueCredential(adminSubject, inv.GetCertificateLifetime(), identity.NewChange("bench", ""))
+	if err != nil {
+		return nil, err
 	}
+	return identity.New(bundle)
+}
+
+// installCredentials gives every node its credential and the whole trust store, and returns an admin's credential.
+func installCredentials(inv *inventory.Inventory) (installed *identity.Identity, _ error) {
+	root, err := identity.CreateCluster(identity.Subject{Role: identity.RoleControl, Name: "issuer", Site: sites[0]}, inv.GetCertificateLifetime())
+	if err != nil {
+		return nil, err
+	}
+	subjects, trust := append(inv.ListSubjects(), adminSubject), root.Trust
 	bundles := make([]identity.Bundle, len(subjects))
 	for index, subject := range subjects {
-		if bundles[index], err = issuer.IssueCredential(subject, inv.GetCertificateLifetime(), identity.NewChange("bench", "")); err != nil {
+		// A new issuer does not encode the earlier credentials again.
+		issuer, err := identity.New(root)
+		if err == nil {
+			bundles[index], err = issuer.IssueCredential(subject, inv.GetCertificateLifetime(), identity.NewChange("bench", ""))
+		}
+		if err != nil {
 			return nil, err
 		}
+		trust = trust.Merge(bundles[index].Trust)
 	}
 	for index, subject := range subjects {
-		directory := inv.GetCredentialDirectory(subject.Name)
-		bundles[index].Trust = issuer.GetTrust()
-		_, err := identity.Install(directory, bundles[index])
-		if err := errors.Join(err, os.RemoveAll(enrolment.GetTokenPath(directory))); err != nil {
+		bundles[index].Trust = trust
+		if installed, err = identity.Install(inv.GetCredentialDirectory(subject.Name), bundles[index]); err != nil {
 			return nil, err
 		}
 	}
-	return identity.New(bundles[0])
+	return installed, nil
 }
 
 func (c *cluster) startAllNodes() error {
