@@ -19,8 +19,6 @@ type Rule struct {
 	Method           string
 	// Options have the form name=value, and may hold secrets.
 	Options []string
-	// Text is the rule's line in its file.
-	Text string
 }
 
 // Policy is what decides the login of one role to one database.

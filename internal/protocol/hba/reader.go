@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,20 +23,16 @@ const MethodAmbiguous = "a quoted keyword or clientname"
 
 const codeInvalidEncoding = "22021"
 
-var ambiguousText = regexp.MustCompile(`^[^#]*("(all|sameuser|samerole|samegroup|samehost|samenet|replication)"|"\+|clientname=DN)`)
-
 const (
 	contentQuery = `SELECT pg_read_binary_file(current_setting('hba_file'))`
 	// The view has the column file_name from PostgreSQL 16 on. A line with a fatal error has no type.
 	rulesQuery = `
 WITH rules AS MATERIALIZED (
 	SELECT row_number() OVER () AS ordinal, *, coalesce(to_jsonb(rule) ->> 'file_name', current_setting('hba_file')) AS file
-	FROM pg_hba_file_rules AS rule),
-files AS MATERIALIZED (
-	SELECT file, string_to_array(encode(pg_read_binary_file(file), 'escape'), E'\n') AS lines FROM (SELECT DISTINCT file FROM rules) AS names)
-SELECT line_number, coalesce(type, ''), database, user_name, coalesce(address, ''), coalesce(netmask, ''), coalesce(auth_method, ''),
-	options, coalesce(lines[line_number], '')
-FROM rules JOIN files USING (file) ORDER BY ordinal`
+	FROM pg_hba_file_rules AS rule)
+SELECT line_number, coalesce(type, ''), database, user_name, coalesce(address, ''), coalesce(netmask, ''), coalesce(auth_method, ''), options,
+	file, CASE WHEN ordinal = min(ordinal) OVER (PARTITION BY file) THEN pg_read_binary_file(file) END
+FROM rules ORDER BY ordinal`
 	// The casts truncate the names as a login does. Membership ignores that a superuser has every role.
 	roleQuery = `
 WITH RECURSIVE memberships(oid) AS (
@@ -108,12 +103,20 @@ func (r *Reader) ReadPolicy(ctx context.Context, admin *pgxpool.Pool, user, data
 	return policy, nil
 }
 
+// ruleRow is a row of rulesQuery. Only the first row of each file has its content.
+type ruleRow struct {
+	Rule
+	FileName    string
+	FileContent []byte
+}
+
 func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Rule, err error) {
 	var before, after []byte
+	var ruleRows []ruleRow
 	var batch pgx.Batch
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	batch.Queue(rulesQuery).Query(func(rows pgx.Rows) (err error) {
-		rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[Rule])
+		ruleRows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ruleRow])
 		return err
 	})
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
@@ -123,16 +126,23 @@ func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Ru
 	if !bytes.Equal(before, after) {
 		return nil, errors.New("pg_hba.conf has changed while it was being read")
 	}
-	if index := slices.IndexFunc(rules, func(rule Rule) bool { return rule.Type == "" }); index >= 0 {
+	if index := slices.IndexFunc(ruleRows, func(row ruleRow) bool { return row.Type == "" }); index >= 0 {
 		if r.lastRules != nil {
 			return r.lastRules, nil
 		}
-		return nil, fmt.Errorf("pg_hba.conf has an error in line %d", rules[index].LineNumber)
+		return nil, fmt.Errorf("pg_hba.conf has an error in line %d", ruleRows[index].LineNumber)
 	}
-	rules = slices.DeleteFunc(rules, func(rule Rule) bool { return strings.HasSuffix(rule.Text, ManagedRuleSuffix) })
-	for index, rule := range rules {
-		if ambiguousText.MatchString(rule.Text) {
-			rules[index].Method = MethodAmbiguous
+	fileLines := map[string][]string{}
+	for _, row := range ruleRows {
+		if row.FileContent != nil {
+			fileLines[row.FileName] = strings.Split(string(row.FileContent), "\n")
+		}
+		text := joinContinuedLines(fileLines[row.FileName], row.LineNumber)
+		if hasAmbiguousToken(text) {
+			row.Method = MethodAmbiguous
+		}
+		if !strings.HasSuffix(text, ManagedRuleSuffix) {
+			rules = append(rules, row.Rule)
 		}
 	}
 	r.lastRules = rules

@@ -1,0 +1,34 @@
+package hba
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// tokenPattern matches a comment, or a token, any part of which may be quoted.
+	tokenPattern = regexp.MustCompile(`#.*|(?:"[^"]*"?|[^ \t\r,"#])+`)
+	keywords     = []string{"all", "sameuser", "samerole", "samegroup", "samehost", "samenet", "replication"}
+)
+
+// joinContinuedLines returns the text of the rule that starts at lineNumber, which counts from 1.
+func joinContinuedLines(lines []string, lineNumber int) string {
+	var text strings.Builder
+	for _, line := range lines[min(lineNumber-1, len(lines)):] {
+		line, isContinued := strings.CutSuffix(strings.TrimRight(line, "\r"), `\`)
+		if text.WriteString(line); !isContinued {
+			break
+		}
+	}
+	return text.String()
+}
+
+// hasAmbiguousToken reports whether the rule in text has a meaning that pg_hba_file_rules does not show.
+// The view omits clientname, and the opening quote that turns a keyword into a name.
+func hasAmbiguousToken(text string) bool {
+	return slices.ContainsFunc(tokenPattern.FindAllString(text, -1), func(token string) bool {
+		value := strings.ReplaceAll(token, `"`, "")
+		return value == "clientname=DN" || token[0] == '"' && (slices.Contains(keywords, value) || strings.HasPrefix(value, "+"))
+	})
+}
