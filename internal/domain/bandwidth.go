@@ -2,6 +2,7 @@ package domain
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -28,7 +29,7 @@ func (b *Bandwidth) Set(text string) error {
 	if match := bandwidthPattern.FindStringSubmatch(text); match != nil {
 		number, err := strconv.ParseFloat(match[1], 64)
 		if rate := number * float64(bandwidthUnits[strings.ToLower(match[2])]); err == nil && rate >= float64(Kbit) && rate <= float64(1000*Gbit) {
-			*b = Bandwidth(rate)
+			*b = Bandwidth(math.Round(rate))
 			return nil
 		}
 	}

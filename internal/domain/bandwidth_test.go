@@ -16,3 +16,16 @@ func TestBandwidthAcceptsOnlyBitRates(t *testing.T) {
 		require.Error(t, actual.Set(text), text)
 	}
 }
+
+func FuzzAcceptedBandwidthSurvivesFormatting(f *testing.F) {
+	for _, text := range []string{"1Gbit", "2.5 mbit/s", "1001bps", "4.1Mbit"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var expected, actual Bandwidth
+		if expected.Set(text) == nil {
+			require.NoError(t, actual.Set(expected.String()))
+			require.Equal(t, expected, actual)
+		}
+	})
+}
