@@ -45,6 +45,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "undo", Kind: domain.KindPostgres}, testDetachRestoresThePrimaryAndItsStandby},
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
+		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "patroni", Kind: domain.KindPostgres}, testPatroniBlocksUntilItIsReleased},
 		{inventory.Resource{Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"}}, testRedisKeepsItsContents},

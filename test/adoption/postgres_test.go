@@ -233,6 +233,27 @@ func testAStoppedServerIsStartedAndAReplacedHostJoins(e *estate) {
 	e.runCommand(0, "detach")
 }
 
+func testAStaleRebuildFlagAndAStoppedCloneAreDeclined(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0
+		pg_basebackup -h $HOST0 -p $PORT0 -D clone -c fast --no-sync; touch data0.rebuilding`)
+	pid := e.readPID(0)
+	e.mustQuery(e.getURL("app", 0), "INSERT INTO entries VALUES (1)")
+	// With the flag, the agent would take the primary for an interrupted copy, and empty it.
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "data0.rebuilding marks the data in")
+
+	const describeClone = "find data1 -type f | sort | xargs cksum | cksum"
+	expected := e.runScript("rm data0.rebuilding; mv -T clone data1; " + describeClone)
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "data1 has no standby.signal")
+	require.Equal(e, expected, e.runScript(describeClone))
+
+	e.runScript("touch data1/standby.signal data1/not_copied")
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	e.waitForValue(e.getURL("postgres", 1), "SELECT count(*) FROM entries", "1")
+	e.runScript("test -e data1/not_copied")
+	require.Equal(e, pid, e.readPID(0))
+	e.runCommand(0, "detach")
+}
+
 func testAnUnfinishedAdoptionNeverStopsThePrimary(e *estate) {
 	// All replicas share one host, so the copies find the tablespace's location occupied.
 	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0

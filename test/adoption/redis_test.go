@@ -35,12 +35,14 @@ func testRedisKeepsItsContents(e *estate) {
 
 	require.NotContains(e, e.runCommand(0, "adopt", "--wait-for-seeding"), password)
 	require.Equal(e, "two books", direct.Get(ctx, "cart").Val())
+	firstEpoch := e.getStatus().Epoch
 	e.runCommand(0, "detach")
 	require.Equal(e, primaryConfig, direct.ConfigGet(ctx, "*").Val())
 	require.Empty(e, direct.FunctionList(ctx, goredis.FunctionListQuery{}).Val())
 	require.Equal(e, replicaConfig, replica.ConfigGet(ctx, "*").Val())
 
 	e.runCommand(0, "adopt", "--wait-for-seeding")
+	require.Greater(e, e.getStatus().Epoch, firstEpoch)
 	require.Contains(e, e.runCommand(exitDeclined, "resource handoff", "--to", "ridge"), `user "default", application "storefront"`)
 	require.NoError(e, errors.Join(direct.Do(ctx, "QUIT").Err(), replica.Do(ctx, "QUIT").Err()))
 	e.runCommand(0, "onboard")

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,6 +17,49 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 )
 
+func createEngine(t *testing.T, isCache bool, replica inventory.Replica) *Engine {
+	serverPath, err := toolchain.FindRedis()
+	require.NoError(t, err)
+	process := engine.NewProcess(replica.DataDirectory, filepath.Join(replica.DataDirectory, "engine.log"), func() { t.Error("the server has crashed") })
+	process.SetOwned(true)
+	e, err := New(engine.Config{
+		Resource: inventory.Resource{Kind: domain.KindRedis, Cache: isCache}, Replica: replica,
+		Agent: inventory.Agent{Node: inventory.Node{Name: "agent"}, RedisServerPath: serverPath}, Process: process,
+	})
+	require.NoError(t, err)
+	t.Cleanup(e.Close)
+	return e
+}
+
+func TestAdoptedPrimaryKeepsItsContentsInItsEpochAndIsDemotedAfterIt(t *testing.T) {
+	const epoch = 7
+	for name, isCache := range map[string]bool{"cache": true, "data": false} {
+		t.Run(name, func(t *testing.T) {
+			ctx, server := t.Context(), testserver.StartRedis(t)
+			e := createEngine(t, isCache, inventory.Replica{Address: server.Address, DataDirectory: server.Directory})
+			e.OnEmptied = func() {}
+			require.NoError(t, e.client.Set(ctx, "count", 1, 0).Err())
+			require.NoError(t, e.AttachPrimary(ctx))
+			e.AssumeEpoch(epoch)
+			leadContext, endLead := context.WithCancel(ctx)
+			require.NoError(t, e.Promote(leadContext, ownership.Goal{Epoch: epoch}))
+			_, err := e.WriteMarker(ctx)
+			endLead()
+			require.NoError(t, err)
+			require.EqualValues(t, 2, e.client.Incr(ctx, "count").Val())
+
+			position, err := e.Freeze(ctx)
+			require.NoError(t, err)
+			require.ErrorContains(t, e.client.Incr(ctx, "count").Err(), "READONLY")
+			if !isCache {
+				require.EqualValues(t, epoch, position.Timeline)
+			}
+			require.NoError(t, e.Promote(ctx, ownership.Goal{Epoch: epoch + 1}))
+			require.Equal(t, isCache, e.client.DBSize(ctx).Val() == 0, "only a cache is emptied by a failover")
+		})
+	}
+}
+
 func TestSnapshotIsNeverOverwrittenAndBecomesTheDataOfItsPrimary(t *testing.T) {
 	ctx, origin, directory := t.Context(), testserver.StartRedis(t), t.TempDir()
 	client := goredis.NewClient(&goredis.Options{Addr: origin.Address})
@@ -24,20 +68,11 @@ func TestSnapshotIsNeverOverwrittenAndBecomesTheDataOfItsPrimary(t *testing.T) {
 	require.NoError(t, client.Save(ctx).Err())
 	require.NoError(t, os.CopyFS(directory, os.DirFS(origin.Directory)))
 
-	serverPath, err := toolchain.FindRedis()
-	require.NoError(t, err)
-	process := engine.NewProcess(directory, filepath.Join(directory, "engine.log"), func() { t.Error("the server has crashed") })
-	process.SetOwned(true)
-	e, err := New(engine.Config{
-		Resource: inventory.Resource{Kind: domain.KindRedis}, Replica: inventory.Replica{Address: origin.Host + ":20002", DataDirectory: directory},
-		Agent: inventory.Agent{Node: inventory.Node{Name: "agent"}, RedisServerPath: serverPath}, Process: process,
-	})
-	require.NoError(t, err)
-	defer e.Close()
+	e := createEngine(t, false, inventory.Replica{Address: origin.Host + ":20002", DataDirectory: directory})
 	require.ErrorIs(t, e.Follow(ctx, nil), engine.ErrNeedsOperator)
 
 	require.NoError(t, e.Promote(ctx, ownership.Goal{Epoch: ownership.FirstEpoch}))
-	_, err = e.WriteMarker(ctx)
+	_, err := e.WriteMarker(ctx)
 	require.NoError(t, err)
 	require.NoError(t, e.client.Incr(ctx, "count").Err())
 	e.Reset()
