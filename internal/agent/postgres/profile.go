@@ -26,18 +26,18 @@ var comparedSettings = []string{
 
 // ReadProfile describes the replica. A server that does not answer is an error only if withUsage is set.
 func (e *Engine) ReadProfile(ctx context.Context, withUsage bool) (profile preflight.Profile, err error) {
-	if profile.Host, err = e.inspectHost(ctx); err != nil {
+	// The server is asked first: the host's inspection starts four programs, and the replicas that wait for
+	// this one's copy ask five times a second.
+	if configuration, err := e.readConfiguration(ctx); err == nil {
+		profile.Configuration = &configuration
+	} else if withUsage {
 		return profile, err
 	}
-	configuration, err := e.readConfiguration(ctx)
-	if err == nil {
-		profile.Configuration = &configuration
-	}
-	if !withUsage {
-		return profile, nil
+	if profile.Host, err = e.inspectHost(ctx); err != nil || !withUsage {
+		return profile, err
 	}
 	profile.Usage = &preflight.Usage{}
-	return profile, errors.Join(err, e.readUsage(ctx, profile.Usage))
+	return profile, e.readUsage(ctx, profile.Usage)
 }
 
 func (e *Engine) inspectHost(ctx context.Context) (preflight.Host, error) {
