@@ -47,7 +47,7 @@ const (
 )
 
 // callsPerInstance is the rate of calls, received and made, beyond which a service gets another instance.
-const callsPerInstance = 800
+const callsPerInstance = 400
 
 // role names something that a host runs. A host with roleServices also runs a proxy.
 type role string
@@ -110,7 +110,7 @@ type deployment struct {
 func readSpecification(path string) (*deployment, error) {
 	d := &deployment{specification: specification{
 		FormatVersion: formatVersion, RequestRate: 60_000, DatabaseSize: 32 << 20, MaxBatchSize: 90,
-		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 4, CheckoutShare: 0.01},
+		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 2, CheckoutShare: 0.01},
 	}}
 	if err := inventory.DecodeYAMLFile(path, &d.specification); err != nil {
 		return nil, err
