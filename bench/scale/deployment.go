@@ -109,8 +109,8 @@ type deployment struct {
 
 func readSpecification(path string) (*deployment, error) {
 	d := &deployment{specification: specification{
-		FormatVersion: formatVersion, RequestRate: 60_000, DatabaseSize: 32 << 20, MaxBatchSize: 90,
-		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 2, CheckoutShare: 0.01},
+		FormatVersion: formatVersion, RequestRate: 60_000, DatabaseSize: 32 << 20, MaxBatchSize: 150,
+		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 2, CheckoutShare: 0.0025},
 	}}
 	if err := inventory.DecodeYAMLFile(path, &d.specification); err != nil {
 		return nil, err

@@ -124,22 +124,17 @@ func (g *loadGenerator) waitForRoutes(ctx context.Context) error {
 // sendRequests has Poisson arrivals, and Zipf-distributed databases and keys. Each key is one session.
 func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, requestRate float64, rampDuration time.Duration) {
 	keys := rand.NewZipf(random, 1.1, 20, keyCount-1)
-	var cumulativeShares []float64
-	var total float64
+	routes, cumulativeShares, total := []operation{{Kind: kindCheckout}}, []float64{g.CheckoutShare}, g.CheckoutShare
+	for index, database := range g.workload.Databases {
+		routes = append(routes, operation{Kind: kindRead, Database: uint16(index)}, operation{Kind: kindWrite, Database: uint16(index)})
+		cumulativeShares = append(cumulativeShares, total+database.ReadShare, total+database.ReadShare+database.WriteShare)
+		total = cumulativeShares[len(routes)-1]
+	}
 	openCounts := make([][2]atomic.Int32, len(g.workload.Databases))
 	var elapsed time.Duration
-	for _, database := range g.workload.Databases {
-		total += database.Share
-		cumulativeShares = append(cumulativeShares, total)
-	}
 	g.runSchedule(ctx, func() (operation, time.Duration) {
-		o := operation{Key: int32(keys.Uint64()), Database: uint16(sort.SearchFloat64s(cumulativeShares, random.Float64()*total))}
-		switch share := random.Float64(); {
-		case share < g.CheckoutShare:
-			o.Kind, o.Database = kindCheckout, 0
-		case share < generated.WriteShare:
-			o.Kind = kindWrite
-		}
+		o := routes[sort.SearchFloat64s(cumulativeShares, random.Float64()*total)]
+		o.Key = int32(keys.Uint64())
 		rampFactor := min(1, 0.05+float64(elapsed+1)/float64(rampDuration))
 		interval := time.Duration(random.ExpFloat64() / (rampFactor * requestRate) * float64(time.Second))
 		elapsed += interval
@@ -160,10 +155,11 @@ func (g *loadGenerator) sendRequests(ctx context.Context, random *rand.Rand, req
 }
 
 func (g *loadGenerator) getRequestShare(databaseIndex uint16) float64 {
+	database := &g.workload.Databases[databaseIndex]
 	if databaseIndex == 0 {
-		return g.workload.Databases[0].Share + g.CheckoutShare
+		return database.ReadShare + database.WriteShare + g.CheckoutShare
 	}
-	return g.workload.Databases[databaseIndex].Share
+	return database.ReadShare + database.WriteShare
 }
 
 // probeSite asks which site serves a session that every weight above 0 shifts.

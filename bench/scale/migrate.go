@@ -98,7 +98,7 @@ func waitForReplicas(ctx context.Context, controls *client.Client, names []strin
 // buildRecorderConfig selects the checkout's database, the busiest one and a cache.
 func (m *migration) buildRecorderConfig() history.Config {
 	config := history.Config{ClientConfigPath: filepath.Join(m.directory, clientFile), Rate: recorderRate, Seed: m.Seed}
-	busiest := slices.MaxFunc(m.workload.Databases, func(a, b generated.Database) int { return cmp.Compare(a.Share, b.Share) })
+	busiest := slices.MaxFunc(m.workload.Databases, func(a, b generated.Database) int { return cmp.Compare(a.WriteShare, b.WriteShare) })
 	for _, name := range slices.Compact([]string{generated.CheckoutDatabase, busiest.Name, m.workload.Caches[0]}) {
 		resource := history.Resource{Name: name}
 		for _, site := range sites {

@@ -161,7 +161,7 @@ func (d *deployment) buildResources() (resources []inventory.Resource) {
 		if database.Name == generated.CheckoutDatabase {
 			connectionCount += len(d.Hosts)
 		}
-		keptMebibytes := 64 + int(database.Share*generated.WriteShare*d.RequestRate*keptWALPerWriteRate)>>20
+		keptMebibytes := 64 + int(database.WriteShare*d.RequestRate*keptWALPerWriteRate)>>20
 		resources = append(resources, inventory.Resource{Name: database.Name, Kind: domain.KindPostgres, AutoAdopt: true, Settings: map[string]string{
 			"shared_buffers": "64MB", "max_connections": strconv.Itoa(connectionCount), "wal_keep_size": strconv.Itoa(keptMebibytes) + "MB",
 		}})
@@ -176,6 +176,10 @@ func (d *deployment) buildResources() (resources []inventory.Resource) {
 // placeReplicas puts the replicas of each resource, the busiest first, on the least loaded hosts.
 func (d *deployment) placeReplicas(resources []inventory.Resource) {
 	counts := d.workload.CountCalls()
+	for _, database := range d.workload.Databases {
+		// A write costs about three reads.
+		counts[database.Name] += 2 * database.WriteShare
+	}
 	names := slices.SortedStableFunc(slices.Values(d.resourceNames), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
 	loads, primaryLoads := map[*host]float64{}, map[*host]float64{}
 	for _, site := range sites {

@@ -143,7 +143,7 @@ type usageRates struct {
 	maxResidentBytes                     map[role]int
 	busyCores, totalCores                float64
 	busiestHost                          netip.Addr
-	busiestShare                         float64
+	busiestShare, maxStealShare          float64
 	requestMegabits, replicationMegabits float64
 }
 
@@ -157,10 +157,10 @@ func (r *results) measureUsage(w window) usageRates {
 	rates := usageRates{cores: map[role]float64{}, maxCores: map[role]float64{}, maxResidentBytes: map[role]int{}}
 	for address, samples := range hosts {
 		seconds := samples[len(samples)-1].Window.End.Sub(samples[0].Window.Start).Seconds()
-		var busy, idle float64
+		var busy, idle, steal float64
 		cores := map[role]float64{}
 		for _, s := range samples {
-			busy, idle = busy+s.BusySeconds/seconds, idle+s.IdleSeconds/seconds
+			busy, idle, steal = busy+s.BusySeconds/seconds, idle+s.IdleSeconds/seconds, steal+s.StealSeconds/seconds
 			rates.requestMegabits += float64(s.RequestBytes) * 8e-6 / seconds
 			rates.replicationMegabits += float64(s.ReplicationBytes) * 8e-6 / seconds
 			for name, used := range s.CPUSeconds {
@@ -171,6 +171,7 @@ func (r *results) measureUsage(w window) usageRates {
 			rates.cores[name], rates.maxCores[name] = rates.cores[name]+used, max(rates.maxCores[name], used)
 		}
 		rates.busyCores, rates.totalCores = rates.busyCores+busy, rates.totalCores+busy+idle
+		rates.maxStealShare = max(rates.maxStealShare, steal/(busy+idle))
 		if share := busy / (busy + idle); share > rates.busiestShare {
 			rates.busiestHost, rates.busiestShare = address, share
 		}
@@ -189,8 +190,8 @@ func (r *results) writeUsage(output io.Writer, title string, w window) {
 		rate := measureRate(getRouteIndex(kindWrite, index))
 		writeRate, hottestRate = writeRate+rate, max(hottestRate, rate)
 	}
-	fmt.Fprintf(output, "\n%s (%s): %.0f requests/s answered, %.0f writes/s, %.0f on the busiest database; %.0f of %.0f cores busy, %.0f%% on %s\n",
-		title, w.End.Sub(w.Start).Round(time.Second), requestRate, writeRate, hottestRate, used.busyCores, used.totalCores, 100*used.busiestShare, used.busiestHost)
+	fmt.Fprintf(output, "\n%s (%s): %.0f requests/s answered, %.0f writes/s, %.0f on the busiest database; %.0f of %.0f cores busy, %.0f%% on %s, up to %.0f%% steal\n",
+		title, w.End.Sub(w.Start).Round(time.Second), requestRate, writeRate, hottestRate, used.busyCores, used.totalCores, 100*used.busiestShare, used.busiestHost, 100*used.maxStealShare)
 	fmt.Fprintln(output, "ROLE\tCORES\tPER 10,000 REQUESTS/S\tMOST CORES OF A PROCESS\tMOST MEMORY")
 	for _, name := range []role{roleProxy, roleAgent, roleControl, roleServices} {
 		fmt.Fprintf(output, "%s\t%.1f\t%.2f\t%.2f\t%d MiB\n", name, used.cores[name], used.cores[name]*10_000/requestRate, used.maxCores[name], used.maxResidentBytes[name]>>20)

@@ -104,13 +104,13 @@ func (s *service) buildRoutes() http.Handler {
 	for _, database := range workload.Databases {
 		switch path := "/" + database.Name; s.Handler {
 		case database.Entry:
-			addRoute(http.MethodGet, path, database.Share*(1-generated.WriteShare), func(ctx context.Context, r request) (string, error) {
+			addRoute(http.MethodGet, path, database.ReadShare, func(ctx context.Context, r request) (string, error) {
 				if err := r.runSteps(ctx); err != nil {
 					return "", err
 				}
 				return r.callService(ctx, http.MethodGet, database.Owner.Node, path)
 			})
-			addRoute(http.MethodPost, path, database.Share*(generated.WriteShare-workload.CheckoutShare), func(ctx context.Context, r request) (string, error) {
+			addRoute(http.MethodPost, path, database.WriteShare, func(ctx context.Context, r request) (string, error) {
 				return r.callService(ctx, http.MethodPost, database.Owner.Node, path)
 			})
 		case database.Owner:

@@ -23,10 +23,10 @@ const usageSuffix = ".usage"
 type usageSample struct {
 	Window window
 	Host   netip.Addr
-	// BusySeconds and IdleSeconds are summed over the machine's cores.
-	BusySeconds, IdleSeconds float64
-	CPUSeconds               map[role]float64
-	ResidentBytes            map[role]int
+	// These are summed over the machine's cores. Busy time includes what a hypervisor has stolen.
+	BusySeconds, IdleSeconds, StealSeconds float64
+	CPUSeconds                             map[role]float64
+	ResidentBytes                          map[role]int
 	// The byte counts are the TCP payload that the host sent to the other site.
 	RequestBytes, ReplicationBytes int64
 }
@@ -76,7 +76,7 @@ func (s *usageSampler) takeSample() (usageSample, error) {
 	getBusy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
 	sample.BusySeconds = getBusy(total.CPUTotal) - getBusy(s.processors)
 	sample.IdleSeconds = total.CPUTotal.Idle + total.CPUTotal.Iowait - s.processors.Idle - s.processors.Iowait
-	s.processors = total.CPUTotal
+	sample.StealSeconds, s.processors = total.CPUTotal.Steal-s.processors.Steal, total.CPUTotal
 	for _, nodeRole := range []role{roleControl, roleAgent, roleProxy, roleServices} {
 		// A node that this host does not run, or that is restarting, has no process.
 		content, _ := os.ReadFile(s.getPIDPath(nodeRole))

@@ -18,9 +18,11 @@ const (
 const (
 	// WriteShare is the share of the requests that write, checkouts included.
 	WriteShare = 25.0 / 60
-	// hottestShare is the busiest database's share of the requests.
+	// hottestShare is the busiest database's share of the writes.
 	hottestShare = 0.2
-	maxTeamSize  = 18
+	// readSkew is the exponent of the Zipf distribution of reads over databases.
+	readSkew    = 0.6
+	maxTeamSize = 18
 	// servicesPerHub gives 8 hubs to 1,800 services.
 	servicesPerHub = 225
 )
@@ -57,8 +59,8 @@ type Database struct {
 	Entry, Owner *Handler
 	// Cache is empty if reads go to the database.
 	Cache string
-	// Share is the database's share of the requests other than checkouts.
-	Share float64
+	// ReadShare and WriteShare are the shares of all requests that the database's two routes have.
+	ReadShare, WriteShare float64
 }
 
 // IsDatabase reports whether the handler is a PostgreSQL.
@@ -133,7 +135,8 @@ func (w *Workload) addDatabases(g *generator) {
 		team := g.services[index*g.teamCount/len(g.databases)*g.TeamSize:][:g.TeamSize]
 		database := Database{
 			Name: g.databases[index].Node, Entry: team[0], Owner: team[1+g.IntN(len(team)-1)],
-			Share: math.Pow(float64(rank+1), -exponent) / sumWeights(exponent),
+			ReadShare:  (1 - WriteShare) * math.Pow(float64(rank+1), -readSkew) / sumWeights(readSkew),
+			WriteShare: (WriteShare - w.CheckoutShare) * math.Pow(float64(rank+1), -exponent) / sumWeights(exponent),
 		}
 		if index*w.CacheCount/len(g.databases) < (index+1)*w.CacheCount/len(g.databases) {
 			database.Cache = strings.TrimSuffix(database.Name, "-db") + "-cache"
@@ -156,7 +159,7 @@ func (w *Workload) scaleCallTrees() {
 	factor := findThreshold(1, func(factor float64) bool {
 		var mean float64
 		for _, database := range w.Databases {
-			mean += database.Share * countCalls(database.Entry, factor)
+			mean += database.ReadShare / (1 - WriteShare) * countCalls(database.Entry, factor)
 		}
 		return mean >= w.CallsPerRead
 	})
@@ -198,11 +201,11 @@ func (w *Workload) CountCalls() map[string]float64 {
 	addTree(w.Checkout, w.CheckoutShare)
 	addCalls(CheckoutService, CheckoutDatabase, CheckoutCallCount*w.CheckoutShare)
 	for _, database := range w.Databases {
-		share := database.Share * (1 - w.CheckoutShare)
+		share := database.ReadShare + database.WriteShare
 		counts[database.Entry.Node] += share
 		addCalls(database.Entry.Node, database.Owner.Node, share)
 		addCalls(database.Owner.Node, database.Name, share)
-		addTree(database.Entry, database.Share*(1-WriteShare))
+		addTree(database.Entry, database.ReadShare)
 	}
 	return counts
 }
