@@ -41,7 +41,7 @@ func (n *node) updateState(ctx context.Context, modify func(*view) (rollout.Site
 		if err != nil || reflect.DeepEqual(next, current.state) {
 			return err
 		}
-		writes, err := current.stateParts.listWrites(splitState(next))
+		writes, err := current.stateParts.listWrites(current.stateParts.buildNextParts(next, n.reports.areSiblingsUpgraded()))
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,12 @@ const (
 
 // watchSiteProcedure streams a site's state to the leader of the other site: everything in the
 // first message, then the changes.
-var watchSiteProcedure = api.NewStream[api.Empty, siteDelta]("/siteshift.v1.Control/WatchSite", api.Control)
+var watchSiteProcedure = api.NewStream[watchSiteRequest, siteDelta]("/siteshift.v1.Control/WatchSite", api.Control)
+
+type watchSiteRequest struct {
+	// AcceptsOmittedInstances is not set by a build that lacks peerReport.KeepsInstances.
+	AcceptsOmittedInstances bool `json:"accepts_omitted_instances,omitempty"`
+}
 
 // siteDelta is one message of watchSiteProcedure.
 type siteDelta struct {
@@ -49,7 +54,7 @@ type peerSite struct {
 }
 
 // streamSite serves watchSiteProcedure.
-func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelta) error) error {
+func (n *node) streamSite(ctx context.Context, request *watchSiteRequest, send func(*siteDelta) error) error {
 	var sentMigration *rollout.State
 	var sentRecords map[string]ownership.Record
 	var sent siteDelta
@@ -73,7 +78,9 @@ func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelt
 		if !isHeartbeatDue && !isAcknowledged && delta.Migration == nil && len(delta.Records) == 0 && reflect.DeepEqual(delta.LocalRollbacks, sent.LocalRollbacks) {
 			return false, changes, nil
 		}
-		sent, sentRecords, sentInstances = delta, current.records[n.self.Site], report.Instances
+		if sent, sentRecords = delta, current.records[n.self.Site]; request.AcceptsOmittedInstances {
+			sentInstances = report.Instances
+		}
 		return true, changes, send(&delta)
 	})
 }
@@ -112,7 +119,7 @@ func (l *leader) readPeerStream(ctx context.Context, address string) (isConnecte
 	silenceTimer := time.AfterFunc(mirrorSilenceTimeout, func() { cancel(errors.New("no heartbeat within " + mirrorSilenceTimeout.String())) })
 	defer silenceTimer.Stop()
 	var peer peerSite
-	err = watchSiteProcedure.Call(ctx, l.client, address, &api.Empty{}, func(delta *siteDelta) error {
+	err = watchSiteProcedure.Call(ctx, l.client, address, &watchSiteRequest{AcceptsOmittedInstances: true}, func(delta *siteDelta) error {
 		silenceTimer.Reset(mirrorSilenceTimeout)
 		if delta.FormatVersion != rollout.FormatVersion {
 			return fmt.Errorf("the migration state has format_version %d, but this build reads version %d", delta.FormatVersion, rollout.FormatVersion)

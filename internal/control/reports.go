@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,6 +78,8 @@ type sibling struct {
 	unsent sharedReports
 	// urgent signals that unsent must not wait for routineShareInterval.
 	urgent chan struct{}
+	// isUpgraded is set once a receipt has had a RunID, which the builds before partitionedLayout lack.
+	isUpgraded atomic.Bool
 }
 
 type receivedReport[Report any] struct {
@@ -191,6 +194,10 @@ func (t *reportTable) takeUnsent(recipient *sibling) (reports sharedReports) {
 	return reports
 }
 
+func (t *reportTable) areSiblingsUpgraded() bool {
+	return !slices.ContainsFunc(t.siblings, func(other *sibling) bool { return !other.isUpgraded.Load() })
+}
+
 func (t *reportTable) hasInstances(proxy string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -258,7 +265,8 @@ func (n *node) shareReports(ctx context.Context, recipient *sibling) error {
 		if receipt, err := shareReportsProcedure.Call(callContext, n.client, recipient.address, &reports); err != nil {
 			slog.Debug("sharing reports failed", "address", recipient.address, "error", err)
 			shared = sharedCounts{runID: shared.runID}
-		} else if receipt.RunID != shared.runID {
+		} else if receipt.RunID != shared.runID || receipt.RunID == "" {
+			recipient.isUpgraded.Store(receipt.RunID != "")
 			shared = sharedCounts{runID: receipt.RunID}
 		}
 		cancel()

@@ -24,7 +24,8 @@ const (
 	operationPrefix = stateKey + "/operations/"
 	eventPrefix     = stateKey + "/events/"
 
-	// In singleKeyLayout, stateKey holds the whole state. The next change converts it.
+	// In singleKeyLayout, stateKey holds the whole state. It is converted once every control node of the
+	// site reads partitionedLayout.
 	singleKeyLayout   = 1
 	partitionedLayout = 2
 )
@@ -54,6 +55,15 @@ func splitState(state rollout.SiteState) stateParts {
 		parts[fmt.Sprintf("%s%020d", eventPrefix, event.Sequence)] = event
 	}
 	return parts
+}
+
+// buildNextParts returns the parts that store state after p.
+func (p stateParts) buildNextParts(state rollout.SiteState, canConvert bool) stateParts {
+	if root, found := p[stateKey].(*stateRoot); found && root.FormatVersion == singleKeyLayout && !canConvert {
+		state.FormatVersion = singleKeyLayout
+		return stateParts{stateKey: &stateRoot{SiteState: state}}
+	}
+	return splitState(state)
 }
 
 // joinState is the inverse of splitState.

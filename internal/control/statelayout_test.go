@@ -28,8 +28,9 @@ func buildState(first, count int, text string) rollout.SiteState {
 }
 
 // storeState passes the writes of state to stored, as the store's watch does.
-func storeState(t require.TestingT, stored stateParts, state rollout.SiteState) (_ stateParts, byteCount int) {
-	writes, err := stored.listWrites(splitState(state))
+func storeState(t require.TestingT, stored stateParts, state rollout.SiteState, canConvert bool) (_ stateParts, byteCount int) {
+	next := stored.buildNextParts(state, canConvert)
+	writes, err := stored.listWrites(next)
 	require.NoError(t, err)
 	var entries []*mvccpb.KeyValue
 	for _, write := range writes {
@@ -40,7 +41,7 @@ func storeState(t require.TestingT, stored stateParts, state rollout.SiteState) 
 	joined, err := stored.joinState()
 	require.NoError(t, err)
 	require.Equal(t, state, joined)
-	require.Len(t, stored, len(splitState(state)), "keys of earlier states remain")
+	require.Len(t, stored, len(next), "keys of earlier states remain")
 	return stored, byteCount
 }
 
@@ -57,15 +58,19 @@ func TestAnySequenceOfStatesReadsBackAfterTheSingleKeyLayout(t *testing.T) {
 		joined, err := stored.joinState()
 		require.NoError(t, err)
 		require.Equal(t, initial, joined)
+		isConverted := false
 		for _, state := range rapid.SliceOf(states).Draw(t, "states") {
-			stored, _ = storeState(t, stored, state)
+			canConvert := rapid.Bool().Draw(t, "canConvert")
+			stored, _ = storeState(t, stored, state, canConvert)
+			isConverted = isConverted || canConvert
+			require.Equal(t, isConverted, stored[stateKey].(*stateRoot).FormatVersion == partitionedLayout)
 		}
 	})
 }
 
 func TestChangeDoesNotRewriteThePlanOrTheHistory(t *testing.T) {
-	stored, fullSize := storeState(t, nil, buildState(1, 500, "batch"))
-	_, changeSize := storeState(t, stored, buildState(2, 500, "batch"))
+	stored, fullSize := storeState(t, nil, buildState(1, 500, "batch"), true)
+	_, changeSize := storeState(t, stored, buildState(2, 500, "batch"), true)
 	require.Less(t, changeSize, fullSize/20)
 }
 
