@@ -27,8 +27,9 @@ failing over or had reached only one site, although the dialog said that closing
 
 A root span omits the hop from the ingress, so the prediction omits it too.
 
-The measured figure is a difference between two times. On a shared host whose load average moved between 100 and 270, checkout
-showed -53 ms in one run and +83 ms in another, both against a prediction of +9 ms. The page therefore shows the sampling error, and
+The measured figure is a difference between two times. On a shared host whose load average moved between 60 and 270, checkout
+showed -53, +83 and +7.9 ms in three runs, each against a prediction of +9 ms. The picture in the manual is of the third.
+The page therefore shows the sampling error, and
 says that a change of load is included. `bench/accuracy` alternates the RTT instead, which only a lab can do.
 
 ## What the screenshots showed
