@@ -186,7 +186,7 @@ func (s *session) takePreparedServer(postgres *pgwire.Session, current *status) 
 	server.stopWatching()
 	server.stopWatching = context.AfterFunc(s.ctx, func() { _ = server.Close() })
 	_ = server.SetDeadline(time.Now().Add(serverTimeout))
-	if postgres.TakeOverServer(placeholder.protocol.(*pgwire.Session), server) != nil || !current.isPromoting && !postgres.IsFullyRestored(server) {
+	if postgres.TakeOverServer(placeholder.protocol.(*pgwire.Session), server) != nil || !current.isPromoting && !isServerUsable(postgres, server) {
 		server.close()
 		return false
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/eventloop"
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
@@ -137,11 +139,22 @@ func (s *session) checkServer(current *status) error {
 		return err
 	}
 	s.server.isProvisional = false
-	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
-	if s.protocol.(*pgwire.Session).IsFullyRestored(s.server) {
+	if isServerUsable(s.protocol.(*pgwire.Session), s.server) {
 		return nil
 	}
 	return s.detachServer()
+}
+
+// isServerUsable needs no round trip for a server that has sent nothing.
+func isServerUsable(postgres *pgwire.Session, server *serverConnection) bool {
+	if postgres.HasOmittedStatements() {
+		return false
+	}
+	if server.reader.Buffered() == 0 && link.IsIdle(eventloop.Unwrap(server.Conn)) {
+		return true
+	}
+	_ = server.SetDeadline(time.Now().Add(serverTimeout))
+	return postgres.PingServer(server) == nil
 }
 
 // detachIfOrdered handles a server connection that was opened before the last DetachSessions. A sealed

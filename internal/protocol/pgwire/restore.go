@@ -121,9 +121,12 @@ func (s *Session) closeAlteredStatements(server io.ReadWriter, results []transac
 	return err
 }
 
-// IsFullyRestored reports whether the connection that Restore set up is still alive and has every
-// prepared statement. A standby may have restarted since, or lacked a table at the time.
-func (s *Session) IsFullyRestored(server io.ReadWriter) bool {
+// HasOmittedStatements reports whether the last Restore could not recreate a prepared statement. A
+// standby may have lacked its table at the time.
+func (s *Session) HasOmittedStatements() bool { return s.hasOmittedStatements }
+
+// PingServer reads what the idle server has sent, and fails if it has ended.
+func (s *Session) PingServer(server io.ReadWriter) error {
 	_, err := s.runBatch(server, &batch{})
-	return err == nil && !s.hasOmittedStatements
+	return err
 }
