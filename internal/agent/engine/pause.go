@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -30,13 +32,23 @@ func (id ProcessID) Resume() error {
 	return syscall.Kill(id.PID, syscall.SIGCONT)
 }
 
+// signalChunkSize is the number of children that one goroutine signals. Each signal wakes a process, which
+// takes about 20 µs of the write stall.
+const signalChunkSize = 64
+
 func signalChildren(parent int, signal syscall.Signal) error {
 	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", parent))
-	for field := range strings.FieldsSeq(string(children)) {
-		if pid, err := strconv.Atoi(field); err == nil {
-			// The child may have exited.
-			_ = syscall.Kill(pid, signal)
-		}
+	var senders sync.WaitGroup
+	for fields := range slices.Chunk(strings.Fields(string(children)), signalChunkSize) {
+		senders.Go(func() {
+			for _, field := range fields {
+				if pid, err := strconv.Atoi(field); err == nil {
+					// The child may have exited.
+					_ = syscall.Kill(pid, signal)
+				}
+			}
+		})
 	}
+	senders.Wait()
 	return err
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// preparationConcurrency paces the captures at the source and the logins at the target.
-	preparationConcurrency = 6
+	// The captures at the source and the logins at the target are paced: each of at least
+	// minPreparationConcurrency workers handles at most maxSessionsPerWorker sessions in turn.
+	minPreparationConcurrency = 6
+	maxSessionsPerWorker      = 80
 	// boundaryTimeout is how long PrepareHandoff waits for one session to end its transaction and be captured.
 	boundaryTimeout = 250 * time.Millisecond
 	// preparationPassCount gives new and busy sessions a second chance.
@@ -55,7 +57,7 @@ func (g *Gate) PrepareHandoff(ctx context.Context, send func(ctx context.Context
 // runPaced calls run for each index below count, and stops at the first error.
 func runPaced(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(preparationConcurrency)
+	group.SetLimit(max(minPreparationConcurrency, 1+count/maxSessionsPerWorker))
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
 		group.Go(func() error { return run(groupContext, index) })
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -52,15 +53,21 @@ type Reader struct {
 	mutex sync.Mutex
 	// lastRules stay in force while the file has an error, as they do in the server.
 	lastRules []Rule
+	// lastReadAt is the start of the last successful read, which serves every login that began before it.
+	lastReadAt time.Time
 }
 
 // ReadPolicy returns the policy of user and database. admin connects as a superuser.
 func (r *Reader) ReadPolicy(ctx context.Context, admin *pgxpool.Pool, user, database string) (policy Policy, err error) {
+	calledAt := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rules, err := r.readRules(ctx, admin)
-	if err != nil {
-		return policy, err
+	rules := r.lastRules
+	if startedAt := time.Now(); r.lastReadAt.Before(calledAt) {
+		if rules, err = r.readRules(ctx, admin); err != nil {
+			return policy, err
+		}
+		r.lastReadAt = startedAt
 	}
 	var patterns, roles, userPatterns, databasePatterns []string
 	for _, rule := range rules {

@@ -179,24 +179,31 @@ func (state *sessionState) addRow(row captureRow) error {
 		if strings.Contains(name, ".") {
 			state.Effects.addName(name)
 		}
-	case kind == "sql":
-		text, isFound := findPrepareStatement(value, name)
-		if !isFound {
-			return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose source text is ambiguous", name)}
-		}
-		// A protocol-level statement may be an EXECUTE of this one, so it is restored earlier.
-		state.Statements = slices.Insert(state.Statements, 0, preparedStatement{Name: name, Text: text, IsSQL: true})
 	default:
-		statement := preparedStatement{Name: name, Text: string(value)}
-		for field := range strings.FieldsFuncSeq(row.detail, func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
-			oid, err := strconv.ParseUint(field, 10, 32)
-			if err != nil {
-				return err
-			}
-			statement.ParameterOIDs = append(statement.ParameterOIDs, uint32(oid))
-		}
-		state.Statements = append(state.Statements, statement)
+		return state.addStatement(row)
 	}
+	return nil
+}
+
+func (state *sessionState) addStatement(row captureRow) error {
+	statement := preparedStatement{Name: row.name, Text: string(row.value), IsSQL: row.kind == "sql"}
+	for field := range strings.FieldsFuncSeq(row.detail, func(character rune) bool { return strings.ContainsRune("{,}", character) }) {
+		oid, err := strconv.ParseUint(field, 10, 32)
+		if err != nil {
+			return err
+		}
+		statement.ParameterOIDs = append(statement.ParameterOIDs, uint32(oid))
+	}
+	if !statement.IsSQL {
+		state.Statements = append(state.Statements, statement)
+		return nil
+	}
+	var isFound bool
+	if statement.Text, isFound = findPrepareStatement(row.value, row.name); !isFound {
+		return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose source text is ambiguous", row.name)}
+	}
+	// A protocol-level statement may be an EXECUTE of this one, so it is restored earlier.
+	state.Statements = slices.Insert(state.Statements, 0, statement)
 	return nil
 }
 

@@ -5,20 +5,18 @@ import (
 	"errors"
 	"io"
 	"reflect"
-	"regexp"
 	"slices"
+	"strings"
 
-	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5"
 )
 
 // maxPlannedStatementCount bounds the time that warming one server process takes.
 const maxPlannedStatementCount = 64
 
-// A generic plan does not depend on the NULL parameters that planStatements passes.
+// A generic plan ignores the NULL parameters that WarmCaches passes. A custom plan for them would cost
+// nothing, and so make the server prefer custom plans for that statement.
 const beginPlanningQuery = `BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL jit = off`
-
-// lockingClause matches the statements whose Bind a standby refuses.
-var lockingClause = regexp.MustCompile(`(?i)\bfor\s+(?:update|share|no|key)\b`)
 
 // GetID returns a value that stays the same across servers, and is empty before the login.
 func (s *Session) GetID() string { return string(s.state.CancelKey) }
@@ -27,20 +25,19 @@ func (s *Session) GetID() string { return string(s.state.CancelKey) }
 // will probably have replaced that statement by then.
 func (s *Session) DiscardUnnamedStatement() { s.state.Unnamed = nil }
 
-// WarmCaches makes a restored server process load the catalog entries and statistics that its statements
-// need. It plans copies of them, so that the statements' own plan caches stay as they are.
+// WarmCaches makes a restored server process plan its statements, which loads the catalog entries and
+// statistics that they need.
 func (s *Session) WarmCaches(server io.ReadWriter) error {
-	var requests batch
-	requests.addSimpleQuery(beginPlanningQuery)
+	queries := []string{beginPlanningQuery}
 	for _, statement := range s.state.Statements[:min(len(s.state.Statements), maxPlannedStatementCount)] {
-		if !statement.IsSQL && !lockingClause.MatchString(statement.Text) {
-			requests.addMessages(
-				&pgproto3.Parse{Name: internalStatement, Query: statement.Text, ParameterOIDs: statement.ParameterOIDs},
-				&pgproto3.Bind{PreparedStatement: internalStatement, Parameters: make([][]byte, len(statement.ParameterOIDs))})
-			requests.closeInternalStatement()
+		query := "EXPLAIN EXECUTE " + pgx.Identifier{statement.Name}.Sanitize()
+		if count := len(statement.ParameterOIDs); count > 0 {
+			query += "(NULL" + strings.Repeat(", NULL", count-1) + ")"
 		}
+		queries = append(queries, query)
 	}
-	requests.endTransaction()
+	var requests batch
+	requests.addSimpleQuery(strings.Join(queries, "; "))
 	requests.addSimpleQuery("ROLLBACK")
 	_, err := s.runBatch(server, &requests)
 	return err
