@@ -164,7 +164,8 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 	defer cancel()
 	s, record := r.supervisor, r.getNodeStatus().Record
 	hasMoved := record.Verdict.Accepted || r.nodeConfig.IsSourceSite && record.Role == ownership.RoleFollower
-	if hasMoved && r.management.Get().DirectAccess == "" {
+	// The reload makes every server process read the configuration, so it waits for the held transactions.
+	if hasMoved && r.management.Get().DirectAccess == "" && !r.gate.HasBacklog() {
 		if err := r.management.Update(func(m *engine.Management) { m.DirectAccess = cmp.Or(m.DirectAccess, api.DirectAccessClosed) }); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,23 +44,36 @@ func listProcessesIn(directory string) []int {
 	return slices.Clone(processTable.pids[directory])
 }
 
+// maxExitingCount leaves cores for the gates of the host. An exit takes milliseconds of kernel time, and
+// the old primary is killed while its sessions are being redirected.
+var maxExitingCount = max(2, runtime.NumCPU()/4)
+
 // killLeftovers kills the processes called one of names that work in the data directory, and waits until
 // none is left or timeout has passed.
 func (p *Process) killLeftovers(names []string, timeout time.Duration) {
 	directory, err := filepath.EvalSymlinks(p.dataDirectory)
 	for deadline := time.Now().Add(timeout); err == nil && time.Now().Before(deadline); {
-		killed := slices.DeleteFunc(listProcessesIn(directory), func(pid int) bool {
+		var killed []int
+		awaitExit := func(pid int) {
+			for readWorkingDirectory(pid) == directory && time.Now().Before(deadline) {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		for _, pid := range listProcessesIn(directory) {
+			if len(killed) >= maxExitingCount {
+				awaitExit(killed[len(killed)-maxExitingCount])
+			}
 			commandName, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/comm")
 			// The PID may have been reused since the scan.
-			return !slices.Contains(names, strings.TrimSpace(string(commandName))) || readWorkingDirectory(pid) != directory || syscall.Kill(pid, syscall.SIGKILL) != nil
-		})
+			if slices.Contains(names, strings.TrimSpace(string(commandName))) && readWorkingDirectory(pid) == directory && syscall.Kill(pid, syscall.SIGKILL) == nil {
+				killed = append(killed, pid)
+			}
+		}
 		if len(killed) == 0 {
 			return
 		}
 		for _, pid := range killed {
-			for readWorkingDirectory(pid) == directory && time.Now().Before(deadline) {
-				time.Sleep(time.Millisecond)
-			}
+			awaitExit(pid)
 		}
 	}
 }

@@ -36,18 +36,20 @@ func newDurationTracker() *durationTracker {
 	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}}
 }
 
-// defersTransactionLocked reports whether input starts a transaction that has to wait for the hold.
+// defersTransactionLocked reports whether input starts a transaction that has to wait: for its turn
+// after a hold, or for the next hold.
 func (s *session) defersTransactionLocked(input []byte) bool {
-	tracker := s.gate.durations.Load()
-	if tracker == nil || !s.protocol.IsIdle() {
+	backlog, tracker := s.gate.backlog.Load(), s.gate.durations.Load()
+	if backlog == nil && tracker == nil || !s.protocol.IsIdle() {
 		return false
 	}
 	tracker.endTransaction(s)
-	return !tracker.tryBeginTransaction(s, s.protocol.(*pgwire.Session).ComputeTransactionKey(input))
+	return !backlog.tryAdmitSession(s) || tracker != nil && !tracker.tryBeginTransaction(s, s.protocol.(*pgwire.Session).ComputeTransactionKey(input))
 }
 
 // observeReplyLocked follows each reply that has been released.
 func (s *session) observeReplyLocked() {
+	s.gate.backlog.Load().releaseSession(s)
 	if tracker := s.gate.durations.Load(); tracker != nil && s.protocol.IsIdle() {
 		tracker.endTransaction(s)
 	}

@@ -89,6 +89,7 @@ type Gate struct {
 	refill        atomic.Pointer[refill]
 	getOwnAddress func() netip.Addr
 	prepared      preparedServers
+	backlog       atomic.Pointer[backlogQueue]
 	// durations is set from PrepareHandoff until the handoff ends.
 	durations atomic.Pointer[durationTracker]
 
@@ -181,6 +182,9 @@ func (g *Gate) updateStatus(update func(next *status)) {
 		return
 	}
 	next.isPromoting = next.mode == modeHolding && (previous.mode == modeRedirecting || previous.isPromoting)
+	if previous.mode == modeHolding && next.mode == modeOpen && g.config.Kind == domain.KindPostgres {
+		g.startBacklog()
+	}
 	g.status.Store(&next)
 	if next.detachCount != previous.detachCount && g.config.Kind == domain.KindPostgres && next.mode == modeHolding && len(g.undrained) == 0 {
 		return // parked sessions have nothing to do until the next change
