@@ -145,6 +145,7 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 	defer cancel()
 	poller.Go(func() { s.pollStandby(ctx, goal) })
 	var lastBlocker string
+	waitingSince := time.Now()
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		s.downstreams.Admit(true, false)
 		startedAt := time.Now()
@@ -167,6 +168,11 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 		}
 		if time.Since(startedAt) > maxReconnectDelay {
 			delay = minReconnectDelay
+		}
+		if err == nil || time.Since(startedAt) > maxCopyRetryDelay || !s.engine.IsEmpty() {
+			waitingSince = time.Now()
+		} else {
+			delay = extendCopyRetryDelay(delay, time.Since(waitingSince))
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
