@@ -9,8 +9,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -89,4 +91,22 @@ func TestProgressIsNotSavedAfterAFailedSync(t *testing.T) {
 	require.Empty(t, saved)
 	require.NoError(t, runSyncer(2, func() {}))
 	require.Contains(t, saved, 2)
+}
+
+func TestSlowDiskDoesNotLetUnsavedProgressAccumulate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const markInterval = 50 * time.Millisecond
+		var savedIndex atomic.Int64
+		syncer := NewSyncer(t.TempDir(), func(index int64) error {
+			time.Sleep(5 * time.Second)
+			savedIndex.Store(index)
+			return nil
+		})
+		defer func() { require.NoError(t, syncer.Close()) }()
+		for index := range int64(100) {
+			time.Sleep(markInterval)
+			require.NoError(t, syncer.MarkProgress(index))
+			require.LessOrEqual(t, time.Duration(index-savedIndex.Load())*markInterval, 2*maxSyncAge)
+		}
+	})
 }

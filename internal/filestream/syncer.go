@@ -4,12 +4,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// The writer waits while this much is queued behind a running sync. That bounds what a crash loses.
+	// The writer waits for a running sync that is this old, or has this much queued behind it. That bounds
+	// what a crash loses, both in bytes and in time on the link.
+	maxSyncAge           = 250 * time.Millisecond
 	maxUnsyncedBytes     = 64 << 20
 	maxUnsyncedFileCount = 1024
 	maxConcurrentSyncs   = 16
@@ -27,8 +30,9 @@ type Syncer[Progress any] struct {
 	// progress is the latest value that no sync has taken, or nil.
 	progress *Progress
 	// running receives the result of the running sync. It is nil if there is none.
-	running chan error
-	err     error
+	running       chan error
+	syncStartTime time.Time
+	err           error
 }
 
 // NewSyncer returns a syncer that calls save with progress values whose preceding writes are durable.
@@ -87,7 +91,7 @@ func (s *Syncer[Progress]) closeFile() (err error) {
 // may replace it. It returns the error of an earlier sync.
 func (s *Syncer[Progress]) MarkProgress(progress Progress) error {
 	s.progress = &progress
-	if len(s.running) > 0 || s.unsyncedBytes >= maxUnsyncedBytes || len(s.unsynced) >= maxUnsyncedFileCount {
+	if len(s.running) > 0 || time.Since(s.syncStartTime) >= maxSyncAge || s.unsyncedBytes >= maxUnsyncedBytes || len(s.unsynced) >= maxUnsyncedFileCount {
 		s.waitForSync()
 	}
 	s.startSync()
@@ -115,6 +119,7 @@ func (s *Syncer[Progress]) startSync() {
 	}
 	paths, progress, result := s.unsynced, *s.progress, make(chan error, 1)
 	s.unsynced, s.unsyncedBytes, s.progress, s.running = map[string]struct{}{}, 0, nil, result
+	s.syncStartTime = time.Now()
 	go func() {
 		var syncs errgroup.Group
 		syncs.SetLimit(maxConcurrentSyncs)
