@@ -21,10 +21,13 @@ const (
 
 // chunk is a part of a TCP stream. The last one holds the error that ended the stream.
 type chunk struct {
-	payload []byte
+	payload *bytes.Buffer
 	end     error
 	arrival time.Time
 }
+
+// payloads keeps bulk traffic from causing garbage collections, whose pauses delay every flow.
+var payloads = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // flow is one direction of one TCP connection.
 type flow struct {
@@ -83,8 +86,11 @@ func (f *flow) readChunks(ctx context.Context) {
 			return
 		}
 		departure, arrival := f.direction.scheduleBytes(byteCount)
+		payload := payloads.Get().(*bytes.Buffer)
+		payload.Reset()
+		payload.Write(buffer[:byteCount])
 		select {
-		case f.chunks <- chunk{payload: bytes.Clone(buffer[:byteCount]), end: end, arrival: arrival}:
+		case f.chunks <- chunk{payload: payload, end: end, arrival: arrival}:
 		case <-ctx.Done():
 			return
 		}
@@ -116,10 +122,11 @@ func (f *flow) deliverChunks(ctx context.Context, timer *preciseTimer) (wasReset
 		if next.end != nil {
 			return true
 		}
-		f.relay.sentBytes[f.direction.senderIndex].Add(uint64(len(next.payload)))
-		if _, err := f.destination.Write(next.payload); err != nil {
+		f.relay.sentBytes[f.direction.senderIndex].Add(uint64(next.payload.Len()))
+		if _, err := f.destination.Write(next.payload.Bytes()); err != nil {
 			return false
 		}
-		f.window.Release(int64(len(next.payload)))
+		f.window.Release(int64(next.payload.Len()))
+		payloads.Put(next.payload)
 	}
 }
