@@ -11,6 +11,10 @@ const (
 	CallerOtherSite = "the other site"
 )
 
+// MaxReportGap is the silence after which a proxy counts as unmeasured. Within it, the proxy repeats the
+// call counts of a report that has failed.
+const MaxReportGap = 6 * SnapshotHeartbeatInterval
+
 // ProxyTraffic holds the calls that one proxy received since its previous report.
 type ProxyTraffic struct {
 	Proxy string      `json:"proxy"`

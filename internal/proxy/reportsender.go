@@ -24,15 +24,23 @@ type reportSender struct {
 	address         string
 	instances       map[string]api.InstanceCount
 	instancesSentAt time.Time
+	// undelivered holds the call counts of the reports that have failed since deliveredAt.
+	undelivered api.ProxyReport
+	deliveredAt time.Time
 }
 
 func (s *reportSender) sendReport(ctx context.Context, address string, report api.ProxyReport) {
 	s.trimReport(address, &report)
+	if time.Since(s.deliveredAt) <= api.MaxReportGap {
+		report.Edges, report.InboundCalls = append(report.Edges, s.undelivered.Edges...), append(report.InboundCalls, s.undelivered.InboundCalls...)
+	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	if receipt, err := api.ReportProxy.Call(ctx, s.client, address, &report); err != nil {
 		slog.Debug("report failed", "address", address, "error", err)
+		s.undelivered = report
 	} else {
+		s.undelivered, s.deliveredAt = api.ProxyReport{}, time.Now()
 		s.applyReceipt(address, *receipt)
 	}
 }

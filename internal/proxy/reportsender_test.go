@@ -1,6 +1,12 @@
 package proxy
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
 )
 
 func TestReportOmitsWhatTheControlNodeDoesNotNeed(t *testing.T) {
@@ -38,4 +46,28 @@ func TestReportOmitsWhatTheControlNodeDoesNotNeed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCallCountsOfAFailedReportAreDeliveredOnce(t *testing.T) {
+	var attemptCount, callCount atomic.Int64
+	mux := http.NewServeMux()
+	api.ReportProxy.Register(mux, func(_ context.Context, report *api.ProxyReport) (*api.ReportReceipt, error) {
+		if attemptCount.Add(1) == 2 {
+			return nil, errors.New("the control node is overloaded")
+		}
+		for _, edge := range slices.Concat(report.Edges, report.InboundCalls) {
+			callCount.Add(edge.CallCount)
+		}
+		return &api.ReportReceipt{}, nil
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		_ = api.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), mux)
+	}()
+	sender := reportSender{client: api.NewClient(identitytest.NewNode(identity.RoleProxy, "proxy", "north"))}
+	for range 4 {
+		sender.sendReport(t.Context(), listener.Addr().String(), api.ProxyReport{Edges: []api.EdgeCount{{CallCount: 1}}, InboundCalls: []api.EdgeCount{{CallCount: 10}}})
+	}
+	require.EqualValues(t, 44, callCount.Load())
 }

@@ -22,9 +22,6 @@ type ResidualTraffic struct {
 	UnmeasuredProxies []string `json:"unmeasured_proxies,omitempty"`
 }
 
-// maxReportGap is the silence after which a proxy counts as unmeasured.
-const maxReportGap = 6 * api.SnapshotHeartbeatInterval
-
 // MeasureResidualTraffic counts the calls that the source site's proxies report until ctx ends. It
 // calls markStarted, maybe repeatedly, once it has heard every proxy.
 func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closing, markStarted func()) (ResidualTraffic, error) {
@@ -37,7 +34,7 @@ func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closin
 	receive := func(traffic *api.ProxyTraffic) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		hasGap[traffic.Proxy] = hasGap[traffic.Proxy] || time.Since(cmp.Or(reportedAt[traffic.Proxy], startedAt)) > maxReportGap
+		hasGap[traffic.Proxy] = hasGap[traffic.Proxy] || time.Since(cmp.Or(reportedAt[traffic.Proxy], startedAt)) > api.MaxReportGap
 		if reportedAt[traffic.Proxy] = time.Now(); len(reportedAt) >= len(closing.Proxies) {
 			markStarted()
 		}
@@ -63,7 +60,7 @@ func (c *Client) MeasureResidualTraffic(ctx context.Context, closing *api.Closin
 		traffic.Calls = append(traffic.Calls, call)
 	}
 	for _, proxy := range closing.Proxies {
-		if hasGap[proxy] || time.Since(reportedAt[proxy]) > maxReportGap {
+		if hasGap[proxy] || time.Since(reportedAt[proxy]) > api.MaxReportGap {
 			traffic.UnmeasuredProxies = append(traffic.UnmeasuredProxies, proxy)
 		}
 	}

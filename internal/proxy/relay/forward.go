@@ -34,6 +34,12 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCo
 		if s.input.Buffered() == 0 {
 			return eventloop.ReadMore
 		}
+		// A dark proxy closes its clients asynchronously, and must forward nothing until then.
+		if s.isRefused = s.isRefused || s.Table.Darkness.IsDark(); s.isRefused {
+			s.readCount.Add(1)
+			s.input.Discard(s.input.Buffered())
+			return eventloop.ReadMore
+		}
 		s.unsent.discardUpTo(consumedCount.Load())
 		_, writeErr = gate.Write(s.input.Bytes())
 		if s.takeRequests(); writeErr != nil || output.IsCongested() {

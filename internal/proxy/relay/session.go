@@ -40,6 +40,8 @@ type session struct {
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
 	readCount *atomic.Int64
+	// isRefused is set once a request has been discarded.
+	isRefused bool
 }
 
 // RunSession relays client until either side closes. startup is a packet that the caller has
