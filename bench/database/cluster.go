@@ -25,18 +25,22 @@ import (
 const (
 	maxConnectionCount = 1000
 	poolerPort         = 6432
-	poolerStartTimeout = 10 * time.Second
-	poolerPollInterval = 10 * time.Millisecond
+	startTimeout       = 10 * time.Second
+	startPollInterval  = 10 * time.Millisecond
 )
 
-// pathKind is what lies between the client and the server. Each kind but the direct one encrypts one hop.
+// pathKind is what lies between the client and the server. With a proxy or a pooler, one hop is encrypted.
 type pathKind struct {
 	name        string
 	poolerCount int
 	usesProxy   bool
+	// isStock replaces the lab's servers, whose replication passes through agents on every other path.
+	isStock bool
 }
 
-var pathKinds = []pathKind{{name: "direct"}, {name: "pgbouncer", poolerCount: 1}, {name: "chained", poolerCount: 2}, {name: "siteshift", usesProxy: true}}
+var pathKinds = []pathKind{
+	{name: "stock", isStock: true}, {name: "direct"}, {name: "pgbouncer", poolerCount: 1}, {name: "chained", poolerCount: 2}, {name: "siteshift", usesProxy: true},
+}
 
 // path is a running pathKind.
 type path struct {
@@ -89,8 +93,12 @@ func (c *cluster) getDirectURL(resource string) string {
 	return primary.DirectURL
 }
 
-// openPath starts the PgBouncers of kind, if any, in poolers.
-func (c *cluster) openPath(ctx context.Context, kind pathKind, resource string, admin *pgx.Conn, poolers *peer.ProcessSet) (opened path, err error) {
+// openPath starts the processes of kind, if any, in peers.
+func (c *cluster) openPath(ctx context.Context, kind pathKind, resource string, admin *pgx.Conn, peers *peer.ProcessSet) (opened path, err error) {
+	if kind.isStock {
+		opened.url, err = startStockCluster(ctx, peers)
+		return opened, err
+	}
 	primary, _ := c.status.FindPrimary(resource)
 	if kind.usesProxy {
 		agent, _ := c.status.FindProcess(primary.Agent)
@@ -104,11 +112,11 @@ func (c *cluster) openPath(ctx context.Context, kind pathKind, resource string, 
 	target.Host = primary.Address
 	for index := range kind.poolerCount {
 		// The first PgBouncer is next to the server, and the last one takes the clients.
-		if target.Host, err = startPooler(ctx, poolers, admin, target, index == kind.poolerCount-1); err != nil {
+		if target.Host, err = startPooler(ctx, peers, admin, target, index == kind.poolerCount-1); err != nil {
 			return opened, err
 		}
 	}
-	return path{target.String(), poolers.ListPIDs()}, nil
+	return path{target.String(), peers.ListPIDs()}, nil
 }
 
 // startPooler starts a PgBouncer in front of server, and returns its address. Like the gate, it gives each
@@ -149,18 +157,20 @@ log_disconnections = 0
 	if err != nil {
 		return "", err
 	}
-	return address, waitForListener(ctx, address)
+	return address, retryUntilStarted(ctx, func() error {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
 }
 
-func waitForListener(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, poolerStartTimeout)
+func retryUntilStarted(ctx context.Context, connect func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		connection, err := net.Dial("tcp", address)
-		if err == nil {
-			return connection.Close()
-		}
-		if clock.Sleep(ctx, poolerPollInterval) != nil {
+		if err := connect(); err == nil || clock.Sleep(ctx, startPollInterval) != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ type benchmarkCase struct {
 	rate            float64
 	// backgroundCommitRate is that of other clients, which connect directly.
 	backgroundCommitRate float64
-	isRedis              bool
+	isRedis, needsQuorum bool
 }
 
 var benchmarkCases = []benchmarkCase{
@@ -38,7 +38,7 @@ var benchmarkCases = []benchmarkCase{
 	{name: "query-paced", openClient: openQueryClient, connectionCount: 64, rate: 2000},
 	{name: "query-64", openClient: openQueryClient, connectionCount: 64},
 	{name: "query-1000", openClient: openQueryClient, connectionCount: maxConnectionCount},
-	{name: "commit", openClient: openCommitClient, connectionCount: 64, rate: 2500},
+	{name: "commit", openClient: openCommitClient, connectionCount: 64, rate: 2500, needsQuorum: true},
 	{name: "result", openClient: openResultClient, connectionCount: 1},
 	{name: "copy", openClient: openCopyClient, connectionCount: 1},
 	{name: "connect", openClient: openConnectingClient, connectionCount: 1},
@@ -51,7 +51,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.executable, "siteshift", "bin/siteshift", "the siteshift binary")
 	flag.TextVar(&o.cases, "cases", regexp.MustCompile(""), "regular expression that selects the cases")
-	flag.TextVar(&o.paths, "paths", regexp.MustCompile(""), "regular expression that selects among direct, pgbouncer, chained and siteshift")
+	flag.TextVar(&o.paths, "paths", regexp.MustCompile(""), "regular expression that selects among stock, direct, pgbouncer, chained and siteshift")
 	flag.DurationVar(&o.duration, "duration", 3*time.Second, "duration of one case on one path")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -80,7 +80,8 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	fmt.Println(resultHeader)
 	for _, selected := range benchmarkCases {
 		for _, kind := range pathKinds {
-			if !o.cases.MatchString(selected.name) || !o.paths.MatchString(kind.name) || selected.isRedis && kind.poolerCount > 0 {
+			isApplicable := (!selected.isRedis || kind.poolerCount == 0) && (selected.needsQuorum || !kind.isStock)
+			if !isApplicable || !o.cases.MatchString(selected.name) || !o.paths.MatchString(kind.name) {
 				continue
 			}
 			measured, err := c.measureCase(ctx, selected, kind, o.duration)

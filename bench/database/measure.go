@@ -40,11 +40,11 @@ func (c *cluster) measureCase(ctx context.Context, workload benchmarkCase, kind 
 	if err != nil {
 		return measured, err
 	}
-	poolers := &peer.ProcessSet{Directory: c.GetDirectory(), Account: c.GetAccount()}
+	peers := &peer.ProcessSet{Directory: c.GetDirectory(), Account: c.GetAccount()}
 	var clients, writers []client
 	defer func() {
-		err = errors.Join(err, finishClients(clients), finishClients(writers), poolers.StopProcesses(), admin.Close(ctx))
-		if log, _ := os.ReadFile(poolers.GetPath("outer.log")); err != nil && kind.poolerCount > 0 {
+		err = errors.Join(err, finishClients(clients), finishClients(writers), peers.StopProcesses(), admin.Close(ctx))
+		if log, _ := os.ReadFile(peers.GetPath("outer.log")); err != nil && kind.poolerCount > 0 {
 			err = fmt.Errorf("%w; PgBouncer has logged:\n%s", err, log)
 		}
 	}()
@@ -52,7 +52,7 @@ func (c *cluster) measureCase(ctx context.Context, workload benchmarkCase, kind 
 	if workload.isRedis {
 		resource = estate.CatalogCache
 	}
-	opened, err := c.openPath(ctx, kind, resource, admin, poolers)
+	opened, err := c.openPath(ctx, kind, resource, admin, peers)
 	if err == nil {
 		clients, err = openClients(ctx, workload, opened.url)
 	}
