@@ -39,8 +39,9 @@ type Conn struct {
 	step                   func() (isDone bool)
 	isStepping, isNotified bool
 	unsent                 queue
-	isOutputEnded          bool
-	writeErr               error
+	// isCorked makes Write collect its bytes in unsent.
+	isCorked, isOutputEnded bool
+	writeErr                error
 }
 
 // direction holds the goroutines that wait to read or to flush, and their deadline.
@@ -139,7 +140,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	case c.unsent.getSize() > maxUnsentSize:
 		c.closeLocked()
 		return 0, fmt.Errorf("%s has left more than %d bytes unread", c.remoteAddress, maxUnsentSize)
-	case c.writeErr == nil && c.unsent.getSize() == 0:
+	case c.writeErr == nil && c.unsent.getSize() == 0 && !c.isCorked:
 		sentCount, c.writeErr = c.transport.write(data)
 	}
 	if c.writeErr != nil {
@@ -165,6 +166,14 @@ func (c *Conn) sendUnsentLocked() {
 			c.transport.closeWrite()
 		}
 		c.output.changed.Broadcast()
+	}
+}
+
+func (c *Conn) setCorked(isCorked bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isCorked = isCorked; !isCorked {
+		c.sendUnsentLocked()
 	}
 }
 

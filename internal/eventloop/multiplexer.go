@@ -209,7 +209,10 @@ func (m *Multiplexer) sendBatch() {
 	for m.isSending = true; m.output.getSize() > 0; m.batch.discard(m.batch.getSize()) {
 		m.output, m.batch = m.batch, m.output
 		m.mutex.Unlock()
+		// TLS makes one write for each record of 16 KiB.
+		m.socket.setCorked(true)
 		_, _ = m.connection.Write(m.batch.getBytes())
+		m.socket.setCorked(false)
 		m.mutex.Lock()
 	}
 	m.isScheduled, m.isSending = false, false
