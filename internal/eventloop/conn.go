@@ -38,7 +38,7 @@ type Conn struct {
 	// step, if set, runs without the mutex whenever there may be input, until it reports that it is done.
 	step                   func() (isDone bool)
 	isStepping, isNotified bool
-	unsent                 queue
+	unsent                 Queue
 	// isCorked makes Write collect its bytes in unsent.
 	isCorked, isOutputEnded bool
 	writeErr                error
@@ -137,31 +137,31 @@ func (c *Conn) Write(data []byte) (int, error) {
 		return 0, err
 	case c.isOutputEnded:
 		return 0, syscall.EPIPE
-	case c.unsent.getSize() > maxUnsentSize:
+	case c.unsent.Len() > maxUnsentSize:
 		c.closeLocked()
 		return 0, fmt.Errorf("%s has left more than %d bytes unread", c.remoteAddress, maxUnsentSize)
-	case c.writeErr == nil && c.unsent.getSize() == 0 && !c.isCorked:
+	case c.writeErr == nil && c.unsent.Len() == 0 && !c.isCorked:
 		sentCount, c.writeErr = c.transport.write(data)
 	}
 	if c.writeErr != nil {
 		return sentCount, c.writeErr
 	}
 	if sentCount < len(data) {
-		c.unsent.append(data[sentCount:])
+		c.unsent.Append(data[sentCount:])
 	}
 	return len(data), nil
 }
 
 // sendUnsentLocked sends nothing while the write deadline has passed.
 func (c *Conn) sendUnsentLocked() {
-	if c.unsent.getSize() == 0 || c.getErrorLocked(&c.output) != nil {
+	if c.unsent.Len() == 0 || c.getErrorLocked(&c.output) != nil {
 		return
 	}
 	var sentCount int
-	if sentCount, c.writeErr = c.transport.write(c.unsent.getBytes()); c.writeErr != nil {
-		sentCount = c.unsent.getSize()
+	if sentCount, c.writeErr = c.transport.write(c.unsent.Bytes()); c.writeErr != nil {
+		sentCount = c.unsent.Len()
 	}
-	if c.unsent.discard(sentCount); c.unsent.getSize() == 0 {
+	if c.unsent.Discard(sentCount); c.unsent.Len() == 0 {
 		if c.isOutputEnded {
 			c.transport.closeWrite()
 		}
@@ -180,7 +180,7 @@ func (c *Conn) setCorked(isCorked bool) {
 func (c *Conn) getUnsentSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.unsent.getSize()
+	return c.unsent.Len()
 }
 
 // IsCongested reports whether written bytes are waiting for the transport.
@@ -194,7 +194,7 @@ func (c *Conn) Flush() error {
 		if err := c.getErrorLocked(&c.output); err != nil {
 			return err
 		}
-		if c.unsent.getSize() == 0 {
+		if c.unsent.Len() == 0 {
 			return c.writeErr
 		}
 		c.output.changed.Wait()
@@ -205,7 +205,7 @@ func (c *Conn) Flush() error {
 func (c *Conn) CloseWrite() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isClosed && !c.isOutputEnded && c.unsent.getSize() == 0 {
+	if !c.isClosed && !c.isOutputEnded && c.unsent.Len() == 0 {
 		c.transport.closeWrite()
 	}
 	c.isOutputEnded = true
@@ -226,7 +226,7 @@ func (c *Conn) Close() error {
 func (c *Conn) closeLocked() {
 	c.isClosed = true
 	c.transport.close()
-	c.unsent.discard(c.unsent.getSize())
+	c.unsent.Discard(c.unsent.Len())
 	c.input.changed.Broadcast()
 	c.output.changed.Broadcast()
 }

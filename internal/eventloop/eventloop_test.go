@@ -112,7 +112,7 @@ func TestAStreamThatIsNotReadBlocksOnlyItsOwnWriter(t *testing.T) {
 	require.Eventually(t, func() bool {
 		stalled.mutex.Lock()
 		defer stalled.mutex.Unlock()
-		return stalled.transport.(*stream).input.getSize() == windowSize
+		return stalled.transport.(*stream).input.Len() == windowSize
 	}, testTimeout, time.Millisecond)
 	requireEcho(t, openStream(t, client))
 	require.True(t, stalled.IsCongested())
@@ -217,17 +217,17 @@ func TestAPeerThatNeverReadsCannotGrowTheOutputWithoutBound(t *testing.T) {
 
 func TestQueueBehavesLikeABuffer(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var actual queue
+		var actual Queue
 		var expected bytes.Buffer
 		random := rand.NewChaCha8([32]byte{})
 		for _, change := range rapid.SliceOf(rapid.IntRange(-4*smallSize, 4*smallSize)).Draw(t, "changes") {
 			data := make([]byte, max(change, 0))
 			_, _ = random.Read(data)
-			actual.append(data)
+			actual.Append(data)
 			expected.Write(data)
-			actual.discard(len(expected.Next(max(-change, 0))))
-			require.Equal(t, expected.String(), string(actual.getBytes()))
-			require.False(t, actual.large != nil && actual.getSize() == 0, "an empty queue holds a large buffer")
+			actual.Discard(len(expected.Next(max(-change, 0))))
+			require.Equal(t, expected.String(), string(actual.Bytes()))
+			require.False(t, actual.large != nil && actual.Len() == 0, "an empty Queue holds a large buffer")
 		}
 	})
 }

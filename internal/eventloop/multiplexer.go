@@ -50,7 +50,7 @@ type Multiplexer struct {
 	// isRetired admits no new stream, and closes the connection after the last one.
 	isRetired bool
 	// output collects frames while batch is being written.
-	output, batch          queue
+	output, batch          Queue
 	isScheduled, isSending bool
 	// blocked holds the streams that wait until the connection is no longer congested.
 	blocked []*stream
@@ -188,7 +188,7 @@ func (m *Multiplexer) appendFrameLocked(kind frameKind, id uint32, size int, pay
 func (m *Multiplexer) sendFrame(kind frameKind, id uint32, size int, payload []byte) {
 	m.mutex.Lock()
 	m.appendFrameLocked(kind, id, size, payload)
-	isFull, wasScheduled := m.output.getSize() >= maxBatchSize, m.isScheduled
+	isFull, wasScheduled := m.output.Len() >= maxBatchSize, m.isScheduled
 	m.isScheduled = true
 	m.mutex.Unlock()
 	if isFull {
@@ -206,12 +206,12 @@ func (m *Multiplexer) sendBatch() {
 	if m.isSending {
 		return
 	}
-	for m.isSending = true; m.output.getSize() > 0; m.batch.discard(m.batch.getSize()) {
+	for m.isSending = true; m.output.Len() > 0; m.batch.Discard(m.batch.Len()) {
 		m.output, m.batch = m.batch, m.output
 		m.mutex.Unlock()
 		// TLS makes one write for each record of 16 KiB.
 		m.socket.setCorked(true)
-		_, _ = m.connection.Write(m.batch.getBytes())
+		_, _ = m.connection.Write(m.batch.Bytes())
 		m.socket.setCorked(false)
 		m.mutex.Lock()
 	}

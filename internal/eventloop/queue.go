@@ -2,26 +2,27 @@ package eventloop
 
 import "sync"
 
-// smallSize is the most that a queue stores in memory of its own.
+// smallSize is the most that a Queue stores in memory of its own.
 const smallSize = 2 << 10
 
 var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// queue is a FIFO of bytes. It borrows a large buffer only until it is empty, so an idle connection has none.
-type queue struct {
+// Queue is a FIFO of bytes. It borrows a large buffer only until it is empty, so an idle connection has none.
+type Queue struct {
 	// content lies within large if that is set, and otherwise within small.
 	content []byte
 	small   []byte
 	large   *[]byte
 }
 
-func (q *queue) getSize() int { return len(q.content) }
+// Len returns the size of the content.
+func (q *Queue) Len() int { return len(q.content) }
 
-// getBytes returns the content, which is valid until the next change.
-func (q *queue) getBytes() []byte { return q.content }
+// Bytes returns the content, which is valid until the next change.
+func (q *Queue) Bytes() []byte { return q.content }
 
 // reserve returns size bytes behind the content, for extend to add.
-func (q *queue) reserve(size int) []byte {
+func (q *Queue) reserve(size int) []byte {
 	totalSize := len(q.content) + size
 	if totalSize > cap(q.content) {
 		if q.large == nil && totalSize > smallSize {
@@ -39,11 +40,13 @@ func (q *queue) reserve(size int) []byte {
 	return q.content[len(q.content):totalSize]
 }
 
-func (q *queue) extend(size int) { q.content = q.content[:len(q.content)+size] }
+func (q *Queue) extend(size int) { q.content = q.content[:len(q.content)+size] }
 
-func (q *queue) append(data []byte) { q.extend(copy(q.reserve(len(data)), data)) }
+// Append adds a copy of data.
+func (q *Queue) Append(data []byte) { q.extend(copy(q.reserve(len(data)), data)) }
 
-func (q *queue) discard(size int) {
+// Discard removes the first size bytes.
+func (q *Queue) Discard(size int) {
 	if q.content = q.content[size:]; len(q.content) > 0 {
 		return
 	}

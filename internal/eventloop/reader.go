@@ -27,7 +27,7 @@ const (
 type Reader struct {
 	source net.Conn
 	conn   *Conn
-	input  queue
+	input  Queue
 	// isBulk is set if the last read did not fit into a small buffer.
 	isBulk bool
 	// isPostponed is set from a read of bulkReadSize until the other connections of the loop have had a turn.
@@ -92,16 +92,16 @@ func (r *Reader) readOnce() error {
 		r.isBulk = size >= smallSize
 		r.input.extend(size)
 	} else {
-		r.input.discard(0) // This returns an unused large buffer.
+		r.input.Discard(0) // This returns an unused large buffer.
 	}
 	return err
 }
 
 // Buffered returns the size of Bytes.
-func (r *Reader) Buffered() int { return r.input.getSize() }
+func (r *Reader) Buffered() int { return r.input.Len() }
 
 // Bytes returns the buffered input, which is valid until the next read or Discard.
-func (r *Reader) Bytes() []byte { return r.input.getBytes() }
+func (r *Reader) Bytes() []byte { return r.input.Bytes() }
 
 // Peek waits until size bytes are buffered, and returns them.
 func (r *Reader) Peek(size int) ([]byte, error) {
@@ -114,7 +114,7 @@ func (r *Reader) Peek(size int) ([]byte, error) {
 }
 
 // Discard removes size buffered bytes.
-func (r *Reader) Discard(size int) { r.input.discard(size) }
+func (r *Reader) Discard(size int) { r.input.Discard(size) }
 
 func (r *Reader) Read(buffer []byte) (int, error) {
 	_, err := r.Peek(min(len(buffer), 1))

@@ -19,7 +19,7 @@ type stream struct {
 	multiplexer *Multiplexer
 	id          uint32
 
-	input queue
+	input Queue
 	// credit is the number of bytes that may be sent, and readCount that of the bytes read since the last frameCredit.
 	credit, readCount           int
 	isInputEnded, hasPeerClosed bool
@@ -36,10 +36,10 @@ func (s *stream) receiveFrame(kind frameKind, size int, payload []byte) error {
 	defer s.conn.mutex.Unlock()
 	switch kind {
 	case frameData:
-		if s.readCount+s.input.getSize()+size > windowSize {
+		if s.readCount+s.input.Len()+size > windowSize {
 			return fmt.Errorf("stream %d has exceeded its window of %d bytes", s.id, windowSize)
 		}
-		s.input.append(payload)
+		s.input.Append(payload)
 	case frameCredit:
 		s.credit += size
 		s.conn.sendUnsentLocked()
@@ -53,14 +53,14 @@ func (s *stream) receiveFrame(kind frameKind, size int, payload []byte) error {
 }
 
 func (s *stream) read(buffer []byte) (int, error) {
-	size := copy(buffer, s.input.getBytes())
+	size := copy(buffer, s.input.Bytes())
 	switch {
 	case size == 0 && s.isInputEnded:
 		return 0, io.EOF
 	case size == 0:
 		return 0, errWouldBlock
 	}
-	s.input.discard(size)
+	s.input.Discard(size)
 	if s.readCount += size; s.readCount >= creditInterval {
 		s.multiplexer.sendFrame(frameCredit, s.id, s.readCount, nil)
 		s.readCount = 0
@@ -90,6 +90,6 @@ func (s *stream) close() {
 	if !s.hasPeerClosed {
 		s.multiplexer.sendFrame(frameClose, s.id, 0, nil)
 	}
-	s.input.discard(s.input.getSize())
+	s.input.Discard(s.input.Len())
 	s.multiplexer.removeStream(s.id)
 }

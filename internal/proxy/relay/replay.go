@@ -1,23 +1,20 @@
 package relay
 
-import "bytes"
+import "siteshift.example/siteshift/internal/eventloop"
 
 // maxReplaySize is well above what the buffers on the way to a holding gate can take in. If
 // a session exceeds it, only a redirect that needs the oldest bytes fails.
 const maxReplaySize = 16 << 20
 
-// maxIdleCapacity is the most memory that a nearly empty replayBuffer keeps.
-const maxIdleCapacity = 256 << 10
-
 // replayBuffer holds the client's bytes that the gate has not yet reported as consumed.
 type replayBuffer struct {
-	bytes.Buffer
+	eventloop.Queue
 	// offset is the position of the first held byte in the stream to the current gate.
 	offset uint64
 }
 
 func (b *replayBuffer) append(data []byte) {
-	b.Write(data)
+	b.Append(data)
 	if excess := b.Len() - maxReplaySize; excess > 0 {
 		b.discardUpTo(b.offset + uint64(excess))
 	}
@@ -28,9 +25,8 @@ func (b *replayBuffer) discardUpTo(offset uint64) bool {
 	if offset < b.offset {
 		return false
 	}
-	b.offset += uint64(len(b.Next(int(offset - b.offset))))
-	if b.Len() < maxIdleCapacity/64 && b.Cap() > maxIdleCapacity {
-		b.Buffer = *bytes.NewBuffer(bytes.Clone(b.Bytes()))
-	}
+	size := min(offset-b.offset, uint64(b.Len()))
+	b.Discard(int(size))
+	b.offset += size
 	return b.offset == offset
 }
