@@ -77,7 +77,7 @@ func (l *peerListener) authenticateClient(socket net.Conn, handshake *list.Eleme
 	ctx, cancel := context.WithTimeout(l.ctx, serverHandshakeTimeout)
 	defer cancel()
 	connection := &Connection{socket: socket}
-	err := connection.completeHandshake(ctx, l.self, tls.Server(socket, l.self.BuildServerConfig(l.policy.HostNames, &connection.Peer, l.authorizePeer)))
+	err := connection.completeHandshake(ctx, l.self, tls.Server(NewRawSocket(socket), l.self.BuildServerConfig(l.policy.HostNames, &connection.Peer, l.authorizePeer)))
 	l.mutex.Lock()
 	l.handshakes.Remove(handshake)
 	l.mutex.Unlock()

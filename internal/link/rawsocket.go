@@ -10,13 +10,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// RawSocket is a TCP connection whose reads and writes do not announce their system calls to the Go
+// RawSocket is a TCP or Unix connection whose reads and writes do not announce their system calls to the Go
 // scheduler. They never block, and the announcement would wake the runtime's monitor thread for each
 // message of a lightly loaded process. Unlike a net.TCPConn, it allows only one Read and one Write at a time.
 type RawSocket struct {
-	*net.TCPConn
+	streamSocket
+	// TCPConn is nil for a Unix connection.
+	TCPConn     *net.TCPConn
 	raw         syscall.RawConn
 	read, write transfer
+}
+
+type streamSocket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
 }
 
 // transfer is the state of a running Read or Write.
@@ -28,14 +36,18 @@ type transfer struct {
 	attempt func(descriptor uintptr) (isDone bool)
 }
 
-// NewRawSocket returns a *RawSocket if connection is a *net.TCPConn, and otherwise connection.
+// NewRawSocket returns a *RawSocket if connection is a *net.TCPConn or a *net.UnixConn, and otherwise connection.
 func NewRawSocket(connection net.Conn) net.Conn {
-	tcp, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
+	var s *RawSocket
+	switch socket := connection.(type) {
+	case *net.TCPConn:
+		s = &RawSocket{streamSocket: socket, TCPConn: socket}
+	case *net.UnixConn:
+		s = &RawSocket{streamSocket: socket}
+	default:
 		return connection
 	}
-	s := &RawSocket{TCPConn: tcp}
-	s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	s.raw, _ = s.SyscallConn() // It fails only for a nil connection.
 	s.read.attempt = func(descriptor uintptr) bool { return s.read.runSystemCall(unix.SYS_RECVFROM, descriptor, 0) }
 	s.write.attempt = func(descriptor uintptr) bool {
 		return s.write.runSystemCall(unix.SYS_SENDTO, descriptor, unix.MSG_NOSIGNAL)

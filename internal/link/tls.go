@@ -76,7 +76,7 @@ func DialNodeOver(ctx context.Context, self *identity.Identity, role identity.Ro
 		if err == nil {
 			connection := &Connection{socket: socket}
 			handshakeContext, cancel := context.WithTimeout(ctx, clientHandshakeTimeout)
-			err = connection.completeHandshake(handshakeContext, self, tls.Client(socket, self.BuildClientConfig(role, address, &connection.Peer)))
+			err = connection.completeHandshake(handshakeContext, self, tls.Client(NewRawSocket(socket), self.BuildClientConfig(role, address, &connection.Peer)))
 			if cancel(); err == nil {
 				return connection, nil
 			}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"siteshift.example/siteshift/internal/link"
 )
 
 // CopyFunc forwards one direction of a connection.
@@ -20,6 +22,7 @@ func CopyBytes(_ context.Context, destination io.Writer, source io.Reader) error
 // Relay forwards between client and server until one direction or ctx ends. It closes both
 // connections, and returns the first error only after both directions have stopped.
 func Relay(ctx context.Context, client, server net.Conn, toServer, toClient CopyFunc) error {
+	client, server = link.NewRawSocket(client), link.NewRawSocket(server)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_ = context.AfterFunc(ctx, func() {

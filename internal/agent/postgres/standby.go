@@ -140,6 +140,9 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
 	var timeline atomic.Uint64
 	var gaps gapDetector
 	inspectQuery := func(ctx context.Context, messageType byte, prefix []byte, _ int) error {
+		if isWriteReport(messageType, prefix) {
+			return errOmitMessage
+		}
 		if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
 			return nil
 		}

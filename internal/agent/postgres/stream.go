@@ -53,6 +53,16 @@ func isWALData(body []byte) bool { return len(body) >= walHeaderSize && body[0] 
 
 func getWALStart(body []byte) domain.LSN { return domain.LSN(binary.BigEndian.Uint64(body[1:])) }
 
+func isFeedback(messageType byte, body []byte) bool {
+	return messageType == 'd' && len(body) >= feedbackSize && body[0] == 'r'
+}
+
+// isWriteReport recognizes the status update that a standby sends between a write and its flush. It
+// acknowledges nothing new, and another follows the flush.
+func isWriteReport(messageType byte, body []byte) bool {
+	return isFeedback(messageType, body) && binary.BigEndian.Uint64(body[1:]) > binary.BigEndian.Uint64(body[9:])
+}
+
 // ServeDownstream implements engine.Engine. It records what the downstream has flushed, and passes
 // WAL to the other site only once it is on a majority here, so that no election can strand it.
 func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downstream *engine.Downstream) error {
@@ -76,7 +86,7 @@ func (s *outboundStream) inspectFeedback(_ context.Context, messageType byte, pr
 		s.timeline.Store(uint64(start.Timeline))
 		s.sentLSN.Store(uint64(start.LSN))
 	}
-	if s.isStreaming.Load() && messageType == 'd' && len(prefix) >= feedbackSize && prefix[0] == 'r' {
+	if s.isStreaming.Load() && isFeedback(messageType, prefix) {
 		// A standby first reports its own replay position, which may lie on an abandoned branch.
 		s.downstream.Acknowledge(domain.LSN(min(binary.BigEndian.Uint64(prefix[9:]), s.sentLSN.Load())))
 		s.downstream.ReportReplay(domain.LSN(binary.BigEndian.Uint64(prefix[17:])))

@@ -140,5 +140,5 @@ func (w *messageWriter) spliceFrom(source *net.TCPConn, size int64) (int64, erro
 	if !isTCP || w.isChunked || w.FlushError() != nil {
 		return 0, w.err
 	}
-	return destination.ReadFrom(io.LimitReader(source, size))
+	return destination.TCPConn.ReadFrom(io.LimitReader(source, size))
 }
