@@ -39,6 +39,7 @@ Pairwise HMAC keys would be about a hundred times cheaper, but each end needs th
 or a hand-carried record is exactly when it may lack it. Sending the certificate separately would drop statuses after a
 receiver's restart for longer than a lease. Each datagram carries its certificate: 490 bytes, 52 µs to sign and 103 µs to verify.
 Between `rotate-ca` and `retire-ca` it also carries the cross-certificate, and may be fragmented.
+The signature later became the fallback of an HMAC ([agent-idle-cost.md](agent-idle-cost.md)).
 
 ## The stall
 

@@ -18,10 +18,10 @@ Only the last was built; the others were rejected by reasoning, so they have no 
 
 ## Decisions
 
-**One key holds the whole state.** A step is then one compare-and-swap, with no ordering between keys to get wrong. The
-price is size. With the largest plan and a full audit log of the longest events, the state is 1.4 MB and the mirror's
-delta for one step is 19 KB before compression (`TestLargestStateFitsOneWrite...`). The delta still repeats the last 64
-results; it omits the plan and the old events.
+**One key guards the whole state.** A step is one compare-and-swap, with no ordering between keys to get wrong. At first that key also
+held everything, up to 1.4 MB. The plan, the operations and the events now have keys of their own, which the same transaction writes
+([control-plane-scale.md](control-plane-scale.md)). The mirror's delta for one step is 19 KB before compression
+(`TestLargestStateFitsOneWrite...`). It still repeats the last 64 results; it omits the plan and the old events.
 
 **The home site is the parity of the epoch.** The first draft had a `home` field beside `(epoch, counter)`. A restored home
 site and a release in flight could then both take the same next epoch with different homes. With odd epochs for the source
