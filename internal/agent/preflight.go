@@ -97,7 +97,7 @@ func (m *maintenance) getFindings() []domain.Finding {
 
 // prepareHandoff returns the reason that a handoff would lose something, or warms the target. The
 // receiver may be nil.
-func (m *maintenance) prepareHandoff(ctx context.Context) error {
+func (m *maintenance) prepareHandoff(ctx context.Context, isDryRun bool) error {
 	if m == nil {
 		return nil
 	}
@@ -108,7 +108,9 @@ func (m *maintenance) prepareHandoff(ctx context.Context) error {
 	if err == nil {
 		var tasks sync.WaitGroup
 		tasks.Go(func() { m.warmTarget(ctx) })
-		m.prepareSessions(ctx)
+		if !isDryRun {
+			m.prepareSessions(ctx)
+		}
 		tasks.Wait()
 	}
 	return err

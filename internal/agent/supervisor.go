@@ -197,7 +197,7 @@ func (s *supervisor) takeSample(ctx context.Context, request ownership.SampleReq
 	var err error
 	if startedAt := time.Now(); request.Preflight {
 		if err = s.checkDirectClients(ctx); err == nil {
-			err = s.maintenance.prepareHandoff(ctx)
+			err = s.maintenance.prepareHandoff(ctx, request.Order.DryRun)
 		}
 		if err == nil {
 			s.admitHandoff(ctx)

@@ -90,7 +90,7 @@ func (s *session) requestCapture(ctx context.Context) []byte {
 	return nil
 }
 
-// captureOnRequest answers requestCapture for a parked session. An immovable one is examined again at the hold.
+// captureOnRequest answers requestCapture for a parked session. The hold examines it again.
 func (s *session) captureOnRequest(current *status) error {
 	result := s.captureResult.Swap(nil)
 	if result == nil {
@@ -100,15 +100,16 @@ func (s *session) captureOnRequest(current *status) error {
 	if err := s.checkServer(current); err != nil {
 		return err
 	}
+	postgres, isPending := s.findLogin()
+	if isPending {
+		return nil
+	}
 	if s.stateErr != nil {
-		if err := s.captureState(); err != nil {
+		defer func() { s.stateErr = errNotCaptured }()
+		if err := s.captureState(postgres.CaptureEarly); err != nil {
 			return err
 		}
 	}
-	if _, isPending := s.findLogin(); s.stateErr != nil {
-		s.stateErr = errNotCaptured
-	} else if !isPending {
-		*result <- s.encodedState
-	}
+	*result <- s.encodedState
 	return nil
 }

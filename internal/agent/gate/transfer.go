@@ -71,7 +71,7 @@ func (s *session) serveParked(current *status) error {
 	}
 	// Capturing a Redis session needs no server, so it is possible after an unplanned change too.
 	if errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.gate.config.Kind == domain.KindRedis) {
-		return s.captureState()
+		return s.captureState(s.protocol.Capture)
 	}
 	if current.mode != modeHolding {
 		return s.redirect(current.getRoute(s.route))
@@ -95,9 +95,9 @@ func (s *session) serveParked(current *status) error {
 	}
 }
 
-func (s *session) captureState() error {
+func (s *session) captureState(capture func(server io.ReadWriter) ([]byte, error)) error {
 	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
-	s.encodedState, s.stateErr = s.protocol.Capture(s.server)
+	s.encodedState, s.stateErr = capture(s.server)
 	if _, isImmovable := errors.AsType[*gatewire.ImmovableError](s.stateErr); s.stateErr != nil && !isImmovable {
 		return s.failIdleSession(fmt.Errorf("capture session state: %w", s.stateErr))
 	}
@@ -108,7 +108,7 @@ func (s *session) captureState() error {
 func (s *session) returnToProxy(current *status) error {
 	err := s.detachIfOrdered(current)
 	if err == nil && errors.Is(s.stateErr, errNotCaptured) {
-		err = s.captureState()
+		err = s.captureState(s.protocol.Capture)
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -66,7 +65,15 @@ type preparedStatement struct {
 // Capture encodes the state of the idle session for NewSession. It reads that state from server, unless
 // nothing can have changed it since the last call. After a *gatewire.ImmovableError the connection
 // remains usable.
-func (s *Session) Capture(server io.ReadWriter) (encoded []byte, err error) {
+func (s *Session) Capture(server io.ReadWriter) ([]byte, error) { return s.captureState(server, false) }
+
+// CaptureEarly does the work of a later Capture, without waiting for the catalog. Its result may lack
+// state from new stored code, and serves only to prepare a server connection.
+func (s *Session) CaptureEarly(server io.ReadWriter) ([]byte, error) {
+	return s.captureState(server, true)
+}
+
+func (s *Session) captureState(server io.ReadWriter, isEarly bool) (encoded []byte, err error) {
 	s.hasOmittedStatements = false
 	if s.state.Unnamed != s.pipeline.unnamed {
 		s.encodedState = nil
@@ -74,11 +81,11 @@ func (s *Session) Capture(server io.ReadWriter) (encoded []byte, err error) {
 	if err := s.captureTrackedState(); err != nil {
 		return nil, err
 	}
-	code, err := s.catalog.readCode(time.Now())
+	code, err := s.catalog.readCode(isEarly)
 	if err != nil {
 		return nil, err
 	}
-	mayHaveChanged, err := code.checkUsage(&s.usage, s.stateKnownAt)
+	mayHaveChanged, err := code.checkUsage(&s.usage, s.connectedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +94,7 @@ func (s *Session) Capture(server io.ReadWriter) (encoded []byte, err error) {
 		if err := s.readState(server, code); err != nil {
 			return nil, err
 		}
-		s.resetUsage()
+		s.observeKnownState()
 		s.isCaptured = !slices.ContainsFunc(s.state.Statements, func(statement preparedStatement) bool { return statement.ColumnChecksum == 0 })
 	}
 	if s.encodedState == nil {

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,7 +20,9 @@ const (
 	maxCatalogPollInterval = 4 * time.Second
 	// catalogPollRatio lengthens the interval for a large catalog, as a multiple of the read time.
 	catalogPollRatio   = 100
-	catalogReadTimeout = 4 * time.Second
+	catalogReadTimeout = time.Minute
+	// catalogWaitTimeout is how long a login or a capture waits for a read.
+	catalogWaitTimeout = 2 * time.Second
 	// A table lock must not hold up the read, and compiling definitionsQuery takes longer than running it.
 	catalogSettingsQuery = `SET lock_timeout = '100ms'; SET jit = off; SET search_path = pg_catalog, pg_temp`
 )
@@ -45,30 +48,48 @@ type Catalog struct {
 	database string
 	code     atomic.Pointer[storedCode]
 
+	firstRead *catalogRead
+	// readRequests starts nextRead before the poll interval has passed.
+	readRequests chan struct{}
+
 	// The mutex of set guards these. observed holds the DDL statements since the last read.
 	sessionCount int
 	observed     []*codeSummary
+	nextRead     *catalogRead
 
-	readMutex  sync.Mutex
-	connection *pgx.Conn
-	// readStartedAt and readErr describe the last read, and the rest the last successful one.
-	readStartedAt time.Time
-	readErr       error
-	version       string
-	definitions   []*codeSummary
+	// runReads owns the rest.
+	connection  *pgx.Conn
+	version     string
+	definitions []*codeSummary
+}
+
+// catalogRead serves every caller that arrives before it starts.
+type catalogRead struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *catalogRead) awaitResult() error {
+	select {
+	case <-r.done:
+		return r.err
+	case <-time.After(catalogWaitTimeout):
+		return fmt.Errorf("reading the catalog takes more than %s", catalogWaitTimeout)
+	}
 }
 
 // WatchCatalog keeps the Catalog of database current until ctx ends. It waits for the first read.
 func (s *CatalogSet) WatchCatalog(ctx context.Context, database string) *Catalog {
-	calledAt := time.Now()
 	s.mutex.Lock()
 	catalog := s.catalogs[database]
 	if catalog == nil {
-		if catalog = (&Catalog{set: s, database: database}); s.catalogs == nil {
+		if s.catalogs == nil {
 			s.catalogs = map[string]*Catalog{}
 		}
+		read := &catalogRead{done: make(chan struct{})}
+		catalog = &Catalog{set: s, database: database, firstRead: read, nextRead: read, readRequests: make(chan struct{}, 1)}
 		s.catalogs[database] = catalog
-		time.AfterFunc(catalogPollInterval, catalog.pollDefinitions)
+		go catalog.runReads()
 	}
 	catalog.sessionCount++
 	s.mutex.Unlock()
@@ -78,33 +99,44 @@ func (s *CatalogSet) WatchCatalog(ctx context.Context, database string) *Catalog
 		catalog.sessionCount--
 	})
 	if catalog.code.Load() == nil {
-		if _, err := catalog.readCode(calledAt); err != nil {
-			slog.Warn("a new session will be closed at the next handoff", "database", database, "error", err)
+		if err := catalog.firstRead.awaitResult(); err != nil {
+			slog.Warn("a new session may be closed at the next handoff", "database", database, "error", err)
 		}
 	}
 	return catalog
 }
 
-// pollDefinitions finds the DDL that has bypassed the gate. It releases a Catalog without sessions,
-// whose connection would prevent DROP DATABASE.
-func (c *Catalog) pollDefinitions() {
+// runReads polls for the DDL that bypasses the gate. It releases a Catalog without sessions, whose
+// connection would prevent DROP DATABASE.
+func (c *Catalog) runReads() {
+	defer c.closeConnection()
+	for read := c.beginRead(); read != nil; read = c.beginRead() {
+		startedAt := time.Now()
+		read.err = c.refreshCode()
+		close(read.done)
+		select {
+		case <-c.readRequests:
+		case <-time.After(min(max(catalogPollInterval, catalogPollRatio*time.Since(startedAt)), maxCatalogPollInterval)):
+		}
+	}
+}
+
+// beginRead returns nil once the last session has ended.
+func (c *Catalog) beginRead() (read *catalogRead) {
 	c.set.mutex.Lock()
-	isUnused := c.sessionCount == 0
-	if isUnused {
+	defer c.set.mutex.Unlock()
+	if c.sessionCount == 0 {
 		delete(c.set.catalogs, c.database)
+		c.nextRead.err = context.Canceled
+		close(c.nextRead.done)
+		return nil
 	}
-	c.set.mutex.Unlock()
-	if isUnused {
-		c.readMutex.Lock()
-		defer c.readMutex.Unlock()
-		c.disconnectLocked()
-		return
+	read, c.nextRead = c.nextRead, &catalogRead{done: make(chan struct{})}
+	select {
+	case <-c.readRequests:
+	default:
 	}
-	startedAt, interval := time.Now(), catalogPollInterval
-	if _, err := c.readCode(startedAt); err == nil {
-		interval = min(max(interval, catalogPollRatio*time.Since(startedAt)), maxCatalogPollInterval)
-	}
-	time.AfterFunc(interval, c.pollDefinitions)
+	return read
 }
 
 func (c *Catalog) addDefinitions(definitions []*codeSummary) {
@@ -118,54 +150,56 @@ func (c *Catalog) catchesSequenceError(statement *codeSummary) bool {
 	return code != nil && code.catchesSequenceError(statement)
 }
 
-// readCode returns the result of a read that started after notBefore. Concurrent calls share one read.
-// The error is a *gatewire.ImmovableError.
-func (c *Catalog) readCode(notBefore time.Time) (*storedCode, error) {
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
-	if c.readStartedAt.Before(notBefore) {
-		ctx, cancel := context.WithTimeout(context.Background(), catalogReadTimeout)
-		defer cancel()
-		c.readStartedAt = time.Now()
-		// The server may have restarted since the connection was last used.
-		wasConnected := c.connection != nil
-		if c.readErr = c.refreshLocked(ctx); c.readErr != nil && wasConnected && c.connection.IsClosed() {
-			c.readErr = c.refreshLocked(ctx)
-		}
+// readCode returns the result of a read that starts after the call. If allowsStale is set, an earlier
+// result will do. The error is a *gatewire.ImmovableError.
+func (c *Catalog) readCode(allowsStale bool) (*storedCode, error) {
+	if code := c.code.Load(); code != nil && allowsStale {
+		return code, nil
 	}
-	if c.readErr != nil {
-		return nil, &gatewire.ImmovableError{Reason: "state from stored code that could not be read: " + c.readErr.Error()}
+	c.set.mutex.Lock()
+	read := c.nextRead
+	select {
+	case c.readRequests <- struct{}{}:
+	default:
+	}
+	c.set.mutex.Unlock()
+	if err := read.awaitResult(); err != nil {
+		return nil, &gatewire.ImmovableError{Reason: "state from stored code that could not be read: " + err.Error()}
 	}
 	return c.code.Load(), nil
 }
 
-func (c *Catalog) disconnectLocked() {
+func (c *Catalog) closeConnection() {
 	if c.connection != nil {
 		_ = c.connection.Close(context.Background())
 	}
 }
 
-func (c *Catalog) readVersionLocked(ctx context.Context) (version string, err error) {
-	if c.connection == nil || c.connection.IsClosed() {
-		connection, err := c.set.Connect(ctx, c.database)
-		if err != nil {
-			return "", err
-		}
-		c.connection = connection
-		if _, err := connection.Exec(ctx, catalogSettingsQuery); err != nil {
-			c.disconnectLocked()
-			return "", err
-		}
+func (c *Catalog) readVersion(ctx context.Context) (version string, err error) {
+	// The server may have restarted since the connection was last used.
+	if c.connection != nil && c.connection.QueryRow(ctx, catalogVersionQuery).Scan(&version) == nil {
+		return version, nil
+	}
+	c.closeConnection()
+	if c.connection, err = c.set.Connect(ctx, c.database); err != nil {
+		return "", err
+	}
+	if _, err := c.connection.Exec(ctx, catalogSettingsQuery); err != nil {
+		c.closeConnection()
+		return "", err
 	}
 	err = c.connection.QueryRow(ctx, catalogVersionQuery).Scan(&version)
 	return version, err
 }
 
-func (c *Catalog) refreshLocked(ctx context.Context) error {
-	version, err := c.readVersionLocked(ctx)
+func (c *Catalog) refreshCode() error {
+	ctx, cancel := context.WithTimeout(context.Background(), catalogReadTimeout)
+	defer cancel()
+	version, err := c.readVersion(ctx)
 	if err != nil {
 		return err
 	}
+	code := storedCode{knownSince: time.Now()}
 	previous := c.definitions
 	var libraries []string
 	if version != c.version {
@@ -182,7 +216,6 @@ func (c *Catalog) refreshLocked(ctx context.Context) error {
 	if version == c.version && len(observed) == 0 {
 		return nil
 	}
-	code := storedCode{knownSince: time.Now()}
 	if known := c.code.Load(); known != nil {
 		code = *known
 	}

@@ -7,17 +7,20 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// catalogVersionQuery returns a value that changes with every row that definitionsQuery reads.
+// catalogVersionQuery returns a value that changes with everything that definitionsQuery reads. It ignores
+// TRUNCATE, and temporary tables, whose code is in the SQL of the only session that can run it.
 const catalogVersionQuery = `
-SELECT count(*) || ' ' || coalesce(sum(hashint8extended(oid::int8, xmin::text::int8)), 0) FROM (
-	SELECT oid, xmin FROM pg_proc UNION ALL SELECT oid, xmin FROM pg_rewrite UNION ALL SELECT oid, xmin FROM pg_trigger
-	UNION ALL SELECT oid, xmin FROM pg_policy UNION ALL SELECT oid, xmin FROM pg_attrdef UNION ALL SELECT oid, xmin FROM pg_constraint
-	UNION ALL SELECT oid, xmin FROM pg_class WHERE relpersistence <> 't' UNION ALL SELECT oid, xmin FROM pg_type WHERE typtype IN ('d', 'r')
-	UNION ALL SELECT inhrelid, xmin FROM pg_inherits UNION ALL SELECT oid, xmin FROM pg_event_trigger
-	UNION ALL SELECT refobjid, xmin FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
-	UNION ALL SELECT refobjid, xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND objsubid > 0
-	UNION ALL SELECT oid, xmin FROM pg_operator UNION ALL SELECT oid, xmin FROM pg_cast) AS rows
-WHERE oid >= 16384`
+SELECT count(*) || ' ' || coalesce(bit_xor(hashoidextended(oid, hashtext(version))), 0) FROM (
+	SELECT oid, xmin::text, 0::oid FROM pg_proc UNION ALL SELECT oid, relname::text COLLATE "default", oid FROM pg_class
+	UNION ALL SELECT oid, xmin::text, ev_class FROM pg_rewrite UNION ALL SELECT oid, xmin::text, tgrelid FROM pg_trigger
+	UNION ALL SELECT oid, xmin::text, polrelid FROM pg_policy UNION ALL SELECT oid, xmin::text, adrelid FROM pg_attrdef
+	UNION ALL SELECT oid, xmin::text, conrelid FROM pg_constraint UNION ALL SELECT inhrelid, xmin || ' ' || inhparent, inhrelid FROM pg_inherits
+	UNION ALL SELECT oid, xmin::text, 0::oid FROM pg_type WHERE typtype IN ('d', 'r')
+	UNION ALL SELECT refobjid, objid || ' ' || objsubid, objid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND objsubid > 0
+	UNION ALL SELECT oid, xmin::text, 0::oid FROM pg_event_trigger UNION ALL SELECT oid, xmin::text, stxrelid FROM pg_statistic_ext
+	UNION ALL SELECT oid, xmin::text, 0::oid FROM pg_operator UNION ALL SELECT oid, xmin::text, 0::oid FROM pg_cast
+	UNION ALL SELECT oid, xmin::text, 0::oid FROM pg_amproc) AS rows(oid, version, relation)
+WHERE oid >= 16384 AND relation NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')`
 
 // definitionsQuery returns the fields of definitionRow. pg_depend gives the references between
 // objects, but omits built-in functions and function bodies. An expression is deparsed only if it
@@ -28,7 +31,7 @@ WITH builtins AS MATERIALIZED (
 	SELECT oid, proname, prosrc FROM pg_proc WHERE oid < 16384 AND proname ~
 	'^(set_config|setseed|pg_(try_)?advisory_lock.*|currval|lastval|pg_backup_start|pg_replication_origin_session_setup|ts_stat|ts_rewrite|(query|table|schema|database)_to_xml.*)$'),
 patterns(pattern) AS MATERIALIZED (
-	SELECT '%:funcid ' || oid || ' %' FROM builtins UNION ALL SELECT '%:relid ' || 'pg_settings'::regclass::oid || ' %'),
+	SELECT ':(funcid (' || string_agg(oid::text, '|') || ')|relid ' || 'pg_settings'::regclass::oid || ') ' FROM builtins),
 parts(catalog, oid, relation, type, condition, tree) AS MATERIALIZED (
 	SELECT tableoid, oid, ev_class, 0::oid, (ev_type <> '1')::int, concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, tgrelid, 0, 1, tgqual::text FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
@@ -65,9 +68,9 @@ UNION ALL SELECT name, kind, condition, '', coalesce(CASE catalog
 		WHEN 'pg_attrdef'::regclass THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objects.oid)
 		WHEN 'pg_type'::regclass THEN (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = objects.oid)
 	END, 'EXECUTE unknown'), '', false, '{}'
-	FROM objects WHERE tree LIKE ANY (ARRAY(TABLE patterns))
+	FROM objects WHERE tree ~ (TABLE patterns)
 UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', concat_ws(E'\n;', prosrc, pg_get_expr(proargdefaults, 0),
-		CASE WHEN prosqlbody::text LIKE ANY (ARRAY(TABLE patterns)) THEN pg_get_function_sqlbody(oid) END,
+		CASE WHEN prosqlbody::text ~ (TABLE patterns) THEN pg_get_function_sqlbody(oid) END,
 		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
 		(SELECT string_agg(builtins.proname || '(unknown)', ';') FROM builtins WHERE builtins.prosrc = pg_proc.prosrc
 			OR builtins.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)),

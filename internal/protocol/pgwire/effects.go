@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -116,10 +115,10 @@ func (s *Session) reportDefinitions() {
 	s.pendingDefinitions = nil
 }
 
-// resetUsage records that s.state is all the state of the server process. The client can execute the
-// prepared statements without sending their text again.
-func (s *Session) resetUsage() {
-	s.usage, s.stateKnownAt = codeUsage{}, time.Now()
+// observeKnownState records that s.state is the visible state of the server process. The client can
+// execute the prepared statements without sending their text again.
+func (s *Session) observeKnownState() {
+	s.usage.changesState = false
 	for _, statement := range s.state.Statements {
 		s.scanner.scanStatements([]byte(statement.Text), false, s.usage.addSummary)
 		s.usage.addParameterTypes(statement.ParameterOIDs)

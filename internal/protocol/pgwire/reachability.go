@@ -87,7 +87,7 @@ func findEffects(definitions []*codeSummary, statelessNames []string) map[entryP
 
 // storedCode is an immutable summary of all the code that a database has had while a Catalog watched it.
 type storedCode struct {
-	// knownSince is the end of the first read.
+	// knownSince is the start of the first successful read.
 	knownSince time.Time
 	effects    map[entryPoint]codeEffect
 	// hasSequenceHandler is true if stored code catches the error of currval.
@@ -128,16 +128,16 @@ func isEncodingDependent(name string) bool {
 	return strings.ContainsFunc(name, func(character rune) bool { return character >= 0x80 })
 }
 
-// checkUsage reports whether the state of a server process, known at knownAt, may have changed through
-// usage. It returns a *gatewire.ImmovableError if the process may have hidden state. The server does not
+// checkUsage reports whether the state of a server process may have changed through its usage since
+// connectedAt. It returns a *gatewire.ImmovableError if the process may have hidden state. The server does not
 // record a session's calls, so any path counts.
-func (c *storedCode) checkUsage(usage *codeUsage, knownAt time.Time) (mayHaveChanged bool, err error) {
-	if knownAt.Before(c.knownSince) {
+func (c *storedCode) checkUsage(usage *codeUsage, connectedAt time.Time) (mayHaveChanged bool, err error) {
+	if connectedAt.Before(c.knownSince) {
 		return true, &gatewire.ImmovableError{Reason: "state from stored code that could not be read when it logged in"}
 	}
 	var reasons []string
 	for entry, effect := range c.effects {
-		if (effect.lastPossibleAt.IsZero() || effect.lastPossibleAt.After(knownAt)) && usage.mayHaveRun(entry) {
+		if (effect.lastPossibleAt.IsZero() || effect.lastPossibleAt.After(connectedAt)) && usage.mayHaveRun(entry) {
 			if mayHaveChanged = true; entry.kind != effectVisibleState {
 				reasons = append(reasons, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
 			}

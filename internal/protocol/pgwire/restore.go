@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -38,7 +39,8 @@ func (s *Session) attachServer() {
 		s.catalog = s.config.WatchCatalog(s.state.Database)
 	}
 	s.isRestored, s.isCaptured, s.pipeline.unnamed = s.IsLoggedIn(), false, s.state.Unnamed
-	s.resetUsage()
+	s.usage, s.connectedAt = codeUsage{}, time.Now()
+	s.observeKnownState()
 	slices.SortStableFunc(s.state.Settings, func(left, right setting) int {
 		return cmp.Compare(settingOrder[left.Name], settingOrder[right.Name])
 	})

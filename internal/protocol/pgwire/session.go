@@ -74,10 +74,10 @@ type Session struct {
 
 	catalog *Catalog
 	scanner scanner
-	// usage covers the SQL since stateKnownAt: the last login, restore or capture.
-	usage        codeUsage
-	stateKnownAt time.Time
-	// isCaptured is set if state was read from the current server process at stateKnownAt.
+	// usage covers the SQL since connectedAt, when the session got its current server process.
+	usage       codeUsage
+	connectedAt time.Time
+	// isCaptured is set if state was read from the current server process.
 	// encodedState caches its encoding.
 	isCaptured   bool
 	encodedState []byte

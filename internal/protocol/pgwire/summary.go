@@ -110,11 +110,12 @@ func (c *codeSummary) addSettingName(name []byte) {
 // usageBitCount gives 0.02% false positives with 300 names.
 const usageBitCount = 1 << 14
 
-// codeUsage summarizes the SQL that a server process has received since its state was last known. It
-// holds a Bloom filter of the identifiers.
+// codeUsage summarizes the SQL that a server process has received. It holds a
+// Bloom filter of the identifiers.
 type codeUsage struct {
-	words        [usageBitCount / 64]uint64
-	met          conditions
+	words [usageBitCount / 64]uint64
+	met   conditions
+	// changesState covers only the SQL that can have run since the last capture.
 	changesState bool
 	// matchesAll is set after a function call by OID.
 	matchesAll bool
