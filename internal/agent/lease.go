@@ -9,13 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
-
-// leasePollInterval is how often a reply that waits for a lapsed lease checks it again.
-const leasePollInterval = 5 * time.Millisecond
 
 var errNotPrimary = errors.New("this replica is no longer the primary")
 
@@ -36,6 +32,8 @@ type leaseHolder struct {
 	// epochContext ends with lease.Epoch. It is nil while the replica is not the primary.
 	epochContext context.Context
 	endEpoch     context.CancelFunc
+	// changed is set while a reply waits for the lease.
+	changed chan struct{}
 }
 
 func (h *leaseHolder) publishLease(lease ownership.Lease) {
@@ -49,6 +47,10 @@ func (h *leaseHolder) publishLease(lease ownership.Lease) {
 		if lease.Epoch != 0 {
 			h.epochContext, h.endEpoch = context.WithCancel(context.Background())
 		}
+	}
+	if lease != h.lease && h.changed != nil {
+		close(h.changed)
+		h.changed = nil
 	}
 	h.lease = lease
 }
@@ -75,8 +77,8 @@ func (h *leaseHolder) addLeaseCheck(finish barrierCallback) barrierCallback {
 				if wait != nil {
 					err = wait(waitContext)
 				}
-				for err == nil && !h.hasLease(epoch) {
-					err = clock.Sleep(waitContext, leasePollInterval)
+				if err == nil {
+					err = h.waitForLease(waitContext, epoch)
 				}
 				return err
 			})
@@ -89,4 +91,23 @@ func (h *leaseHolder) hasLease(epoch domain.Epoch) bool {
 	lease := h.lease
 	h.mutex.Unlock()
 	return lease.Epoch == epoch && readClock() < lease.Expiry
+}
+
+func (h *leaseHolder) waitForLease(ctx context.Context, epoch domain.Epoch) error {
+	for {
+		h.mutex.Lock()
+		if h.changed == nil {
+			h.changed = make(chan struct{})
+		}
+		changed := h.changed
+		h.mutex.Unlock()
+		if h.hasLease(epoch) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }

@@ -27,7 +27,7 @@ func TestAReplyNeedsAValidLeaseOfTheEpochInWhichItWasProduced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var holder leaseHolder
 			holder.publishLease(test.before)
-			ctx, cancel := context.WithTimeout(t.Context(), 10*leasePollInterval)
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 			defer cancel()
 			callCount := 0
 			check := holder.addLeaseCheck(func(wait func(context.Context) error) {

@@ -104,7 +104,9 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 	group.Go(func() error { return s.watchPrimary(ctx, goal) })
 	group.Go(func() error {
 		s.downstreams.Admit(true, false)
-		s.updateReport(goal, func(report *serverReport) { report.blocker = "the epoch marker needs a standby of this site" })
+		s.updateReport(goal, func(report *serverReport) {
+			report.PromotedGoalID, report.blocker = goal.ID, "the epoch marker needs a standby of this site"
+		})
 		if err := s.reportMeasurement(ctx, goal, s.engine.WriteMarker); err != nil {
 			return err
 		}

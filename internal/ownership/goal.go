@@ -59,11 +59,20 @@ func (n *Node) chooseGateGoal() GateGoal {
 		goal.DrainID, goal.Terminate = n.stepDown.drainID, n.stepDown.terminate
 	case n.handoff != nil && n.handoff.phase == phaseHold:
 		goal.DrainID, goal.Terminate, goal.NoticeTimeout = n.handoff.attemptID, n.handoff.terminate, n.handoff.noticeTimeout
-	case n.hasReached(ModeLead):
+	case n.hasReached(ModeLead) || n.isOpeningEarly():
 		goal.Mode = GateOpen
 	}
 	return goal
 }
+
+// isOpeningEarly reports whether the transactions that a handoff has held may run while the standbys change
+// their timeline. The gate gets no lease, and so sends no reply, until the epoch marker is on a majority.
+func (n *Node) isOpeningEarly() bool {
+	return n.goal.Mode == ModeLead && n.replica.PromotedGoalID == n.goal.ID && !n.hasReached(ModeLead) &&
+		n.record.Verdict == Verdict{Epoch: n.record.Epoch, Accepted: true} && n.handoff == nil
+}
+
+func (n *Node) isOpen() bool { return n.hasReached(ModeLead) && n.chooseGateGoal().Mode == GateOpen }
 
 func (n *Node) getBestRoute() domain.Route {
 	route := n.record.GetRoute(n.config.Site)

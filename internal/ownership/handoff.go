@@ -108,7 +108,7 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
 	switch {
 	case n.record.Role == RoleReleased:
 		n.finishHandoff(OutcomeUnsettled, n.GetBlocker())
-	case n.chooseGateGoal().Mode != GateOpen || n.leaving:
+	case !n.isOpen() || n.leaving:
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("agent %s is not the writable primary", n.config.Agent))
 	case order.StallBudget < MinStallBudget:
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, MinStallBudget))

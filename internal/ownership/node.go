@@ -205,6 +205,9 @@ func (n *Node) Step(now time.Duration) Output {
 	n.result = nil
 	if n.isOwnerPrimary() {
 		output.Lease = Lease{Epoch: n.record.Epoch, Expiry: n.lease.expiry}
+		if n.isOpeningEarly() {
+			output.Lease.Expiry = 0
+		}
 	}
 	if n.handoff != nil {
 		output.Sample, output.Phase = n.handoff.sampleRequest, string(n.handoff.phase)

@@ -138,6 +138,8 @@ type ReplicaState struct {
 	Incarnation Incarnation
 	// ReachedGoalID is the ID of the goal that the server has reached, or 0.
 	ReachedGoalID uint64
+	// PromotedGoalID is the ID of the last goal of ModeLead for which only the marker was missing.
+	PromotedGoalID uint64
 	// Position is the end of the log in ModeFreeze and ModeSeal, and the replay position in ModeFollow.
 	Position domain.Position
 	// MajorityLSN is the highest LSN that a standby of this site has acknowledged to this server.
