@@ -87,9 +87,6 @@ func (s *supervisor) getReport() serverReport {
 	report := s.report
 	// A cache is emptied by an election, so none of its replicas can be behind.
 	report.CaughtUp = report.CaughtUp || s.isCache
-	if s.goal.Mode == ownership.ModeLead {
-		report.MajorityLSN = s.downstreams.GetMajorityLSN()
-	}
 	return report
 }
 

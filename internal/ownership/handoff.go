@@ -71,7 +71,6 @@ type handoff struct {
 	readTicket    uint64
 	arm           Arm
 	release       Release
-	early         earlyConfirmation
 	heldAt        time.Duration
 	// noticeTimeout is the attempt's GateGoal.NoticeTimeout. noticeDuration equals it until the gate holds.
 	noticeTimeout, noticeDuration time.Duration
@@ -91,6 +90,12 @@ func (h *handoff) isHoldingWrites() bool {
 // getArmTimeout returns how long the next attempt may hold writes before the target refuses.
 func (h *handoff) getArmTimeout() time.Duration {
 	return min(h.order.StallBudget-h.result.HoldDuration-reopenAllowance, maxArmTimeout)
+}
+
+// getConfirmationTimeout grows with the time that the target took for the last sample and the arm.
+func (h *handoff) getConfirmationTimeout() time.Duration {
+	const minTimeout, marginFactor = 180 * time.Millisecond, 5
+	return max(minTimeout, marginFactor*(h.heldAt-h.sampledAt))
 }
 
 // StartHandoff begins to carry out order, unless a handoff is running already. A later Output has
@@ -127,8 +132,7 @@ func (n *Node) ObserveSample(now time.Duration, sample Sample) {
 // ObserveHolding reports that the gate has ended the notice of drainID, and holds new transactions.
 func (n *Node) ObserveHolding(now time.Duration, drainID uint64) {
 	if h := n.handoff; h != nil && h.attemptID == drainID && h.phase == phaseHold {
-		n.now, h.noticeDuration = now, min(now-h.phaseAt, h.noticeTimeout)
-		n.requestEarlyConfirmation(h)
+		h.noticeDuration = min(now-h.phaseAt, h.noticeTimeout)
 	}
 }
 
@@ -146,7 +150,7 @@ func (n *Node) startAttempt() {
 	h := n.handoff
 	h.attemptCount++
 	h.attemptID, h.drained, h.terminate = n.generateID(), false, false
-	h.request, h.early = HandoffRequest{AttemptID: h.attemptID}, earlyConfirmation{}
+	h.request = HandoffRequest{AttemptID: h.attemptID}
 	h.sampleRequest = SampleRequest{ID: n.generateID(), Preflight: h.attemptCount == 1, Order: h.order}
 }
 

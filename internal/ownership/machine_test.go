@@ -32,7 +32,6 @@ func getPosition(log []logEntry) domain.Position {
 
 // machine models one data host: an agent with a real Node, and the contract of its supervisor.
 type machine struct {
-	goalDelay time.Duration
 	*simulation
 	name string
 	site domain.Site
@@ -125,9 +124,6 @@ func (m *machine) deliverRecord(record ownership.Record) {
 }
 
 func (m *machine) runStep() {
-	if m.output.Goal.Mode == ownership.ModeLead {
-		m.state.MajorityLSN = domain.LSN(m.majorityLSN)
-	}
 	m.node.ObserveReplica(m.state)
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
@@ -135,7 +131,7 @@ func (m *machine) runStep() {
 	m.isFinalized = output.Tunnel.IsFinalized
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
-		m.scheduleForNode(m.goalDelay+m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
+		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
 	}
 	if drainID := output.Gate.DrainID; drainID != 0 && output.Gate != previous.Gate && (!m.hasLongTransaction || output.Gate.Terminate) {
 		m.scheduleForNode(m.drawDuration(20*time.Millisecond), func() { m.node.ObserveDrained(drainID) })
@@ -317,7 +313,7 @@ func (m *machine) serveClient() {
 	if m.goal.Mode != ownership.ModeLead {
 		return
 	}
-	if m.majorityLSN >= m.markerLength {
+	if m.state.PromotedGoalID = m.goal.ID; m.majorityLSN >= m.markerLength {
 		m.state.ReachedGoalID, m.state.CaughtUp = m.goal.ID, true
 	}
 	if m.canReply() {

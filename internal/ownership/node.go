@@ -161,7 +161,6 @@ func (n *Node) ObserveStatus(now time.Duration, status Status) {
 		n.remoteRecord = status.Record
 	}
 	n.observeRecovery(status, isLocal)
-	n.observeEarlyConfirmation()
 }
 
 // mergeRecord adopts a newer record that did not come from a linearizable read.

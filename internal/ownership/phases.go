@@ -89,7 +89,6 @@ func (n *Node) runHold(h *handoff) {
 	case n.now-h.heldAt > sealDeadline:
 		n.abortHandoff(fmt.Sprintf("the drain left less than %s of the stall budget for the seal", sealAllowance))
 	case h.drained:
-		n.requestEarlyConfirmation(h)
 		n.enterPhase(phaseSeal)
 	case n.now-h.phaseAt < drainTimeout:
 	case !isLastAttempt:
@@ -120,9 +119,10 @@ func (n *Node) runSeal(h *handoff) {
 }
 
 // runConfirm is the last phase that the source can abort by itself. Each site's store has answered
-// since the hold by its end, so that one which has died earlier does not strand a release.
+// since the seal by its end, so that one which has died earlier does not strand a release.
+// A release ahead of the final position could be neither accepted nor refused across a one-way cut.
 func (n *Node) runConfirm(h *handoff) {
-	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) || n.hasEarlyConfirmation(h) {
+	if n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) {
 		n.enterPhase(phaseRelease)
 	} else if timeout := h.getConfirmationTimeout(); h.order.FailFast && n.now-h.phaseAt >= timeout {
 		n.abortHandoff(fmt.Sprintf("site %s has not confirmed the final position within %s", n.config.RemoteSite, timeout.Round(time.Millisecond)))

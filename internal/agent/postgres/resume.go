@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -25,9 +26,6 @@ func (e *Engine) resumeReplication(ctx context.Context, requested segmentFile, u
 		// A standby answers only once it is consistent.
 		return false, nil
 	}
-	if progress.Position.LSN == requested.start && progress.Position.Timeline < requested.timeline {
-		return false, prepareFork(e.walDirectory, progress.Position, requested.timeline)
-	}
 	start := prepareSegment(e.walDirectory, requested, progress.Position)
 	if start == requested.start {
 		return false, nil
@@ -37,6 +35,18 @@ func (e *Engine) resumeReplication(ctx context.Context, requested segmentFile, u
 		_, err = upstream.Write(message)
 	}
 	return true, err
+}
+
+// parseNextTimeline reads the row with which a WAL sender ends a timeline, and returns the start of the next one.
+func parseNextTimeline(body []byte) (start domain.Position, isNextTimeline bool) {
+	var row pgproto3.DataRow
+	if row.Decode(body) != nil || len(row.Values) != 2 {
+		return start, false
+	}
+	var high, low domain.LSN
+	_, err := fmt.Sscanf(string(bytes.Join(row.Values, []byte(" "))), "%d %X/%X", &start.Timeline, &high, &low)
+	start.LSN = high<<32 | low
+	return start, err == nil
 }
 
 // prepareSegment returns the LSN before which the file of requested is complete, given that the standby

@@ -96,6 +96,10 @@ func prepareFork(walDirectory string, end domain.Position, timeline domain.Timel
 		}
 	}
 	renameSegment(filepath.Join(walDirectory, spareSegmentName), unusedStart)
+	// PostgreSQL syncs the directory when it writes the history file, which precedes any use of the timeline.
+	if !isPresent(getHistoryPath(walDirectory, timeline)) {
+		return nil
+	}
 	return durable.SyncDirectory(walDirectory)
 }
 

@@ -1,14 +1,10 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -18,9 +14,8 @@ import (
 
 const (
 	// maxFailedStartCount is the number of starts after which a replica counts as damaged.
-	maxFailedStartCount    = 8
-	blockedStartDelay      = time.Second
-	postmasterWakeInterval = 250 * time.Millisecond
+	maxFailedStartCount = 8
+	blockedStartDelay   = time.Second
 	// maxMissingWALCount is the number of refusals after which the WAL counts as removed, and not as
 	// being renamed by a promotion.
 	maxMissingWALCount = 3
@@ -112,63 +107,4 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		e.killServer()
 	}
 	return false, err
-}
-
-// acceptReceiver waits for the WAL receiver to connect. The postmaster of PostgreSQL 15 can miss the
-// request to start one, and then does so only 15 s later, unless a new connection wakes it.
-func (e *Engine) acceptReceiver(ctx context.Context) (net.Conn, error) {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, postmasterWakeInterval)
-		receiver, err := engine.AcceptConnection(attemptContext, e.streamListener)
-		cancel()
-		if ctx.Err() != nil || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return receiver, err
-		}
-		if connection, err := (&net.Dialer{}).DialContext(ctx, "unix", e.getSocketPath(e.port)); err == nil {
-			_ = connection.Close()
-		}
-	}
-}
-
-// streamWAL relays the WAL receiver's next connection to the upstream.
-func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn) error {
-	receiver, err := e.acceptReceiver(ctx)
-	if err != nil {
-		return err
-	}
-	var lastQuery string
-	var timeline atomic.Uint64
-	var gaps gapDetector
-	inspectQuery := func(ctx context.Context, messageType byte, prefix []byte, _ int) error {
-		if isWriteReport(messageType, prefix) {
-			return errOmitMessage
-		}
-		if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
-			return nil
-		}
-		// A new connection checks again whether the replica has diverged.
-		if string(prefix) == lastQuery {
-			return errors.New("the WAL receiver cannot follow the upstream's next timeline")
-		}
-		lastQuery = string(prefix)
-		start := parseStartPosition(lastQuery)
-		timeline.Store(uint64(start.Timeline))
-		// The receiver awaits each reply, so no earlier message is still buffered.
-		isSent, err := e.resumeReplication(ctx, segmentFile{start.Timeline, start.LSN}, upstream)
-		if isSent && err == nil {
-			return errOmitMessage
-		}
-		return err
-	}
-	inspectReply := func(_ context.Context, messageType byte, prefix []byte, bodySize int) error {
-		if tail, found := gaps.findTail(messageType, prefix, bodySize); found {
-			tail.timeline = domain.Timeline(timeline.Load())
-			e.announceTail(tail)
-		}
-		if messageType == 'E' && bytes.Contains(prefix, undefinedFileField) {
-			return errMissingWAL
-		}
-		return nil
-	}
-	return engine.Relay(ctx, receiver, upstream, forwardMessages(true, inspectQuery), forwardMessages(false, inspectReply))
 }
