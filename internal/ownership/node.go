@@ -51,7 +51,9 @@ type receivedStatus struct {
 // storeState tracks the calls to the site store, of which one is in flight at most. Every answer is
 // a linearizable read, and satisfies the reads that were requested before its call was submitted.
 type storeState struct {
-	isCallInFlight, isChangeInFlight              bool
+	isCallInFlight, isChangeInFlight bool
+	// basisVersion is the record's version when the call began. A watch may show the change before the answer does.
+	basisVersion                                  uint64
 	nextCallAt                                    time.Duration
 	requestedReads, submittedReads, answeredReads uint64
 }
@@ -126,7 +128,7 @@ func (n *Node) ObserveRecord(now time.Duration, record Record) {
 // zero if the call failed.
 func (n *Node) ObserveTransition(now time.Duration, record Record) {
 	n.now, n.store.isCallInFlight = now, false
-	if record == (Record{}) || record.Version <= n.record.Version && n.store.isChangeInFlight || !record.isVerified() {
+	if record == (Record{}) || record.Version <= n.store.basisVersion && n.store.isChangeInFlight || !record.isVerified() {
 		n.store.nextCallAt = now + transitionRetryDelay
 	}
 	if record == (Record{}) {
@@ -214,6 +216,7 @@ func (n *Node) Step(now time.Duration) Output {
 	if !n.store.isCallInFlight && now >= n.store.nextCallAt {
 		output.Transition = n.chooseTransition()
 		n.store.isCallInFlight, n.store.submittedReads = output.Transition != nil, n.store.requestedReads
+		n.store.basisVersion = n.record.Version
 		n.store.isChangeInFlight = output.Transition != nil && output.Transition.Kind != Read
 	}
 	output.Messages, output.StepInterval = n.collectMessages(), steadyTickInterval
