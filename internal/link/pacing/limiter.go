@@ -23,8 +23,9 @@ const (
 	// A decrease takes minDecrease of the rate, and more for a longer queue.
 	minDecrease, maxDecrease = 0.04, 0.5
 
-	// burstDuration is the unused time that a class may make up at once.
-	burstDuration = time.Millisecond
+	// A class may make up minBurstDuration of unused time at once. A busy host wakes the sender later
+	// than that, so a slow class may make up more, as long as the burst stays within its burstSize.
+	minBurstDuration, maxBurstDuration = time.Millisecond, 20 * time.Millisecond
 	// A class with an average limit may use later what it could not use for up to maxCreditDuration,
 	// such as while a disk was slow. A longer silence earns no credit.
 	maxCreditDuration = 2 * time.Second
@@ -43,6 +44,7 @@ type limiter struct {
 	floor float64
 	// averageLimit, unless 0, limits the rate over several seconds.
 	averageLimit domain.Bandwidth
+	burstSize    int
 
 	rate, congestedRate float64
 	nextSendTime        time.Time
@@ -75,6 +77,7 @@ func (l *limiter) reserveBytes(now time.Time, maxCount int) (count int, delay ti
 	} else if earliest := now.Add(-maxCreditDuration); l.creditTime.Before(earliest) {
 		l.creditTime = earliest
 	}
+	burstDuration := min(max(rate.ComputeTransmissionTime(l.burstSize), minBurstDuration), maxBurstDuration)
 	if earliest := now.Add(-burstDuration); l.nextSendTime.Before(earliest) {
 		l.nextSendTime = earliest
 	}

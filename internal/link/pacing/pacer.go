@@ -52,6 +52,7 @@ func NewPacer(config inventory.Link) *Pacer {
 		wal: limiter{targetDelay: walTargetDelay}, seeding: limiter{targetDelay: seedingTargetDelay},
 	}
 	p.wal.setCeiling(scaleBandwidth(config.ApplyDefaults().Bandwidth, usableShare))
+	p.seeding.burstSize = int(p.wal.ceiling / 8 * seedingTargetDelay.Seconds())
 	return p
 }
 
