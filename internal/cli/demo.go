@@ -22,6 +22,7 @@ func newDemoCommand(output *printer) *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return options.Load.Validate() },
 		RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
+			options.Load.LimitProbes()
 			result, err := demo.RunDemo(ctx, options)
 			if result == nil {
 				return nil, err

@@ -42,6 +42,7 @@ func newLabLoadCommand(output *printer) *cobra.Command {
 	command.Flags().DurationVar(&duration, "duration", 30*time.Second, "how long to send traffic; an interrupt ends it early")
 	command.Flags().BoolVar(&allowErrors, "allow-errors", false, "count client errors without treating them as violations, for runs with faults")
 	return bindLabAction(output, command, func(ctx context.Context, l *lab.Lab, _ []string) (report, error) {
+		options.LimitProbes()
 		target, err := l.GetLoadTarget()
 		if err != nil {
 			return nil, err

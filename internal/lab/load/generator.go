@@ -43,11 +43,19 @@ type Options struct {
 }
 
 // GetDefaultOptions returns a load that the lab sustains on this machine's cores. It reserves two
-// cores for the idle lab. The probes add two database writes for each request.
+// cores for the idle lab.
 func GetDefaultOptions() Options {
 	rate := min(max(20*(runtime.GOMAXPROCS(0)-2), 12), 400)
-	return Options{Rate: rate, Seed: DefaultSeed, ProbeInterval: (4 * time.Second / time.Duration(rate)).Round(time.Millisecond)}
+	return Options{Rate: rate, Seed: DefaultSeed, ProbeInterval: computeProbeInterval(rate)}
 }
+
+// computeProbeInterval returns the interval at which the probes add two database writes for each request.
+func computeProbeInterval(rate int) time.Duration {
+	return (4 * time.Second / time.Duration(rate)).Round(time.Millisecond)
+}
+
+// LimitProbes lowers the rate of the probes in proportion if Rate is below the default.
+func (o *Options) LimitProbes() { o.ProbeInterval = max(o.ProbeInterval, computeProbeInterval(o.Rate)) }
 
 // Validate reports an option that is out of range.
 func (o Options) Validate() error {
