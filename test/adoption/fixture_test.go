@@ -46,6 +46,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},
+		{inventory.Resource{Name: "restrictive", Kind: domain.KindPostgres}, testAServerWithRestrictiveDefaultsIsMovedAndVerified},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "patroni", Kind: domain.KindPostgres}, testPatroniBlocksUntilItIsReleased},
 		{inventory.Resource{Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"}}, testRedisKeepsItsContents},

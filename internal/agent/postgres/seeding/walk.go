@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -76,7 +77,8 @@ func (w walker) walkDirectory(directory string) error {
 	for _, child := range children {
 		name := path.Join(directory, child.Name())
 		isOtherVersion := path.Dir(directory) == tablespaceLinksName && !strings.HasPrefix(child.Name(), w.versionPrefix)
-		if isOtherVersion || slices.Contains(omittedNames, name) || omittedPattern.MatchString(child.Name()) {
+		// A chunk's header cannot hold a name that is not UTF-8, and the server creates none.
+		if isOtherVersion || !utf8.ValidString(name) || slices.Contains(omittedNames, name) || omittedPattern.MatchString(child.Name()) {
 			continue
 		}
 		found, err := w.describeEntry(name, children)
