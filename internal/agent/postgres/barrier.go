@@ -127,7 +127,10 @@ func (e *Engine) serveRounds() (hasSampled bool, err error) {
 	defer s.connection.Close()
 	b := &e.barrier
 	startRound := func() { e.startRound(s) }
-	s.counter = counter
+	// pg_prepared_xacts lists a transaction while its PREPARE waits for a standby, before the counter changes.
+	if !s.partial.canPrepare {
+		s.counter = counter
+	}
 	b.setSampler(s, func() { loop.RunAfterEvents(startRound) })
 	defer b.setSampler(nil, nil)
 	startRound()

@@ -144,3 +144,20 @@ func TestCompletionsChangeWithEverySnapshotAndNotOtherwise(t *testing.T) {
 	executeSQL(t, writer, "SELECT pg_terminate_backend($1, 30000)", admin.PgConn().PID())
 	require.Zero(t, counter.readCompletions())
 }
+
+// A transaction manager's recovery reads pg_prepared_xacts, which lists a transaction before its PREPARE returns.
+func TestBarrierWaitsForAPrepareThatAwaitsItsStandby(t *testing.T) {
+	t.Parallel()
+	f := startBarrierFixture(t, "max_prepared_transactions=1", "synchronous_standby_names=absent", "synchronous_commit=local")
+	require.Nil(t, f.runBarrier())
+	preparer, err := pgx.ConnectConfig(t.Context(), f.client.Config())
+	require.NoError(t, err)
+	go func() {
+		defer preparer.Close(context.Background())
+		_, _ = preparer.Exec(t.Context(), "BEGIN; SET LOCAL synchronous_commit = on; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'transfer'")
+	}()
+	require.Eventually(t, func() bool {
+		return f.client.QueryRow(t.Context(), "SELECT FROM pg_prepared_xacts").Scan() == nil
+	}, time.Minute, time.Millisecond)
+	f.requireWait("a listed transaction")
+}

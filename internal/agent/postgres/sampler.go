@@ -39,7 +39,7 @@ type sampler struct {
 	readyCount, receivedCount int
 	partial                   sample
 
-	// The barrier's mutex guards the rest. counter is nil if the server's memory cannot be read.
+	// The barrier's mutex guards the rest. counter is nil if every round needs a sample.
 	counter *completionCounter
 	// requested was read before the running sample, and proven before the last finished one, which is
 	// saved once provenLSN is on a majority.
