@@ -106,6 +106,33 @@ with one Sync. If the check fails or a statement was missing, it restores again.
 Preparing each statement at its first use would shorten the last row. It needs Parse messages injected into
 pipelines that may be skipping after an error, and has to follow `EXECUTE` and `DEALLOCATE`; it was not built.
 
+## Transfer before the hold
+
+With 64 connections the capture was 31 ms of the stall. With 1,000, drains timed out. Figures here are from `bench/stall` on 14
+cores of a shared host, unless they say otherwise.
+
+| Change | Gain |
+|---|---|
+| Capture in the preflight, and again only where the SQL since can have changed the state | Hold of 64 sessions: 31 to 4 ms. Of 1,000: timeouts to 6 to 11 ms |
+| Open and restore each backend on the standby | `BenchmarkPostgresSessionTransfer`, resume of 64: 97 to 35 ms |
+| `EXPLAIN EXECUTE` with a generic plan | CPU time of a backend's first transaction: 1,324 to 521 µs, against 350 µs later |
+| Defer transactions that are predicted to be long | With 1% of 200 ms: stall of short writes 107 ms, the same as without long ones |
+| Send SIGSTOP from several goroutines | Seal with 1,000 backends: 22 to 8 ms, though the second run had its data on tmpfs |
+
+"Can have changed" reuses the reachability search, with a second kind of effect. A seeded test compares random sessions
+with direct connections. The states go from agent to agent, so a paused proxy cannot delay the preparation.
+
+- Planning with `NULL` parameters must use a generic plan. A custom plan for them costs almost nothing, and the server would
+  then prefer custom plans.
+- Using up the five custom plans saves another 170 µs in each of the first five transactions. It needs real parameters, and
+  was not built.
+- A standby refuses every query under `default_transaction_isolation = serializable`, so the restore overrides that.
+- Redirecting at the release, not the verdict, was not built. In a trace, 64 held requests reached the target about 14 ms after it
+  had accepted, and its gate opened after 30 ms.
+- With 1,000 connections, a profile of the first cutover showed `GUC_yylex`: closing direct access reloads the configuration in every
+  backend, during the backlog. That now waits for the backlog.
+- Waiting for a moment without a long transaction needs no prediction, but at 25 a second of 200 ms each, one comes every 6 s.
+
 ## Abandoning a silent gate
 
 A paused or cut-off gate never redirects, so the proxy closes a session 1 s after it has learned of a newer route.

@@ -28,20 +28,20 @@ func BenchmarkPostgresRoundTrip(b *testing.B) {
 
 // BenchmarkPostgresSessionTransfer measures the two parts of the write stall that session transfer
 // causes: from the hold until every session is captured, and from the opening of the next gate until
-// every session's held query has returned. A longer promotion leaves time to restore sessions early.
+// every session's held query has returned. The promotion takes no time.
 func BenchmarkPostgresSessionTransfer(b *testing.B) {
 	server := testserver.StartPostgres(b, "max_connections=200")
 	startPostgresFixture(b, server).connectDirectly("CREATE TABLE items (id int PRIMARY KEY, name text)")
-	for _, sessionCount := range []int{1, 16, 64} {
-		for _, promotionTime := range []time.Duration{0, 80 * time.Millisecond} {
-			b.Run(fmt.Sprintf("sessions=%d/promotion=%s", sessionCount, promotionTime), func(b *testing.B) {
-				measureSessionTransfer(b, startPostgresFixture(b, server), sessionCount, promotionTime)
+	for _, sessionCount := range []int{1, 64} {
+		for _, isPrepared := range []bool{false, true} {
+			b.Run(fmt.Sprintf("sessions=%d/prepared=%t", sessionCount, isPrepared), func(b *testing.B) {
+				measureSessionTransfer(b, startPostgresFixture(b, server), sessionCount, isPrepared)
 			})
 		}
 	}
 }
 
-func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, promotionTime time.Duration) {
+func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, isPrepared bool) {
 	const statementCount = 20
 	var connections []*pgx.Conn
 	for range sessionCount {
@@ -53,6 +53,9 @@ func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, p
 	}
 	var captureTimes, resumeTimes []time.Duration
 	for b.Loop() {
+		if isPrepared {
+			f.prepareHandoff(sessionCount)
+		}
 		started := time.Now()
 		require.NoError(b, f.drain(testTimeout))
 		captureTimes = append(captureTimes, time.Since(started))
@@ -62,7 +65,6 @@ func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, p
 			clients.Go(func() { assert.NoError(b, f.execute(connection, "SELECT")) })
 		}
 		f.beginPromotion()
-		time.Sleep(promotionTime)
 		opened := time.Now()
 		f.getPrimary().Open(f.epoch)
 		clients.Wait()

@@ -21,6 +21,8 @@ const (
 	// catalogPollRatio lengthens the interval for a large catalog, as a multiple of the read time.
 	catalogPollRatio   = 100
 	catalogReadTimeout = time.Minute
+	// catalogBatchDelay lets the open transactions of a drain end, so that one slow read serves them all.
+	catalogBatchDelay = 5 * time.Millisecond
 	// catalogWaitTimeout is how long a login or a capture waits for a read.
 	catalogWaitTimeout = 2 * time.Second
 	// A table lock must not hold up the read, and compiling definitionsQuery takes longer than running it.
@@ -114,9 +116,13 @@ func (c *Catalog) runReads() {
 		startedAt := time.Now()
 		read.err = c.refreshCode()
 		close(read.done)
+		duration := time.Since(startedAt)
 		select {
 		case <-c.readRequests:
-		case <-time.After(min(max(catalogPollInterval, catalogPollRatio*time.Since(startedAt)), maxCatalogPollInterval)):
+			if duration > catalogBatchDelay {
+				time.Sleep(catalogBatchDelay)
+			}
+		case <-time.After(min(max(catalogPollInterval, catalogPollRatio*duration), maxCatalogPollInterval)):
 		}
 	}
 }
