@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// pauseTimeout is how long a seal waits for an instant at which the log is quiet.
-	pauseTimeout     = 40 * time.Millisecond
-	sealPollInterval = 100 * time.Microsecond
+	// A log that grows maxGrowthCount times, over at least pauseTimeout, counts as never quiet. A stream that
+	// is only slow is waited for, since a shutdown would be no faster, and its abort costs a restart.
+	pauseTimeout   = 40 * time.Millisecond
+	maxGrowthCount = 10
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
 	preparationValidity = 2 * time.Minute
 )
@@ -79,10 +80,11 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 	if err != nil {
 		return domain.Position{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
-	defer cancel()
-	for {
-		logEnd = reader.skipRecords(logEnd)
+	for startedAt, growthCount := time.Now(), 0; growthCount < maxGrowthCount || time.Since(startedAt) < pauseTimeout; {
+		if next := reader.skipRecords(logEnd); next != logEnd {
+			logEnd = next
+			growthCount++
+		}
 		if e.Downstreams.CutStreams(logEnd) {
 			e.setSealMethod(sealedByPause)
 			err := e.Process.Pause()
@@ -93,10 +95,17 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 				return domain.Position{}, err
 			}
 		}
-		if clock.SleepPrecisely(ctx, sealPollInterval) != nil {
-			return domain.Position{}, fmt.Errorf("the stream to the other site has not ended at the end of the log within %s", pauseTimeout)
+		if err := awaitNextPoll(ctx, startedAt); err != nil {
+			return domain.Position{}, err
 		}
 	}
+	return domain.Position{}, fmt.Errorf("the log has kept growing for %s", pauseTimeout)
+}
+
+// awaitNextPoll sleeps the longer, the longer ago the wait has started.
+func awaitNextPoll(ctx context.Context, startedAt time.Time) error {
+	const minInterval, maxInterval = 100 * time.Microsecond, 2 * time.Millisecond
+	return clock.SleepPrecisely(ctx, min(minInterval+time.Since(startedAt)/20, maxInterval))
 }
 
 func (e *Engine) resumeServer() error {

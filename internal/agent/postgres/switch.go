@@ -2,16 +2,12 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
-	// switchTimeout is how long a seal waits for the switch record to appear in the log.
-	switchTimeout = 200 * time.Millisecond
 	// maxTailSize limits the log that is sent ahead of the WAL senders.
 	maxTailSize = 256 << 10
 	// With archive_mode=always, the replicas' segments must be identical, padding included.
@@ -22,15 +18,13 @@ const (
 // the switch record as soon as that is in the file, while the server still writes the padding. It reads
 // the log from the record at flushedLSN, and returns its end.
 func (e *Engine) switchSegment(ctx context.Context, reader *walReader, flushedLSN domain.LSN) (domain.LSN, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, switchTimeout, errors.New("the server has not written a switch record within "+switchTimeout.String()))
-	defer cancel()
 	answer := make(chan error, 1)
 	go func() {
 		// The query lasts until the sealed server is resumed or killed.
 		_, err := e.pool.Exec(context.WithoutCancel(ctx), switchQuery)
 		answer <- err
 	}()
-	for logEnd := flushedLSN; ; {
+	for logEnd, startedAt := flushedLSN, time.Now(); ; {
 		isAnswered := len(answer) > 0
 		for record := range reader.readRecords(logEnd) {
 			logEnd = record.end
@@ -49,7 +43,7 @@ func (e *Engine) switchSegment(ctx context.Context, reader *walReader, flushedLS
 		if isAnswered {
 			return logEnd, <-answer
 		}
-		if err := clock.SleepPrecisely(ctx, sealPollInterval); err != nil {
+		if err := awaitNextPoll(ctx, startedAt); err != nil {
 			return logEnd, err
 		}
 	}
