@@ -35,6 +35,8 @@ var storedCodeCases = []struct{ name, schema, use, change string }{
 		INSERT INTO child VALUES (1); CREATE TRIGGER g AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION on_change()`},
 	{name: "trigger on a partition", use: "INSERT INTO parent VALUES (1)", schema: effectTrigger + `CREATE TABLE parent (id int) PARTITION BY RANGE (id);
 		CREATE TABLE child PARTITION OF parent FOR VALUES FROM (0) TO (9); CREATE TRIGGER g AFTER INSERT ON child FOR EACH ROW EXECUTE FUNCTION on_change()`},
+	{name: "trigger behind TRUNCATE", use: "TRUNCATE t CASCADE", schema: effectTrigger + `CREATE TABLE child (id int REFERENCES t);
+		CREATE TRIGGER g AFTER TRUNCATE ON child EXECUTE FUNCTION on_change()`},
 	{name: "event trigger", use: "SELECT 1 INTO copied", schema: `CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM EFFECT; END $$;
 		CREATE EVENT TRIGGER g ON ddl_command_start EXECUTE FUNCTION on_ddl()`},
 	{name: "argument default", schema: "CREATE FUNCTION f(v text = EFFECT) RETURNS text RETURN v", use: "SELECT f()"},

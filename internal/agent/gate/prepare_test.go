@@ -63,7 +63,9 @@ func TestPreparedHandoff(t *testing.T) {
 
 	t.Run("an unchanged session needs no capture and no new server process", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
-		connection := f.connect("SET work_mem = '7MB'")
+		connection := f.connect("SET work_mem = '7MB'", "ALTER TABLE t ALTER note SET DEFAULT ''")
+		require.NoError(t, f.drain(testTimeout)) // This reads the catalog.
+		f.getPrimary().Open(f.epoch)
 		sourcePID := f.queryText(connection, backendQuery)
 		f.queryText(connection, update, "a")
 		f.prepareHandoff(1)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -85,12 +86,12 @@ func (s *Session) captureState(server io.ReadWriter, isEarly bool) (encoded []by
 	if err != nil {
 		return nil, err
 	}
-	mayHaveChanged, err := code.checkUsage(&s.usage, s.connectedAt)
+	mayHaveChanged, err := code.checkUsage(&s.usage, s.connectedAt, s.capturedAt)
 	if err != nil {
 		return nil, err
 	}
 	if mayHaveChanged || !s.isCaptured {
-		s.isCaptured, s.encodedState = false, nil
+		s.isCaptured, s.capturedAt, s.encodedState = false, time.Now(), nil
 		if err := s.readState(server, code); err != nil {
 			return nil, err
 		}

@@ -51,7 +51,7 @@ objects(catalog, oid, name, kind, condition, tree) AS MATERIALIZED (
 	UNION ALL SELECT tableoid, oid, 'cast', 'implicit', 0, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'operator class', 'implicit', 0, NULL FROM pg_amproc WHERE oid >= 16384)
 SELECT name::text, kind, condition, '', '', '', false, array_agg(DISTINCT referenced::text) FROM (
-	SELECT dependent.name, dependent.kind, dependent.condition | (objsubid > 0)::int, referenced.name
+	SELECT dependent.name, dependent.kind, dependent.condition, referenced.name
 		FROM pg_depend JOIN objects AS dependent ON (dependent.catalog, dependent.oid) = (classid, objid)
 		JOIN objects AS referenced ON (referenced.catalog, referenced.oid) = (refclassid, refobjid)
 		WHERE refclassid IN ('pg_proc'::regclass, 'pg_class'::regclass, 'pg_type'::regclass)
@@ -74,7 +74,7 @@ UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', conca
 		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
 		(SELECT string_agg(builtins.proname || '(unknown)', ';') FROM builtins WHERE builtins.prosrc = pg_proc.prosrc
 			OR builtins.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)),
-		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|xpath_table)' THEN 'EXECUTE unknown' END),
+		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|check_foreign_key|xpath_table)' THEN 'EXECUTE unknown' END),
 	coalesce(probin, (SELECT handler.probin FROM pg_language JOIN pg_proc AS handler ON handler.oid = lanplcallfoid WHERE pg_language.oid = pg_proc.prolang), ''),
 	provolatile = 'v', '{}'
 	FROM objects JOIN pg_proc USING (oid) LEFT JOIN pg_aggregate ON aggfnoid = oid WHERE catalog = 'pg_proc'::regclass`
@@ -117,9 +117,6 @@ func (row definitionRow) summarizeCode(extraStatelessModules []string) *codeSumm
 	for _, name := range row.References {
 		summary.references = append(summary.references, hashDefinedName([]byte(name)))
 	}
-	if row.Signature == "" {
-		summary.definedNames = nil // the text is the object's own CREATE statement
-	}
 	names := []nameHash{hashDefinedName([]byte(row.Name))}
 	switch row.Kind {
 	case "implicit":
@@ -129,6 +126,6 @@ func (row definitionRow) summarizeCode(extraStatelessModules []string) *codeSumm
 	case "type":
 		names = append(names, computedName, userTypeName)
 	}
-	summary.definedNames, summary.required, summary.objectName = append(summary.definedNames, names...), row.Required, row.Name+row.Signature
+	summary.definedNames, summary.required, summary.objectName = names, row.Required, row.Name+row.Signature
 	return summary
 }

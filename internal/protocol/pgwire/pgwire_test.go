@@ -72,6 +72,7 @@ func TestCustomSettingNamesAreFoundInSQL(t *testing.T) {
 		"EXECUTE 'SELECT 1' || lower(v)":                               unknown,
 		"EXECUTE format('INSERT INTO %I.%I (a) VALUES (%L)', s, t, v)": "",
 		"EXECUTE 'TABLE ' || quote_ident(t) INTO r":                    "",
+		"DO LANGUAGE 'plpgsql' $$ BEGIN PERFORM setseed(0.5); END $$":  unknown,
 		"SELECT 1; EXECUTE p(1)":                                       "",
 		"SELECT (0.5::float8).setseed":                                 unknown,
 		`SELECT U&"s\0065tseed"(0.5)`:                                  unknown,

@@ -35,6 +35,10 @@ type codeEffect struct {
 	lastPossibleAt time.Time
 }
 
+func (e codeEffect) hasExistedSince(start time.Time) bool {
+	return e.lastPossibleAt.IsZero() || e.lastPossibleAt.After(start)
+}
+
 // sequenceReaders are the built-in functions whose error reveals that a handoff has lost their value.
 var sequenceReaders = &codeSummary{
 	definedNames: []nameHash{hashName([]byte("currval")), hashName([]byte("lastval"))},
@@ -128,19 +132,21 @@ func isEncodingDependent(name string) bool {
 	return strings.ContainsFunc(name, func(character rune) bool { return character >= 0x80 })
 }
 
-// checkUsage reports whether the state of a server process may have changed through its usage since
-// connectedAt. It returns a *gatewire.ImmovableError if the process may have hidden state. The server does not
-// record a session's calls, so any path counts.
-func (c *storedCode) checkUsage(usage *codeUsage, connectedAt time.Time) (mayHaveChanged bool, err error) {
+// checkUsage reports whether the state of a server process, which has received usage since connectedAt, may
+// have changed since capturedAt. It returns a *gatewire.ImmovableError if the process may have hidden
+// state. The server does not record a session's calls, so any path counts.
+func (c *storedCode) checkUsage(usage *codeUsage, connectedAt, capturedAt time.Time) (mayHaveChanged bool, err error) {
 	if connectedAt.Before(c.knownSince) {
 		return true, &gatewire.ImmovableError{Reason: "state from stored code that could not be read when it logged in"}
 	}
 	var reasons []string
 	for entry, effect := range c.effects {
-		if (effect.lastPossibleAt.IsZero() || effect.lastPossibleAt.After(connectedAt)) && usage.mayHaveRun(entry) {
-			if mayHaveChanged = true; entry.kind != effectVisibleState {
-				reasons = append(reasons, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
-			}
+		switch {
+		case !effect.hasExistedSince(connectedAt) || !usage.mayHaveRun(entry):
+		case entry.kind == effectVisibleState:
+			mayHaveChanged = mayHaveChanged || effect.hasExistedSince(capturedAt)
+		default:
+			reasons = append(reasons, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
 		}
 	}
 	if len(reasons) > 0 {

@@ -94,7 +94,7 @@ func (s *scanner) scanCode(text []byte, depth int, isBody bool) (rest []byte) {
 			size = getTokenSize(text)
 			s.scanName(bytes.Trim(text[:size], `"`), previous, text[size:])
 		case isLiteralStart(text) && (expectsCode || isAnyKeyword(previous, "do", "as")):
-			size, expectsCode = s.scanNestedBody(text, depth), false
+			size = s.scanNestedBody(text, depth)
 		case isLiteralStart(text):
 			// The end of this literal depends on standard_conforming_strings and on the client encoding.
 			if size = getTokenSize(text); character != '$' && bytes.Contains(text[:size], []byte(`\'`)) {
@@ -103,7 +103,7 @@ func (s *scanner) scanCode(text []byte, depth int, isBody bool) (rest []byte) {
 		case character == ';' && depth == 0 && !s.isCompound:
 			return text[1:]
 		case character == ';':
-			s.isDefining = false
+			s.isDefining, expectsCode = false, false
 		}
 		// Neither a schema qualifier nor the prefix of an untokenized E'...' hides the token before it.
 		if (isWordByte(character) || character == '"') && size < len(text) && text[size] == '.' {
@@ -154,6 +154,14 @@ func (s *scanner) scanWord(word, previous, rest []byte, depth int, isBody bool) 
 		}
 	case "reset", "deallocate", "discard", "listen", "load":
 		s.summary.changesState = s.summary.changesState || s.isStatementStart(previous)
+	case "analyze", "analyse", "vacuum", "cluster":
+		if s.isStatementStart(previous) {
+			s.summary.references = append(s.summary.references, computedName) // it evaluates the index expressions of any table
+		}
+	case "cascade":
+		if s.summary.met&conditionWrite != 0 && !s.isDefining {
+			s.summary.references = append(s.summary.references, computedName) // TRUNCATE follows every foreign key
+		}
 	case "hold":
 		s.summary.changesState = s.summary.changesState || isKeyword(previous, "with")
 	case "temp", "temporary":
@@ -202,6 +210,8 @@ func (s *scanner) scanName(name, previous, rest []byte) {
 		}
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_settings", "pg_temp":
 		s.summary.changesState = true
+	case "pg_input_is_valid", "pg_input_error_info", "domain_in", "array_in", "record_in":
+		s.summary.references = append(s.summary.references, userTypeName)
 	case "setseed":
 		s.summary.hiddenState = seededRandom
 	case "pg_backup_start":

@@ -77,9 +77,10 @@ type Session struct {
 	// usage covers the SQL since connectedAt, when the session got its current server process.
 	usage       codeUsage
 	connectedAt time.Time
-	// isCaptured is set if state was read from the current server process.
+	// isCaptured is set if state was read from the current server process at capturedAt.
 	// encodedState caches its encoding.
 	isCaptured   bool
+	capturedAt   time.Time
 	encodedState []byte
 	// pendingDefinitions are the DDL statements of the open transaction.
 	pendingDefinitions []*codeSummary
