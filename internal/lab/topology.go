@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -47,6 +48,10 @@ const (
 const applicationName = "shop"
 
 var postgresSettings = map[string]string{"shared_buffers": "32MB", "max_connections": "300", "wal_keep_size": "512MB"}
+
+// serviceRuntimeEnvironment sizes a service as a small container. Otherwise each of the 46 processes
+// schedules and collects garbage as if it had the whole host.
+var serviceRuntimeEnvironment = []string{"GOMAXPROCS=4", "GOGC=400"}
 
 // topologyBuilder derives the inventory, and fills in the lab's processes and link routes.
 type topologyBuilder struct {
@@ -221,7 +226,7 @@ func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 		instances[site] = []string{config.ListenAddress}
 		b.state.Processes = append(b.state.Processes, processSpec{
 			Name: fmt.Sprintf("%s-%s", site, service.Name), Role: RoleService, Site: site, Address: config.ListenAddress,
-			Arguments: []string{"lab", "service"}, Environment: append(config.BuildEnvironment(), b.buildExporterEnvironment()...),
+			Arguments: []string{"lab", "service"}, Environment: slices.Concat(config.BuildEnvironment(), b.buildExporterEnvironment(), serviceRuntimeEnvironment),
 		})
 	}
 	b.inventory.Services = append(b.inventory.Services, inventory.Service{Name: service.Name, Instances: instances, RunsAtBothSites: service.RunsAtBothSites, IsAsynchronous: service.IsAsynchronous})
