@@ -20,6 +20,11 @@ const (
 	// dormantLifetime is how long the states of the sessions that have not arrived are kept for a
 	// rollback. Pools usually close an idle connection by then.
 	dormantLifetime = 30 * time.Minute
+	// maxOfferedCount is the number of prepared connections that new logins may take. When services
+	// move with a database, their old pools fall idle while those at the new site grow.
+	maxOfferedCount = 128
+	// policyWarmUpCount is the number of executions after which the server caches a query's plan.
+	policyWarmUpCount = 6
 
 	codeTooManyConnections = "53300"
 )
@@ -62,7 +67,7 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 	}
 	postgres.DiscardUnnamedStatement()
 	if err = placeholder.openServer(current); err == nil {
-		err = postgres.WarmCaches(placeholder.server)
+		err = errors.Join(postgres.WarmCaches(placeholder.server), placeholder.prepareForLogins(postgres))
 	}
 	if err != nil {
 		return errors.New(redactServerError(err))
@@ -71,6 +76,22 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 		state = nil
 	}
 	return g.prepared.addPlaceholder(preparationID, postgres.GetID(), placeholder, state)
+}
+
+// prepareForLogins takes work out of the logins that follow the handoff.
+func (s *session) prepareForLogins(postgres *pgwire.Session) error {
+	s.gate.prepared.mutex.Lock()
+	index := s.gate.prepared.addedCount
+	s.gate.prepared.mutex.Unlock()
+	if index < policyWarmUpCount {
+		ctx, cancel := context.WithTimeout(s.ctx, serverTimeout)
+		defer cancel()
+		_, _ = s.gate.config.ReadPolicy(ctx, "", "") // A login would report the error.
+	}
+	if index >= maxOfferedCount {
+		return nil
+	}
+	return postgres.OfferServer(s.server)
 }
 
 func (p *preparedServers) beginPreparation(preparationID uint64) {
@@ -104,9 +125,25 @@ func (p *preparedServers) addPlaceholder(preparationID uint64, sessionID string,
 	return nil
 }
 
-func (p *preparedServers) takePlaceholder(sessionID string) *session {
+func (p *preparedServers) hasPlaceholders() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return len(p.placeholders) > 0
+}
+
+// takePlaceholder returns the placeholder of postgres, or for a new login one that it can inherit, or nil.
+func (p *preparedServers) takePlaceholder(postgres *pgwire.Session) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !postgres.IsLoggedIn() {
+		for sessionID, placeholder := range p.placeholders {
+			if postgres.CanInheritServer(placeholder.protocol.(*pgwire.Session)) {
+				delete(p.placeholders, sessionID)
+				return placeholder
+			}
+		}
+	}
+	sessionID := postgres.GetID()
 	placeholder := p.placeholders[sessionID]
 	delete(p.placeholders, sessionID)
 	delete(p.states, sessionID)
@@ -177,7 +214,7 @@ func (s *session) connectServer(current *status) error {
 
 // takePreparedServer reports whether the session has continued on a connection from PrepareServer.
 func (s *session) takePreparedServer(postgres *pgwire.Session, current *status) bool {
-	placeholder := s.gate.prepared.takePlaceholder(postgres.GetID())
+	placeholder := s.gate.prepared.takePlaceholder(postgres)
 	if placeholder == nil {
 		return false
 	}
@@ -186,7 +223,14 @@ func (s *session) takePreparedServer(postgres *pgwire.Session, current *status) 
 	server.stopWatching()
 	server.stopWatching = context.AfterFunc(s.ctx, func() { _ = server.Close() })
 	_ = server.SetDeadline(time.Now().Add(serverTimeout))
-	if postgres.TakeOverServer(placeholder.protocol.(*pgwire.Session), server) != nil || !current.isPromoting && !isServerUsable(postgres, server) {
+	prepared := placeholder.protocol.(*pgwire.Session)
+	var isTaken bool
+	if postgres.IsLoggedIn() {
+		isTaken = postgres.TakeOverServer(prepared, server) == nil && (current.isPromoting || isServerUsable(postgres, server))
+	} else {
+		isTaken = postgres.InheritServer(prepared, server) == nil
+	}
+	if !isTaken {
 		server.close()
 		return false
 	}

@@ -55,6 +55,8 @@ type Reader struct {
 	lastRules []Rule
 	// lastReadAt is the start of the last successful read, which serves every login that began before it.
 	lastReadAt time.Time
+	// policies were read after lastReadAt. They are keyed by user and database.
+	policies map[[2]string]Policy
 }
 
 // ReadPolicy returns the policy of user and database. admin connects as a superuser.
@@ -62,13 +64,23 @@ func (r *Reader) ReadPolicy(ctx context.Context, admin *pgxpool.Pool, user, data
 	calledAt := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rules := r.lastRules
 	if startedAt := time.Now(); r.lastReadAt.Before(calledAt) {
-		if rules, err = r.readRules(ctx, admin); err != nil {
+		if err = r.updateRules(ctx, admin); err != nil {
 			return policy, err
 		}
-		r.lastReadAt = startedAt
+		r.lastReadAt, r.policies = startedAt, map[[2]string]Policy{}
 	}
+	key := [2]string{user, database}
+	policy, found := r.policies[key]
+	if !found {
+		if policy, err = selectPolicy(ctx, admin, r.lastRules, user, database); err == nil {
+			r.policies[key] = policy
+		}
+	}
+	return policy, err
+}
+
+func selectPolicy(ctx context.Context, admin *pgxpool.Pool, rules []Rule, user, database string) (policy Policy, err error) {
 	var patterns, roles, userPatterns, databasePatterns []string
 	for _, rule := range rules {
 		for _, token := range slices.Concat(rule.Databases, rule.Users) {
@@ -117,7 +129,7 @@ type ruleRow struct {
 	FileContent []byte
 }
 
-func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Rule, err error) {
+func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	var before, after []byte
 	var ruleRows []ruleRow
 	var batch pgx.Batch
@@ -128,17 +140,18 @@ func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Ru
 	})
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
 	if err := admin.SendBatch(ctx, &batch).Close(); err != nil {
-		return nil, err
+		return err
 	}
 	if !bytes.Equal(before, after) {
-		return nil, errors.New("pg_hba.conf has changed while it was being read")
+		return errors.New("pg_hba.conf has changed while it was being read")
 	}
 	if index := slices.IndexFunc(ruleRows, func(row ruleRow) bool { return row.Type == "" }); index >= 0 {
 		if r.lastRules != nil {
-			return r.lastRules, nil
+			return nil
 		}
-		return nil, fmt.Errorf("pg_hba.conf has an error in line %d", ruleRows[index].LineNumber)
+		return fmt.Errorf("pg_hba.conf has an error in line %d", ruleRows[index].LineNumber)
 	}
+	var rules []Rule
 	fileLines := map[string][]string{}
 	for _, row := range ruleRows {
 		if row.FileContent != nil {
@@ -153,5 +166,5 @@ func (r *Reader) readRules(ctx context.Context, admin *pgxpool.Pool) (rules []Ru
 		}
 	}
 	r.lastRules = rules
-	return rules, nil
+	return nil
 }

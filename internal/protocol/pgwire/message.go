@@ -52,6 +52,7 @@ const (
 const (
 	replyAuthentication  = 'R'
 	replyBackendKey      = 'K'
+	replyParameterStatus = 'S'
 	replyBindComplete    = '2'
 	replyCloseComplete   = '3'
 	replyCommandComplete = 'C'
