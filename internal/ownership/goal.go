@@ -1,6 +1,10 @@
 package ownership
 
-import "siteshift.example/siteshift/internal/domain"
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
 
 func (n *Node) updateGoal() {
 	goal := n.chooseGoal()
@@ -24,6 +28,8 @@ func (n *Node) chooseGoal() Goal {
 		return Goal{Mode: ModeFreeze, Epoch: record.Epoch}
 	case record.Primary != n.config.Agent:
 		return Goal{Mode: ModeFollow, Upstream: record.Primary}
+	case record.Role == RoleFollower && n.isDemotionDeferred():
+		return n.goal
 	case record.Role == RoleFollower && n.remoteRecord.Finalized:
 		return Goal{Mode: ModeFollow}
 	case record.Role == RoleFollower:
@@ -37,6 +43,12 @@ func (n *Node) chooseGoal() Goal {
 		lossless := record.Verdict == Verdict{Epoch: record.Epoch, Accepted: true} || record.Incarnation == record.SealedIncarnation
 		return Goal{Mode: ModeLead, Epoch: record.Epoch, Lossless: lossless, MinPosition: record.MinPosition}
 	}
+}
+
+// isDemotionDeferred keeps the restart of the old primary from competing with the redirects for its host.
+func (n *Node) isDemotionDeferred() bool {
+	const maxDelay = 250 * time.Millisecond
+	return n.hasReached(ModeSeal) && n.handoff != nil && n.now-n.handoff.phaseAt < maxDelay
 }
 
 // isSealed reports whether the primary's log must have ended.

@@ -199,7 +199,7 @@ func (n *Node) Step(now time.Duration) Output {
 		Gate:          n.chooseGateGoal(),
 		Goal:          n.goal,
 		Tunnel:        n.chooseTunnelPolicy(),
-		TrackPosition: n.findRemoteRequest() != HandoffRequest{},
+		TrackPosition: n.needsCurrentPosition(),
 		Result:        n.result,
 		CanExit:       n.canExit(),
 	}

@@ -18,6 +18,12 @@ func (n *Node) canConfirm(position domain.Position) bool {
 	return position != domain.Position{} && n.hasReached(ModeFollow) && n.replica.Position.Covers(position) && n.replica.MajorityLSN >= position.LSN
 }
 
+// needsCurrentPosition reports whether the other site waits for a confirmation, or may at any moment.
+func (n *Node) needsCurrentPosition() bool {
+	position := n.findRemoteRequest().Position
+	return position != domain.Position{} && (n.record.Arm != Arm{} || !n.canConfirm(position))
+}
+
 // chooseTargetTransition arms, accepts or refuses at the follower. Any node may refuse, so that a
 // verdict does not depend on the primary being alive.
 func (n *Node) chooseTargetTransition() *Transition {
