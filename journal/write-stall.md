@@ -29,18 +29,47 @@ The price is that the old primary starts with crash recovery: the cluster was he
 worst stall of a run did not improve (232 to 259 ms, against 206 to 365 ms). One handoff spent 82 ms in the seal, which is the
 40 ms wait for a quiet log followed by the shutdown.
 
-## What remains
+## The fork at a segment boundary
 
-- **Promotion, about 50 ms.** A trace shows `XLogFileCopy`: 16 MB written in 8 KB pieces, then a 14 ms fsync. PostgreSQL skips
-  the copy if the old timeline ends at a segment boundary and the next file exists. Without a shutdown record, the seal can now be
-  a `pg_switch_wal`. Its padding is written and synced four times in series, so the segment should first be filled to within about
-  1 MB with logical messages. Not built. Forging the switch record at the target was rejected: a record of the old primary could
-  then hide inside the padding, where no history check sees it.
-- **Hold, 37 ms.** Nearly all is the capture of 64 sessions' state. With the server alive after the seal it could overlap the
-  confirmation, or be taken before the hold and only verified.
-- **Restore.** The target forks a backend for each held session during the promotion. With 1,000 connections they must be opened
-  before the hold.
-- **Confirm and release in one crossing** would save 9 ms, but a link cut during the seal would then strand a release.
+A promotion spent 35 ms in `XLogFileCopy`. PostgreSQL skips that if the old timeline ends at a boundary and the next file exists.
+
+| Option | Outcome |
+|---|---|
+| Write a switch record at the target | Rejected on paper. A record of the old primary could hide inside the padding, or reach the archive under the same name. |
+| Fill the segment with logical messages, then switch | Rejected on paper. At 20 MB/s of page images and up to 250 ms of notice, the fill overshoots. |
+| `pg_switch_wal`, streamed as usual | The padding is written and synced four times in series. |
+| `pg_switch_wal`, sent from the file as soon as it appears, without the padding | Chosen (77ad374). It is visible after 3 ms, and the primary is suspended before it has synced the padding. Commit records are never sent ahead of the primary's flush. |
+
+Each change by itself, with 4 to 6 handoffs a run:
+
+| Change | Gain |
+|---|---|
+| The switch | `promote` 62 to 31 ms, but the stall only 165 to 158: the forks of the held sessions had been hidden behind the copy. Half of the earlier seals had fallen back to a shutdown, and none did now. |
+| Not closing backends at the seal | `seal` 17 to 7 ms |
+| [Sessions transferred before the hold](session-transfer.md), with the [cheaper data path](database-path.md) | `hold` 33 to 4 ms; stall to 89 ms |
+| Held transactions run while the standbys change timeline | 89 to 76 ms |
+| A zero-filled first segment instead of `fallocate` | 0.7 to 0.27 ms for each flush; not visible in the stall |
+
+With a full `pg_wal`, PostgreSQL also renames and syncs each recycled segment during the promotion. The agent renames them first.
+The benchmark's logs are too short to show that.
+
+## What failed
+
+- **Releasing on an early confirmation** (1fc3af2 and 90a0365, removed in de1b196). The target confirmed the saved position while
+  the seal ran, and the release followed the seal at once. It gained 8 ms and kept P1 and P2, since the target accepts only the final
+  position. It broke P4: a one-way cut stops the stream before the switch record and also stops the refusal, so neither site is
+  writable. The simulation and the lab both showed it. Carrying the record in the release would close that, and was not built.
+- It seemed to work only half of the time. The cause was an older bug: when the watch showed a change before the store's answer did,
+  the node took the change for rejected and made no call for 20 ms.
+- **Giving the standbys the new history file during the promotion** would save about 12 ms. Rejected on paper: if the promotion then
+  fails, both must restart before they can be elected, and their crash recovery has no bound.
+
+## Aborts and batches
+
+An unconfirmed seal used to wait for the arm timeout, 1.75 s. Since an abort is now a SIGCONT, a command's first attempt gives up after
+180 ms, and its second takes the whole budget. The databases of one batch held writes up to 80 ms apart, and a checkout paid for
+both stalls. They now wait for each other at the end of their preflight, through one agent. A dry run followed by the real order
+would have needed no new call, but discards the prepared sessions.
 
 ## Against the peer
 
