@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -36,6 +37,7 @@ type replica struct {
 	nodeConfig ownership.Config
 	management *engine.ManagementFile
 	adoption   adoptionState
+	isLeaving  atomic.Bool
 	// wake asks the run loop for a step.
 	wake chan struct{}
 
@@ -71,7 +73,8 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	if err != nil {
 		return nil, err
 	}
-	r.supervisor, err = newSupervisor(a, engine.Config{Resource: resource, Replica: placement, Agent: a.config, LocalPeers: config.LocalPeers, Management: r.management}, r.logger, r.requestStep)
+	engineConfig := engine.Config{Resource: resource, Replica: placement, Agent: a.config, LocalPeers: config.LocalPeers, Management: r.management, IsLeaving: r.isLeaving.Load}
+	r.supervisor, err = newSupervisor(a, engineConfig, r.logger, r.requestStep)
 	if err != nil {
 		return nil, err
 	}
@@ -190,6 +193,7 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 		case <-ticker.C:
 		case <-leave:
 			leave = nil
+			r.isLeaving.Store(true)
 			r.updateNode((*ownership.Node).Leave)
 		case <-exit:
 			return

@@ -31,6 +31,8 @@ type Config struct {
 	Process     *Process
 	Downstreams *Downstreams
 	Management  *ManagementFile
+	// IsLeaving reports whether the agent is stopping. A seal then belongs to no handoff.
+	IsLeaving func() bool
 }
 
 // Engine drives one server. The first group of methods changes the server's mode, and only one of

@@ -44,7 +44,7 @@ func (e *Engine) Seal(ctx context.Context) (position domain.Position, err error)
 	// The file is synced while the end of the log is on its way.
 	awaitSignal := sync.OnceValue(e.writeStandbySignal)
 	go func() { _ = awaitSignal() }()
-	if preparedAt := e.preparedAt.Swap(nil); preparedAt != nil && time.Since(*preparedAt) < preparationValidity {
+	if preparedAt := e.preparedAt.Swap(nil); preparedAt != nil && time.Since(*preparedAt) < preparationValidity && !e.IsLeaving() {
 		if position, err = e.sealByPause(ctx); err == nil {
 			e.highestPosition = position
 			return position, awaitSignal()
