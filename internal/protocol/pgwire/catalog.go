@@ -29,6 +29,8 @@ const (
 	catalogSettingsQuery = `SET lock_timeout = '100ms'; SET jit = off; SET search_path = pg_catalog, pg_temp`
 )
 
+var createDatabaseWords = [2]nameHash{hashName([]byte("create")), hashName([]byte("database"))}
+
 // CatalogSet holds a Catalog for each database of one server that has sessions. It is safe for
 // concurrent use.
 type CatalogSet struct {
@@ -53,6 +55,8 @@ type Catalog struct {
 	firstRead *catalogRead
 	// readRequests starts nextRead before the poll interval has passed.
 	readRequests chan struct{}
+	// isReleaseRequested closes the connection after the next read.
+	isReleaseRequested atomic.Bool
 
 	// The mutex of set guards these. observed holds the DDL statements since the last read.
 	sessionCount int
@@ -116,6 +120,9 @@ func (c *Catalog) runReads() {
 		startedAt := time.Now()
 		read.err = c.refreshCode()
 		close(read.done)
+		if c.isReleaseRequested.Swap(false) {
+			c.closeConnection()
+		}
 		duration := time.Since(startedAt)
 		select {
 		case <-c.readRequests:
@@ -149,6 +156,14 @@ func (c *Catalog) addDefinitions(definitions []*codeSummary) {
 	c.set.mutex.Lock()
 	defer c.set.mutex.Unlock()
 	c.observed = append(c.observed, definitions...)
+}
+
+// releaseForCopy makes way for a statement that begins with CREATE DATABASE, which waits up to 5 s for the
+// other connections to its template. The server delays the next connection until the copy has ended.
+func (c *Catalog) releaseForCopy(statement *codeSummary) {
+	if words := statement.references; c != nil && len(words) >= 2 && [2]nameHash(words) == createDatabaseWords {
+		c.isReleaseRequested.Store(true)
+	}
 }
 
 func (c *Catalog) catchesSequenceError(statement *codeSummary) bool {

@@ -100,6 +100,7 @@ func (s *Session) observeSQL(text []byte, isParse bool) (err error) {
 				s.reportDefinitions()
 			}
 		}
+		s.catalog.releaseForCopy(statement)
 		if s.isRestored && s.catalog.catchesSequenceError(statement) {
 			err = errLostSequenceValue
 		}
