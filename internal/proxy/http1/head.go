@@ -38,6 +38,13 @@ func peekHead(reader *bufio.Reader) (string, error) {
 	return string(buffered[:index+len(lineEnd+lineEnd)]), nil
 }
 
+// skipEmptyLines waits for the start of a request. The next read repeats a failure.
+func skipEmptyLines(reader *bufio.Reader) {
+	for next, _ := reader.Peek(1); len(next) > 0 && (next[0] == '\r' || next[0] == '\n'); next, _ = reader.Peek(1) {
+		_, _ = reader.Discard(1)
+	}
+}
+
 // startsWithPreface reports whether the input is HTTP/2. It waits for no more bytes than that needs.
 func startsWithPreface(reader *bufio.Reader) bool {
 	for size := range len(http2.ClientPreface) {

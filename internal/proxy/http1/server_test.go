@@ -43,3 +43,19 @@ func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
 		})
 	}
 }
+
+// Some clients end a POST body with a line break that its Content-Length does not count.
+func TestAnEmptyLineBetweenRequestsIsIgnored(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go NewServer(&http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute}, nil, 1).Serve(t.Context(), listener)
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = io.WriteString(client, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx\r\nGET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+	require.NoError(t, err)
+	output, err := io.ReadAll(client)
+	require.NoError(t, err)
+	require.Equal(t, 2, bytes.Count(output, []byte("HTTP/1.1 404")), "%s", output)
+}

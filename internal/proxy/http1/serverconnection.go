@@ -73,6 +73,7 @@ func (c *serverConnection) serveRequests(first *http.Request) {
 	emptyRequest := (&http.Request{Header: http.Header{}, RemoteAddr: c.RemoteAddr().String()}).WithContext(c.ctx)
 	var request http.Request
 	for isReusable := first == nil || c.serveRequest(first); isReusable; isReusable = c.serveRequest(&request) {
+		skipEmptyLines(c.reader)
 		head, err := peekHead(c.reader)
 		if err != nil || !c.leaveIdleState() {
 			break
