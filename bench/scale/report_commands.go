@@ -18,6 +18,8 @@ const (
 	backlogTime = 500 * time.Millisecond
 	// minGap is the shortest time without an acknowledged probe that counts toward the limit on stalls.
 	minGap = 5 * writeProbeInterval
+	// maxClockSkew is how far the hosts' clocks may differ.
+	maxClockSkew = 250 * time.Millisecond
 )
 
 // writeCommands reports each command that moved a database or was not done, and checks the limit on stalls.
@@ -45,7 +47,7 @@ func (r *results) writeCommands(output io.Writer) {
 				}
 			}
 		}
-		outcome := fmt.Sprintf("%s %.200s", c.record.Result.Outcome, c.record.Result.Reason+c.record.Error)
+		outcome := fmt.Sprintf("%s %.200s", c.record.Result.Outcome, c.record.Result.Reason+" "+c.record.Error)
 		if r.hasFault(measured) {
 			faultyCount, outcome = faultyCount+len(commandStalls), "fault; "+outcome
 		} else {
@@ -106,8 +108,8 @@ func (r *results) writeRollbacks(output io.Writer) {
 			}
 			if last := changes[count-1]; last.isServedByTarget || last.Start.Sub(c.Start) > history.MaxRoutingDuration {
 				r.verdict.AddViolation(load.Violation{Kind: rollbackExceeded, Detail: fmt.Sprintf("after the rollback at %s, a client's last change of site is %+v", c.Start, last)})
-			} else if last.End.After(c.Start) {
-				delays = append(delays, load.ConvertToMilliseconds(last.Start.Sub(c.Start)))
+			} else if last.End.After(c.Start.Add(-maxClockSkew)) {
+				delays = append(delays, load.ConvertToMilliseconds(last.End.Sub(c.Start)))
 			}
 		}
 		var lastCheckout time.Duration
@@ -116,7 +118,7 @@ func (r *results) writeRollbacks(output io.Writer) {
 				lastCheckout = max(lastCheckout, checkout.Start.Sub(c.Start))
 			}
 		}
-		fmt.Fprintf(output, "Rollback at %s, until a load generator's probe reaches the source site: %s (reported: %s); until the last checkout at the target site: %s\n",
+		fmt.Fprintf(output, "Rollback at %s, until a load generator's probe is answered by the source site: %s (reported: %s); until the last checkout at the target site: %s\n",
 			c.Start.Format(time.TimeOnly), formatLatencies(delays), c.record.Result.RoutingDuration.Round(time.Millisecond), lastCheckout.Round(time.Millisecond))
 	}
 }
