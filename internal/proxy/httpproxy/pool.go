@@ -17,12 +17,16 @@ const (
 	maxIdleConnectionCount = 1024
 
 	// A request that is written while the upstream closes an idle connection fails with an unknown
-	// outcome. maxIdleTime is therefore below the idle timeouts of common servers. If an upstream
+	// outcome. defaultIdleLimit is therefore below the idle timeouts of common servers. If an upstream
 	// closes a connection sooner, the pool uses half of that time, and at least minIdleTime, for
 	// observedTimeoutLifetime.
-	maxIdleTime             = time.Second
+	defaultIdleLimit        = time.Second
 	minIdleTime             = 5 * time.Millisecond
 	observedTimeoutLifetime = time.Minute
+	// With many proxies and instances, most pairs have less than one call a second. The pool therefore keeps
+	// its newest connections for longer, and reuses one for half of the longest time that one has stayed open.
+	retainedConnectionCount = 2
+	maxRetentionTime        = 30 * time.Second
 )
 
 // connectionPool is an HTTP/1.1 transport to one upstream. It replaces http.Transport, which resends
@@ -36,6 +40,8 @@ type connectionPool struct {
 	isSweepScheduled  bool
 	observedTimeout   time.Duration
 	observationExpiry time.Time
+	// longestIdleTime is the longest that a connection has stayed open since the upstream last closed one.
+	longestIdleTime time.Duration
 }
 
 type pooledConnection struct {
@@ -66,16 +72,20 @@ func (p *connectionPool) takeIdleConnection() *pooledConnection {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	idleLimit, lastIndex := maxIdleTime, len(p.idle)-1
-	if now.Before(p.observationExpiry) {
-		idleLimit = max(p.observedTimeout/2, minIdleTime)
-	}
-	if lastIndex < 0 || now.Sub(p.idle[lastIndex].idleSince) > idleLimit {
+	lastIndex := len(p.idle) - 1
+	if lastIndex < 0 || now.Sub(p.idle[lastIndex].idleSince) > p.getIdleLimitLocked(now) {
 		return nil
 	}
 	connection := p.idle[lastIndex]
 	p.idle = slices.Delete(p.idle, lastIndex, lastIndex+1)
 	return connection
+}
+
+func (p *connectionPool) getIdleLimitLocked(now time.Time) time.Duration {
+	if now.Before(p.observationExpiry) {
+		return max(p.observedTimeout/2, minIdleTime)
+	}
+	return max(defaultIdleLimit, min(p.longestIdleTime, maxRetentionTime)/2)
 }
 
 func (p *connectionPool) releaseConnection(connection *pooledConnection) {
@@ -92,8 +102,11 @@ func (p *connectionPool) releaseConnection(connection *pooledConnection) {
 
 // closeIdleConnectionLocked observes the upstream's idle timeout if the upstream has closed first.
 func (p *connectionPool) closeIdleConnectionLocked(connection *pooledConnection) {
-	if !link.IsIdle(connection.Conn) {
-		if idleTime := time.Since(connection.idleSince) - link.GetTimeSinceLastSegment(connection.Conn); idleTime < 2*maxIdleTime {
+	if link.IsIdle(connection.Conn) {
+		p.longestIdleTime = max(p.longestIdleTime, time.Since(connection.idleSince))
+	} else {
+		p.longestIdleTime = 0
+		if idleTime := time.Since(connection.idleSince) - link.GetTimeSinceLastSegment(connection.Conn); idleTime < 2*defaultIdleLimit {
 			p.observedTimeout, p.observationExpiry = idleTime, time.Now().Add(observedTimeoutLifetime)
 		}
 	}
@@ -103,16 +116,23 @@ func (p *connectionPool) closeIdleConnectionLocked(connection *pooledConnection)
 func (p *connectionPool) scheduleSweepLocked() {
 	if !p.isSweepScheduled && len(p.idle) > 0 {
 		p.isSweepScheduled = true
-		time.AfterFunc(maxIdleTime, func() { p.closeIdleConnections(maxIdleTime) })
+		idleTime := max(defaultIdleLimit, p.getIdleLimitLocked(time.Now()))
+		time.AfterFunc(idleTime, func() { p.closeIdleConnections(idleTime) })
 	}
 }
 
-// closeIdleConnections closes the connections that have been idle for at least idleTime.
+// closeIdleConnections closes the connections that have been idle for at least idleTime, and the
+// newest ones after four times that.
 func (p *connectionPool) closeIdleConnections(idleTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	newerCount := len(p.idle)
 	p.idle = slices.DeleteFunc(p.idle, func(connection *pooledConnection) bool {
-		isExpired := time.Since(connection.idleSince) >= idleTime
+		limit := idleTime
+		if newerCount--; newerCount < retainedConnectionCount {
+			limit = min(4*idleTime, maxRetentionTime)
+		}
+		isExpired := time.Since(connection.idleSince) >= limit
 		if isExpired {
 			p.closeIdleConnectionLocked(connection)
 		}
