@@ -18,7 +18,9 @@ import (
 const (
 	// measurementsPerWindow gives one measurement every 30 s with the default trace window.
 	measurementsPerWindow = 120
-	assumedRoundTripTime  = 10 * time.Millisecond
+	// minPauseRatio limits the measurements of a large estate with a short window to a tenth of a core.
+	minPauseRatio        = 10
+	assumedRoundTripTime = 10 * time.Millisecond
 )
 
 // correctAffinity keeps the affinity rules in line with recent traffic, until ctx ends.
@@ -28,7 +30,8 @@ func (l *leader) correctAffinity(ctx context.Context) {
 	}
 	var corrector affinity.Corrector
 	var plan *domain.Plan
-	for waitForChange(ctx, l.traffic.GetDuration()/measurementsPerWindow) {
+	var lastDuration time.Duration
+	for waitForChange(ctx, max(l.traffic.GetDuration()/measurementsPerWindow, minPauseRatio*lastDuration)) {
 		state := l.views.latest.Load().state.Migration
 		if !l.machine.CanCorrectAffinity(state) {
 			continue
@@ -36,7 +39,10 @@ func (l *leader) correctAffinity(ctx context.Context) {
 		if !reflect.DeepEqual(plan, state.Plan) {
 			corrector, plan = affinity.Corrector{}, state.Plan
 		}
-		measurement, err := l.measureAffinity(ctx, state)
+		sample := l.gatherRecentTraffic(ctx)
+		startTime := time.Now()
+		measurement, err := l.measureAffinity(sample, state)
+		lastDuration = time.Since(startTime)
 		if err == nil {
 			corrections := corrector.ApplyMeasurement(l.inv, *plan, state.Affinity, measurement)
 			err = l.updateState(ctx, func(current *view) (rollout.SiteState, error) {
@@ -49,11 +55,10 @@ func (l *leader) correctAffinity(ctx context.Context) {
 	}
 }
 
-func (l *leader) measureAffinity(ctx context.Context, state rollout.State) (measurement affinity.Measurement, err error) {
+func (l *leader) measureAffinity(sample *intake.Sample, state rollout.State) (measurement affinity.Measurement, err error) {
 	defer recoverFromSpans(&err)
 	// The default budgets are in round trips, so a plan without a basis needs no accurate RTT.
 	roundTripTime := cmp.Or(cmp.Or(state.Plan.Basis, &domain.PlanBasis{}).RoundTripTime, l.health.Load().Link.RTT, assumedRoundTripTime)
-	sample := l.gatherRecentTraffic(ctx)
 	if measurement, err = sample.MeasureAffinity(l.inv, *state.Plan, state.Affinity, roundTripTime); len(sample.Warnings) > 0 {
 		// The silent node may hold the store calls of the traces that the others have.
 		measurement.Unneeded = nil
