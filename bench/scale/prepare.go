@@ -87,7 +87,7 @@ func (d *deployment) buildInventory() *inventory.Inventory {
 	inv := &inventory.Inventory{
 		FormatVersion: inventory.FormatVersion, SourceSite: lab.North, TargetSite: lab.Ridge, Link: d.Link, Resources: d.buildResources(),
 		Ingress:  inventory.Ingress{Routes: map[string]string{checkoutPath: generated.CheckoutService, sitePath: generated.CheckoutService}},
-		Analysis: inventory.Analysis{Soak: 2 * time.Second, MinRequestCount: 20, TraceWindow: 2 * time.Minute},
+		Analysis: inventory.Analysis{Soak: 2 * time.Second, MinRequestCount: 5, TraceWindow: time.Minute},
 		Planning: inventory.Planning{MaxBatchSize: d.MaxBatchSize, RequestRate: d.RequestRate, Routes: []inventory.RouteBudget{{Operation: "POST " + checkoutPath, Critical: true}}},
 	}
 	instances := map[*generated.Handler]map[domain.Site][]string{}

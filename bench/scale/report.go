@@ -50,12 +50,12 @@ func writeReport(destination io.Writer, d *deployment, o options) error {
 	return errors.Join(output.Flush(), r.verdict.GetError(), err)
 }
 
-// writeSeconds counts the errors that no fault explains, and optionally lists each second.
+// writeSeconds counts the errors, and optionally lists each second.
 func (r *results) writeSeconds(output io.Writer, listsSeconds bool) {
 	if listsSeconds {
 		fmt.Fprintln(output, "\nSECOND\tREQUESTS\tERRORS\tAT TARGET\tMEAN MS\tMAX MS\tBUSY CORES\tBUSIEST HOST\tREQUEST MBIT/S\tREPLICATION MBIT/S\tFAULT")
 	}
-	var unexplainedCount int64
+	var errorCounts [3]int64
 	seconds := map[int64]routeTotals{}
 	for _, route := range r.routes {
 		maps.Copy(seconds, route)
@@ -65,8 +65,13 @@ func (r *results) writeSeconds(output io.Writer, listsSeconds bool) {
 		totals, _ := r.sumRoutes(w)
 		// A request can still be open when a fault begins in the next second.
 		hasFault := r.hasFault(window{w.Start, w.End.Add(time.Second)})
-		if !hasFault {
-			unexplainedCount += totals.ErrorCount
+		switch {
+		case hasFault:
+			errorCounts[1] += totals.ErrorCount
+		case r.hasFault(window{End: w.Start}):
+			errorCounts[2] += totals.ErrorCount
+		default:
+			errorCounts[0] += totals.ErrorCount
 		}
 		if listsSeconds && totals.Count > 0 {
 			used := r.measureUsage(w)
@@ -74,7 +79,7 @@ func (r *results) writeSeconds(output io.Writer, listsSeconds bool) {
 				totals.getMeanMilliseconds(), totals.getMaxMilliseconds(), used.busyCores, used.busiestHost, 100*used.busiestShare, used.requestMegabits, used.replicationMegabits, hasFault)
 		}
 	}
-	fmt.Fprintf(output, "Failed requests without a fault: %d\n", unexplainedCount)
+	fmt.Fprintf(output, "Failed requests: %d before the first fault, %d within %s of one, %d later\n", errorCounts[0], errorCounts[1], recoveryTime, errorCounts[2])
 }
 
 // listRouteNames returns the planner's name of each route, in the order of getRouteIndex.

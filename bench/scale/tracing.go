@@ -24,9 +24,9 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 )
 
-// tracesPerRoute is the number of requests a second that are traced of each route. Each trace carries
-// its sampling probability, so the planner sees the rare routes and still knows the traffic of each.
-const tracesPerRoute = 3
+// traceRates holds the number of requests a second that are traced of each route, by its method. Each trace
+// carries its sampling probability, so the planner sees the rare routes and still knows the traffic of each.
+var traceRates = map[string]float64{http.MethodGet: 8, http.MethodPost: 1}
 
 // startTracing returns a function that creates the tracer of one service. All share one exporter.
 func startTracing(ctx context.Context, d *deployment, h *host) (newTracer func(service string) trace.Tracer, stop func(), err error) {
@@ -60,8 +60,8 @@ func (s *service) startServerSpan(ctx context.Context, header http.Header, metho
 	switch {
 	case header.Get("Traceparent") != "":
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(header))
-	case ingressRate > 0 && rand.Float64() < tracesPerRoute/ingressRate:
-		state, _ := trace.TraceState{}.Insert("ot", fmt.Sprintf("th:%014x", uint64(max(0, 1-tracesPerRoute/ingressRate)*(1<<56))))
+	case ingressRate > 0 && rand.Float64() < traceRates[method]/ingressRate:
+		state, _ := trace.TraceState{}.Insert("ot", fmt.Sprintf("th:%014x", uint64(max(0, 1-traceRates[method]/ingressRate)*(1<<56))))
 		ctx = trace.ContextWithSpanContext(ctx, trace.NewSpanContext(trace.SpanContextConfig{TraceState: state}))
 	default:
 		return ctx, trace.SpanFromContext(ctx)

@@ -23,7 +23,7 @@ func TestFullSizeWorkloadHasTheTargetRates(t *testing.T) {
 		require.InDelta(t, 35_000, 60_000*readShare, 1)
 		require.InDelta(t, 25_000, 60_000*(writeShare+size.CheckoutShare), 1)
 		require.InDelta(t, 5000, 60_000*highestShare, 50)
-		for _, service := range w.Services {
+		for _, service := range w.Services[:size.ServiceCount] {
 			require.Positive(t, counts[service.Node], "service %s gets no call", service.Node)
 		}
 		for _, count := range counts {
