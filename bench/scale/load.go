@@ -26,8 +26,7 @@ import (
 
 const (
 	// keyCount is the number of counters that each load generator has in each database.
-	keyCount          = 1000
-	siteProbeInterval = 50 * time.Millisecond
+	keyCount = 1000
 	// hostProbeInterval is the time between two writes of a load generator that has a host of its own.
 	hostProbeInterval = time.Second
 	pollInterval      = 500 * time.Millisecond
@@ -87,7 +86,7 @@ func runLoad(ctx context.Context, d *deployment, o options) (err error) {
 		}
 		schedules.Go(func() { runProbes(ctx) })
 	}
-	schedules.Go(func() { g.probeSite(ctx) })
+	schedules.Go(func() { g.probeSite(ctx, max(time.Millisecond, o.siteProbeInterval)) })
 	g.sendRequests(ctx, rand.New(rand.NewPCG(d.Seed, uint64(o.generatorIndex))), cmp.Or(o.requestRate, d.RequestRate)/float64(o.generatorCount), max(0, o.rampDuration))
 	return nil
 }
@@ -163,12 +162,12 @@ func (g *loadGenerator) getRequestShare(databaseIndex uint16) float64 {
 }
 
 // probeSite asks which site serves a session that every weight above 0 shifts.
-func (g *loadGenerator) probeSite(ctx context.Context) {
+func (g *loadGenerator) probeSite(ctx context.Context, interval time.Duration) {
 	session := 0
 	for routing.HashSessionKey(strconv.Itoa(session)) != 1 {
 		session++
 	}
-	g.runSchedule(ctx, func() (operation, time.Duration) { return operation{Kind: kindSiteProbe}, siteProbeInterval },
+	g.runSchedule(ctx, func() (operation, time.Duration) { return operation{Kind: kindSiteProbe}, interval },
 		func(ctx context.Context, o *operation, _ string) (string, error) {
 			return g.sendRequest(ctx, o, g.drawIngress(), sitePath, strconv.Itoa(session))
 		})

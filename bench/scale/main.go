@@ -22,6 +22,7 @@ type options struct {
 
 	generatorIndex, generatorCount int
 	requestRate                    float64
+	siteProbeInterval              time.Duration
 	duration, rampDuration         time.Duration
 
 	traceDuration, stateDuration, roundTripTime time.Duration
@@ -75,6 +76,7 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&o.requestRate, "rate", 0, "requests a second of all load generators (default: request_rate)")
 	flags.DurationVar(&o.duration, "duration", time.Hour, "time after which the load ends, unless a signal ends it first")
 	flags.DurationVar(&o.rampDuration, "ramp", 15*time.Second, "time in which the rate rises to its full value, while the pools connect")
+	flags.DurationVar(&o.siteProbeInterval, "site-probe-interval", 100*time.Millisecond, "time between two requests that time a rollback")
 	flags.StringVar(&o.hostAddress, "host", "", "use only this host's proxy, and also write to the checkout's database through it")
 
 	flags = addCommand("migrate", "Plan from the estate's traces, and move every batch and the migration state", runMigration)
