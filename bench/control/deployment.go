@@ -16,7 +16,7 @@ const (
 	instancesPerSite = 3
 	// servicesPerRule gives the plan one affinity rule for this many services.
 	servicesPerRule = 10
-	portsPerHost    = 10000
+	hostCount       = 250
 )
 
 var sites = [2]domain.Site{"north", "ridge"}
@@ -30,7 +30,7 @@ type addressAllocator struct {
 
 func (a *addressAllocator) allocateAddress() string {
 	a.usedCount++
-	return a.addresses.GetAddress(2+a.usedCount/portsPerHost, 20000+a.usedCount%portsPerHost)
+	return a.addresses.GetAddress(2+a.usedCount%hostCount, 20000+a.usedCount/hostCount)
 }
 
 func (a *addressAllocator) allocateEndpoint(site domain.Site) inventory.Endpoint {

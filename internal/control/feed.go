@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/snapshot"
 )
@@ -13,6 +15,15 @@ import (
 // publicationDelayPerProxy, times the site's number of proxies, is the time over which changes of
 // routes and instances are combined. No handoff waits for them, since the gates redirect the proxies.
 const publicationDelayPerProxy = 200 * time.Microsecond
+
+const (
+	// A message is large if it holds the plan, or the instances of more than maxSmallServiceCount services.
+	maxSmallServiceCount = 256
+	// maxLargeSendCount bounds the memory for encoding. A send to a proxy that does not read stops
+	// counting after maxLargeSendDuration.
+	maxLargeSendCount    = 8
+	maxLargeSendDuration = 250 * time.Millisecond
+)
 
 // publication is one snapshot of a site's proxies. It is immutable.
 type publication struct {
@@ -28,8 +39,28 @@ type publication struct {
 // proxyFeed computes each snapshot and delta once for all the proxies of a node.
 type proxyFeed struct {
 	// mutex orders the publications like the views that they come from.
-	mutex  sync.Mutex
-	latest atomic.Pointer[publication]
+	mutex      sync.Mutex
+	latest     atomic.Pointer[publication]
+	largeSends *semaphore.Weighted
+}
+
+func newProxyFeed() *proxyFeed {
+	return &proxyFeed{largeSends: semaphore.NewWeighted(maxLargeSendCount)}
+}
+
+// limitLargeSends returns send with the limit of maxLargeSendCount.
+func (f *proxyFeed) limitLargeSends(ctx context.Context, send func(*api.Snapshot) error) func(*api.Snapshot) error {
+	return func(delta *api.Snapshot) error {
+		if delta.Plan != nil || len(delta.Instances) > maxSmallServiceCount {
+			if err := f.largeSends.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			release := sync.OnceFunc(func() { f.largeSends.Release(1) })
+			defer release()
+			defer time.AfterFunc(maxLargeSendDuration, release).Stop()
+		}
+		return send(delta)
+	}
 }
 
 // publishLatestView returns a publication that is at least as new as the view at the time of the call.
@@ -65,6 +96,7 @@ func (n *node) publishSnapshots(ctx context.Context) error {
 // streamProxySnapshots sends what a proxy with the digests known lacks, and then each publication.
 func (n *node) streamProxySnapshots(ctx context.Context, known api.SnapshotDigests, send func(*api.Snapshot) error) error {
 	var sent *publication
+	send = n.feed.limitLargeSends(ctx, send)
 	return n.streamChanges(ctx, api.SnapshotHeartbeatInterval, func(isHeartbeatDue bool) (bool, []<-chan struct{}, error) {
 		var delta api.Snapshot
 		current := n.feed.latest.Load()

@@ -44,7 +44,7 @@ type node struct {
 	peerControls  *client.AddressGroup
 	views         *viewCache
 	reports       *reportTable
-	feed          proxyFeed
+	feed          *proxyFeed
 	sources       *instanceSources
 	link          linkTable
 	traffic       *intake.Window
@@ -105,7 +105,7 @@ func runMember(ctx context.Context, inv *inventory.Inventory, credential *identi
 	n := &node{
 		inv: inv, self: self, otherSite: inv.GetOtherSite(self.Site), store: member, traffic: traffic, sources: sources, credential: credential,
 		machine: rollout.Machine{Inventory: inv, Site: self.Site},
-		client:  api.NewClient(credential), reports: newReportTable(inv, self), clock: newMonotonicClock(),
+		client:  api.NewClient(credential), reports: newReportTable(inv, self), clock: newMonotonicClock(), feed: newProxyFeed(),
 	}
 	defer n.client.Close()
 	n.peerControls = client.NewAddressGroup(n.client, inv.ListControlAddresses(self.Site, n.otherSite))

@@ -66,14 +66,16 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *ide
 }
 
 func (f *follower) applySnapshot(current api.Snapshot) {
-	f.table.Update(current)
 	if current.RoutingVersion == 0 {
 		// The site does not know the plan and weights, as after the loss of its store.
 		current = snapshot.Merge(f.applied, current)
 	}
-	f.applied = current
-	f.table.Darkness.SetDark(current.IsDark)
-	f.httpProxy.Update(current)
+	// The table and the router keep the instances that an update does not list.
+	update := current
+	update.Instances, f.applied = snapshot.DiffInstances(f.applied, current), current
+	f.table.Update(update)
+	f.table.Darkness.SetDark(update.IsDark)
+	f.httpProxy.Update(update)
 	f.hasSnapshot.Store(true)
 	f.endStartup()
 }
@@ -91,10 +93,7 @@ func (f *follower) awaitFirstSnapshot(handler http.HandlerFunc) http.HandlerFunc
 func (f *follower) watchSnapshots(ctx context.Context) {
 	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
 		f.applySnapshot(current)
-		previous := f.latest.Swap(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
-		if previous != nil && previous.controlAddress == controlAddress && previous.snapshot.RoutingVersion == f.applied.RoutingVersion {
-			return
-		}
+		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
 		select {
 		case f.latestChanged <- struct{}{}:
 		default:
@@ -108,23 +107,30 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 	ticker := time.NewTicker(api.SnapshotHeartbeatInterval)
 	defer ticker.Stop()
 	sender := reportSender{client: f.client}
-	for {
+	for reported := (&receivedSnapshot{}); ; {
+		isReportDue := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			isReportDue = true
 		case <-f.latestChanged:
 		}
-		report, latest := f.httpProxy.BuildReport(), f.latest.Load()
-		if latest == nil || latest.snapshot.RoutingVersion != report.RoutingVersion {
-			// A newer snapshot is being applied, and will signal latestChanged.
+		latest := f.latest.Load()
+		if latest == nil {
 			continue
 		}
 		if err := f.store.saveSnapshot(latest.snapshot); err != nil {
 			slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
 		}
-		report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
-		report.InboundCalls = f.table.Inbound.TakeCounts()
-		sender.sendReport(ctx, latest.controlAddress, report)
+		if !isReportDue && latest.controlAddress == reported.controlAddress && latest.snapshot.RoutingVersion == reported.snapshot.RoutingVersion {
+			continue
+		}
+		// A report of another version means that a newer snapshot will signal latestChanged.
+		if report := f.httpProxy.BuildReport(); report.RoutingVersion == latest.snapshot.RoutingVersion {
+			report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
+			report.InboundCalls, reported = f.table.Inbound.TakeCounts(), latest
+			sender.sendReport(ctx, latest.controlAddress, report)
+		}
 	}
 }

@@ -22,9 +22,10 @@ const (
 	// instancesFileName holds the largest part of a snapshot, which a routing change does not rewrite.
 	instancesFileName     = "instances.json"
 	snapshotFormatVersion = 1
-	// Changes that keep the routing version are saved every routineSaveInterval, after a burst of routineSaveBurst.
-	routineSaveInterval = 5 * time.Second
-	routineSaveBurst    = 2
+	// A change that keeps the routing version is saved later if the files were written at more than
+	// maxWriteRate bytes a second, beyond a burst of maxWriteBurst bytes.
+	maxWriteRate  = 128 << 10
+	maxWriteBurst = 2 << 20
 )
 
 type snapshotFile struct {
@@ -36,12 +37,12 @@ type snapshotFile struct {
 type snapshotStore struct {
 	directory string
 	// saved is what this process has written.
-	saved        api.Snapshot
-	routineSaves *rate.Limiter
+	saved       api.Snapshot
+	writeBudget *rate.Limiter
 }
 
 func newSnapshotStore(directory string) *snapshotStore {
-	return &snapshotStore{directory: directory, routineSaves: rate.NewLimiter(rate.Every(routineSaveInterval), routineSaveBurst)}
+	return &snapshotStore{directory: directory, writeBudget: rate.NewLimiter(maxWriteRate, maxWriteBurst)}
 }
 
 func (s *snapshotStore) loadSnapshot() (api.Snapshot, error) {
@@ -55,10 +56,13 @@ func (s *snapshotStore) loadSnapshot() (api.Snapshot, error) {
 
 // saveSnapshot makes a new routing version durable. It may leave other changes to a later call.
 func (s *snapshotStore) saveSnapshot(current api.Snapshot) error {
-	delta := snapshot.Diff(s.saved, current)
-	if snapshot.IsEmpty(delta) || delta.RoutingVersion == 0 && !s.routineSaves.Allow() {
-		return nil
+	if s.writeBudget.Tokens() < 0 {
+		if current.RoutingVersion == s.saved.RoutingVersion {
+			return nil
+		}
+		current.Instances = s.saved.Instances
 	}
+	delta := snapshot.Diff(s.saved, current)
 	var err error
 	if len(delta.Instances) > 0 {
 		err = s.writeFile(instancesFileName, api.Snapshot{Instances: current.Instances})
@@ -94,6 +98,9 @@ func (s *snapshotStore) writeFile(name string, content api.Snapshot) error {
 	encoded, err := json.Marshal(snapshotFile{FormatVersion: snapshotFormatVersion, Snapshot: content})
 	if err != nil {
 		return err
+	}
+	if s.writeBudget.Tokens() >= 0 {
+		s.writeBudget.ReserveN(time.Now(), min(len(encoded), maxWriteBurst))
 	}
 	return durable.WriteFile(filepath.Join(s.directory, name), encoded)
 }

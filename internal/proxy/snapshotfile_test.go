@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,12 +29,16 @@ func TestRoutingVersionIsSavedAtOnceAndInstancesAtALimitedRate(t *testing.T) {
 		requireSaved(buildSnapshot(1, 0))
 		for port := range 10 {
 			require.NoError(t, store.saveSnapshot(buildSnapshot(1, port)))
+			requireSaved(buildSnapshot(1, port))
 		}
-		requireSaved(buildSnapshot(1, routineSaveBurst))
+		large := buildSnapshot(1, 0)
+		large.Instances["orders"] = []string{strings.Repeat("x", maxWriteBurst)}
+		require.NoError(t, store.saveSnapshot(large))
+		require.NoError(t, store.saveSnapshot(buildSnapshot(2, 10)))
+		large.RoutingVersion = 2
+		requireSaved(large)
+		time.Sleep(time.Second)
 		require.NoError(t, store.saveSnapshot(buildSnapshot(2, 10)))
 		requireSaved(buildSnapshot(2, 10))
-		time.Sleep(routineSaveInterval)
-		require.NoError(t, store.saveSnapshot(buildSnapshot(2, 11)))
-		requireSaved(buildSnapshot(2, 11))
 	})
 }

@@ -16,13 +16,10 @@ import (
 // plan, the affinity corrections, a service, a route or a record, nor a weight while there is no plan.
 func Diff(previous, next api.Snapshot) api.Snapshot {
 	delta := api.Snapshot{
-		Weights: diffEntries(previous.Weights, next.Weights),
-		Routes:  diffEntries(previous.Routes, next.Routes),
-		Records: diffEntries(previous.Records, next.Records),
-	}
-	// Most changes of the store leave the map of instances itself unchanged.
-	if reflect.ValueOf(previous.Instances).UnsafePointer() != reflect.ValueOf(next.Instances).UnsafePointer() {
-		delta.Instances = diffEntriesFunc(previous.Instances, next.Instances, slices.Equal)
+		Weights:   diffEntries(previous.Weights, next.Weights),
+		Routes:    diffEntries(previous.Routes, next.Routes),
+		Records:   diffEntries(previous.Records, next.Records),
+		Instances: DiffInstances(previous, next),
 	}
 	if !reflect.DeepEqual(previous.Affinity, next.Affinity) {
 		delta.Affinity = next.Affinity
@@ -34,6 +31,18 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 		delta.RoutingVersion, delta.IsDark = next.RoutingVersion, next.IsDark
 	}
 	return delta
+}
+
+// DiffInstances returns the instances of the services for which next differs from previous.
+func DiffInstances(previous, next api.Snapshot) map[string][]string {
+	// Most changes leave the map of instances itself unchanged.
+	if reflect.ValueOf(previous.Instances).UnsafePointer() == reflect.ValueOf(next.Instances).UnsafePointer() {
+		return nil
+	}
+	return diffEntriesFunc(previous.Instances, next.Instances, func(first, second []string) bool {
+		// An unchanged service keeps its slice, whose elements then need not be loaded.
+		return len(first) == len(second) && (len(first) == 0 || &first[0] == &second[0] || slices.Equal(first, second))
+	})
 }
 
 // Merge returns base with delta applied. It modifies neither argument.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -16,45 +17,59 @@ import (
 type EdgeCounters struct {
 	// serviceOfHost maps the host of an instance to its service, or to "" if several services share it.
 	serviceOfHost atomic.Pointer[map[string]string]
-	instances     map[string][]string
-	isService     map[string]bool
+	// hostServices has one element for each instance on a host.
+	hostServices map[string][]string
+	instances    map[string][]string
+	isService    map[string]bool
 	// counters maps an api.EdgeCount without a count to an *atomic.Int64.
 	counters sync.Map
 }
 
 // NewEdgeCounters returns the counters of a proxy at site.
 func NewEdgeCounters(inv *inventory.Inventory, site domain.Site) *EdgeCounters {
-	e := &EdgeCounters{instances: map[string][]string{}, isService: map[string]bool{}}
+	e := &EdgeCounters{hostServices: map[string][]string{}, instances: map[string][]string{}, isService: map[string]bool{}}
+	e.serviceOfHost.Store(&map[string]string{})
+	instances := make(map[string][]string, len(inv.Services))
 	for _, service := range inv.Services {
-		e.instances[service.Name], e.isService[service.Name] = service.Instances[site], true
+		instances[service.Name], e.isService[service.Name] = service.Instances[site], true
 	}
-	e.indexHosts()
+	e.setInstances(instances)
 	return e
 }
 
 // setInstances replaces the instances of each service that instances lists.
 func (e *EdgeCounters) setInstances(instances map[string][]string) {
-	isChanged := false
+	changedHosts := map[string]bool{}
 	for service, addresses := range instances {
-		if e.isService[service] && !slices.Equal(e.instances[service], addresses) {
-			e.instances[service], isChanged = addresses, true
+		if !e.isService[service] || slices.Equal(e.instances[service], addresses) {
+			continue
 		}
+		for _, address := range e.instances[service] {
+			host, _, _ := net.SplitHostPort(address)
+			e.hostServices[host], changedHosts[host] = slices.DeleteFunc(e.hostServices[host], func(other string) bool { return other == service }), true
+		}
+		for _, address := range addresses {
+			host, _, _ := net.SplitHostPort(address)
+			e.hostServices[host], changedHosts[host] = append(e.hostServices[host], service), true
+		}
+		e.instances[service] = addresses
 	}
-	if isChanged {
-		e.indexHosts()
+	if len(changedHosts) > 0 {
+		e.indexHosts(changedHosts)
 	}
 }
 
-func (e *EdgeCounters) indexHosts() {
-	serviceOfHost := map[string]string{}
-	for service, addresses := range e.instances {
-		for _, address := range addresses {
-			host, _, _ := net.SplitHostPort(address)
-			if other, found := serviceOfHost[host]; found && other != service {
-				serviceOfHost[host] = ""
-			} else {
-				serviceOfHost[host] = service
-			}
+func (e *EdgeCounters) indexHosts(hosts map[string]bool) {
+	serviceOfHost := maps.Clone(*e.serviceOfHost.Load())
+	for host := range hosts {
+		switch services := e.hostServices[host]; {
+		case len(services) == 0:
+			delete(e.hostServices, host)
+			delete(serviceOfHost, host)
+		case slices.ContainsFunc(services, func(other string) bool { return other != services[0] }):
+			serviceOfHost[host] = ""
+		default:
+			serviceOfHost[host] = services[0]
 		}
 	}
 	e.serviceOfHost.Store(&serviceOfHost)
