@@ -106,10 +106,10 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 		Service: c.service.Name, Method: request.Method, Path: request.URL.EscapedPath(),
 		Bucket: c.baggage.bucket, TrialRank: c.baggage.trialRank, CallerBatch: c.baggage.batch, Caller: c.steered.Caller,
 	}
-	for holdDeadline := time.Now().Add(maxHoldTime); ; {
+	for arrivedAt := time.Now(); ; {
 		state := p.state.Load()
 		c.decision = state.steering.SteerCall(c.steered)
-		if c.decision.Resource != "" && !p.inv.Routing.DisableHandoffHold && !p.admitPinnedCall(c, state.steering, holdDeadline) {
+		if c.decision.Resource != "" && !p.inv.Routing.DisableHandoffHold && !p.admitPinnedCall(c, state.steering, arrivedAt) {
 			continue
 		}
 		if c.baggage.batch = c.decision.Batch; c.body.stream != nil {

@@ -13,6 +13,10 @@ import (
 // hold then takes over.
 const maxHoldTime = time.Second
 
+// replaySpeed is how much faster than they arrived the held calls start. Starting all at once would make
+// every pool on their way grow, and the oldest call would finish no sooner than the newest.
+const replaySpeed = 2
+
 // holdTable holds new pinned calls while a resource is handed over, so that they start at the new
 // owner. It only saves latency: safety is the gate's job.
 //
@@ -29,8 +33,9 @@ type holdTable struct {
 }
 
 type hold struct {
-	// released is closed when the held calls may start.
-	released  <-chan struct{}
+	startedAt, releasedAt time.Time
+	// released is closed once releasedAt is set.
+	released  chan struct{}
 	resources []string
 	// drained, unless nil, is closed once no call to resources is open.
 	drained chan struct{}
@@ -52,23 +57,31 @@ func (t *holdTable) startWatches(resources []string, watch func(resource string)
 	}
 }
 
-// startCall counts a call as open and returns nil, or returns a channel to wait on before the next
-// attempt. A hold that waits for the call's pinned caller, whose resource is callerResource, lets it pass.
-func (t *holdTable) startCall(resource, callerResource string, canWait bool) (released <-chan struct{}) {
+// getStartTime returns when a released hold lets a call start. Calls keep their order, so those that
+// arrive after the release wait too, each for less than the one before.
+func (h *hold) getStartTime(arrivedAt time.Time) time.Time {
+	return h.releasedAt.Add(arrivedAt.Sub(h.startedAt) / replaySpeed)
+}
+
+// startCall counts a call as open and returns a zero retryAt. Otherwise the caller must try again at
+// retryAt, or once released is closed. A hold lets a call pass whose pinned caller, with callerResource, it waits for.
+func (t *holdTable) startCall(resource, callerResource string, arrivedAt time.Time) (retryAt time.Time, released <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for moving, current := range t.holds {
-		select {
-		case <-current.released:
+		now, deadline := time.Now(), arrivedAt.Add(maxHoldTime)
+		switch isReleased := !current.releasedAt.IsZero(); {
+		case isReleased && !current.getStartTime(now).After(now):
 			delete(t.holds, moving)
-		default:
-			if canWait && slices.Contains(current.resources, resource) && !slices.Contains(current.resources, callerResource) {
-				return current.released
-			}
+		case !now.Before(deadline) || !slices.Contains(current.resources, resource) || slices.Contains(current.resources, callerResource):
+		case !isReleased:
+			return deadline, current.released
+		case current.getStartTime(arrivedAt).After(now):
+			return current.getStartTime(arrivedAt), nil
 		}
 	}
 	t.openCounts[resource]++
-	return nil
+	return time.Time{}, nil
 }
 
 func (t *holdTable) finishCall(resource string) {
@@ -95,24 +108,31 @@ func (t *holdTable) startHold(ctx context.Context, moving string, steering *rout
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	drained := make(chan struct{})
-	t.holds[moving] = &hold{released: ctx.Done(), resources: resources, drained: drained}
+	started := &hold{startedAt: time.Now(), released: make(chan struct{}), resources: resources, drained: drained}
+	t.holds[moving] = started
+	context.AfterFunc(ctx, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		started.releasedAt = time.Now()
+		close(started.released)
+	})
 	t.signalDrainsLocked()
 	return drained
 }
 
 // admitPinnedCall counts c as open and returns true, or waits for a hold to end and returns false, after
 // which c must be steered again.
-func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, deadline time.Time) bool {
+func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, arrivedAt time.Time) bool {
 	resource := c.decision.Resource
 	p.holds.startWatches(steering.ListBatchResources(resource), func(watched string) { p.watchResource(p.lifetime, watched) })
-	released := p.holds.startCall(resource, c.baggage.resource, time.Now().Before(deadline))
-	if released == nil {
+	retryAt, released := p.holds.startCall(resource, c.baggage.resource, arrivedAt)
+	if retryAt.IsZero() {
 		c.holds, c.baggage.resource = p.holds, resource
 		return true
 	}
 	select {
 	case <-released:
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(time.Until(retryAt)):
 	}
 	return false
 }
