@@ -21,6 +21,7 @@ func (s *scanner) scanExecute(text []byte, depth int) {
 	if next, _ := cutWord(skipSpace(text)); isAnyKeyword(next, "on", "function", "procedure") {
 		return // a clause of GRANT or CREATE TRIGGER
 	}
+	s.lookaheadSize += len(text)
 	if template, isKnown := buildTemplate(text); isKnown && !s.isUntokenized {
 		s.scanCode(template, depth+1, false)
 	} else {
@@ -31,7 +32,7 @@ func (s *scanner) scanExecute(text []byte, depth int) {
 // scanComputedName handles an identifier that a dynamic statement takes from a value.
 func (s *scanner) scanComputedName(previous, rest []byte) {
 	s.summary.references = append(s.summary.references, computedName)
-	if findArguments(rest) != nil && !isAnyKeyword(previous, "into", "table", "exists", "on", "only", "copy", "references") {
+	if s.findArguments(rest) != nil && !isAnyKeyword(previous, "into", "table", "exists", "on", "only", "copy", "references") {
 		s.summary.hiddenState = unknownSQL // it may name any function
 	}
 }

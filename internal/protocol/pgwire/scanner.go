@@ -13,6 +13,9 @@ const (
 	maxCallSize = 4096
 	// maxCodeDepth bounds the nesting of code in string literals.
 	maxCodeDepth = 8
+	// maxLookaheadSize bounds the bytes that one scan reads ahead in total. Unclosed comments or calls
+	// would otherwise take quadratic time, on an event loop that other sessions share.
+	maxLookaheadSize = 16 << 20
 	// maxReusedReferenceCount bounds the buffer that a scanner keeps between requests.
 	maxReusedReferenceCount = 512
 )
@@ -32,12 +35,13 @@ type scanner struct {
 	// isDefining is set after CREATE or ALTER, isPreparing after PREPARE, and isCompound once a
 	// semicolon may no longer end the statement.
 	isDefining, isPreparing, isCompound bool
+	lookaheadSize                       int
 }
 
 // scanStatements calls observe with the summary of each statement in a client's text. The summary is
 // valid only during the call. isContinuation is true for every window of a long text but the first.
 func (s *scanner) scanStatements(text []byte, isContinuation bool, observe func(*codeSummary)) {
-	s.isUntokenized, s.mayBeInBody = isContinuation, isContinuation && s.mayBeInBody
+	s.isUntokenized, s.mayBeInBody, s.lookaheadSize = isContinuation, isContinuation && s.mayBeInBody, 0
 	for len(text) > 0 {
 		s.summary = codeSummary{references: s.summary.references[:0]}
 		s.isDefining, s.isPreparing, s.isCompound = false, false, false
@@ -73,6 +77,9 @@ func (s *scanner) scanCode(text []byte, depth int, isBody bool) (rest []byte) {
 	for expectsCode := false; len(text) > 0; {
 		character, size := text[0], 1
 		switch {
+		case s.lookaheadSize > maxLookaheadSize:
+			s.summary.hiddenState = unknownSQL
+			return nil
 		case character <= ' ':
 			text = text[1:]
 			continue
@@ -203,9 +210,9 @@ func (s *scanner) scanName(name, previous, rest []byte) {
 	var buffer [maxIdentifierSize]byte
 	switch string(appendLowerCase(buffer[:0], name[:min(len(name), maxIdentifierSize)])) {
 	case "set_config":
-		s.scanSetConfig(findArguments(rest))
+		s.scanSetConfig(s.findArguments(rest))
 	case "current_setting":
-		if match := settingArgument.FindSubmatch(findArguments(rest)); match != nil && bytes.IndexByte(match[1], '.') >= 0 {
+		if match := settingArgument.FindSubmatch(s.findArguments(rest)); match != nil && bytes.IndexByte(match[1], '.') >= 0 {
 			s.summary.addSettingName(match[1])
 		}
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_settings", "pg_temp":
@@ -225,8 +232,9 @@ func (s *scanner) scanName(name, previous, rest []byte) {
 }
 
 // findArguments returns the text from the opening parenthesis that follows a name, or nil.
-func findArguments(afterName []byte) []byte {
-	if text := skipSpace(bytes.TrimPrefix(afterName, []byte(`"`))); bytes.HasPrefix(text, []byte("(")) {
+func (s *scanner) findArguments(afterName []byte) []byte {
+	text := skipSpace(bytes.TrimPrefix(afterName, []byte(`"`)))
+	if s.lookaheadSize += len(afterName) - len(text); bytes.HasPrefix(text, []byte("(")) {
 		return text[:min(len(text), maxCallSize)]
 	}
 	return nil
@@ -240,8 +248,10 @@ func (s *scanner) scanDefinedName(keyword, rest []byte) {
 		s.summary.definedNames, s.summary.objectName = append(s.summary.definedNames, implicitName), string(keyword)
 	case isFirst && isAnyKeyword(keyword, "function", "procedure", "routine", "aggregate", "view", "table", "domain", "type", "on"),
 		isAnyKeyword(keyword, "to", "of", "inherit", "inherits", "references"):
+		name, afterName := findObjectName(rest)
+		s.lookaheadSize += len(rest) - len(afterName)
 		// In FOR VALUES FROM (1) TO (2) and SET x TO 'y', the keyword precedes a constant.
-		if name := findObjectName(rest); len(name) > 0 && name[0] >= 'A' && !isLiteralStart(name) && bytes.IndexByte(name, computedByte) < 0 {
+		if len(name) > 0 && name[0] >= 'A' && !isLiteralStart(name) && bytes.IndexByte(name, computedByte) < 0 {
 			s.summary.definedNames = append(s.summary.definedNames, hashDefinedName(name))
 			s.summary.objectName = cmp.Or(s.summary.objectName, string(name))
 		}
@@ -253,6 +263,7 @@ func (s *scanner) scanSetConfig(call []byte) {
 	if call == nil {
 		return
 	}
+	s.lookaheadSize += len(call)
 	isLocal := isLocalCall(call)
 	s.summary.changesState = s.summary.changesState || !isLocal
 	switch match := settingArgument.FindSubmatch(call); {

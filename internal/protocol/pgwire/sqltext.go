@@ -140,7 +140,7 @@ func appendLowerCase(destination, word []byte) []byte {
 }
 
 // findObjectName returns the last part of the qualified name that follows a keyword such as TABLE.
-func findObjectName(text []byte) (name []byte) {
+func findObjectName(text []byte) (name, rest []byte) {
 	for text = skipSpace(text); len(text) > 0; {
 		name = text[:getTokenSize(text)]
 		text = skipSpace(text[len(name):])
@@ -148,7 +148,7 @@ func findObjectName(text []byte) (name []byte) {
 			break
 		}
 	}
-	return bytes.Trim(name, `"`)
+	return bytes.Trim(name, `"`), text
 }
 
 func isLiteralStart(text []byte) bool {
