@@ -49,7 +49,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Leased:       n.hasLease(),
 		Renewed:      n.hasRenewedLease(),
 		Ready:        n.hasReached(n.goal.Mode),
-		Writable:     n.hasLease() && n.chooseGateGoal().Mode == GateOpen,
+		Writable:     n.hasLease() && n.isOpen(),
 		Suspects:     n.suspectsPrimary(),
 		Adopting:     n.adoption.Primary != "",
 		Leaving:      n.leaving,
