@@ -33,6 +33,8 @@ var adminSettings = map[string]string{
 	"idle_session_timeout":          "0",
 	"default_transaction_read_only": "off",
 	"default_transaction_isolation": "read committed",
+	"standard_conforming_strings":   "on",
+	"quote_all_identifiers":         "off",
 }
 
 func (e *Engine) createAdminPool() (*pgxpool.Pool, error) {
