@@ -67,3 +67,7 @@ the agent's sockets was the alternative; it races with short sessions, whose bac
   `CREATE TABLESPACE`, whose replay linked it to the source's directory, and both were on one host. A source with tablespaces now
   checkpoints first.
 - The walk-through first put a data directory where the agent keeps its sockets, and the copy never started. The inventory now rejects that.
+- The systemd check had seen only canned output. A user manager of systemd 252 showed three units that it missed: a script that waits
+  for the server, a unit without a main process, and one that is enabled at runtime. `SITESHIFT_TEST_SYSTEMD=1 go test ./internal/agent/engine`
+  repeats that. Accepting any ancestor as the main process would blame `sshd` for a server in the foreground of a shell.
+- With `standard_conforming_strings=off`, the preflight's patterns lost their backslashes, and it silently checked no module.

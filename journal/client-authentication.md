@@ -31,3 +31,9 @@ substitutes the proxy's address.
 A login used to count as an open transaction, so an unauthenticated client could delay a handoff. The exchange is now
 part of the session state, without the stored secret, and moves to the next gate. The last message counts as consumed only
 once the server has accepted: otherwise a redirect would leave both the client and the proxy waiting to read.
+
+## Quoted keywords
+
+`pg_hba_file_rules` shows `"all"`, which is a name, like the keyword. A pattern on the rule's first line was meant to find it. A fuzz test
+that compares the proxy's decision with a real server's had four inputs on which the proxy admitted a client that the server rejects: two
+continued lines, a quoted `#`, and `"al"l`. The text is now joined and split into tokens.

@@ -33,6 +33,8 @@ partitioned nodes would each grant the whole budget.
   With a window of 8 MiB that the receiver always buffers, the p99 went from 12.8 ms to 13.0 ms.
 - **A strict rate lost every stall of the disk.** The copy used 87.5% of its budget. With 2 s of credit, repaid at 1.25 times
   the rate, three runs used 93.1%, 98.4% and 96.6%.
+- **A late wake-up lost its time.** A class could make up 1 ms, whatever its rate. Seeding may now send at once what takes the link
+  0.4 ms. At a budget of 100 Mbit/s and a load average over 100, two pairs of concurrent runs went from 82% to 94%, and from 49% to 58%.
 - **One 5 s window declined a converging handoff.** A standby that has just been copied streams its last segment again from
   the start, so its replay barely moves at first. A slow window now needs a second one, unless nothing moved at all.
 - **A handoff that is retried until the target has its copy would pause that copy.** A resource that is being copied across

@@ -32,6 +32,54 @@ Chunks of 1 MiB of the benchmark's table and index, on one core of a loaded host
 
 The default level gains 2%, and four cores of it cannot fill 1 Gbit/s.
 
+## The page cache
+
+Three consecutive copies of 10 GB on an idle virtual machine used 97%, 83% and 75% of the budget, and added 0.3, 5.1 and 7.1 ms to the
+p99, also of requests that did not cross the link. A repeat, sampled every 4 s, had the slow copy first, so the order was not the cause:
+
+| Build | Copy | Budget | Added p99 | Cores in the kernel | Disk busy | Page cache |
+|---|---|---|---|---|---|---|
+| Before | first | 93.0% | 5.6 ms | 1.7 | 10% | +10 GB |
+| Before | second | 96.5% | 1.3 ms | 1.25 | 10% | +10 GB, just freed by the first |
+| With eviction | first | 98.2% | 1.6 ms | 1.3 | 10% | +0.14 GB |
+| With eviction | second | 97.2% | 1.8 ms | 1.15 | 10% | +0.14 GB |
+
+The disk was not throttled, and writeback was the same in all four. What differed was kernel time for each page of new cache. The
+first touch of a page of a virtual machine faults on its host: filling 4 GB of tmpfs three times in a row ran at 0.27, 0.67 and
+1.3 GB/s, on a loaded host. That explains the figures, but the faults were not counted, and 83% and 75% did not recur. A copy that
+reuses a few pages avoids them, and a live database needs that anyway.
+
+| Option | Result |
+|---|---|
+| `O_DIRECT` | Not built. It reads cached pages from the disk again, and has no readahead. |
+| `RWF_DONTCACHE` | Not built. It needs Linux 6.14. |
+| `mincore` before each chunk, with `FADV_RANDOM` | Written, then dropped. A readahead marker that the database has left can still start readahead, whose pages would count as the database's. |
+| `mincore` once for each file, and `FADV_DONTNEED` for the other pages | Chosen. It takes 256 KiB for a file of 1 GiB. It also drops what the database loads of that file meanwhile. |
+
+Of the remaining 1.6 to 1.9 ms, about 0.6 came from sharing cores with zstd. In three copies of 3 GB each, pinning it to 8 other cores
+gave 1.1 to 1.3 ms, and `SCHED_BATCH` with a long slice 1.3 to 2.2 ms. The agent cannot know which cores are spare, so neither was kept.
+`SCHED_IDLE` was not tried: a starved thread would hold up a garbage collection, and with it the gate. The link emulator allocated a
+buffer for each chunk. After it reused them, three copies added 1.0 to 1.4 ms, in a build that also had a faster relay.
+
+## Memory
+
+The sender's RSS was 117 MB for 1 GB and 155 MB for 10 GB. `GODEBUG=gctrace=1` showed no growth: 60 MB were live, and the heap took
+about 10 s to reach twice that, which is longer than a copy of 1 GB. Each stream held 18 buffers of 1 MiB, and the receiver's
+`bytes.Buffer` doubled past its window. With four input buffers for the whole process, frames of their compressed size, and a queue
+of pooled blocks, 27 MB are live.
+
+## Slow disks
+
+Unsaved progress was bounded only by size, at 128 MiB. That is half a second at the benchmark's rate, and 18 s at 60 Mbit/s.
+The writer now also waits for a sync that is 250 ms old. Trusting unsynced files after a kill of the agent alone would lose nothing,
+but an unchanged boot id does not prove that a volume has kept its writes.
+
+## Rewinding from a standby
+
+`pg_rewind` 15 takes the source's timeline from its last checkpoint. After a handoff, a standby has none on the new timeline until the
+owner's spread checkpoint ends. It then found nothing to rewind, and the replica was copied in full; 18 rewound it. The replica now
+asks the owner for a checkpoint, and waits until its upstream has it. Waiting without asking takes up to `checkpoint_timeout`.
+
 ## Verification
 
 | Option | Result |
