@@ -27,6 +27,8 @@ type benchmarkCase struct {
 	openClient      func(ctx context.Context, url string) (client, error)
 	connectionCount int
 	rate            float64
+	// durationFactor lengthens a case whose p99 depends on the disk.
+	durationFactor int
 	// backgroundCommitRate is that of other clients, which connect directly.
 	backgroundCommitRate float64
 	isRedis, needsQuorum bool
@@ -38,7 +40,7 @@ var benchmarkCases = []benchmarkCase{
 	{name: "query-paced", openClient: openQueryClient, connectionCount: 64, rate: 2000},
 	{name: "query-64", openClient: openQueryClient, connectionCount: 64},
 	{name: "query-1000", openClient: openQueryClient, connectionCount: maxConnectionCount},
-	{name: "commit", openClient: openCommitClient, connectionCount: 64, rate: 2500, needsQuorum: true},
+	{name: "commit", openClient: openCommitClient, connectionCount: 64, rate: 2500, durationFactor: 4, needsQuorum: true},
 	{name: "result", openClient: openResultClient, connectionCount: 1},
 	{name: "copy", openClient: openCopyClient, connectionCount: 1},
 	{name: "connect", openClient: openConnectingClient, connectionCount: 1},
@@ -84,7 +86,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 			if !isApplicable || !o.cases.MatchString(selected.name) || !o.paths.MatchString(kind.name) {
 				continue
 			}
-			measured, err := c.measureCase(ctx, selected, kind, o.duration)
+			measured, err := c.measureCase(ctx, selected, kind, o.duration*time.Duration(max(selected.durationFactor, 1)))
 			if err != nil {
 				return fmt.Errorf("%s on path %s: %w", selected.name, kind.name, err)
 			}
