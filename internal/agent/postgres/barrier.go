@@ -155,24 +155,27 @@ func (b *barrier) setSampler(s *sampler, scheduleRound func()) {
 	b.sampler, b.scheduleRound = s, scheduleRound
 }
 
-// startRound serves the waiting callers, unless a sample is running. If no transaction has ended since
-// before the last sample, that one serves them too.
+// startRound serves the waiting callers, unless a sample is running. It needs no sample if no transaction
+// has ended since before the last one, or if all transactions up to the latest that has ended are saved.
 func (e *Engine) startRound(s *sampler) {
 	b := &e.barrier
 	b.mutex.Lock()
-	callers := b.waiting
-	if b.sampler != s || len(b.round) > 0 || len(callers) == 0 {
+	if b.sampler != s || len(b.round) > 0 || len(b.waiting) == 0 {
 		b.mutex.Unlock()
 		return
 	}
-	b.waiting, s.requested, s.isUsed = nil, s.counter.readCompletions(), true
-	lsn, isUnchanged := s.provenLSN, s.requested == s.proven && s.proven != completions{}
-	if !isUnchanged {
-		b.round = callers
-	}
+	current := s.counter.readCompletions()
+	b.round, b.waiting, s.requested, s.isUsed = b.waiting, nil, current, true
+	isKnown := current != completions{}
+	lsn, isProven := s.provenLSN, isKnown && current == s.proven
+	// The second read rules out a torn value.
+	isBound := isKnown && !isProven && s.counter.readCompletions() == current
 	b.mutex.Unlock()
-	if isUnchanged {
-		e.answerCallers(callers, lsn)
+	if isBound {
+		lsn, isProven = e.proveAtOnce(sample{snapshot: snapshot{xmax: current.latestID + 1}})
+	}
+	if isProven {
+		e.finishRound(s, lsn)
 	} else {
 		s.requestSample()
 	}
@@ -215,6 +218,10 @@ func (e *Engine) finishRounds(s *sampler) (roundCount int, err error) {
 func (e *Engine) finishRound(s *sampler, lsn domain.LSN) {
 	b := &e.barrier
 	b.mutex.Lock()
+	if b.sampler != s { // The round has passed to the next connection.
+		b.mutex.Unlock()
+		return
+	}
 	callers, scheduleRound, hasWaiting := b.round, b.scheduleRound, len(b.waiting) > 0
 	b.round, s.proven, s.provenLSN = nil, s.requested, lsn
 	b.mutex.Unlock()

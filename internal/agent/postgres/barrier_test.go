@@ -81,6 +81,41 @@ func TestBarrierWaitsExactlyWhileSomethingVisibleIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestBarrierWaitsForAnOldTransactionThatCommitsAfterNewerOnes(t *testing.T) {
+	t.Parallel()
+	f := startBarrierFixture(t)
+	slowWriter, err := pgx.ConnectConfig(t.Context(), f.client.Config())
+	require.NoError(t, err)
+	defer slowWriter.Close(t.Context())
+	executeSQL(t, slowWriter, "BEGIN; INSERT INTO payments VALUES (1)")
+	executeSQL(t, f.client, "INSERT INTO payments VALUES (2)")
+	f.acknowledgeWAL()
+	require.Nil(t, f.runBarrier())
+	executeSQL(t, slowWriter, "SET LOCAL synchronous_commit = off; COMMIT")
+	f.requireWait("its ID is below the latest one that has ended")
+}
+
+func TestBarrierNeedsNoServerProcessWhileTransactionsAreSavedInOrder(t *testing.T) {
+	t.Parallel()
+	f := startBarrierFixture(t)
+	f.engine.barrier.mutex.Lock()
+	s := f.engine.barrier.sampler
+	f.engine.barrier.mutex.Unlock()
+	if s.counter == nil {
+		t.Skip("this process may not trace the server")
+	}
+	// A request would now fail, and replace the sampler.
+	require.NoError(t, s.connection.SetWriteDeadline(time.Unix(1, 0)))
+	for _, statement := range []string{"SELECT", "INSERT INTO payments VALUES (1)", "BEGIN; INSERT INTO payments VALUES (2)", "COMMIT"} {
+		executeSQL(t, f.client, statement)
+		f.acknowledgeWAL()
+		require.Nil(t, f.runBarrier(), statement)
+	}
+	f.engine.barrier.mutex.Lock()
+	defer f.engine.barrier.mutex.Unlock()
+	require.Same(t, s, f.engine.barrier.sampler)
+}
+
 func TestBarrierWaitsForEachStepOfAPreparedTransaction(t *testing.T) {
 	t.Parallel()
 	f := startBarrierFixture(t, "max_prepared_transactions=1")

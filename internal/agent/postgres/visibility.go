@@ -160,6 +160,7 @@ func (p *visibilityProof) extendByMarker(next snapshot, written marker) {
 }
 
 func (p *visibilityProof) setProven(next snapshot) {
-	p.proven = next
+	// A transaction can be saved, and so proven, while it still waits for PostgreSQL to learn of that.
+	p.proven = snapshot{xmax: next.xmax, running: slices.DeleteFunc(slices.Clone(next.running), p.proven.hasEnded)}
 	maps.DeleteFunc(p.saved, func(id uint64, _ struct{}) bool { return next.hasEnded(id) })
 }
