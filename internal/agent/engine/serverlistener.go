@@ -39,7 +39,9 @@ func ListenForServer(getPID func() int) (*ServerListener, error) {
 		defer l.discardAccepted()
 		link.AcceptConnections(listener, func(connection net.Conn) {
 			if err := checkClientProcess(connection, getPID()); err != nil {
-				refusalLog.Do(func() { slog.Warn("refused a connection", "listener", listener.Addr(), "error", err) })
+				if !errors.Is(err, net.ErrClosed) {
+					refusalLog.Do(func() { slog.Warn("refused a connection", "listener", listener.Addr(), "error", err) })
+				}
 				_ = connection.Close()
 				return
 			}
@@ -72,6 +74,10 @@ func checkClientProcess(connection net.Conn, pid int) error {
 	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
 	if err != nil {
 		return fmt.Errorf("find the socket of %s: %w", connection.RemoteAddr(), err)
+	}
+	if inode == 0 {
+		// The client has closed its socket, as the server does when it is promoted while it connects.
+		return net.ErrClosed
 	}
 	process, err := procfs.NewProc(pid)
 	if err != nil {

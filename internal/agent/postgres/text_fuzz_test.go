@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,5 +18,21 @@ func FuzzReplacedSettingTakesOneLineAndKeepsTheOthers(f *testing.F) {
 		require.Equal(t, expected, actual)
 		require.Equal(t, formatSettingLine("work_mem", value), removed["work_mem"])
 		require.Equal(t, strings.Count(expected, "\n")+1, strings.Count(edited, "\n"))
+	})
+}
+
+func FuzzAcceptedSnapshotSurvivesFormatting(f *testing.F) {
+	f.Add("10:20:10,14,15")
+	f.Add("7:7:")
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, err := parseSnapshot(text)
+		if err != nil {
+			return
+		}
+		require.False(t, expected.hasEnded(expected.xmax))
+		running := strings.ReplaceAll(strings.Trim(fmt.Sprint(expected.running), "[]"), " ", ",")
+		actual, err := parseSnapshot(fmt.Sprintf("1:%d:%s", expected.xmax, running))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	})
 }
