@@ -71,8 +71,17 @@ of pooled blocks, 27 MB are live.
 ## Slow disks
 
 Unsaved progress was bounded only by size, at 128 MiB. That is half a second at the benchmark's rate, and 18 s at 60 Mbit/s.
-The writer now also waits for a sync that is 250 ms old. Trusting unsynced files after a kill of the agent alone would lose nothing,
-but an unchanged boot id does not prove that a volume has kept its writes.
+The writer now also waits for a sync that is 250 ms old. The most that a kill can lose, simulated at that rate:
+
+| One sync takes | 0.5 s | 1 s | 4 s | 8 s |
+|---|---|---|---|---|
+| Bounded by size | 7 MB | 15 MB | 60 MB | 119 MB |
+| Also by the sync's age (chosen) | 9 MB | 20 MB | 29 MB | 29 MB |
+| The same, once 4 MiB are queued | 7 MB | 20 MB | 29 MB | 29 MB |
+
+Waiting fills the window, which a kill loses too, so it costs more while little arrives during one sync. On a loaded host with 4 s
+added to each sync, the test that resumes 106 MB sent 131 MB with it and 115 MB without. Trusting unsynced files after a kill of the
+agent alone would lose nothing, but an unchanged boot id does not prove that a volume has kept its writes.
 
 ## Rewinding from a standby
 
