@@ -88,6 +88,7 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	switch server := server.(type) {
 	case *postgres.Engine:
 		gateConfig.Loop = server.GetLoop()
+		gateConfig.StartLogBarrier = func(finish barrierCallback) { r.lease.addLeaseCheck(finish)(server.SaveWholeLog) }
 		gateConfig.ReadPolicy = server.ReadPolicy
 		gateConfig.Catalogs = &pgwire.CatalogSet{Connect: server.ConnectDatabase, StatelessFunctions: resource.StatelessFunctions, StatelessModules: resource.StatelessModules}
 	case *redis.Engine:

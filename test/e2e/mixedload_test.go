@@ -24,8 +24,8 @@ type modelSession struct {
 	id         int
 	source     *rand.ChaCha8
 
-	tenant, statementValue string
-	rowCount               int
+	tenant, statementValue  string
+	rowCount, sequenceValue int
 }
 
 func (s *modelSession) runOperation(ctx context.Context) (err error) {
@@ -34,7 +34,7 @@ func (s *modelSession) runOperation(ctx context.Context) (err error) {
 	// The largest payloads exceed the window of a stream to the gate.
 	payload := make([]byte, random.IntN(1<<random.IntN(23)))
 	_, _ = s.source.Read(payload)
-	switch random.IntN(8) {
+	switch random.IntN(9) {
 	case 0:
 		s.tenant = value
 		_, err = s.connection.Exec(ctx, "SELECT set_config('app.tenant', $1, false)", value)
@@ -61,6 +61,11 @@ func (s *modelSession) runOperation(ctx context.Context) (err error) {
 		if err = s.connection.QueryRow(ctx, "SELECT '"+literal+"'", pgx.QueryExecModeSimpleProtocol).Scan(&echo); err == nil && echo != literal {
 			err = fmt.Errorf("the echo of a literal of %d bytes differs", len(literal))
 		}
+	case 7:
+		previous := s.sequenceValue
+		if err = s.connection.QueryRow(ctx, "SELECT nextval('ids')").Scan(&s.sequenceValue); err == nil && s.sequenceValue <= previous {
+			err = fmt.Errorf("the sequence value is %d, expected more than %d", s.sequenceValue, previous)
+		}
 	default:
 		err = s.checkState(ctx)
 	}
@@ -86,6 +91,7 @@ func TestSessionsOnASharedConnectionKeepTheirBytesAndChangingStateAcrossHandoffs
 	t.Parallel()
 	const sessionCount, handoffCount = 6, 4
 	l, sites := startLabWithTable(t), []domain.Site{lab.Ridge, lab.North}
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), "CREATE SEQUENCE ids")
 	running, stop := context.WithCancel(t.Context())
 	var sessions errgroup.Group
 	defer func() {

@@ -35,6 +35,9 @@ type Config struct {
 	// if both hold, and otherwise with a function that waits for them. If that fails, the pending reply
 	// is dropped and its session is closed.
 	StartBarrier func(finish func(wait func(context.Context) error))
+	// StartLogBarrier, if set, replaces StartBarrier for a reply that confirms a sequence value. It covers
+	// the records of open and of aborted transactions too.
+	StartLogBarrier func(finish func(wait func(context.Context) error))
 	// Scripts, if set, collects the scripts that the clients of a Redis load.
 	Scripts *resp.ScriptCache
 	// RefillRate is the number of misses a second after LimitRefill. Zero selects the default.

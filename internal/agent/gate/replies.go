@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/internal/eventloop"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 var errParked = errors.New("session is parked")
@@ -18,8 +19,9 @@ type replyForwarder struct {
 	session *session
 	server  *serverConnection
 	// withheld is the reply that is passing the barrier. readSize is its size in server.reader.
-	withheld []byte
-	readSize int
+	withheld      []byte
+	readSize      int
+	needsWholeLog bool
 	// wait is the barrier's answer, once isBarrierPending is false.
 	wait             func(context.Context) error
 	isBarrierPending atomic.Bool
@@ -83,6 +85,8 @@ func (f *replyForwarder) scanReply() {
 	if f.err = errParked; s.isActive {
 		s.isReplying = true
 		revealsData, f.err = s.protocol.ScanReplies(reply)
+		postgres, isPostgres := s.protocol.(*pgwire.Session)
+		f.needsWholeLog = isPostgres && postgres.TakeSequenceDependency()
 		if len(s.refill.filled) > 0 {
 			s.finishFillsLocked()
 		}
@@ -100,7 +104,11 @@ func (f *replyForwarder) scanReply() {
 func (f *replyForwarder) withholdReply(reply []byte, needsBarrier bool) {
 	if f.withheld = reply; needsBarrier {
 		f.isBarrierPending.Store(true)
-		f.session.gate.config.StartBarrier(f.finishBarrier)
+		if config := &f.session.gate.config; f.needsWholeLog && config.StartLogBarrier != nil {
+			config.StartLogBarrier(f.finishBarrier)
+		} else {
+			config.StartBarrier(f.finishBarrier)
+		}
 	}
 }
 

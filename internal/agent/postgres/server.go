@@ -49,6 +49,7 @@ type Engine struct {
 	histories                   historyCache
 	policies                    hba.Reader
 	barrier                     barrier
+	logBarrier                  logBarrier
 	// streams is the set of each *outboundStream that may omit padding.
 	streams    sync.Map
 	attachment attachment

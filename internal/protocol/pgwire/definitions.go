@@ -69,6 +69,8 @@ UNION ALL SELECT name, kind, condition, '', coalesce(CASE catalog
 		WHEN 'pg_type'::regclass THEN (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = objects.oid)
 	END, 'EXECUTE unknown'), '', false, '{}'
 	FROM objects WHERE tree ~ (TABLE patterns)
+UNION ALL SELECT name, kind, condition, '', '', '', false, '{nextval}' FROM objects LEFT JOIN pg_proc USING (oid)
+	WHERE catalog IN ('pg_rewrite'::regclass, 'pg_proc'::regclass) AND concat(tree, prosqlbody) LIKE '%:funcid ' || 'nextval(regclass)'::regprocedure::oid || ' %'
 UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', concat_ws(E'\n;', prosrc, pg_get_expr(proargdefaults, 0),
 		CASE WHEN prosqlbody::text ~ (TABLE patterns) THEN pg_get_function_sqlbody(oid) END,
 		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),

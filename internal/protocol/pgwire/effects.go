@@ -101,6 +101,7 @@ func (s *Session) observeSQL(text []byte, isParse bool) (err error) {
 			}
 		}
 		s.catalog.releaseForCopy(statement)
+		s.observeSequenceUse(statement, isParse)
 		if s.isRestored && s.catalog.catchesSequenceError(statement) {
 			err = errLostSequenceValue
 		}

@@ -97,6 +97,8 @@ type storedCode struct {
 	// hasSequenceHandler is true if stored code catches the error of currval.
 	hasSequenceHandler bool
 	settingNames       []string
+	// drawingNames is the result of findDrawingNames for the current code.
+	drawingNames map[nameHash]bool
 	// libraries implement user-defined functions.
 	libraries []string
 }
@@ -119,7 +121,7 @@ func (c storedCode) addDefinitions(current, transient []*codeSummary, statelessN
 		c.hasSequenceHandler = c.hasSequenceHandler || entry.kind == effectSequenceRead && entry.required&conditionHandler == 0
 	}
 	maps.Copy(c.effects, findEffects(current, statelessNames))
-	c.settingNames = slices.Clone(c.settingNames)
+	c.drawingNames, c.settingNames = findDrawingNames(current), slices.Clone(c.settingNames)
 	for _, definition := range all {
 		c.settingNames = append(c.settingNames, definition.settingNames...)
 	}

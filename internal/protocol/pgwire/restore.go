@@ -41,6 +41,7 @@ func (s *Session) attachServer() {
 	s.isRestored, s.isCaptured, s.pipeline.unnamed = s.IsLoggedIn(), false, s.state.Unnamed
 	s.usage, s.connectedAt = codeUsage{}, time.Now()
 	s.observeKnownState()
+	s.observeRestoredStatements()
 	slices.SortStableFunc(s.state.Settings, func(left, right setting) int {
 		return cmp.Compare(settingOrder[left.Name], settingOrder[right.Name])
 	})

@@ -76,8 +76,9 @@ type Session struct {
 	// arrived during Capture.
 	deferredReplies []byte
 
-	catalog *Catalog
-	scanner scanner
+	catalog   *Catalog
+	scanner   scanner
+	sequences sequenceTracker
 	// usage covers the SQL since connectedAt, when the session got its current server process.
 	usage       codeUsage
 	connectedAt time.Time
@@ -130,6 +131,7 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	consumedCount, part, err := s.requests.scanFragment(input)
 	if part.isFirst {
 		s.pipeline.observeRequest(part.kind)
+		s.sequences.observeRequestStart(part)
 		s.isRequestTruncated = false
 	}
 	switch part.kind {
@@ -185,6 +187,9 @@ func (s *Session) inspectParse(body []byte, isLast bool) error {
 		name, text, _ = bytes.Cut(body, []byte{0})
 		s.statementName, s.usage.changesState = string(name), s.usage.changesState || len(name) > 0
 		delete(s.state.Effects.NameParameters, s.statementName)
+		if len(name) == 0 {
+			s.sequences.removeStatement(name)
+		}
 	}
 	text, parameterTypes, _ := bytes.Cut(text, []byte{0})
 	// The list has the encoding of a ParameterDescription.
@@ -230,6 +235,7 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			if err := s.pipeline.observeReply(part.kind, s.replyBody); err != nil {
 				return true, err
 			}
+			s.sequences.observeReply(part.kind, s.replyBody, s.pipeline.isBusy)
 			s.replyBody = s.replyBody[:0]
 		}
 	}
