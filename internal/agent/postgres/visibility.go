@@ -155,7 +155,7 @@ func (p *visibilityProof) extendByMarker(next snapshot, written marker) {
 	}
 	// Nobody can read a marker, so it need not be saved itself.
 	p.saved[written.transactionID] = struct{}{}
-	p.provenLSN = written.position.LSN
+	p.provenLSN = max(p.provenLSN, written.position.LSN)
 	p.setProven(next)
 }
 
