@@ -19,7 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
-func TestSessionsShareOneConnectionAndAClientThatDoesNotReadDelaysNoOther(t *testing.T) {
+func TestSessionsShareConnectionsAndAClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 	f := startRedisFixture(t)
 	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
 	stalled := f.dial(f.getAddress())
@@ -33,6 +33,25 @@ func TestSessionsShareOneConnectionAndAClientThatDoesNotReadDelaysNoOther(t *tes
 	require.ErrorIs(t, f.drain(observationTime), context.DeadlineExceeded)
 	f.getPrimary().TerminateTransactions()
 	f.handOff()
+}
+
+func TestSessionsCrossTheLinkInStripesThatConnectBeforeTheHold(t *testing.T) {
+	f := startRedisFixture(t)
+	f.handOff() // The primary is now at the proxy's site.
+	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
+	clients := make([]net.Conn, 17)
+	for index := range clients {
+		clients[index] = f.dial(f.getAddress())
+		f.exchange(clients[index], "PING\r\n", "+PONG\r\n")
+	}
+	f.getPrimary().SetHandoffTarget(getRoute(f.epoch + 1).Agent)
+	target := f.gateListeners[(f.epoch+1)%2]
+	require.Eventually(t, func() bool { return len(target.listConnections()) >= 3 }, testTimeout, time.Millisecond)
+	f.handOff()
+	for _, client := range clients {
+		f.exchange(client, "PING\r\n", "+PONG\r\n")
+	}
+	require.Less(t, len(target.listConnections()), len(clients))
 }
 
 func TestRequestOfANewSessionIsNotWrittenToASilentGate(t *testing.T) {

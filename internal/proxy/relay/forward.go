@@ -112,7 +112,7 @@ func (s *session) prepareNextGate(reader io.Reader, payloadSize int) error {
 	if _, err := io.ReadFull(reader, agent); err != nil || payloadSize > maxAgentNameSize {
 		return errors.Join(errors.New("the name of the next gate is truncated or too long"), err)
 	}
-	if next, isKnown := s.gates[string(agent)]; isKnown {
+	if next, isKnown := s.findGateClient(string(agent)); isKnown {
 		next.prepareConnection()
 	}
 	return nil

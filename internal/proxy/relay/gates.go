@@ -28,7 +28,7 @@ const (
 	unusedTimeout = 2 * time.Minute
 )
 
-// gateClient carries a relay's sessions to one agent, over one connection while that works.
+// gateClient carries sessions to one agent, over one connection while that works.
 type gateClient struct {
 	relay *Relay
 	agent string

@@ -48,7 +48,8 @@ type Relay struct {
 	id          string
 	encodeError func(message string) []byte
 	// gates has an entry for each agent with a replica.
-	gates      map[string]*gateClient
+	gates      map[string][]gateClient
+	stripes    stripes
 	background sync.WaitGroup
 }
 
@@ -63,10 +64,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config,
 	shutdown, beginShutdown := context.WithCancel(ctx)
 	relay := &Relay{
 		ctx: ctx, shutdown: shutdown, id: rand.Text(), Config: config, loop: eventloop.SelectLoop(),
-		encodeError: encodeError, gates: map[string]*gateClient{},
+		encodeError: encodeError, gates: map[string][]gateClient{},
 	}
 	for _, agent := range config.Table.ListAgents(config.Resource) {
-		relay.gates[agent] = &gateClient{relay: relay, agent: agent}
+		relay.gates[agent] = relay.newGateClients(agent)
 	}
 	var inherited sync.WaitGroup
 	onClosed := beginShutdown
@@ -107,7 +108,8 @@ func (r *Relay) CancelQuery(key []byte) {
 // discoverRoute asks every gate for its route in the background, so that sessions find a new
 // primary without the control plane.
 func (r *Relay) discoverRoute() {
-	for agent, gate := range r.gates {
+	for agent, clients := range r.gates {
+		gate := &clients[0]
 		if !gate.isQuerying.CompareAndSwap(false, true) {
 			continue
 		}

@@ -39,7 +39,8 @@ type session struct {
 	startupSize int
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
-	readCount *atomic.Int64
+	readCount   *atomic.Int64
+	stripeIndex int
 	// isRefused is set once a request has been discarded.
 	isRefused bool
 }
@@ -57,6 +58,8 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize,
 		clientName: moved.ClientName, readCount: r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, r.Resource),
 	}
+	s.stripeIndex = r.stripes.addSession()
+	defer r.stripes.removeSession(s.stripeIndex)
 	defer eventloop.Unwrap(client).Flush()
 	if r.Table.Darkness.IsDark() {
 		s.readCount.Add(1)
@@ -148,7 +151,7 @@ func (s *session) attemptRoute() error {
 // runAtGate returns why the session left the gate. Unless that is errOutcomeUnknown, s.unsent and
 // s.state are ready for the next gate.
 func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
-	target, isKnown := s.gates[route.Agent]
+	target, isKnown := s.findGateClient(route.Agent)
 	if !isKnown {
 		return fmt.Errorf("the inventory has no replica on agent %q", route.Agent)
 	}

@@ -99,6 +99,9 @@ func (t *Table) ObserveRoute(resource string, route domain.Route) {
 // GetGateAddresses returns the addresses, preferred first, at which this site reaches agent's gate.
 func (t *Table) GetGateAddresses(agent string) []string { return t.gateAddresses[agent] }
 
+// GetAgentSite returns the site of agent.
+func (t *Table) GetAgentSite(agent string) domain.Site { return t.agentSites[agent] }
+
 // ListAgents returns the agents that hold a replica of resource, those of this site first.
 func (t *Table) ListAgents(resource string) []string {
 	if entry, found := t.resources[resource]; found {
