@@ -80,7 +80,8 @@ The writer now also waits for a sync that is 250 ms old. The most that a kill ca
 | The same, once 4 MiB are queued | 7 MB | 20 MB | 29 MB | 29 MB |
 
 Waiting fills the window, which a kill loses too, so it costs more while little arrives during one sync. On a loaded host with 4 s
-added to each sync, the test that resumes 106 MB sent 131 MB with it and 115 MB without. Trusting unsynced files after a kill of the
+added to each sync, the test that resumes 106 MB sent 131 and 126 MB with it. Without, it sent 115 and 142 MB, and so failed
+once. Trusting unsynced files after a kill of the
 agent alone would lose nothing, but an unchanged boot id does not prove that a volume has kept its writes.
 
 ## Rewinding from a standby
