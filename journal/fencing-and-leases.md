@@ -29,8 +29,7 @@ cost: an agent that restarts while its site store is down stays out until the st
 The third was built first, on the guess that a marker is cheap. With 250 other commits a second, `select 1` took 14.1 ms
 through the proxy against 0.46 ms idle, and checkout, with 36 calls, collapsed. With the fourth it took 2.5 ms beside 260
 commits a second, and next to no markers were written. Both were measured at a load average of about 170 on 32 cores, so
-only the ratio means anything. Left open: rollbacks and subtransactions still take the marker path, and every reply still
-pays for one query.
+only the ratio means anything. `database-path.md` has what then removed most of the queries and markers.
 
 ## Flaws found before they ran
 
