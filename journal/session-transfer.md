@@ -116,7 +116,7 @@ cores of a shared host, unless they say otherwise.
 | Capture in the preflight, and again only where the SQL since can have changed the state | Hold of 64 sessions: 31 to 4 ms. Of 1,000: timeouts to 6 to 11 ms |
 | Open and restore each backend on the standby | `BenchmarkPostgresSessionTransfer`, resume of 64: 97 to 35 ms |
 | `EXPLAIN EXECUTE` with a generic plan | CPU time of a backend's first transaction: 1,324 to 521 µs, against 350 µs later |
-| Defer transactions that are predicted to be long | With 1% of 200 ms: stall of short writes 107 ms, the same as without long ones |
+| Defer transactions that are predicted to be long | With 1% of 200 ms: stall of short writes 107 ms (worst of six 156 ms), against 116 ms without long ones at a slightly older commit |
 | Send SIGSTOP from several goroutines | Seal with 1,000 backends: 22 to 8 ms, though the second run had its data on tmpfs |
 
 "Can have changed" reuses the reachability search, with a second kind of effect. A seeded test compares random sessions
@@ -127,8 +127,14 @@ with direct connections. The states go from agent to agent, so a paused proxy ca
 - Using up the five custom plans saves another 170 µs in each of the first five transactions. It needs real parameters, and
   was not built.
 - A standby refuses every query under `default_transaction_isolation = serializable`, so the restore overrides that.
-- Redirecting at the release, not the verdict, was not built. In a trace, 64 held requests reached the target about 14 ms after it
-  had accepted, and its gate opened after 30 ms.
+- Redirecting at the release, not the verdict, was not built. Held requests reach the target about when its gate opens, so it would
+  gain an estimated 5 ms. But a refusal usually means that the target has died, and requests sent there would have an unknown outcome.
+- Starting the held transactions oldest first, 64 at a time, gave median stalls of 283, 387 and 660 ms with 1,000 connections,
+  against 614 and 2,210 ms without it. The host's load differed between all five runs. Without it, replies came in bursts of 1,000,
+  150 ms apart. The 614 ms run also lacks the paced kill of the old backends and the next item.
+- With 1,000 connections the preparation takes 5 to 10 s, in which p99 was 131 to 252 ms against 44 to 71 ms before. Pausing it
+  while more than 64 transactions were open did not help (176 to 229 ms) and was removed. With 64 connections it takes 0.6 s, at a
+  p99 of 9 to 29 ms against 12 to 19 ms.
 - With 1,000 connections, a profile of the first cutover showed `GUC_yylex`: closing direct access reloads the configuration in every
   backend, during the backlog. That now waits for the backlog.
 - Waiting for a moment without a long transaction needs no prediction, but at 25 a second of 200 ms each, one comes every 6 s.
