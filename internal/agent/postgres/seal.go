@@ -19,7 +19,7 @@ const (
 	pauseTimeout   = 40 * time.Millisecond
 	maxGrowthCount = 10
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
-	preparationValidity = 2 * time.Minute
+	preparationValidity = 0 * time.Minute
 )
 
 type sealMethod int32
