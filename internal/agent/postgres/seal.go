@@ -19,7 +19,7 @@ const (
 	pauseTimeout   = 40 * time.Millisecond
 	maxGrowthCount = 10
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
-	preparationValidity = 0 * time.Minute
+	preparationValidity = 2 * time.Minute
 )
 
 type sealMethod int32
@@ -89,7 +89,9 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 			e.setSealMethod(sealedByPause)
 			err := e.Process.Pause()
 			if err == nil && reader.skipRecords(logEnd) == logEnd {
-				return domain.Position{Timeline: e.primaryTimeline, LSN: logEnd}, nil
+				e.setSealMethod(sealedByShutdown)
+				e.Process.Stop(syscall.SIGQUIT, 0)
+				return domain.Position{Timeline: e.primaryTimeline, LSN: logEnd}, errors.Join(e.Process.Signal(syscall.SIGCONT), e.Process.Resume())
 			}
 			if err := errors.Join(err, e.resumeServer()); err != nil {
 				return domain.Position{}, err
