@@ -89,9 +89,7 @@ func (e *Engine) sealByPause(ctx context.Context) (domain.Position, error) {
 			e.setSealMethod(sealedByPause)
 			err := e.Process.Pause()
 			if err == nil && reader.skipRecords(logEnd) == logEnd {
-				e.setSealMethod(sealedByShutdown)
-				e.Process.Stop(syscall.SIGQUIT, 0)
-				return domain.Position{Timeline: e.primaryTimeline, LSN: logEnd}, errors.Join(e.Process.Signal(syscall.SIGCONT), e.Process.Resume())
+				return domain.Position{Timeline: e.primaryTimeline, LSN: logEnd}, nil
 			}
 			if err := errors.Join(err, e.resumeServer()); err != nil {
 				return domain.Position{}, err
