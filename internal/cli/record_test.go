@@ -78,7 +78,7 @@ func TestRecordCommandsNameTheCauseOfAFailure(t *testing.T) {
 		"format_version is 2":     "format_version: 2",
 		"datagrams is missing":    "{format_version: 1, resource: orders, site: north}",
 		"datagrams[0] is corrupt": "{format_version: 1, resource: orders, site: north, datagrams: [YWJ]}",
-		"field batches not found": "batches: []",
+		`unknown key "batches"`:   "batches: []",
 	} {
 		d.requireCommand(exitError, expected, "record", "import", d.writeFile("record.yaml", []byte(content)), "--inventory", d.inventoryPath)
 	}

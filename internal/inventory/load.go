@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -33,6 +34,8 @@ func DecodeYAMLFile(path string, destination any) error {
 	decoder.KnownFields(true)
 	if err := decoder.Decode(destination); errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: the file has no YAML document", path)
+	} else if typeError, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+		return explainTypeError(path, typeError, reflect.TypeOf(destination))
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -40,7 +40,7 @@ func TestByteOrderMarkAndLineEndingsDoNotChangeTheDeployment(t *testing.T) {
 func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 	// Each case replaces the first occurrence of a text in the example.
 	for name, test := range map[string]struct{ original, replacement, expected string }{
-		"unknown key":                  {"target_site:", "target_sites:", "line 3: field target_sites not found"},
+		"unknown key":                  {"target_site:", "target_sites:", `line 3: unknown key "target_sites"`},
 		"newer format":                 {"format_version: 1", "format_version: 2", "format_version is 2"},
 		"second document":              {"ingress:", "---\ningress:", "more than one YAML document"},
 		"short certificate lifetime":   {"ingress:", "security: {certificate_lifetime: 30s}\ningress:", "security.certificate_lifetime: is"},
