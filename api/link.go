@@ -76,7 +76,7 @@ type CopyDemand struct {
 	IsStarted      bool             `json:"started,omitempty"`
 	WALRate        domain.Bandwidth `json:"wal_rate,omitempty"`
 	RemainingBytes uint64           `json:"remaining_bytes,omitempty"`
-	// CopyRate is the uncompressed rate of the copy.
+	// CopyRate is the predicted uncompressed rate of the rest of the copy.
 	CopyRate domain.Bandwidth `json:"copy_rate,omitempty"`
 }
 

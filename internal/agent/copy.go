@@ -38,7 +38,7 @@ func (s *supervisor) serveCopy(ctx context.Context, connection net.Conn, downstr
 	default:
 		defer sendSignal(scheduler.changed)
 		job.grant.Store(&api.CopyGrant{Blocker: "waiting for admission"})
-		connection = scheduler.pacer.PaceSeeding(ctx, connection, job.isPaused)
+		connection = scheduler.pacer.PaceSeeding(ctx, job.meter.Compressed.MeterWrites(connection), job.isPaused)
 	}
 	return source.ServeCopy(ctx, connection, downstream, part, job)
 }
@@ -52,7 +52,7 @@ type copyJob struct {
 	order     engine.CopyOrder
 	isStarted atomic.Bool
 	readBytes atomic.Uint64
-	meter     pacing.Meter
+	meter     pacing.CopyMeter
 	grant     atomic.Pointer[api.CopyGrant]
 }
 
@@ -77,7 +77,7 @@ func (j *copyJob) WaitForAdmission(ctx context.Context, order engine.CopyOrder) 
 
 func (j *copyJob) ReportProgress(byteCount int) {
 	j.readBytes.Add(uint64(byteCount))
-	j.meter.AddBytes(byteCount)
+	j.meter.Uncompressed.AddBytes(byteCount)
 }
 
 func (j *copyJob) isPaused() bool { return j.grant.Load().Blocker != "" }
@@ -86,12 +86,16 @@ func (j *copyJob) getStatus() (status api.CopyStatus, isStarted bool) {
 	grant, copiedBytes := j.grant.Load(), j.order.CopiedBytes+j.readBytes.Load()
 	status = api.CopyStatus{
 		Receiver: j.receiver, Reason: j.order.Reason, CopiedBytes: copiedBytes, TotalBytes: max(j.order.TotalBytes, copiedBytes),
-		Rate: j.meter.GetRate(), RemainingTime: grant.RemainingTime, Blocker: grant.Blocker,
+		Rate: j.meter.Uncompressed.GetRate(), RemainingTime: grant.RemainingTime, Blocker: grant.Blocker,
 	}
-	if grant.Blocker == "" && status.Rate >= 100*domain.Kbit {
-		status.RemainingTime = status.Rate.ComputeTransmissionTime(int(status.TotalBytes - copiedBytes))
+	if rate := j.predictRate(status); grant.Blocker == "" && rate >= 100*domain.Kbit {
+		status.RemainingTime = rate.ComputeTransmissionTime(int(status.TotalBytes - copiedBytes))
 	}
 	return status, j.isStarted.Load()
+}
+
+func (j *copyJob) predictRate(status api.CopyStatus) domain.Bandwidth {
+	return j.meter.PredictRate(status.CopiedBytes-j.order.CopiedBytes, status.TotalBytes-status.CopiedBytes)
 }
 
 func (o *outbound) listCopies() []*copyJob {

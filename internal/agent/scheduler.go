@@ -106,7 +106,7 @@ func (s *linkScheduler) buildReport() api.LinkReport {
 		for _, job := range o.listCopies() {
 			if status, isStarted := job.getStatus(); job.isRemote {
 				remainingBytes := status.TotalBytes - status.CopiedBytes
-				report.Copies = append(report.Copies, api.CopyDemand{Resource: name, IsStarted: isStarted, WALRate: walRate, RemainingBytes: remainingBytes, CopyRate: status.Rate})
+				report.Copies = append(report.Copies, api.CopyDemand{Resource: name, IsStarted: isStarted, WALRate: walRate, RemainingBytes: remainingBytes, CopyRate: job.predictRate(status)})
 			}
 		}
 	}

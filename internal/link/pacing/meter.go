@@ -38,6 +38,16 @@ func (m *Meter) GetRate() domain.Bandwidth {
 	return domain.Bandwidth(8 * m.byteCount * computeDecay(time.Since(m.lastTime)) / meterTimeConstant.Seconds() / weight)
 }
 
+// getAge returns the time since the first byte, or 0 if there was none.
+func (m *Meter) getAge() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.startTime.IsZero() {
+		return 0
+	}
+	return time.Since(m.startTime)
+}
+
 func computeDecay(elapsed time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / meterTimeConstant.Seconds())
 }
