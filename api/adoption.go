@@ -40,6 +40,14 @@ const (
 	ManagementDetached ManagementState = "detached"
 )
 
+// Describe returns the state as messages name it.
+func (s ManagementState) Describe() string {
+	if s == ManagementObserved {
+		return "not adopted"
+	}
+	return string(s)
+}
+
 // IsAdopted reports whether the agent acts on the replica.
 func (s ManagementState) IsAdopted() bool { return s == ManagementAdopting || s == ManagementManaged }
 

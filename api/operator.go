@@ -225,6 +225,8 @@ type BatchStatus struct {
 	// IsReversible is set if nothing is known that would keep a rollback to 0 from completing now.
 	IsReversible        bool     `json:"reversible"`
 	IrreversibleReasons []string `json:"irreversible_reasons,omitempty"`
+	// IsRejoining is set if the batch is irreversible only because of resources that are rejoining.
+	IsRejoining bool `json:"rejoining,omitempty"`
 	// EffectiveWeight is the percentage of calls that the target site served since the last routing
 	// change. It is nil if there was no call.
 	EffectiveWeight       *float64 `json:"effective_weight,omitempty"`
@@ -247,4 +249,19 @@ type ResourceStatus struct {
 	HealthyReplicaCount int             `json:"healthy_replica_count"`
 	Replicas            []ReplicaStatus `json:"replicas,omitempty"`
 	Blockers            []string        `json:"blockers,omitempty"`
+	// IsRejoining is set in the first seconds after a handoff, until the former owner's replicas follow
+	// the new one. Blockers then omits theirs.
+	IsRejoining bool `json:"rejoining,omitempty"`
+}
+
+// GetUnmanagedState returns ManagementObserved or ManagementDetached if none of the agents that answered
+// manages the resource, and otherwise "".
+func (r ResourceStatus) GetUnmanagedState() (state ManagementState) {
+	for _, replica := range r.Replicas {
+		if replica.Management != ManagementObserved && replica.Management != ManagementDetached {
+			return ""
+		}
+		state = r.Replicas[0].Management
+	}
+	return state
 }

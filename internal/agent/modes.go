@@ -155,10 +155,14 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 		if err == nil {
 			err = s.engine.Follow(ctx, upstream{supervisor: s, goal: goal})
 		}
+		blockerPrefix := "replication has stopped: "
+		if err != nil && s.engine.IsEmpty() {
+			blockerPrefix = "waiting for a copy: "
+		}
 		s.updateReport(goal, func(report *serverReport) {
 			report.streamTarget, report.isStreaming, report.needsOperator = domain.Position{}, false, errors.Is(err, engine.ErrNeedsOperator)
 			if err != nil {
-				report.blocker = "replication has stopped: " + err.Error()
+				report.blocker = blockerPrefix + err.Error()
 			}
 		})
 		if ctx.Err() != nil || errors.Is(err, engine.ErrDiskChanged) {

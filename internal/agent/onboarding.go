@@ -190,7 +190,7 @@ func (a *agent) onboardReplica(ctx context.Context, request *api.OnboardRequest)
 	}
 	defer unlock()
 	if state := r.management.Get().GetState(); !state.IsAdopted() {
-		return nil, fmt.Errorf("the replica is %s", state)
+		return nil, fmt.Errorf("the replica is %s", state.Describe())
 	}
 	if request.Access != "" {
 		if err := r.management.Update(func(m *engine.Management) { m.DirectAccess = request.Access }); err != nil {

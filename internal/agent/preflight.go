@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ func (a *agent) readProfile(ctx context.Context, request *api.ProfileRequest) (*
 		go m.server.CreateSpareSegment()
 	}
 	profile, err := m.server.ReadProfile(ctx, request.WithUsage)
+	if err != nil && m.server.IsEmpty() {
+		return nil, errors.New("its own copy is not complete yet")
+	}
 	return &profile, err
 }
 

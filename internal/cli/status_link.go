@@ -12,17 +12,18 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// buildLinkTables lists the streams that lag or are down, and the copies.
-func buildLinkTables(resources []api.ResourceStatus) []rankedTable {
+// buildLinkTables lists the streams that lag or are unexpectedly down, and the copies.
+func (r statusReport) buildLinkTables() []rankedTable {
 	streams, copies := rankedTable{header: "STREAM\tLAG\tBEHIND\tWRITES\tLINK\tSTATE"}, rankedTable{header: "COPY\tTO\tDONE\tRATE\tETA\tSTATE\tREASON"}
-	for _, resource := range resources {
+	for _, resource := range r.Resources {
+		expectsStream := !r.IsFinalized && !resource.IsRejoining
 		for _, replica := range resource.Replicas {
-			if stream := replica.Replication; stream != nil && (!stream.IsStreaming || stream.Lag >= time.Second || stream.HandoffBlocker != "") {
+			if stream := replica.Replication; stream != nil && expectsStream && (!stream.IsStreaming || stream.Lag >= time.Second || stream.HandoffBlocker != "") {
 				priority := int(stream.Lag.Seconds())
 				if stream.HandoffBlocker != "" {
 					priority = math.MaxInt
 				}
-				streams.addRow(priority, "%s", formatStreamRow(resource.Name, *stream))
+				streams.addRow(priority, "%s", formatStreamRow(resource.Name, *stream, r.IsLinkUp))
 			}
 			for _, sent := range replica.Copies {
 				copies.addRow(int(sent.Rate), "%s\t%s\t%s\t%s\t%s\t%s\t%s", resource.Name, sent.Receiver, formatCopiedShare(sent),
@@ -33,10 +34,12 @@ func buildLinkTables(resources []api.ResourceStatus) []rankedTable {
 	return []rankedTable{streams, copies}
 }
 
-func formatStreamRow(resource string, stream api.ReplicationStatus) string {
+func formatStreamRow(resource string, stream api.ReplicationStatus, isLinkUp bool) string {
 	state := "not streaming"
-	if stream.IsStreaming {
+	if stream.IsStreaming && isLinkUp {
 		state = "streaming"
+	} else if stream.IsStreaming {
+		state = "link down"
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s", resource, stream.Lag.Round(time.Second), humanize.Bytes(stream.LagBytes),
 		formatByteRate(stream.WriteRate), formatByteRate(stream.LinkRate), cmp.Or(stream.HandoffBlocker, state))

@@ -113,3 +113,47 @@ func TestHeartbeatPrintsTheActivityOfASilentCommand(t *testing.T) {
 		require.Equal(t, "event\nafter 5s: copying\nafter 8s: copying\n", stderr.String())
 	})
 }
+
+func TestStatusDistinguishesExpectedStatesFromFailures(t *testing.T) {
+	setManagement := func(state api.ManagementState) func(*api.Status) {
+		return func(status *api.Status) {
+			status.Batches, status.Resources[0].Replicas = nil, []api.ReplicaStatus{{Management: state}}
+		}
+	}
+	const failurePattern = `UNWRITABLE|UNAVAILABLE|NONE|UNHEALTHY|unhealthy|NOT REVERSIBLE|not reversible|STREAM|timeline 0`
+	for name, test := range map[string]struct {
+		editStatus                         func(*api.Status)
+		expectedPattern, unexpectedPattern string
+	}{
+		"failure":     {func(*api.Status) {}, `(?s)NOT REVERSIBLE.*unhealthy.*not reversible.*UNHEALTHY.*not streaming.*brings a batch back`, `rejoining`},
+		"not adopted": {setManagement(api.ManagementObserved), `(?s)1 not adopted.*\(not adopted\) +- `, failurePattern},
+		"detached":    {setManagement(api.ManagementDetached), `(?s)1 detached.*\(detached\) +- `, failurePattern},
+		"finalized":   {func(status *api.Status) { status.IsFinalized = true }, `^finalized`, `STREAM`},
+		"rejoining": {
+			func(status *api.Status) { status.Batches[0].IsRejoining, status.Resources[0].IsRejoining = true, true },
+			`(?s)1 rejoining after a handoff.*100% +- +rejoining.*north +rejoining`, failurePattern,
+		},
+		"link down": {
+			func(status *api.Status) {
+				status.IsLinkUp, status.Resources[0].Replicas[1].Replication = false, &api.ReplicationStatus{IsStreaming: true, Lag: time.Minute}
+			},
+			`link down\n\ndo not roll back a moved batch`, `streaming|brings a batch back`,
+		},
+	} {
+		status := &api.Status{
+			IsLinkUp: true,
+			Batches:  []api.BatchStatus{{Name: "shop", State: api.BatchMoved, Weight: 100, Resources: []string{"orders"}, IrreversibleReasons: []string{"orders is not replicating"}}},
+			Resources: []api.ResourceStatus{{
+				Name: "orders", Owner: "ridge", Primary: "agent-2", ReplicaCount: 2, HealthyReplicaCount: 1,
+				Replicas: []api.ReplicaStatus{{Site: "north"}, {Site: "ridge", Writable: true, Replication: &api.ReplicationStatus{}}},
+			}},
+		}
+		test.editStatus(status)
+		result, err := buildStatusReport(status, []string{"orders"}, false)
+		require.NoError(t, err)
+		var text strings.Builder
+		result.writeText(&text)
+		require.Regexp(t, test.expectedPattern, text.String(), name)
+		require.NotRegexp(t, test.unexpectedPattern, text.String(), name)
+	}
+}

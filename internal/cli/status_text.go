@@ -9,20 +9,27 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // summarizeStatus counts the batches by state, and the resources by owner.
 func summarizeStatus(status *api.Status) string {
 	var states, batchProblems, owners, resourceProblems []string
 	for _, batch := range status.Batches {
-		if states = append(states, string(batch.State)); !batch.IsReversible && !status.IsFinalized {
+		if states = append(states, string(batch.State)); !batch.IsReversible && !batch.IsRejoining && !status.IsFinalized {
 			batchProblems = append(batchProblems, "NOT REVERSIBLE")
 		}
 	}
 	for _, resource := range status.Resources {
-		if owners = append(owners, "at "+string(resource.Owner)); !hasWritableReplica(resource) {
+		owners = append(owners, "at "+string(resource.Owner))
+		switch state := resource.GetUnmanagedState(); {
+		case state != "":
+			resourceProblems = append(resourceProblems, state.Describe())
+		case !hasWritableReplica(resource):
 			resourceProblems = append(resourceProblems, "UNWRITABLE OR UNREACHABLE")
-		} else if resource.HealthyReplicaCount < resource.ReplicaCount {
+		case resource.IsRejoining:
+			resourceProblems = append(resourceProblems, "rejoining after a handoff")
+		case resource.HealthyReplicaCount < resource.ReplicaCount:
 			resourceProblems = append(resourceProblems, "with unhealthy replicas")
 		}
 	}
@@ -64,7 +71,7 @@ func (r statusReport) writeText(writer io.Writer) {
 	fmt.Fprint(writer, r.summary)
 	tables := []rankedTable{r.buildBatchTable(), r.buildNoteTable(), r.buildResourceTable(), r.buildReplicaTable(), r.buildJobTable()}
 	isShortened := false
-	for _, table := range append(tables, buildLinkTables(r.Resources)...) {
+	for _, table := range append(tables, r.buildLinkTables()...) {
 		isShortened = table.writeRows(writer, r.showsAll) || isShortened
 	}
 	if len(r.AuditLog) > 0 {
@@ -73,7 +80,9 @@ func (r statusReport) writeText(writer io.Writer) {
 	for _, event := range r.AuditLog {
 		fmt.Fprintln(writer, formatEvent(event))
 	}
-	if !r.IsFinalized && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight > 0 }) {
+	if !r.IsLinkUp && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.State == api.BatchMoved }) {
+		fmt.Fprintln(writer, "\ndo not roll back a moved batch while the link is down: its traffic would return without its data")
+	} else if !r.IsFinalized && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight > 0 }) {
 		fmt.Fprintln(writer, "\n`siteshift batch rollback BATCH` brings a batch back")
 	}
 	if isShortened {
@@ -93,9 +102,12 @@ func (r statusReport) buildBatchTable() rankedTable {
 		if batch.EffectiveWeight != nil {
 			effectiveWeight = fmt.Sprintf("%.1f%%", *batch.EffectiveWeight)
 		}
-		if r.IsFinalized {
+		switch {
+		case r.IsFinalized:
 			reversible = "no"
-		} else if !batch.IsReversible {
+		case batch.IsRejoining:
+			reversible = "rejoining"
+		case !batch.IsReversible:
 			priority, reversible = priority+len(r.Batches), "NO"
 		}
 		if batch.Blocker != "" || !slices.Contains([]api.BatchState{api.BatchPending, api.BatchMoved, api.BatchFinalized}, batch.State) {
@@ -108,6 +120,9 @@ func (r statusReport) buildBatchTable() rankedTable {
 
 // rankResource is 0 for a healthy resource, and highest for one that is not writable.
 func rankResource(resource api.ResourceStatus) int {
+	if resource.GetUnmanagedState() != "" {
+		return 1
+	}
 	if !hasWritableReplica(resource) {
 		return resource.ReplicaCount + 2
 	}
@@ -124,12 +139,14 @@ func (r statusReport) buildResourceTable() rankedTable {
 	}
 	table := rankedTable{header: "RESOURCE\tKIND\tOWNER\tEPOCH\tPRIMARY\tHEALTHY\tBATCH"}
 	for _, resource := range r.Resources {
-		primary := cmp.Or(resource.Primary, "NONE")
-		if resource.Primary != "" && !hasWritableReplica(resource) {
+		primary, health := cmp.Or(resource.Primary, "NONE"), fmt.Sprintf("%d/%d", resource.HealthyReplicaCount, resource.ReplicaCount)
+		if state := resource.GetUnmanagedState(); state != "" {
+			primary, health = "("+state.Describe()+")", "-"
+		} else if resource.Primary != "" && !hasWritableReplica(resource) {
 			primary += " (UNAVAILABLE)"
 		}
-		table.addRow(cmp.Or(rankResource(resource), priorities[resource.Name]), "%s\t%s\t%s\t%d\t%s\t%d/%d\t%s", resource.Name, resource.Kind, resource.Owner, resource.Epoch,
-			primary, resource.HealthyReplicaCount, resource.ReplicaCount, cmp.Or(batchOf[resource.Name], "-"))
+		table.addRow(cmp.Or(rankResource(resource), priorities[resource.Name]), "%s\t%s\t%s\t%d\t%s\t%s\t%s", resource.Name, resource.Kind, resource.Owner, resource.Epoch,
+			primary, health, cmp.Or(batchOf[resource.Name], "-"))
 	}
 	return table
 }
@@ -141,16 +158,29 @@ func (r statusReport) buildReplicaTable() rankedTable {
 	}
 	for _, resource := range r.Resources {
 		for _, replica := range resource.Replicas {
-			state := "UNHEALTHY"
-			if replica.Writable {
-				state = "primary"
-			} else if replica.Healthy {
-				state = "standby"
+			position := "-"
+			if replica.Position != (domain.Position{}) {
+				position = replica.Position.String()
 			}
-			table.addRow(0, "%s\t%s\t%s\t%s\t%s", resource.Name, replica.Agent, replica.Site, state, replica.Position)
+			table.addRow(0, "%s\t%s\t%s\t%s\t%s", resource.Name, replica.Agent, replica.Site, describeReplicaState(resource, replica), position)
 		}
 	}
 	return table
+}
+
+func describeReplicaState(resource api.ResourceStatus, replica api.ReplicaStatus) string {
+	switch {
+	case replica.Writable:
+		return "primary"
+	case replica.Healthy:
+		return "standby"
+	case resource.GetUnmanagedState() != "":
+		return replica.Management.Describe()
+	case resource.IsRejoining && replica.Site != resource.Owner:
+		return "rejoining"
+	default:
+		return "UNHEALTHY"
+	}
 }
 
 func (r statusReport) buildJobTable() rankedTable {
@@ -186,7 +216,7 @@ func (r statusReport) buildNoteTable() rankedTable {
 	addNote(clusterPriority, "control nodes that are down, cut off or rejoining", strings.Join(r.UnavailableControls, ", "))
 	for _, batch := range r.Batches {
 		addNote(batchPriority+1, batch.Name, batch.Blocker)
-		if !r.IsFinalized {
+		if !r.IsFinalized && !batch.IsRejoining {
 			addNote(batchPriority, batch.Name+" is not reversible", strings.Join(batch.IrreversibleReasons, "; "))
 		}
 		addNote(0, batch.Name, batch.EffectiveWeightReason)

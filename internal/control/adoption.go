@@ -13,17 +13,15 @@ func (n *node) newAdoptionCoordinator() adoption.Coordinator {
 
 // summarizeUnadopted replaces the blockers of a resource that no agent manages with what the agents see.
 func summarizeUnadopted(resource *api.ResourceStatus) {
-	var findings []string
+	state := resource.GetUnmanagedState()
+	if state == "" {
+		return
+	}
+	resource.Blockers = nil
 	for _, replica := range resource.Replicas {
-		if replica.Management != api.ManagementObserved && replica.Management != api.ManagementDetached {
-			return
-		}
 		if replica.PID != 0 {
-			findings = append(findings, replica.Agent+": "+replica.Blocker)
+			resource.Blockers = append(resource.Blockers, replica.Agent+": "+replica.Blocker)
 		}
 	}
-	if len(resource.Replicas) > 0 {
-		findings = append(findings, fmt.Sprintf("is %s; see `siteshift adopt %s --dry-run`", resource.Replicas[0].Management, resource.Name))
-		resource.Blockers = findings
-	}
+	resource.Blockers = append(resource.Blockers, fmt.Sprintf("is %s, so the proxies do not serve it; see `siteshift adopt %s --dry-run`", state.Describe(), resource.Name))
 }

@@ -42,6 +42,7 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	runJSONCommand(t, 0, "apply", writeFile(t, directory, "plan.json", plan))
 	require.Contains(t, runJSONCommand(t, 1, "apply", writeFile(t, directory, "plan.json.gz", "\x1f\x8b"))["error"], "compressed")
 	require.Equal(t, "batch \"shop\" is not in the plan; `siteshift status --all` lists the names", runJSONCommand(t, 1, "batch", "rollback", "shop")["error"])
+	require.Contains(t, runJSONCommand(t, 1, "batch", "rollback", "orders")["error"], `"orders" is not a batch, but a member of batch "first"`)
 	runJSONCommand(t, 2, "batch", "advance", "first", "--to", "50")
 	runJSONCommand(t, 2, "batch", "rollback", "first", "--to", "100")
 	runJSONCommand(t, 2, "resource", "handoff", "orders")
@@ -63,7 +64,7 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	identitytest.InstallStranger(t, filepath.Join(directory, "credential"))
 	require.Contains(t, runJSONCommand(t, 1, "status")["error"], "belongs to another cluster")
 	for expectedError, content := range map[string]string{
-		"line 4: field control not found": config + "control: {}\n",
+		`line 4: unknown key "control"`:   config + "control: {}\n",
 		"controls.north: address host":    "credential_directory: credential\ncontrols: {north: [host]}",
 		"credential_directory is missing": "controls: {}",
 	} {

@@ -118,7 +118,7 @@ func addReplicaStatus(resource *api.ResourceStatus, agent string, agentReplicas 
 	if replica.Healthy {
 		resource.HealthyReplicaCount++
 	}
-	if replica.Blocker != "" {
+	if replica.Blocker != "" && (!resource.IsRejoining || replica.Site == resource.Owner) {
 		resource.Blockers = append(resource.Blockers, fmt.Sprintf("%s: %s", agent, replica.Blocker))
 	}
 }

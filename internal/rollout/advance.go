@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 )
@@ -175,7 +177,7 @@ func (c *change) stepRouting(operation *Operation) {
 	case operation.Command.Kind == api.CommandRehearse:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("the rehearsal has ended, and site %s serves again", c.Inventory.SourceSite))
 	default:
-		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("applied a plan of %d batches", len(c.state.Plan.Batches)))
+		c.finishOperation(operation, api.CommandDone, "applied a plan of "+english.Plural(len(c.state.Plan.Batches), "batch", "batches"))
 	}
 }
 

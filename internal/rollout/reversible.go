@@ -8,8 +8,8 @@ import (
 )
 
 // listRollbackObstacles says why a rollback of a batch to 0 would not complete now, or would overload
-// the source site. It needs the Health of the batch's resources.
-func (c *change) listRollbackObstacles(batchName string, resources []string) (obstacles []string) {
+// the source site. It needs the Health of the batch's resources, and omits the replication of those in isExempt.
+func (c *change) listRollbackObstacles(batchName string, resources []string, isExempt map[string]bool) (obstacles []string) {
 	if c.state.IsFinalized {
 		return []string{finalizedReason}
 	}
@@ -28,6 +28,7 @@ func (c *change) listRollbackObstacles(batchName string, resources []string) (ob
 			}
 		}
 	}
+	moved = slices.DeleteFunc(moved, func(resource string) bool { return isExempt[resource] })
 	return slices.Concat(obstacles,
 		collectProblems(moved, c.findReplicationProblem),
 		collectProblems(moved, func(resource string) string { return c.findRedundancyProblem(resource, source) }),

@@ -26,10 +26,11 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()
 	}
+	isRejoining := c.findRejoiningResources()
 	if c.state.Plan != nil {
 		weights := site.GetWeights()
 		for _, batch := range c.state.Plan.Batches {
-			status.Batches = append(status.Batches, c.describeBatch(batch.Name, weights[batch.Name]))
+			status.Batches = append(status.Batches, c.describeBatch(batch.Name, weights[batch.Name], isRejoining))
 		}
 	}
 	c.addRoutingStatus(&status)
@@ -44,16 +45,20 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 				entry.Blockers = append(entry.Blockers, fmt.Sprintf("site %s %s", route.Site, blocker))
 			}
 		}
+		if entry.IsRejoining = isRejoining[resource.Name]; entry.IsRejoining {
+			entry.Blockers = append(entry.Blockers, fmt.Sprintf("the former primary at site %s is rejoining as a standby, as after every handoff", m.Inventory.GetOtherSite(route.Site)))
+		}
 		status.Resources = append(status.Resources, entry)
 	}
 	return status
 }
 
-func (c *change) describeBatch(name string, weight domain.Weight) api.BatchStatus {
+func (c *change) describeBatch(name string, weight domain.Weight, isRejoining map[string]bool) api.BatchStatus {
 	batch := c.state.Batches[name]
 	status := api.BatchStatus{Name: name, Weight: weight, State: api.BatchShifting, Resources: c.listBatchResources(name), Blocker: batch.Blocker, NextAction: batch.NextAction}
-	status.IrreversibleReasons = c.listRollbackObstacles(name, status.Resources)
+	status.IrreversibleReasons = c.listRollbackObstacles(name, status.Resources, nil)
 	status.IsReversible = len(status.IrreversibleReasons) == 0
+	status.IsRejoining = !status.IsReversible && len(c.listRollbackObstacles(name, status.Resources, isRejoining)) == 0
 	if c.state.IsFinalized {
 		status.State, status.Blocker, status.NextAction = api.BatchFinalized, "", ""
 		return status

@@ -131,7 +131,7 @@ func (c *change) submitToWriter(command api.Command) error {
 			return ErrNoPlan
 		}
 		if _, found := c.state.Batches[command.Batch]; !found {
-			return fmt.Errorf("batch %q is not in the plan", command.Batch)
+			return c.explainUnknownBatch(command.Batch)
 		}
 		if command.Kind == api.CommandAdvance {
 			c.submitAdvance(command)
@@ -140,6 +140,16 @@ func (c *change) submitToWriter(command api.Command) error {
 		}
 	}
 	return nil
+}
+
+// explainUnknownBatch returns an error that names the batch of name, if that is a service or a resource.
+func (c *change) explainUnknownBatch(name string) error {
+	for _, batch := range c.state.Plan.Batches {
+		if slices.Contains(batch.Members, name) || slices.Contains(c.listBatchResources(batch.Name), name) {
+			return fmt.Errorf("%q is not a batch, but a member of batch %q", name, batch.Name)
+		}
+	}
+	return fmt.Errorf("batch %q is not in the plan", name)
 }
 
 func (c *change) submitApply(command api.Command) error {

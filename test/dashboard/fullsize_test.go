@@ -120,3 +120,12 @@ func TestFinalizedMigrationOffersNoCommandAndDoesNotReportTheLinkAsDown(t *testi
 	require.NotContains(t, p.readText(".problems"), "Batch")
 	require.Zero(t, p.countElements("button"))
 }
+
+func TestRejoiningBatchIsNotAProblem(t *testing.T) {
+	backend := generateBackend("")
+	require.False(t, backend.status.Batches[1].IsReversible)
+	backend.status.Batches[1].IsRejoining = true
+	p := openGeneratedPage(t, backend)
+	p.waitForText("[data-key=Batches]", "rejoining")
+	require.NotContains(t, p.readText(".problems"), backend.status.Batches[1].Name+" is not reversible")
+}

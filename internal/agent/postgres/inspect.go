@@ -160,7 +160,8 @@ func (e *Engine) inspectDirectory() (api.ServerState, error) {
 }
 
 func (e *Engine) inspectServer(ctx context.Context, inspection *api.Inspection) error {
-	const accessRemedy = "allow user %[1]s in pg_hba.conf with `local all %[1]s peer` and `local replication %[1]s peer`, or set admin_user"
+	const accessRemedy = "allow user %[1]s in pg_hba.conf with `local all %[1]s peer` and `local replication %[1]s peer`, and reload it; " +
+		"if the agent's operating system user is not %[1]s, set admin_user to a superuser of that name and restart the agents"
 	var isStandby, isSuperuser bool
 	var lsn domain.LSN
 	var applications []string

@@ -43,7 +43,7 @@ func (e *Engine) findServer(ctx context.Context) (engine.ProcessID, map[string]s
 	}
 	sections, err := e.client.InfoMap(ctx, "server", "replication", "cluster").Result()
 	if err != nil {
-		return engine.ProcessID{}, nil, fmt.Errorf("INFO at %s has failed: %w; the server's password belongs under settings as requirepass", e.Replica.Address, err)
+		return engine.ProcessID{}, nil, fmt.Errorf("INFO at %s has failed: %w; the server's password belongs under settings as requirepass, and the agents need a restart to read it", e.Replica.Address, err)
 	}
 	fields := map[string]string{}
 	for _, section := range sections {

@@ -68,6 +68,7 @@ function renderVerdict(entry) {
 
 function renderReversibility(batch) {
   if (batch.state === 'finalized') return renderAbsent('closed');
+  if (batch.rejoining) return renderBadge('active', 'rejoining', 'The former primaries are rejoining as standbys.');
   if (!batch.reversible) return renderBadge('critical', 'not reversible', batch.irreversible_reasons.join('\n'));
   return batch.state === 'pending' ? renderAbsent() : renderBadge('good', 'reversible');
 }

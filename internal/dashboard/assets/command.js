@@ -141,7 +141,7 @@ export class CommandDialog {
       h('p', `${formatCount(batch.services.length, 'service')} will serve ${command.weight === 0 ? `all sessions at ${sites[0]}` : `${command.weight}% of sessions at ${sites[1]}`}. `,
         moving.length === 0 ? 'No resource changes its owner.' : [h('strong', `${formatNames(moving)} will move to ${destination}`), ', with writes held for at most 5 s.']),
       this.#status.isStale && h('p.notice.warning', 'This page has stale data. The batch may be in another state now.'),
-      isRollback && !batch.reversible && h('p.notice.critical', `The rollback may not complete: ${formatNames(batch.irreversible_reasons)}.`),
+      isRollback && !batch.reversible && !batch.rejoining && h('p.notice.critical', `The rollback may not complete: ${formatNames(batch.irreversible_reasons)}.`),
       untested.length > 0 && h('p.notice.warning', `Never run at ${sites[1]}: ${formatNames(untested.map((pinned) => `${pinned.service} ${pinned.operation ?? ''}`.trim()))}.`),
     ];
   }

@@ -40,7 +40,7 @@ function findBatchCondition(batch) {
   if (batch.state === 'finalized') return undefined;
   if (batch.state === 'split') return { severity: 'critical', label: 'split', detail: batch.blocker, nextAction: batch.next_action };
   const isMoving = batch.state === 'cutting_over' || batch.state === 'rolling_back';
-  if (!batch.reversible && !isMoving) return { severity: 'critical', label: 'not reversible', detail: formatNames(batch.irreversible_reasons, 2) };
+  if (!batch.reversible && !batch.rejoining && !isMoving) return { severity: 'critical', label: 'not reversible', detail: formatNames(batch.irreversible_reasons, 2) };
   if (batch.blocker && batch.commands.length === 0) return { severity: 'warning', label: 'blocked', detail: batch.blocker, nextAction: batch.next_action };
   return undefined;
 }
@@ -69,6 +69,7 @@ function findResourceCondition(resource, batchState) {
   const isOwnerHealthy = replicas.length === resource.replica_count && replicas.every((replica) => replica.site !== resource.owner || replica.healthy);
   if (resource.copies.length > 0 && isOwnerHealthy) return ['active', 'seeding', resource.copies[0].blocker ?? resource.copies[0].reason];
   if (isDegraded && ['cutting_over', 'rolling_back'].includes(batchState)) return ['active', 'moving'];
+  if (resource.rejoining) return ['active', 'rejoining'];
   if (replication?.streaming === false) return ['warning', 'not replicating'];
   if (isDegraded) return ['warning', 'degraded'];
   if (replication?.lag >= lagWarningThreshold) return ['warning', 'lagging', `the other site is ${formatDuration(replication.lag)} behind`];

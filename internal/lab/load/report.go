@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
 )
@@ -94,7 +95,11 @@ func (r *Report) GetError() error {
 	if r.ViolationCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("the checker found %d violations: %v", r.ViolationCount, r.ViolationCounts)
+	var counts []string
+	for _, kind := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
+		counts = append(counts, fmt.Sprintf("%d %s", r.ViolationCounts[kind], kind))
+	}
+	return fmt.Errorf("the checker found %d violations: %s", r.ViolationCount, strings.Join(counts, ", "))
 }
 
 // WriteLatencies prints the latency of each kind of operation.
