@@ -11,11 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/link"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 // uploadEndTimeout is how long a complete response waits for the last write of its request to return.
 const uploadEndTimeout = 10 * time.Millisecond
+
+// ErrStale means that the server had closed the idle connection, or sent to it. The caller must close it.
+var ErrStale = fmt.Errorf("%w: the idle connection has ended", httpmessage.ErrNotSent)
 
 // ClientConnection sends one request at a time. It does not read while it is idle.
 type ClientConnection struct {
@@ -23,12 +27,19 @@ type ClientConnection struct {
 	output      messageWriter
 	release     func()
 	closeSocket func()
+	// exchanger is nil unless the socket is a plain one.
+	exchanger *link.Exchanger
+	// header is that of each plain response.
+	header http.Header
 }
 
 // NewClientConnection returns a client that calls release each time that it can take another request.
 func NewClientConnection(socket net.Conn, release func()) *ClientConnection {
-	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release}
+	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release, header: http.Header{}}
 	c.output.socket, c.closeSocket = c.Conn, func() { _ = c.Close() }
+	if raw, isRaw := c.Conn.(*link.RawSocket); isRaw {
+		c.exchanger = link.NewExchanger(raw, func() bool { return c.output.FlushError() == nil })
+	}
 	return c
 }
 
@@ -47,12 +58,15 @@ type exchange struct {
 	readError        error
 }
 
-// SendRequest returns the final response to request. After an error the connection is closed. It is
-// also closed by the end of the request's context, and by closing a body before its end. The body of
-// a 101 response is the connection.
+// SendRequest returns the final response to request. Its Header is valid until the end of its body.
+// The connection is closed by any other error than ErrStale, by the end of the request's context, and by
+// closing a body before its end. The body of a 101 response is the connection.
 func (c *ClientConnection) SendRequest(request httpmessage.Outbound) (*http.Response, error) {
 	e := &exchange{connection: c, stopCancellation: context.AfterFunc(request.Context(), c.closeSocket)}
 	err := e.writeRequest(request)
+	if errors.Is(err, ErrStale) && e.stopCancellation() {
+		return nil, err
+	}
 	if err == nil {
 		err = e.readResponse(request)
 	}
@@ -75,7 +89,16 @@ func (e *exchange) writeRequest(request httpmessage.Outbound) error {
 		output.appendFraming(length)
 	}
 	output.buffer, output.hasSent = appendFields(output.buffer, request.Header), false
-	_, _ = output.Write(request.BufferedBody) // FlushError repeats the error.
+	c := e.connection
+	if c.exchanger != nil && request.StreamedBody == nil && len(request.BufferedBody) <= socketBufferSize {
+		if output.buffer = append(output.buffer, request.BufferedBody...); !c.exchanger.SendAndWait() {
+			return ErrStale
+		}
+	} else if link.IsIdle(c.Conn) {
+		_, _ = output.Write(request.BufferedBody) // FlushError repeats the error.
+	} else {
+		return ErrStale
+	}
 	// After a partial write, the server's response says more than the error.
 	if err := output.FlushError(); !output.hasSent {
 		return fmt.Errorf("%w: %w", httpmessage.ErrNotSent, err)
@@ -107,7 +130,8 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 	if err != nil {
 		return err
 	}
-	if parseResponse(head, request.Method, &e.plain) {
+	clear(c.header)
+	if e.plain.Header = c.header; parseResponse(head, request.Method, &e.plain) {
 		_, _ = c.reader.Discard(len(head))
 		e.sized.remainingSize.Store(e.plain.ContentLength)
 		e.sized.socket, e.body, e.plain.Body, e.response = c.bufferedSocket, &e.sized, e, &e.plain

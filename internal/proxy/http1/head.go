@@ -57,7 +57,7 @@ func startsWithPreface(reader *bufio.Reader) bool {
 
 // parseFields adds lines, which end with an empty one, to header. contentLength is -1 without such a field.
 func parseFields(lines string, header http.Header) (contentLength int64, isPlain bool) {
-	values := make([]string, strings.Count(lines, "\n"))
+	values := make([]string, max(strings.Count(lines, "\n")-1, 1))
 	for index := 0; lines != lineEnd; index++ {
 		lineSize := strings.IndexByte(lines, '\n') + 1
 		line, hasLineEnd := strings.CutSuffix(lines[:lineSize], lineEnd)
@@ -109,7 +109,7 @@ func isPlainRequest(request *http.Request) bool {
 		request.Header["Upgrade"] == nil && request.Header["Expect"] == nil
 }
 
-// parseResponse fills in response, except for its Body, which has response.ContentLength bytes.
+// parseResponse fills in response, whose Header must be empty, except for its Body.
 func parseResponse(head, requestMethod string, response *http.Response) (isPlain bool) {
 	line, fields, _ := strings.Cut(head, lineEnd)
 	status, hasProtocol := strings.CutPrefix(line, protocol+" ")
@@ -118,7 +118,7 @@ func parseResponse(head, requestMethod string, response *http.Response) (isPlain
 	if !hasProtocol || len(digits) != 3 || !httpmessage.AllowsBody(requestMethod, code) || !httpguts.ValidHeaderFieldValue(status) {
 		return false
 	}
-	*response = http.Response{Status: status, StatusCode: code, Proto: protocol, ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}}
+	*response = http.Response{Status: status, StatusCode: code, Proto: protocol, ProtoMajor: 1, ProtoMinor: 1, Header: response.Header}
 	response.ContentLength, isPlain = parseFields(fields, response.Header)
 	response.Close = hasCloseOption(response.Header)
 	return isPlain && response.ContentLength >= 0
@@ -135,8 +135,8 @@ func appendField(buffer []byte, name, value string) []byte {
 // appendFields appends the fields of header, except those that frame a body, and the empty line.
 func appendFields(buffer []byte, header http.Header) []byte {
 	for name, values := range header {
-		for _, value := range values {
-			if name != "Content-Length" && name != "Transfer-Encoding" {
+		if name != "Content-Length" && name != "Transfer-Encoding" {
+			for _, value := range values {
 				buffer = appendField(buffer, name, value)
 			}
 		}

@@ -2,6 +2,7 @@ package httpproxy
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -41,12 +42,20 @@ type call struct {
 	// servingSite is the site that received the call, or decision.Site if none did.
 	servingSite domain.Site
 	response    *http.Response
+	// isHeadHealthy is set by a response whose head shows no server error.
+	isHeadHealthy bool
 	// responseTime is when the response headers arrived or the call failed.
 	responseTime time.Time
 }
 
+// Nothing may use a call from callPool once its serveCall has returned.
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
 // serveCall steers, forwards and counts one call.
-func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, serviceName string, c *call) {
+func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, serviceName string, initial call) {
+	c := callPool.Get().(*call)
+	*c = initial
+	defer callPool.Put(c)
 	if request.Method == http.MethodConnect {
 		writeError(writer, http.StatusMethodNotAllowed, "method CONNECT is not supported; connect to the proxy's address directly")
 		return
@@ -81,7 +90,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 		// The deferred call also counts a response that forwardCall aborts with a panic.
 		defer func() {
 			isTruncated := !isComplete && request.Context().Err() == nil
-			p.finishCall(c, state, isTruncated || isServerError(c.response), c.responseTime.Sub(startTime))
+			p.finishCall(c, state, isTruncated || !c.isHeadHealthy || hasGRPCServerError(c.response.Trailer), c.responseTime.Sub(startTime))
 		}()
 	}
 
@@ -106,11 +115,16 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 		Service: c.service.Name, Method: request.Method, Path: request.URL.EscapedPath(),
 		Bucket: c.baggage.bucket, TrialRank: c.baggage.trialRank, CallerBatch: c.baggage.batch, Caller: c.steered.Caller,
 	}
-	for arrivedAt := time.Now(); ; {
+	for arrivedAt := (time.Time{}); ; {
 		state := p.state.Load()
 		c.decision = state.steering.SteerCall(c.steered)
-		if c.decision.Resource != "" && !p.inv.Routing.DisableHandoffHold && !p.admitPinnedCall(c, state.steering, arrivedAt) {
-			continue
+		if c.decision.Resource != "" && !p.inv.Routing.DisableHandoffHold {
+			if arrivedAt.IsZero() {
+				arrivedAt = time.Now()
+			}
+			if !p.admitPinnedCall(c, state.steering, arrivedAt) {
+				continue
+			}
 		}
 		if c.baggage.batch = c.decision.Batch; c.body.stream != nil {
 			c.body.stream.isCopied = c.decision.IsMirrored && request.ContentLength < 0

@@ -69,7 +69,8 @@ func (p *Proxy) getUpstreamGroup(service *service, site domain.Site) upstreamGro
 // sendToSite tries the upstreams that lead to site until one may have received the request.
 func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*http.Response, error) {
 	isRemote := site != p.node.Site
-	if deletePeerHeaders(c.request.Header); isRemote {
+	if isRemote {
+		defer deletePeerHeaders(c.request.Header)
 		setPeerHeaders(c.request.Header, c.service.Name, options.hasFallback)
 	}
 	lastError := errNotSent

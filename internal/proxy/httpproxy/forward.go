@@ -24,8 +24,7 @@ func (p *Proxy) forwardCall(c *call) {
 		return
 	}
 	defer response.Body.Close()
-	c.response = response
-	delete(response.Header, notSentHeader)
+	c.response, c.isHeadHealthy = response, !hasServerErrorHead(response)
 	isBodyDue := response.ContentLength == 0 || response.Body.(httpmessage.ResponseBody).IsReadable()
 	if c.origin != originPeer {
 		if body := newStreamBody(response); body != nil {
@@ -41,19 +40,33 @@ func (p *Proxy) forwardCall(c *call) {
 	}
 }
 
-// deleteHopByHopFields deletes the fields that describe one connection.
-func deleteHopByHopFields(header http.Header) {
+// deleteConnectionOptions deletes the fields that the Connection field names.
+func deleteConnectionOptions(header http.Header) {
 	for _, options := range header["Connection"] {
 		for option := range strings.SplitSeq(options, ",") {
 			header.Del(strings.TrimSpace(option))
 		}
 	}
+}
+
+// deleteHopByHopFields deletes the fields that describe one connection.
+func deleteHopByHopFields(header http.Header) {
+	deleteConnectionOptions(header)
 	for name := range header {
-		switch name {
-		case "Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade":
+		if isHopByHopName(name) {
 			delete(header, name)
 		}
 	}
+}
+
+func isHopByHopName(name string) bool {
+	switch name {
+	case "Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade",
+		// The proxy's server answers "Expect: 100-continue" when the body is first read.
+		"Expect", serviceHeader, fallbackHeader, notSentHeader:
+		return true
+	}
+	return false
 }
 
 func announceTrailer(header, trailer http.Header) {
@@ -87,8 +100,6 @@ func (c *call) rewriteRequest() {
 	if c.origin != originPeer {
 		c.baggage.writeHeader(header)
 	}
-	// The proxy's server answers "Expect: 100-continue" when the body is first read.
-	delete(header, "Expect")
 }
 
 // WriteInterim implements httpmessage.InterimWriter.
@@ -104,8 +115,12 @@ func (c *call) WriteInterim(status int, header http.Header) {
 // writeResponse sends the head together with the start of the body if isBodyDue, and otherwise at once.
 func (c *call) writeResponse(isBodyDue bool) error {
 	header, flush := c.writer.Header(), http.NewResponseController(c.writer).Flush
-	deleteHopByHopFields(c.response.Header)
-	maps.Copy(header, c.response.Header)
+	deleteConnectionOptions(c.response.Header)
+	for name, values := range c.response.Header {
+		if !isHopByHopName(name) {
+			header[name] = values
+		}
+	}
 	announceTrailer(header, c.response.Trailer)
 	for _, name := range [...]string{"Content-Type", "Content-Length"} {
 		if _, found := header[name]; !found {

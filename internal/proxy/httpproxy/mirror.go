@@ -41,15 +41,16 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		request.Header.Set(traceparentHeader, parent[:len(parent)-len("00")]+"00")
 	}
 	go func() {
-		defer c.service.mirrorCount.Add(-1)
+		defer mirror.service.mirrorCount.Add(-1)
 		defer cancel()
 		response, err := p.dispatchRequest(mirror)
+		isError := err != nil || hasServerErrorHead(response)
 		if err == nil {
 			_, err = io.Copy(io.Discard, io.LimitReader(response.Body, maxMirrorResponseSize))
 			_ = response.Body.Close()
 		}
 		if !errors.Is(err, errNotSent) {
-			counters.recordOutcome(&counters.traffic.Mirror, err != nil || isServerError(response))
+			counters.recordOutcome(&counters.traffic.Mirror, isError || err != nil || hasGRPCServerError(response.Trailer))
 		}
 	}()
 }

@@ -91,7 +91,7 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
-	p.serveCall(writer, request, serviceName, &call{origin: originPeer, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
+	p.serveCall(writer, request, serviceName, call{origin: originPeer, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
 }
 
 func setPeerHeaders(header http.Header, serviceName string, hasFallback bool) {

@@ -2,6 +2,7 @@ package httpproxy
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -51,21 +52,36 @@ type pooledConnection struct {
 
 // sendRequest returns an error that wraps errNotSent if it wrote no byte.
 func (p *connectionPool) sendRequest(request httpmessage.Outbound) (*http.Response, error) {
-	for connection := p.takeIdleConnection(); connection != nil; connection = p.takeIdleConnection() {
-		if link.IsIdle(connection.Conn) {
-			return connection.SendRequest(request)
+	for {
+		connection := p.takeIdleConnection()
+		isNew := connection == nil
+		if isNew {
+			var err error
+			if connection, err = p.openConnection(request.Context()); err != nil {
+				return nil, err
+			}
+		}
+		response, err := connection.SendRequest(request)
+		if !errors.Is(err, http1.ErrStale) {
+			return response, err
 		}
 		p.mutex.Lock()
 		p.closeIdleConnectionLocked(connection)
 		p.mutex.Unlock()
+		if isNew {
+			return nil, err
+		}
 	}
-	socket, err := p.dial(request.Context())
+}
+
+func (p *connectionPool) openConnection(ctx context.Context) (*pooledConnection, error) {
+	socket, err := p.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
 	connection := &pooledConnection{}
 	connection.ClientConnection = http1.NewClientConnection(socket, func() { p.releaseConnection(connection) })
-	return connection.SendRequest(request)
+	return connection, nil
 }
 
 func (p *connectionPool) takeIdleConnection() *pooledConnection {

@@ -119,7 +119,7 @@ func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) 
 	}
 	carried := baggage{foreignMembers: parseBaggage(request.Header).foreignMembers}
 	carried.setSession(sessionKey)
-	p.serveCall(writer, request, serviceName, &call{origin: originIngress, baggage: carried})
+	p.serveCall(writer, request, serviceName, call{origin: originIngress, baggage: carried})
 }
 
 // ServeEgress serves a request from a service to the service that its Host header names.
@@ -131,7 +131,7 @@ func (p *Proxy) ServeEgress(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	host := strings.TrimSuffix(stripPort(request.Host), ".")
-	p.serveCall(writer, request, host, &call{origin: originEgress, baggage: carried})
+	p.serveCall(writer, request, host, call{origin: originEgress, baggage: carried})
 }
 
 // writeError writes a response of the proxy itself.

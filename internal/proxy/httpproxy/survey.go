@@ -17,6 +17,9 @@ const (
 	// so that the number of probes does not grow with the number of proxies.
 	surveyorCount           = 3
 	maxConcurrentProbeCount = 256
+	// A survey spreads its probes over up to maxSurveyDuration, since a burst of them would delay the calls.
+	maxSurveyDuration = probeInterval / 2
+	maxSurveyGap      = 5 * time.Millisecond
 )
 
 // ListSurveyedServices returns the names of the services whose instances node counts.
@@ -49,9 +52,11 @@ func (p *Proxy) SurveyInstances(ctx context.Context) {
 
 func (p *Proxy) countInstances(names []string) map[string]api.InstanceCount {
 	totals, healthyCounts := make([]int, len(names)), make([]atomic.Int32, len(names))
+	startTime, gap := time.Now(), min(maxSurveyGap, maxSurveyDuration/time.Duration(len(names)+1))
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbeCount)
 	for index, name := range names {
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * gap)))
 		for _, instance := range *p.findService(name).instances.Load() {
 			totals[index]++
 			probes.Go(func() error {

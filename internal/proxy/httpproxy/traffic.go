@@ -1,7 +1,6 @@
 package httpproxy
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -51,12 +50,17 @@ func (b *batchCounters) recordCall(c *call, method string, isAtTarget, isError b
 	}
 }
 
-// isServerError reports whether response is missing, or has a 5xx status or its gRPC equivalent.
-func isServerError(response *http.Response) bool {
-	if response == nil || response.StatusCode >= http.StatusInternalServerError {
-		return true
+// hasServerErrorHead reports whether the head of response has a 5xx status or its gRPC equivalent.
+func hasServerErrorHead(response *http.Response) bool {
+	return response.StatusCode >= http.StatusInternalServerError || hasGRPCServerError(response.Header)
+}
+
+func hasGRPCServerError(fields http.Header) bool {
+	statuses := fields["Grpc-Status"]
+	if len(statuses) == 0 {
+		return false
 	}
-	code, err := strconv.ParseUint(cmp.Or(response.Trailer.Get("Grpc-Status"), response.Header.Get("Grpc-Status"), "0"), 10, 32)
+	code, err := strconv.ParseUint(statuses[0], 10, 32)
 	return err == nil && slices.Contains(grpcServerErrors, codes.Code(code))
 }
 

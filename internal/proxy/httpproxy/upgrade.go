@@ -24,6 +24,7 @@ func (c *call) relayUpgradedConnection() {
 	}
 	defer client.Close()
 	head := *c.response
+	delete(head.Header, notSentHeader)
 	head.Body, head.Close = nil, false
 	if head.Write(buffers) != nil || buffers.Flush() != nil {
 		return

@@ -153,7 +153,9 @@ func (u *upstream) sendRequest(request httpmessage.Outbound) (*http.Response, er
 
 func (u *upstream) recordOutcome(isFailure bool) {
 	if !isFailure {
-		u.failureCount.Store(0)
+		if u.failureCount.Load() != 0 {
+			u.failureCount.Store(0)
+		}
 	} else if u.failureCount.Add(1) >= outlierFailureCount {
 		u.outlierExpiry.Store(getUptime() + int64(outlierDuration))
 	}

@@ -34,17 +34,26 @@ func newOperationPattern(operation string) (pattern operationPattern) {
 	return pattern
 }
 
+type callMatcher interface {
+	matchesMethod(method string) bool
+	matchesCall(method string, segments []string) bool
+}
+
 // findMatch returns the index of the first of patterns that matches call, or -1.
-func findMatch[Pattern interface{ matchesCall(string, []string) bool }](patterns []Pattern, call Call) int {
-	if len(patterns) == 0 {
+func findMatch[Pattern callMatcher](patterns []Pattern, call Call) int {
+	if !slices.ContainsFunc(patterns, func(pattern Pattern) bool { return pattern.matchesMethod(call.Method) }) {
 		return -1
 	}
 	segments := splitPath(call.Path)
 	return slices.IndexFunc(patterns, func(pattern Pattern) bool { return pattern.matchesCall(call.Method, segments) })
 }
 
+func (p operationPattern) matchesMethod(method string) bool {
+	return p.method == "" || p.method == method
+}
+
 func (p operationPattern) matchesCall(method string, segments []string) bool {
-	if p.method != "" && p.method != method {
+	if !p.matchesMethod(method) {
 		return false
 	}
 	return p.template == nil || slices.EqualFunc(p.template, segments, func(expected, actual string) bool {
