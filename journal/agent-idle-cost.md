@@ -40,3 +40,5 @@ in the store. The cores were 99% busy, since they ran 120 servers and both sites
 With these, and concurrent changes to the handoff itself, the time from the first hold to the last reopening fell from 590 to 716 ms to 279 to 478 ms. The stall
 stayed at 779 ms, because the 20 preflights saturate the same cores for 3 s and the clients fall behind before the hold. That profile is flat. One machine
 cannot show whether a batch stalls longer than one database.
+At 400 transactions a second the stall was 377 to 709 ms, with the cores still 98% busy. A handoff takes about 0.3 s of CPU time while writes are held,
+summed over its six hosts, and the control nodes account for less than a tenth of that.
