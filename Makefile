@@ -1,4 +1,4 @@
-.PHONY: build package docs tools demo test fault-test bench bench-database bench-stall lint
+.PHONY: build package docs tools demo test fault-test bench bench-database bench-http bench-stall lint
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -38,6 +38,10 @@ bench: tools
 bench-database: tools
 	scripts/install-tools pgbouncer
 	@go run ./bench/database -siteshift bin/siteshift $(DATABASE_FLAGS)
+
+bench-http: build
+	scripts/install-tools haproxy
+	@go run ./bench/http -siteshift bin/siteshift $(HTTP_FLAGS)
 
 bench-stall: tools
 	$(if $(findstring patroni,$(STALL_FLAGS)),scripts/install-tools stall-peer)
