@@ -39,6 +39,9 @@ func (r *results) writeCommands(output io.Writer) {
 				writes, _ := r.sumRoutes(seconds, getRouteIndex(kindWrite, index))
 				commandStalls, commandIngressStalls = append(commandStalls, probes.Max), append(commandIngressStalls, writes.getMaxMilliseconds())
 			}
+			if isHandedOver && probes.Max > load.ConvertToMilliseconds(history.MaxStall) && !r.hasFault(measured) {
+				r.verdict.AddViolation(load.Violation{Kind: stallExceeded, Detail: fmt.Sprintf("a probe of %s took %.0f ms during %s, without a fault", database.Name, probes.Max, describeCommand(c.record.Command))})
+			}
 			// The check does not depend on the handoffs that the command reports.
 			if weight := c.record.Command.Weight; isHandedOver || weight != nil && *weight%100 == 0 && r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
 				gap := sumGaps(r.writeProbes[database.Name], measured)
@@ -98,7 +101,7 @@ func (r *results) writeRollbacks(output io.Writer) {
 		}
 		observed := window{c.Start, c.Start.Add(history.MaxRoutingDuration)}
 		if next := slices.IndexFunc(r.commands[index:], func(other command) bool { return other.record.Command.Kind != api.CommandRollback }); next >= 0 {
-			observed.End = r.commands[index+next].Start
+			observed.End = r.commands[index+next].Start.Add(-maxClockSkew)
 		}
 		var delays []float64
 		for _, changes := range r.siteChanges {
