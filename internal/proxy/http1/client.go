@@ -89,14 +89,14 @@ func (e *exchange) writeRequest(request httpmessage.Outbound) error {
 		output.appendFraming(length)
 	}
 	output.buffer, output.hasSent = appendFields(output.buffer, request.Header), false
-	c := e.connection
-	if c.exchanger != nil && request.StreamedBody == nil && len(request.BufferedBody) <= socketBufferSize {
+	switch c := e.connection; {
+	case c.exchanger != nil && request.StreamedBody == nil && len(request.BufferedBody) <= socketBufferSize:
 		if output.buffer = append(output.buffer, request.BufferedBody...); !c.exchanger.SendAndWait() {
 			return ErrStale
 		}
-	} else if link.IsIdle(c.Conn) {
+	case link.IsIdle(c.Conn):
 		_, _ = output.Write(request.BufferedBody) // FlushError repeats the error.
-	} else {
+	default:
 		return ErrStale
 	}
 	// After a partial write, the server's response says more than the error.
