@@ -17,6 +17,8 @@ var (
 	PrepareSession = NewUnary[SessionRequest, Empty]("/siteshift.v1.Agent/PrepareSession", Agent)
 	// ExchangeArchivedPosition returns the higher of the caller's position and the called replica's.
 	ExchangeArchivedPosition = NewUnary[ArchivedPosition, ArchivedPosition]("/siteshift.v1.Agent/ExchangeArchivedPosition", Agent)
+	// ReadSegmentChunk returns a part of a WAL segment, for a primary that must archive it and lacks it.
+	ReadSegmentChunk = NewUnary[SegmentRequest, SegmentChunk]("/siteshift.v1.Agent/ReadSegmentChunk", Agent)
 )
 
 // ProfileRequest is the request of ReadProfile.
@@ -62,4 +64,16 @@ type HotRelation struct {
 type ArchivedPosition struct {
 	Resource string          `json:"resource"`
 	Position domain.Position `json:"position"`
+}
+
+// SegmentRequest is the request of ReadSegmentChunk.
+type SegmentRequest struct {
+	Resource string     `json:"resource"`
+	Name     string     `json:"name"`
+	Offset   domain.LSN `json:"offset"`
+}
+
+// SegmentChunk has no content if the replica does not have the complete segment.
+type SegmentChunk struct {
+	Content []byte `json:"content,omitempty"`
 }

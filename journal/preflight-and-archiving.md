@@ -35,6 +35,15 @@ A standby with `archive_mode = on` marks received WAL as archived, so a killed o
 The position is up to a second old after a crash, and the manual's example command fails for ever on a duplicate, which would
 stop the archive. Hence the rule that sets such a file aside. The test uses that command.
 
+A copy begins at a checkpoint, so a replica that is promoted soon after it lacks the archiver's backlog. It logged an error and
+advanced the position, while other replicas still had the segments.
+
+| Option | Outcome |
+|---|---|
+| A copy includes the backlog | Does not cover a rewind, or a segment that only this replica has removed. |
+| Such a replica is not promoted | A failover would wait for the archiver. |
+| The successor fetches the segments, and holds the position back until then | Chosen. |
+
 ## Resuming a stream
 
 A WAL receiver always restarts at the beginning of a segment. After a failover it fetched 14 MB twice, once for each timeline,

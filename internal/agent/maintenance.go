@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// archiveInterval also gives a sealed primary the time to exit before its successor asks what it has archived.
-	archiveInterval     = time.Second
 	readerCheckInterval = 100 * time.Millisecond
 	// takeoverDuration is how long after the start of a handoff, or of an epoch, a standby's readers must
 	// not delay its replay. It acknowledges the new timeline only once it has replayed the old one.
@@ -61,6 +59,7 @@ func (a *agent) registerMaintenance(mux *http.ServeMux) {
 	api.RunCheckpoint.Register(mux, a.runCheckpoint)
 	api.PrepareSession.Register(mux, a.prepareSession)
 	api.ExchangeArchivedPosition.Register(mux, a.exchangeArchivedPosition)
+	api.ReadSegmentChunk.Register(mux, a.readSegmentChunk)
 }
 
 // findMaintenance authorizes a call from another agent of resource.
@@ -134,38 +133,4 @@ func (m *maintenance) runMaintenance(ctx context.Context) {
 			cancel()
 		}
 	}
-}
-
-// continueArchive runs on the primary of an open epoch, and tells the other replicas of each advance.
-func (m *maintenance) continueArchive(ctx context.Context) {
-	takeover := m.server.NewArchiveTakeover()
-	var announced domain.Position
-	exchangePositions := func() {
-		m.runForEachPeer(func(peer inventory.Agent) {
-			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-			defer cancel()
-			if reply, err := callPeer(ctx, m.agent, peer.Name, api.ExchangeArchivedPosition, &api.ArchivedPosition{Resource: m.resource, Position: announced}); err == nil {
-				// The next Advance reports an error of the local file.
-				_, _ = m.server.MergeArchivedPosition(reply.Position)
-			}
-		})
-	}
-	for clock.Sleep(ctx, archiveInterval) == nil {
-		archived, err := takeover.Advance(ctx, exchangePositions)
-		if err != nil && ctx.Err() == nil {
-			m.logger.Warn("the progress of WAL archiving is not tracked", "error", err)
-		} else if archived.Compare(announced) > 0 {
-			announced = archived
-			exchangePositions()
-		}
-	}
-}
-
-func (a *agent) exchangeArchivedPosition(ctx context.Context, request *api.ArchivedPosition) (*api.ArchivedPosition, error) {
-	m, err := a.findMaintenance(ctx, request.Resource)
-	if err != nil {
-		return nil, err
-	}
-	position, err := m.server.MergeArchivedPosition(request.Position)
-	return &api.ArchivedPosition{Resource: request.Resource, Position: position}, err
 }

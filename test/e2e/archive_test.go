@@ -42,53 +42,84 @@ func findArchiveGap(directory, firstSegment, lastSegment string) error {
 	return nil
 }
 
-func TestTheWALArchiveHasNoGapAcrossHandoffsAndAFailoverWithAStalledArchiver(t *testing.T) {
-	t.Parallel()
-	archive := labtest.CreateSharedDirectory(t)
-	stallPath := filepath.Join(archive, "stall")
-	l := startLabWithDatabase(t, func(_ *inventory.Inventory, resource *inventory.Resource) {
+// archivingLab is a lab whose database archives its WAL, except while a file exists at stallPath.
+type archivingLab struct {
+	*labtest.Lab
+	directory, stallPath, firstSegment string
+}
+
+func startArchivingLab(t *testing.T) archivingLab {
+	l := archivingLab{directory: labtest.CreateSharedDirectory(t)}
+	l.stallPath = filepath.Join(l.directory, "stall")
+	l.Lab = startLabWithDatabase(t, func(_ *inventory.Inventory, resource *inventory.Resource) {
 		// Like the example in PostgreSQL's manual, the command fails for a file that is already archived.
 		resource.Settings["archive_mode"] = "on"
-		resource.Settings["archive_command"] = fmt.Sprintf("if test -e %s; then sleep 7; exit 1; fi; test ! -e %[2]s/%%f && cp %%p %[2]s/%%f.tmp && mv %[2]s/%%f.tmp %[2]s/%%f", stallPath, archive)
+		resource.Settings["archive_command"] = fmt.Sprintf("if test -e %s; then sleep 7; exit 1; fi; test ! -e %[2]s/%%f && cp %%p %[2]s/%%f.tmp && mv %[2]s/%%f.tmp %[2]s/%%f", l.stallPath, l.directory)
 	})
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), createTableSQL)
-	finishSegment := func() string {
-		direct := labtest.ConnectPostgres(t, l.WaitForPrimary(t, database).DirectURL)
-		defer direct.Close(t.Context())
-		executeSQL(t, direct, insertSQL, 0)
-		return queryValue[string](t, direct, "SELECT pg_walfile_name(pg_switch_wal())")
-	}
-	firstSegment := finishSegment()
-	waitForArchive := func() {
-		labtest.WaitUntil(t, func() error { return findArchiveGap(archive, firstSegment, firstSegment) })
-		lastSegment := finishSegment()
-		labtest.WaitUntil(t, func() error { return findArchiveGap(archive, firstSegment, lastSegment) })
-	}
-	waitForArchive()
+	l.firstSegment = l.finishSegment(t)
+	l.waitForArchive(t)
+	return l
+}
 
+func (l archivingLab) finishSegment(t *testing.T) (name string) {
+	direct := labtest.ConnectPostgres(t, l.WaitForPrimary(t, database).DirectURL)
+	defer direct.Close(t.Context())
+	executeSQL(t, direct, insertSQL, 0)
+	return queryValue[string](t, direct, "SELECT pg_walfile_name(pg_switch_wal())")
+}
+
+func (l archivingLab) waitForArchive(t *testing.T) {
+	labtest.WaitUntil(t, func() error { return findArchiveGap(l.directory, l.firstSegment, l.firstSegment) })
+	lastSegment := l.finishSegment(t)
+	labtest.WaitUntil(t, func() error { return findArchiveGap(l.directory, l.firstSegment, lastSegment) })
+}
+
+func (l archivingLab) wipePrimary(t *testing.T) {
+	primary := l.WaitForPrimary(t, database)
+	runLabCommand(t, l.Lab, "wipe", primary.Agent)
+	runLabCommand(t, l.Lab, "wipe", primary.Name)
+	l.WaitForPrimary(t, database)
+	runLabCommand(t, l.Lab, "start", primary.Agent)
+}
+
+func TestTheWALArchiveHasNoGapAcrossHandoffsAndAFailoverWithAStalledArchiver(t *testing.T) {
+	t.Parallel()
+	l := startArchivingLab(t)
 	for name, changePrimary := range map[string]func(){
 		"handoff": func() {
 			site := lab.Ridge
 			if l.WaitForPrimary(t, database).Site == site {
 				site = lab.North
 			}
-			runWhileWriting(t, l.GetURL(database, lab.North), func() { handOverDatabase(t, l, site).RequireExitCode(t, exitDone) })
+			runWhileWriting(t, l.GetURL(database, lab.North), func() { handOverDatabase(t, l.Lab, site).RequireExitCode(t, exitDone) })
 		},
-		"loss of the primary's disk": func() {
-			primary := l.WaitForPrimary(t, database)
-			runLabCommand(t, l, "wipe", primary.Agent)
-			runLabCommand(t, l, "wipe", primary.Name)
-			l.WaitForPrimary(t, database)
-			runLabCommand(t, l, "start", primary.Agent)
-		},
+		"loss of the primary's disk": func() { l.wipePrimary(t) },
 	} {
 		t.Log(name)
-		require.NoError(t, os.WriteFile(stallPath, nil, 0o644))
-		finishSegment()
-		finishSegment()
+		require.NoError(t, os.WriteFile(l.stallPath, nil, 0o644))
+		l.finishSegment(t)
+		l.finishSegment(t)
 		changePrimary()
-		require.NoError(t, os.Remove(stallPath))
+		require.NoError(t, os.Remove(l.stallPath))
 		l.RequireHealthy(t)
-		waitForArchive()
+		l.waitForArchive(t)
 	}
+}
+
+// A copy begins at a checkpoint, so the new primary has never received the segments that await archiving.
+func TestTheWALArchiveHasNoGapAfterAHandoffToAFreshCopy(t *testing.T) {
+	t.Parallel()
+	l := startArchivingLab(t)
+	require.NoError(t, os.WriteFile(l.stallPath, nil, 0o644))
+	l.finishSegment(t)
+	l.finishSegment(t)
+	direct := labtest.ConnectPostgres(t, l.WaitForPrimary(t, database).DirectURL)
+	executeSQL(t, direct, "CHECKPOINT")
+	require.NoError(t, direct.Close(t.Context()))
+	l.WipeRidgeReplicas(t, database)
+	l.RequireHealthy(t)
+	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
+	require.NoError(t, os.Remove(l.stallPath))
+	l.waitForArchive(t)
 }

@@ -56,14 +56,20 @@ type inheritedFile struct {
 	// retryAtCount is the archiver's count of successes from which the file is offered again.
 	retryAtCount int64
 	isOffered    bool
+	// isFetched marks a segment so old that a checkpoint may remove it, with its status file, once it is archived.
+	isFetched bool
 }
 
 // ArchiveTakeover continues the archive on the primary of one epoch. A standby with archive_mode=on
 // marks all WAL that it receives as archived, so what its primary had not archived yet would be a gap.
 type ArchiveTakeover struct {
 	engine *Engine
+	peers  ArchivePeers
 	// inherited is nil until the first call of Advance with archiving on.
 	inherited map[string]*inheritedFile
+	// missing lists the inherited segments that pg_wal lacks.
+	missing  []segmentFile
+	warnOnce sync.Once
 }
 
 func (e *Engine) getArchiveProgressPath() string {
@@ -185,11 +191,12 @@ func (e *Engine) releaseArchive() {
 }
 
 // NewArchiveTakeover returns the takeover of a primary that has just opened an epoch.
-func (e *Engine) NewArchiveTakeover() *ArchiveTakeover { return &ArchiveTakeover{engine: e} }
+func (e *Engine) NewArchiveTakeover(peers ArchivePeers) *ArchiveTakeover {
+	return &ArchiveTakeover{engine: e, peers: peers}
+}
 
-// Advance offers the inherited files to the archiver, and returns the archived position. The first call
-// that finds archiving on calls askPeers, which must merge what the other replicas know.
-func (t *ArchiveTakeover) Advance(ctx context.Context, askPeers func()) (domain.Position, error) {
+// Advance offers the inherited files to the archiver, and returns the archived position.
+func (t *ArchiveTakeover) Advance(ctx context.Context) (domain.Position, error) {
 	e := t.engine
 	archiver, err := e.readArchiver(ctx)
 	if err != nil || !archiver.isOn {
@@ -200,8 +207,12 @@ func (t *ArchiveTakeover) Advance(ctx context.Context, askPeers func()) (domain.
 		return domain.Position{}, err
 	}
 	if t.inherited == nil {
-		askPeers()
-		if t.inherited, err = e.listInheritedFiles(ancestors); err != nil {
+		reachable, unreachableCount := t.peers.ExchangePositions(ctx)
+		// A replica on a new disk knows the archived position only from the others.
+		if archived, err := e.MergeArchivedPosition(domain.Position{}); archived == (domain.Position{}) && len(reachable) == 0 && unreachableCount > 0 {
+			return archived, err
+		}
+		if t.inherited, t.missing, err = e.listInheritedFiles(ancestors); err != nil {
 			return domain.Position{}, err
 		}
 	}
@@ -210,7 +221,10 @@ func (t *ArchiveTakeover) Advance(ctx context.Context, askPeers func()) (domain.
 			return domain.Position{}, err
 		}
 	}
-	if len(t.inherited) == 0 {
+	if err := t.fetchMissingSegments(ctx); err != nil {
+		return domain.Position{}, err
+	}
+	if len(t.inherited)+len(t.missing) == 0 {
 		e.archiveProgress.ownTimeline.Store(uint64(progress.Position.Timeline))
 	} else if archiver.pid != 0 {
 		// The archiver otherwise looks for new files only once a minute.
@@ -221,16 +235,16 @@ func (t *ArchiveTakeover) Advance(ctx context.Context, askPeers func()) (domain.
 
 // listInheritedFiles returns the complete segments and the history files of the earlier timelines,
 // from the archived position on. Placeholders count, since a recovery stops at the first missing history.
-func (e *Engine) listInheritedFiles(ancestors history) (map[string]*inheritedFile, error) {
+func (e *Engine) listInheritedFiles(ancestors history) (inherited map[string]*inheritedFile, missing []segmentFile, err error) {
 	archived, mergeError := e.MergeArchivedPosition(domain.Position{})
 	segments, segmentSize, listError := listSegments(e.walDirectory)
 	timelines, err := listHistoryTimelines(e.walDirectory)
 	if err := errors.Join(mergeError, listError, err); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	inherited := map[string]*inheritedFile{}
+	inherited = map[string]*inheritedFile{}
 	if len(ancestors) == 0 {
-		return inherited, nil
+		return inherited, nil, nil
 	}
 	if archived == (domain.Position{}) {
 		// No earlier primary has reported, so the status files of this replica are all that is known.
@@ -253,12 +267,12 @@ func (e *Engine) listInheritedFiles(ancestors history) (map[string]*inheritedFil
 			if slices.Contains(segments, segment) {
 				inherited[segment.formatName(segmentSize)] = &inheritedFile{}
 			} else {
-				slog.Error("the WAL archive may have a gap; take a new base backup", "resource", e.Resource.Name, "segment", segment.formatName(segmentSize))
+				missing = append(missing, segment)
 			}
 		}
 		start = end.LSN
 	}
-	return inherited, nil
+	return inherited, missing, nil
 }
 
 // offerFile withdraws a file that the archiver fails on, so that the files behind it go on. Many
@@ -266,7 +280,7 @@ func (e *Engine) listInheritedFiles(ancestors history) (map[string]*inheritedFil
 func (t *ArchiveTakeover) offerFile(name string, file *inheritedFile, archiver archiverState) error {
 	readyPath, donePath := t.engine.getArchiveStatusPath(name+readySuffix), t.engine.getArchiveStatusPath(name+doneSuffix)
 	switch {
-	case file.isOffered && isPresent(donePath):
+	case file.isOffered && isPresent(donePath), file.isFetched && !isPresent(readyPath):
 		delete(t.inherited, name)
 	case file.isOffered && archiver.FailingFile == name:
 		*file = inheritedFile{rejectionCount: file.rejectionCount + 1, retryAtCount: archiver.archivedCount + 1}
