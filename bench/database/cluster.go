@@ -169,9 +169,5 @@ log_disconnections = 0
 func retryUntilStarted(ctx context.Context, connect func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for {
-		if err := connect(); err == nil || clock.Sleep(ctx, startPollInterval) != nil {
-			return err
-		}
-	}
+	return clock.WaitUntil(ctx, startPollInterval, connect)
 }

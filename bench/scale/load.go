@@ -91,17 +91,16 @@ func runLoad(ctx context.Context, d *deployment, o options) (err error) {
 	return nil
 }
 
-// waitUntil calls check until it returns nil. If ctx ends first, it returns check's last error.
+// waitUntil calls check until it returns nil, and logs every 20th failure.
 func waitUntil(ctx context.Context, check func() error) error {
-	for count := 1; ; count++ {
+	attemptCount := 0
+	return clock.WaitUntil(ctx, pollInterval, func() error {
 		err := check()
-		if err == nil || clock.Sleep(ctx, pollInterval) != nil {
-			return err
-		}
-		if count%20 == 0 {
+		if attemptCount++; err != nil && attemptCount%20 == 0 {
 			slog.Info("still waiting", "error", fmt.Sprintf("%.400v", err))
 		}
-	}
+		return err
+	})
 }
 
 func (g *loadGenerator) waitForRoutes(ctx context.Context) error {

@@ -1,8 +1,9 @@
-// Package clock waits for time to pass, unless a context ends first.
+// Package clock waits for time to pass or for a condition, unless a context ends first.
 package clock
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,5 +24,23 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// WaitUntil calls check until it returns nil. If ctx ends first, the error includes check's last.
+func WaitUntil(ctx context.Context, interval time.Duration, check func() error) error {
+	var lastError error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		// The error of a check that ctx interrupted says less than the previous one.
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		if Sleep(ctx, interval) != nil {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
+		}
 	}
 }

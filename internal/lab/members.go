@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/clock"
 )
 
 // Every process that the lab starts has a memfd with the lab's name as descriptor 3, and all its
@@ -122,30 +124,10 @@ func signalMembers(members []member, signals ...syscall.Signal) (err error) {
 }
 
 func waitForExit(ctx context.Context, members ...member) error {
-	return waitUntil(ctx, pollInterval, func() error {
+	return clock.WaitUntil(ctx, pollInterval, func() error {
 		if index := slices.IndexFunc(members, member.isRunning); index >= 0 {
 			return fmt.Errorf("process %d is still running", members[index].PID)
 		}
 		return nil
 	})
-}
-
-// waitUntil calls check until it returns nil. If ctx ends first, the error includes check's last.
-func waitUntil(ctx context.Context, interval time.Duration, check func() error) error {
-	var lastError error
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		// The error of a check that ctx interrupted says less than the previous one.
-		if lastError == nil || ctx.Err() == nil {
-			lastError = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
-		case <-time.After(interval):
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strconv"
 
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
@@ -32,7 +33,7 @@ func (l *Lab) collectTraces(ctx context.Context) error {
 	}
 	defer controls.Close()
 	var previousCount int64
-	return waitUntil(ctx, 3*estate.TraceExportInterval, func() error {
+	return clock.WaitUntil(ctx, 3*estate.TraceExportInterval, func() error {
 		graph, err := controls.GatherSample(ctx).BuildGraph(&inventory.Inventory{})
 		if err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"siteshift.example/siteshift/internal/clock"
 )
 
 const (
@@ -112,7 +114,7 @@ func (l *Lab) PauseProcess(ctx context.Context, name string) error {
 		if err := signalMembers(t.tree, syscall.SIGSTOP); err != nil {
 			return err
 		}
-		if err := waitUntil(ctx, time.Millisecond, func() error {
+		if err := clock.WaitUntil(ctx, time.Millisecond, func() error {
 			if slices.ContainsFunc(t.tree, func(m member) bool { return !m.isPaused() && m.isRunning() }) {
 				return fmt.Errorf("%s has not stopped", name)
 			}
@@ -169,7 +171,7 @@ func (l *Lab) waitForServer(ctx context.Context, spec processSpec) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
 	defer cancel()
-	return waitUntil(ctx, 5*pollInterval, func() error {
+	return clock.WaitUntil(ctx, 5*pollInterval, func() error {
 		if t, err := l.findTarget(spec.Name); err != nil || t.main.PID != 0 {
 			return err
 		}
@@ -218,7 +220,7 @@ func (l *Lab) spawnProcess(spec processSpec, claim *os.File, reportExit func(err
 
 func (l *Lab) waitForListeners(ctx context.Context, specs ...processSpec) error {
 	for _, spec := range specs {
-		if err := waitUntil(ctx, pollInterval, func() error {
+		if err := clock.WaitUntil(ctx, pollInterval, func() error {
 			if spec.Role == RoleControl {
 				return l.checkControl(ctx, spec.Address)
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
@@ -210,7 +211,7 @@ func (l *Lab) WaitUntilHealthy(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	return waitUntil(ctx, 10*pollInterval, func() error {
+	return clock.WaitUntil(ctx, 10*pollInterval, func() error {
 		callCtx, cancel := context.WithTimeout(ctx, statusCallTimeout)
 		defer cancel()
 		replicas := l.queryReplicas(callCtx, client)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/internal/clock"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
@@ -93,7 +94,7 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := waitUntil(ctx, pollInterval, func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
+	if err := clock.WaitUntil(ctx, pollInterval, func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("another lab is starting in %s: %w", directory, err), lock.Close())
 	}
 	return lock, nil
@@ -212,7 +213,7 @@ func (l *Lab) startLink(ctx context.Context, tools serverTools, options Options,
 	if err := l.spawnProcess(l.listSpecs(RoleLink)[0], claimFile, reportExit); err != nil {
 		return err
 	}
-	return waitUntil(ctx, pollInterval, func() error {
+	return clock.WaitUntil(ctx, pollInterval, func() error {
 		_, err := l.ChangeLink(ctx, linkemulator.Change{})
 		return err
 	})
