@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/bench/internal/cputime"
 	"siteshift.example/siteshift/bench/internal/peer"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
@@ -92,10 +92,8 @@ func startProcessorClock(pids []int) (getElapsed func() time.Duration) {
 	}
 }
 
-// readProcessorTime reads the clock that clock_getcpuclockid names. It returns zero after the process has exited.
+// readProcessorTime returns zero after the process has exited.
 func readProcessorTime(pid int) time.Duration {
-	const schedulerClock = 2
-	var reading unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading)
-	return time.Duration(reading.Nano())
+	used, _ := cputime.ReadTotal(pid)
+	return used
 }

@@ -98,17 +98,3 @@ func (h *host) close() error {
 	}
 	return errors.Join(h.claim.Close(), os.RemoveAll(h.directory))
 }
-
-// sumCPUTime returns the user and system time of the processes, to the nanosecond.
-func sumCPUTime(processIDs []int) (total time.Duration, err error) {
-	for _, processID := range processIDs {
-		// This is the clock id that clock_getcpuclockid(3) returns.
-		clockID := int32(^processID<<3 | 2)
-		var used unix.Timespec
-		if err := unix.ClockGettime(clockID, &used); err != nil {
-			return 0, fmt.Errorf("read the CPU time of process %d: %w", processID, err)
-		}
-		total += time.Duration(used.Nano())
-	}
-	return total, nil
-}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"siteshift.example/siteshift/bench/internal/cputime"
 	"siteshift.example/siteshift/internal/lab/load"
 )
 
@@ -66,11 +67,11 @@ func (w workload) measure(ctx context.Context, s system, duration time.Duration)
 	if s.isSiteshift && !w.crossesSites {
 		s.processIDs = s.processIDs[:1]
 	}
-	startCPUTime, startError := sumCPUTime(s.processIDs)
+	startCPUTime, startError := cputime.ReadTotal(s.processIDs...)
 	startTime := time.Now()
 	latencies, err := w.runClients(ctx, clients, duration)
 	elapsed := time.Since(startTime)
-	endCPUTime, endError := sumCPUTime(s.processIDs)
+	endCPUTime, endError := cputime.ReadTotal(s.processIDs...)
 	count := float64(len(latencies))
 	return result{count / elapsed.Seconds(), count / (endCPUTime - startCPUTime).Seconds(), load.SummarizeLatencies(latencies)}, errors.Join(startError, err, endError)
 }

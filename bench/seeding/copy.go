@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -210,9 +209,10 @@ func (b *copyBench) runBaseBackup(ctx context.Context, compression string) error
 
 func (b *copyBench) readPeakMemory(ctx context.Context, name string) string {
 	process, _ := b.findProcess(ctx, name)
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.PID))
-	if match := regexp.MustCompile(`VmHWM:\s*(.*)`).FindSubmatch(status); match != nil {
-		return string(match[1])
+	if found, err := procfs.NewProc(process.PID); err == nil {
+		if status, err := found.NewStatus(); err == nil {
+			return fmt.Sprintf("%d kB", status.VmHWM>>10)
+		}
 	}
 	return "unknown"
 }
