@@ -161,8 +161,7 @@ func (w *switchover) shutDownSource(ctx context.Context) error {
 		if state := binary.NativeEndian.Uint32(control[controlStateOffset:]); state != controlStateShutDown {
 			return fmt.Errorf("the state in pg_control is %d, expected %d", state, controlStateShutDown)
 		}
-		position := binary.NativeEndian.Uint64(control[controlCheckpointOffset:])
-		w.finalPosition = fmt.Sprintf("%X/%X", position>>32, uint32(position))
+		w.finalPosition = domain.LSN(binary.NativeEndian.Uint64(control[controlCheckpointOffset:])).String()
 		return nil
 	})
 }

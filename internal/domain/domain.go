@@ -23,6 +23,13 @@ type LSN uint64
 // String formats the LSN as PostgreSQL does.
 func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint64(l)>>32, uint64(l)&0xFFFFFFFF) }
 
+// ParseLSN reads the LSN at the start of text, in the format of String.
+func ParseLSN(text string) (LSN, error) {
+	var high, low LSN
+	_, err := fmt.Sscanf(text, "%X/%X", &high, &low)
+	return high<<32 | low, err
+}
+
 // Timeline identifies one branch of a replication log. A PostgreSQL timeline equals the epoch of
 // the primary that wrote it.
 type Timeline uint64

@@ -52,6 +52,15 @@ func (h history) findFork(other history) (fork domain.Position) {
 	return fork
 }
 
+// parsePosition reads a timeline and an LSN, separated by white space, from the start of text.
+func parsePosition(text string) (position domain.Position, err error) {
+	var lsn string
+	if _, err = fmt.Sscanf(text, "%d %s", &position.Timeline, &lsn); err == nil {
+		position.LSN, err = domain.ParseLSN(lsn)
+	}
+	return position, err
+}
+
 func getHistoryPath(walDirectory string, timeline domain.Timeline) string {
 	return filepath.Join(walDirectory, fmt.Sprintf("%08X.history", uint64(timeline)))
 }
@@ -68,12 +77,10 @@ func readHistory(walDirectory string, timeline domain.Timeline) (history, error)
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
-		var end domain.Position
-		var high, low domain.LSN
-		if _, err := fmt.Sscanf(line, "%d %X/%X", &end.Timeline, &high, &low); err != nil {
+		end, err := parsePosition(line)
+		if err != nil {
 			return nil, fmt.Errorf("%s: line %q: %w", path, line, err)
 		}
-		end.LSN = high<<32 | low
 		ancestors = append(ancestors, end)
 	}
 	return ancestors, nil

@@ -30,7 +30,7 @@ func (e *Engine) resumeReplication(ctx context.Context, requested segmentFile, u
 	if start == requested.start {
 		return false, nil
 	}
-	message, err := (&pgproto3.Query{String: fmt.Sprintf(startReplicationFormat, uint64(start>>32), uint64(uint32(start)), requested.timeline)}).Encode(nil)
+	message, err := (&pgproto3.Query{String: fmt.Sprintf(startReplicationFormat, start, requested.timeline)}).Encode(nil)
 	if err == nil {
 		_, err = upstream.Write(message)
 	}
@@ -43,9 +43,7 @@ func parseNextTimeline(body []byte) (start domain.Position, isNextTimeline bool)
 	if row.Decode(body) != nil || len(row.Values) != 2 {
 		return start, false
 	}
-	var high, low domain.LSN
-	_, err := fmt.Sscanf(string(bytes.Join(row.Values, []byte(" "))), "%d %X/%X", &start.Timeline, &high, &low)
-	start.LSN = high<<32 | low
+	start, err := parsePosition(string(bytes.Join(row.Values, []byte(" "))))
 	return start, err == nil
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	startReplicationFormat = "START_REPLICATION %X/%X TIMELINE %d"
+	startReplicationFormat = "START_REPLICATION %s TIMELINE %d"
 	// walHeaderSize is the part of an XLogData message that precedes the WAL.
 	walHeaderSize = 25
 	// feedbackSize is the part of a standby status update that ends with the replay position.
@@ -43,9 +43,9 @@ type outboundStream struct {
 
 // parseStartPosition returns the position of a START_REPLICATION command. Its timeline is 0 if it names none.
 func parseStartPosition(query string) (start domain.Position) {
-	var high, low domain.LSN
-	_, _ = fmt.Sscanf(query, startReplicationFormat, &high, &low, &start.Timeline)
-	start.LSN = high<<32 | low
+	var lsn string
+	_, _ = fmt.Sscanf(query, startReplicationFormat, &lsn, &start.Timeline)
+	start.LSN, _ = domain.ParseLSN(lsn)
 	return start
 }
 
