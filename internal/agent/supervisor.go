@@ -97,6 +97,13 @@ func (s *supervisor) getTunnelPolicy() ownership.TunnelPolicy {
 }
 
 func (s *supervisor) applyOutput(output ownership.Output) {
+	// The file is synced without the mutex, which every reader of the report needs.
+	isNewlyFinalized := output.Tunnel.IsFinalized && !s.getTunnelPolicy().IsFinalized
+	if isNewlyFinalized {
+		if err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true }); err != nil {
+			s.logger.Warn("the finalization is not recorded on this host", "error", err)
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if output.Goal != s.goal {
@@ -106,11 +113,8 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 	if output.TrackPosition && !s.trackPosition {
 		sendSignal(s.trackingChanged)
 	}
-	if output.Tunnel.IsFinalized && !s.tunnelPolicy.IsFinalized {
+	if isNewlyFinalized {
 		s.downstreams.CloseRemote()
-		if err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true }); err != nil {
-			s.logger.Warn("the finalization is not recorded on this host", "error", err)
-		}
 	}
 	s.goal, s.tunnelPolicy, s.trackPosition = output.Goal, output.Tunnel, output.TrackPosition
 }
