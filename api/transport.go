@@ -51,7 +51,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		request.Header.Set(reasonHeader, url.PathEscape(reason))
 	}
 	response, err := c.transports[getServerRole(request.URL.Path)].RoundTrip(request)
-	if _, isStranger := errors.AsType[x509.UnknownAuthorityError](err); isStranger {
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
 		err = connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s belongs to another cluster than the credential, or the credential's CA is retired", request.URL.Host))
 	} else if failure, found := errors.AsType[*net.OpError](err); found && failure.Op == "remote error" {
 		err = connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s refused the credential, which may be expired, revoked or replaced: %w", request.URL.Host, failure))

@@ -126,7 +126,7 @@ func readSpecification(path string) (*deployment, error) {
 		d.resourceNames = append(d.resourceNames, database.Name)
 	}
 	d.resourceNames = append(d.resourceNames, d.workload.Caches...)
-	d.placeServices()
+	d.assignServices()
 	return d, nil
 }
 
@@ -181,8 +181,8 @@ func (s *specification) findHost(address string) (*host, error) {
 	return &s.Hosts[index], nil
 }
 
-// placeServices puts the instances of each service, the busiest first, on the least loaded hosts.
-func (d *deployment) placeServices() {
+// assignServices puts the instances of each service, the busiest first, on the least loaded hosts.
+func (d *deployment) assignServices() {
 	counts := d.workload.CountCalls()
 	services := slices.SortedStableFunc(slices.Values(d.workload.Services), func(a, b *generated.Handler) int { return cmp.Compare(counts[b.Node], counts[a.Node]) })
 	for _, site := range sites {

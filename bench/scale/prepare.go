@@ -169,12 +169,12 @@ func (d *deployment) buildResources() (resources []inventory.Resource) {
 	for _, name := range d.workload.Caches {
 		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindRedis, Cache: true, AutoAdopt: true, Settings: map[string]string{"requirepass": d.password}})
 	}
-	d.placeReplicas(resources)
+	d.assignReplicas(resources)
 	return resources
 }
 
-// placeReplicas puts the replicas of each resource, the busiest first, on the least loaded hosts.
-func (d *deployment) placeReplicas(resources []inventory.Resource) {
+// assignReplicas puts the replicas of each resource, the busiest first, on the least loaded hosts.
+func (d *deployment) assignReplicas(resources []inventory.Resource) {
 	counts := d.workload.CountCalls()
 	for _, database := range d.workload.Databases {
 		// A write costs about three reads.

@@ -61,7 +61,7 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 	require.Subset(t, status["batches"].([]any)[0], map[string]any{"name": "first", "weight": 100.0, "state": "moved"})
 	require.Subset(t, status["resources"].([]any)[0], map[string]any{"name": "orders", "kind": "postgres", "owner": "ridge", "epoch": 3.0})
 
-	identitytest.InstallStranger(t, filepath.Join(directory, "credential"))
+	identitytest.InstallUntrustedNode(t, filepath.Join(directory, "credential"))
 	require.Contains(t, runJSONCommand(t, 1, "status")["error"], "belongs to another cluster")
 	for expectedError, content := range map[string]string{
 		`line 4: unknown key "control"`:   config + "control: {}\n",

@@ -117,10 +117,10 @@ func TestTokenWorksOnceAndOnlyInItsCluster(t *testing.T) {
 func startForeignControl(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	stranger := identitytest.InstallStranger(t, t.TempDir())
+	untrustedNode := identitytest.InstallUntrustedNode(t, t.TempDir())
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
-	server.Go(func() { assert.NoError(t, api.Serve(t.Context(), listener, stranger, http.NewServeMux())) })
+	server.Go(func() { assert.NoError(t, api.Serve(t.Context(), listener, untrustedNode, http.NewServeMux())) })
 	return listener.Addr().String()
 }
 

@@ -177,12 +177,12 @@ func (m *Multiplexer) closeIfUnusedLocked() {
 }
 
 func (m *Multiplexer) appendFrameLocked(kind frameKind, id uint32, size int, payload []byte) {
-	frame := m.output.reserve(frameHeaderSize + len(payload))
+	frame := m.output.reserveSpace(frameHeaderSize + len(payload))
 	frame[0] = byte(kind)
 	binary.BigEndian.PutUint32(frame[1:], id)
 	binary.BigEndian.PutUint32(frame[5:], uint32(size))
 	copy(frame[frameHeaderSize:], payload)
-	m.output.extend(len(frame))
+	m.output.extendContent(len(frame))
 }
 
 func (m *Multiplexer) sendFrame(kind frameKind, id uint32, size int, payload []byte) {

@@ -21,8 +21,8 @@ func (q *Queue) Len() int { return len(q.content) }
 // Bytes returns the content, which is valid until the next change.
 func (q *Queue) Bytes() []byte { return q.content }
 
-// reserve returns size bytes behind the content, for extend to add.
-func (q *Queue) reserve(size int) []byte {
+// reserveSpace returns size bytes behind the content, for extendContent to add.
+func (q *Queue) reserveSpace(size int) []byte {
 	totalSize := len(q.content) + size
 	if totalSize > cap(q.content) {
 		if q.large == nil && totalSize > smallSize {
@@ -40,10 +40,10 @@ func (q *Queue) reserve(size int) []byte {
 	return q.content[len(q.content):totalSize]
 }
 
-func (q *Queue) extend(size int) { q.content = q.content[:len(q.content)+size] }
+func (q *Queue) extendContent(size int) { q.content = q.content[:len(q.content)+size] }
 
 // Append adds a copy of data.
-func (q *Queue) Append(data []byte) { q.extend(copy(q.reserve(len(data)), data)) }
+func (q *Queue) Append(data []byte) { q.extendContent(copy(q.reserveSpace(len(data)), data)) }
 
 // Discard removes the first size bytes.
 func (q *Queue) Discard(size int) {

@@ -87,10 +87,10 @@ func (r *Reader) readOnce() error {
 	if r.isBulk || capacity <= 0 {
 		capacity = max(bulkReadSize-r.Buffered(), bulkReadSize/4)
 	}
-	size, err := r.source.Read(r.input.reserve(capacity))
+	size, err := r.source.Read(r.input.reserveSpace(capacity))
 	if size > 0 {
 		r.isBulk = size >= smallSize
-		r.input.extend(size)
+		r.input.extendContent(size)
 	} else {
 		r.input.Discard(0) // This returns an unused large buffer.
 	}

@@ -58,7 +58,7 @@ func verifyHolder(verifier, holder *Identity) error {
 }
 
 func TestAnyChangeToASignedMessageIsDetected(t *testing.T) {
-	issuer, stranger := createIssuer(t), createIssuer(t)
+	issuer, untrustedIssuer := createIssuer(t), createIssuer(t)
 	agent := issueIdentity(t, issuer, agentSubject)
 	rapid.Check(t, func(t *rapid.T) {
 		message := rapid.String().Draw(t, "message")
@@ -69,7 +69,7 @@ func TestAnyChangeToASignedMessageIsDetected(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, agentSubject, signer.Subject)
 		require.Equal(t, message, decoded)
-		_, err = stranger.VerifyMessage(signed, &decoded)
+		_, err = untrustedIssuer.VerifyMessage(signed, &decoded)
 		require.ErrorIs(t, err, ErrBadSignature)
 
 		index := rapid.IntRange(0, len(signed)-1).Draw(t, "index")

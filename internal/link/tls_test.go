@@ -58,7 +58,7 @@ func TestBothEndsCheckTheClusterTheRoleAndTheName(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "data-1", link.GetPeer(connection).Name)
 
-	for _, client := range []*identity.Identity{identitytest.NewUser(identity.RoleAdmin), identitytest.NewNode(identity.RoleProxy, "proxy-2", "ridge"), identitytest.InstallStranger(t, t.TempDir())} {
+	for _, client := range []*identity.Identity{identitytest.NewUser(identity.RoleAdmin), identitytest.NewNode(identity.RoleProxy, "proxy-2", "ridge"), identitytest.InstallUntrustedNode(t, t.TempDir())} {
 		_, err = dialAndEcho(t, client, identity.RoleAgent, addresses)
 		require.Error(t, err, client)
 	}

@@ -110,6 +110,6 @@ func TestOpenStore(t *testing.T) {
 		require.NoError(t, callAs(identitytest.NewNode(identity.RoleControl, "control-9", "north")))
 		require.Error(t, callAs(identitytest.NewNode(identity.RoleControl, "control-9", "ridge")))
 		require.Error(t, callAs(identitytest.NewNode(identity.RoleAgent, "agent", "north")))
-		require.Error(t, callAs(identitytest.InstallStranger(t, t.TempDir())))
+		require.Error(t, callAs(identitytest.InstallUntrustedNode(t, t.TempDir())))
 	})
 }

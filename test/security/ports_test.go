@@ -119,7 +119,7 @@ func loadTLSConfig(t *testing.T, credential *identity.Identity) *tls.Config {
 
 func (c cluster) testEveryPortRefuses(t *testing.T) {
 	const request = "POST /siteshift.v1.Credentials/PollTrust HTTP/1.1\r\nHost: node\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}"
-	configs := map[string]*tls.Config{"cleartext": nil, "no certificate": {InsecureSkipVerify: true}, "another cluster": loadTLSConfig(t, identitytest.InstallStranger(t, t.TempDir()))}
+	configs := map[string]*tls.Config{"cleartext": nil, "no certificate": {InsecureSkipVerify: true}, "another cluster": loadTLSConfig(t, identitytest.InstallUntrustedNode(t, t.TempDir()))}
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
 	counts := map[string]int{}

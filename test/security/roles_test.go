@@ -132,7 +132,7 @@ func (c cluster) testForgedStatus(t *testing.T) {
 	var status json.RawMessage
 	_, err = c.LoadCredential(t, receiver.Name).VerifyMessage(record.Datagram, &status)
 	require.NoError(t, err)
-	forgers := []*identity.Identity{identitytest.InstallStranger(t, t.TempDir())}
+	forgers := []*identity.Identity{identitytest.InstallUntrustedNode(t, t.TempDir())}
 	for _, name := range []string{"ridge-proxy-1", "vera", lab.AdminName, "spare-agent", "ridge-agent-1"} {
 		forgers = append(forgers, c.LoadCredential(t, name))
 	}

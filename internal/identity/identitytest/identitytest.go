@@ -41,9 +41,9 @@ func NewNode(role identity.Role, name string, site domain.Site) *identity.Identi
 // NewUser returns an identity in memory for a role that is not a node's.
 func NewUser(role identity.Role) *identity.Identity { return NewNode(role, "test-"+string(role), "") }
 
-// InstallStranger writes the credential of another cluster's control node to directory.
-func InstallStranger(t testing.TB, directory string) *identity.Identity {
-	installed, err := identity.Install(directory, requireValue(identity.CreateCluster(identity.Subject{Role: identity.RoleControl, Name: "stranger", Site: "north"}, Lifetime)))
+// InstallUntrustedNode writes the credential of another cluster's control node to directory.
+func InstallUntrustedNode(t testing.TB, directory string) *identity.Identity {
+	installed, err := identity.Install(directory, requireValue(identity.CreateCluster(identity.Subject{Role: identity.RoleControl, Name: "untrusted", Site: "north"}, Lifetime)))
 	require.NoError(t, err)
 	return installed
 }

@@ -73,7 +73,7 @@ func (s *routingScenario) exerciseBatch(ctx context.Context, batch api.BatchStat
 			return err
 		}
 		if s.MeasuresShares && weight > 0 && weight < fullWeight {
-			if err := s.sweepSessions(ctx); err != nil {
+			if err := s.recordSessionSites(ctx); err != nil {
 				return err
 			}
 		}
@@ -93,8 +93,8 @@ func (s *routingScenario) setWeight(ctx context.Context, batch api.BatchStatus, 
 	return s.changeWeight(ctx, api.CommandAdvance, batch, weight)
 }
 
-// sweepSessions records the site of every session in the state that was sampled last.
-func (s *routingScenario) sweepSessions(ctx context.Context) error {
+// recordSessionSites records the site of every session in the state that was sampled last.
+func (s *routingScenario) recordSessionSites(ctx context.Context) error {
 	target, err := s.lab.GetLoadTarget()
 	if err != nil {
 		return err

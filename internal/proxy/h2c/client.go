@@ -41,7 +41,7 @@ func NewClientConnection(socket net.Conn, timeout time.Duration, keepalive Keepa
 	c := &ClientConnection{}
 	c.role, c.socket, c.streamWindowSize, c.idleTimeout, c.closeDelay = c, link.NewRawSocket(socket), clientStreamWindowSize, clientIdleTimeout, clientCloseDelay
 	_ = socket.SetReadDeadline(time.Now().Add(timeout))
-	if err := c.shakeHands(httpmessage.ReaderFunc(c.readSocket), http2.ClientPreface, httpmessage.MaxResponseHeaderSize, http2.Setting{ID: http2.SettingEnablePush}); err != nil {
+	if err := c.exchangeSettings(httpmessage.ReaderFunc(c.readSocket), http2.ClientPreface, httpmessage.MaxResponseHeaderSize, http2.Setting{ID: http2.SettingEnablePush}); err != nil {
 		return nil, fmt.Errorf("%w: HTTP/2 handshake: %w", httpmessage.ErrNotSent, err)
 	}
 	_ = socket.SetReadDeadline(time.Time{})

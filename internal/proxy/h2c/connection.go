@@ -80,9 +80,9 @@ type connection struct {
 	err       error
 }
 
-// shakeHands sends preface and settings, and receives the peer's settings from input. The caller must
+// exchangeSettings sends preface and settings, and receives the peer's settings from input. The caller must
 // limit its duration, and call receiveFrames after it has succeeded.
-func (c *connection) shakeHands(input io.Reader, preface string, maxHeaderSize uint32, setting http2.Setting) error {
+func (c *connection) exchangeSettings(input io.Reader, preface string, maxHeaderSize uint32, setting http2.Setting) error {
 	c.hasWork.L, c.hasCapacity.L, c.streams, c.output = &c.mutex, &c.mutex, map[uint32]*stream{}, []byte(preface)
 	c.sendWindow, c.peerStreamWindowSize, c.peerMaxStreamCount = initialWindowSize, initialWindowSize, maxStreamID
 	c.fields.initialize()

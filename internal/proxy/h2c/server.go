@@ -60,7 +60,7 @@ func (s *Server) ServeConnection(socket net.Conn) {
 		c.startHandlers()
 		return socket.Read(buffer)
 	})
-	if c.shakeHands(input, "", s.MaxHeaderSize, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxHandlerCount}) == nil {
+	if c.exchangeSettings(input, "", s.MaxHeaderSize, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxHandlerCount}) == nil {
 		_ = socket.SetReadDeadline(time.Time{})
 		defer context.AfterFunc(s.Drain, c.startClosing)()
 		c.receiveFrames()
