@@ -40,7 +40,7 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err
 	}
 	f.withholdReply(deferred, len(deferred) > 0)
 	for err == nil {
-		switch err = server.reader.Consume(f.advance); {
+		switch err = server.reader.Consume(f.handleServerInput); {
 		case err != nil:
 		case len(f.withheld) == 0:
 			err = f.err
@@ -58,8 +58,7 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err
 	return err
 }
 
-// advance is the handler of the server's input.
-func (f *replyForwarder) advance() eventloop.Action {
+func (f *replyForwarder) handleServerInput() eventloop.Action {
 	for {
 		switch {
 		case len(f.withheld) == 0 && f.err != nil:
