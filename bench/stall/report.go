@@ -29,10 +29,16 @@ func printReport(o options, handoffs []handoff, writes []write) {
 		stall := load.SummarizeLatencies(collectLatencies(writes, h.start, settled)).Max
 		figures["write_stall"] = append(figures["write_stall"], stall)
 		before[h.site] = append(before[h.site], collectLatencies(writes, h.start.Add(-latencyWindow), h.start)...)
-		after[h.site] = append(after[h.site], collectLatencies(writes, settled, settled.Add(latencyWindow))...)
+		laterLatencies := collectLatencies(writes, settled, settled.Add(latencyWindow))
+		after[h.site] = append(after[h.site], laterLatencies...)
 		fmt.Printf("to %s: stall %6.1f ms;", h.site, stall)
 		printAndCollect(h.phases, phases)
 		printAndCollect(h.figures, figures)
+		if o.scenario != scenarioRollback {
+			slowest := load.SummarizeLatencies(laterLatencies).Max
+			figures["slowest_after"] = append(figures["slowest_after"], slowest)
+			fmt.Printf(" slowest_after %.0f", slowest)
+		}
 		if delay, isFound := findFirstAcknowledgement(writes, h.abortedAt); !h.abortedAt.IsZero() && isFound {
 			printAndCollect(map[string]time.Duration{"abort_to_write": delay}, figures)
 		}
