@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,9 @@ func (a *agent) readProfile(ctx context.Context, request *api.ProfileRequest) (*
 	profile, err := m.server.ReadProfile(ctx, request.WithUsage)
 	if err != nil && m.server.IsEmpty() {
 		return nil, errors.New("its own copy is not complete yet")
+	}
+	if networkError, found := errors.AsType[*net.OpError](err); found && networkError.Op == "dial" {
+		return nil, errors.New("its server does not accept connections")
 	}
 	return &profile, err
 }

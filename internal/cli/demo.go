@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -27,10 +30,20 @@ func newDemoCommand(output *printer) *cobra.Command {
 			if result == nil {
 				return nil, err
 			}
-			return demoReport{result}, err
+			loadAverages, _ := os.ReadFile("/proc/loadavg") // Without it, the error gets no hint.
+			return demoReport{result}, addOverloadHint(err, string(loadAverages), runtime.NumCPU())
 		}),
 	}
 	command.Flags().StringVar(&options.Directory, "directory", "", "directory of the lab (default: a temporary one, kept only after a failure)")
 	command.Flags().IntVar(&options.Load.Rate, "rate", options.Load.Rate, "HTTP requests a second, over both ingresses")
 	return command
+}
+
+// addOverloadHint extends err if the first of loadAverages exceeds coreCount.
+func addOverloadHint(err error, loadAverages string, coreCount int) error {
+	var loadAverage float64
+	if _, scanErr := fmt.Sscan(loadAverages, &loadAverage); err == nil || scanErr != nil || loadAverage <= float64(coreCount) {
+		return err
+	}
+	return fmt.Errorf("%w; the load average is %.1f on %d cores, which can cause timeouts: use an idle host or a lower `siteshift demo --rate`", err, loadAverage, coreCount)
 }

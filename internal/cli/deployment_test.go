@@ -68,3 +68,8 @@ func (d *loopbackDeployment) requireCommand(expectedCode int, expectedOutput str
 	require.Equal(d.t, expectedCode, Run(arguments, &output, &output), output.String())
 	require.Contains(d.t, output.String(), expectedOutput)
 }
+
+func TestServeRejectsANodeOfAnotherRoleBeforeEnrolment(t *testing.T) {
+	d := newLoopbackDeployment(t)
+	d.requireCommand(1, "run `siteshift serve control`", "serve", "agent", "--inventory", d.inventoryPath, "--name", "north-control-2")
+}

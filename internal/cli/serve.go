@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -37,6 +38,9 @@ func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunn
 			inv, err := inventory.LoadDeployment(inventoryPath)
 			if err != nil {
 				return nil, err
+			}
+			if subject, found := inv.FindSubject(name); found && string(subject.Role) != role {
+				return nil, fmt.Errorf("node %q has the role %s in the inventory; run `siteshift serve %[2]s`", name, subject.Role)
 			}
 			slog.SetDefault(logging.newLogger(output.stderr, role, name))
 			credential, err := enrolment.OpenNode(ctx, inv, name)

@@ -18,7 +18,7 @@ func (n *node) verifyResource(ctx context.Context, request *api.VerifyRequest, s
 	}
 	agent, found := n.inv.FindAgent(current.routes[request.Resource].Agent)
 	if !found {
-		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("resource %q has no primary", request.Resource))
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("resource %q has no primary; `siteshift status %[1]s` says why", request.Resource))
 	}
 	paths := client.NewAddressGroup(n.client, agent.API.GetAddresses(n.self.Site, agent.Site))
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
