@@ -44,11 +44,26 @@ type maintenance struct {
 	warmRequests chan warmRequest
 }
 
-// newMaintenance returns nil for a resource that is not a PostgreSQL.
-func newMaintenance(s *supervisor) *maintenance {
+// maintainer is the part of maintenance that a supervisor calls for every kind of resource.
+type maintainer interface {
+	runMaintenance(ctx context.Context)
+	getFindings() []domain.Finding
+	prepareHandoff(ctx context.Context, isDryRun bool) error
+	checkBeforeCopy(ctx context.Context, upstream string) error
+}
+
+// noMaintenance is the maintainer of a Redis.
+type noMaintenance struct{}
+
+func (noMaintenance) runMaintenance(context.Context)                {}
+func (noMaintenance) getFindings() []domain.Finding                 { return nil }
+func (noMaintenance) prepareHandoff(context.Context, bool) error    { return nil }
+func (noMaintenance) checkBeforeCopy(context.Context, string) error { return nil }
+
+func newMaintenance(s *supervisor) maintainer {
 	server, isPostgres := s.engine.(*postgres.Engine)
 	if !isPostgres {
-		return nil
+		return noMaintenance{}
 	}
 	return &maintenance{supervisor: s, server: server, config: server.Resource, warmRequests: make(chan warmRequest, 1)}
 }
@@ -65,15 +80,17 @@ func (a *agent) registerMaintenance(mux *http.ServeMux) {
 // findMaintenance authorizes a call from another agent of resource.
 func (a *agent) findMaintenance(ctx context.Context, resource string) (*maintenance, error) {
 	found, err := a.findReplica(resource)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case found.supervisor.maintenance == nil:
+	}
+	m, isPostgres := found.supervisor.maintenance.(*maintenance)
+	switch {
+	case !isPostgres:
 		return nil, fmt.Errorf("resource %q is not a PostgreSQL", resource)
-	case !found.supervisor.maintenance.config.IsReplicaAgent(api.GetCaller(ctx).Subject):
+	case !m.config.IsReplicaAgent(api.GetCaller(ctx).Subject):
 		return nil, api.DenyCaller(ctx, "access resource %q", resource)
 	}
-	return found.supervisor.maintenance, nil
+	return m, nil
 }
 
 // callPeer calls procedure on the agent called name, over the first path that answers.

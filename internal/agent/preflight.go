@@ -93,22 +93,16 @@ func (m *maintenance) checkPeriodically(ctx context.Context) {
 	}
 }
 
-// getFindings returns the latest findings of a primary. The receiver may be nil.
+// getFindings returns the latest findings of a primary.
 func (m *maintenance) getFindings() []domain.Finding {
-	if m != nil {
-		if findings := m.findings.Load(); findings != nil {
-			return *findings
-		}
+	if findings := m.findings.Load(); findings != nil {
+		return *findings
 	}
 	return nil
 }
 
-// prepareHandoff returns the reason that a handoff would lose something, or warms the target. The
-// receiver may be nil.
+// prepareHandoff returns the reason that a handoff would lose something, or warms the target.
 func (m *maintenance) prepareHandoff(ctx context.Context, isDryRun bool) error {
-	if m == nil {
-		return nil
-	}
 	findings, err := m.refreshFindings(ctx, true)
 	if blocker := preflight.JoinBlocking(findings); blocker != nil {
 		return blocker
@@ -124,10 +118,9 @@ func (m *maintenance) prepareHandoff(ctx context.Context, isDryRun bool) error {
 	return err
 }
 
-// checkBeforeCopy returns the reason that this empty replica could not serve the data of upstream. The
-// receiver may be nil.
+// checkBeforeCopy returns the reason that this empty replica could not serve the data of upstream.
 func (m *maintenance) checkBeforeCopy(ctx context.Context, upstream string) error {
-	if m == nil || m.isCopyChecked.Load() || !m.server.IsEmpty() || m.process.GetPID() != 0 {
+	if m.isCopyChecked.Load() || !m.server.IsEmpty() || m.process.GetPID() != 0 {
 		return nil
 	}
 	callContext, cancel := context.WithTimeout(ctx, sampleTimeout)

@@ -94,8 +94,9 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	case *redis.Engine:
 		gateConfig.Scripts, server.OnEmptied = &server.Scripts, func() { r.gate.LimitRefill() }
 	}
-	if r.gate = gate.New(gateConfig); r.supervisor.maintenance != nil {
-		r.supervisor.maintenance.gate = r.gate
+	r.gate = gate.New(gateConfig)
+	if m, isPostgres := r.supervisor.maintenance.(*maintenance); isPostgres {
+		m.gate = r.gate
 	}
 	return r, nil
 }

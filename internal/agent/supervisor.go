@@ -37,9 +37,8 @@ type supervisor struct {
 	outbound      outbound
 	onChange      func()
 	directClients directClientTracker
-	// maintenance is nil unless the server is a PostgreSQL.
-	maintenance *maintenance
-	management  *engine.ManagementFile
+	maintenance   maintainer
+	management    *engine.ManagementFile
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
 
@@ -146,11 +145,9 @@ func (s *supervisor) endIncarnation(cause error) {
 // run pursues one goal after another until ctx ends.
 func (s *supervisor) run(ctx context.Context) {
 	defer s.downstreams.Reset()
-	if s.maintenance != nil {
-		var task sync.WaitGroup
-		defer task.Wait()
-		task.Go(func() { s.maintenance.runMaintenance(ctx) })
-	}
+	var task sync.WaitGroup
+	defer task.Wait()
+	task.Go(func() { s.maintenance.runMaintenance(ctx) })
 	var previous ownership.Goal
 	var lastResetAt time.Time
 	for {
