@@ -107,7 +107,15 @@ func (p *problem) cutIntoBatches(order []int32, getWeight weightFunc, sizeLimit 
 	}
 	positions[keptUnit], positions[pinnedUnit] = -1, len(order)
 	costs, starts := make([]float64, len(order)+1), make([]int, len(order)+1)
+	// The ties to the kept batches are cut from the start. A negative cut would reward every further boundary.
 	var cut float64
+	for _, index := range order {
+		for _, adjacent := range p.units[index].neighbors {
+			if adjacent.unit == keptUnit {
+				cut += getWeight(adjacent)
+			}
+		}
+	}
 	for end := 1; end <= len(order); end++ {
 		for _, adjacent := range p.units[order[end-1]].neighbors {
 			cut += getWeight(adjacent) * float64(cmp.Compare(positions[adjacent.unit], end-1))
