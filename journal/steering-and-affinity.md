@@ -84,3 +84,33 @@ accept queue. Shared descriptors have one queue.
   requests/s and 800 probes/s gave 40 client errors in 10,823 operations: pgx's pool does not check a connection that was
   used in the last second. The gate now redirects those sessions, and the proxy passes each client's descriptor and
   state to the new process.
+
+## The backlog after a cutover, statement by statement
+
+Temporary logs timed each statement, login and pool wait of every checkout.
+
+| Suspect | Finding |
+|---|---|
+| Hot rows | Not a cause: the slow checkouts belonged to different sessions, and all their statements slowed alike. |
+| Handoffs of one batch at different times | The gates held 45 to 77 ms apart, and a checkout paid for both stalls. The holds are now aligned. |
+| Waiting for the open calls | 45 to 100 ms from the notice to the hold, on a busy host |
+| New connections | 20 to 40 ms each, in three pools in series, and then 12 statements to prepare on each |
+| The lab's CPU | Of 16 cores, the agents took 5.2, PostgreSQL 3.9, the services 2.9, the proxies 1.8 and the link 0.8. Over 60% was in the kernel. Tracing was minor. |
+| Run queues | On the idle host, with 14 of 32 cores in use, threads still waited 0.7 s for each second that they ran. A burst therefore slows every statement. |
+
+`GOMAXPROCS=4` for every process saved 13% of the CPU, and took the median from 79 to 65 ms. With 1, the median was 70 ms but the p99 after the
+cutover 613 ms. Only the services are now limited to 4, so that the product is measured with its defaults.
+
+One run each on the idle host, with 6 handoffs and about 320 checkouts in a state:
+
+| Variant | Added p99 at 100% | Slowest checkout beyond stall and p99: median, worst |
+|---|---|---|
+| Shorter stall, prepared sessions and a cheaper data path only | 26 ms | 66, 121 ms |
+| New logins take the unclaimed prepared server processes, and are challenged during the promotion | 7 ms | 56, 114 ms |
+| Held calls also start in order, at twice their arrival rate | 6 ms | 52, 84 ms |
+
+Three further runs of the last variant gave 15 to 31 ms, medians of 48 to 67 ms and a worst case of 158 ms, so these differences are within
+the noise. In the logs, a login on a prepared process mostly took 4 to 7 ms for its server connection, against 8 to 18 ms on a new one.
+
+Waiting for a moment with no open call was calculated and not built. At 80 checkouts/s of 65 ms, one comes every 2.3 s, which is longer than an
+armed target waits.
