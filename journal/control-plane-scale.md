@@ -5,15 +5,15 @@
 The control plane had run with four proxies and six resources. `bench/control` gives it 1,000 proxies, 1,800 services, 320 resources and
 120 agents. On an idle 32-core host, three alternating runs of each build:
 
-| | Before | After |
+| | Before | After, median run |
 |---|---|---|
-| Leader in steady state | 1.71 to 1.84 cores | 0.44 to 0.52 |
-| Leader during an analysis | 2.05 to 2.15 | 0.73 to 0.86 |
-| `apply` | 747 to 787 ms | 209 to 284 |
-| Weight change to all proxies, median | 504 ms | 114 to 124 |
-| The same during a cutover of 20 resources | 1,093 ms | 154 to 185 |
-| The three store calls that a handoff makes while writes are held, median | 417 ms | 12 to 16 |
-| Leader killed, to a completed rollback | 1,544 ms | 719 to 834 |
+| Leader in steady state | 1.75 cores | 0.44 |
+| Leader during an analysis | 2.11 | 0.73 |
+| `apply` | 775 ms | 241 |
+| Weight change to all proxies, median | 504 ms | 122 |
+| The same during a cutover of 20 resources | 1,093 ms | 155 |
+| The three store calls that a handoff makes while writes are held, median | 417 ms | 13 |
+| Leader killed, to a completed rollback | 1,544 ms | 738 |
 
 The last four rows have one run of the old build. In another, 312 proxies counted as unreachable during a cutover, and the third timed out.
 The store calls were the worst finding: the number of proxies went straight into the write stall.

@@ -56,7 +56,7 @@ func shortenRetention(inv *inventory.Inventory) {
 	for index, resource := range inv.Resources {
 		if resource.Kind == domain.KindPostgres {
 			inv.Resources[index].Settings = maps.Clone(resource.Settings)
-			maps.Copy(inv.Resources[index].Settings, map[string]string{"wal_keep_size": "64MB", "checkpoint_timeout": "30s"})
+			maps.Copy(inv.Resources[index].Settings, map[string]string{"wal_keep_size": "64MB", "max_wal_size": "128MB", "checkpoint_timeout": "30s"})
 		}
 	}
 }
