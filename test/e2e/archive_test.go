@@ -49,8 +49,16 @@ type archivingLab struct {
 }
 
 func startArchivingLab(t *testing.T) archivingLab {
+	l := startLabWithStalledArchiver(t)
+	require.NoError(t, os.Remove(l.stallPath))
+	l.waitForArchive(t)
+	return l
+}
+
+func startLabWithStalledArchiver(t *testing.T) archivingLab {
 	l := archivingLab{directory: labtest.CreateSharedDirectory(t)}
 	l.stallPath = filepath.Join(l.directory, "stall")
+	require.NoError(t, os.WriteFile(l.stallPath, nil, 0o644))
 	l.Lab = startLabWithDatabase(t, func(_ *inventory.Inventory, resource *inventory.Resource) {
 		// Like the example in PostgreSQL's manual, the command fails for a file that is already archived.
 		resource.Settings["archive_mode"] = "on"
@@ -58,7 +66,6 @@ func startArchivingLab(t *testing.T) archivingLab {
 	})
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), createTableSQL)
 	l.firstSegment = l.finishSegment(t)
-	l.waitForArchive(t)
 	return l
 }
 
@@ -119,6 +126,19 @@ func TestTheWALArchiveHasNoGapAfterAHandoffToAFreshCopy(t *testing.T) {
 	require.NoError(t, direct.Close(t.Context()))
 	l.WipeRidgeReplicas(t, database)
 	l.RequireHealthy(t)
+	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
+	require.NoError(t, os.Remove(l.stallPath))
+	l.waitForArchive(t)
+}
+
+func TestTheWALArchiveHasNoGapIfNothingWasArchivedBeforeAHandoff(t *testing.T) {
+	t.Parallel()
+	l := startLabWithStalledArchiver(t)
+	l.finishSegment(t)
+	labtest.WaitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(l.GetDirectory(), "disks", l.WaitForPrimary(t, database).Agent, database+".archived"))
+		return err
+	})
 	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
 	require.NoError(t, os.Remove(l.stallPath))
 	l.waitForArchive(t)

@@ -251,6 +251,10 @@ func (e *Engine) listInheritedFiles(ancestors history) (inherited map[string]*in
 		// The segment that ends at the fork is the one that a seal has completed.
 		archived = ancestors[len(ancestors)-1]
 		archived.LSN--
+		// The next primary starts here too, if the archiver never succeeds.
+		if _, err := e.MergeArchivedPosition(archived); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, timeline := range timelines[:len(timelines)-1] {
 		if timeline > archived.Timeline {
