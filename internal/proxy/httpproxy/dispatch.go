@@ -80,7 +80,9 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 				return nil, errRetryBudget
 			}
 		}
+		upstream.openCallCount.Add(1)
 		response, err := upstream.sendCall(c)
+		upstream.openCallCount.Add(-1)
 		c.hasFailedAttempt = true
 		if err == nil && isRemote && response.Header.Get(notSentHeader) != "" {
 			// The peer is healthy and has no instance. Other peers know the same instances.

@@ -12,16 +12,17 @@ const maxLastResortCount = 2
 // upstreamGroup holds interchangeable upstreams in tiers, the preferred tier first.
 type upstreamGroup [][]*upstream
 
-// iterateUpstreams yields the upstreams to try, by health and then by tier, from a random index
+// iterateUpstreams yields the upstreams to try, by health and then by tier, from selectStartIndex
 // within each tier. A last resort yields at most maxLastResortCount, ejected ones included.
 func (g upstreamGroup) iterateUpstreams(isLastResort bool) iter.Seq[*upstream] {
 	return func(yield func(*upstream) bool) {
-		offset, yieldedCount := int(rand.Int32()), 0
+		yieldedCount := 0
 		for _, health := range [...]upstreamHealth{healthy, outlier, ejected} {
 			if health == ejected && !isLastResort {
 				return
 			}
 			for _, tier := range g {
+				offset := selectStartIndex(tier)
 				for index := range tier {
 					candidate := tier[(offset+index)%len(tier)]
 					if candidate.getHealth() != health {
@@ -34,6 +35,20 @@ func (g upstreamGroup) iterateUpstreams(isLastResort bool) iter.Seq[*upstream] {
 			}
 		}
 	}
+}
+
+// selectStartIndex draws two upstreams and prefers the one with fewer open calls, so that a slow host loses
+// its share. An unhealthy one is never preferred, since its calls would all go to its neighbor.
+func selectStartIndex(tier []*upstream) int {
+	if len(tier) < 2 {
+		return 0
+	}
+	first := rand.IntN(len(tier))
+	second := (first + 1 + rand.IntN(len(tier)-1)) % len(tier)
+	if tier[second].getHealth() == healthy && tier[second].openCallCount.Load() < tier[first].openCallCount.Load() {
+		return second
+	}
+	return first
 }
 
 func (g upstreamGroup) hasUsableUpstream() bool {

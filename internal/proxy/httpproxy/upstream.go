@@ -68,6 +68,8 @@ type upstream struct {
 	lastProbeTime atomic.Int64
 	failureCount  atomic.Int32
 	outlierExpiry atomic.Int64
+	// openCallCount is the number of calls that await their response header.
+	openCallCount atomic.Int32
 }
 
 // newUpstream returns a path to a peer, or a service instance if credential is nil.
