@@ -3,6 +3,7 @@ package h2c
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -105,13 +106,23 @@ func (c *ClientConnection) openStream(request httpmessage.Outbound) *clientStrea
 	if c.lastStreamID == maxStreamID {
 		c.refuseStreamsLocked()
 	}
+	if c.controlFrameCount > maxControlFrameCount && c.err == nil {
+		// A stopped server sends no frame, so receiveFrame cannot apply this limit.
+		c.failLocked(http2.ConnectionError(http2.ErrCodeEnhanceYourCalm))
+	}
 	if c.isClosing || int64(len(c.streams)) >= c.peerMaxStreamCount {
 		return nil
 	}
 	s := &clientStream{stream: stream{method: request.Method}}
+	pseudoFields := []string{":method", request.Method, ":scheme", "http", ":authority", request.Host, ":path", request.URL.RequestURI()}
+	if getHeaderListSize(request.Header, pseudoFields) > c.peerMaxHeaderSize {
+		// The server may answer this header with a connection error, which would fail the other streams.
+		s.connection, s.inputError, s.outputError = &c.connection, io.EOF, errOutputEnded
+		s.responses = []*http.Response{{Status: "431", StatusCode: http.StatusRequestHeaderFieldsTooLarge, ProtoMajor: 2, Header: http.Header{}}}
+		return s
+	}
 	s.openLocked(&c.connection, (c.lastStreamID+1)|1)
-	s.sendFieldsLocked(request.Header, request.StreamedBody == nil && len(request.BufferedBody) == 0,
-		":method", request.Method, ":scheme", "http", ":authority", request.Host, ":path", request.URL.RequestURI())
+	s.sendFieldsLocked(request.Header, request.StreamedBody == nil && len(request.BufferedBody) == 0, pseudoFields...)
 	return s
 }
 

@@ -73,6 +73,7 @@ type connection struct {
 	unrenewedSize        uint32
 	// These are the peer's settings.
 	peerStreamWindowSize, peerMaxStreamCount int64
+	peerMaxHeaderSize                        int64
 	idleSince                                time.Time
 	idleTimer                                *time.Timer
 	// isClosing is set once the connection takes no new stream.
@@ -85,6 +86,7 @@ type connection struct {
 func (c *connection) exchangeSettings(input io.Reader, preface string, maxHeaderSize uint32, setting http2.Setting) error {
 	c.hasWork.L, c.hasCapacity.L, c.streams, c.output = &c.mutex, &c.mutex, map[uint32]*stream{}, []byte(preface)
 	c.sendWindow, c.peerStreamWindowSize, c.peerMaxStreamCount = initialWindowSize, initialWindowSize, maxStreamID
+	c.peerMaxHeaderSize = math.MaxInt64
 	c.fields.initialize()
 	c.framer = http2.NewFramer(outputWriter{c}, bufio.NewReaderSize(input, maxFrameSize))
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTableSize, nil), maxHeaderSize

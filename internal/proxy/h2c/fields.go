@@ -52,6 +52,19 @@ func (f *fieldCodec) encodeBlock(header http.Header, pseudoFields []string) []by
 	return f.block.Bytes()
 }
 
+// getHeaderListSize returns the size that SETTINGS_MAX_HEADER_LIST_SIZE limits, for the arguments of encodeBlock.
+func getHeaderListSize(header http.Header, pseudoFields []string) (size int64) {
+	for index := 0; index < len(pseudoFields); index += 2 {
+		size += int64(hpack.HeaderField{Name: pseudoFields[index], Value: pseudoFields[index+1]}.Size())
+	}
+	for name, values := range header {
+		for _, value := range values {
+			size += int64(hpack.HeaderField{Name: name, Value: value}.Size())
+		}
+	}
+	return size
+}
+
 func (f *fieldCodec) buildHeader(frame *http2.MetaHeadersFrame) http.Header {
 	fields := frame.RegularFields()
 	header, values := make(http.Header, len(fields)), make([]string, len(fields))

@@ -135,6 +135,8 @@ func (c *connection) applySettingLocked(setting http2.Setting) error {
 		c.fields.encoder.SetMaxDynamicTableSize(setting.Val)
 	case http2.SettingMaxConcurrentStreams:
 		c.peerMaxStreamCount = int64(setting.Val)
+	case http2.SettingMaxHeaderListSize:
+		c.peerMaxHeaderSize = int64(setting.Val)
 	case http2.SettingInitialWindowSize:
 		c.peerStreamWindowSize = int64(setting.Val)
 	}

@@ -233,6 +233,45 @@ func TestSilentServerFailsOpenRequestAfterKeepalive(t *testing.T) {
 	require.NotErrorIs(t, err, httpmessage.ErrNotSent)
 }
 
+func TestOversizedRequestHeaderFailsNoOtherStream(t *testing.T) {
+	clientSocket, serverSocket := net.Pipe()
+	defer clientSocket.Close()
+	server := &Server{Handler: http.HandlerFunc(echoBody), MaxHeaderSize: 64 << 10, HandshakeTimeout: testTimeout, IdleTimeout: time.Hour, Drain: t.Context()}
+	go server.ServeConnection(serverSocket)
+	connection, err := NewClientConnection(clientSocket, testTimeout, Keepalive{})
+	require.NoError(t, err)
+	ordinary, oversized := newOutbound(t, "order"), newOutbound(t, "refund")
+	// These fields take 51 kB in HTTP/1.1. HTTP/2 counts 32 bytes more for each.
+	for index := range 4000 {
+		oversized.Header.Set("X-"+strconv.Itoa(index), "abc")
+	}
+	ordinaryStream := connection.openStream(ordinary)
+	refusal, refusalError := connection.openStream(oversized).completeRequest(oversized)
+	response, err := ordinaryStream.completeRequest(ordinary)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.NoError(t, refusalError)
+	defer refusal.Body.Close()
+	body, err := io.ReadAll(io.MultiReader(refusal.Body, response.Body))
+	require.NoError(t, err)
+	require.Equal(t, []any{http.StatusRequestHeaderFieldsTooLarge, "order"}, []any{refusal.StatusCode, string(body)})
+}
+
+func TestServerThatDoesNotReadResetsIsDisconnected(t *testing.T) {
+	clientSocket, serverSocket := net.Pipe()
+	go newRawPeer(t, serverSocket).WriteSettings() //nolint:errcheck // NewClientConnection reports a failure.
+	connection, err := NewClientConnection(clientSocket, testTimeout, Keepalive{})
+	require.NoError(t, err)
+	request := newOutbound(t, "")
+	for range 3 * maxControlFrameCount {
+		if opened := connection.openStream(request); opened != nil {
+			opened.reset(http2.ErrCodeInternal)
+		}
+	}
+	_, isClosing := connection.getUsage()
+	require.True(t, isClosing)
+}
+
 func FuzzAdmittedRequestMeansTheSameToNetHTTP(f *testing.F) {
 	var seed bytes.Buffer
 	framer := http2.NewFramer(&seed, nil)
