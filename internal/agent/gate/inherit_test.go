@@ -100,6 +100,46 @@ func TestNewLoginAfterAHandoff(t *testing.T) {
 		require.Equal(t, "6MB", f.queryText(f.connectTo(f.getURL("altered", "pw")), "SHOW work_mem"))
 	})
 
+	t.Run("does not get a default role that was revoked", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		f.connectDirectly("CREATE ROLE owners", "CREATE USER demoted PASSWORD 'pw' IN ROLE owners", "ALTER USER demoted SET role = owners",
+			"GRANT CONNECT ON DATABASE postgres TO demoted")
+		f.connectTo(f.getURL("demoted", "pw"))
+		f.prepareHandoff(1)
+		f.handOff()
+		f.connectDirectly("REVOKE owners FROM demoted")
+		require.Equal(t, "demoted", f.queryText(f.connectTo(f.getURL("demoted", "pw")), "SELECT current_user::text"))
+	})
+
+	t.Run("gets a default that changed during the preparation", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		administrator := f.connectDirectly("CREATE USER migrated PASSWORD 'pw'", "GRANT CONNECT ON DATABASE postgres TO migrated", "CREATE SEQUENCE progress",
+			`CREATE FUNCTION wait_for_progress() RETURNS int IMMUTABLE SECURITY DEFINER LANGUAGE plpgsql
+			AS 'BEGIN WHILE NOT (SELECT is_called FROM progress) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN 1; END'`)
+		f.connectTo(f.getURL("migrated", "pw"), "PREPARE planned AS SELECT wait_for_progress()")
+		preparation := runAsync(func() error { f.prepareHandoff(1); return nil })
+		f.waitUntilSleeping()
+		require.NoError(t, errors.Join(f.execute(administrator, "ALTER USER migrated SET work_mem = '6MB'"), f.execute(administrator, "SELECT nextval('progress')"), <-preparation))
+		f.handOff()
+		require.Equal(t, "6MB", f.queryText(f.connectTo(f.getURL("migrated", "pw")), "SHOW work_mem"))
+	})
+
+	for _, preparedVersion := range []string{"3.0", "3.2"} {
+		t.Run("negotiates its protocol version after a session with "+preparedVersion, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			url := f.getURL(server.User, server.Password) + "&max_protocol_version="
+			f.connectTo(url + preparedVersion)
+			isVersion32Accepted := func() bool {
+				connection, err := pgconn.Connect(t.Context(), url+"3.2&min_protocol_version=3.2")
+				return err == nil && connection.Close(t.Context()) == nil
+			}
+			f.prepareHandoff(1)
+			f.handOff()
+			first, fresh := isVersion32Accepted(), isVersion32Accepted()
+			require.Equal(t, fresh, first)
+		})
+	}
+
 	for user, test := range map[string]struct{ change, code string }{
 		"disabled": {"ALTER USER disabled NOLOGIN", "28000"},
 		"revoked":  {"REVOKE CONNECT ON DATABASE postgres FROM revoked", "42501"},

@@ -66,8 +66,9 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 		return errors.New("the state is not that of a PostgreSQL session which has logged in")
 	}
 	postgres.DiscardUnnamedStatement()
+	placeholder.prepareForLogins(postgres)
 	if err = placeholder.openServer(current); err == nil {
-		err = errors.Join(postgres.WarmCaches(placeholder.server), placeholder.prepareForLogins(postgres))
+		err = postgres.WarmCaches(placeholder.server)
 	}
 	if err != nil {
 		return errors.New(redactServerError(err))
@@ -79,7 +80,7 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 }
 
 // prepareForLogins takes work out of the logins that follow the handoff.
-func (s *session) prepareForLogins(postgres *pgwire.Session) error {
+func (s *session) prepareForLogins(postgres *pgwire.Session) {
 	s.gate.prepared.mutex.Lock()
 	index := s.gate.prepared.addedCount
 	s.gate.prepared.mutex.Unlock()
@@ -88,10 +89,9 @@ func (s *session) prepareForLogins(postgres *pgwire.Session) error {
 		defer cancel()
 		_, _ = s.gate.config.ReadPolicy(ctx, "", "") // A login would report the error.
 	}
-	if index >= maxOfferedCount {
-		return nil
+	if index < maxOfferedCount {
+		postgres.OfferServer()
 	}
-	return postgres.OfferServer(s.server)
 }
 
 func (p *preparedServers) beginPreparation(preparationID uint64) {

@@ -14,20 +14,24 @@ import (
 )
 
 // loginConditionsQuery returns what the server applies at a login besides pg_hba.conf and the password,
-// which the gate checks. It has no row if the login would fail or fire a trigger.
+// which the gate checks. It has no row if the login would fail or fire a trigger. The memberships decide
+// whether a default or a startup parameter may set role, which DISCARD ALL does not check again.
 const loginConditionsQuery = `
 SELECT concat_ws(' ', r.oid, r.rolsuper, r.rolconnlimit, d.datconnlimit,
+	array(SELECT m::text FROM pg_auth_members AS m WHERE pg_has_role(r.oid, m.member, 'MEMBER')),
 	array(SELECT s::text FROM pg_db_role_setting AS s WHERE setrole IN (0, r.oid) AND setdatabase IN (0, d.oid)))
 FROM pg_roles AS r, pg_database AS d
 WHERE r.rolname = $1 AND d.datname = current_database() AND r.rolcanlogin AND d.datallowconn
 	AND has_database_privilege(r.oid, d.oid, 'CONNECT') AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login')`
 
-// OfferServer lets a new login take the connection of a restored session that has run no request.
-// DISCARD ALL removes neither modules nor the names of custom settings, so it skips a session with those.
-func (s *Session) OfferServer(server io.ReadWriter) error {
-	if len(s.state.Modules) > 0 || slices.ContainsFunc(s.state.Settings, func(restored setting) bool { return strings.Contains(restored.Name, ".") }) {
-		return nil
-	}
+// OfferServer precedes a Restore whose connection a new login may take. DISCARD ALL removes neither
+// modules nor the names of custom settings, so it skips a session with those.
+func (s *Session) OfferServer() {
+	s.isOffered = len(s.state.Modules) == 0 && !slices.ContainsFunc(s.state.Settings, func(restored setting) bool { return strings.Contains(restored.Name, ".") })
+}
+
+// readLoginConditions must directly follow the login, since restoring the state can wait for a lock.
+func (s *Session) readLoginConditions(server io.ReadWriter) error {
 	var requests batch
 	s.addLoginConditionsQuery(&requests, nil)
 	results, err := s.runBatch(server, &requests)
@@ -62,7 +66,8 @@ func (s *Session) CanInheritServer(prepared *Session) bool {
 	// Some drivers send the parameters in a random order.
 	own, _ := parseStartupParameters(s.state.StartupPacket)
 	offered, _ := parseStartupParameters(prepared.state.StartupPacket)
-	return maps.Equal(own, offered)
+	hasSameVersion := bytes.Equal(s.state.StartupPacket[4:StartupHeaderSize], prepared.state.StartupPacket[4:StartupHeaderSize])
+	return hasSameVersion && maps.Equal(own, offered)
 }
 
 // InheritServer is the first Restore of s on the connection of prepared, whose server process has

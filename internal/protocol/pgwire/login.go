@@ -53,6 +53,9 @@ func (s *Session) logIn(server io.ReadWriter) (greeting []byte, err error) {
 			return nil, &RefusalError{decodeError(body), appendMessage(nil, kind, body)}
 		case kind == replyBackendKey:
 			s.serverKey = body
+		case kind == replyNegotiation:
+			// The greeting of InheritServer has no NegotiateProtocolVersion.
+			s.isOffered = false
 		case kind == replyParameterStatus:
 			name, _, _ := strings.Cut(string(body), "\x00")
 			s.reportedParameters = append(s.reportedParameters, name)

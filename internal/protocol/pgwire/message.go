@@ -52,6 +52,7 @@ const (
 const (
 	replyAuthentication  = 'R'
 	replyBackendKey      = 'K'
+	replyNegotiation     = 'v'
 	replyParameterStatus = 'S'
 	replyBindComplete    = '2'
 	replyCloseComplete   = '3'

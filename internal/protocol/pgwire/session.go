@@ -66,7 +66,8 @@ type Session struct {
 	serverKey []byte
 	// reportedParameters are the names in that server's greeting.
 	reportedParameters []string
-	// loginConditions is set by OfferServer.
+	// isOffered is set by OfferServer, and makes Restore read loginConditions.
+	isOffered       bool
 	loginConditions []byte
 	// hasOmittedStatements is true if the last Restore could not recreate every prepared statement.
 	hasOmittedStatements bool
