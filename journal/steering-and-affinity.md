@@ -114,3 +114,7 @@ the noise. In the logs, a login on a prepared process mostly took 4 to 7 ms for 
 
 Waiting for a moment with no open call was calculated and not built. At 80 checkouts/s of 65 ms, one comes every 2.3 s, which is longer than an
 armed target waits.
+
+New logins no longer take prepared processes (built in 2ff2e4c and 9c92ca9). A review found five ways in which such a login differed from a fresh
+one, among them a revoked role and a revoked parameter privilege that still applied. Three were fixed, but the list has no provable end, and the
+gain was within the noise.

@@ -58,11 +58,6 @@ func (s *session) continueLogin(login *pgwire.Session, current *status) error {
 		return s.awaitInput()
 	}
 	if err == nil && step.Challenge == nil {
-		if current.isPromoting {
-			// The startup packet needs no password, and is read again once the gate opens.
-			s.hasTriedEarlyRestore = true
-			return nil
-		}
 		err = s.connectServer(current)
 	}
 	if refusal, isRefused := errors.AsType[*pgwire.RefusalError](err); isRefused {

@@ -20,11 +20,6 @@ const (
 	// dormantLifetime is how long the states of the sessions that have not arrived are kept for a
 	// rollback. Pools usually close an idle connection by then.
 	dormantLifetime = 30 * time.Minute
-	// maxOfferedCount is the number of prepared connections that new logins may take. When services
-	// move with a database, their old pools fall idle while those at the new site grow.
-	maxOfferedCount = 128
-	// policyWarmUpCount is the number of executions after which the server caches a query's plan.
-	policyWarmUpCount = 6
 
 	codeTooManyConnections = "53300"
 )
@@ -66,7 +61,6 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 		return errors.New("the state is not that of a PostgreSQL session which has logged in")
 	}
 	postgres.DiscardUnnamedStatement()
-	placeholder.prepareForLogins(postgres)
 	if err = placeholder.openServer(current); err == nil {
 		err = postgres.WarmCaches(placeholder.server)
 	}
@@ -77,21 +71,6 @@ func (g *Gate) PrepareServer(preparationID uint64, state []byte, isDormant bool)
 		state = nil
 	}
 	return g.prepared.addPlaceholder(preparationID, postgres.GetID(), placeholder, state)
-}
-
-// prepareForLogins takes work out of the logins that follow the handoff.
-func (s *session) prepareForLogins(postgres *pgwire.Session) {
-	s.gate.prepared.mutex.Lock()
-	index := s.gate.prepared.addedCount
-	s.gate.prepared.mutex.Unlock()
-	if index < policyWarmUpCount {
-		ctx, cancel := context.WithTimeout(s.ctx, serverTimeout)
-		defer cancel()
-		_, _ = s.gate.config.ReadPolicy(ctx, "", "") // A login would report the error.
-	}
-	if index < maxOfferedCount {
-		postgres.OfferServer()
-	}
 }
 
 func (p *preparedServers) beginPreparation(preparationID uint64) {
@@ -125,25 +104,9 @@ func (p *preparedServers) addPlaceholder(preparationID uint64, sessionID string,
 	return nil
 }
 
-func (p *preparedServers) hasPlaceholders() bool {
+func (p *preparedServers) takePlaceholder(sessionID string) *session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.placeholders) > 0
-}
-
-// takePlaceholder returns the placeholder of postgres, or for a new login one that it can inherit, or nil.
-func (p *preparedServers) takePlaceholder(postgres *pgwire.Session) *session {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !postgres.IsLoggedIn() {
-		for sessionID, placeholder := range p.placeholders {
-			if postgres.CanInheritServer(placeholder.protocol.(*pgwire.Session)) {
-				delete(p.placeholders, sessionID)
-				return placeholder
-			}
-		}
-	}
-	sessionID := postgres.GetID()
 	placeholder := p.placeholders[sessionID]
 	delete(p.placeholders, sessionID)
 	delete(p.states, sessionID)
@@ -214,7 +177,7 @@ func (s *session) connectServer(current *status) error {
 
 // takePreparedServer reports whether the session has continued on a connection from PrepareServer.
 func (s *session) takePreparedServer(postgres *pgwire.Session, current *status) bool {
-	placeholder := s.gate.prepared.takePlaceholder(postgres)
+	placeholder := s.gate.prepared.takePlaceholder(postgres.GetID())
 	if placeholder == nil {
 		return false
 	}
@@ -223,14 +186,7 @@ func (s *session) takePreparedServer(postgres *pgwire.Session, current *status) 
 	server.stopWatching()
 	server.stopWatching = context.AfterFunc(s.ctx, func() { _ = server.Close() })
 	_ = server.SetDeadline(time.Now().Add(serverTimeout))
-	prepared := placeholder.protocol.(*pgwire.Session)
-	var isTaken bool
-	if postgres.IsLoggedIn() {
-		isTaken = postgres.TakeOverServer(prepared, server) == nil && (current.isPromoting || isServerUsable(postgres, server))
-	} else {
-		isTaken = postgres.InheritServer(prepared, server) == nil
-	}
-	if !isTaken {
+	if postgres.TakeOverServer(placeholder.protocol.(*pgwire.Session), server) != nil || !current.isPromoting && !isServerUsable(postgres, server) {
 		server.close()
 		return false
 	}

@@ -84,10 +84,6 @@ func (s *session) serveParked(current *status) error {
 		s.heldSince = time.Now()
 	}
 	if current.isPromoting && s.server == nil && !s.hasTriedEarlyRestore {
-		// The target of a prepared handoff has replayed every role, so it can challenge a client already.
-		if login, isPending := s.findLogin(); isPending && !login.AwaitsPassword() && s.gate.prepared.hasPlaceholders() {
-			return s.continueLogin(login, current)
-		}
 		s.restoreEarly(current)
 		return nil
 	}

@@ -62,12 +62,6 @@ func refuseLogin(code, format string, values ...any) error {
 // IsLoggedIn reports whether a server has accepted the session. Until then, input goes to Authenticate.
 func (s *Session) IsLoggedIn() bool { return s.state.CancelKey != nil }
 
-// AwaitsPassword reports whether the client's next message is its password, or the proof of it.
-func (s *Session) AwaitsPassword() bool {
-	asked := s.state.Challenge
-	return asked != nil && (asked.Kind != pgproto3.AuthTypeSASL || asked.Scram != nil)
-}
-
 // NeedsTLS reports whether the server connection should be tried with StartTLS first.
 func (s *Session) NeedsTLS() bool { return s.state.NeedsTLS }
 
@@ -119,11 +113,15 @@ func (s *Session) readStartup(input []byte) (int, error) {
 	if version := binary.BigEndian.Uint16(input[4:]); version != 3 {
 		return 0, fmt.Errorf("protocol version is %d, expected 3", version)
 	}
-	parameters, isTerminated := parseStartupParameters(input[:size])
+	parameters := map[string]string{}
+	fields := strings.Split(string(input[StartupHeaderSize:size]), "\x00")
+	for ; len(fields) > 2 && fields[0] != ""; fields = fields[2:] {
+		parameters[fields[0]] = fields[1]
+	}
 	if value, isSet := parameters["replication"]; isSet && !slices.Contains([]string{"false", "off", "no", "0"}, strings.ToLower(value)) {
 		return 0, fmt.Errorf("replication=%s is not supported through the proxy", value)
 	}
-	if !isTerminated || parameters["user"] == "" {
+	if !slices.Equal(fields, []string{"", ""}) || parameters["user"] == "" {
 		return 0, fmt.Errorf("startup packet of %d bytes lacks a user name or its terminator", size)
 	}
 	if _, isSet := parameters["seed"]; isSet || strings.Contains(parameters["options"], "seed=") {
@@ -131,15 +129,6 @@ func (s *Session) readStartup(input []byte) (int, error) {
 	}
 	s.state.StartupPacket, s.state.Credential.User, s.state.Database = bytes.Clone(input[:size]), parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	return size, nil
-}
-
-func parseStartupParameters(packet []byte) (parameters map[string]string, isTerminated bool) {
-	parameters = map[string]string{}
-	fields := strings.Split(string(packet[StartupHeaderSize:]), "\x00")
-	for ; len(fields) > 2 && fields[0] != ""; fields = fields[2:] {
-		parameters[fields[0]] = fields[1]
-	}
-	return parameters, slices.Equal(fields, []string{"", ""})
 }
 
 func readLoginResponse(input []byte) (consumedCount int, body []byte, err error) {

@@ -42,7 +42,6 @@ func (s *Session) logIn(server io.ReadWriter) (greeting []byte, err error) {
 	if _, err := server.Write(s.state.StartupPacket); err != nil {
 		return nil, err
 	}
-	s.reportedParameters = nil
 	clientFirst, isUnverified := "n=,r="+rand.Text(), s.state.Credential.IsUnverified
 	for {
 		kind, body, err := readMessage(server)
@@ -53,12 +52,6 @@ func (s *Session) logIn(server io.ReadWriter) (greeting []byte, err error) {
 			return nil, &RefusalError{decodeError(body), appendMessage(nil, kind, body)}
 		case kind == replyBackendKey:
 			s.serverKey = body
-		case kind == replyNegotiation:
-			// The greeting of InheritServer has no NegotiateProtocolVersion.
-			s.isOffered = false
-		case kind == replyParameterStatus:
-			name, _, _ := strings.Cut(string(body), "\x00")
-			s.reportedParameters = append(s.reportedParameters, name)
 		case kind == replyAuthentication && len(body) >= 4 && binary.BigEndian.Uint32(body) != pgproto3.AuthTypeOk:
 			response, err := s.state.Credential.answerChallenge(binary.BigEndian.Uint32(body), body[4:], clientFirst)
 			if response != nil {

@@ -52,8 +52,6 @@ const (
 const (
 	replyAuthentication  = 'R'
 	replyBackendKey      = 'K'
-	replyNegotiation     = 'v'
-	replyParameterStatus = 'S'
 	replyBindComplete    = '2'
 	replyCloseComplete   = '3'
 	replyCommandComplete = 'C'

@@ -30,11 +30,6 @@ func (s *Session) Restore(server io.ReadWriter) error {
 		s.state.CancelKey, s.deferredReplies = s.serverKey, append(s.deferredReplies, greeting...)
 		return nil
 	}
-	if s.isOffered {
-		if err := s.readLoginConditions(server); err != nil {
-			return err
-		}
-	}
 	return s.restoreState(server)
 }
 

@@ -64,11 +64,6 @@ type Session struct {
 	policy   *loginPolicy
 	// serverKey is the BackendKeyData of the current server.
 	serverKey []byte
-	// reportedParameters are the names in that server's greeting.
-	reportedParameters []string
-	// isOffered is set by OfferServer, and makes Restore read loginConditions.
-	isOffered       bool
-	loginConditions []byte
 	// hasOmittedStatements is true if the last Restore could not recreate every prepared statement.
 	hasOmittedStatements bool
 	// isRestored is true once the session has left its first server.
