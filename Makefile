@@ -44,7 +44,7 @@ bench-http: build
 	@go run ./bench/http -siteshift bin/siteshift $(HTTP_FLAGS)
 
 bench-stall: tools
-	$(if $(findstring patroni,$(STALL_FLAGS)),scripts/install-tools stall-peer)
+	$(if $(findstring patroni,$(STALL_FLAGS))$(findstring logical,$(STALL_FLAGS)),scripts/install-tools stall-peer)
 	@go run ./bench/stall -siteshift bin/siteshift $(STALL_FLAGS)
 
 lint: $(GOLANGCI_LINT)

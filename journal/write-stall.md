@@ -21,7 +21,7 @@ commit is saved only once a standby has it, and every stream passes through the 
 
 | Option | Outcome |
 |---|---|
-| Immediate stop | Rejected on paper: it can leave WAL that no standby has, and an abort needs crash recovery. |
+| Immediate stop | Rejected, and [measured later](#against-the-peer): it can leave WAL that no standby has, and an abort needs crash recovery. |
 | Suspend the WAL senders | Rejected on paper: any SIGCONT would ship WAL past the final position to both local standbys. |
 | Cut the streams in the tunnel, and suspend the server as a courtesy | Chosen. It gains 38 ms, and an abort is a SIGCONT. |
 
@@ -73,9 +73,15 @@ would have needed no new call, but discards the prepared sessions.
 
 ## Against the peer
 
-At f81f227, 12 handoffs a run: siteshift 160, 166 and 169 ms; the peer 125, 131 and 149 ms. The peer's promotion takes 37 ms where
-ours takes 66, which includes the epoch marker, one crossing and the forks of the held sessions beside it. It captures no session
-state, and its confirmation does not cross the link.
+At f81f227 siteshift took 160, 166 and 169 ms and the peer 125, 131 and 149 ms, a ratio of 1.27. At fc3e8af the ratio is 0.6
+([figures](../docs/performance.md#write-stall)). Half needs about 14 ms less; the early confirmation above would have given 8.
+
+Both other seals were then built and measured on cafe666. A clean shutdown takes 40 ms to seal and 57 to promote, since it forks
+inside a segment. An immediate stop costs a handoff little, but reopening after an abort takes 406 ms, against 116 ms after a clean
+shutdown and 36 ms after a pause.
+
+Two results are unexplained: the slow writes 0.5 to 1.5 s after a handoff, and the growing backlog of a batch of 20. The shared disk
+is the suspect for both, since each old primary syncs its data directory for crash recovery. A disk for each site would test that.
 
 ## Checkouts after a cutover
 
