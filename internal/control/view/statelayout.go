@@ -24,6 +24,8 @@ const (
 	operationPrefix = StateKey + "/operations/"
 	eventPrefix     = StateKey + "/events/"
 
+	// In singleKeyLayout, StateKey holds the whole state. The next write converts it.
+	singleKeyLayout = 1
 	// partitionedLayout is the version of this layout.
 	partitionedLayout = 2
 )
@@ -63,8 +65,9 @@ func (p StateParts) joinState() (rollout.SiteState, error) {
 		return rollout.SiteState{}, nil
 	}
 	state := root.SiteState
-	if state.FormatVersion != partitionedLayout {
-		return state, fmt.Errorf("the migration state has format_version %d, but this build reads version %d", state.FormatVersion, partitionedLayout)
+	if state.FormatVersion != singleKeyLayout && state.FormatVersion != partitionedLayout {
+		return state, fmt.Errorf("the migration state has format_version %d, but this build reads versions %d and %d",
+			state.FormatVersion, singleKeyLayout, partitionedLayout)
 	}
 	state.FormatVersion = rollout.FormatVersion
 	if plan, found := p[planKey].(*domain.Plan); found {

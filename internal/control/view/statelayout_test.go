@@ -1,6 +1,7 @@
 package view
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -40,8 +41,22 @@ func storeState(t require.TestingT, stored StateParts, state rollout.SiteState) 
 	joined, err := stored.joinState()
 	require.NoError(t, err)
 	require.Equal(t, state, joined)
+	require.Equal(t, partitionedLayout, stored[StateKey].(*stateRoot).FormatVersion)
 	require.Len(t, stored, len(next), "keys of earlier states remain")
 	return stored, byteCount
+}
+
+// storeInSingleKey returns the parts of a store that holds state in layout 1.
+func storeInSingleKey(t require.TestingT, state rollout.SiteState) StateParts {
+	encoded, err := json.Marshal(state)
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `{"format_version":1,`)
+	stored, err := StateParts{}.applyEntries([]*mvccpb.KeyValue{{Key: []byte(StateKey), Value: encoded}})
+	require.NoError(t, err)
+	joined, err := stored.joinState()
+	require.NoError(t, err)
+	require.Equal(t, state, joined)
+	return stored
 }
 
 func TestAnySequenceOfStatesReadsBack(t *testing.T) {
@@ -50,6 +65,9 @@ func TestAnySequenceOfStatesReadsBack(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		var stored StateParts
+		if rapid.Bool().Draw(t, "startsInSingleKeyLayout") {
+			stored = storeInSingleKey(t, states.Draw(t, "initial"))
+		}
 		for _, state := range rapid.SliceOf(states).Draw(t, "states") {
 			stored, _ = storeState(t, stored, state)
 		}
