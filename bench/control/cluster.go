@@ -155,7 +155,7 @@ func (c *cluster) startNodes(names ...string) error {
 	}
 	group, err := processgroup.Start(command, time.Now().Add(24*time.Hour))
 	if err == nil {
-		c.processes[names[0]] = process{group, command.Process.Pid}
+		c.processes[names[0]] = process{group, group.PID}
 	}
 	return err
 }

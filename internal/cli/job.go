@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/cli/job"
+	"siteshift.example/siteshift/internal/platform/processgroup"
 )
 
 func newJobCommand(output *printer) *cobra.Command {
@@ -50,14 +51,14 @@ func newJobCommand(output *printer) *cobra.Command {
 
 // selectJobExitCode passes on the exit code of a command that ended by itself.
 func selectJobExitCode(err error) error {
-	exitError, hasExited := errors.AsType[*exec.ExitError](err)
+	exitError, hasExited := errors.AsType[processgroup.ExitError](err)
 	switch {
 	case errors.Is(err, job.ErrNotActive):
 		return withExitCode(exitDeclined, err)
 	case errors.Is(err, job.ErrStopped):
 		return withExitCode(exitAborted, err)
-	case hasExited && exitError.ExitCode() > 0:
-		return withExitCode(exitError.ExitCode(), err)
+	case hasExited && exitError.Status.ExitStatus() > 0:
+		return withExitCode(exitError.Status.ExitStatus(), err)
 	default:
 		return err
 	}

@@ -115,8 +115,8 @@ func TestHooksSurviveALeaderCrashAndDoNotDelayARollback(t *testing.T) {
 		calls <- call
 	}))
 	defer webhook.Close()
-	// The first call of drain hangs, and so does its undo.
-	const script = `echo "$SITESHIFT_UNDO $SITESHIFT_IDEMPOTENCY_KEY $PPID $$" >> "$0"; test "$(wc -l < "$0")" = 2 || exec sleep 600`
+	// The first call of drain hangs, and so does its undo. The control node is the parent of its supervisor.
+	const script = `echo "$SITESHIFT_UNDO $SITESHIFT_IDEMPOTENCY_KEY $(cut -d " " -f 4 /proc/$PPID/stat) $$" >> "$0"; test "$(wc -l < "$0")" = 2 || exec sleep 600`
 	drain := inventory.Action{Command: []string{"sh", "-c", script, log}}
 	l := startLabWithInventory(t, func(inv *inventory.Inventory) {
 		inv.Hooks = []inventory.Hook{

@@ -27,7 +27,7 @@ func newRunner(t *testing.T, inactiveCount int64, command *exec.Cmd) Runner {
 	return Runner{Job: "billing", ProxyAddress: proxy.Listener.Addr().String(), ReportProgress: t.Logf, BuildCommand: func() *exec.Cmd { return command }}
 }
 
-func TestKnownBugDescendantInItsOwnSessionOutlivesTheJob(t *testing.T) {
+func TestDescendantInItsOwnSessionEndsWithTheJob(t *testing.T) {
 	requestReader, requestWriter, err := os.Pipe()
 	require.NoError(t, err)
 	replyReader, replyWriter, err := os.Pipe()
@@ -35,14 +35,14 @@ func TestKnownBugDescendantInItsOwnSessionOutlivesTheJob(t *testing.T) {
 	defer replyReader.Close()
 	defer requestReader.Close()
 	// The substitution ends once cat has its own session.
-	command := exec.Command("sh", "-c", `: "$(setsid sh -c 'exec cat <&3 >&4' &)"`)
-	command.ExtraFiles = []*os.File{requestReader, replyWriter}
+	command := exec.Command("sh", "-c", `exec 3<&0 4>&1; : "$(setsid sh -c 'exec cat <&3 >&4' &)"`)
+	command.Stdin, command.Stdout = requestReader, replyWriter
 	require.NoError(t, newRunner(t, 0, command).RunOnce(t.Context()))
 	_, err = requestWriter.WriteString("running")
 	require.NoError(t, errors.Join(err, requestWriter.Close(), replyWriter.Close()))
 	reply, err := io.ReadAll(replyReader)
 	require.NoError(t, err)
-	knownbug.Expect(t, "W19", string(reply) == "running", "a descendant runs without a lease")
+	require.Empty(t, string(reply), "a descendant runs without a lease")
 }
 
 func TestKnownBugSingleRunIsSkippedWhileItsJobMoves(t *testing.T) {

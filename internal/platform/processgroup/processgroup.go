@@ -1,34 +1,52 @@
-// Package processgroup runs a command in a process group of its own, so that the command and its
-// descendants can be signalled together. They end with their parent, even if that is killed, and at
-// a deadline, even if the parent is paused.
+// Package processgroup runs a command under a supervisor process, so that the command and its
+// descendants can be signalled together, whichever process group or session they are in. They end with
+// the caller's process, even if that is killed, and at a deadline, even if it is paused.
 package processgroup
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// firstExtraDescriptor is the descriptor of exec.Cmd.ExtraFiles[0] in the child.
+const firstExtraDescriptor = 3
+
 // Group is a running command.
 type Group struct {
 	// Exited is closed once the command has ended. Its descendants may still run.
 	Exited <-chan struct{}
-	id     int
-	// commandID is the command's process ID. A command such as timeout(1) starts another group with that ID.
-	commandID int
-	// Each of watchdogs is a member of the group, and kills it at one event. The first leads the group.
-	watchdogs []*exec.Cmd
+	// PID is the command's process ID.
+	PID        int
+	id         int
+	supervisor *exec.Cmd
+	// socket carries the supervisor's reports. The supervisor kills its descendants when it reads EOF there.
+	socket *os.File
 	// timer is a timerfd, which becomes readable at the deadline.
 	timer *os.File
 	err   error
 }
 
-// Start starts command, and has it killed at deadline. The caller must call Kill or Release once.
+// ExitError reports a command that did not exit with code 0.
+type ExitError struct{ Status syscall.WaitStatus }
+
+func (e ExitError) Error() string {
+	if e.Status.Signaled() {
+		return "signal: " + e.Status.Signal().String()
+	}
+	return fmt.Sprint("exit status ", e.Status.ExitStatus())
+}
+
+// Start starts command, and has it killed at deadline. The caller must call Kill or Release once, and must not
+// use command again. Start replaces its ExtraFiles and SysProcAttr.
 func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC)
 	if err != nil {
@@ -37,62 +55,86 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	exited := make(chan struct{})
 	g := &Group{Exited: exited, timer: os.NewFile(uintptr(descriptor), "timerfd")}
 	g.SetDeadline(deadline)
-	if err := g.startProcesses(command, deadline); err != nil {
-		g.stopWatchdogs()
+	if err := g.startSupervisor(command); err != nil {
+		closeFiles(g.socket, g.timer)
+		return nil, err
+	}
+	reports := json.NewDecoder(g.socket)
+	if err := g.readStartReport(reports); err != nil {
+		g.stopSupervisor()
 		return nil, err
 	}
 	go func() {
 		defer close(exited)
-		if err := command.Wait(); !errors.Is(err, exec.ErrWaitDelay) {
-			g.err = err
-		}
+		g.err = g.readExitReport(reports)
 	}()
 	return g, nil
 }
 
-func (g *Group) startProcesses(command *exec.Cmd, deadline time.Time) error {
-	parentWatchdog, deadlineWatchdog := buildWatchdog("read -r line"), buildWatchdog("dd bs=8 count=1")
-	deadlineWatchdog.Stdin = g.timer
-	if _, err := parentWatchdog.StdinPipe(); err != nil {
-		return err
+// startSupervisor runs this executable in place of command, with the same streams, directory and environment.
+func (g *Group) startSupervisor(command *exec.Cmd) error {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socketpair", err)
 	}
-	for _, watchdog := range []*exec.Cmd{parentWatchdog, deadlineWatchdog} {
-		descriptor, err := unix.MemfdCreate("command-id", unix.MFD_CLOEXEC)
+	g.socket, g.supervisor = os.NewFile(uintptr(sockets[0]), "socket"), command
+	inherited := duplicateInheritedFiles()
+	files := slices.Concat(inherited, []*os.File{os.NewFile(uintptr(sockets[1]), "socket")})
+	defer closeFiles(files...)
+	command.ExtraFiles = slices.Concat(files, []*os.File{g.timer})
+	command.Args = append([]string{supervisorName, strconv.Itoa(firstExtraDescriptor + len(inherited)), command.Path}, command.Args...)
+	command.Path = "/proc/self/exe"
+	// A signal to the caller's process group must not reach the supervisor.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return command.Start()
+}
+
+// duplicateInheritedFiles returns the consecutive descriptors from firstExtraDescriptor that a child inherits,
+// such as that of a shell's `3<file`. Other extra files must follow them.
+func duplicateInheritedFiles() (files []*os.File) {
+	for descriptor := uintptr(firstExtraDescriptor); ; descriptor++ {
+		if flags, err := unix.FcntlInt(descriptor, unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+			return files
+		}
+		duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 		if err != nil {
-			return os.NewSyscallError("memfd_create", err)
+			return files
 		}
-		idFile := os.NewFile(uintptr(descriptor), "command-id")
-		defer idFile.Close()
-		watchdog.ExtraFiles = []*os.File{idFile}
-		if err := g.startMember(watchdog); err != nil {
-			return err
-		}
-		g.watchdogs = append(g.watchdogs, watchdog)
-		g.id = parentWatchdog.Process.Pid
+		files = append(files, os.NewFile(uintptr(duplicate), "inherited"))
 	}
-	if time.Now().After(deadline) {
+}
+
+func closeFiles(files ...*os.File) {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}
+
+func (g *Group) readStartReport(reports *json.Decoder) error {
+	var report startReport
+	switch err := reports.Decode(&report); {
+	case err != nil:
+		return fmt.Errorf("the supervisor process ended before it reported the command's start: %w", err)
+	case report.IsExpired:
 		return os.ErrDeadlineExceeded
+	case report.Error != "":
+		return errors.New(report.Error)
 	}
-	if err := g.startMember(command); err != nil {
-		return err
-	}
-	g.commandID = command.Process.Pid
-	for _, watchdog := range g.watchdogs {
-		// After a failure, the watchdog still kills its own group.
-		_, _ = watchdog.ExtraFiles[0].WriteAt(fmt.Appendln(nil, g.commandID), 0)
-	}
+	g.PID, g.id = report.PID, report.GroupID
 	return nil
 }
 
-// buildWatchdog returns a command that kills the process group that descriptor 3 names, and its own, once the
-// shell command wait has ended.
-func buildWatchdog(wait string) *exec.Cmd {
-	return exec.Command("/bin/sh", "-c", "trap '' HUP INT TERM TSTP TTIN TTOU; "+wait+"; read -r id <&3 && kill -s KILL -- -$id; kill -s KILL 0")
-}
-
-func (g *Group) startMember(command *exec.Cmd) error {
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.id}
-	return command.Start()
+func (g *Group) readExitReport(reports *json.Decoder) error {
+	var status syscall.WaitStatus
+	if err := reports.Decode(&status); err != nil {
+		g.SendSignal(syscall.SIGKILL)
+		_ = syscall.Kill(-g.PID, syscall.SIGKILL) // This fails unless the command has started a group of its own.
+		return fmt.Errorf("the supervisor process ended before the command: %w", err)
+	}
+	if status != 0 {
+		return ExitError{status}
+	}
+	return nil
 }
 
 // SetDeadline replaces the deadline, unless that has passed.
@@ -105,31 +147,41 @@ func (g *Group) SetDeadline(deadline time.Time) {
 	_ = unix.TimerfdSettime(int(g.timer.Fd()), unix.TFD_TIMER_ABSTIME, &unix.ItimerSpec{Value: expiry}, nil)
 }
 
-// SendSignal signals every process of the group.
+// SendSignal signals the command and all its descendants.
 func (g *Group) SendSignal(signal syscall.Signal) {
-	_ = syscall.Kill(-g.commandID, signal) // This fails unless the command has started a group of its own.
-	_ = syscall.Kill(-g.id, signal)        // The unreaped watchdogs keep the group in existence.
+	signalDescendants(g.supervisor.Process.Pid, g.id, signal)
 }
 
-// Kill ends every process of the group, and returns the command's error.
+// Kill ends the command and all its descendants, and returns the command's error.
 func (g *Group) Kill() error {
-	g.SendSignal(syscall.SIGKILL)
-	return g.Release()
-}
-
-// Release waits for the command and returns its error. Its descendants keep running.
-func (g *Group) Release() error {
+	g.requestKill()
 	<-g.Exited
-	g.stopWatchdogs()
+	g.waitForSupervisor()
 	return g.err
 }
 
-func (g *Group) stopWatchdogs() {
-	for _, watchdog := range g.watchdogs {
-		_ = watchdog.Process.Kill()
-		_ = watchdog.Wait() // It reports the kill.
-	}
-	// This ends the process that reads the timer.
-	g.SetDeadline(time.Now())
-	_ = g.timer.Close()
+// Release waits for the command and returns its error. Its descendants keep running, unless the deadline has passed.
+func (g *Group) Release() error {
+	<-g.Exited
+	// A supervisor that has ended needs no request.
+	_ = unix.Sendto(int(g.socket.Fd()), []byte{releaseRequest}, unix.MSG_NOSIGNAL, nil)
+	g.stopSupervisor()
+	return g.err
+}
+
+func (g *Group) stopSupervisor() {
+	g.requestKill()
+	g.waitForSupervisor()
+}
+
+// requestKill has no effect on the descendants after a releaseRequest.
+func (g *Group) requestKill() {
+	// Both calls fail only if the supervisor has ended.
+	_ = unix.Shutdown(int(g.socket.Fd()), unix.SHUT_WR)
+	_ = g.supervisor.Process.Signal(syscall.SIGCONT)
+}
+
+func (g *Group) waitForSupervisor() {
+	_ = g.supervisor.Wait() // The reports have the command's result.
+	closeFiles(g.socket, g.timer)
 }

@@ -5,6 +5,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,4 +52,75 @@ func TestCommandThatLeavesTheGroupIsKilledWithItsDescendants(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, output, name)
 	}
+}
+
+// startOrphan starts a command with an orphaned descendant in another session, which runs script, and waits for
+// its first byte of output. The command itself runs commandScript.
+func startOrphan(t *testing.T, script, commandScript string) (group *Group, output *os.File) {
+	output, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = output.Close() })
+	command := exec.Command("sh", "-c", `(setsid sh -c "$0" &); `+commandScript, `trap 'echo terminated; exit' TERM; `+script)
+	command.Stdout = writer
+	group, err = Start(command, time.Now().Add(time.Hour))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	return group, output
+}
+
+func requireOutput(t *testing.T, expected string, output io.Reader) {
+	t.Helper()
+	actual, err := io.ReadAll(output)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func TestOrphanInAnotherSessionIsKilled(t *testing.T) {
+	for name, endGroup := range map[string]func(*Group) error{
+		"kill": (*Group).Kill,
+		"deadline": func(group *Group) error {
+			group.SetDeadline(time.Now())
+			return group.Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group, output := startOrphan(t, "echo; sleep 20; echo survived", "sleep 60")
+			require.EqualError(t, endGroup(group), "signal: killed")
+			requireOutput(t, "", output)
+		})
+	}
+}
+
+func TestOrphanInAnotherSessionGetsSignals(t *testing.T) {
+	group, output := startOrphan(t, "sleep 20 & echo; wait", "sleep 60")
+	group.SendSignal(syscall.SIGTERM)
+	requireOutput(t, "terminated", io.LimitReader(output, int64(len("terminated"))))
+	require.EqualError(t, group.Kill(), "signal: terminated")
+}
+
+func TestReleaseSparesTheDescendants(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "released")
+	group, output := startOrphan(t, "echo; until [ -e '"+path+"' ]; do sleep 0.01; done; echo survived", "exit 7")
+	require.EqualError(t, group.Release(), "exit status 7")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	requireOutput(t, "survived\n", output)
+}
+
+func TestCommandEndsWithItsSupervisor(t *testing.T) {
+	var output strings.Builder
+	command := exec.Command("sh", "-c", "(sleep 20; echo survived) & wait")
+	command.Stdout = &output
+	group, err := Start(command, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	require.NoError(t, group.supervisor.Process.Kill())
+	require.ErrorContains(t, group.Release(), "the supervisor process ended")
+	require.Empty(t, output.String())
+}
+
+func TestCommandThatCannotStartIsReported(t *testing.T) {
+	_, err := Start(exec.Command("true"), time.Now())
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	_, err = Start(exec.Command(filepath.Join(t.TempDir(), "missing")), time.Now().Add(time.Hour))
+	require.ErrorContains(t, err, "missing: no such file or directory")
 }

@@ -1,0 +1,154 @@
+package processgroup
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// supervisorName is argv[0] of a supervisor. Its other arguments are the descriptor of its socket, which that of
+	// its timer follows, the command's path, and the command's argv.
+	supervisorName = "process-supervisor"
+	// releaseRequest makes a supervisor exit without killing its descendants.
+	releaseRequest = 'R'
+	// killTimeout limits the wait for descendants that SIGKILL does not end, such as those of another user.
+	killTimeout  = 2 * time.Second
+	killInterval = 10 * time.Millisecond
+)
+
+// startReport is a supervisor's first report. The second is the command's syscall.WaitStatus.
+type startReport struct {
+	PID, GroupID int
+	IsExpired    bool
+	Error        string
+}
+
+// init lets every executable that imports this package serve as its own supervisor. It runs on the main
+// thread, whose end triggers the command's Pdeathsig.
+func init() {
+	if len(os.Args) < 4 || os.Args[0] != supervisorName {
+		return
+	}
+	descriptor, err := strconv.Atoi(os.Args[1])
+	if err != nil {
+		return
+	}
+	syscall.CloseOnExec(descriptor)
+	syscall.CloseOnExec(descriptor + 1)
+	superviseCommand(os.NewFile(uintptr(descriptor), "socket"), os.NewFile(uintptr(descriptor+1), "timerfd"), os.Args[2], os.Args[3:])
+	syscall.Exit(0)
+}
+
+func superviseCommand(socket, timer *os.File, path string, arguments []string) {
+	// A service manager signals every process of a unit, and the supervisor must outlast the others.
+	for _, caught := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+		if !signal.Ignored(caught) {
+			signal.Notify(make(chan os.Signal, 1), caught)
+		}
+	}
+	report, err := startCommand(timer, path, arguments)
+	if err != nil {
+		sendReport(socket, startReport{IsExpired: errors.Is(err, os.ErrDeadlineExceeded), Error: err.Error()})
+		return
+	}
+	sendReport(socket, report)
+	commandReaped, allReaped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(allReaped)
+		reapChildren(report.PID, func(status syscall.WaitStatus) {
+			sendReport(socket, status)
+			close(commandReaped)
+		})
+	}()
+	if waitForRelease(socket, timer) {
+		return
+	}
+	for deadline := time.Now().Add(killTimeout); time.Now().Before(deadline); {
+		signalDescendants(os.Getpid(), report.GroupID, syscall.SIGKILL)
+		select {
+		case <-allReaped:
+			return
+		case <-time.After(killInterval):
+		}
+	}
+	<-commandReaped
+}
+
+func sendReport(socket io.Writer, report any) {
+	_ = json.NewEncoder(socket).Encode(report) // If the parent has ended, waitForRelease reads EOF.
+}
+
+// startCommand starts the command in a new process group, and makes this process the parent of its orphaned descendants.
+func startCommand(timer *os.File, path string, arguments []string) (startReport, error) {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return startReport{}, os.NewSyscallError("prctl", err)
+	}
+	// The command must not lead the group, or its setsid would fail. An unreaped leader keeps the group in existence.
+	leader, err := os.StartProcess("/bin/sh", []string{"sh", "-c", ":"}, &os.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true}})
+	if err != nil {
+		return startReport{}, err
+	}
+	if pollFiles(0, timer) != nil {
+		return startReport{}, os.ErrDeadlineExceeded
+	}
+	command, err := os.StartProcess(path, arguments, &os.ProcAttr{
+		Files: []*os.File{os.Stdin, os.Stdout, os.Stderr},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pgid: leader.Pid, Pdeathsig: syscall.SIGKILL},
+	})
+	if err != nil {
+		return startReport{}, err
+	}
+	return startReport{PID: command.Pid, GroupID: leader.Pid}, nil
+}
+
+// reapChildren returns once this process has no descendant. It calls reportExit when it reaps commandPID.
+func reapChildren(commandPID int, reportExit func(syscall.WaitStatus)) {
+	for {
+		var status syscall.WaitStatus
+		switch pid, err := syscall.Wait4(-1, &status, 0, nil); {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return
+		case pid == commandPID:
+			commandPID = 0 // A later descendant may get the same ID.
+			reportExit(status)
+		}
+	}
+}
+
+// waitForRelease reports whether a releaseRequest arrives on socket before its EOF and before timer expires.
+func waitForRelease(socket, timer *os.File) bool {
+	if pollFiles(-1, timer, socket) != socket {
+		return false
+	}
+	request := make([]byte, 1)
+	_, err := socket.Read(request)
+	return err == nil && request[0] == releaseRequest
+}
+
+// pollFiles returns the first of files that is readable, or nil after an error or timeoutMilliseconds. A negative timeout is infinite.
+func pollFiles(timeoutMilliseconds int, files ...*os.File) *os.File {
+	var descriptors []unix.PollFd
+	for _, file := range files {
+		descriptors = append(descriptors, unix.PollFd{Fd: int32(file.Fd()), Events: unix.POLLIN})
+	}
+	for {
+		if _, err := unix.Poll(descriptors, timeoutMilliseconds); !errors.Is(err, syscall.EINTR) {
+			break
+		}
+	}
+	for index, descriptor := range descriptors {
+		if descriptor.Revents != 0 {
+			return files[index]
+		}
+	}
+	return nil
+}
