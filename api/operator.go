@@ -60,6 +60,8 @@ type Command struct {
 	ContinuesMigration bool `json:"continues_migration,omitempty"`
 	// Force lets Site take the migration state without a release from an unreachable home site.
 	Force bool `json:"force,omitempty"`
+	// StartsJobs states, with Force, that the other site runs no job.
+	StartsJobs bool `json:"starts_jobs,omitempty"`
 	// AcceptsOutage lets a rollback run although it would make working calls fail.
 	AcceptsOutage bool `json:"accepts_outage,omitempty"`
 	// BatchDigest, if set, declines an advance unless it is the current BatchStatus.Digest.

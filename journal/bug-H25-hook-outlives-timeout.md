@@ -3,6 +3,6 @@
 - **Found by:** A model tester.
 - **Symptom:** An advance hung on a hook that was wrapped in `timeout`.
 - **Cause:** That command starts a process group of its own, which nothing signalled.
-- **Fix:** The parent and both watchdogs also signal the group with the command's process ID.
+- **Fix:** A supervisor process signals every descendant (W19).
 - **Test:** `TestCommandThatLeavesTheGroupIsKilledWithItsDescendants`.
-- **Cost:** A descendant that starts a further group still survives.
+- **Cost:** None.

@@ -1,9 +1,13 @@
-# W19: a job ran at both sites (partly open)
+# W19: a job ran at both sites
 
 - **Found by:** A model tester.
-- **Symptom:** The command went on while its wrapper was paused.
-- **Cause:** Only the wrapper enforced the lease.
-- **Fix:** A watchdog process kills the command at a kernel timer ([jobs-and-hooks.md](jobs-and-hooks.md)).
-- **Open:** A descendant that starts its own session escapes. A cgroup or a PID namespace would contain it, but both need privileges, and neither has been tried.
-  `control move --force` also starts the job while the other site may still run it.
-- **Test:** `internal/platform/processgroup`. `TestKnownBugDescendantInItsOwnSessionOutlivesTheJob` is the expected failure.
+- **Symptom:** The command went on while its wrapper was paused, or in a descendant with its own session. After `control move --force` in a link cut, each site started it.
+- **Cause:** Only the wrapper enforced the lease, and only on one process group. A revocation did not name the next site, so two home sites could each grant it to
+  themselves. A forced move also trusted the job's site in a restored or empty store.
+- **Fix:** A supervisor process is the command's parent and a child subreaper. It kills every descendant at a kernel timer, or when the wrapper ends.
+  A revocation names its destination, and takes effect once the other site has stored it. A forced move revokes the jobs of an unverified store.
+- **Test:** `TestOrphanInAnotherSessionIsKilled`, `TestDescendantInItsOwnSessionEndsWithTheJob`, `TestForcedMoveAtAnyStepOfAJobMoveRunsTheJobAtOneSite` and
+  `TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite`.
+- **Cost:** One more process of the executable for each job and hook. A rollback during a job's move starts the wait of 1.25 leases again, and needs the link.
+  If the other site is gone, the operator says so with `--start-jobs`.
+- **Not covered:** A process that is no descendant or belongs to another user, which no unprivileged process can stop. A descendant in its own session, if the supervisor gets SIGKILL.

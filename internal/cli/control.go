@@ -29,5 +29,6 @@ func newControlMoveCommand(output *printer) *cobra.Command {
 	}
 	addDestinationFlag(command, &order)
 	command.Flags().BoolVar(&order.Force, "force", false, "take the state although the other site is gone; changes that it has not mirrored are lost")
+	command.Flags().BoolVar(&order.StartsJobs, "start-jobs", false, "with --force: the other site runs no job, so start those that wait for it")
 	return command
 }

@@ -56,7 +56,7 @@ type testCluster struct {
 }
 
 // startCluster returns a cluster with nodeCount control nodes a site, to which testPlan is applied.
-func startCluster(t *testing.T, nodeCount int) *testCluster {
+func startCluster(t *testing.T, nodeCount int, hooks ...inventory.Hook) *testCluster {
 	addresses, claim, err := toolchain.ClaimLoopbackRange()
 	require.NoError(t, err)
 	c := &testCluster{
@@ -64,6 +64,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		snapshots: map[domain.Site]*atomic.Pointer[api.Snapshot]{north: {}, ridge: {}},
 	}
 	routes := c.buildInventory(addresses, nodeCount)
+	c.inv.Hooks = hooks
 	for _, node := range c.inv.ListSubjects() {
 		c.clients[node.Name] = rpc.NewClient(identitytest.NewNode(node.Role, node.Name, node.Site))
 		t.Cleanup(c.clients[node.Name].Close)

@@ -27,22 +27,29 @@ func (r *hookResults) copyResults() map[uint64]string {
 
 // runHooks makes each hook call that this term has stored, once, until ctx ends.
 func (l *leader) runHooks(ctx context.Context) {
-	isStarted := map[uint64]bool{}
+	cancels := map[uint64]context.CancelFunc{}
 	for {
 		current := l.views.GetLatest()
 		calls := l.getMachine().ListHookCalls(current.State.Migration, l.termID)
 		l.hooks.mutex.Lock()
-		maps.DeleteFunc(l.hooks.failures, func(sequence uint64, _ string) bool {
-			isApplied := !slices.ContainsFunc(calls, func(call rollout.DueHookCall) bool { return call.Sequence == sequence })
-			isStarted[sequence] = !isApplied
-			return isApplied
-		})
+		for sequence, cancel := range cancels {
+			if slices.ContainsFunc(calls, func(call rollout.DueHookCall) bool { return call.Sequence == sequence }) {
+				continue
+			}
+			// The result is applied, or the other site has taken the state by force.
+			cancel()
+			if _, hasEnded := l.hooks.failures[sequence]; hasEnded {
+				delete(l.hooks.failures, sequence)
+				delete(cancels, sequence)
+			}
+		}
 		l.hooks.mutex.Unlock()
-		maps.DeleteFunc(isStarted, func(_ uint64, isStarted bool) bool { return !isStarted })
 		for _, call := range calls {
-			if !isStarted[call.Sequence] {
-				isStarted[call.Sequence] = true
-				l.tasks.Go(func() { l.makeHookCall(ctx, call) })
+			if cancels[call.Sequence] == nil {
+				cancels[call.Sequence] = l.startHookCall(ctx, call)
+			}
+			if call.IsCancelled {
+				cancels[call.Sequence]()
 			}
 		}
 		if !wakeup.WaitForChange(ctx, time.Second, current.Superseded) {
@@ -51,26 +58,30 @@ func (l *leader) runHooks(ctx context.Context) {
 	}
 }
 
-// makeHookCall counts the timeout from when the call was stored. A leader that was paused since then
+// startHookCall counts the timeout from when the call was stored. A leader that was paused since then
 // therefore starts nothing while its successor repeats the call.
-func (l *leader) makeHookCall(ctx context.Context, call rollout.DueHookCall) {
-	hook, _ := l.getInventory().FindHook(call.Hook)
+func (l *leader) startHookCall(ctx context.Context, call rollout.DueHookCall) context.CancelFunc {
+	hook, found := l.getInventory().FindHook(call.Hook)
 	action := &hook.Run
 	if call.IsUndo {
 		action = hook.Undo
 	}
 	callContext, cancel := context.WithTimeoutCause(ctx, call.Deadline.Sub(l.clock.readTime()),
 		fmt.Errorf("no result within the timeout of %s", hook.GetTimeout()))
-	defer cancel()
-	failure := ""
-	if err := external.ExecuteAction(callContext, *action, call.HookCall); err != nil {
-		failure = err.Error()
-	}
-	if ctx.Err() != nil {
-		return // The term has ended, and the next leader repeats the call.
-	}
-	l.hooks.mutex.Lock()
-	defer l.hooks.mutex.Unlock()
-	l.hooks.failures[call.Sequence] = failure
-	l.callEnded.NotifyAll()
+	l.tasks.Go(func() {
+		failure := ""
+		if !found || action == nil {
+			failure = "it was removed from the inventory"
+		} else if err := external.ExecuteAction(callContext, *action, call.HookCall); err != nil {
+			failure = err.Error()
+		}
+		if ctx.Err() != nil {
+			return // The term has ended, and the next leader repeats the call.
+		}
+		l.hooks.mutex.Lock()
+		defer l.hooks.mutex.Unlock()
+		l.hooks.failures[call.Sequence] = failure
+		l.callEnded.NotifyAll()
+	})
+	return cancel
 }

@@ -164,6 +164,7 @@ func (c *change) stepReturn(operation *Operation) {
 		c.raiseGeneration(operation)
 	case len(exhausted) > 0:
 		operation.Result.NextAction = "remove the cause, then run " + describeCommand(c.buildReturnCommand(operation))
+		c.scheduleRepeat(operation)
 		c.finishOperation(operation, api.CommandIncomplete, "the stall limit allows no further attempt: "+joinNames(exhausted))
 	case len(detached) > 0:
 		operation.Result.NextAction = "adopt them again, then run " + describeCommand(c.buildReturnCommand(operation))

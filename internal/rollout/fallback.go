@@ -33,8 +33,13 @@ func (c *change) rollBackSustainedFallbacks() {
 
 // canRollBackUnattended is false while an operator's command concerns the batch, or the whole migration.
 func (c *change) canRollBackUnattended(batchName string) bool {
-	hasConflict := slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
+	return c.state.Batches[batchName].Weight == fullWeight && !c.hasCommandOnBatch(batchName) &&
+		len(c.findCapacityProblems(batchName, c.Inventory.SourceSite, fullWeight)) == 0
+}
+
+// hasCommandOnBatch also counts the commands that name no batch.
+func (c *change) hasCommandOnBatch(batchName string) bool {
+	return slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
 		return running.Command.Batch == batchName || running.Command.Batch == ""
 	})
-	return c.state.Batches[batchName].Weight == fullWeight && !hasConflict && len(c.findCapacityProblems(batchName, c.Inventory.SourceSite, fullWeight)) == 0
 }

@@ -94,9 +94,14 @@ func (c *change) acceptState(operation *Operation) {
 // takeStateByForce makes this site the writer of its own copy. The other site adopts that copy, and
 // keeps only its own later rollbacks, when it next hears this site.
 func (c *change) takeStateByForce(command api.Command) {
-	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
 	c.startEpoch(c.Site)
-	c.finishOperation(c.createOperation(command), api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))
+	if !c.site.IsVerified(c.RestoreID) {
+		c.revokeUnverifiedJobs()
+	}
+	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	operation := c.createOperation(command)
+	c.takeJobsByForce(operation)
+	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))
 }
 
 // storeLocalRollback lowers this site's weight until the home site has the command.

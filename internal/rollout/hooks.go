@@ -62,13 +62,20 @@ type HookCall struct {
 type DueHookCall struct {
 	HookCall
 	Deadline time.Time
+	// IsCancelled is set once neither the weight nor an advance needs the run of a command, which the caller then kills. A webhook
+	// is never cancelled, since its undo could overtake it at the receiver.
+	IsCancelled bool
 }
 
 // ListHookCalls returns the stored calls that the leader of termID has to make.
 func (m Machine) ListHookCalls(state State, termID string) (calls []DueHookCall) {
 	for _, hooks := range state.Hooks {
 		if hooks.Call.Hook != "" && hooks.TermID == termID && !hooks.IsCallLost && m.GetHomeSite(state) == m.Site {
-			calls = append(calls, DueHookCall{hooks.Call, hooks.Deadline})
+			hook, _ := m.Inventory.FindHook(hooks.Call.Hook)
+			operation := state.findBatchOperation(hooks.Call.Batch)
+			isNeeded := hooks.Call.IsUndo || operation != nil && operation.Phase == PhaseHooks ||
+				isWithinLevel(hook, getHookLevel(state.Batches[hooks.Call.Batch].Weight))
+			calls = append(calls, DueHookCall{HookCall: hooks.Call, Deadline: hooks.Deadline, IsCancelled: !isNeeded && hook.Run.URL == ""})
 		}
 	}
 	return calls

@@ -89,7 +89,7 @@ func (c *modelCluster) checkResult(home domain.Site, operation Operation) {
 			expectedOwner = command.Site
 		case isDone && command.Kind == api.CommandAdvance && *command.Weight == fullWeight:
 			expectedOwner = ridge
-		case (isDone || result.Outcome == api.CommandAborted) && operation.TerminatesStragglers:
+		case (isDone || result.Outcome == api.CommandAborted) && operation.TerminatesStragglers, isDone && command.Kind == api.CommandRollback:
 			expectedOwner = north
 		case result.Outcome == api.CommandDeclined || command.DryRun:
 			require.False(c.t, isReleased, "%s changed nothing, but released %s", command.ID, resource)

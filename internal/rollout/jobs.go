@@ -13,8 +13,9 @@ import (
 const leaseSafetyFactor = 1.25
 
 // JobState is the right of one site to run a job. It moves in three writes: the home site revokes
-// it; it notes that the holder's store has the revocation, so that no new lease can start; and it
-// grants the next epoch once every lease has ended. No timeout replaces the second.
+// it and names the destination; it notes that the store of the site that is not the destination has the
+// revocation, so that this site starts no lease, even if it takes the state by force; and it grants the
+// next epoch once every lease has ended. No timeout replaces the second.
 type JobState struct {
 	Site  domain.Site  `json:"site"`
 	Epoch domain.Epoch `json:"epoch"`
@@ -22,6 +23,10 @@ type JobState struct {
 	LongestLease time.Duration `json:"longest_lease,omitempty"`
 	// RevokedVersion is the state that revoked the right, or zero.
 	RevokedVersion Version `json:"revoked_version,omitzero"`
+	// Destination is the only site that the revocation lets run the job. Another one needs a new revocation.
+	Destination domain.Site `json:"destination,omitempty"`
+	// IsOtherSiteStopped is the operator's statement that replaces the other site's part in the second write.
+	IsOtherSiteStopped bool `json:"is_other_site_stopped,omitempty"`
 	// LeaseEnd is on the clock of the leader's term TermID, and is zero before the second write.
 	TermID   string    `json:"term_id,omitempty"`
 	LeaseEnd time.Time `json:"lease_end,omitzero"`
@@ -74,10 +79,9 @@ func (c *change) stepJobs() {
 		switch isWaiting := !job.LeaseEnd.IsZero(); {
 		case !isWaiting && definition.GetLease() > job.LongestLease:
 			job.LongestLease = definition.GetLease()
-		case !job.isRevoked() && job.Site != destination:
-			job.RevokedVersion = c.getNextVersion()
-		case isWaiting && job.TermID != c.TermID,
-			job.isRevoked() && !isWaiting && c.Reports[job.Site].Version.Compare(job.RevokedVersion) >= 0:
+		case !job.isRevoked() && job.Site != destination, job.isRevoked() && job.Destination != destination:
+			job = c.buildRevocation(definition)
+		case isWaiting && job.TermID != c.TermID, job.isRevoked() && !isWaiting && c.isRevocationEffective(job):
 			job.TermID, job.LeaseEnd = c.TermID, c.Now.Add(time.Duration(leaseSafetyFactor*float64(max(job.LongestLease, definition.GetLease()))))
 		case isWaiting && !c.Now.Before(job.LeaseEnd):
 			job = JobState{Site: destination, Epoch: job.Epoch + 1, LongestLease: definition.GetLease()}
@@ -85,10 +89,53 @@ func (c *change) stepJobs() {
 		default:
 			continue
 		}
-		if c.state.Jobs == nil {
-			c.state.Jobs = map[string]JobState{}
+		c.storeJobState(definition.Name, job)
+	}
+}
+
+func (c *change) storeJobState(name string, job JobState) {
+	if c.state.Jobs == nil {
+		c.state.Jobs = map[string]JobState{}
+	}
+	c.state.Jobs[name] = job
+}
+
+func (c *change) buildRevocation(definition inventory.Job) JobState {
+	job := c.getJobState(*c.state, definition.Name)
+	return JobState{Site: job.Site, Epoch: job.Epoch, LongestLease: job.LongestLease, RevokedVersion: c.getNextVersion(), Destination: c.getJobDestination(definition)}
+}
+
+// isRevocationEffective reports whether no lease of job can start outside its Destination.
+func (c *change) isRevocationEffective(job JobState) bool {
+	return job.IsOtherSiteStopped || c.Reports[c.Inventory.GetOtherSite(job.Destination)].Version.Compare(job.RevokedVersion) >= 0
+}
+
+// revokeUnverifiedJobs revokes each job that a new or restored state would run at this site, since the other site may run it.
+func (c *change) revokeUnverifiedJobs() {
+	for _, definition := range c.Inventory.Jobs {
+		if c.describeJob(*c.state, definition.Name).ActiveSite != c.getOtherSite() {
+			c.storeJobState(definition.Name, c.buildRevocation(definition))
 		}
-		c.state.Jobs[definition.Name] = job
+	}
+}
+
+// takeJobsByForce starts the jobs that wait for the other site if operation says so, and otherwise names them in a warning.
+func (c *change) takeJobsByForce(operation *Operation) {
+	var waiting []string
+	for _, definition := range c.Inventory.Jobs {
+		switch job := c.getJobState(*c.state, definition.Name); {
+		case c.getJobDestination(definition) != c.Site, !job.isRevoked() && job.Site == c.Site, job.Destination == c.Site && !job.LeaseEnd.IsZero():
+		case operation.Command.StartsJobs:
+			job = c.buildRevocation(definition)
+			job.IsOtherSiteStopped = true
+			c.storeJobState(definition.Name, job)
+		default:
+			waiting = append(waiting, definition.Name)
+		}
+	}
+	if len(waiting) > 0 {
+		addWarning(operation, fmt.Sprintf("jobs that site %s may still run do not start here: %s; once they have stopped there, repeat the command with --start-jobs",
+			c.getOtherSite(), joinNames(waiting)))
 	}
 }
 

@@ -44,6 +44,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 	if c.isWriter() {
 		c.submitLocalRollbacks()
 		c.rollBackSustainedFallbacks()
+		c.startDueRepeats()
 		for _, operation := range c.state.listRunning() {
 			c.adoptTimers(operation)
 		}

@@ -10,7 +10,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func buildUnanalyzedAdvance(weight domain.Weight) api.Command {
@@ -122,15 +121,4 @@ func TestRehearsalStopIsLoggedUnderItsOwnActor(t *testing.T) {
 	c.runFor(time.Second)
 	c.submitCommand(north, attributeTo("bob", api.Command{Kind: api.CommandEndRehearsal}))
 	require.Equal(t, "bob", keepLast(c.sites[north].state.Migration.AuditLog, 1)[0].Actor)
-}
-
-func TestKnownBugRollbackLeavesASplitBatchAfterItsStallLimit(t *testing.T) {
-	c := startClusterAt(t, 100)
-	c.forcedOutcomes["ridge/orders"] = ownership.OutcomeAborted
-	c.submitCommand(north, buildRollback("shop", 0))
-	c.runFor(time.Minute)
-	clear(c.forcedOutcomes)
-	c.runFor(5 * time.Minute)
-	require.Zero(t, c.getBatchStatus(north, 0).Weight)
-	knownbug.Expect(t, "T16", c.getOwner("orders") == ridge, "the resource has not returned after the cause of its aborted handoffs ended")
 }

@@ -96,6 +96,7 @@ type Batch struct {
 	// Blocker and NextAction come from the last operation, if that ended incomplete or failed its analysis.
 	Blocker    string `json:"blocker,omitempty"`
 	NextAction string `json:"next_action,omitempty"`
+	Repeat     Repeat `json:"repeat,omitzero"`
 }
 
 // Phase is the step that an operation is in.
@@ -182,6 +183,8 @@ type Operation struct {
 	TerminatesStragglers bool `json:"terminates_stragglers,omitempty"`
 	// IsAbandoned is set when PhaseReturn has used up a stall limit, and only fences its orders.
 	IsAbandoned bool `json:"is_abandoned,omitempty"`
+	// RepeatNumber is the Repeat.Number of an automatic repeat.
+	RepeatNumber int `json:"repeat_number,omitempty"`
 	// PreemptedBy is the rollback that ended this operation.
 	PreemptedBy string `json:"preempted_by,omitempty"`
 	// FinishSequence is that of the event that ended the operation.

@@ -36,9 +36,12 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	}
 	c := m.beginChange(site, observation)
 	_, isBatchKnown := c.state.Batches[command.Batch]
+	isForced := command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp()
 	switch {
 	case c.state.findOperation(command.ID) != nil:
 	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineOnChangedBatch(command)):
+	case isForced && command.StartsJobs && !c.state.IsFinalized:
+		c.takeStateByForce(command)
 	case c.isWriter():
 		if err := c.submitWithApproval(command); err != nil {
 			return site, err
@@ -47,7 +50,7 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 		return site, fmt.Errorf("%w: %s", ErrNotWriter, finalizedReason)
 	case command.Kind == api.CommandRollback && isBatchKnown && !command.DryRun:
 		c.storeLocalRollback(command)
-	case command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp():
+	case isForced:
 		c.takeStateByForce(command)
 	default:
 		return site, fmt.Errorf("%w: %s", ErrNotWriter, c.describeWriter())
@@ -74,6 +77,9 @@ func (m Machine) checkCommand(command *api.Command) error {
 	}
 	if timeout := command.TransactionTimeout; timeout != nil && *timeout < 0 {
 		return fmt.Errorf("the transaction timeout is %s, expected 0 or more", *timeout)
+	}
+	if command.StartsJobs && !command.Force {
+		return errors.New("--start-jobs needs --force")
 	}
 	if command.Kind == api.CommandRollback && command.Weight == nil {
 		command.Weight = new(domain.Weight(0))
@@ -179,7 +185,11 @@ func (c *change) submitApply(command api.Command) error {
 	}
 	batches := map[string]Batch{}
 	for _, batch := range plan.Batches {
-		batches[batch.Name] = c.state.Batches[batch.Name]
+		kept := c.state.Batches[batch.Name]
+		if kept.Repeat.Number > 0 && !slices.Equal(batch.Members, listMembers(c.state.Plan, batch.Name)) {
+			kept.Repeat = Repeat{}
+		}
+		batches[batch.Name] = kept
 	}
 	c.state.Plan, c.state.Batches, c.state.Affinity = &plan, batches, nil
 	c.markRoutingChange(operation)
@@ -361,6 +371,9 @@ func describeCommand(command api.Command) string {
 	}
 	if command.TerminateSessions {
 		line += " --terminate-sessions"
+	}
+	if command.StartsJobs {
+		line += " --force --start-jobs"
 	}
 	if command.SkipAnalysis {
 		line += " --skip-analysis"

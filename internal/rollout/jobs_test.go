@@ -1,0 +1,72 @@
+package rollout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+)
+
+func buildForcedMove(site domain.Site) api.Command {
+	return api.Command{Kind: api.CommandMoveControl, Site: site, Force: true}
+}
+
+func (c *modelCluster) isJobRunning(site domain.Site) bool {
+	return c.effects.leaseEnds[site].After(c.now)
+}
+
+// renewJobLease fails this test at an overlap.
+func TestForcedMoveAtAnyStepOfAJobMoveRunsTheJobAtOneSite(t *testing.T) {
+	for tickCount := range 15 {
+		t.Run(fmt.Sprint(tickCount), func(t *testing.T) {
+			c := startClusterAt(t, 20).addHooksAndJob()
+			c.inv.Hooks = nil
+			c.submitCommand(north, buildAdvance("shop", 100))
+			c.runUntil("the job is revoked", func() bool { return c.sites[north].state.Migration.Jobs["billing"].isRevoked() })
+			c.runFor(time.Duration(tickCount) * tickInterval)
+			c.isCut, c.history.allowsTwoWriters = true, true
+			hasSourceStopped := !c.sites[ridge].state.Migration.Jobs["billing"].LeaseEnd.IsZero()
+			c.submitCommand(north, buildRollback("shop", 0))
+			c.runFor(modelLinkTimeout)
+			c.submitCommand(ridge, buildForcedMove(ridge))
+			c.runFor(5 * time.Second)
+			if hasSourceStopped {
+				require.True(t, c.isJobRunning(ridge))
+			}
+			c.isCut = false
+			c.runUntil("the job has followed the rollback", func() bool { return c.isJobRunning(north) })
+		})
+	}
+}
+
+func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
+	for _, isOtherSiteGone := range []bool{false, true} {
+		c := startClusterAt(t, 20).addHooksAndJob()
+		c.inv.Hooks = nil
+		backup := c.sites[north].state
+		c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+		c.isCut, c.history.allowsTwoWriters = true, true
+		c.sites[north].state, c.sites[north].restoreID = backup, "restored"
+		c.crashLeader(north)
+		command := buildForcedMove(north)
+		result := c.getProgress(north, c.submitCommand(north, command)).Result
+		c.runFor(time.Minute)
+		require.Equal(t, []bool{false, true}, []bool{c.isJobRunning(north), c.isJobRunning(ridge)})
+		require.Len(t, result.Warnings, 1)
+		require.Contains(t, result.Warnings[0], "--start-jobs")
+
+		// The backup does not know the epochs that followed it.
+		c.effects.lastRun = api.JobStatus{}
+		c.isCut = isOtherSiteGone
+		if isOtherSiteGone {
+			c.restoreTargetStore(SiteState{})
+			command.StartsJobs = true
+			require.Empty(t, c.getProgress(north, c.submitCommand(north, command)).Result.Warnings)
+		}
+		c.runUntil("the job runs at the home site", func() bool { return c.isJobRunning(north) })
+	}
+}

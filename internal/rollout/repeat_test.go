@@ -1,0 +1,60 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// exhaustRollback returns a cluster whose rollback of "shop" has just used up the stall limit of "orders".
+func exhaustRollback(t *testing.T) *modelCluster {
+	c := startClusterAt(t, 100)
+	c.forcedOutcomes["ridge/orders"] = ownership.OutcomeAborted
+	c.requireOutcome(api.CommandIncomplete, buildRollback("shop", 0))
+	return c
+}
+
+func (c *modelCluster) requireNoHandoffFor(duration time.Duration) {
+	c.t.Helper()
+	for range duration / tickInterval {
+		c.runTick()
+		require.Empty(c.t, c.handoffs)
+	}
+}
+
+func TestExhaustedRollbackIsRepeatedAtGrowingIntervals(t *testing.T) {
+	c := exhaustRollback(t)
+	for _, delay := range []time.Duration{time.Minute, 2 * time.Minute} {
+		c.requireNoHandoffFor(delay - time.Second)
+		c.runUntil("the rollback is repeated", func() bool { return len(c.handoffs) > 0 })
+		c.waitUntilIdle()
+	}
+	clear(c.forcedOutcomes)
+	c.crashLeader(north)
+	c.runFor(5 * time.Minute)
+	c.requireShop(api.BatchPending, 0, north)
+	require.Equal(t, Batch{}, c.sites[north].state.Migration.Batches["shop"])
+}
+
+func TestOperatorStopsTheRepeatsOfARollback(t *testing.T) {
+	for _, command := range []api.Command{{Kind: api.CommandPause}, buildUnanalyzedAdvance(100), {Kind: api.CommandHandoff, Resource: "carts", Site: ridge}} {
+		c := exhaustRollback(t)
+		c.requireOutcome(api.CommandDone, command)
+		c.requireNoHandoffFor(5 * time.Minute)
+	}
+}
+
+func TestRepeatOfAnExhaustedUndoTerminatesNoTransaction(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.forcedOutcomes["north/carts"], c.forcedOutcomes["ridge/orders"] = ownership.OutcomeDeclined, ownership.OutcomeAborted
+	c.requireOutcome(api.CommandIncomplete, buildAdvance("shop", 100))
+	clear(c.forcedOutcomes)
+	c.runUntil("the undo is repeated", func() bool { return len(c.handoffs) > 0 })
+	require.False(t, c.handoffs[0].order.Handoff.TerminateStragglers)
+	c.waitUntilIdle()
+	c.requireShop(api.BatchShifting, 20, north)
+}
