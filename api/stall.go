@@ -24,4 +24,6 @@ type HostLoad struct {
 // StallResponse holds the longest wait of a request that the called replica has served since its promotion.
 type StallResponse struct {
 	Stall time.Duration `json:"stall"`
+	// IsGrowing is set if the measurement has ended before the peak of the backlog.
+	IsGrowing bool `json:"is_growing,omitempty"`
 }

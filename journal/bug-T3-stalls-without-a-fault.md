@@ -3,5 +3,7 @@
 - **Found by:** Benchmarks of the first release.
 - **Symptom:** 17 s with 20 databases on one disk, 18 s with 1,000 sessions, and 6 s from a dry run's checkpoint. Nothing aborted.
 - **Cause:** Only the gate's hold was counted, and checkpoints and session restores ran inside the stall.
-- **Fix:** See [write-stall.md](write-stall.md) and [stall-reporting.md](stall-reporting.md).
-- **Open:** A starved host still queued writes for 5.9 s after the release. The four shapes have not had ten handoffs each on the current code, and there is no test.
+- **Fix:** See [write-stall.md](write-stall.md) and [stall-reporting.md](stall-reporting.md). A stall of over 5 s was still reported as 1.4 s, because the gate
+  learned a new session's usual rate from the backlog itself. It now discards those samples, and the result warns of a stall that is above the limit or still growing.
+- **Open:** A target that becomes too slow only after the release, which no prediction can foresee. An automatic undo was rejected on paper: it would hold the queued writes again, on the evidence of an estimate.
+- **Test:** `TestTheBacklogOfANewSessionDoesNotBecomeItsUsualPace`, `TestAStallAboveTheLimitOrStillGrowingAddsAWarning`. `TestKnownBugABacklogGrowsAfterTheReleaseToASlowTarget` is the expected failure.

@@ -53,7 +53,7 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 	select {
 	case result := <-replica.runReportedHandoff(ctx, request.Order):
 		if !request.Order.DryRun {
-			result.Stall = max(earlierStall, replica.measureStall(ctx, result))
+			recordStall(&result, replica.measureStall(ctx, result), earlierStall)
 		}
 		return &result, nil
 	case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -20,8 +21,23 @@ const (
 	backlogPollInterval = 10 * time.Millisecond
 )
 
+// recordStall sets the Stall of result, and adds a warning if that is above the limit or only a lower bound.
+func recordStall(result *ownership.HandoffResult, measurement api.StallResponse, earlierStall time.Duration) {
+	result.Stall = max(earlierStall, measurement.Stall)
+	var warning string
+	switch stall := result.Stall.Round(time.Millisecond); {
+	case measurement.IsGrowing:
+		warning = fmt.Sprintf("a request waited %s, and the backlog was still growing %s after the hold; check the load of the primary's host", stall, ownership.BacklogTimeout)
+	case stall > ownership.StallLimit:
+		warning = fmt.Sprintf("a request waited %s, expected at most %s", stall, ownership.StallLimit)
+	default:
+		return
+	}
+	result.Warning = strings.TrimPrefix(result.Warning+"; "+warning, "; ")
+}
+
 // measureStall returns the longest wait of a request since the start of the handoff that has ended with result.
-func (r *replica) measureStall(ctx context.Context, result ownership.HandoffResult) time.Duration {
+func (r *replica) measureStall(ctx context.Context, result ownership.HandoffResult) api.StallResponse {
 	ownStall := r.gate.GetWaits().Longest
 	switch result.Outcome {
 	case ownership.OutcomeMoved:
@@ -29,23 +45,23 @@ func (r *replica) measureStall(ctx context.Context, result ownership.HandoffResu
 		defer cancel()
 		request := &api.StallRequest{Resource: r.resource, ShortKinds: r.gate.ListShortKinds()}
 		if target, err := callPeer(ctx, r.agent, result.Route.Agent, rpc.ReadStall, request); err == nil {
-			return max(ownStall, target.Stall)
+			return api.StallResponse{Stall: max(ownStall, target.Stall), IsGrowing: target.IsGrowing}
 		}
 	case ownership.OutcomeAborted:
 		return r.awaitStall(ctx)
 	case ownership.OutcomeUnsettled, ownership.OutcomeDeclined, ownership.OutcomeReady:
 	}
-	return max(ownStall, result.HoldDuration)
+	return api.StallResponse{Stall: max(ownStall, result.HoldDuration)}
 }
 
 // awaitStall returns the longest wait at this gate, once its backlog has ended.
-func (r *replica) awaitStall(ctx context.Context) time.Duration {
+func (r *replica) awaitStall(ctx context.Context) api.StallResponse {
 	ctx, cancel := context.WithTimeout(ctx, ownership.BacklogTimeout)
 	defer cancel()
 	for {
 		err := clock.Sleep(ctx, backlogPollInterval)
 		if waits := r.gate.GetWaits(); waits.IsSettled || err != nil {
-			return waits.Longest
+			return api.StallResponse{Stall: waits.Longest, IsGrowing: !waits.IsSettled}
 		}
 	}
 }
@@ -59,7 +75,7 @@ func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.
 		return nil, rpc.DenyCaller(ctx, "access resource %q", request.Resource)
 	}
 	r.gate.AddShortKinds(request.ShortKinds)
-	return &api.StallResponse{Stall: r.awaitStall(ctx)}, nil
+	return new(r.awaitStall(ctx)), nil
 }
 
 // predictClientDelay returns ownership.TaskResult.ClientDelay and its largest cause.

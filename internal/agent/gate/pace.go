@@ -15,7 +15,9 @@ const (
 // paceMeter averages the round trips of one session. The session's mutex guards it.
 type paceMeter struct {
 	gatewire.Pace
-	requestedAt time.Time
+	// previousPace lacks the latest sample.
+	previousPace gatewire.Pace
+	requestedAt  time.Time
 	// repliedAt is zero from a request until its reply.
 	repliedAt time.Time
 }
@@ -32,6 +34,7 @@ func (p *paceMeter) observeRequest(heldSince time.Time) (pause time.Duration, fo
 	}
 	if followsReply {
 		pause = max(0, arrivedAt.Sub(p.repliedAt))
+		p.previousPace = p.Pace
 		p.SampleCount = min(p.SampleCount, maxPaceSampleCount-1) + 1
 		p.Interval += (arrivedAt.Sub(p.requestedAt) - p.Interval) / time.Duration(p.SampleCount)
 		p.Pause += (pause - p.Pause) / time.Duration(p.SampleCount)
@@ -42,7 +45,7 @@ func (p *paceMeter) observeRequest(heldSince time.Time) (pause time.Duration, fo
 
 // estimateClientWait returns how long a request has waited inside its client, behind one that took previousWait.
 // A client with a queue pauses less than usual, and its requests were due one Interval apart. A client that sends at
-// a fixed time after each reply has no queue, and never pauses less.
+// a fixed time after each reply has no queue, and never pauses less. It discards the sample of a request in a backlog.
 func (p *paceMeter) estimateClientWait(previousWait, pause time.Duration) time.Duration {
 	if !isOpenLoop(p.Pace) || pause >= p.Pause*3/4 {
 		return 0
@@ -52,7 +55,12 @@ func (p *paceMeter) estimateClientWait(previousWait, pause time.Duration) time.D
 		// The request was due during the previous wait, however rare that is in this session.
 		interval = min(interval, previousWait/3)
 	}
-	return max(0, previousWait+pause-interval)
+	clientWait := max(0, previousWait+pause-interval)
+	if clientWait >= max(longTransactionDuration, 2*p.Interval) {
+		// The round trips of a backlog follow the server's speed. As samples, they would soon hide the client's queue.
+		p.Pace = p.previousPace
+	}
+	return clientWait
 }
 
 // isOpenLoop is false for a session that is busy most of the time anyway, since its rate follows the server's speed.

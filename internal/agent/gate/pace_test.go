@@ -11,10 +11,15 @@ import (
 // simulateSession returns the longest wait of a client whose round trips take 2 ms and then, for 10 s, slowLatency.
 // getDueTime returns when the next request is due.
 func simulateSession(slowLatency time.Duration, getDueTime func(dueAt, repliedAt time.Time) time.Time) (actual, estimated time.Duration) {
+	return simulateSessionOfAge(time.Minute, slowLatency, getDueTime)
+}
+
+// simulateSessionOfAge is simulateSession for round trips that become slow at age.
+func simulateSessionOfAge(age, slowLatency time.Duration, getDueTime func(dueAt, repliedAt time.Time) time.Time) (actual, estimated time.Duration) {
 	var pace paceMeter
 	var wait time.Duration
 	now := time.Now()
-	slowAt := now.Add(time.Minute)
+	slowAt := now.Add(age)
 	for dueAt := now; now.Sub(slowAt) < 10*time.Second; dueAt = getDueTime(dueAt, now) {
 		latency := 2 * time.Millisecond
 		if now.After(slowAt) {
@@ -47,4 +52,10 @@ func TestAClosedLoopClientHasNoQueue(t *testing.T) {
 		actual, estimated := simulateSession(45*time.Millisecond, func(_, repliedAt time.Time) time.Time { return repliedAt.Add(thinkTime) })
 		require.Equal(t, actual, estimated, thinkTime)
 	}
+}
+
+func TestTheBacklogOfANewSessionDoesNotBecomeItsUsualPace(t *testing.T) {
+	const interval = 50 * time.Millisecond
+	actual, estimated := simulateSessionOfAge(2*time.Second, 2*interval, func(dueAt, _ time.Time) time.Time { return dueAt.Add(interval) })
+	require.InEpsilon(t, actual, estimated, 0.2)
 }
