@@ -71,6 +71,9 @@ func (a *acknowledger) forwardAcknowledgements(ctx context.Context, upstream io.
 	group.Go(func() error { return a.pollOffset(ctx, send) })
 	group.Go(func() error {
 		return readReplicaCommands(server, func(command resp.Value) error {
+			if ctx.Err() != nil {
+				return ctx.Err() // pollOffset has failed
+			}
 			offset, isAcknowledgement := parseAcknowledgement(command)
 			if !isAcknowledgement {
 				return send(command)
@@ -105,6 +108,9 @@ func (a *acknowledger) pollOffset(ctx context.Context, send func([]byte) error) 
 		}
 		progress, err := a.engine.ReadProgress(ctx)
 		if offset := uint64(progress.Position.LSN); err == nil && progress.IsSynchronized && offset > a.durableOffset.Load() {
+			if err := a.engine.checksumWrites(); err != nil {
+				return err
+			}
 			a.durableOffset.Store(offset)
 			if err := send(a.encodeAcknowledgement()); err != nil {
 				return err

@@ -132,7 +132,7 @@ func (e *Engine) EnforceSettings(ctx context.Context, _ bool) error {
 	}
 	changed := maps.Clone(durabilitySettings)
 	maps.DeleteFunc(changed, func(name, value string) bool { return current[name] == value })
-	return errors.Join(e.setConfiguration(ctx, changed), e.updateChecksums())
+	return errors.Join(e.setConfiguration(ctx, changed), e.updateChecksums(commandFilePattern, maxChecksumStep))
 }
 
 // restoreSettings gives a released server its original settings. original is empty for a process that the agent has started.

@@ -203,6 +203,9 @@ func (e *Engine) appendMarkerLocked(ctx context.Context, position domain.Positio
 	if w.unsavedCount == 0 {
 		w.unsavedCount, w.unsavedEnd = next.count, end
 	}
+	if err := e.checksumWrites(); err != nil {
+		return err
+	}
 	w.isEndExact = int(end.LSN-start.LSN) == len(resp.EncodeCommand(e.Driver.Renames.Load().GetCurrentName("FUNCTION"), "LOAD", "REPLACE", code))
 	return nil
 }

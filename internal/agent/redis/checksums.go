@@ -6,20 +6,24 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"strings"
+	"syscall"
 
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
-// An incremental append-only file has no checksum, so damage inside a value loads without an error. The agent
+// An append-only file of commands has no checksum, so damage inside a value loads without an error. The agent
 // keeps one in a file beside it. A missing or unreadable one covers nothing.
 const (
 	incrementalPattern = ".*.incr.aof"
+	// commandFilePattern also matches a base file that was written without aof-use-rdb-preamble.
+	commandFilePattern = ".*.aof"
 	checksumSuffix     = ".crc32"
 	checksumFormat     = "size=%d crc32=%x\n"
-	// maxChecksumStep is the most bytes by which one call extends a checksum.
-	maxChecksumStep = 64 << 20
+	// maxChecksumStep is the most bytes by which the periodic check extends a checksum, since writes wait for it.
+	maxChecksumStep = 16 << 20
 )
 
 // prefixChecksum covers the first size bytes of a file.
@@ -54,23 +58,48 @@ func readChecksum(path string) (stored prefixChecksum) {
 	return stored
 }
 
-// updateChecksums covers what a server that has loaded its files has appended to them.
-func (e *Engine) updateChecksums() (failure error) {
+// writeChecksum overwrites the previous value in place, so that a power loss leaves one of the two.
+func writeChecksum(path string, checksum prefixChecksum) error {
+	file, err := os.OpenFile(path+checksumSuffix, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, checksumFormat, checksum.size, checksum.value)
+	return errors.Join(err, file.Close())
+}
+
+// checksumWrites covers every write that the server has logged. It precedes their confirmation.
+func (e *Engine) checksumWrites() error { return e.updateChecksums(incrementalPattern, math.MaxInt64) }
+
+// updateChecksums is extendChecksumsLocked for a server whose files are known to hold its data.
+func (e *Engine) updateChecksums(pattern string, maxSize int64) error {
 	e.checksumMutex.Lock()
 	defer e.checksumMutex.Unlock()
 	if !e.persistence.isConfirmed() {
 		return nil
 	}
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern + checksumSuffix) {
+	return e.extendChecksumsLocked(pattern, maxSize)
+}
+
+// checksumLoadedFiles covers the files of a server that has just loaded them.
+func (e *Engine) checksumLoadedFiles() error {
+	e.checksumMutex.Lock()
+	defer e.checksumMutex.Unlock()
+	return e.extendChecksumsLocked(commandFilePattern, math.MaxInt64)
+}
+
+// extendChecksumsLocked covers at most maxSize further bytes of each file that matches pattern.
+func (e *Engine) extendChecksumsLocked(pattern string, maxSize int64) (failure error) {
+	for _, path := range e.listAppendOnlyFiles(pattern + checksumSuffix) {
 		if !files.IsPresent(strings.TrimSuffix(path, checksumSuffix)) {
 			failure = errors.Join(failure, files.RemoveIfPresent(path))
 		}
 	}
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
+	for _, path := range e.listAppendOnlyFiles(pattern) {
 		checksum := readChecksum(path)
-		addedSize, err := checksum.extendFromFile(path, maxChecksumStep)
+		addedSize, err := checksum.extendFromFile(path, maxSize)
 		if err == nil && addedSize > 0 {
-			err = os.WriteFile(path+checksumSuffix, fmt.Appendf(nil, checksumFormat, checksum.size, checksum.value), 0o600)
+			err = writeChecksum(path, checksum)
 		}
 		if !errors.Is(err, fs.ErrNotExist) { // a rewrite removes the file
 			failure = errors.Join(failure, err)
@@ -81,7 +110,7 @@ func (e *Engine) updateChecksums() (failure error) {
 
 // verifyChecksums returns errDamagedFiles for a file whose content has changed. A shorter one is an old disk.
 func (e *Engine) verifyChecksums() error {
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
+	for _, path := range e.listAppendOnlyFiles(commandFilePattern) {
 		var actual prefixChecksum
 		expected := readChecksum(path)
 		if _, err := actual.extendFromFile(path, expected.size); err != nil {
@@ -99,7 +128,7 @@ func (e *Engine) removeChecksums() (err error) {
 	e.checksumMutex.Lock()
 	defer e.checksumMutex.Unlock()
 	e.persistence.invalidate()
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern + checksumSuffix) {
+	for _, path := range e.listAppendOnlyFiles(commandFilePattern + checksumSuffix) {
 		err = errors.Join(err, files.RemoveIfPresent(path))
 	}
 	return err

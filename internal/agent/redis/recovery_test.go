@@ -21,6 +21,8 @@ import (
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // dataPair is a primary that holds data and its standby, whose servers may exit.
@@ -398,19 +400,57 @@ func TestRulesThatLockOutTheAgentDoNotReachTheReplicas(t *testing.T) {
 	p.saveValue("second")
 }
 
-func TestDamageInsideAValueCountsAsEmpty(t *testing.T) {
-	p := startDataPair(t, "")
-	for _, value := range []string{"receipt", "later"} {
-		p.saveValue(value)
-		require.NoError(t, p.primary.EnforceSettings(t.Context(), false))
-		require.NoError(t, p.standby.EnforceSettings(t.Context(), false))
-	}
-	p.stopFollowing()
-	for _, path := range p.standby.listAppendOnlyFiles(".*.incr.aof") {
+// damageValue changes value in the append-only files of e, and keeps its length.
+func damageValue(t *testing.T, e *Engine, value string) {
+	matchCount := 0
+	for _, path := range e.listAppendOnlyFiles(".*.aof") {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), "receipt", "damaged")), 0o600))
+		matchCount += strings.Count(string(content), value)
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), value, strings.ToUpper(value))), 0o600))
 	}
+	require.Positive(t, matchCount)
+}
+
+func TestDamageInsideAValueCountsAsEmpty(t *testing.T) {
+	p := startDataPair(t, "")
+	p.saveValue("receipt")
+	p.saveValue("later")
+	p.stopFollowing()
+	damageValue(t, p.standby, "receipt")
 	require.Zero(t, restartServer(t, p.standby))
 	require.NotZero(t, restartServer(t, p.primary))
+	damageValue(t, p.primary, "receipt")
+	require.Zero(t, restartServer(t, p.primary), "a start must not end the coverage")
+}
+
+func TestChecksumsCoverAWriteBeforeItIsConfirmed(t *testing.T) {
+	p := startDataPair(t, "")
+	p.saveValue("receipt")
+	p.stopFollowing()
+	for _, e := range []*Engine{p.primary, p.standby} {
+		damageValue(t, e, "receipt")
+		require.Zero(t, restartServer(t, e))
+	}
+}
+
+func TestDamageInABaseFileWithoutPreambleCountsAsEmpty(t *testing.T) {
+	ctx, p := t.Context(), startDataPair(t, "")
+	require.NoError(t, p.primary.client.ConfigSet(ctx, "aof-use-rdb-preamble", "no").Err())
+	require.NoError(t, p.primary.client.BgRewriteAOF(ctx).Err())
+	require.Eventually(t, func() bool {
+		return len(p.primary.listAppendOnlyFiles(".*.base.aof")) == 1 && len(p.primary.listAppendOnlyFiles(incrementalPattern)) == 1
+	}, testTimeout, startPollDelay)
+	require.NoError(t, p.primary.EnforceSettings(ctx, false))
+	p.stopFollowing()
+	damageValue(t, p.primary, "first")
+	require.Zero(t, restartServer(t, p.primary))
+}
+
+func TestDamageInAWriteThatTheReplicaHasNotAcknowledged(t *testing.T) {
+	p := startDataPair(t, "")
+	p.appendToStandbyFile(string(resp.EncodeCommand("SET", "key", "receipt")))
+	damageValue(t, p.standby, "receipt")
+	isEligible := restartServer(t, p.standby) != domain.Position{}
+	knownbug.Expect(t, "L40", isEligible && p.standby.client.Get(t.Context(), "key").Val() == "RECEIPT", "a replica with a damaged value can be elected")
 }

@@ -91,7 +91,7 @@ func (e *Engine) startProcess(ctx context.Context) error {
 	for _, name := range secondChannelSettingNames {
 		settings[name] = "no"
 	}
-	return e.setConfiguration(ctx, settings)
+	return errors.Join(e.checksumLoadedFiles(), e.setConfiguration(ctx, settings))
 }
 
 func (e *Engine) hasLoadedFiles(ctx context.Context) bool {
