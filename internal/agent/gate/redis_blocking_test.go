@@ -1,7 +1,6 @@
 package gate_test
 
 import (
-	"bufio"
 	"fmt"
 	"net"
 	"strings"
@@ -10,9 +9,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
+
+const streamReply = "*1\r\n*2\r\n$1\r\ns\r\n*1\r\n*2\r\n$3\r\n%s\r\n*2\r\n$1\r\nf\r\n$1\r\nv\r\n"
 
 func (f redisFixture) waitForBlockedClients(admin *redis.Conn, count int) {
 	require.Eventually(f, func() bool {
@@ -45,7 +44,6 @@ func TestRedisStreamReadMissesNoEntryAtAHold(t *testing.T) {
 	admin, reader := f.connect(redis.Options{Addr: f.server.Address, DB: 2, Username: "shop", Password: "pw"}), f.dial(f.getAddress())
 	f.exchange(reader, "AUTH shop pw\r\n", "+OK\r\n")
 	addEntry := func(id string) { require.NoError(t, admin.Do(t.Context(), "XADD", "s", id, "f", "v").Err()) }
-	const reply = "*1\r\n*2\r\n$1\r\ns\r\n*1\r\n*2\r\n$3\r\n%s\r\n*2\r\n$1\r\nf\r\n$1\r\nv\r\n"
 	for index, endHold := range []func(){func() { f.handOff() }, func() { f.getPrimary().Open(f.epoch) }} {
 		f.exchange(reader, "SELECT 2\r\nXREAD BLOCK 0 STREAMS other s $ $\r\n", "+OK\r\n")
 		f.waitForBlockedClients(admin, 1)
@@ -56,20 +54,43 @@ func TestRedisStreamReadMissesNoEntryAtAHold(t *testing.T) {
 		addEntry(id)
 		f.exchange(reader, "PING\r\n", "")
 		endHold()
-		f.exchange(reader, "", fmt.Sprintf(reply, id)+"+PONG\r\n")
+		f.exchange(reader, "", fmt.Sprintf(streamReply, id)+"+PONG\r\n")
 	}
 }
 
-func TestRedisStreamReadBeforeAPipelinedCommand(t *testing.T) {
+func TestRedisStreamReadInAPipelineMissesNoEntryAtAHold(t *testing.T) {
 	f := startRedisFixture(t)
-	admin, reader := f.connect(redis.Options{Addr: f.server.Address}), f.dial(f.getAddress())
-	f.exchange(reader, "XREAD BLOCK 0 STREAMS s $\r\nPING\r\n", "")
+	admin := f.connect(redis.Options{Addr: f.server.Address})
+	const read = "XREAD BLOCK 0 STREAMS s $\r\n"
+	for index, test := range []struct{ requests, earlierReplies, laterReplies string }{
+		{read + "PING\r\n", "", "+PONG\r\n"},
+		{"WATCH s\r\n" + read, "+OK\r\n", ""},
+		{"WATCH s\r\n" + read + "MULTI\r\nEXEC\r\n", "+OK\r\n", "+OK\r\n*-1\r\n"},
+	} {
+		reader, id := f.dial(f.getAddress()), fmt.Sprint("1-", index)
+		f.exchange(reader, test.requests, test.earlierReplies)
+		f.waitForBlockedClients(admin, 1)
+		require.NoError(t, f.drain(testTimeout))
+		require.NoError(t, admin.Do(t.Context(), "XADD", "s", id, "f", "v").Err())
+		f.handOff()
+		f.exchange(reader, "", fmt.Sprintf(streamReply, id)+test.laterReplies)
+	}
+
+	reader := f.dial(f.getAddress())
+	f.exchange(reader, read+"DEL s\r\n", "")
 	f.waitForBlockedClients(admin, 1)
+	require.NoError(t, reader.Close())
+	f.waitForBlockedClients(admin, 0)
+	require.EqualValues(t, 1, f.countKeys())
+}
+
+func TestRedisStreamReadThatCannotResumeGetsAnError(t *testing.T) {
+	f := startRedisFixture(t, "--user", "default", "on", "nopass", "~*", "+@all", "-xrevrange")
+	reader := f.dial(f.getAddress())
+	f.exchange(reader, "XREAD BLOCK 0 STREAMS s $\r\nPING\r\n", "")
+	f.waitForBlockedClients(f.connect(redis.Options{Addr: f.server.Address}), 1)
 	f.handOff()
-	require.NoError(t, admin.Do(t.Context(), "XADD", "s", "*", "f", "v").Err())
-	line, err := bufio.NewReader(reader).ReadString('\n')
-	require.NoError(t, err)
-	knownbug.Expect(t, "W13", line == "*-1\r\n", "the hold makes the XREAD time out, so a repeated one misses the entry")
+	f.exchange(reader, "", "-UNBLOCKED client unblocked via CLIENT UNBLOCK\r\n+PONG\r\n")
 }
 
 func TestRedisReplyModesAnswerAsTheServerDoes(t *testing.T) {

@@ -68,6 +68,8 @@ type session struct {
 	heldSince time.Time
 	// wasHeld is set once the next request has waited for more than a connection or a reply.
 	wasHeld bool
+	// isQueued is set while the next request waits for the reply to a blocking command, as it would in the server.
+	isQueued bool
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status
 	// isUnconfirmed is set while the next request waits for a heartbeat, since unconfirmedAt.
@@ -87,7 +89,7 @@ type session struct {
 	// isReplying is true from the read of a reply to the end of its write.
 	isReplying  bool
 	repliesDone chan struct{}
-	// awaitsReply is set after driver.ErrReplyPending.
+	// awaitsReply is set while the next request waits for a reply.
 	awaitsReply bool
 	// baseState is the last one that the proxy has been sent.
 	baseState *gatewire.BaseState
@@ -179,6 +181,9 @@ func (s *session) forwardRequests() error {
 		return err
 	case s.gate.status.Load().mode == modeHolding && s.unblockCommand():
 		return nil
+	case s.isQueued:
+		s.awaitBlockedReply()
+		return nil
 	case s.refill.hasTicket:
 		s.wasHeld = true
 		s.awaitTicket()
@@ -251,7 +256,7 @@ func (s *session) sendRequests() (consumedCount int, isHeld bool, err error) {
 // concurrent abortIfInFlight either finds the request in flight or precedes a check that holds it.
 func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 	input, _ := s.input.Peek(min(s.input.Buffered(), resp.MaxInspectedSize))
-	s.output = s.output[:0]
+	s.output, s.isQueued = s.output[:0], false
 	if len(input) > 0 && s.awaitsConfirmation() {
 		return 0, true
 	}
@@ -262,7 +267,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 		limit, s.refill.hasTicket = nil, false
 	}
 	s.resumeRequestLocked(current)
-	for consumedCount < len(input) && s.requestErr == nil {
+	for consumedCount < len(input) && s.requestErr == nil && !s.queueRequestLocked() {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest()) && s.exemptStatus != current
 		s.exemptStatus = nil
 		isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest() || s.defersTransactionLocked(input[consumedCount:])

@@ -14,6 +14,8 @@ const (
 	unblockInterval = 2 * time.Millisecond
 	// subscriberDrainTimeout is how long a drain waits for a subscriber to read its messages.
 	subscriberDrainTimeout = 250 * time.Millisecond
+	// closePollInterval separates the checks whether the client of a queued request has left.
+	closePollInterval = 100 * time.Millisecond
 )
 
 // unblockCommand ends the wait of a blocking Redis command or for a subscriber, which would otherwise prevent
@@ -82,5 +84,21 @@ func (s *session) hasInterruptedRequest() bool {
 func (s *session) resumeRequestLocked(current *status) {
 	if unblocker, canBlock := s.protocol.(driver.Unblocker); canBlock && current.admitsEpoch(s.route.Epoch) && !s.isClosing.Load() {
 		s.output = append(s.output, unblocker.ResumeRequest()...)
+	}
+}
+
+// queueRequestLocked reports whether the next request has to wait for a blocking command. The server learns that a
+// client has left only from the end of its input, so such a client's requests pass.
+func (s *session) queueRequestLocked() bool {
+	unblocker, canBlock := s.protocol.(driver.Unblocker)
+	s.isQueued = canBlock && unblocker.DelaysNextRequest() && !eventloop.Unwrap(s.proxy).HasInputEnded()
+	s.awaitsReply = s.awaitsReply || s.isQueued
+	return s.isQueued
+}
+
+func (s *session) awaitBlockedReply() {
+	select {
+	case <-s.wakeup:
+	case <-time.After(closePollInterval):
 	}
 }

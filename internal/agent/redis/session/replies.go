@@ -2,6 +2,7 @@ package session
 
 import (
 	"strings"
+	"time"
 
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
@@ -104,10 +105,10 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 	if !hasFailed || command.effect == effectScript && whole != nil && !isScriptRefusal(whole.GetText()) {
 		s.applyCommand(command)
 	}
-	if s.lastRead != nil && s.answeredCount == s.sentCount && s.finishStreamRead(whole) {
-		whole = nil
-	}
 	s.transaction.applyCommand(command.effect, hasFailed)
+	if s.lastRead != nil && s.answeredCount == s.sentCount && s.finishStreamRead(whole) {
+		whole, s.transaction.repliedAt = nil, time.Time{} // a WATCH must not admit a request ahead of the interrupted one
+	}
 	if command.effect == effectExec && s.isSubscribedInRESP2() {
 		s.transaction = transaction{} // a refused EXEC ends a WATCH even without MULTI
 	}

@@ -39,9 +39,37 @@ func (s *Session) collectStreamRead(part []byte) {
 	}
 }
 
+// parseArguments returns the complete command, and the parts of that slice which follow STREAMS.
+func (r *streamRead) parseArguments() (arguments, keys, ids []string) {
+	for _, element := range resp.Value(r.encoded).ListElements() {
+		arguments = append(arguments, element.GetText())
+	}
+	operands := arguments[findKeyword(arguments, "STREAMS")+1:]
+	return arguments, operands[:len(operands)/2], operands[len(operands)/2:]
+}
+
+// isRelativeID reports whether the meaning of id depends on when the server receives it.
+func isRelativeID(id string) bool { return id == "$" || id == "+" }
+
+// awaitsRelativeRead reports whether the last command is an unanswered XREAD BLOCK with a relative ID.
+func (s *Session) awaitsRelativeRead() bool {
+	if s.lastRead == nil || s.isInRequest() {
+		return false
+	}
+	arguments, _, ids := s.lastRead.parseArguments()
+	return findKeyword(arguments, "BLOCK") >= 0 && slices.ContainsFunc(ids, isRelativeID)
+}
+
+func (s *Session) canResumeReads() bool {
+	return s.canMoveSubscriptions && s.getImmovableReason() == ""
+}
+
+// DelaysNextRequest implements driver.Unblocker. The server would run a pipelined command as soon as a hold interrupts the read.
+func (s *Session) DelaysNextRequest() bool { return s.awaitsRelativeRead() && s.canResumeReads() }
+
 // findResumableRead returns the awaited command if it is an XREAD that no other request can overtake.
 func (s *Session) findResumableRead() *streamRead {
-	if s.lastRead == nil || s.sentCount != s.answeredCount+1 || s.transaction.isWatching || !s.canMoveSubscriptions || s.getImmovableReason() != "" {
+	if s.lastRead == nil || s.sentCount != s.answeredCount+1 || !s.canResumeReads() {
 		return nil
 	}
 	s.lastRead.databaseIndex, s.lastRead.auth = "0", s.state.Commands[commandAuth]
@@ -58,16 +86,11 @@ func findKeyword(arguments []string, keyword string) int {
 // queueLastIDs adds the reads of the streams' last IDs to pipeline, and returns the function to call after it has
 // run. If the command is still blocked later, those IDs are the ones that it waits behind.
 func (r *streamRead) queueLastIDs(ctx context.Context, pipeline goredis.Pipeliner, adminPassword string) (resolve func()) {
-	var arguments []string
-	for _, element := range resp.Value(r.encoded).ListElements() {
-		arguments = append(arguments, element.GetText())
-	}
-	operands := arguments[findKeyword(arguments, "STREAMS")+1:]
-	keys, ids := operands[:len(operands)/2], operands[len(operands)/2:]
+	arguments, keys, ids := r.parseArguments()
 	lastEntries := map[*goredis.XMessageSliceCmd]int{}
 	queueReads := func() {
 		for index, key := range keys {
-			if ids[index] == "$" {
+			if isRelativeID(ids[index]) {
 				lastEntries[pipeline.XRevRangeN(ctx, key, "+", "-", 1)] = index
 			}
 		}
@@ -88,7 +111,7 @@ func (r *streamRead) queueLastIDs(ctx context.Context, pipeline goredis.Pipeline
 				ids[index] = "0-0"
 			}
 		}
-		if !slices.Contains(ids, "$") {
+		if !slices.ContainsFunc(ids, isRelativeID) {
 			r.resolvedArguments.Store(&arguments)
 		}
 	}

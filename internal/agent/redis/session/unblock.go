@@ -17,8 +17,18 @@ type unblockRequest struct {
 	clientAddress string
 	// read is set if the command is an XREAD that continues after the hold.
 	read *streamRead
+	// hasRelativeID is set for an XREAD whose client would miss entries after a timeout reply.
+	hasRelativeID bool
 	// result is nil if the server has no such connection.
 	result *goredis.IntCmd
+}
+
+// getReplyKind returns the last argument of CLIENT UNBLOCK.
+func (r *unblockRequest) getReplyKind() string {
+	if r.hasRelativeID && (r.read == nil || r.read.resolvedArguments.Load() == nil) {
+		return "ERROR"
+	}
+	return "TIMEOUT"
 }
 
 // unblockBatch holds the requests that share one CLIENT LIST, which takes time in proportion to the number of clients.
@@ -41,6 +51,7 @@ func (s *Session) PrepareInterruption(clientAddress string) func() error {
 		return nil
 	}
 	request := &unblockRequest{clientAddress: clientAddress, read: s.findResumableRead()}
+	request.hasRelativeID = s.sentCount == s.answeredCount+1 && s.awaitsRelativeRead()
 	return func() error {
 		err := s.driver.unblockClient(request)
 		if request.read != nil {
@@ -101,7 +112,7 @@ func (d *Driver) unblockClients(requests []*unblockRequest) error {
 	}
 	for _, request := range requests {
 		if id, isConnected := clientIDs[request.clientAddress]; isConnected {
-			request.result = goredis.NewIntCmd(ctx, commandClient, "UNBLOCK", id)
+			request.result = goredis.NewIntCmd(ctx, commandClient, "UNBLOCK", id, request.getReplyKind())
 			_ = pipeline.Process(ctx, request.result)
 		}
 	}
