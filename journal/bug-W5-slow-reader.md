@@ -7,4 +7,5 @@
 - **Test:** `TestAHandoffDoesNotTruncateTheReplyOfASlowReader`.
 - **Cost:** A deposed gate that answers heartbeats but never redirects keeps a session for 10 s instead of 1 s.
 
-**Not covered.** The end of a reply just over the 2 MiB stream window is lost if the client reads nothing for 10 minutes, or the old agent exits first.
+The end of a reply just over the 2 MiB stream window stayed in the old agent, and was lost if that exited. After a route change, the proxy now
+buffers up to 4 MiB for such a client (`TestASlowReaderGetsItsReplyAfterTheFormerPrimaryHasGone`).

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -66,4 +67,21 @@ func (g *Gate) TrackSessions() func() int {
 func (g *Gate) HasFreshConfirmationAfter(start time.Time) bool {
 	connection := g.listSessions()[0].connection
 	return connection.confirmedAt.Load() != nil && connection.isConfirmedAfter(start) && !connection.isStale()
+}
+
+func (g *Gate) getOnlySession() *session {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Keys(g.sessions))[0]
+}
+
+// GetOnlyStream returns the connection of the gate's one session to its proxy.
+func (g *Gate) GetOnlyStream() *eventloop.Conn { return eventloop.Unwrap(g.getOnlySession().proxy) }
+
+// HasAnswered reports whether the gate's one session is idle after requestSize bytes.
+func (g *Gate) HasAnswered(requestSize int) bool {
+	s := g.getOnlySession()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.consumedCount.Load() == uint64(requestSize) && !s.isInFlightLocked()
 }

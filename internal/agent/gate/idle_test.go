@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -83,18 +84,42 @@ func TestTheLoginTimeoutIncludesTheTimeAtEarlierGates(t *testing.T) {
 func TestAHandoffDoesNotTruncateTheReplyOfASlowReader(t *testing.T) {
 	f := startRedisFixture(t)
 	value := strings.Repeat("x", 1<<20)
-	// Accepted sockets inherit the size, so most of the reply has to wait inside the proxy.
-	listener, err := f.proxyListener.(*net.TCPListener).SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, listener.Control(func(descriptor uintptr) {
-		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 64<<10))
-	}))
-	client := f.dial(f.getAddress())
-	require.NoError(t, client.(*net.TCPConn).SetReadBuffer(64<<10))
+	client := f.dialSlowReader()
 	f.exchange(client, fmt.Sprintf("*3\r\n$5\r\nRPUSH\r\n$4\r\njobs\r\n$%d\r\n%s\r\n", len(value), value), ":1\r\n")
 	f.exchange(client, "LPOP jobs\r\n", fmt.Sprintf("$%d\r\n", len(value)))
 	f.handOff()
 	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
 	time.Sleep(2 * time.Second) // A proxy abandons a silent gate after 1 s.
 	f.exchange(client, "PING\r\n", value+"\r\n+PONG\r\n")
+}
+
+func (f redisFixture) dialSlowReader() net.Conn {
+	// Accepted sockets inherit the size, so most of the reply has to wait inside the proxy.
+	listener, err := f.proxyListener.(*net.TCPListener).SyscallConn()
+	require.NoError(f, err)
+	require.NoError(f, listener.Control(func(descriptor uintptr) {
+		require.NoError(f, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 64<<10))
+	}))
+	client := f.dial(f.getAddress())
+	require.NoError(f, client.(*net.TCPConn).SetReadBuffer(64<<10))
+	return client
+}
+
+func TestASlowReaderGetsItsReplyAfterTheFormerPrimaryHasGone(t *testing.T) {
+	f := startRedisFixture(t)
+	admin, client := f.connect(redis.Options{Addr: f.server.Address}), f.dialSlowReader()
+	value := strings.Repeat("x", 1000)
+	require.NoError(t, admin.Set(t.Context(), "key", value, 0).Err())
+	// The last reply does not fit into the stream's window.
+	f.exchange(client, "GET nil\r\n", "$-1\r\n")
+	source, replyCount := f.getPrimary(), 0
+	stream := source.GetOnlyStream()
+	for ; !stream.IsCongested(); replyCount++ {
+		f.exchange(client, "GET key\r\n", "")
+		require.Eventually(t, func() bool { return source.HasAnswered((replyCount + 2) * len("GET key\r\n")) }, testTimeout, 50*time.Microsecond)
+	}
+	f.handOff()
+	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
+	require.Eventually(t, stream.HasInputEnded, testTimeout, time.Millisecond, "the proxy still needs the gate")
+	f.exchange(client, "PING\r\n", strings.Repeat("$1000\r\n"+value+"\r\n", replyCount)+"+PONG\r\n")
 }

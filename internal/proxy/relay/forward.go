@@ -18,6 +18,9 @@ import (
 // maxAgentNameSize limits the payload of a gatewire.FrameNextGate.
 const maxAgentNameSize = 1 << 10
 
+// maxReadAheadSize covers all that a gate can still have for a parked session: a stream's window and one more read.
+const maxReadAheadSize = 4 << 20
+
 // takeRequests moves the client's buffered input to s.unsent.
 func (s *session) takeRequests() {
 	if requests := s.input.Bytes(); len(requests) > 0 {
@@ -65,7 +68,7 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCo
 	return nil
 }
 
-func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (redirect gatewire.Redirect, err error) {
+func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (redirect gatewire.Redirect, err error) {
 	reader, output := eventloop.NewReader(gate), eventloop.Unwrap(s.client)
 	// frame.PayloadSize counts down while a reply is forwarded.
 	frame := gatewire.Frame{Kind: gatewire.FrameReply}
@@ -101,9 +104,7 @@ func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, h
 		switch {
 		case err != nil:
 		case frame.Kind == gatewire.FrameReply:
-			s.awaitsClient.Store(true)
-			err = output.Flush()
-			s.awaitsClient.Store(false)
+			err = s.awaitClient(routeChanged)
 		case frame.Kind == gatewire.FrameNextGate:
 			err, frame = s.prepareNextGate(reader, frame.PayloadSize), gatewire.Frame{Kind: gatewire.FrameReply}
 		case frame.Kind == gatewire.FrameBaseState:
@@ -117,6 +118,29 @@ func (s *session) downloadReplies(gate net.Conn, consumedCount *atomic.Uint64, h
 		}
 	}
 	return gatewire.Redirect{}, fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+}
+
+// awaitClient returns once the client can take more replies. After routeChanged, the proxy buffers the rest of
+// them instead, since the former primary's agent may exit before a slow client has read them.
+func (s *session) awaitClient(routeChanged <-chan struct{}) error {
+	s.awaitsClient.Store(true)
+	defer s.awaitsClient.Store(false)
+	output := eventloop.Unwrap(s.client)
+	if output.GetUnsentSize() > maxReadAheadSize {
+		routeChanged = nil
+	}
+	if s.flushResult == nil {
+		result := make(chan error, 1)
+		s.flushResult = result
+		go func() { result <- output.Flush() }()
+	}
+	select {
+	case err := <-s.flushResult:
+		s.flushResult = nil
+		return err
+	case <-routeChanged:
+		return nil
+	}
 }
 
 // prepareNextGate reads the payload of a gatewire.FrameNextGate, and connects to that agent while

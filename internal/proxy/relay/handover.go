@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/proxy/handover"
+	"siteshift.example/siteshift/internal/transport/eventloop"
 )
 
 // movedSession is the state of a session between two gates, which a successor needs besides the
@@ -63,6 +64,9 @@ func (s *session) sendToSuccessor() error {
 	client, isSocket := s.client.(syscall.Conn)
 	if s.Handover == nil || !isSocket {
 		return errors.ErrUnsupported
+	}
+	if err := eventloop.Unwrap(s.client).Flush(); err != nil {
+		return err
 	}
 	successor, err := net.DialUnix("unix", nil, s.Handover.Addr().(*net.UnixAddr))
 	if err != nil {

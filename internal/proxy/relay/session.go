@@ -58,6 +58,8 @@ type session struct {
 	pace             gatewire.Pace
 	// hasReceivedInput is set by each input from the gate, and awaitsClient while the client has yet to read a reply.
 	hasReceivedInput, awaitsClient atomic.Bool
+	// flushResult belongs to the flush that awaitClient has started, if there is one.
+	flushResult <-chan error
 }
 
 // RunSession relays client until either side closes. startup is a packet that the caller has
@@ -234,7 +236,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 			cancel()
 		}
 	})
-	redirect, err := s.downloadReplies(gate, &consumedCount, &hasAnswered)
+	redirect, err := s.downloadReplies(gate, changed, &consumedCount, &hasAnswered)
 	cancel()
 	_ = s.client.SetReadDeadline(gatewire.ExpiredDeadline)
 	workers.Wait()

@@ -181,14 +181,15 @@ func (c *Conn) setCorked(isCorked bool) {
 	}
 }
 
-func (c *Conn) getUnsentSize() int {
+// GetUnsentSize returns the number of written bytes that wait for the transport.
+func (c *Conn) GetUnsentSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.unsent.Len()
 }
 
 // IsCongested reports whether written bytes are waiting for the transport.
-func (c *Conn) IsCongested() bool { return c.getUnsentSize() > 0 }
+func (c *Conn) IsCongested() bool { return c.GetUnsentSize() > 0 }
 
 // Flush waits until the transport has taken every written byte.
 func (c *Conn) Flush() error {

@@ -137,7 +137,7 @@ func TestSmallWritesOvertakeLargeOnesOnACongestedConnection(t *testing.T) {
 	_, err := small.Write([]byte("ping"))
 	require.NoError(t, err)
 	require.False(t, small.IsCongested())
-	require.Less(t, dialed.getUnsentSize(), 4*maxBatchSize)
+	require.Less(t, dialed.GetUnsentSize(), 4*maxBatchSize)
 
 	serveStreams(accepted, echoInput)
 	for _, c := range large {

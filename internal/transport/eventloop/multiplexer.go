@@ -253,7 +253,7 @@ func (m *Multiplexer) sendBatch() {
 
 // admitWrite reports whether s may write size bytes now. If not, it resumes s later.
 func (m *Multiplexer) admitWrite(s *stream, size int) bool {
-	if backlogSize := m.socket.getUnsentSize(); backlogSize == 0 || size <= smallSize && backlogSize < maxBacklogSize {
+	if backlogSize := m.socket.GetUnsentSize(); backlogSize == 0 || size <= smallSize && backlogSize < maxBacklogSize {
 		return true
 	}
 	m.mutex.Lock()
