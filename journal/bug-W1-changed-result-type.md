@@ -8,4 +8,5 @@
 - **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`, the result type cases.
 - **Cost:** A renamed column goes unnoticed if the names differ only after a character outside ASCII.
 
-**Not covered.** A statement that its client never described returns the new type instead of 0A000. The tester's script gives no verdict, because the cutover now waits for its `ALTER`.
+A statement that its client never described still returned the new type. The gate now sends a Describe of its own after each Parse, which costs
+the server one more message. The tester's script gives no verdict, because the cutover now waits for its `ALTER`.

@@ -7,4 +7,5 @@
 - **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`.
 - **Cost:** Such a session is closed at a handoff. A constant such as `'now'` is still evaluated again, as after `ANALYZE`.
 
-**Not covered.** A `'now'` constant is evaluated again at a move, and a `PREPARE` and a `SET` in one round trip are not noticed.
+That includes a `PREPARE` and a `SET` in one round trip, and an assignment that `RESET ALL` or the end of its transaction undoes.
+`'now'` was left as it is: the server evaluates it again after any invalidation, which another session can cause at any time, so no direct client can rely on it.

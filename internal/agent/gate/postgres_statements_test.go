@@ -1,6 +1,7 @@
 package gate_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // sessionPair is a direct session and one through the proxy, which must get the same replies.
@@ -88,6 +90,17 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		})
 	}
 
+	runWithAndWithoutPreparation(t, server, "a result type that the client has never asked for", func(f postgresFixture, prepare func()) {
+		pair := f.connectPair()
+		migration := f.connectDirectly("DROP TABLE IF EXISTS accounts; CREATE TABLE accounts AS SELECT 12345 AS balance")
+		pair.requireSameReplies(&pgproto3.Parse{Name: "named", Query: "TABLE accounts"}, &pgproto3.Parse{Query: "TABLE accounts"}, &pgproto3.Sync{})
+		require.NoError(f, f.execute(migration, "ALTER TABLE accounts ALTER balance TYPE bigint"))
+		prepare()
+		f.handOff()
+		require.Contains(f, pair.runStatement("named"), "0A000")
+		require.Contains(f, pair.runStatement(""), "0A000")
+	})
+
 	const constants = `SELECT date '01/02/2027', extract(epoch FROM timestamptz '2027-01-01 00:00'), 'C:\new'`
 	runWithAndWithoutPreparation(t, server, "constants from earlier settings", func(f postgresFixture, prepare func()) {
 		pair := f.connectPair()
@@ -117,10 +130,48 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 	t.Run("a parser setting that the server does not report", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		const prepare, set = "PREPARE compare AS SELECT coalesce(NULL = NULL, false)::text", "SET transform_null_equals = on"
-		changed, unchanged := f.connect(prepare, set), f.connect(set, prepare)
+		unchanged, changed := f.connect(set, prepare), []*pgx.Conn{
+			f.connect(prepare, set), f.connect(prepare + ";" + set), f.connect(set, prepare, "RESET ALL"),
+			f.connect("BEGIN", set, prepare, "ROLLBACK"), f.connect(set, "BEGIN", "SET LOCAL transform_null_equals = off", prepare, "COMMIT"),
+		}
+		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(changed))
 		f.handOff()
-		requireClosedAtHandoff(t, changed, "transform_null_equals")
+		for _, connection := range changed {
+			requireClosedAtHandoff(t, connection, "transform_null_equals")
+		}
 		require.Equal(t, "true", f.queryText(unchanged, "EXECUTE compare"))
+		require.NoError(t, f.execute(unchanged, "RESET ALL"))
+		f.handOff()
+		requireClosedAtHandoff(t, unchanged, "transform_null_equals")
+	})
+
+	t.Run("constants from a setting that ends before the server reports it", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		pipelined, earlier := f.connectPair(), f.connectPair()
+		setZone := requests{&pgproto3.Parse{Query: "SELECT set_config('TimeZone', 'Asia/Tokyo', true)"}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+		parse, sync := requests{&pgproto3.Parse{Name: "protocol", Query: constants}}, requests{&pgproto3.Sync{}}
+		pipelined.requireSameReplies(slices.Concat(setZone, parse, sync)...)
+		earlier.requireSameReplies(slices.Concat(parse, setZone, sync)...)
+		earlier.runQuery("PREPARE sql AS " + constants)
+		const prepare = "SET LOCAL TIME ZONE 'Asia/Tokyo'; PREPARE sql AS " + constants
+		closed := []*pgx.Conn{pipelined.proxied, f.connect("BEGIN; " + prepare + "; COMMIT"), f.connect("DO $$ BEGIN " + prepare + "; END $$")}
+		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(closed))
+		f.handOff()
+		for _, connection := range closed {
+			requireClosedAtHandoff(t, connection, "constants")
+		}
+		earlier.runStatement("protocol")
+		earlier.runQuery("EXECUTE sql")
+	})
+
+	t.Run("constants from a setting that stored code assigns for one transaction", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		f.connectDirectly("CREATE FUNCTION set_zone() RETURNS text RETURN set_config('TimeZone', 'Asia/Tokyo', true)")
+		pair := f.connectPair()
+		pair.runQuery("SELECT set_zone(); PREPARE sql AS " + constants)
+		f.handOff()
+		expected, actual := exchangeQuery(pair.direct, "EXECUTE sql"), exchangeQuery(pair.proxied, "EXECUTE sql")
+		knownbug.Expect(t, "W9", !slices.Equal(expected, actual) && !slices.Contains(actual, "57P03"), "a timestamp is parsed in the session's time zone")
 	})
 
 	t.Run("a lock on the table of an unused statement", func(t *testing.T) {

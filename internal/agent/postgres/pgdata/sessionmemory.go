@@ -31,6 +31,8 @@ var customSettingName = regexp.MustCompile(`^[\w$[:^ascii:]]+(\.[\w$[:^ascii:]]+
 type SessionLayout struct {
 	// The addresses of the number of settings, of the variable seqhashtab, and of placeholderDescription.
 	settingCountAddress, sequenceTableAddress, descriptionAddress uintptr
+	// generatorAddress is that of the GeneratorState, or zero.
+	generatorAddress uintptr
 	// These describe the postmaster.
 	inheritedCount uint32
 	inheritedNames []string
@@ -42,6 +44,7 @@ type SessionSummary struct {
 	SettingCount uint32
 	// HasUsedSequences is false if currval and lastval have no value.
 	HasUsedSequences bool
+	Generator        GeneratorState
 }
 
 // FindSessionLayout changes the state of the session probe, which must be new, and observes which words of its
@@ -57,6 +60,10 @@ func FindSessionLayout(ctx context.Context, probe *pgx.Conn, postmasterPID int) 
 		return nil, err
 	}
 	layout.sequenceTableAddress, err = findSequenceTable(ctx, probe)
+	if err != nil {
+		return nil, err
+	}
+	layout.generatorAddress, err = findGenerator(ctx, probe)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +121,13 @@ func findSequenceTable(ctx context.Context, probe *pgx.Conn) (uintptr, error) {
 func (l *SessionLayout) ReadSummary(pid int) (SessionSummary, error) {
 	var count [4]byte
 	var table [pointerSize]byte
-	err := errors.Join(privateMemory(pid).readBytes(l.settingCountAddress, count[:]), privateMemory(pid).readBytes(l.sequenceTableAddress, table[:]))
-	return SessionSummary{SettingCount: binary.NativeEndian.Uint32(count[:]), HasUsedSequences: decodePointer(table[:]) != 0}, err
+	var generator [generatorStateSize]byte
+	memory := privateMemory(pid)
+	err := errors.Join(memory.readBytes(l.settingCountAddress, count[:]), memory.readBytes(l.sequenceTableAddress, table[:]),
+		memory.readBytes(l.generatorAddress, generator[:]))
+	return SessionSummary{
+		SettingCount: binary.NativeEndian.Uint32(count[:]), HasUsedSequences: decodePointer(table[:]) != 0, Generator: decodeGeneratorState(generator[:]),
+	}, err
 }
 
 // ListCustomSettings returns the custom settings that pg_settings omits, in the server's encoding. It searches the heap of

@@ -118,6 +118,9 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	if reason := cmp.Or(s.state.Effects.HiddenState, hiddenState); reason != "" {
 		return &gatewire.ImmovableError{Reason: reason}
 	}
+	if s.process.isSeeded {
+		return &gatewire.ImmovableError{Reason: sqlscan.SeededRandom}
+	}
 	if !s.state.Effects.ReadsSequenceValues && s.usage.ReadsSequenceValues(code) {
 		s.state.Effects.ReadsSequenceValues, s.encodedState = true, nil
 	}

@@ -75,7 +75,9 @@ func (s *Session) observeBind(bound *statement) error {
 			return err
 		}
 	}
-	return s.observeStatementUse(bound)
+	err := s.observeStatementUse(bound)
+	s.observeParserSettings(bound.assignedSettings)
+	return err
 }
 
 // observeStatementUse scans a prepared statement once in each storedcode.Period.
@@ -84,7 +86,7 @@ func (s *Session) observeStatementUse(used *statement) error {
 	if used.scannedIn == period {
 		return nil
 	}
-	used.scannedIn, used.nameParameters = period, nil
+	used.scannedIn, used.nameParameters, used.assignedSettings = period, nil, nil
 	s.usage.AddParameterTypes(used.ParameterOIDs)
 	return s.observeSQL([]byte(used.Text), used)
 }
@@ -108,7 +110,7 @@ func (s *Session) observeSQL(text []byte, source *statement) (err error) {
 	for _, name := range executed {
 		if used := s.findStatement([]byte(name)); used != nil {
 			err = cmp.Or(err, s.observeStatementUse(used))
-			s.observeSummary(&sqlscan.Summary{NameParameters: used.nameParameters}, nil)
+			s.observeSummary(&sqlscan.Summary{NameParameters: used.nameParameters, ParserSettings: used.assignedSettings}, nil)
 		}
 	}
 	return err
@@ -119,9 +121,14 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 	effects.HiddenState = cmp.Or(effects.HiddenState, summary.HiddenState)
 	effects.CommitActions.AddAll(summary.CommitActions)
 	s.usage.AddStatement(summary)
+	s.process.parseLog.observePrepare(summary.PreparedName)
+	if source != nil {
+		source.assignedSettings = append(source.assignedSettings, summary.ParserSettings...)
+	} else {
+		s.observeParserSettings(summary.ParserSettings)
+	}
 	for _, name := range summary.SettingNames {
 		effects.addName(name)
-		s.observeUnreportedSetting(name, source)
 		// Setting a custom name for one transaction defines it for the session.
 		if !slices.ContainsFunc(s.state.Settings, func(captured setting) bool { return captured.Name == name }) {
 			s.usage.AddChange(sqlscan.ChangeNamedSettings)

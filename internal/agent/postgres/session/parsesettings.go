@@ -17,6 +17,17 @@ import (
 // parseSettingNames decide the value of a constant in SQL text. The server reports each change of them.
 var parseSettingNames = [...]string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"}
 
+// unreportedSettingNames decide it too, but the server does not report them.
+var unreportedSettingNames = []string{"timezone_abbreviations", "array_nulls", "transform_null_equals"}
+
+const unreportedChangePrefix = "statements that it prepared before it changed "
+
+// ambiguousValue stands for one of several possible values. The server rejects it for each of parseSettingNames.
+const ambiguousValue = "?"
+
+// maxPreparedNameCount bounds parseLog.preparedNames. A forgotten name counts as that of a PREPARE in a function.
+const maxPreparedNameCount = 4096
+
 // parseSettings has the values of parseSettingNames, separated by NUL. Statements share one such string. An empty value is unknown.
 type parseSettings string
 
@@ -27,13 +38,20 @@ func (p parseSettings) listValues() (values [len(parseSettingNames)]string) {
 
 // replaceValue ignores a name that is not in parseSettingNames.
 func (p parseSettings) replaceValue(name, value string) parseSettings {
-	index := slices.Index(parseSettingNames[:], name)
+	index := slices.IndexFunc(parseSettingNames[:], func(candidate string) bool { return strings.EqualFold(candidate, name) })
 	if index < 0 {
 		return p
 	}
 	values := p.listValues()
 	values[index] = value
 	return parseSettings(strings.Join(values[:], "\x00"))
+}
+
+func (p parseSettings) markAmbiguous(names ...string) parseSettings {
+	for _, name := range names {
+		p = p.replaceValue(name, ambiguousValue)
+	}
+	return p
 }
 
 // replaceEncoding returns p with the client_encoding of current, in which the server lists the text of a statement.
@@ -73,12 +91,36 @@ func (p *preparedStatement) listRequiredSettings(current parseSettings) []settin
 
 // parseLog attributes settings to the statements of a server process. The server reports a change only at the end of a round trip.
 type parseLog struct {
-	// lateStatements were parsed in the current round trip after a command, which is taken to have made any such change.
+	// lateStatements were parsed in the current round trip after a command, and so before or after any such change.
 	lateStatements []*statement
 	// hasRunPrepare covers the current round trip.
 	hasRunPrepare bool
 	// prepareSettings are those under which a PREPARE may have run since the statements were last listed.
 	prepareSettings map[parseSettings]bool
+	// assignedSettings are the sqlscan.Summary.ParserSettings of the requests since the last Sync or Query.
+	assignedSettings []string
+	// preparedNames maps the name in each PREPARE since the last listing to the assignedSettings before it.
+	preparedNames map[string][]string
+	// isReassigned has a key for each of unreportedSettingNames that SQL has assigned. It is true if that has replaced an earlier assignment.
+	isReassigned map[string]bool
+}
+
+func (l *parseLog) endRoundTrip() { l.assignedSettings = nil }
+
+func mergeNames(left, right []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
+}
+
+// observePrepare ignores an empty name.
+func (l *parseLog) observePrepare(name string) {
+	if name == "" {
+		return
+	}
+	if l.preparedNames == nil || len(l.preparedNames) >= maxPreparedNameCount {
+		l.preparedNames = map[string][]string{}
+	}
+	name = string(truncateName([]byte(name)))
+	l.preparedNames[name] = mergeNames(l.preparedNames[name], l.assignedSettings)
 }
 
 // recordParseSettings follows the observation of a complete reply to request.
@@ -86,7 +128,7 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 	log, current := &s.process.parseLog, s.process.parseSettings
 	switch {
 	case kind == pgwire.ReplyParseComplete && request.statement != nil:
-		request.statement.ParseSettings = current
+		request.statement.ParseSettings = current.markAmbiguous(request.statement.unknownSettings...)
 		if s.hasCompletedCommand {
 			log.lateStatements = append(slices.DeleteFunc(log.lateStatements, func(late *statement) bool { return s.process.statements[late.Name] != late }), request.statement)
 		}
@@ -95,7 +137,11 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 	case kind == pgwire.ReplyParameterStatus:
 		s.state.ReportedSettings, s.encodedState = current, nil
 		for _, late := range log.lateStatements {
-			late.ParseSettings = current
+			for _, changed := range late.ParseSettings.listDifferences(current) {
+				if !slices.Contains(late.assignedSettings, strings.ToLower(changed.Name)) {
+					late.ParseSettings = late.ParseSettings.markAmbiguous(changed.Name)
+				}
+			}
 		}
 	case kind == pgwire.ReplyReadyForQuery:
 		log.lateStatements, log.hasRunPrepare = nil, false
@@ -118,7 +164,33 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 		}
 		created.ParseSettings = candidate
 	}
-	created.ParseSettings = cmp.Or(created.ParseSettings, current)
+	unknown, isFromClient := l.preparedNames[created.Name]
+	if !isFromClient {
+		unknown = parseSettingNames[1:] // A function has prepared it, possibly under settings of its own.
+	}
+	created.ParseSettings = cmp.Or(created.ParseSettings, current).markAmbiguous(unknown...)
+	return nil
+}
+
+// checkParseSettings fails if the constants of a named statement depend on an ambiguous setting. The unnamed one
+// fails at its next use instead, which few clients make.
+func (s *Session) checkParseSettings() error {
+	// RESET ALL or the end of a transaction can have undone an assignment.
+	for name, isReassigned := range s.process.parseLog.isReassigned {
+		index := findSetting(s.state.Settings, name)
+		if !s.hasOtherStatements(name) && index < 0 {
+			delete(s.process.parseLog.isReassigned, name)
+		} else if s.hasOtherStatements(name) && (isReassigned || index < 0 || s.state.Settings[index].IsImplicit) {
+			return &gatewire.ImmovableError{Reason: unreportedChangePrefix + name}
+		}
+	}
+	for name, prepared := range s.process.statements {
+		for _, required := range prepared.listRequiredSettings(s.process.parseSettings) {
+			if name != "" && required.Value == ambiguousValue {
+				return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose constants depend on an unknown value of %s", name, required.Name)}
+			}
+		}
+	}
 	return nil
 }
 
@@ -132,16 +204,47 @@ func (s *Session) takeUnreportedSettings() (messages []byte) {
 	return messages
 }
 
-// observeUnreportedSetting takes a setting that source, which may be nil, changes. No capture can find its value at an earlier Parse.
-func (s *Session) observeUnreportedSetting(name string, source *statement) {
-	if name != "timezone_abbreviations" && name != "array_nulls" && name != "transform_null_equals" {
+// observeParserSettings takes the names of settings that the session is about to assign. No capture can find
+// the value that one of unreportedSettingNames had at an earlier Parse.
+func (s *Session) observeParserSettings(names []string) {
+	if len(names) == 0 {
 		return
 	}
-	hasStatements := len(s.process.parseLog.prepareSettings) > 0
-	for _, prepared := range s.process.statements {
-		hasStatements = hasStatements || prepared != source && prepared.Name != ""
+	log := &s.process.parseLog
+	log.assignedSettings = mergeNames(log.assignedSettings, names)
+	for _, name := range names {
+		if !slices.Contains(unreportedSettingNames, name) {
+			continue
+		}
+		if s.hasOtherStatements(name) {
+			s.state.Effects.HiddenState = unreportedChangePrefix + name
+		}
+		if log.isReassigned == nil {
+			log.isReassigned = map[string]bool{}
+		}
+		_, wasAssigned := log.isReassigned[name]
+		log.isReassigned[name] = wasAssigned || findSetting(s.state.Settings, name) >= 0
 	}
-	if hasStatements {
-		s.state.Effects.HiddenState = "statements that it prepared before it changed " + name
+}
+
+// hasOtherStatements reports whether the session may have a named statement that does not assign settingName.
+func (s *Session) hasOtherStatements(settingName string) bool {
+	for _, statements := range []map[string]*statement{s.process.statements, s.parsing} {
+		for name, prepared := range statements {
+			if name != "" && !slices.Contains(prepared.assignedSettings, settingName) {
+				return true
+			}
+		}
+	}
+	return len(s.process.parseLog.preparedNames) > 0
+}
+
+// observeRestoredSettings lets checkParseSettings notice the reset of a value that was assigned on an earlier server.
+func (s *Session) observeRestoredSettings() {
+	s.process.parseLog.isReassigned = map[string]bool{}
+	for _, restored := range s.state.Settings {
+		if !restored.IsImplicit && slices.Contains(unreportedSettingNames, restored.Name) {
+			s.process.parseLog.isReassigned[restored.Name] = false
+		}
 	}
 }

@@ -43,7 +43,7 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			s.rewritten = append(s.rewritten, input[offset:][:consumedCount]...)
 		}
 		offset += consumedCount
-		revealsData = revealsData || !part.IsLast || !isFreeOfData(part.Kind, s.replyBody)
+		revealsData = revealsData || !s.isReplyDropped && (!part.IsLast || !isFreeOfData(part.Kind, s.replyBody)) || part.Kind == pgwire.ReplyError
 		if !part.IsLast {
 			break
 		}

@@ -3,7 +3,9 @@ package session
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
+	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
@@ -39,10 +41,23 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 		s.pipeline.isBusy = !wasIdle
 		return 0, nil, err
 	}
-	if output == nil {
+	suffix := s.describeParsedStatement()
+	if output == nil && suffix == nil {
 		return consumedCount, input[:consumedCount], nil
 	}
-	return consumedCount, append(output, input[:consumedCount]...), nil
+	return consumedCount, slices.Concat(output, input[:consumedCount], suffix), nil
+}
+
+// describeParsedStatement returns the message that follows a Parse. The server compares the result columns of
+// a statement with those at its Parse, even if the client never asks for them.
+func (s *Session) describeParsedStatement() []byte {
+	parsed := s.undescribed
+	if parsed == nil {
+		return nil
+	}
+	s.undescribed = nil
+	s.pipeline.observeRequest(pendingRequest{kind: pgwire.RequestDescribe, statement: parsed, injection: injectedStep})
+	return pgwire.AppendMessage(nil, pgwire.RequestDescribe, []byte("S"+parsed.Name+"\x00"))
 }
 
 // startRequest observes the message at the start of input, and returns the messages to send before it.
@@ -58,6 +73,8 @@ func (s *Session) startRequest(input []byte) (prefix []byte, isStarted bool, err
 	switch used := request.statement; {
 	case request.kind == pgwire.RequestQuery:
 		s.parsing[""] = nil
+	case request.kind == pgwire.RequestSync:
+		s.process.parseLog.endRoundTrip()
 	case request.kind == pgwire.RequestFunctionCall:
 		s.usage.AddFunctionCall()
 	case request.kind == pgwire.RequestDescribe && !names.hasStatement && string(names.portal) == s.boundPortal:
@@ -147,6 +164,7 @@ func (s *Session) inspectRequest(part pgwire.Fragment) error {
 	}
 	switch part.Kind {
 	case pgwire.RequestQuery:
+		defer s.process.parseLog.endRoundTrip()
 		return s.observeSQL(body, nil)
 	case pgwire.RequestBind:
 		s.observeSettingParameters(body)
@@ -156,6 +174,11 @@ func (s *Session) inspectRequest(part pgwire.Fragment) error {
 	if !s.isRequestSkipped {
 		s.parsing[parsed.Name] = parsed
 		s.pipeline.attachStatement(parsed)
+		// A truncated name can end inside a character, which the server would reject.
+		if len(parsed.Name) < maxStatementNameSize || !storedcode.IsEncodingDependent(parsed.Name) {
+			s.undescribed = parsed
+		}
 	}
+	parsed.unknownSettings = slices.Clone(s.process.parseLog.assignedSettings)
 	return s.observeStatementUse(parsed)
 }

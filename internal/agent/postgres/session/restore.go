@@ -29,6 +29,9 @@ type serverProcess struct {
 	// settingCount is that of the last search of the memory, by layout, for custom settings.
 	settingCount uint32
 	layout       *pgdata.SessionLayout
+	// generator is that of the last read of the memory. isSeeded is set once a read has shown a seed.
+	generator pgdata.GeneratorState
+	isSeeded  bool
 	// The rest is as of the last ApplyState or Capture.
 	stage    driver.Stage
 	settings []setting
@@ -136,6 +139,7 @@ func (s *Session) ApplyState(server io.ReadWriter, stage driver.Stage) error {
 	if err := s.applyStatements(server, stage == driver.StageActive); err != nil {
 		return err
 	}
+	s.observeRestoredSettings()
 	// An adopted connection proves the login only once it has worked. It may have been terminated.
 	s.process.stage, s.isVerified = stage, true
 	return nil

@@ -110,6 +110,8 @@ type Session struct {
 	bound          *statement
 	boundPortal    string
 	statementCheck *statementCheck
+	// undescribed is the statement of the Parse that ScanRequest has just completed.
+	undescribed *statement
 	// rewritten, unless nil, replaces the last input of ScanReplies.
 	rewritten []byte
 	// These describe the current messages.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -118,6 +119,7 @@ func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
 	f.Fuzz(func(t *testing.T, requests, replies []byte, chunkSize uint8) {
 		sqlscan.FindPrepareStatement(requests[min(len(requests), pgwire.HeaderSize):], "p", false)
 		session := startSession(t)
+		var message []byte
 		for len(requests) > 0 {
 			consumedCount, output, err := session.ScanRequest(requests[:min(len(requests), int(chunkSize)+1)])
 			if err == nil && consumedCount == 0 { // The names in a message have to be complete.
@@ -126,8 +128,17 @@ func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
 			if err != nil || consumedCount == 0 {
 				break
 			}
-			require.Equal(t, requests[:consumedCount], output)
-			requests = requests[consumedCount:]
+			expected := slices.Clone(requests[:consumedCount])
+			message, requests = append(message, expected...), requests[consumedCount:]
+			if session.requests.IsAtBoundary() {
+				// The gate describes a statement right after its Parse.
+				if message[0] == pgwire.RequestParse && len(output) > consumedCount {
+					name, _, _ := bytes.Cut(message[pgwire.HeaderSize:], []byte{0})
+					expected = append(expected, pgwire.EncodeMessages(&pgproto3.Describe{ObjectType: 'S', Name: string(truncateName(name))})...)
+				}
+				message = nil
+			}
+			require.Equal(t, expected, output)
 		}
 		for chunk := range slices.Chunk(replies, int(chunkSize)+1) {
 			if revealsData, err := session.ScanReplies(chunk); err != nil {

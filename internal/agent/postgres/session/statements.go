@@ -27,8 +27,7 @@ type preparedStatement struct {
 	ParameterOIDs []uint32
 	// IsSQL marks a statement created by PREPARE. Text is then the PREPARE statement itself.
 	IsSQL bool
-	// ColumnChecksum identifies the result columns that the client may have cached. It is zero if the
-	// client has never been told them.
+	// ColumnChecksum identifies the result columns at the Parse, which the client may have cached. It is zero if they are unknown.
 	ColumnChecksum uint32
 	// InstanceID changes when the client prepares the statement again, after which its columns and the values of its literals may differ.
 	InstanceID uint32
@@ -70,6 +69,10 @@ type statement struct {
 	scannedIn storedcode.Period
 	// nameParameters are the indexes of the parameters that name a setting.
 	nameParameters []int
+	// assignedSettings are the sqlscan.Summary.ParserSettings of Text.
+	assignedSettings []string
+	// unknownSettings may have had another value at the Parse than the server had reported.
+	unknownSettings []string
 	// identifierHash caches hashIdentifiers for Text.
 	identifierHash sqlscan.Name
 }
@@ -120,6 +123,7 @@ func (s *Session) reconcileStatements(server io.ReadWriter, rows []captureRow) e
 	}
 	s.process.statements, s.hasExportedStatements = listed, false
 	clear(s.process.parseLog.prepareSettings)
+	clear(s.process.parseLog.preparedNames)
 	return s.checkStatementsResolve(server, sqlNames)
 }
 
@@ -169,6 +173,9 @@ func (s *Session) checkStatementsResolve(server io.ReadWriter, names []string) e
 // exportStatements copies the statements of the server process to the state. New ones come first, so that the
 // encoded state keeps its end.
 func (s *Session) exportStatements() error {
+	if err := s.checkParseSettings(); err != nil {
+		return err
+	}
 	s.state.Unnamed = nil
 	if unnamed := s.process.statements[""]; unnamed != nil && len(unnamed.Text) > maxUnnamedSize {
 		return &gatewire.ImmovableError{Reason: fmt.Sprintf("an unnamed statement of more than %d bytes", maxUnnamedSize)}

@@ -118,7 +118,7 @@ func (c *layoutCache) awaitProbe() {
 	}
 }
 
-// observeUnlistedState finds the custom settings and the sequence values of the server process in its memory, since
+// observeUnlistedState finds the custom settings, the seed and the sequence values of the server process in its memory, since
 // the code that has left them may be gone. Without that memory, Describe announces what a handoff may lose.
 func (s *Session) observeUnlistedState() error {
 	if !s.hasRunRequests {
@@ -151,6 +151,10 @@ func (s *Session) readProcessMemory() (err error) {
 	summary, err := process.layout.ReadSummary(process.getPID())
 	if summary.HasUsedSequences {
 		s.observeSequenceUse()
+	}
+	if err == nil {
+		process.isSeeded = process.isSeeded || summary.Generator.IsSeededSince(process.generator)
+		process.generator = summary.Generator
 	}
 	if err != nil || summary.SettingCount == process.settingCount {
 		return err

@@ -234,6 +234,9 @@ func (s *Scanner) scanCommand(keyword []byte, code *cursor) {
 		s.summary.Change = ChangeAny
 	case "prepare":
 		s.isPreparing, s.summary.Change = true, ChangeAny
+		if name := code.peekToken(); code.depth == 0 && !name.isKeyword("transaction") {
+			s.summary.PreparedName = string(name.appendName(nil))
+		}
 	case "analyze", "analyse", "vacuum", "cluster":
 		s.addReference(ComputedName) // It evaluates the index expressions of any table.
 	}

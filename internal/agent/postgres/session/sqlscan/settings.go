@@ -14,7 +14,11 @@ func (s *Scanner) scanSet(ahead lexer) {
 	for ahead.skipSymbols(".") {
 		name = ahead.readToken().appendName(append(name, '.'))
 	}
+	if string(name) == "time" {
+		s.summary.addParserSetting([]byte("timezone"))
+	}
 	if isLocal {
+		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)
 		return
 	}
@@ -72,6 +76,7 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 	isLocal := s.skipArguments(&ahead)
 	switch {
 	case isLocal:
+		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)
 	case isConstant:
 		s.summary.AddSetting(name)

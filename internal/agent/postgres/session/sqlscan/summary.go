@@ -21,6 +21,11 @@ const (
 	maxIdentifierSize = 63
 )
 
+// parserSettingNames change the meaning of SQL text.
+var parserSettingNames = []string{
+	"standard_conforming_strings", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "array_nulls", "transform_null_equals",
+}
+
 // Name identifies an unqualified identifier, in any letter case and encoding.
 type Name uint64
 
@@ -87,6 +92,10 @@ type Summary struct {
 	Change      Change
 	// SettingNames are the settings that the code sets, and the custom ones that it reads.
 	SettingNames []string
+	// ParserSettings are those of parserSettingNames that the code assigns, also for one transaction.
+	ParserSettings []string
+	// PreparedName is the name in a PREPARE that is not nested in other code.
+	PreparedName string
 	// NameParameters are the indexes of the parameters that set_config calls take their name from.
 	NameParameters []int
 	// ExecutedStatements are the prepared statements that the code runs with EXECUTE.
@@ -106,6 +115,7 @@ func (s *Summary) Clone() *Summary {
 // AddSetting records that the code sets the setting with name for the session.
 func (s *Summary) AddSetting(name []byte) {
 	s.Change = max(s.Change, ChangeNamedSettings)
+	s.addParserSetting(name)
 	switch folded := string(token{tokenWord, name}.appendName(nil)); {
 	case len(name) >= maxSettingNameSize || bytes.IndexByte(name, computedByte) >= 0:
 		s.HiddenState = UnknownSettings
@@ -125,5 +135,13 @@ func (s *Summary) addMentionedSetting(name []byte) {
 		change := s.Change
 		s.AddSetting(name)
 		s.Change = change
+	}
+}
+
+func (s *Summary) addParserSetting(name []byte) {
+	for _, candidate := range parserSettingNames {
+		if strings.EqualFold(string(name), candidate) && !slices.Contains(s.ParserSettings, candidate) {
+			s.ParserSettings = append(s.ParserSettings, candidate)
+		}
 	}
 }
