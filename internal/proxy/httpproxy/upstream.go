@@ -63,13 +63,15 @@ type upstream struct {
 	credential *identity.Identity
 	http1      connectionPool
 	http2      h2c.Transport
-	// probeRequest is the health check. Without one, only an ejected upstream is probed, by a dial.
+	// probeRequest is the health check. Without one, an upstream is probed by a dial, and only while it is ejected or answers no call.
 	probeRequest func(ctx context.Context) (*http.Request, error)
 
 	isEjected atomic.Bool
 	isProbing atomic.Bool
 	// hasAnswered is set if a call has succeeded since the last survey.
 	hasAnswered atomic.Bool
+	// unansweredSince is the start of the first call since the last response, or 0.
+	unansweredSince atomic.Int64
 	// lastProbeTime is negative before the first probe.
 	lastProbeTime atomic.Int64
 	failureCount  atomic.Int32
@@ -141,10 +143,14 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 		return response, err
 	}
 	startTime := getUptime()
+	u.unansweredSince.CompareAndSwap(0, startTime)
 	response, err := sendAttempt()
 	if errors.Is(err, errNotSent) && c.body.isIntact() && !u.isEjected.Load() {
 		// The upstream closed one connection, which says nothing about its health.
 		response, err = sendAttempt()
+	}
+	if err == nil {
+		u.unansweredSince.Store(0)
 	}
 	if c.body.stream == nil {
 		u.latency.recordCall(startTime, getUptime())
@@ -197,7 +203,10 @@ func (u *upstream) recordOutcome(isFailure bool) {
 func (u *upstream) getHealth() upstreamHealth {
 	now, isEjected := getUptime(), u.isEjected.Load()
 	sinceProbe := time.Duration(now - u.lastProbeTime.Load())
-	isProbeDue := isEjected && sinceProbe >= ejectedProbeInterval || u.probeRequest != nil && sinceProbe >= probeInterval
+	// Calls on an established connection to a dead host get no error, and cause no dial.
+	unansweredSince := u.unansweredSince.Load()
+	isSilent := unansweredSince != 0 && time.Duration(now-unansweredSince) >= ejectedProbeInterval
+	isProbeDue := isEjected && sinceProbe >= ejectedProbeInterval || (u.probeRequest != nil || isSilent) && sinceProbe >= probeInterval
 	if isProbeDue {
 		u.startProbe()
 	}
