@@ -42,7 +42,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc)
 			}
 			handler(writer, request)
 		}),
-		MaxHeaderBytes:    maxRequestHeaderSize,
+		MaxHeaderBytes:    maxRequestHeaderSize - 4<<10, // net/http adds the size of its buffer.
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
