@@ -94,6 +94,24 @@ func TestADirectClientCannotFillAnUnloggedTableUnseenAfterTheDrain(t *testing.T)
 	execute("RESET lock_timeout", "INSERT INTO public.deleted VALUES (1)")
 }
 
+func TestAnEmptyUnloggedTableBlocksTheSealOnceItsLockIsLost(t *testing.T) {
+	c, execute := startRecheckedServer(t)
+	execute("CREATE UNLOGGED TABLE public.deleted AS SELECT 1", "CREATE UNLOGGED TABLE public.filled AS SELECT 1")
+	for _, test := range []struct{ beforeDrain, afterDrain string }{
+		{afterDrain: "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE relation = 'public.deleted'::regclass"},
+		{beforeDrain: "INSERT INTO public.filled VALUES (1)"},
+	} {
+		execute("DELETE FROM public.deleted", "DELETE FROM public.filled")
+		recheck, err := c.StartRecheck(t.Context())
+		require.NoError(t, err)
+		execute(test.beforeDrain)
+		require.Equal(t, test.beforeDrain != "", recheck.FindBlocker(t.Context(), StageDrained) != nil)
+		execute(test.afterDrain, "INSERT INTO public.deleted VALUES (1)")
+		require.ErrorContains(t, recheck.FindBlocker(t.Context(), StageSealed), "unlogged_relation:postgres.public.deleted")
+		recheck.Close()
+	}
+}
+
 func BenchmarkRecheckWith2000Tables(b *testing.B) {
 	c, execute := startRecheckedServer(b, "fsync=off")
 	execute(`DO $$ BEGIN FOR n IN 1..2000 LOOP EXECUTE format('CREATE TABLE public.t%s (id int PRIMARY KEY, body text)', n); COMMIT; END LOOP; END $$`)

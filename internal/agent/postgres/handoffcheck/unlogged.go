@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/adminpool"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain/preflight"
+	"siteshift.example/siteshift/internal/transport/link"
 )
 
 // The values of pg_class.relkind whose contents count. Indexes and TOAST tables follow their table.
@@ -47,8 +48,8 @@ type unloggedRelation struct {
 	// name has the form database.schema.relation, and identifier is the name in SQL.
 	name, identifier, kind string
 	oid                    int64
-	// isEmptyWhenDrained is set by StageDrained for StageSealed.
-	isEmptyWhenDrained bool
+	// lockConnection is set if StageDrained has found the relation empty.
+	lockConnection *pgx.Conn
 }
 
 // unloggedInspector finds the unlogged relations whose contents a promotion would discard. It asks the
@@ -127,12 +128,27 @@ func (u *unloggedInspector) inspectFile(ctx context.Context, file string, stage 
 	case !u.needsQuery(relation):
 		return relation.name, u.isWaived(relation), nil
 	case stage == StageSealed:
-		return relation.name, !relation.isEmptyWhenDrained, nil
+		return relation.name, !u.isLockHeld(relation), nil
 	default:
 		isUsed, err = u.queryContents(ctx, file, stage)
-		relation.isEmptyWhenDrained = stage == StageDrained && !isUsed
+		if stage == StageDrained && !isUsed {
+			relation.lockConnection = u.connections[getDatabaseOID(file)]
+		}
 		return relation.name, isUsed, err
 	}
+}
+
+// isLockHeld reports whether the connection of StageDrained has lasted until the seal. One by a shutdown ends every connection.
+func (u *unloggedInspector) isLockHeld(relation *unloggedRelation) bool {
+	connection := relation.lockConnection
+	if connection == nil || connection.IsClosed() {
+		return false
+	}
+	if link.IsIdle(connection.PgConn().Conn()) {
+		return true
+	}
+	control, err := pgdata.ReadControlFile(u.checker.DataDirectory)
+	return err == nil && control.IsShutDown()
 }
 
 func (u *unloggedInspector) isWaived(relation *unloggedRelation) bool {
