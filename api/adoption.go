@@ -101,6 +101,17 @@ type LogTail struct {
 	Checksum uint32          `json:"checksum"`
 }
 
+// LogComparison is the request and the reply of CompareLogs.
+type LogComparison struct {
+	Resource string `json:"resource"`
+	// Tail is that of the sender, and zero if it has no log.
+	Tail LogTail `json:"tail,omitzero"`
+	// HasDiverged is set in a reply if the caller's log has records that the other lacks.
+	HasDiverged bool `json:"has_diverged,omitempty"`
+	// HasPrimary is set in the reply of a replica that is or follows a primary.
+	HasPrimary bool `json:"has_primary,omitempty"`
+}
+
 // DescribeServer returns a phrase that says what the agent has found.
 func (i Inspection) DescribeServer() string {
 	switch i.Server {

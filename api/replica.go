@@ -93,6 +93,8 @@ type ArchivedPosition struct {
 	Position domain.Position `json:"position"`
 	// AdoptedTimeline is the last timeline whose history file the archive had at the adoption.
 	AdoptedTimeline domain.Timeline `json:"adopted_timeline,omitempty"`
+	// UnconfirmedFiles precede Position, but the archive has rejected them and may lack them.
+	UnconfirmedFiles []string `json:"unconfirmed_files,omitempty"`
 }
 
 // SegmentRequest is the request of ReadSegmentChunk.

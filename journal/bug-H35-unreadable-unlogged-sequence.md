@@ -6,8 +6,9 @@
 
 **Cause.** PostgreSQL 15.18 replays a new init fork into a buffer only, and a promotion copies the file. The check of that sequence then failed the whole profile.
 
-**Fix.** The check counts such a sequence as unused, so handoffs and copies go on.
+**Fix.** Before a failover opens, the agent replaces each such page of zeros with that of a sequence which has the same start value, and which it creates in a transaction that is rolled
+back. The check counts a sequence that is still unreadable as unused.
 
-**Test.** `TestASequenceThatAFailoverHasLeftUnreadableBlocksNoHandoff`.
+**Test.** `TestANewUnloggedSequenceWorksAfterAFailover`, `TestASequenceThatAFailoverHasLeftUnreadableBlocksNoHandoff`.
 
-**Cost.** Still open: the sequence has to be created again. A standby flushes only at a restartpoint, which needs a checkpoint of the failed primary.
+**Cost.** A failover lists the relation files once. The sequence restarts at its `START` value, also after `RESTART WITH`. A direct client that reads it before the repair keeps the zeros in a buffer.

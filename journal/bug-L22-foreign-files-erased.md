@@ -6,11 +6,10 @@
 
 **Cause.** A copy removed every entry once one sign of ownership was present, and `pg_rewind` removes whatever its source lacks.
 
-**Fix.** Unknown names are moved aside and back. A `wal_directory` must be a former `pg_wal`. A control file or a segment of another system stops a rebuild,
-with or without the flag, and an unreadable directory no longer counts as empty.
+**Fix.** Unknown names are moved aside and back: in the data directory, `pg_wal`, `base`, `global` and the tablespaces. A replica whose tablespace shares its location with another major version
+is copied instead of rewound. A `wal_directory` must be a former `pg_wal`. A control file or a segment of another system stops a rebuild, with or without the flag, and an
+unreadable directory no longer counts as empty.
 
 **Test.** `instance/foreignfiles_test.go`; `TestRewindKeepsRetainedWALWithoutCopyingIt`.
 
-**Cost.** If the data directory is a mount point, its parent needs room for those files. A file that differs from the upstream's stays beside the directory.
-
-**Not covered.** A rewind or a copy still erases foreign files inside `base` and `global`, and a rewind those in a tablespace's location.
+**Cost.** The parent of the data directory needs room for the files of other file systems. A file that differs from the upstream's, or whose database is gone, stays beside the directory.

@@ -4,10 +4,13 @@
 
 **Symptom.** After two restore drills, the archive rejected the new history file, and no WAL was archived again.
 
-**Cause.** Timelines are epochs, and the first epoch came from the server's own timeline alone.
+**Cause.** Timelines are epochs, which the site store chose without asking the archive.
 
-**Fix.** The adoption asks the primary's `restore_command` for later history files, as a promotion would, and starts the epochs there. No placeholder is archived for those timelines.
+**Fix.** The primary's agent asks `restore_command` for later history files at the adoption, every 30 s and before each planned move, and marks those epochs as used. The winner of any
+other election asks for its own timeline, and abandons the promotion if the archive has it, which also covers a server that is adopted while stopped. Copies keep the
+`restore_command` of the adopted server. No placeholder is archived over another server's history.
 
-**Test.** `TestTheTimelinesOfTheArchiveAreFound`, `TestASecondAdoptionOffersExactlyTheHistoriesThatTheArchiveLacks`.
+**Test.** `TestServersThatWereStartedByHand/relocated` and `/automatic`, `TestTheTimelinesOfTheArchiveAreFound`, `TestAPlaceholderDoesNotReplaceAnArchivedHistory`.
 
-**Cost.** Still open for a drill that archives after the adoption, and for a server that is adopted while stopped: an epoch is chosen in the site store, without access to the archive.
+**Cost.** The failover of a resource that archives waits up to 1 s for `restore_command`. Without that command nothing can read the archive, and the collision remains, as it does
+after PostgreSQL's own promotion.

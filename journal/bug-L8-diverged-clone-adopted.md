@@ -6,10 +6,9 @@
 
 **Cause.** Only timelines and positions were compared.
 
-**Fix.** Each stopped replica and standby reports a checksum of its last WAL records, and `adopt` is declined unless the primary has the same records. A replica whose WAL the primary has removed is copied again anyway.
+**Fix.** Each stopped replica and standby reports a checksum of its last WAL records, and `adopt` is declined unless the primary has the same records. A replica whose WAL the primary has
+removed is copied again anyway. Under `auto_adopt`, a replica with data first compares its log with every other replica's, and neither of two that have diverged is adopted.
 
-**Test.** `TestACloneThatHasRunAsAPrimaryIsNotAdoptedAsAStandby`.
+**Test.** `TestACloneThatHasRunAsAPrimaryIsNotAdoptedAsAStandby`, `TestServersThatWereStartedByHand/automatic`.
 
-**Cost.** An inspection reads one or two segments.
-
-**Not covered.** `auto_adopt` does not make this check.
+**Cost.** An inspection or a comparison reads one or two segments. An agent of an earlier release is not compared.

@@ -1,4 +1,4 @@
-# W24: two replicas on one host share a later tablespace
+# W24: two replicas on one host shared a later tablespace
 
 **Found by** a model tester.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The replay of `CREATE TABLESPACE` links every standby to the path in the statement.
 
-**Fix.** None was attempted. PostgreSQL has no setting that maps the path during replay, and a standby writes there before an agent could move the link.
+**Fix.** If two agents of a resource have the same host or loopback addresses, the primary's `pg_tblspc` is read-only, so the statement fails before it writes WAL.
 
-**Test.** `TestATablespaceThatIsCreatedAfterACopyHasItsOwnDirectory` expects the failure.
+**Test.** `TestCreateTablespaceFailsIfReplicasShareAHost`.
 
-**Cost.** Replicas that share a host must not run that statement.
+**Cost.** The error is PostgreSQL's `could not create symbolic link`, which names no remedy. A backup of such a primary has the directory's mode.
+
+**Still open.** If the resource already has a tablespace or `allow_in_place_tablespaces`, and in the first 0.1 s of an epoch; `TestATablespaceThatIsCreatedAfterACopyHasItsOwnDirectory` expects
+the shared directory. No permission forbids a new link and allows the removal of one, so `DROP TABLESPACE` would fail halfway. Moving the link on a standby was rejected by reading: the
+replay writes through it at once, and each restart before the next restartpoint creates it again.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -19,14 +20,16 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
 const (
 	observationInterval = 30 * time.Second
 	// joinCheckInterval limits how often a replica that its peers expect is inspected.
-	joinCheckInterval = time.Second
-	inspectionTimeout = 10 * time.Second
+	joinCheckInterval    = time.Second
+	minAutoAdoptionDelay = 50 * time.Millisecond
+	inspectionTimeout    = 10 * time.Second
 	// commandTimeout limits an adoption or a detach of one replica, which may include a restart.
 	commandTimeout    = 10 * time.Minute
 	storeAttemptCount = 10
@@ -37,6 +40,7 @@ const (
 type adoptionState struct {
 	changed, hasManagedPeer chan struct{}
 	lastInspection          atomic.Pointer[api.Inspection]
+	autoAdoptionBlocker     atomic.Pointer[string]
 	isForwarding            atomic.Bool
 
 	// mutex serializes the commands, and guards stopNode, which returns once the node has stopped.
@@ -51,7 +55,9 @@ func (r *replica) openManagement() (err error) {
 	if r.management, err = engine.OpenManagementFile(r.config.Kind, r.placement); err != nil {
 		return err
 	}
-	if r.config.AutoAdopt && r.management.Get().GetState() == api.ManagementObserved {
+	// adoptAutomatically needs the other agents, and only PostgreSQL's data needs its check.
+	hasLog := files.IsPresent(filepath.Join(r.placement.DataDirectory, "PG_VERSION"))
+	if r.config.AutoAdopt && r.management.Get().GetState() == api.ManagementObserved && !hasLog {
 		return r.management.Update(func(m *engine.Management) { m.IsAdopted = true })
 	}
 	return nil
@@ -61,6 +67,7 @@ func (r *replica) openManagement() (err error) {
 func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
 	defer r.supervisor.engine.Close()
 	defer r.drainForwardedSessions(ctx)
+	autoAdoptionDelay := minAutoAdoptionDelay
 	for isExpected := false; ; {
 		if nodeContext, finish := r.prepareNode(ctx, isExpected); finish != nil {
 			r.runNode(nodeContext, leave)
@@ -70,7 +77,10 @@ func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
 			finish()
 		}
 		hasManagedPeer, timeout := r.adoption.hasManagedPeer, observationInterval
-		if isExpected {
+		if r.config.AutoAdopt && r.management.Get().GetState() == api.ManagementObserved {
+			hasManagedPeer, timeout = nil, autoAdoptionDelay
+			autoAdoptionDelay = min(autoAdoptionDelay*3/2, joinCheckInterval)
+		} else if isExpected {
 			hasManagedPeer, timeout = nil, joinCheckInterval
 		}
 		select {
@@ -95,7 +105,9 @@ func (r *replica) run(ctx context.Context, leave <-chan struct{}) {
 func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext context.Context, finish func()) {
 	r.adoption.mutex.Lock()
 	defer r.adoption.mutex.Unlock()
-	if r.management.Get().GetState() == api.ManagementObserved && !r.adoption.isRetired {
+	if isObserved := r.management.Get().GetState() == api.ManagementObserved && !r.adoption.isRetired; isObserved && r.config.AutoAdopt {
+		r.adoptAutomatically(ctx)
+	} else if isObserved {
 		if r.nodeConfig.IsReadReplica { // It has no peer.
 			record := r.agent.store.submitTransition(ctx, r, ownership.Transition{Kind: ownership.Read})
 			isExpected = record.Initialized && !record.Detached
@@ -128,6 +140,17 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 	stopped := make(chan struct{})
 	r.adoption.stopNode = func() { cancel(); <-stopped }
 	return nodeContext, func() { cancel(); close(stopped) }
+}
+
+// adoptAutomatically needs adoption.mutex. The status shows why it has not succeeded.
+func (r *replica) adoptAutomatically(ctx context.Context) {
+	err := r.supervisor.maintenance.CheckAutoAdoption(ctx)
+	if err == nil {
+		err = r.management.Update(func(m *engine.Management) { m.IsAdopted = true })
+	}
+	if err != nil {
+		r.adoption.autoAdoptionBlocker.Store(new(err.Error()))
+	}
 }
 
 // storeAdoption returns once adoption is durable, or ctx has ended.
@@ -165,6 +188,10 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 				inspection.ForwardedSessionCount += forwarding.CountSessions()
 			}
 		}
+		if blocker := r.adoption.autoAdoptionBlocker.Load(); blocker != nil && state == api.ManagementObserved {
+			// The empty replicas are adopted already, so the command would take this one for a replaced host.
+			inspection.Problems = append(inspection.Problems, *blocker)
+		}
 		if err := r.management.CheckWritable(); err != nil {
 			inspection.Problems = append(inspection.Problems, err.Error())
 		}
@@ -179,6 +206,9 @@ func (r *replica) describeUnadopted(state api.ManagementState) api.ReplicaStatus
 	status.IsReadReplica = r.nodeConfig.IsReadReplica
 	if seen := r.adoption.lastInspection.Load(); seen != nil && state == api.ManagementObserved {
 		status.PID, status.Position, status.Blocker = seen.PID, seen.Position, "not adopted; found "+seen.DescribeServer()
+	}
+	if blocker := r.adoption.autoAdoptionBlocker.Load(); blocker != nil && state == api.ManagementObserved {
+		status.Blocker = "not adopted; " + *blocker
 	}
 	return status
 }
@@ -341,7 +371,7 @@ func (r *replica) resetArchive(ctx context.Context, isPrimary bool) (archivedTim
 		return 0, nil
 	}
 	if isPrimary {
-		if archivedTimeline, err = server.FindArchivedTimeline(ctx); err != nil {
+		if archivedTimeline, err = server.FindArchivedTimeline(ctx, 0); err != nil {
 			return 0, err
 		}
 	}

@@ -66,6 +66,7 @@ func (r *replica) createGateAndMaintainer() {
 		r.supervisor.maintenance = maintenance.New(maintenance.Config{
 			Resource: r.resource, Server: server, Gate: r.gate, Peers: r.agent.peers, Logger: r.logger,
 			GetState: r.supervisor.getMaintenanceState, ReleaseReaders: r.readOnly.releaseReaders, AwaitOtherHandoffs: r.supervisor.awaitOtherHandoffs,
+			SkipEpochs: r.skipEpochs,
 		})
 	}
 }
@@ -142,6 +143,7 @@ func (noMaintenance) Run(context.Context)                              {}
 func (noMaintenance) ObserveWeight(domain.Weight)                      {}
 func (noMaintenance) GetFindings() []domain.Finding                    { return nil }
 func (noMaintenance) DescribeHandoffLoss(context.Context) string       { return "" }
+func (noMaintenance) CheckAutoAdoption(context.Context) error          { return nil }
 func (noMaintenance) CheckBeforeCopy(context.Context, string) error    { return nil }
 func (noMaintenance) CheckSuccessors(context.Context, []string) error  { return nil }
 func (noMaintenance) ThrottleRecovery(context.Context, ownership.Goal) {}

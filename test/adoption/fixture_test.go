@@ -49,6 +49,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},
+		{inventory.Resource{Name: "automatic", Kind: domain.KindPostgres, AutoAdopt: true}, testAutoAdoptWaitsUntilADivergedCloneIsRemoved},
 		{inventory.Resource{Name: "restrictive", Kind: domain.KindPostgres}, testAServerWithRestrictiveDefaultsIsMovedAndVerified},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "relocated", Kind: domain.KindPostgres}, testAnAdoptionAtTheOtherSiteRaisesTheEpoch},

@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -315,7 +314,7 @@ func testAnUnfinishedAdoptionNeverStopsThePrimary(e *estate) {
 func testAnAdoptionAtTheOtherSiteRaisesTheEpoch(e *estate) {
 	// The archive's timelines give north an epoch that ridge has never used.
 	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; mkdir archive; touch archive/0000000{2..7}.history
-		echo "restore_command='cp $PWD/archive/%f %p'" >> data0/postgresql.conf; pg_ctl -D data0 -l log0 start`)
+		printf '%s\n' archive_mode=on archive_command=true "restore_command='cp $PWD/archive/%f %p'" >> data0/postgresql.conf; pg_ctl -D data0 -l log0 start`)
 	e.runCommand(0, "adopt", "--wait-for-seeding")
 	require.EqualValues(e, 7, e.getStatus().Epoch)
 	e.runCommand(0, "detach")
@@ -325,10 +324,38 @@ func testAnAdoptionAtTheOtherSiteRaisesTheEpoch(e *estate) {
 	require.Greater(e, uint64(e.getStatus().Epoch), uint64(7))
 	e.mustQuery(formatURL("app", e.getProxyAddress()), "INSERT INTO entries VALUES (1)")
 
-	const lastArchivedTimeline = 32
-	e.runScript("mkdir archive; touch $(printf 'archive/%08X.history ' {2..32})")
+	archiveTimelines := func(last int) {
+		e.runScript(fmt.Sprintf(`mkdir -p archive; printf '1\t0/3000000\trestore\n' | tee $(printf 'archive/%%08X.history ' {2..%d})`, last))
+	}
+	archiveTimelines(16)
 	e.runCommand(0, "resource handoff", "--to", "north")
+	primary := e.waitUntilHealthy()
+	require.Greater(e, uint64(e.getStatus().Epoch), uint64(16))
+
+	e.Log("a copy has restore_command too, and a failover asks it")
+	archiveTimelines(24)
+	e.runScript("kill -KILL " + e.readPID(primary))
+	e.waitForValue(formatURL("postgres", e.getProxyAddress()), "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) > '00000018'", "t")
 	e.waitUntilHealthy()
-	knownbug.Expect(e, "L26", e.getStatus().Epoch <= lastArchivedTimeline, "a handoff takes a timeline that a restore has archived since the adoption")
+	e.runCommand(0, "detach")
+}
+
+func testAutoAdoptWaitsUntilADivergedCloneIsRemoved(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; mkdir archive; printf '1\t0/3000000\trestore\n' | tee archive/0000000{2..5}.history
+		printf '%s\n' archive_mode=on archive_command=true "restore_command='cp $PWD/archive/%f %p'" wal_keep_size=128 >> data0/postgresql.conf; cp -a data0 data1
+		for n in 0 1; do
+			pg_ctl -D data$n -l log$n start; psql -h $PWD -p $PORT0 -c "CREATE TABLE origin AS SELECT $n FROM generate_series(0, $n * 1000)"; pg_ctl -D data$n stop
+		done`)
+	// This makes the agents read the inventory again.
+	e.lab.RunCommand(e, "adopt", e.resource.Name, "--dry-run")
+	labtest.WaitUntil(e, func() error {
+		if replicas := e.getStatus().Replicas; len(replicas) < 2 || strings.Count(replicas[0].Blocker+replicas[1].Blocker, "its log has diverged") < 2 {
+			return fmt.Errorf("the replicas are %+v", replicas)
+		}
+		return nil
+	})
+	e.runScript("mv data1 clone")
+	require.Equal(e, "0", e.runScript(fmt.Sprintf("psql -h $PWD -p $PORT%d -Atc 'TABLE origin'", e.waitUntilHealthy())))
+	require.Greater(e, uint64(e.getStatus().Epoch), uint64(5), "the archive's timelines are skipped for a stopped server too")
 	e.runCommand(0, "detach")
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,7 +64,7 @@ func startLabWithStalledArchiver(t *testing.T) archivingLab {
 		// Like the example in PostgreSQL's manual, the command fails for a file that is already archived.
 		resource.Settings["archive_mode"] = "on"
 		resource.Settings["archive_command"] = fmt.Sprintf("if test -e %s; then sleep 7; exit 1; fi; "+
-			"test ! -e %[2]s/%%f && cp %%p %[2]s/%%f.tmp && mv %[2]s/%%f.tmp %[2]s/%%f", l.stallPath, l.directory)
+			"test ! -e %[2]s/%%f.rejected && test ! -e %[2]s/%%f && cp %%p %[2]s/%%f.tmp && mv %[2]s/%%f.tmp %[2]s/%%f", l.stallPath, l.directory)
 	})
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), createTableSQL)
 	l.firstSegment = l.finishSegment(t)
@@ -142,5 +143,35 @@ func TestTheWALArchiveHasNoGapIfNothingWasArchivedBeforeAHandoff(t *testing.T) {
 	})
 	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
 	require.NoError(t, os.Remove(l.stallPath))
+	l.waitForArchive(t)
+}
+
+func TestASegmentThatTheArchiveRejectsIsArchivedAfterALaterHandoff(t *testing.T) {
+	t.Parallel()
+	l := startArchivingLab(t)
+	direct := labtest.ConnectPostgres(t, l.WaitForPrimary(t, database).DirectURL)
+	executeSQL(t, direct, insertSQL, 0)
+	name := queryValue[string](t, direct, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+	rejectionPath := filepath.Join(l.directory, name+".rejected")
+	require.NoError(t, errors.Join(direct.Close(t.Context()), os.WriteFile(rejectionPath, nil, 0o644)))
+	l.finishSegment(t)
+	statePath := filepath.Join(l.GetDirectory(), "disks", l.WaitForPrimary(t, database).Agent, database+".archived")
+	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
+	labtest.WaitUntil(t, func() error {
+		later := l.finishSegment(t)
+		labtest.WaitUntil(t, func() error { return findArchiveGap(l.directory, later, later) })
+		if state, _ := os.ReadFile(statePath); !strings.Contains(string(state), name) {
+			return fmt.Errorf("north does not know %s as unconfirmed: %s", name, state)
+		}
+		return nil
+	})
+	l.RequireHealthy(t)
+	for _, process := range l.MustGetStatus(t).Processes {
+		if process.DataDirectory != "" && process.Site == lab.North {
+			require.NoError(t, os.RemoveAll(filepath.Join(process.DataDirectory, "pg_wal", name)))
+		}
+	}
+	handOverDatabase(t, l.Lab, lab.North).RequireExitCode(t, exitDone)
+	require.NoError(t, os.Remove(rejectionPath))
 	l.waitForArchive(t)
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -67,7 +67,7 @@ func TestANewUnloggedSequenceWorksAfterAnEvacuation(t *testing.T) {
 func TestANewUnloggedSequenceWorksAfterAFailover(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
-	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), "CREATE UNLOGGED SEQUENCE identifiers")
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), "CREATE UNLOGGED SEQUENCE identifiers START 7")
 	primary := l.WaitForPrimary(t, database)
 	require.NoError(t, l.KillProcess(t.Context(), primary.Agent))
 	waitForStatus(t, l, func(status api.Status) bool {
@@ -75,6 +75,28 @@ func TestANewUnloggedSequenceWorksAfterAFailover(t *testing.T) {
 			return resource.Name == database && resource.Primary != "" && resource.Primary != primary.Agent
 		})
 	})
-	_, err := connectToPrimary(t, l, lab.North).Exec(t.Context(), "SELECT nextval('identifiers')")
-	knownbug.Expect(t, "H35", err != nil && strings.Contains(err.Error(), "bad magic number"), "the promoted standby has not written the sequence's init fork")
+	require.Equal(t, 7, queryValue[int](t, connectToPrimary(t, l, lab.North), "SELECT nextval('identifiers')"))
+}
+
+func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	primary, location := l.WaitForPrimary(t, database), filepath.Join(labtest.CreateSharedDirectory(t), "tablespace")
+	labtest.WaitUntil(t, func() error {
+		if info, err := os.Stat(filepath.Join(primary.DataDirectory, "pg_tblspc")); err != nil || info.Mode()&0o200 != 0 {
+			return errors.Join(errors.New("pg_tblspc is writable"), err)
+		}
+		return nil
+	})
+	direct := labtest.ConnectPostgres(t, primary.DirectURL)
+	executeSQL(t, direct, "COPY (SELECT) TO PROGRAM 'mkdir "+location+"; cat'")
+	_, err := direct.Exec(t.Context(), "CREATE TABLESPACE later LOCATION '"+location+"'")
+	require.ErrorContains(t, err, "could not create symbolic link")
+	require.NoError(t, direct.Close(t.Context()))
+	l.RequireHealthy(t)
+
+	l.MustRunCommand(t, "detach", database)
+	direct = labtest.ConnectPostgres(t, primary.DirectURL)
+	executeSQL(t, direct, "COPY (SELECT) TO PROGRAM 'rmdir "+location+"/*; cat'")
+	executeSQL(t, direct, "CREATE TABLESPACE later LOCATION '"+location+"'")
 }

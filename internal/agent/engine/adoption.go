@@ -22,6 +22,9 @@ import (
 
 const managementFormatVersion = 1
 
+// ErrEpochInUse is returned by a promotion that has changed nothing, and needs a higher epoch.
+var ErrEpochInUse = errors.New("another server has used the epoch's timeline")
+
 // Adopter is the part of an Engine that takes over a running server and gives it back.
 type Adopter interface {
 	// Inspect describes a replica that is not adopted, and changes nothing. primary may be nil.

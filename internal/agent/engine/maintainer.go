@@ -19,6 +19,8 @@ type Maintainer interface {
 	StartHandoff(lifetime context.Context, order ownership.HandoffOrder, reportProgress func(step string)) TaskRunner
 	// DescribeHandoffLoss follows the end of a handoff, and returns its ownership.HandoffResult.Warning.
 	DescribeHandoffLoss(ctx context.Context) string
+	// CheckAutoAdoption returns the reason that a replica with data must not be adopted without the operator.
+	CheckAutoAdoption(ctx context.Context) error
 	// CheckBeforeCopy returns the reason that an empty replica could not serve the data of upstream.
 	CheckBeforeCopy(ctx context.Context, upstream string) error
 	// CheckSuccessors returns what a move of the primary to any of agents would lose.

@@ -48,38 +48,53 @@ func TestASubscriptionIsMadeSynchronous(t *testing.T) {
 
 func TestAKilledSubscriberConfirmsNoUnsavedRow(t *testing.T) {
 	t.Parallel()
-	require.False(t, confirmsUnsavedRow(t, func(e *Engine) { e.KillServer() }))
+	require.False(t, confirmsUnsavedRow(t, "on", func(e *Engine) { e.KillServer() }))
 }
 
 func TestASubscriberWhosePostmasterCrashesConfirmsNoUnsavedRow(t *testing.T) {
 	t.Parallel()
-	isConfirmed := confirmsUnsavedRow(t, func(e *Engine) { require.NoError(t, e.Process.Signal(syscall.SIGKILL)) })
-	knownbug.Expect(t, "L7", isConfirmed, "a worker that outlives its postmaster confirms a row that no standby has")
+	require.False(t, confirmsUnsavedRow(t, "on", func(e *Engine) {
+		e.Agent.StateDirectory = t.TempDir()
+		require.NoError(t, e.EnforceSettings(t.Context(), false))
+		require.NoError(t, e.Process.Signal(syscall.SIGKILL))
+		// A worker that notices the postmaster's exit confirms the row and exits within this time.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = e.Process.AwaitCommands(ctx, "logical replication")
+		e.KillServer()
+	}))
 }
 
-// confirmsUnsavedRow calls killSubscriber while a subscription's commit waits for a standby, and reports whether the publisher's slot passes that row.
-func confirmsUnsavedRow(t *testing.T, killSubscriber func(*Engine)) (isConfirmed bool) {
+func TestANewSubscriptionConfirmsNoUnsavedRow(t *testing.T) {
+	t.Parallel()
+	isConfirmed := confirmsUnsavedRow(t, "off", func(e *Engine) { e.KillServer() })
+	knownbug.Expect(t, "L7", isConfirmed, "before the agent's next check, a new subscription confirms a row that no standby has")
+}
+
+// confirmsUnsavedRow calls killSubscriber once a subscription has applied a row, and reports whether the publisher's slot passes that row.
+func confirmsUnsavedRow(t *testing.T, commitMode string, killSubscriber func(*Engine)) (isConfirmed bool) {
 	publisherServer := testserver.StartPostgres(t, "wal_level=logical")
 	publish := instancetest.OpenSession(t, newTestEngine(t, publisherServer).Instance)
 	e := newTestEngine(t, testserver.StartPostgres(t, "synchronous_standby_names=absent"))
 	execute := instancetest.OpenSession(t, e.Instance)
-	waitUntilTrue := func(connection *pgx.Conn, query string) {
-		require.Eventually(t, func() (isTrue bool) {
-			return connection.QueryRow(t.Context(), query).Scan(&isTrue) == nil && isTrue
-		}, time.Minute, 10*time.Millisecond, query)
+	isTrue := func(connection *pgx.Conn, query string) (result bool) {
+		return connection.QueryRow(t.Context(), query).Scan(&result) == nil && result
 	}
 	publish("CREATE TABLE public.t (n int); CREATE PUBLICATION feed FOR TABLE public.t")
 	execute("CREATE TABLE public.t (n int)",
-		fmt.Sprintf("CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (copy_data = false, synchronous_commit = on)", publisherServer.URL))
+		fmt.Sprintf("CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (copy_data = false, synchronous_commit = %s)", publisherServer.URL, commitMode))
 	var insertedLSN string
 	require.NoError(t, publish().QueryRow(t.Context(), "INSERT INTO public.t VALUES (1) RETURNING pg_current_wal_insert_lsn()::text").Scan(&insertedLSN))
-	waitUntilTrue(execute(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+	confirmedQuery := "SELECT confirmed_flush_lsn > '" + insertedLSN + "' FROM pg_replication_slots"
+	require.Eventually(t, func() bool {
+		return isTrue(execute(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')") || isTrue(publish(), confirmedQuery)
+	}, time.Minute, 10*time.Millisecond)
 
 	instancetest.AttachProcess(t, e.Instance)
 	e.Process.SetOwned(true)
 	killSubscriber(e)
-	waitUntilTrue(publish(), "SELECT NOT active FROM pg_replication_slots")
-	require.NoError(t, publish().QueryRow(t.Context(), "SELECT confirmed_flush_lsn > $1::text::pg_lsn FROM pg_replication_slots", insertedLSN).Scan(&isConfirmed))
+	require.Eventually(t, func() bool { return isTrue(publish(), "SELECT NOT active FROM pg_replication_slots") }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, publish().QueryRow(t.Context(), confirmedQuery).Scan(&isConfirmed))
 	return isConfirmed
 }
 
@@ -175,11 +190,11 @@ func TestABackupOfAnAdoptedServerHasItsOwnSettings(t *testing.T) {
 func TestTheTimelinesOfTheArchiveAreFound(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	e := newTestEngine(t, testserver.StartPostgres(t, "restore_command=cp "+directory+"/%f %p"))
+	e := newTestEngine(t, testserver.StartPostgres(t, "archive_mode=on", "restore_command=cp "+directory+"/%f %p"))
 	instancetest.OpenSession(t, e.Instance)
 	for _, expected := range []domain.Timeline{0, 2, 3} {
 		instancetest.WriteFile(t, "1\t0/3000000\tdrill\n", pgdata.GetHistoryPath(directory, expected))
-		timeline, err := e.FindArchivedTimeline(t.Context())
+		timeline, err := e.FindArchivedTimeline(t.Context(), 0)
 		require.NoError(t, err)
 		require.Equal(t, expected, timeline)
 	}

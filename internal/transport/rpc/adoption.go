@@ -16,6 +16,8 @@ var (
 var (
 	// InspectReplica describes a replica and changes nothing.
 	InspectReplica = NewUnary[api.InspectReplicaRequest, api.Inspection]("/siteshift.v1.Agent/InspectReplica", Control)
+	// CompareLogs compares the log of a replica under auto_adopt with that of the called replica.
+	CompareLogs = NewUnary[api.LogComparison, api.LogComparison]("/siteshift.v1.Agent/CompareLogs", Agent)
 	// AdoptReplica makes the agent manage a replica.
 	AdoptReplica = NewUnary[api.AdoptReplicaRequest, api.Empty]("/siteshift.v1.Agent/AdoptReplica", Control)
 	// DetachReplica runs one step of a detach.

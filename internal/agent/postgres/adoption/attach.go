@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -48,6 +49,9 @@ type Adopter struct {
 	ListenForReceiver func() error
 	// OnRelease is called when the server stops being the primary of any epoch.
 	OnRelease func()
+
+	// restoreCount numbers the output files of restore_command.
+	restoreCount atomic.Uint64
 
 	mutex sync.Mutex
 	// settings are those of a server that runs without the agent's command line.

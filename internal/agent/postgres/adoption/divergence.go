@@ -10,8 +10,8 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 )
 
-// readLogTail returns the zero value for a log that cannot be read, whose replica is copied again.
-func (a *Adopter) readLogTail() api.LogTail {
+// ReadLogTail returns the zero value for a log that cannot be read, whose replica is copied again.
+func (a *Adopter) ReadLogTail() api.LogTail {
 	log, err := pgdata.OpenLog(a.DataDirectory)
 	if err != nil {
 		return api.LogTail{}
@@ -26,30 +26,33 @@ func (a *Adopter) readLogTail() api.LogTail {
 // FindDivergedLogs returns a problem for each agent whose log has other records than this primary's on the same timeline. That
 // is the log of a clone that has run as a primary without a promotion. Replication compares only positions, and would not notice.
 func (a *Adopter) FindDivergedLogs(tails map[string]api.LogTail) (problems []string) {
-	if len(tails) == 0 {
-		return nil
+	for _, agent := range slices.Sorted(maps.Keys(tails)) {
+		if hasDiverged, err := a.HasDivergedFrom(tails[agent], true); err != nil {
+			return []string{err.Error()}
+		} else if hasDiverged {
+			problems = append(problems, fmt.Sprintf("the log of %s ends at %s with records that this primary has not written; "+
+				"save what you need of that data directory, and empty it", agent, tails[agent].End))
+		}
 	}
+	return problems
+}
+
+// HasDivergedFrom reports whether the log that ends with tail has records that this replica's lacks. allowsRewind
+// exempts those after a fork.
+func (a *Adopter) HasDivergedFrom(tail api.LogTail, allowsRewind bool) (bool, error) {
 	log, err := pgdata.OpenLog(a.DataDirectory)
-	if err != nil {
-		return []string{err.Error()}
+	if err != nil || tail == (api.LogTail{}) {
+		return false, err
 	}
 	end, endError := log.FindEnd()
 	ancestors, err := pgdata.ReadHistory(log.Directory, end.Timeline)
 	if err := errors.Join(endError, err); err != nil {
-		return []string{err.Error()}
+		return false, err
 	}
-	for _, agent := range slices.Sorted(maps.Keys(tails)) {
-		tail := tails[agent]
-		hasDiverged := tail.End.Timeline == end.Timeline
-		if append(ancestors, end).ContainsPosition(tail.End) {
-			// A replica whose WAL the primary has removed is copied again.
-			checksum, isKnown := log.ComputeTailChecksum(tail.End)
-			hasDiverged = isKnown && checksum != tail.Checksum
-		}
-		if hasDiverged {
-			problems = append(problems, fmt.Sprintf("the log of %s ends at %s with records that this primary has not written; "+
-				"save what you need of that data directory, and empty it", agent, tail.End))
-		}
+	if !append(ancestors, end).ContainsPosition(tail.End) {
+		return tail.End.Timeline == end.Timeline || !allowsRewind, nil
 	}
-	return problems
+	// A replica whose WAL the primary has removed is copied again.
+	checksum, isKnown := log.ComputeTailChecksum(tail.End)
+	return isKnown && checksum != tail.Checksum, nil
 }

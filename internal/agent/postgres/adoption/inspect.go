@@ -80,7 +80,7 @@ func (a *Adopter) Inspect(ctx context.Context, primary *api.Inspection) api.Insp
 		a.inspectStoppedServer(ctx, &inspection)
 	}
 	if inspection.Server == api.ServerStopped || inspection.Server == api.ServerStandby {
-		inspection.LogTail = a.readLogTail()
+		inspection.LogTail = a.ReadLogTail()
 	}
 	if _, err := pgdata.ReadControlFile(a.DataDirectory); err == nil && files.IsPresent(a.GetRebuildFlagPath()) && !seeding.IsUnfinished(a.DataDirectory) {
 		addProblem("%s marks the data in %s as unusable; remove that file to keep the data, or empty the directory", a.GetRebuildFlagPath(), a.DataDirectory)

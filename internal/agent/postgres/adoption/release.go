@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +134,7 @@ func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string)
 	a.mutex.Lock()
 	a.settings = nil
 	a.mutex.Unlock()
-	if err := errors.Join(a.Configuration.InstallFiles(), a.Configuration.RemoveManagedSettings()); err != nil {
+	if err := errors.Join(a.ReleasePostmasterPipe(), a.Configuration.InstallFiles(), a.Configuration.RemoveManagedSettings()); err != nil {
 		return err
 	}
 	_, err := a.Access.UpdateRules(ctx, false)
@@ -167,6 +168,8 @@ func (a *Adopter) startReleased(ctx context.Context, overrides map[string]string
 		original := a.Management.Get().Original
 		maps.Copy(settings, original.CommandLine)
 		maps.Copy(settings, original.Locations)
+		directories := a.Configuration.KeepUsableSocketDirectories(settings["unix_socket_directories"])
+		settings["unix_socket_directories"] = cmp.Or(directories, pgx.Identifier{a.SocketDirectory}.Sanitize())
 		// confirmWritable must be able to change the quorum, which restartOriginal has moved to a file.
 		maps.DeleteFunc(settings, func(name, _ string) bool { _, found := overrides[name]; return found || name == quorumSettingName })
 		logPath = original.LogPath

@@ -1,12 +1,14 @@
 package adoption
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
@@ -16,28 +18,42 @@ import (
 
 const restoreCommandTimeout = time.Minute
 
-// FindArchivedTimeline returns the last timeline that the archive of a running primary has after the server's own, or 0. Like
-// a promotion, it asks restore_command for consecutive history files, and takes a failure for the absence of the file.
-func (a *Adopter) FindArchivedTimeline(ctx context.Context) (last domain.Timeline, err error) {
-	settings, settingsError := a.readServerSettings(ctx)
+// FindArchivedTimeline returns the last timeline that the archive has after known and the server's own, or known. Like
+// a promotion, it asks restore_command for consecutive history files.
+func (a *Adopter) FindArchivedTimeline(ctx context.Context, known domain.Timeline) (last domain.Timeline, err error) {
 	timeline, _, err := pgdata.ReadNewestHistory(a.WALDirectory)
-	template := settings["restore_command"].Value
-	if err := errors.Join(settingsError, err); err != nil || template == "" {
+	if err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, restoreCommandTimeout, fmt.Errorf("restore_command has not ended within %s; correct or clear it", restoreCommandTimeout))
 	defer cancel()
-	// PostgreSQL gives the command the same path, and a primary does not use it.
-	const outputName = "pg_wal/RECOVERYHISTORY"
-	for ; ; last = timeline {
+	for last, timeline = known, max(known, timeline); ; last = timeline {
 		timeline++
-		script := strings.NewReplacer("%%", "%", "%f", pgdata.GetHistoryPath("", timeline), "%p", outputName, "%r", strings.Repeat("0", 24)).Replace(template)
-		command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
-		command.Dir = a.DataDirectory
-		outputPath := filepath.Join(a.DataDirectory, outputName)
-		isFound := command.Run() == nil && files.IsPresent(outputPath)
-		if err := errors.Join(files.RemoveIfPresent(outputPath), context.Cause(ctx)); err != nil || !isFound {
+		if _, isFound, err := a.ReadArchivedFile(ctx, pgdata.GetHistoryPath("", timeline)); err != nil || !isFound {
 			return last, err
 		}
 	}
+}
+
+// ReadArchivedFile runs the operator's restore_command for the file name. Its failure, or its absence, counts as the absence of the file.
+func (a *Adopter) ReadArchivedFile(ctx context.Context, name string) (content []byte, isFound bool, err error) {
+	template, err := a.Configuration.ReadRestoreCommand(ctx)
+	if err != nil || template == "" {
+		return nil, false, err
+	}
+	// PostgreSQL removes the files with this prefix after a crash.
+	outputName := fmt.Sprintf("pg_wal/xlogtemp.siteshift%d", a.restoreCount.Add(1))
+	outputPath := filepath.Join(a.DataDirectory, outputName)
+	if err := files.RemoveIfPresent(outputPath); err != nil {
+		return nil, false, err
+	}
+	script := strings.NewReplacer("%%", "%", "%f", name, "%p", outputName, "%r", strings.Repeat("0", 24)).Replace(template)
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
+	command.Dir, command.SysProcAttr = a.DataDirectory, &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	if command.Run() == nil {
+		content, err = os.ReadFile(outputPath)
+		isFound = err == nil
+	}
+	return content, isFound, cmp.Or(files.RemoveIfPresent(outputPath), context.Cause(ctx))
 }

@@ -15,6 +15,8 @@ import (
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
+const gapMessage = "the WAL archive may have a gap; take a new base backup"
+
 // Peers gives a Takeover access to the other replicas.
 type Peers interface {
 	// ExchangePositions merges the archived positions of the other replicas. It returns the names of
@@ -40,16 +42,17 @@ func (t *Takeover) fetchMissingSegments(ctx context.Context) error {
 		return err
 	}
 	t.missing = slices.DeleteFunc(t.missing, func(segment pgdata.Segment) bool {
-		if segment.EndsBefore(archived, segmentSize) {
+		name := segment.FormatName(segmentSize)
+		if segment.EndsBefore(archived, segmentSize) && !slices.Contains(t.unconfirmed, name) {
 			return true
 		}
-		name := segment.FormatName(segmentSize)
 		isFound, err := t.fetchSegment(ctx, reachable, name, segmentSize)
 		switch {
 		case isFound:
-			t.inherited[name] = &inheritedFile{isOffered: true, isFetched: true}
+			t.inherited[name] = &inheritedFile{isOffered: true}
 		case err == nil && unreachableCount == 0:
-			slog.Error("the WAL archive may have a gap; take a new base backup", "resource", tracker.Resource, "segment", name)
+			slog.Error(gapMessage, "resource", tracker.Resource, "segment", name)
+			t.removeUnconfirmed(name)
 		default:
 			t.warnOnce.Do(func() {
 				slog.Warn("waiting for a replica that has an unarchived WAL segment",

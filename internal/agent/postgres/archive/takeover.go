@@ -3,12 +3,14 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
@@ -16,18 +18,25 @@ import (
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
-// maxRejectionCount is how often an archive that takes other files may reject an inherited one,
-// before that counts as archived by an earlier primary.
-const maxRejectionCount = 3
+const (
+	// maxRejectionCount is how often an archive that takes other files may reject an inherited one, before that becomes unconfirmed.
+	maxRejectionCount = 3
+	// A rejected file is offered again after minRetryDelay, which doubles up to maxRetryExponent times.
+	minRetryDelay    = 3 * time.Second
+	maxRetryExponent = 10
+)
 
 // inheritedFile is a file that an earlier primary has perhaps not archived.
 type inheritedFile struct {
-	rejectionCount int
-	// retryAtCount is the archiver's count of successes from which the file is offered again.
+	// failureCount counts all failures, and rejectionCount those between which the archiver has taken another file.
+	failureCount, rejectionCount int
+	// retryAtCount is the archiver's count of successes from which a failure is a further rejection.
 	retryAtCount int64
-	isOffered    bool
-	// isFetched marks a segment so old that a checkpoint may remove it, with its status file, once it is archived.
-	isFetched bool
+	retryAt      time.Time
+	// knownFailedCount is the archiver's count of failures at the last offer or withdrawal.
+	knownFailedCount int64
+	// isOffered is set while only the archiver can have marked the file as done.
+	isOffered bool
 }
 
 // Takeover continues the archive on the primary of one epoch. A standby with archive_mode=on
@@ -40,13 +49,17 @@ type Takeover struct {
 	// missing lists the inherited segments that pg_wal lacks.
 	missing  []pgdata.Segment
 	warnOnce sync.Once
-	// firstAcceptedSegment is the oldest inherited segment that the archive has taken.
-	firstAcceptedSegment string
+	// unconfirmed names the inherited and missing files that do not hold back the archived position.
+	unconfirmed      []string
+	readArchivedFile FileReader
 }
 
+// FileReader reads the file name from the archive.
+type FileReader func(ctx context.Context, name string) (content []byte, isFound bool, err error)
+
 // NewTakeover returns the takeover of a primary that has just opened an epoch.
-func (t *Tracker) NewTakeover(peers Peers) *Takeover {
-	return &Takeover{tracker: t, peers: peers}
+func (t *Tracker) NewTakeover(peers Peers, readArchivedFile FileReader) *Takeover {
+	return &Takeover{tracker: t, peers: peers, readArchivedFile: readArchivedFile}
 }
 
 // Advance offers the inherited files to the archiver, and returns the archived position.
@@ -66,25 +79,61 @@ func (t *Takeover) Advance(ctx context.Context) (domain.Position, error) {
 		if archived, err := tracker.MergePosition(domain.Position{}); archived == (domain.Position{}) && len(reachable) == 0 && unreachableCount > 0 {
 			return archived, err
 		}
-		if t.inherited, t.missing, err = tracker.listInheritedFiles(ancestors); err != nil {
+		if err := t.loadFiles(ctx, ancestors); err != nil {
 			return domain.Position{}, err
 		}
 	}
-	for name, file := range t.inherited {
-		if err := t.offerFile(name, file, archiver); err != nil {
-			return domain.Position{}, err
-		}
-	}
-	if err := t.fetchMissingSegments(ctx); err != nil {
+	needsArchiver, err := t.offerFiles(ctx, archiver, time.Now())
+	if err := errors.Join(err, t.fetchMissingSegments(ctx), tracker.setUnconfirmed(t.unconfirmed)); err != nil {
 		return domain.Position{}, err
 	}
-	if len(t.inherited)+len(t.missing) == 0 {
+	if len(t.inherited)+len(t.missing) == len(t.unconfirmed) {
 		tracker.ownTimeline.Store(uint64(progress.Position.Timeline))
-	} else if archiver.pid != 0 {
+	}
+	if needsArchiver && archiver.pid != 0 {
 		// The archiver otherwise looks for new files only once a minute.
 		_ = syscall.Kill(archiver.pid, syscall.SIGUSR1)
 	}
 	return tracker.recordProgress(progress.Position)
+}
+
+// loadFiles finds the inherited files, and adds those that an earlier takeover has left unconfirmed.
+func (t *Takeover) loadFiles(ctx context.Context, ancestors pgdata.History) error {
+	tracker := t.tracker
+	inherited, missing, listError := tracker.listInheritedFiles(ancestors)
+	known, mergeError := tracker.MergeState(api.ArchivedPosition{})
+	log, err := tracker.OpenLog()
+	if err := errors.Join(listError, mergeError, err); err != nil {
+		return err
+	}
+	t.inherited, t.missing = inherited, missing
+	for _, name := range known.UnconfirmedFiles {
+		switch segment, isSegment := pgdata.ParseSegmentName(name, log.SegmentSize); {
+		case inherited[name] != nil || isSegment && slices.Contains(missing, segment):
+		case files.IsPresent(tracker.getRetainedPath(name)) || files.IsPresent(filepath.Join(tracker.WALDirectory, name)):
+			inherited[name] = &inheritedFile{}
+		case isSegment:
+			t.missing = append(t.missing, segment)
+		default:
+			// Only the replica that was promoted has a placeholder history.
+			slog.Error(gapMessage, "resource", tracker.Resource, "file", name)
+			continue
+		}
+		t.unconfirmed = append(t.unconfirmed, name)
+	}
+	for name := range inherited {
+		var timeline domain.Timeline
+		if _, scanError := fmt.Sscanf(name, "%8X.history", &timeline); scanError != nil {
+			continue
+		}
+		// A placeholder must not replace the history of a restored backup.
+		if !slices.ContainsFunc(ancestors, func(end domain.Position) bool { return end.Timeline == timeline }) {
+			if _, isFound := t.restoreFile(ctx, name); isFound {
+				err = errors.Join(err, t.confirmFile(name))
+			}
+		}
+	}
+	return err
 }
 
 // listInheritedFiles returns the complete segments and the history files of the earlier timelines,
@@ -144,34 +193,56 @@ func (t *Tracker) listInheritedFiles(ancestors pgdata.History) (inherited map[st
 	return inherited, missing, nil
 }
 
-// offerFile withdraws a file that the archiver fails on, so that the files behind it go on. Many
-// archive commands fail for a file that the archive already has.
-func (t *Takeover) offerFile(name string, file *inheritedFile, archiver archiverState) error {
-	readyPath, donePath := t.tracker.getStatusPath(name+readySuffix), t.tracker.getStatusPath(name+doneSuffix)
-	switch {
-	case file.isOffered && files.IsPresent(donePath), file.isFetched && !files.IsPresent(readyPath):
-		delete(t.inherited, name)
-		if filepath.Ext(name) == "" && (t.firstAcceptedSegment == "" || name < t.firstAcceptedSegment) {
-			t.firstAcceptedSegment = name
+// offerFiles withdraws a file that the archiver fails on, so that the files behind it go on, and offers it again later. Many
+// archive commands fail for a file that the archive already has. It reports whether the archiver has anything to do.
+func (t *Takeover) offerFiles(ctx context.Context, archiver archiverState, now time.Time) (needsArchiver bool, failures error) {
+	tracker := t.tracker
+	for name, file := range t.inherited {
+		isReady, isUnconfirmed := files.IsPresent(tracker.getStatusPath(name+readySuffix)), slices.Contains(t.unconfirmed, name)
+		retriesAtSuccess := !isUnconfirmed && file.rejectionCount < maxRejectionCount
+		var err error
+		switch {
+		case isReady && archiver.FailingFile == name && archiver.failedCount != file.knownFailedCount:
+			file.recordFailure(archiver, now)
+			err = files.RemoveIfPresent(tracker.getStatusPath(name + readySuffix))
+			if err == nil && (isUnconfirmed || file.rejectionCount >= maxRejectionCount) {
+				err = t.resolveRejection(ctx, name)
+			}
+		case isReady && file.isOffered:
+		// A checkpoint removes only a file that is done, with its status file.
+		case file.isOffered && (files.IsPresent(tracker.getStatusPath(name+doneSuffix)) || !files.IsPresent(filepath.Join(tracker.WALDirectory, name))):
+			err = t.confirmFile(name)
+		case archiver.lastArchivedFile == name:
+			// The archiver's own retry has succeeded after the withdrawal.
+			err = errors.Join(tracker.markDone(name), t.confirmFile(name))
+		case !now.Before(file.retryAt) || retriesAtSuccess && archiver.archivedCount >= file.retryAtCount:
+			err = tracker.markReady(name)
+			file.isOffered, file.knownFailedCount, isReady = err == nil, archiver.failedCount, true
 		}
-	case file.isOffered && archiver.FailingFile == name:
-		*file = inheritedFile{rejectionCount: file.rejectionCount + 1, retryAtCount: archiver.archivedCount + 1}
-		return files.RemoveIfPresent(readyPath)
-	case file.isOffered || archiver.archivedCount < file.retryAtCount:
-	case file.rejectionCount >= maxRejectionCount && t.mayBeArchived(name):
-		slog.Warn("the archive rejects a file while it takes others, so an earlier primary has probably archived it",
-			"resource", t.tracker.Resource, "file", name)
-		delete(t.inherited, name)
-		return os.WriteFile(donePath, nil, 0o600)
-	default:
-		file.isOffered = true
-		return errors.Join(files.RemoveIfPresent(donePath), os.WriteFile(readyPath, nil, 0o600))
+		needsArchiver, failures = needsArchiver || isReady || archiver.FailingFile == name, errors.Join(failures, err)
 	}
-	return nil
+	return needsArchiver, failures
 }
 
-// mayBeArchived reports whether a rejection of the file name can mean that the archive has it. Segments are archived in order, so a
-// command that has taken an older one either lacked both, or accepts a file that it has.
-func (t *Takeover) mayBeArchived(name string) bool {
-	return filepath.Ext(name) != "" || t.firstAcceptedSegment == "" || name < t.firstAcceptedSegment
+func (f *inheritedFile) recordFailure(archiver archiverState, now time.Time) {
+	if archiver.archivedCount >= f.retryAtCount {
+		f.rejectionCount++
+	}
+	f.retryAtCount, f.knownFailedCount = archiver.archivedCount+1, archiver.failedCount
+	f.retryAt = now.Add(minRetryDelay << min(f.failureCount, maxRetryExponent))
+	f.failureCount++
+}
+
+// markReady offers the file name, from its retained copy if it has one.
+func (t *Tracker) markReady(name string) error {
+	content, err := os.ReadFile(t.getRetainedPath(name))
+	if err == nil {
+		return t.installSegment(name, content)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := files.RemoveIfPresent(t.getStatusPath(name + doneSuffix)); err != nil {
+		return err
+	}
+	return os.WriteFile(t.getStatusPath(name+readySuffix), nil, 0o600)
 }

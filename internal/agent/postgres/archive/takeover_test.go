@@ -1,19 +1,19 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/domain/preflight"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func newTestTracker(t *testing.T, directory string) *Tracker {
@@ -36,16 +36,83 @@ func TestASecondAdoptionOffersExactlyTheHistoriesThatTheArchiveLacks(t *testing.
 	require.Equal(t, []string{"00000004.history"}, slices.Collect(maps.Keys(inherited)))
 }
 
-func TestASegmentAfterAnAcceptedOneIsNeverDropped(t *testing.T) {
-	const first, second, third = "000000010000000000000001", "000000010000000000000002", "000000010000000000000003"
-	tracker := newTestTracker(t, t.TempDir())
-	takeover := &Takeover{tracker: tracker, inherited: map[string]*inheritedFile{first: {}, second: {isOffered: true}, third: {}}}
-	require.NoError(t, os.WriteFile(tracker.getStatusPath(second+doneSuffix), nil, 0o600))
-	for archivedCount := range int64(10 * maxRejectionCount) {
-		for name, file := range takeover.inherited {
-			require.NoError(t, takeover.offerFile(name, file, archiverState{Archive: preflight.Archive{FailingFile: name}, archivedCount: archivedCount}))
+// fakeArchiver archives the ready files of a takeover into archived, except those in rejected.
+type fakeArchiver struct {
+	*testing.T
+	takeover *Takeover
+	state    archiverState
+	now      time.Time
+	rejected []string
+	archived map[string]string
+}
+
+func (a *fakeArchiver) runRounds(roundCount int) {
+	tracker := a.takeover.tracker
+	for range roundCount {
+		a.now = a.now.Add(time.Minute)
+		_, offerError := a.takeover.offerFiles(a.Context(), a.state, a.now)
+		names, err := tracker.listReadyFiles()
+		require.NoError(a, errors.Join(offerError, err, tracker.setUnconfirmed(a.takeover.unconfirmed)))
+		if len(names) > 0 && slices.Contains(a.rejected, names[0]) {
+			a.state.FailingFile = names[0]
+			a.state.failedCount++
+			continue
+		}
+		a.state.FailingFile = ""
+		a.state.archivedCount++
+		if len(names) > 0 {
+			content, err := os.ReadFile(filepath.Join(tracker.WALDirectory, names[0]))
+			require.NoError(a, errors.Join(err, os.Rename(tracker.getStatusPath(names[0]+readySuffix), tracker.getStatusPath(names[0]+doneSuffix))))
+			a.archived[names[0]] = string(content)
 		}
 	}
-	require.Contains(t, takeover.inherited, third)
-	knownbug.Expect(t, "L25", takeover.inherited[first] == nil, "the oldest inherited segment counts as archived after three failures")
+}
+
+// newFakeArchiver rejects names, each of which is inherited and has its name as its content. restore_command returns restored.
+func newFakeArchiver(t *testing.T, restored map[string]string, names ...string) *fakeArchiver {
+	tracker := newTestTracker(t, t.TempDir())
+	takeover := tracker.NewTakeover(nil, func(_ context.Context, name string) ([]byte, bool, error) {
+		return []byte(restored[name]), restored[name] != "", nil
+	})
+	takeover.inherited = map[string]*inheritedFile{}
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(filepath.Join(tracker.WALDirectory, name), []byte(name), 0o600))
+		takeover.inherited[name] = &inheritedFile{}
+	}
+	return &fakeArchiver{T: t, takeover: takeover, rejected: names, archived: map[string]string{}}
+}
+
+const firstSegment, secondSegment, historyName = "000000010000000000000001", "000000010000000000000002", "00000002.history"
+
+func TestARejectedFileIsOfferedUntilTheArchiveTakesIt(t *testing.T) {
+	a := newFakeArchiver(t, nil, firstSegment, secondSegment, historyName)
+	tracker := a.takeover.tracker
+	a.runRounds(300)
+	require.ElementsMatch(t, a.rejected, a.takeover.unconfirmed)
+	require.Greater(t, a.state.archivedCount, int64(200), "later files are not blocked")
+	_, err := tracker.MergePosition(domain.Position{Timeline: 3, LSN: 1 << 30})
+	for _, name := range a.rejected {
+		err = errors.Join(err, os.Remove(filepath.Join(tracker.WALDirectory, name)))
+	}
+	require.NoError(t, err)
+
+	a.takeover = newTestTracker(t, tracker.WALDirectory).NewTakeover(nil, a.takeover.readArchivedFile)
+	require.NoError(t, a.takeover.loadFiles(t.Context(), nil))
+	a.rejected = nil
+	a.runRounds(10)
+	require.Equal(t, map[string]string{firstSegment: firstSegment, secondSegment: secondSegment, historyName: historyName}, a.archived)
+	require.Empty(t, a.takeover.unconfirmed)
+	require.NoFileExists(t, tracker.getRetainedPath(firstSegment))
+}
+
+func TestOnlyEqualContentInTheArchiveConfirmsARejectedFile(t *testing.T) {
+	a := newFakeArchiver(t, map[string]string{firstSegment: firstSegment, secondSegment: "truncated"}, firstSegment, secondSegment)
+	a.runRounds(300)
+	require.Equal(t, []string{secondSegment}, slices.Collect(maps.Keys(a.takeover.inherited)))
+}
+
+func TestAPlaceholderDoesNotReplaceAnArchivedHistory(t *testing.T) {
+	a := newFakeArchiver(t, map[string]string{historyName: "restored"}, historyName, "00000003.history", "00000004.history")
+	require.NoError(t, a.takeover.loadFiles(t.Context(), pgdata.History{{Timeline: 1, LSN: 1 << 20}}))
+	require.Equal(t, []string{"00000003.history"}, slices.Collect(maps.Keys(a.takeover.inherited)))
 }

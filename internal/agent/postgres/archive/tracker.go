@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,21 +46,26 @@ type Tracker struct {
 	position domain.Position
 	// adoptedTimeline is the last timeline whose history file the archive had at the adoption, if another server wrote it.
 	adoptedTimeline domain.Timeline
+	// unconfirmed is api.ArchivedPosition.UnconfirmedFiles.
+	unconfirmed []string
 	// ownTimeline is set while the status files in pg_wal account for all unarchived WAL.
 	ownTimeline atomic.Uint64
 }
 
 type stateFile struct {
-	FormatVersion   int             `json:"format_version"`
-	Position        domain.Position `json:"position"`
-	AdoptedTimeline domain.Timeline `json:"adopted_timeline,omitempty"`
+	FormatVersion    int             `json:"format_version"`
+	Position         domain.Position `json:"position"`
+	AdoptedTimeline  domain.Timeline `json:"adopted_timeline,omitempty"`
+	UnconfirmedFiles []string        `json:"unconfirmed_files,omitempty"`
 }
 
 type archiverState struct {
 	preflight.Archive
-	isOn          bool
-	pid           int
-	archivedCount int64
+	isOn             bool
+	pid              int
+	archivedCount    int64
+	failedCount      int64
+	lastArchivedFile string
 }
 
 func (t *Tracker) getStatusPath(name string) string {
@@ -69,27 +75,57 @@ func (t *Tracker) getStatusPath(name string) string {
 // MergePosition records that all WAL before position is archived, and returns the highest such
 // position that this replica knows, which is zero if the resource does not archive.
 func (t *Tracker) MergePosition(position domain.Position) (domain.Position, error) {
-	merged, err := t.MergeState(api.ArchivedPosition{Position: position})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.loadStateLocked(); err != nil {
+		return position, err
+	}
+	merged, err := t.mergeStateLocked(api.ArchivedPosition{Position: position, UnconfirmedFiles: t.unconfirmed})
 	return merged.Position, err
 }
 
-// MergeState is MergePosition for everything that the replicas exchange.
+// MergeState is MergePosition for everything that the replicas exchange. The unconfirmed files are those of the higher position.
 func (t *Tracker) MergeState(state api.ArchivedPosition) (api.ArchivedPosition, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.loadStateLocked(); err != nil {
 		return state, err
 	}
-	if state.Position.Compare(t.position) < 0 {
-		state.Position = t.position
+	return t.mergeStateLocked(state)
+}
+
+func (t *Tracker) mergeStateLocked(state api.ArchivedPosition) (api.ArchivedPosition, error) {
+	if state.Position.Compare(t.position) <= 0 {
+		state.Position, state.UnconfirmedFiles = t.position, t.unconfirmed
 	}
-	state.AdoptedTimeline = max(state.AdoptedTimeline, t.adoptedTimeline)
+	state.AdoptedTimeline, state.UnconfirmedFiles = max(state.AdoptedTimeline, t.adoptedTimeline), slices.Clone(state.UnconfirmedFiles)
 	if state.Position == t.position && state.AdoptedTimeline == t.adoptedTimeline {
 		return state, nil
 	}
 	t.position, t.adoptedTimeline = state.Position, state.AdoptedTimeline
-	content, err := json.Marshal(stateFile{FormatVersion: stateFormatVersion, Position: t.position, AdoptedTimeline: t.adoptedTimeline})
-	return state, errors.Join(err, durable.WriteFile(t.StatePath, content))
+	return state, t.storeStateLocked(state.UnconfirmedFiles)
+}
+
+// setUnconfirmed stores the names of a primary's unconfirmed files.
+func (t *Tracker) setUnconfirmed(names []string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.Equal(names, t.unconfirmed) {
+		return nil
+	}
+	return t.storeStateLocked(names)
+}
+
+// storeStateLocked also removes the retained copies of the files that are no longer unconfirmed.
+func (t *Tracker) storeStateLocked(unconfirmed []string) (failures error) {
+	for _, name := range t.unconfirmed {
+		if !slices.Contains(unconfirmed, name) {
+			failures = errors.Join(failures, files.RemoveIfPresent(t.getRetainedPath(name)))
+		}
+	}
+	t.unconfirmed = slices.Clone(unconfirmed)
+	content, err := json.Marshal(stateFile{FormatVersion: stateFormatVersion, Position: t.position, AdoptedTimeline: t.adoptedTimeline, UnconfirmedFiles: unconfirmed})
+	return errors.Join(failures, err, durable.WriteFile(t.StatePath, content))
 }
 
 func (t *Tracker) loadStateLocked() error {
@@ -107,14 +143,14 @@ func (t *Tracker) loadStateLocked() error {
 	if stored.FormatVersion != stateFormatVersion {
 		return fmt.Errorf("%s has format version %d, expected %d", t.StatePath, stored.FormatVersion, stateFormatVersion)
 	}
-	t.position, t.adoptedTimeline = stored.Position, stored.AdoptedTimeline
+	t.position, t.adoptedTimeline, t.unconfirmed = stored.Position, stored.AdoptedTimeline, stored.UnconfirmedFiles
 	return nil
 }
 
 // ResetState precedes an adoption, whose server may have a lower position than that of the last one, as after pg_upgrade.
 func (t *Tracker) ResetState(adoptedTimeline domain.Timeline) error {
 	t.mutex.Lock()
-	t.position, t.adoptedTimeline = domain.Position{}, 0
+	t.position, t.adoptedTimeline, t.unconfirmed = domain.Position{}, 0, nil
 	t.ownTimeline.Store(0)
 	err := files.RemoveIfPresent(t.StatePath)
 	t.mutex.Unlock()
@@ -132,10 +168,11 @@ func (t *Tracker) ReadBacklog(ctx context.Context) (preflight.Archive, error) {
 }
 
 func (t *Tracker) readArchiver(ctx context.Context) (state archiverState, err error) {
-	const query = `SELECT current_setting('archive_mode') = 'on', coalesce((SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver'), 0), archived_count,
+	const query = `SELECT current_setting('archive_mode') = 'on', coalesce((SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver'), 0),
+		archived_count, failed_count, coalesce(last_archived_wal, ''),
 		CASE WHEN last_failed_time > coalesce(last_archived_time, '-infinity') THEN last_failed_wal ELSE '' END,
 		pg_size_bytes(current_setting('wal_keep_size')) FROM pg_stat_archiver`
-	err = t.QueryRow(ctx, query).Scan(&state.isOn, &state.pid, &state.archivedCount, &state.FailingFile, &state.RetainedSize)
+	err = t.QueryRow(ctx, query).Scan(&state.isOn, &state.pid, &state.archivedCount, &state.failedCount, &state.lastArchivedFile, &state.FailingFile, &state.RetainedSize)
 	if err != nil || !state.isOn {
 		return archiverState{}, err
 	}

@@ -5,11 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,25 +23,67 @@ import (
 // getPreservedPath returns the directory that holds one directory for each call of PreserveForeignFiles.
 func (i *Instance) getPreservedPath() string { return filepath.Clean(i.DataDirectory) + ".preserved" }
 
-// PreserveForeignFiles moves the files that are not the server's, such as logs and dumps, out of the way of a rewind or a
+// PreserveForeignFiles moves the files that are not the server's, such as logs and dumps, out of the way of a
 // copy. No other replica may have them.
 func (i *Instance) PreserveForeignFiles(includesWALDirectory bool) error {
-	root, directories := filepath.Join(i.getPreservedPath(), time.Now().UTC().Format("20060102T150405.000000000")), []string{"."}
-	if includesWALDirectory {
-		directories = append(directories, walDirectoryName)
+	names, err := i.listForeignEntries(".")
+	if err != nil {
+		return err
 	}
-	for _, directory := range directories {
-		entries, err := listEntries(filepath.Join(i.DataDirectory, directory))
-		for _, entry := range entries {
-			if name := filepath.Join(directory, entry.Name()); err == nil && pgdata.IsForeignEntry(name) {
-				err = moveEntry(filepath.Join(i.DataDirectory, name), filepath.Join(root, name))
-			}
-		}
-		if err != nil {
-			return err
+	return i.preserveEntries(slices.DeleteFunc(names, func(name string) bool {
+		return filepath.Dir(name) == walDirectoryName && !includesWALDirectory || i.isInLinkedLocation(name)
+	}))
+}
+
+// PreserveFilesFromRewind is PreserveForeignFiles for pg_rewind, which also empties the locations of the tablespaces. It fails
+// if one has the directory of another major version, whose server may be running.
+func (i *Instance) PreserveFilesFromRewind() error {
+	names, listErr := i.listForeignEntries(".")
+	version, versionErr := pgdata.ReadMajorVersion(i.DataDirectory)
+	paths, err := fs.Glob(os.DirFS(i.DataDirectory), tablespaceLinksName+"/*/PG_*")
+	if err := errors.Join(listErr, versionErr, err); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if pgdata.IsStorageDirectory(path) && !strings.HasPrefix(filepath.Base(path), pgdata.FormatTablespacePrefix(version)) {
+			return fmt.Errorf("a rewind would erase %s, so the replica needs a copy", path)
 		}
 	}
-	return nil
+	return i.preserveEntries(names)
+}
+
+// isInLinkedLocation reports whether name is directly in the location of a tablespace outside the data directory.
+func (i *Instance) isInLinkedLocation(name string) bool {
+	_, err := os.Readlink(filepath.Join(i.DataDirectory, filepath.Dir(name)))
+	return err == nil && filepath.Dir(filepath.Dir(name)) == tablespaceLinksName
+}
+
+// listForeignEntries takes and returns paths relative to the data directory.
+func (i *Instance) listForeignEntries(directory string) (names []string, err error) {
+	entries, err := listEntries(filepath.Join(i.DataDirectory, directory))
+	for _, entry := range entries {
+		name := filepath.Join(directory, entry.Name())
+		isSearched := name == walDirectoryName || pgdata.IsStorageDirectory(name)
+		if pgdata.IsForeignEntry(name) || isSearched && entry.Type().IsRegular() {
+			names = append(names, name)
+		} else if isSearched {
+			nested, nestedErr := i.listForeignEntries(name)
+			names, err = append(names, nested...), errors.Join(err, nestedErr)
+		}
+	}
+	return names, err
+}
+
+func (i *Instance) preserveEntries(names []string) error {
+	// Both a rewind and a copy may create the link of a tablespace.
+	err := i.AllowNewTablespaces()
+	root := filepath.Join(i.getPreservedPath(), time.Now().UTC().Format("20060102T150405.000000000"))
+	for _, name := range names {
+		if err == nil {
+			err = moveEntry(filepath.Join(i.DataDirectory, name), filepath.Join(root, name))
+		}
+	}
+	return err
 }
 
 // RestoreForeignFiles undoes PreserveForeignFiles. Where the upstream has supplied another file of the same
@@ -47,7 +92,7 @@ func (i *Instance) RestoreForeignFiles() {
 	entries, err := listEntries(i.getPreservedPath())
 	for _, entry := range entries {
 		root := filepath.Join(i.getPreservedPath(), entry.Name())
-		isMerged, mergeErr := mergeEntry(root, i.DataDirectory)
+		isMerged, mergeErr := i.mergeEntry(root, ".")
 		if keptPath := i.getPreservedPath() + "-" + entry.Name(); !isMerged && mergeErr == nil {
 			slog.Warn("the upstream's files have replaced some of the replica's own, which are kept", "resource", i.Resource.Name, "directory", keptPath)
 			mergeErr = os.Rename(root, keptPath)
@@ -76,14 +121,17 @@ func moveEntry(source, destination string) error {
 	return errors.Join(err, durable.SyncDirectory(filepath.Dir(destination)))
 }
 
-// mergeEntry moves from source what destination lacks, and reports whether nothing is left.
-func mergeEntry(source, destination string) (isMerged bool, err error) {
+// mergeEntry moves from name below root what the data directory lacks, and reports whether nothing is left.
+func (i *Instance) mergeEntry(root, name string) (isMerged bool, err error) {
+	source, destination := filepath.Join(root, name), filepath.Join(i.DataDirectory, name)
 	existing, err := os.Stat(destination)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true, moveEntry(source, destination)
-	}
 	info, sourceErr := os.Lstat(source)
 	switch {
+	case errors.Is(err, fs.ErrNotExist) && sourceErr == nil && info.IsDir() && pgdata.IsStorageDirectory(name):
+		// The database or the tablespace is gone, and the server would not start with a directory in place of the latter's link.
+		return false, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return true, moveEntry(source, destination)
 	case err != nil || sourceErr != nil:
 		return false, errors.Join(err, sourceErr)
 	case info.IsDir() && existing.IsDir():
@@ -91,7 +139,7 @@ func mergeEntry(source, destination string) (isMerged bool, err error) {
 		entries, err = os.ReadDir(source)
 		isMerged = true
 		for _, entry := range entries {
-			isEntryMerged, entryErr := mergeEntry(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))
+			isEntryMerged, entryErr := i.mergeEntry(root, filepath.Join(name, entry.Name()))
 			isMerged, err = isMerged && isEntryMerged, errors.Join(err, entryErr)
 		}
 	case info.Mode().IsRegular() && existing.Mode().IsRegular():

@@ -3,6 +3,7 @@ package instance_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,43 @@ func TestNeitherAWALArchiveNorAnotherSystemsFilesAreReplaced(t *testing.T) {
 	besideArchive := instancetest.NewStopped(t.TempDir())
 	besideArchive.Replica.WALDirectory = withoutControlFile.WALDirectory
 	require.ErrorIs(t, besideArchive.ClearDataDirectory(control.SystemID), engine.ErrNeedsOperator)
+}
+
+func TestForeignFilesBesideRelationsSurviveARewindAndACopy(t *testing.T) {
+	const versionDirectory = "pg_tblspc/7/PG_15_202209061"
+	serverNames := []string{"base/1/2_fsm", "base/1/2.1", "base/1/pg_filenode.map", "global/1260", versionDirectory + "/5/9"}
+	foreignNames := []string{"base/dump.sql", "base/2027", "base/1/2.bak", "global/roles.sql", "pg_tblspc/7/dumps/1", "pg_tblspc/7/2027", versionDirectory + "/5/notes"}
+	for _, isRewind := range []bool{false, true} {
+		i := instancetest.NewStopped(t.TempDir())
+		require.NoError(t, instance.LinkDirectory(filepath.Join(i.DataDirectory, "pg_tblspc/7"), t.TempDir()))
+		instancetest.WriteFile(t, "15\n", i.DataDirectory, "PG_VERSION")
+		for _, name := range slices.Concat(serverNames, foreignNames, []string{"base/3/dropped.sql"}) {
+			instancetest.WriteFile(t, name, i.DataDirectory, name)
+		}
+		if isRewind {
+			require.NoError(t, i.PreserveFilesFromRewind())
+			for _, name := range append(foreignNames, "base/3") {
+				require.NoError(t, os.RemoveAll(filepath.Join(i.DataDirectory, name)))
+			}
+			for _, name := range serverNames {
+				require.FileExists(t, filepath.Join(i.DataDirectory, name))
+			}
+		} else {
+			require.NoError(t, i.ClearDataDirectory(1))
+		}
+		for _, name := range append(serverNames, "PG_VERSION") {
+			instancetest.WriteFile(t, "15\n", i.DataDirectory, name)
+		}
+		i.RestoreForeignFiles()
+
+		for _, name := range foreignNames {
+			requireContent(t, name, filepath.Join(i.DataDirectory, name))
+		}
+		kept, err := filepath.Glob(i.DataDirectory + ".preserved*/*/*/*")
+		require.NoError(t, err)
+		require.Len(t, kept, 1)
+		requireContent(t, "base/3/dropped.sql", kept[0])
+		instancetest.WriteFile(t, "", i.DataDirectory, "pg_tblspc/7/PG_14_202107181/5/9")
+		require.ErrorContains(t, i.PreserveFilesFromRewind(), "needs a copy")
+	}
 }

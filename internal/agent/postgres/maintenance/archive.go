@@ -19,12 +19,29 @@ const (
 	// archiveInterval also gives a sealed primary the time to exit before its successor asks what it has archived.
 	archiveInterval     = time.Second
 	segmentChunkTimeout = 10 * time.Second
+	// timelineSearchTimeout limits how long an archive that does not answer delays a handoff.
+	timelineSearchTimeout = 3 * time.Second
 )
+
+// skipArchivedTimelines keeps the next epoch above the timelines that restored backups have archived. An archive
+// that cannot be read must not block a rollback.
+func (m *Maintainer) skipArchivedTimelines(ctx context.Context) error {
+	searchContext, cancelSearch := context.WithTimeout(ctx, timelineSearchTimeout)
+	defer cancelSearch()
+	last, err := m.Server.FindArchivedTimeline(searchContext, domain.Timeline(m.lastArchivedTimeline.Load()))
+	if err != nil {
+		m.Logger.Info("the WAL archive has not shown all its timelines", "error", err)
+	}
+	m.lastArchivedTimeline.Store(uint64(last))
+	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
+	defer cancel()
+	return m.SkipEpochs(ctx, domain.Epoch(last))
+}
 
 // continueArchive runs on the primary of an open epoch, and tells the other replicas of each advance.
 func (m *Maintainer) continueArchive(ctx context.Context) {
 	peers := &archivePeers{Maintainer: m}
-	takeover := m.Server.Archive.NewTakeover(peers)
+	takeover := m.Server.Archive.NewTakeover(peers, m.Server.ReadArchivedFile)
 	for clock.Sleep(ctx, archiveInterval) == nil {
 		archived, err := takeover.Advance(ctx)
 		if err != nil && ctx.Err() == nil {
@@ -94,6 +111,9 @@ func (s Service) readSegmentChunk(ctx context.Context, request *api.SegmentReque
 	if err != nil {
 		return nil, err
 	}
-	content, err := m.Server.ReadSegmentChunk(request.Name, request.Offset)
+	content, err := m.Server.Archive.ReadRetainedChunk(request.Name, request.Offset)
+	if err == nil && len(content) == 0 {
+		content, err = m.Server.ReadSegmentChunk(request.Name, request.Offset)
+	}
 	return &api.SegmentChunk{Content: content}, err
 }

@@ -68,7 +68,7 @@ func (m *Maintainer) checkpointStandby(ctx context.Context, target string) error
 // FlushBuffers implements engine.Maintainer. Any standby of this site may be promoted next, so each has to write its unlogged sequences.
 func (m *Maintainer) FlushBuffers(ctx context.Context) error {
 	hasSequence, err := m.Server.Checker.HasUnloggedSequence(ctx)
-	if err != nil {
+	if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil {
 		return err
 	}
 	if !hasSequence {

@@ -39,6 +39,11 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 		defer warming.Wait()
 		return h.prepareSessions(ctx, h.lifetime)
 	case ownership.TaskCheckpoint:
+		if !h.order.DryRun {
+			if err := h.skipArchivedTimelines(ctx); err != nil {
+				return err
+			}
+		}
 		if h.recheck.HasUnloggedSequence() {
 			return h.flushUnloggedSequences(ctx)
 		}

@@ -55,6 +55,8 @@ type Config struct {
 	ReleaseReaders func(context.Context)
 	// AwaitOtherHandoffs returns once the host takes part in no handoff of another resource, or after a timeout.
 	AwaitOtherHandoffs func(context.Context)
+	// SkipEpochs returns once the next epoch is above last.
+	SkipEpochs func(ctx context.Context, last domain.Epoch) error
 }
 
 // Maintainer implements engine.Maintainer for one replica.
@@ -69,6 +71,8 @@ type Maintainer struct {
 	warmer      *prewarm.Warmer
 	getMirror   func() *gate.Mirror
 	pageRelay   pageRelay
+	// lastArchivedTimeline is where the next search of the WAL archive continues.
+	lastArchivedTimeline atomic.Uint64
 	// sealedTransfer is set from the seal of a handoff with unlogged relations until its result.
 	sealedTransfer atomic.Pointer[sealedTransfer]
 }
@@ -90,6 +94,7 @@ type Service struct {
 // RegisterProcedures adds the service to mux.
 func (s Service) RegisterProcedures(mux *http.ServeMux) {
 	rpc.ReadProfile.Register(mux, s.readProfile)
+	rpc.CompareLogs.Register(mux, s.compareLogs)
 	rpc.WarmBuffers.Register(mux, s.warmBuffers)
 	rpc.RunCheckpoint.Register(mux, s.runCheckpoint)
 	rpc.PrepareSession.Register(mux, s.prepareSession)
@@ -146,6 +151,7 @@ func (m *Maintainer) Run(ctx context.Context) {
 			taskGoal, cancelTasks = goal, cancel
 			tasks.Go(func() { m.replicateSlots(taskContext) })
 			tasks.Go(func() { m.continueArchive(taskContext) })
+			tasks.Go(func() { m.guardTablespaces(taskContext) })
 			tasks.Go(func() {
 				m.AwaitOtherHandoffs(taskContext)
 				tasks.Go(func() { m.restoreCounters(taskContext, goal.Epoch) })

@@ -118,7 +118,8 @@ func (m *Maintainer) checkPeriodically(ctx context.Context) {
 		for m.Gate.HasBacklog() && clock.Sleep(ctx, readinessPollInterval) == nil {
 			continue
 		}
-		if _, err := m.refreshFindings(ctx, false); err != nil && ctx.Err() == nil {
+		_, err := m.refreshFindings(ctx, false)
+		if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil && ctx.Err() == nil {
 			m.Logger.Info("the preflight checks are incomplete", "error", err)
 		}
 	}

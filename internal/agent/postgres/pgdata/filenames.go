@@ -23,6 +23,9 @@ var (
 		`(backup_label|tablespace_map)(\.old)?|backup_manifest|(standby|recovery)\.signal|promote|siteshift_(copy|origin\.json)|pgsql_tmp.*|lost\+found)(\.tmp|\d*)$`)
 	walEntryPattern = regexp.MustCompile(`^\.?([0-9A-F]{24}(\.partial|\.[0-9A-F]{8}\.backup)?|[0-9A-F]{8}\.history|archive_status|summaries|xlogtemp\..*|` +
 		`RECOVERY(XLOG|HISTORY)|lost\+found)\d*$`)
+	// storageDirectoryPattern matches the directories that hold relations and their parents, and storageFilePattern the server's files in them.
+	storageDirectoryPattern = regexp.MustCompile(`^(global|base(/\d+)?|pg_tblspc(/\d+(/PG_[\d._]+(/\d+)?)?)?)$`)
+	storageFilePattern      = regexp.MustCompile(`^((t\d+_)?\d+(_(fsm|vm|init))?(\.\d+)?|PG_VERSION|pg_control|pg_filenode\.map(\.tmp)?)$`)
 	// relationPattern captures the path of a relation's main fork, and the file's own fork.
 	relationPattern = regexp.MustCompile(`^((?:global|base/\d+|pg_tblspc/\d+/[^/]+/\d+)/\d+)(_fsm|_vm|_init)?(?:\.\d+)?$`)
 )
@@ -38,10 +41,17 @@ func IsCopiedEmpty(name string) bool { return slices.Contains(emptiedDirectories
 // IsServerData reports whether name lies in one of the server's own directories.
 func IsServerData(name string) bool { return dataPattern.MatchString(name) }
 
-// IsForeignEntry reports whether name, an entry of the data directory or of pg_wal, belongs to neither the server nor the agent.
+// IsStorageDirectory reports whether name is a directory of relations, or leads to one.
+func IsStorageDirectory(name string) bool { return storageDirectoryPattern.MatchString(name) }
+
+// IsForeignEntry reports whether name, an entry of the data directory, of pg_wal or of a storage directory, belongs to neither the server nor the agent.
 func IsForeignEntry(name string) bool {
 	if path.Dir(name) == "pg_wal" {
 		return !walEntryPattern.MatchString(path.Base(name))
+	}
+	if directory, base := path.Dir(name), path.Base(name); IsStorageDirectory(directory) {
+		holdsRelations := relationPattern.MatchString(directory + "/1")
+		return !IsStorageDirectory(name) && !omittedPattern.MatchString(base) && (!holdsRelations || !storageFilePattern.MatchString(base))
 	}
 	return !IsServerData(name) && !serverEntryPattern.MatchString(name)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -81,7 +82,7 @@ func (c *Configuration) AddReleasedListeners(ctx context.Context, settings map[s
 func (c *Configuration) listUsableSocketDirectories() []string {
 	return slices.DeleteFunc(slices.Clone(c.readLocalListeners().socketDirectories), func(element string) bool {
 		directory := unquoteElement(element)
-		return !filepath.IsAbs(directory) || directory == c.SocketDirectory || keepWritableDirectories(directory) == "" || c.isSocketForeign(directory)
+		return !filepath.IsAbs(directory) || directory == c.SocketDirectory || c.KeepUsableSocketDirectories(directory) == ""
 	})
 }
 
@@ -91,7 +92,14 @@ func (c *Configuration) getSocketLockPath(directory string) string {
 
 func (c *Configuration) isSocketForeign(directory string) bool {
 	content, err := files.ReadIfPresent(c.getSocketLockPath(directory))
-	return err != nil || content != "" && !strings.Contains(content, "\n"+filepath.Clean(c.DataDirectory)+"\n")
+	lines := strings.Split(content, "\n")
+	if err != nil || len(lines) < 2 {
+		return err != nil || content != ""
+	}
+	// The server may have been started by another path to its data directory.
+	owner, ownerErr := os.Stat(lines[1])
+	own, err := os.Stat(c.DataDirectory)
+	return ownerErr != nil || err != nil || !os.SameFile(owner, own)
 }
 
 // RemoveLockFiles removes the lock files of a killed server. It may linger as a zombie, which
@@ -112,10 +120,11 @@ func (c *Configuration) RemoveLockFiles() error {
 	return err
 }
 
-// keepWritableDirectories filters a value of unix_socket_directories. A directory under /run is lost at boot.
-func keepWritableDirectories(list string) string {
-	return strings.Join(slices.DeleteFunc(strings.Split(list, ","), func(directory string) bool {
-		return unix.Access(strings.Trim(directory, `" `), unix.W_OK) != nil
+// KeepUsableSocketDirectories filters a value of unix_socket_directories. A directory under /run is lost at boot, and
+// another replica of this host can take the socket while the server is stopped.
+func (c *Configuration) KeepUsableSocketDirectories(list string) string {
+	return strings.Join(slices.DeleteFunc(splitList(list), func(element string) bool {
+		return unix.Access(unquoteElement(element), unix.W_OK) != nil || c.isSocketForeign(element)
 	}), ",")
 }
 

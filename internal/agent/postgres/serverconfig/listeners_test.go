@@ -28,6 +28,9 @@ func TestACopyKeepsOnlyTheListenersThatItsHostCanHave(t *testing.T) {
 		settings := map[string]string{"unix_socket_directories": "/agent"}
 		c.addLocalListeners(settings)
 		require.Equal(t, map[string]string{"listen_addresses": expected, "unix_socket_directories": "/agent," + free + "," + own}, settings)
+		settings["unix_socket_directories"] = "/agent"
+		c.addOriginalSettings(settings, &engine.OriginalServer{Locations: map[string]string{"unix_socket_directories": directories}})
+		require.Equal(t, "/agent,"+free+","+own, settings["unix_socket_directories"], "an adopted server")
 		require.NoError(t, c.RemoveLockFiles())
 		require.NoFileExists(t, c.getSocketLockPath(own))
 		require.FileExists(t, c.getSocketLockPath(foreign))

@@ -43,6 +43,8 @@ func (c *Configuration) PublishOrigin(ctx context.Context) error {
 	for _, name := range hostSettingNames {
 		hostLines[name] = ""
 	}
+	// No managed server runs this command, but each agent reads the archive with it.
+	delete(hostLines, restoreCommandSettingName)
 	// The command line has priority over postgresql.auto.conf, so the copy must not have these there.
 	autoLines := maps.Clone(hostLines)
 	for name := range original.CommandLine {
@@ -65,8 +67,11 @@ func (c *Configuration) PublishOrigin(ctx context.Context) error {
 	return err
 }
 
-// InstallFiles replaces what a copy or a rewind has brought of another server's files.
+// InstallFiles replaces what a copy or a rewind has brought of another server's files, and undoes ForbidNewTablespaces.
 func (c *Configuration) InstallFiles() error {
+	if err := c.AllowNewTablespaces(); err != nil {
+		return err
+	}
 	path := filepath.Join(c.DataDirectory, OriginFileName)
 	content, err := files.ReadIfPresent(path)
 	var received origin

@@ -98,7 +98,7 @@ func (c *Configuration) BuildServerArguments() []string {
 // addOriginalSettings completes settings with an adopted server's command line, files and addresses.
 func (c *Configuration) addOriginalSettings(settings map[string]string, original *engine.OriginalServer) {
 	settings["listen_addresses"] = original.Locations["listen_addresses"]
-	if directories := keepWritableDirectories(original.Locations["unix_socket_directories"]); directories != "" {
+	if directories := c.KeepUsableSocketDirectories(original.Locations["unix_socket_directories"]); directories != "" {
 		settings["unix_socket_directories"] += "," + directories
 	}
 	if paths, isOriginal := c.GetPaths(); isOriginal {
