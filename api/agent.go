@@ -23,6 +23,8 @@ type ReplicaStatus struct {
 	Agent      string          `json:"agent"`
 	Site       domain.Site     `json:"site"`
 	Management ManagementState `json:"management"`
+	// IsFinalized is set on a detached replica that was managed after a finalize.
+	IsFinalized bool `json:"finalized,omitempty"`
 	// IsReadReplica is set on a replica that neither votes nor becomes a primary.
 	IsReadReplica bool `json:"read_replica,omitempty"`
 	// PID is the server's process id, or 0 if it is not running.

@@ -64,4 +64,4 @@ version from 3.9 MB in 9,832 allocations to 0.9 MB in 96. The measurement preced
 
 With 1,002 real proxies on 48 cores, the command took 1.6 to 2.5 s: 0.6 to 0.7 s until the first proxy had the version, of which 0.3 s is the command's own parsing, and then a queue for the cores.
 In three of ten changes, north's first proxy followed ridge's by 0.6 to 0.8 s, probably because the control nodes shared those cores. A profile gave a proxy 5.5 ms to apply a version and 3.5 ms to save it.
-The save began after 0.5 s, inside that queue, and now begins after 1.5 s. That change has not been measured. The remaining cost is the rebuilding of each table from the whole inventory.
+The save began after 0.5 s, inside that queue, and now begins after 1.5 s, except at a proxy (W35). That change has not been measured. The remaining cost is the rebuilding of each table from the whole inventory.

@@ -141,7 +141,9 @@ func (r *replica) getNodeStatus() ownership.Status {
 func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	state := r.management.Get().GetState()
 	if !state.IsAdopted() {
-		return r.describeUnadopted(state)
+		status := r.describeUnadopted(state)
+		status.IsFinalized = r.management.Get().IsFinalized
+		return status
 	}
 	r.mutex.Lock()
 	status, blocker := r.node.GetStatus(), r.node.GetBlocker()

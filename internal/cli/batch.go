@@ -23,7 +23,7 @@ func newBatchCommand(output *printer) *cobra.Command {
 	addTransactionTimeoutFlag(advance, advanceOrder)
 	rollbackOrder := &api.Command{Kind: api.CommandRollback}
 	rollback := newBatchStepCommand(output, rollbackOrder, "Lower a batch's weight and bring its resources back", "0", "0", "5", "20")
-	rollback.Flags().BoolVar(&rollbackOrder.AcceptsOutage, "accept-outage", false, "roll back even if that makes working calls fail")
+	addAcceptOutageFlag(rollback, rollbackOrder)
 	return newCommandGroup("batch", "Advance or roll back one batch", advance, rollback)
 }
 
@@ -54,4 +54,8 @@ func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWe
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(weights, cobra.ShellCompDirectiveNoFileComp|cobra.ShellCompDirectiveKeepOrder)))
 	addDryRunFlag(command, order)
 	return command
+}
+
+func addAcceptOutageFlag(command *cobra.Command, order *api.Command) {
+	command.Flags().BoolVar(&order.AcceptsOutage, "accept-outage", false, "roll back even if that makes working calls fail")
 }

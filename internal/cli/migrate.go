@@ -106,14 +106,19 @@ func checkEarlierBatches(ctx context.Context, getStatus func(context.Context) (*
 
 // newPlainCommand returns a command without arguments that submits an order of kind.
 func (p *printer) newPlainCommand(kind api.CommandKind, summary string) *cobra.Command {
-	return &cobra.Command{
+	order := api.Command{Kind: kind}
+	command := &cobra.Command{
 		Use:   string(kind),
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: p.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
-			return p.runOperatorCommand(ctx, controls, api.Command{Kind: kind})
+			return p.runOperatorCommand(ctx, controls, order)
 		}),
 	}
+	if kind == api.CommandAbort {
+		addAcceptOutageFlag(command, &order)
+	}
+	return command
 }
 
 // migrateReport holds the result of each batch that the command advanced.

@@ -53,6 +53,8 @@ type testCluster struct {
 	snapshots   map[domain.Site]*atomic.Pointer[api.Snapshot]
 	// beforeRelease, if set, runs in each handoff before its commit point. It returns false to decline.
 	beforeRelease atomic.Pointer[func() bool]
+	// reportsFinalization is the agents' api.ReplicaStatus.IsFinalized.
+	reportsFinalization atomic.Bool
 }
 
 // startCluster returns a cluster with nodeCount control nodes a site, to which testPlan is applied.
@@ -184,7 +186,7 @@ func (c *testCluster) runProxy(ctx context.Context, site domain.Site) error {
 func (c *testCluster) runAgent(ctx context.Context, agent inventory.Agent) error {
 	mux := http.NewServeMux()
 	rpc.ListReplicas.Register(mux, func(context.Context, *api.Empty) (*api.ReplicaList, error) {
-		return &api.ReplicaList{Replicas: []api.ReplicaStatus{{Resource: "orders", Healthy: true}, {Resource: "users", Blocker: "copying"}}}, nil
+		return &api.ReplicaList{Replicas: []api.ReplicaStatus{{Resource: "orders", Healthy: true, IsFinalized: c.reportsFinalization.Load()}, {Resource: "users", Blocker: "copying"}}}, nil
 	})
 	var handoffMutex sync.Mutex
 	rpc.Handoff.Register(mux, func(_ context.Context, request *api.HandoffRequest) (*ownership.HandoffResult, error) {

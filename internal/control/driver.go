@@ -58,6 +58,10 @@ func (n *node) updateState(ctx context.Context, modify func(*view.View) (rollout
 
 // driveRollout steps the state machine after every event, until ctx ends.
 func (l *leader) driveRollout(ctx context.Context) {
+	if current := l.views.GetLatest(); !current.State.IsVerified(current.RestoreID) {
+		// The first step may send the backup's weights to the proxies.
+		l.pollFinalization(ctx)
+	}
 	for {
 		changes := []<-chan struct{}{l.views.GetLatest().Superseded, l.peerChanged.GetChannel(), l.reports.Acknowledged.GetChannel(), l.callEnded.GetChannel()}
 		if err := l.stepRollout(ctx); err != nil && ctx.Err() == nil {
@@ -77,6 +81,7 @@ func (l *leader) stepRollout(ctx context.Context) error {
 		observation.LeaderSince, observation.Calls, observation.Drift = l.startedAt, l.calls.copyResults(), *l.drift.Load()
 		observation.Queries, observation.Health = *l.queries.Load(), *l.health.Load()
 		observation.TermID, observation.HookResults = l.termID, l.hooks.copyResults()
+		observation.HasFinalizedReplica = l.hasFinalizedReplica.Load()
 		// The peer's state is loaded after its report, so it is at least as new.
 		if peer := l.peer.Load(); peer != nil && len(observation.Reports) > 1 {
 			observation.Peer = &peer.state

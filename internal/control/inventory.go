@@ -116,7 +116,7 @@ func (l *leader) mirrorInventory(ctx context.Context) {
 		}
 		return l.getInventory().ListControlAddresses(l.self.Site, l.otherSite)
 	}
-	distribution.FollowVersions(ctx, l.inventory, l.credential, listAddresses, func(document *inventory.Document) error {
+	distribution.FollowVersions(ctx, l.inventory.GetState, l.credential, listAddresses, func(document *inventory.Document) error {
 		return l.storeInventory(ctx, document, document.Version-1)
 	})
 }

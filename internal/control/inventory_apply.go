@@ -7,18 +7,23 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/view"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
 // maxAuditedDifferenceCount limits the entries that the audit log names for one change.
 const maxAuditedDifferenceCount = 20
+
+// firstPollTimeout is the time within which a node that has just enrolled acknowledges the applied version.
+const firstPollTimeout = 10 * time.Second
 
 // applyInventory serves rpc.ApplyInventory.
 func (n *node) applyInventory(ctx context.Context, request *rpc.ApplyInventoryRequest) (*rpc.InventoryChange, error) {
@@ -94,6 +99,7 @@ func (c *changeCheck) findProblems(ctx context.Context) []string {
 		c.checkFirstBase()
 		c.checkProxies()
 		c.checkOutdatedListeners()
+		c.checkReturningProxies(c.credential.GetTrust())
 		c.checkResources()
 		c.checkReplacements()
 	}
@@ -168,6 +174,21 @@ func (c *changeCheck) checkOutdatedListeners() {
 		if isKept && index >= 0 {
 			c.addProblem("proxy %q has not acknowledged version %d, so it could serve another resource at the new address of %q; start or remove it first",
 				proxy.Name, c.applied.Version, c.next.Resources[index].Name)
+		}
+	}
+}
+
+// checkReturningProxies declines to add a proxy that has a valid credential and has not acknowledged the applied version.
+// It may have been removed earlier, and would start without the control nodes from the listeners that it had then.
+func (c *changeCheck) checkReturningProxies(trust identity.Trust) {
+	for _, credential := range trust.ListCredentials() {
+		_, isApplied := c.applied.FindProxy(credential.Name)
+		_, isListed := c.next.FindProxy(credential.Name)
+		isValid := !credential.EnrolledAt.IsZero() && credential.Revoked.IsZero() && time.Now().Before(credential.ExpiresAt)
+		isOutdated := c.nodes.versions[credential.Name].Version < c.applied.Version && time.Since(credential.EnrolledAt) > firstPollTimeout
+		if isListed && !isApplied && isValid && isOutdated {
+			c.addProblem("proxy %q has a credential and has not acknowledged version %d, so it could serve the listeners of an earlier one; "+
+				"run `siteshift credential revoke %[1]s`, and give it a new token", credential.Name, c.applied.Version)
 		}
 	}
 }

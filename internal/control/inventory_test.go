@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/control/reports"
 	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/control/view"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 )
 
@@ -55,5 +56,28 @@ func TestProxyWithAnEarlierVersionGetsNoNewListenerAddress(t *testing.T) {
 		check.nodes.versions = nodeVersions{"proxy": {Version: test.version}}
 		check.checkOutdatedListeners()
 		require.Len(t, check.problems, test.problemCount, test)
+	}
+}
+
+func TestRemovedProxyReturnsOnlyWithTheAppliedVersionOrANewCredential(t *testing.T) {
+	next := &inventory.Inventory{Proxies: []inventory.Proxy{{Node: inventory.Node{Name: "proxy"}}}}
+	earlier := time.Now().Add(-time.Hour)
+	for name, test := range map[string]struct {
+		enrolledAt, revokedAt time.Time
+		version               uint64
+		problemCount          int
+	}{
+		"outdated":      {enrolledAt: earlier, version: 1, problemCount: 1},
+		"current":       {enrolledAt: earlier, version: 2},
+		"revoked":       {enrolledAt: earlier, revokedAt: earlier},
+		"token":         {},
+		"just enrolled": {enrolledAt: time.Now()},
+	} {
+		check := changeCheck{applied: &inventory.Inventory{Version: 2}, next: next}
+		check.nodes.versions = nodeVersions{"proxy": {Version: test.version}}
+		check.checkReturningProxies(identity.Trust{Credentials: map[string]identity.Credential{"id": {
+			Subject: identity.Subject{Name: "proxy"}, EnrolledAt: test.enrolledAt, ExpiresAt: time.Now().Add(time.Hour), Revoked: identity.Change{Time: test.revokedAt},
+		}}})
+		require.Len(t, check.problems, test.problemCount, name)
 	}
 }

@@ -29,6 +29,8 @@ type leader struct {
 	hooks       hookResults
 	callEnded   wakeup.Signal
 	tasks       sync.WaitGroup
+	// hasFinalizedReplica is the result of pollFinalization.
+	hasFinalizedReplica atomic.Bool
 }
 
 // runWhileLeader runs the leader's tasks whenever the node is the leader, until ctx ends.
@@ -52,7 +54,7 @@ func (n *node) runTerm(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, task := range []func(context.Context){
-		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.correctAffinity,
+		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.correctAffinity, l.watchFinalization,
 		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility, l.recordLatencies, l.mirrorInventory, l.admitReplicas,
 	} {
 		l.tasks.Go(func() { task(ctx) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,25 +30,13 @@ const (
 
 // evaluateQueries gives the state machine the Prometheus checks of each analysis, until ctx ends.
 func (l *leader) evaluateQueries(ctx context.Context) {
-	var violationCounts []int
+	var evaluator queryEvaluator
 	for {
 		current := l.views.GetLatest()
 		request, found := l.getMachine().GetQueryRequest(current.State.Migration)
 		interval, changed := time.Second, current.Superseded
 		if found {
-			queries := l.getInventory().Analysis.Prometheus.Queries
-			if request.ID != l.queries.Load().ID {
-				violationCounts = make([]int, len(queries))
-			}
-			checks := make([]api.Check, len(queries))
-			var calls sync.WaitGroup
-			for index, query := range queries {
-				calls.Go(func() {
-					values, err := external.QueryPrometheus(ctx, l.getInventory().Analysis.Prometheus, expandQuery(l.getInventory(), query.Expression, request))
-					checks[index] = judgeQuery(query, values, err, &violationCounts[index])
-				})
-			}
-			calls.Wait()
+			checks := evaluator.runQueries(ctx, l.getInventory(), request)
 			l.queries.Store(&rollout.QueryResult{ID: request.ID, Checks: checks})
 			interval, changed = min(max(request.Soak/queriesPerSoak, minQueryInterval), maxQueryInterval), nil
 		}
@@ -55,6 +44,30 @@ func (l *leader) evaluateQueries(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// queryEvaluator counts the consecutive violations of each query, for as long as the request and the queries stay the same.
+type queryEvaluator struct {
+	request         rollout.QueryRequest
+	queries         []inventory.Query
+	violationCounts []int
+}
+
+func (e *queryEvaluator) runQueries(ctx context.Context, inv *inventory.Inventory, request rollout.QueryRequest) []api.Check {
+	queries := inv.Analysis.Prometheus.Queries
+	if request.ID != e.request.ID || !reflect.DeepEqual(queries, e.queries) {
+		*e = queryEvaluator{request: request, queries: queries, violationCounts: make([]int, len(queries))}
+	}
+	checks := make([]api.Check, len(queries))
+	var calls sync.WaitGroup
+	for index, query := range queries {
+		calls.Go(func() {
+			values, err := external.QueryPrometheus(ctx, inv.Analysis.Prometheus, expandQuery(inv, query.Expression, request))
+			checks[index] = judgeQuery(query, values, err, &e.violationCounts[index])
+		})
+	}
+	calls.Wait()
+	return checks
 }
 
 // expandQuery replaces the placeholders with PromQL string literals, which have Go's syntax.

@@ -60,3 +60,21 @@ func TestQueryFailsAtItsThirdViolationInARowAndBlocksWithoutAValue(t *testing.T)
 		require.Contains(t, check.Detail, step.expectedDetail)
 	}
 }
+
+func TestQueriesMayChangeDuringAnAnalysis(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, `{"data": {"resultType": "scalar", "result": [1, "2"]}}`)
+	}))
+	defer server.Close()
+	var evaluator queryEvaluator
+	var queries []inventory.Query
+	for _, name := range []string{"first", "added"} {
+		queries = append([]inventory.Query{{Name: name, Max: new(1.0)}}, queries...)
+		inv := &inventory.Inventory{Analysis: inventory.Analysis{Prometheus: inventory.Prometheus{URL: server.URL, Queries: queries}}}
+		for _, expected := range []api.Verdict{api.VerdictInsufficientData, api.VerdictInsufficientData, api.VerdictFail} {
+			checks := evaluator.runQueries(t.Context(), inv, rollout.QueryRequest{})
+			require.Len(t, checks, len(queries))
+			require.Equal(t, expected, checks[0].Verdict, name)
+		}
+	}
+}

@@ -116,10 +116,11 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	}
 	known := slices.MaxFunc(recovering, func(a, b Status) int { return cmp.Compare(a.Record.Version, b.Record.Version) }).Record
 	record = Record{
-		FormatVersion: RecordFormatVersion,
-		Version:       n.getVersionAbove(known.Version),
-		Generation:    known.Generation,
-		Role:          RoleFollower,
+		FormatVersion:  RecordFormatVersion,
+		Version:        n.getVersionAbove(known.Version),
+		Generation:     known.Generation,
+		Role:           RoleFollower,
+		SealedPosition: cmp.Or(known.SealedPosition, n.unverified.SealedPosition),
 	}
 	ownEpoch := max(domain.Epoch(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
 	if survey.LastRoute.Site == n.config.Site {

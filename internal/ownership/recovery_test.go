@@ -86,3 +86,12 @@ func TestRecoveredRecordsKeepTheOwnerAndRaiseTheEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredFollowerKeepsItsSealedPosition(t *testing.T) {
+	owner := ownership.Record{FormatVersion: ownership.RecordFormatVersion, Version: 20, Role: ownership.RoleOwner, Epoch: 3, Initialized: true}
+	follower := owner
+	follower.Role, follower.Unverified, follower.SealedPosition = ownership.RoleFollower, true, domain.Position{Timeline: 2, LSN: 4096}
+	recovered := recoverCache(restartedSite{record: follower}, restartedSite{record: owner})[0]
+	require.False(t, recovered.Unverified)
+	require.Equal(t, follower.SealedPosition, recovered.SealedPosition)
+}

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -178,6 +179,22 @@ func (c *change) stepFence(operation *Operation) {
 		c.state.IsFinalized, operation.RoutedVersion = true, c.getNextVersion()
 		c.logEvent(operation, "finalized the migration; site %s receives no further writes", c.Inventory.SourceSite)
 		c.enterPhase(operation, PhaseFinalize)
+		c.settleFinalizedBatches()
+	}
+}
+
+// settleFinalizedBatches leaves no batch of a finalized migration with a due analysis, which could roll it back. It also
+// repairs a stored state in which one has.
+func (c *change) settleFinalizedBatches() {
+	for _, name := range slices.Sorted(maps.Keys(c.state.Batches)) {
+		previous := c.state.Batches[name]
+		c.state.Batches[name] = Batch{Weight: fullWeight}
+		if previous.Weight == fullWeight && !previous.NeedsAnalysis {
+			continue
+		}
+		if operation := c.state.findBatchOperation(name); operation != nil {
+			c.finishOperation(operation, api.CommandDeclined, finalizedReason)
+		}
 	}
 }
 
@@ -207,7 +224,7 @@ func (c *change) declineAfterFinalize(command api.Command) bool {
 // recoverFinalization finalizes a state that is older than the site's records, as after a restore. The
 // agents remember a finalization without the store, and it implies that everything has moved.
 func (c *change) recoverFinalization() {
-	if c.state.IsFinalized || c.Site != c.Inventory.TargetSite || !c.hasFinalizedRecord() {
+	if c.state.IsFinalized || c.Site != c.Inventory.TargetSite || !c.hasFinalizedRecord() && !c.HasFinalizedReplica {
 		return
 	}
 	c.startEpoch(c.Site)

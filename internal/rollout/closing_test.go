@@ -174,3 +174,23 @@ func (c *modelCluster) finalizeRecords(name domain.Site) {
 		}
 	}
 }
+
+func TestFinalizedBatchNeverLeavesFullWeight(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.requireOutcome(api.CommandDone, buildAdvance("accounts", 100))
+	c.runFor(time.Second)
+	c.trafficPerTick = api.BatchTraffic{}
+	c.requireOutcome(api.CommandIncomplete, buildAdvance("shop", 100))
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandFinalize})
+	c.trafficPerTick.Target = api.CohortTraffic{RequestCount: 10, ErrorCount: 10}
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.requireShop(api.BatchFinalized, 100, ridge)
+
+	// An earlier build could store an automatic rollback after the finalization.
+	site := c.sites[ridge]
+	stored := site.machine.beginChange(site.state, c.observeSite(ridge))
+	stored.startAutomaticRollback(stored.createOperation(buildAdvance("shop", 100)), "analysis")
+	repaired, _ := site.machine.Step(stored.finishChange(), c.observeSite(ridge))
+	require.Equal(t, Batch{Weight: fullWeight}, repaired.Migration.Batches["shop"])
+	require.Empty(t, repaired.Migration.listRunning())
+}

@@ -8,10 +8,14 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// CheckRollback returns the result of a rollback that must not reach Submit: one that would make working
+// CheckRollback returns the result of a rollback or an abort that must not reach Submit: one that would make working
 // calls fail and lacks AcceptsOutage, or a dry run while the link is down. Each site decides by itself and
 // stores nothing, because each applies a rollback by itself.
 func (m Machine) CheckRollback(site SiteState, command api.Command, observation Observation) (result api.CommandResult, isDecided bool) {
+	kind := command.Kind
+	if kind == api.CommandAbort && m.GetHomeSite(site.Migration) == m.Site {
+		command = site.Migration.resolveAbort(command)
+	}
 	if command.Kind != api.CommandRollback || m.checkCommand(&command) != nil {
 		return result, false
 	}
@@ -20,9 +24,12 @@ func (m Machine) CheckRollback(site SiteState, command api.Command, observation 
 	if !isBatchKnown || *command.Weight > weight || c.state.IsFinalized || c.state.findOperation(command.ID) != nil {
 		return result, false
 	}
-	result = api.CommandResult{Kind: command.Kind, Batch: command.Batch, DryRun: command.DryRun, Outcome: api.CommandDeclined, Weight: &weight}
+	result = api.CommandResult{Kind: kind, Batch: command.Batch, DryRun: command.DryRun, Outcome: api.CommandDeclined, Weight: &weight}
 	resources := c.listBatchResources(command.Batch)
 	hazard, remedy := c.findRollbackHazard(command.Batch, resources)
+	if kind == api.CommandAbort {
+		remedy += ", or run `siteshift migrate pause`"
+	}
 	switch away := c.listResourcesAwayFrom(m.Inventory.SourceSite, resources); {
 	case hazard != "" && *command.Weight < weight && !command.AcceptsOutage:
 		result.IsHarmful, result.Reason, result.NextAction = true, hazard, remedy+"; to roll back regardless, add `--accept-outage`"

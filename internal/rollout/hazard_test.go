@@ -52,3 +52,28 @@ func TestOnlyARollbackThatBreaksWorkingCallsNeedsConfirmation(t *testing.T) {
 		}
 	}
 }
+
+func TestAbortThatBreaksWorkingCallsNeedsConfirmation(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.submitCommand(north, buildAdvance("shop", 100))
+	c.runUntil("the weight is 100", func() bool { return c.getBatchStatus(north, 0).Weight == 100 })
+	isDeclined := func(acceptsOutage bool) bool {
+		command := api.Command{ID: "abort", Kind: api.CommandAbort, AcceptsOutage: acceptsOutage}
+		result, _ := c.sites[north].machine.CheckRollback(c.sites[north].state, command, c.observeSite(north))
+		return result.IsHarmful && result.Kind == api.CommandAbort
+	}
+	require.False(t, isDeclined(false))
+	c.instanceCounts[north] = 0
+	require.True(t, isDeclined(false))
+	require.False(t, isDeclined(true))
+}
+
+func TestBatchIsNotReversibleWithoutAProxyAtTheSourceSite(t *testing.T) {
+	c := startClusterAt(t, 20)
+	for proxyCount, isReversible := range map[int]bool{1: false, 2: true} {
+		c.editObservation = func(observation *Observation) {
+			observation.Reports[north] = SiteReport{ProxyCount: proxyCount, DownProxies: []string{"proxy"}}
+		}
+		require.Equal(t, isReversible, c.getBatchStatus(north, 0).IsReversible)
+	}
+}

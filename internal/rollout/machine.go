@@ -41,6 +41,9 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.adoptPeerState()
 	}
 	c.recoverFinalization()
+	if c.isWriter() && c.state.IsFinalized {
+		c.settleFinalizedBatches()
+	}
 	if c.isWriter() {
 		c.submitLocalRollbacks()
 		c.rollBackSustainedFallbacks()

@@ -45,6 +45,8 @@ type Observation struct {
 	// Queries is the caller's latest answer to Machine.GetQueryRequest.
 	Queries QueryResult
 	Health  Health
+	// HasFinalizedReplica is set if a detached replica of a restored record remembers a finalize.
+	HasFinalizedReplica bool
 	// Trust decides whether an approver has been revoked.
 	Trust identity.Trust
 }

@@ -19,13 +19,10 @@ func (c *change) submitMode(command api.Command) {
 		c.state.Mode = api.ModePaused
 	case command.Kind == api.CommandAbort:
 		c.state.Mode = api.ModeAborted
-		for _, running := range c.state.listRunning() {
-			if running.Command.Kind == api.CommandAdvance && !running.Command.DryRun {
-				command.Kind, command.Batch, command.Weight = api.CommandRollback, running.Command.Batch, new(domain.Weight(0))
-				c.logEvent(nil, "aborting the migration")
-				c.submitRollback(command)
-				return
-			}
+		if rollback := c.state.resolveAbort(command); rollback.Kind == api.CommandRollback {
+			c.logEvent(nil, "aborting the migration")
+			c.submitRollback(rollback)
+			return
 		}
 	case c.state.Mode == api.ModePaused:
 		c.state.Mode = ""
@@ -35,6 +32,17 @@ func (c *change) submitMode(command api.Command) {
 		reason = fmt.Sprintf("the migration is %s, and no further step starts", c.state.Mode)
 	}
 	c.finishOperation(c.createOperation(command), api.CommandDone, reason)
+}
+
+// resolveAbort returns the rollback of the batch that is advancing, or command itself if none is.
+func (s State) resolveAbort(command api.Command) api.Command {
+	for _, running := range s.listRunning() {
+		if running.Command.Kind == api.CommandAdvance && !running.Command.DryRun {
+			command.Kind, command.Batch, command.Weight = api.CommandRollback, running.Command.Batch, new(domain.Weight(0))
+			break
+		}
+	}
+	return command
 }
 
 // rejectAfterAbort ends an advance that continues an aborted migration. Any other advance starts anew.

@@ -16,6 +16,9 @@ func (c *change) listRollbackBlockers(batchName string, resources []string, isEx
 	source := c.Inventory.SourceSite
 	if c.state.Batches[batchName].Weight > 0 {
 		blockers = c.findCapacityProblems(batchName, source, fullWeight)
+		if report := c.Reports[source]; report.ProxyCount > 0 && len(report.DownProxies) == report.ProxyCount && c.hasRoutedServices(batchName) {
+			blockers = append(blockers, fmt.Sprintf("every proxy of site %s is down", source))
+		}
 	}
 	moved := c.listResourcesAwayFrom(source, resources)
 	if len(moved) > 0 && !c.isLinkUp() {

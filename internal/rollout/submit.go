@@ -40,7 +40,7 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	switch {
 	case c.state.findOperation(command.ID) != nil:
 	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineOnChangedBatch(command)):
-	case isForced && command.StartsJobs && !c.state.IsFinalized:
+	case isForced && command.StartsJobs && !m.IsClosed(*c.state, m.Site):
 		c.takeStateByForce(command)
 	case c.isWriter():
 		if err := c.submitWithApproval(command); err != nil {

@@ -139,7 +139,7 @@ func (r Runner) runCommand(ctx context.Context, current lease) error {
 	}
 	group.SendSignal(syscall.SIGTERM)
 	select {
-	case <-group.Exited:
+	case <-group.AllExited:
 	case <-time.After(current.getRemaining(0)):
 	}
 	_ = group.Kill() // The reason explains the command's error.

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -47,4 +48,23 @@ func TestCommandAndItsChildrenEndWithTheirEpochOrLease(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "terminated\n", string(remaining))
 	}
+}
+
+func TestDescendantMayUseTheRestOfTheLeaseToStop(t *testing.T) {
+	output, input, err := os.Pipe()
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.Command("sh", "-c", `(trap 'sleep 0.5; echo stopped; exit' TERM; sh -c 'echo; exec sleep 600' & wait); :`)
+	command.Stdout = input
+	ctx, cancel := context.WithCancel(t.Context())
+	runner, results := newRunner(t, 0, command), make(chan error)
+	go func() { results <- runner.RunOnce(ctx) }()
+	_, err = output.Read(make([]byte, 1))
+	cancel()
+	require.NoError(t, err)
+	require.ErrorIs(t, <-results, ErrStopped)
+	require.NoError(t, input.Close())
+	remaining, err := io.ReadAll(output)
+	require.NoError(t, err)
+	require.Equal(t, "stopped\n", string(remaining))
 }

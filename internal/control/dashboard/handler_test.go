@@ -27,16 +27,18 @@ type countingBackend struct {
 	role            identity.Role
 	submissionDelay time.Duration
 	commandCount    int
+	lastCommand     api.Command
 }
 
 func (b *countingBackend) GetCaller(context.Context) identity.Subject {
 	return identity.Subject{Role: b.role}
 }
 
-func (b *countingBackend) FollowCommand(ctx context.Context, _ api.Command, _ func(api.Event), _ func(string)) (api.CommandResult, error) {
+func (b *countingBackend) FollowCommand(ctx context.Context, command api.Command, _ func(api.Event), _ func(string)) (api.CommandResult, error) {
 	err := clock.Sleep(ctx, b.submissionDelay)
 	if err == nil {
 		b.commandCount++
+		b.lastCommand = command
 	}
 	return api.CommandResult{}, err
 }
@@ -115,4 +117,11 @@ func TestAssetsNameNoOtherHost(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, strings.ReplaceAll(string(content), "http://www.w3.org/2000/svg", ""), "://", path)
 	}
+}
+
+func TestAdvanceCarriesTheDigestOfItsDialog(t *testing.T) {
+	backend := &countingBackend{role: identity.RoleOperator}
+	request := buildRequest(t.Context(), `{"kind": "advance", "batch": "checkout", "weight": 100, "batch_digest": "shown"}`)
+	NewHandler(backend, Options{HostNames: []string{"localhost"}}).ServeHTTP(httptest.NewRecorder(), request)
+	require.Equal(t, "shown", backend.lastCommand.BatchDigest)
 }

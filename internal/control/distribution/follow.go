@@ -37,18 +37,24 @@ func Maintain(ctx context.Context, live *inventory.Live, self *identity.Identity
 		own, _ := live.Get().FindControl(node.Name)
 		return slices.DeleteFunc(live.Get().ListControlAddresses(node.Site, node.Site), func(address string) bool { return address == own.API.Address })
 	}
-	follower.Go(func() { FollowVersions(ctx, live, self, listAddresses, live.Install) })
+	saver := copySaver{live: live, path: getCopyPath(live.Get(), node.Name), saved: live.GetState()}
+	if node.Role == identity.RoleProxy {
+		// A proxy serves the listeners of its saved copy without the control nodes, so it acknowledges only that version.
+		FollowVersions(ctx, saver.saveLatest, self, listAddresses, saver.installAndSave)
+		return
+	}
+	follower.Go(func() { FollowVersions(ctx, live.GetState, self, listAddresses, live.Install) })
 	delay := saveDelay
 	if node.Role == identity.RoleControl {
 		// This copy replaces a lost site store.
 		delay = 0
 	}
-	saveVersions(ctx, live, getCopyPath(live.Get(), node.Name), delay)
+	saver.saveVersions(ctx, delay)
 }
 
-// FollowVersions passes install each version that is later than that of live, until ctx ends. It also repeats a
-// version that live could apply only in part.
-func FollowVersions(ctx context.Context, live *inventory.Live, self *identity.Identity,
+// FollowVersions passes install each version that is later than that of getState, which it acknowledges, until ctx ends.
+// It also repeats a version that was applied only in part.
+func FollowVersions(ctx context.Context, getState func() *inventory.State, self *identity.Identity,
 	listAddresses func() []string, install func(*inventory.Document) error,
 ) {
 	client := rpc.NewClient(self)
@@ -58,7 +64,7 @@ func FollowVersions(ctx context.Context, live *inventory.Live, self *identity.Id
 		for index := range addresses {
 			var err error
 			for err == nil {
-				err = pollVersion(ctx, client, addresses[(offset+index)%len(addresses)], live.GetState(), false, install)
+				err = pollVersion(ctx, client, addresses[(offset+index)%len(addresses)], getState(), false, install)
 			}
 			slog.Debug("polling the inventory failed", "error", err)
 		}
@@ -95,18 +101,46 @@ func pollVersion(ctx context.Context, client *rpc.Client, address string, state 
 	return nil
 }
 
-// saveVersions writes each applied version to path, until ctx ends and the last one is written.
-func saveVersions(ctx context.Context, live *inventory.Live, path string, delay time.Duration) {
-	for savedVersion := uint64(0); ; {
-		isLastSave, state := ctx.Err() != nil, live.GetState()
+// copySaver writes the versions of live to path. It is not safe for concurrent use.
+type copySaver struct {
+	live *inventory.Live
+	path string
+	// saved is the last state that was written, or else the one at the start. savedVersion is 0 until a write.
+	saved        *inventory.State
+	savedVersion uint64
+}
+
+func (s *copySaver) saveState(state *inventory.State) error {
+	if state.Document.Version != s.savedVersion {
+		if err := durable.WriteFile(s.path, state.Document.Compress()); err != nil {
+			slog.Error("cannot save the inventory; a restart without control nodes would use an older one", "error", err)
+			return err
+		}
+	}
+	s.saved, s.savedVersion = state, state.Document.Version
+	return nil
+}
+
+// saveLatest returns the latest state once it is saved, and otherwise the previous one.
+func (s *copySaver) saveLatest() *inventory.State {
+	_ = s.saveState(s.live.GetState()) // It has logged the error.
+	return s.saved
+}
+
+func (s *copySaver) installAndSave(document *inventory.Document) error {
+	if err := s.live.Install(document); err != nil {
+		return err
+	}
+	return s.saveState(s.live.GetState())
+}
+
+// saveVersions writes each applied version after delay, until ctx ends and the last one is written.
+func (s *copySaver) saveVersions(ctx context.Context, delay time.Duration) {
+	for {
+		isLastSave, state := ctx.Err() != nil, s.live.GetState()
 		var retry <-chan time.Time
-		if state.Document.Version != savedVersion {
-			if err := durable.WriteFile(path, state.Document.Compress()); err != nil {
-				slog.Error("cannot save the inventory; a restart without control nodes would use an older one", "error", err)
-				retry = time.After(maxPollDuration)
-			} else {
-				savedVersion = state.Document.Version
-			}
+		if s.saveState(state) != nil {
+			retry = time.After(maxPollDuration)
 		}
 		if isLastSave {
 			return

@@ -86,7 +86,7 @@ func WaitForInventory(ctx context.Context, live *inventory.Live, origin Origin, 
 	slog.Info("waiting for the control nodes to supply an inventory that lists this node; see `siteshift inventory apply`", "addresses", addresses)
 	followContext, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
-	FollowVersions(followContext, live, self, func() []string { return addresses }, func(document *inventory.Document) error {
+	FollowVersions(followContext, live.GetState, self, func() []string { return addresses }, func(document *inventory.Document) error {
 		err := live.Install(document)
 		if canStart() {
 			stopFollowing()

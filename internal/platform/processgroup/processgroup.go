@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -24,6 +25,8 @@ const firstExtraDescriptor = 3
 type Group struct {
 	// Exited is closed once the command has ended. Its descendants may still run.
 	Exited <-chan struct{}
+	// AllExited is closed once its descendants have ended too, or the supervisor has.
+	AllExited <-chan struct{}
 	// PID is the command's process ID.
 	PID        int
 	id         int
@@ -52,8 +55,8 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	exited := make(chan struct{})
-	g := &Group{Exited: exited, timer: os.NewFile(uintptr(descriptor), "timerfd")}
+	exited, allExited := make(chan struct{}), make(chan struct{})
+	g := &Group{Exited: exited, AllExited: allExited, timer: os.NewFile(uintptr(descriptor), "timerfd")}
 	g.SetDeadline(deadline)
 	if err := g.startSupervisor(command); err != nil {
 		closeFiles(g.socket, g.timer)
@@ -61,12 +64,15 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	}
 	reports := json.NewDecoder(g.socket)
 	if err := g.readStartReport(reports); err != nil {
+		close(allExited)
 		g.stopSupervisor()
 		return nil, err
 	}
 	go func() {
-		defer close(exited)
 		g.err = g.readExitReport(reports)
+		close(exited)
+		_, _ = io.Copy(io.Discard, g.socket) // Any end of the reports has the same meaning.
+		close(allExited)
 	}()
 	return g, nil
 }
@@ -154,9 +160,7 @@ func (g *Group) SendSignal(signal syscall.Signal) {
 
 // Kill ends the command and all its descendants, and returns the command's error.
 func (g *Group) Kill() error {
-	g.requestKill()
-	<-g.Exited
-	g.waitForSupervisor()
+	g.stopSupervisor()
 	return g.err
 }
 
@@ -169,19 +173,12 @@ func (g *Group) Release() error {
 	return g.err
 }
 
+// stopSupervisor kills the descendants, unless a releaseRequest has preceded it.
 func (g *Group) stopSupervisor() {
-	g.requestKill()
-	g.waitForSupervisor()
-}
-
-// requestKill has no effect on the descendants after a releaseRequest.
-func (g *Group) requestKill() {
 	// Both calls fail only if the supervisor has ended.
 	_ = unix.Shutdown(int(g.socket.Fd()), unix.SHUT_WR)
 	_ = g.supervisor.Process.Signal(syscall.SIGCONT)
-}
-
-func (g *Group) waitForSupervisor() {
+	<-g.AllExited
 	_ = g.supervisor.Wait() // The reports have the command's result.
 	closeFiles(g.socket, g.timer)
 }

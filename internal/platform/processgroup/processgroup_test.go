@@ -93,7 +93,7 @@ func TestOrphanInAnotherSessionIsKilled(t *testing.T) {
 }
 
 func TestOrphanInAnotherSessionGetsSignals(t *testing.T) {
-	group, output := startOrphan(t, "sleep 20 & echo; wait", "sleep 60")
+	group, output := startOrphan(t, "sh -c 'echo; exec sleep 20' & wait", "sleep 60")
 	group.SendSignal(syscall.SIGTERM)
 	requireOutput(t, "terminated", io.LimitReader(output, int64(len("terminated"))))
 	require.EqualError(t, group.Kill(), "signal: terminated")

@@ -24,7 +24,8 @@ const (
 	killInterval = 10 * time.Millisecond
 )
 
-// startReport is a supervisor's first report. The second is the command's syscall.WaitStatus.
+// startReport is a supervisor's first report. The second is the command's syscall.WaitStatus, and EOF follows
+// the end of the last descendant.
 type startReport struct {
 	PID, GroupID int
 	IsExpired    bool
@@ -67,6 +68,7 @@ func superviseCommand(socket, timer *os.File, path string, arguments []string) {
 			sendReport(socket, status)
 			close(commandReaped)
 		})
+		_ = unix.Shutdown(int(socket.Fd()), unix.SHUT_WR) // This fails only if the parent has ended.
 	}()
 	if waitForRelease(socket, timer) {
 		return
