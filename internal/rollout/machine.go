@@ -154,6 +154,7 @@ func (c *change) enterPhase(operation *Operation, phase Phase) {
 func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcome, reason string) {
 	c.enterPhase(operation, PhaseFinished)
 	operation.Result.Outcome, operation.Result.Reason = outcome, reason
+	c.retainBaseline(operation)
 	operation.Resources, operation.Transfers, operation.Baseline = nil, nil, nil
 	if batch, found := c.state.Batches[operation.Command.Batch]; found {
 		operation.Result.Weight = &batch.Weight

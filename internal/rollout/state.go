@@ -73,6 +73,8 @@ type State struct {
 	Jobs map[string]JobState `json:"jobs,omitempty"`
 	// Trials has an entry for each batch whose current stage has had a trial.
 	Trials map[string]TrialState `json:"trials,omitempty"`
+	// Baselines holds the immutable Operation.Baseline of each batch whose watch has ended without a verdict.
+	Baselines map[string]map[string]api.CallSample `json:"baselines,omitempty"`
 	// Operations holds the running operations and the most recently finished ones, oldest first.
 	Operations []Operation `json:"operations,omitempty"`
 	AuditLog   []api.Event `json:"audit_log,omitempty"`
@@ -255,7 +257,7 @@ func (s SiteState) ListFences() map[string]domain.Generation {
 // clone returns a copy that a change may modify. The plan and the logged events are immutable.
 func (s State) clone() State {
 	s.Batches, s.AuditLog, s.Operations = maps.Clone(s.Batches), slices.Clip(s.AuditLog), slices.Clone(s.Operations)
-	s.Hooks, s.Jobs, s.Trials = maps.Clone(s.Hooks), maps.Clone(s.Jobs), maps.Clone(s.Trials)
+	s.Hooks, s.Jobs, s.Trials, s.Baselines = maps.Clone(s.Hooks), maps.Clone(s.Jobs), maps.Clone(s.Trials), maps.Clone(s.Baselines)
 	for index := range s.Operations {
 		operation := &s.Operations[index]
 		operation.Transfers, operation.AttachedIDs = slices.Clone(operation.Transfers), slices.Clip(operation.AttachedIDs)
