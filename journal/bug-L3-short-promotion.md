@@ -12,6 +12,11 @@ The agent stores the lowest permitted fork before each promotion, so a timeline 
 A first version took damage near the end of the log for its end. The stream then filled the gap, and the replica replayed its own unsaved records beyond
 the fork. A replica with records after a gap is now copied if the timeline has changed.
 
-**Test.** `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`; "damaged sector" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`.
+Damage in the last records looks like the end of the log. That is harmless after a crash, since the election then needs every replica. A primary that its
+agent has demoted kept its vote, however, and now compares its log with the last position on a majority. A damaged length field passed for a record that is
+flushed in part. Such a record must now end at a page boundary, agree with the next page's header, and have no valid record inside its first page.
+
+**Test.** `TestADeposedPrimaryLosesItsVoteIfItsLastSavedRecordIsDamaged`; `TestADamagedLengthIsNotTakenForAPartlyFlushedRecord`;
+`TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`; "damaged sector" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`.
 
 **Cost.** A stopped replica reads its WAL since the last checkpoint before it promises. Each promotion has one more durable write, inside a handoff's stall.

@@ -6,9 +6,13 @@
 
 **Cause.** A WAL sender checks nothing, and a WAL receiver acknowledges before the replay reads. Both logs ended at the sector.
 
-**Fix.** Until a stream has passed the position that its upstream had at its start, the agent checks each record before it forwards the acknowledgement.
-A damaged one ends the stream, and the standby is copied if the next stream does not advance its replay. WAL that is written after the stream began is not checked.
+**Fix.** The agent checks each record before it forwards the acknowledgement. A damaged one ends the stream, and the standby is copied if the next stream
+does not advance its replay. A first version checked only the backlog of a new stream, so both standbys acknowledged a sector that was zeroed before a running sender read it.
 
-**Test.** "damaged backlog" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`.
+The search for records after a gap raced with the WAL receiver, and could cause a needless copy. It now reads the record at the gap once more.
 
-**Cost.** A standby reads its backlog once more.
+**Test.** "damaged backlog" and "damaged stream" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`;
+`TestRecordsThatArriveAfterTheEndWasFoundAreNoGap`.
+
+**Cost.** A standby reads all WAL once more, from the page cache, and each acknowledgement leaves the event loop for that. If no standby has the damaged record
+intact, commits wait until one is copied.

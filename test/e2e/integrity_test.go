@@ -107,10 +107,8 @@ func crashWhileEachReplayIsStalled(t *testing.T, s ownerSite) {
 
 // saveRowInClosedSegment returns a function that zeroes the row's records on the primary's disk.
 func (s ownerSite) saveRowInClosedSegment(t *testing.T) (damageDisk func()) {
-	var name string
-	var offset int64
 	executeSQL(t, s.direct, "SELECT pg_switch_wal(); CHECKPOINT")
-	require.NoError(t, s.direct.QueryRow(t.Context(), "SELECT * FROM pg_walfile_name_offset(pg_current_wal_insert_lsn())").Scan(&name, &offset))
+	damageDisk = s.locateNextSector(t)
 	s.saveRow()
 	executeSQL(t, s.direct, "SELECT pg_switch_wal()")
 	s.saveRow()
@@ -118,6 +116,14 @@ func (s ownerSite) saveRowInClosedSegment(t *testing.T) (damageDisk func()) {
 	for _, server := range listServers(t, s.Lab, lab.Ridge) {
 		waitForStatement(t, server.DirectURL, fmt.Sprintf("DO $$ BEGIN ASSERT pg_last_wal_replay_lsn() >= '%s'; END $$", lsn))
 	}
+	return damageDisk
+}
+
+// locateNextSector returns a function that zeroes the next 512 bytes of WAL on the primary's disk.
+func (s ownerSite) locateNextSector(t *testing.T) (damageDisk func()) {
+	var name string
+	var offset int64
+	require.NoError(t, s.direct.QueryRow(t.Context(), "SELECT * FROM pg_walfile_name_offset(pg_current_wal_insert_lsn())").Scan(&name, &offset))
 	return func() {
 		segment, err := os.OpenFile(filepath.Join(s.primary.DataDirectory, "pg_wal", name), os.O_WRONLY, 0)
 		require.NoError(t, err)
@@ -135,6 +141,39 @@ func sendADamagedSector(t *testing.T, s ownerSite) {
 	s.saveRowInClosedSegment(t)()
 	executeSQL(t, s.direct, "CHECKPOINT")
 	runLabCommand(t, s.Lab, "start", s.standbys[0].Agent)
+}
+
+// sendADamagedSectorInARunningStream delays the replays, which would otherwise end the streams soon after the acknowledgement.
+func sendADamagedSectorInARunningStream(t *testing.T, s ownerSite) {
+	executeSQL(t, s.direct, "SELECT pg_switch_wal()")
+	s.saveRow()
+	pids := queryValue[[]int](t, s.direct, "SELECT array_agg(pid) FROM pg_stat_replication")
+	signalSenders := func(signal syscall.Signal) {
+		for _, pid := range pids {
+			require.NoError(t, syscall.Kill(pid, signal))
+		}
+	}
+	for _, standby := range s.standbys {
+		pid := suspendReplay(t, standby)
+		defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
+	}
+	signalSenders(syscall.SIGSTOP)
+	damageDisk := s.locateNextSector(t)
+	executeSQL(t, s.direct, "SET synchronous_commit = local")
+	lsn := queryValue[string](t, s.direct, "SELECT pg_logical_emit_message(true, '', repeat('x', 1000))::text")
+	damageDisk()
+	signalSenders(syscall.SIGCONT)
+	labtest.WaitUntil(t, func() error {
+		const query = `SELECT count(*) FILTER (WHERE sync_priority > 0), count(*) FILTER (WHERE flush_lsn >= $1::text::pg_lsn)
+			FROM pg_stat_replication WHERE pid = ANY ($2)`
+		var streamCount, acknowledgementCount int
+		require.NoError(t, s.direct.QueryRow(t.Context(), query, lsn, pids).Scan(&streamCount, &acknowledgementCount))
+		require.Zero(t, acknowledgementCount)
+		if streamCount > 0 {
+			return fmt.Errorf("%d streams have not ended at the damaged record", streamCount)
+		}
+		return nil
+	})
 }
 
 func restartWithAnEmptyWALDisk(t *testing.T, s ownerSite) {
@@ -215,6 +254,7 @@ func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) 
 		{"stalled replay", crashWhileEachReplayIsStalled},
 		{"damaged sector", restartWithADamagedSector},
 		{"damaged backlog", sendADamagedSector},
+		{"damaged stream", sendADamagedSectorInARunningStream},
 		{"empty WAL disk", restartWithAnEmptyWALDisk},
 		{"lost tablespace", loseATablespace},
 		{"crash after a file copy", crashAStandbyAfterAFileCopy},

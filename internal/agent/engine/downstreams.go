@@ -19,6 +19,8 @@ type Downstreams struct {
 	timeline    domain.Timeline
 	majorityLSN domain.LSN
 	advanced    chan struct{}
+	// lastSaved is the last majorityLSN with its timeline, and outlives Reset.
+	lastSaved domain.Position
 	// forwardedLSN is the highest LSN that any connection has been given.
 	forwardedLSN domain.LSN
 	// restored is open while the streams are cut at forwardedLSN.
@@ -156,6 +158,13 @@ func (d *Downstreams) GetMajorityLSN() domain.LSN {
 	return d.majorityLSN
 }
 
+// GetLastSavedPosition returns the last position that was on a majority, also after Reset.
+func (d *Downstreams) GetLastSavedPosition() domain.Position {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lastSaved
+}
+
 // WaitForMajority returns once lsn is on a majority of the site.
 func (d *Downstreams) WaitForMajority(ctx context.Context, lsn domain.LSN) error {
 	for {
@@ -205,7 +214,7 @@ func (d *Downstream) Acknowledge(lsn domain.LSN) {
 	d.acknowledgedLSN = lsn
 	registry.advanceTimelineLocked(d.timeline)
 	if d.IsVoter() && (d.timeline == 0 || d.timeline == registry.timeline) && lsn > registry.majorityLSN {
-		registry.majorityLSN = lsn
+		registry.majorityLSN, registry.lastSaved = lsn, domain.Position{Timeline: registry.timeline, LSN: lsn}
 		if registry.advanced != nil {
 			close(registry.advanced)
 			registry.advanced = nil

@@ -139,7 +139,11 @@ func (e *Engine) waitUntilPrimary(ctx context.Context, onStandby func(domain.Pos
 }
 
 // AssumeEpoch implements engine.Adopter.
-func (e *Engine) AssumeEpoch(epoch domain.Epoch) { e.primaryEpoch = epoch }
+func (e *Engine) AssumeEpoch(epoch domain.Epoch) {
+	e.primaryEpoch = epoch
+	// This run of the agent has seen no acknowledgement of the earlier writes. The next measurement reports an error again.
+	_, _ = e.measureLog()
+}
 
 func (e *Engine) finishUnloggedInstallation() {
 	if err := e.Unlogged.FinishInstallation(); err != nil {

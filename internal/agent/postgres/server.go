@@ -203,6 +203,10 @@ func (e *Engine) demoteServer() error {
 		return nil
 	}
 	e.stopSealedServer()
+	if saved := e.Downstreams.GetLastSavedPosition(); saved.Timeline == e.primaryTimeline {
+		// The replica keeps its vote, so measureLog must notice if its last records are damaged.
+		e.streams.SwapFlushedPosition(saved)
+	}
 	e.primaryEpoch = 0
 	return e.WriteStandbySignal()
 }

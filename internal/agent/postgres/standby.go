@@ -65,7 +65,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	upstream.ReportStreaming(description.Position)
 	err = runWatched(ctx, func(ctx context.Context) error {
 		return e.Slots.RunUntilStaged(ctx, func(ctx context.Context) error {
-			return e.streamWAL(ctx, connection, description.Position.LSN, isAwaited)
+			return e.streamWAL(ctx, connection, isAwaited)
 		}, e.KillServer)
 	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) }, e.watchTablespaces, e.watchDatabases)
 	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/domain"
 )
 
 const postmasterWakeInterval = 250 * time.Millisecond
@@ -24,7 +23,7 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 
 // streamWAL relays the WAL receiver's next connection to the upstream. With isAwaited, it fails if the replay stalls
 // before it asks for WAL.
-func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, backlogEnd domain.LSN, isAwaited bool) error {
+func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, isAwaited bool) error {
 	var watches []func(context.Context) error
 	if isAwaited {
 		watches = append(watches, e.watchReplay)
@@ -38,7 +37,7 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, backlogEnd do
 		return err
 	}
 	e.stallCount.Store(0)
-	return e.streams.Receive(ctx, e.barrier.GetLoop(), receiver, upstream, backlogEnd)
+	return e.streams.Receive(ctx, e.barrier.GetLoop(), receiver, upstream)
 }
 
 // acceptReceiver waits for the WAL receiver to connect. The postmaster of PostgreSQL 15 can miss the

@@ -173,56 +173,98 @@ func (l Log) CheckFlushed(flushed, end domain.Position) error {
 	}
 	reader := l.NewReader(flushed.Timeline)
 	defer reader.Close()
-	// A stream may end within a record, whose length is its first field.
-	if reader.loadPage(start - start%PageSize) {
-		length := domain.LSN(binary.NativeEndian.Uint32(reader.page[start%PageSize:]))
-		for page := alignLSN(start, PageSize); page < flushed.LSN; page += PageSize {
-			length += l.getPageHeaderSize(page)
-		}
-		if start+length > flushed.LSN {
-			return nil
-		}
+	if reader.isPartlyFlushed(start, flushed.LSN) {
+		return nil
 	}
 	return errors.Join(fmt.Errorf("%w: it ends at %s, but the server has flushed it up to %s", ErrDamaged, end, flushed), reader.err)
 }
 
-// CheckReceived returns the end of the last complete record between start and flushed, with the result of CheckFlushed for it.
-func (l Log) CheckReceived(start domain.LSN, flushed domain.Position) (end domain.LSN, err error) {
-	reader, err := l.newHistoryReader(flushed.Timeline)
-	if err != nil {
-		return start, err
+// isPartlyFlushed reports whether the record at start goes on beyond flushed. Its checksum cannot confirm its length field yet,
+// so its surroundings must.
+func (r *Reader) isPartlyFlushed(start, flushed domain.LSN) bool {
+	// A server flushes and sends a part of a record only up to a page boundary.
+	if flushed%PageSize > r.log.getPageHeaderSize(flushed-flushed%PageSize) || !r.loadPage(start-start%PageSize) {
+		return false
 	}
+	nextPage := r.pageLSN + PageSize
+	end := start + domain.LSN(binary.NativeEndian.Uint32(r.page[start%PageSize:]))
+	if flushed <= r.log.skipPageHeader(nextPage) {
+		previous, hasLink := r.readLink(start)
+		return end > nextPage && (!hasLink || previous < start) && !r.hasRecordInPage(nextPage-PageSize, start)
+	}
+	if !r.loadPage(nextPage) || nextPage+domain.LSN(r.getContinuationLength()) != end {
+		return false
+	}
+	for page := nextPage; page < flushed; page += PageSize {
+		end += r.log.getPageHeaderSize(page)
+	}
+	return end > flushed
+}
+
+// CheckReceived returns the end of the last complete record between start and flushed, with the result of CheckFlushed for it.
+// ancestors is the history of flushed.Timeline.
+func (l Log) CheckReceived(ancestors History, start domain.LSN, flushed domain.Position) (end domain.LSN, err error) {
+	reader := &Reader{log: l, timeline: flushed.Timeline, ancestors: ancestors}
 	defer reader.Close()
+	// A large record is not read again for each part of it.
+	if reader.isPartlyFlushed(l.skipPageHeader(start), flushed.LSN) {
+		return start, nil
+	}
 	end = start
 	for record := range reader.readChain(start) {
 		if record.PaddingStart > flushed.LSN {
 			return end, nil
 		}
-		end = record.End
+		if end = record.End; end >= flushed.LSN {
+			return end, nil
+		}
 	}
-	return end, l.CheckFlushed(flushed, domain.Position{Timeline: flushed.Timeline, LSN: end})
+	return end, errors.Join(l.CheckFlushed(flushed, domain.Position{Timeline: flushed.Timeline, LSN: end}), reader.err)
 }
 
 // HasRecordsAfterGap reports whether valid records follow an invalid one at end, the result of FindEnd. A stream would
 // fill the gap, and the replay would then go on into those records, even if they lie beyond a fork.
 func (l Log) HasRecordsAfterGap(end domain.Position) bool {
-	const previousOffset, previousEnd, maxGapSize = 8, 16, 1 << 20
+	const maxGapSize = 1 << 20
 	reader := l.NewReader(end.Timeline)
 	defer reader.Close()
 	for page, limit := end.LSN/PageSize*PageSize, end.LSN+maxGapSize; page < limit; page += PageSize {
 		if reader.loadPage(page) {
 			limit = page + maxGapSize
 		}
-		for lsn := max(end.LSN, l.skipPageHeader(page)); lsn+previousEnd <= page+PageSize && reader.loadPage(page); lsn += RecordAlignment {
-			if previous := domain.LSN(binary.NativeEndian.Uint64(reader.page[lsn-page+previousOffset:])); previous < end.LSN || previous >= lsn {
-				continue
-			}
-			if _, ok := reader.readRecord(lsn); ok {
-				return true
-			}
+		if reader.hasRecordInPage(page, end.LSN) {
+			// A WAL receiver writes in order, and may have written the record at end since FindEnd.
+			return reader.SkipRecords(end.LSN) == end.LSN
 		}
 	}
 	return false
+}
+
+// hasRecordInPage reports whether a valid record begins in page whose predecessor begins at minPrevious or later.
+func (r *Reader) hasRecordInPage(page, minPrevious domain.LSN) bool {
+	for lsn := max(minPrevious, r.log.skipPageHeader(page)); lsn < page+PageSize; lsn += RecordAlignment {
+		previous, hasLink := r.readLink(lsn)
+		if !hasLink {
+			break
+		}
+		if previous < minPrevious || previous >= lsn {
+			continue
+		}
+		if _, ok := r.readRecord(lsn); ok {
+			return true
+		}
+	}
+	return false
+}
+
+// readLink returns the predecessor that a record at lsn would name, if that field lies in the same page.
+func (r *Reader) readLink(lsn domain.LSN) (previous domain.LSN, hasLink bool) {
+	const previousOffset, previousEnd = 8, 16
+	offset := lsn % PageSize
+	if offset+previousEnd > PageSize || !r.loadPage(lsn-offset) {
+		return 0, false
+	}
+	return domain.LSN(binary.NativeEndian.Uint64(r.page[offset+previousOffset:])), true
 }
 
 // HasCommits reports whether a transaction was committed or prepared on timeline after its fork.

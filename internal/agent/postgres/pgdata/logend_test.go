@@ -157,10 +157,10 @@ func TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt(t *testing.T) {
 	require.Equal(t, generated.getEnd(), end.LSN)
 	require.ErrorIs(t, log.CheckReplayable(t.Context(), 0, end), ErrDamaged)
 	require.NoError(t, log.CheckReplayable(t.Context(), damaged.End, end))
-	_, err = log.CheckReceived(generated.records[0].start, end)
+	_, err = log.CheckReceived(nil, generated.records[0].start, end)
 	require.ErrorIs(t, err, ErrDamaged)
 	for flushed := alignLSN(damaged.End, PageSize); flushed < end.LSN; flushed += 50 * PageSize {
-		_, err = log.CheckReceived(damaged.End, domain.Position{Timeline: 1, LSN: flushed})
+		_, err = log.CheckReceived(nil, damaged.End, domain.Position{Timeline: 1, LSN: flushed})
 		require.NoError(t, err, flushed)
 	}
 }
@@ -231,4 +231,37 @@ func TestNoDamagedRecordHidesTheRecordsAfterIt(t *testing.T) {
 		isFound := log.CheckReplayable(t.Context(), 0, end) != nil || log.HasRecordsAfterGap(end)
 		require.Equal(t, damaged.End < generated.getEnd(), isFound, "record %d", index+1)
 	}
+}
+
+func TestADamagedLengthIsNotTakenForAPartlyFlushedRecord(t *testing.T) {
+	log := createLog(t)
+	generated := &generatedLog{Log: log, timeline: 1, origin: log.SegmentSize}
+	// The third and the fourth record end at page boundaries.
+	for _, size := range []int{104, 104, PageSize - 248, PageSize - pageHeaderSize, 104} {
+		generated.appendRecord(size, 0)
+	}
+	for _, indexes := range []struct{ damaged, lastFlushed int }{{1, 1}, {1, 2}, {2, 3}, {4, 4}} {
+		length := generated.content[generated.records[indexes.damaged].start-generated.origin:]
+		flipBit := func() { binary.NativeEndian.PutUint32(length, binary.NativeEndian.Uint32(length)^1<<20) }
+		flushed := domain.Position{Timeline: 1, LSN: generated.records[indexes.lastFlushed].End}
+		flipBit()
+		generated.writeFiles(t, flushed.LSN, nil)
+		flipBit()
+		end, err := log.FindEnd()
+		require.NoError(t, err)
+		require.ErrorIs(t, log.CheckFlushed(flushed, end), ErrDamaged, indexes)
+	}
+}
+
+func TestRecordsThatArriveAfterTheEndWasFoundAreNoGap(t *testing.T) {
+	log := createLog(t)
+	generated := &generatedLog{Log: log, timeline: 1, origin: log.SegmentSize}
+	for range 3 {
+		generated.appendRecord(100, 0)
+	}
+	generated.writeFiles(t, generated.records[0].End, nil)
+	end, err := log.FindEnd()
+	require.NoError(t, err)
+	generated.writeFiles(t, generated.getEnd(), nil)
+	require.False(t, log.HasRecordsAfterGap(end))
 }

@@ -81,8 +81,7 @@ func (r *Reader) FindFirstRecord(start domain.LSN) (first domain.LSN, found bool
 	if start == 0 || !r.loadPage(start) {
 		return 0, false
 	}
-	continuationLength := int(binary.NativeEndian.Uint32(r.page[16:]))
-	first, found = r.readBytes(start+r.log.getPageHeaderSize(start), continuationLength, func([]byte) {})
+	first, found = r.readBytes(start+r.log.getPageHeaderSize(start), r.getContinuationLength(), func([]byte) {})
 	return alignLSN(first, RecordAlignment), found
 }
 
@@ -201,6 +200,9 @@ func (l Log) skipPageHeader(lsn domain.LSN) domain.LSN {
 }
 
 func (r *Reader) getPageFlags() uint16 { return binary.NativeEndian.Uint16(r.page[2:]) }
+
+// getContinuationLength returns how many bytes are left of the record that the loaded page continues.
+func (r *Reader) getContinuationLength() int { return int(binary.NativeEndian.Uint32(r.page[16:])) }
 
 func (l Log) getPageHeaderSize(lsn domain.LSN) domain.LSN {
 	if lsn%l.SegmentSize == 0 {

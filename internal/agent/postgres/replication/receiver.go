@@ -32,61 +32,57 @@ type inboundStream struct {
 	// timeline is the one that the receiver has asked for last, and nextStart the start of its successor.
 	timeline  atomic.Uint64
 	nextStart atomic.Pointer[domain.Position]
-	// backlogEnd is 0 once the receiver has valid WAL up to that LSN.
-	backlogEnd atomic.Uint64
-	// lastQuery belongs to inspectQuery, and gaps to inspectReply.
+	// lastQuery and the ancestors of timeline belong to inspectQuery, and gaps to inspectReply.
 	lastQuery string
+	ancestors pgdata.History
 	gaps      gapDetector
 }
 
-// Receive relays one connection of the server's WAL receiver to upstream, whose log ended at backlogEnd when it was dialed.
-func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, upstream net.Conn, backlogEnd domain.LSN) error {
+// Receive relays one connection of the server's WAL receiver to upstream.
+func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, upstream net.Conn) error {
 	log, err := s.OpenLog()
 	if err != nil {
 		return errors.Join(err, receiver.Close())
 	}
 	stream := &inboundStream{streams: s, log: log, upstream: upstream}
-	stream.backlogEnd.Store(uint64(backlogEnd))
-	inspectFeedback := inspectCopyData(ctx, stream.inspectQuery)
+	// verifyReceived reads files, which the event loop must not wait for.
 	inspectSteadily := func(messageType byte, body []byte) error {
-		if stream.backlogEnd.Load() != 0 {
-			return errNotSteady
+		if isWriteReport(messageType, body) {
+			return errOmitMessage
 		}
-		return inspectFeedback(messageType, body)
+		return errNotSteady
 	}
 	toServer := direction{forwardMessages(true, stream.inspectQuery), inspectSteadily, new(sync.Mutex)}
 	toClient := direction{forwardMessages(false, stream.inspectReply), stream.gaps.admitContiguousMessage, new(sync.Mutex)}
 	return relayStream(ctx, loop, receiver, upstream, toServer, toClient)
 }
 
-// verifyBacklog precedes an acknowledgement. The upstream reads a backlog from its disk and sends it unchecked, and a commit after a
-// damaged record is not saved on this replica. Later WAL is sent as it is written.
-func (s *inboundStream) verifyBacklog(flushed domain.Position) error {
-	backlogEnd := domain.LSN(s.backlogEnd.Load())
-	if start := domain.LSN(max(s.streams.ReplayLSN.Load(), s.streams.VerifiedLSN.Load())); backlogEnd != 0 && start != 0 && start < flushed.LSN {
-		end, err := s.log.CheckReceived(start, flushed)
-		s.streams.VerifiedLSN.Store(uint64(end))
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrMissingWAL, err)
-		}
+// verifyReceived precedes an acknowledgement. The upstream sends WAL from its disk unchecked, the receiver acknowledges it before
+// the replay reads it, and a commit after a damaged record is not saved on this replica.
+func (s *inboundStream) verifyReceived(flushed domain.Position) error {
+	start := domain.LSN(max(s.streams.ReplayLSN.Load(), s.streams.VerifiedLSN.Load()))
+	if start == 0 || start >= flushed.LSN {
+		return nil
 	}
-	if flushed.LSN >= backlogEnd {
-		s.backlogEnd.Store(0)
+	end, err := s.log.CheckReceived(s.ancestors, start, flushed)
+	s.streams.VerifiedLSN.Store(uint64(end))
+	if err != nil && !pgdata.IsTransient(err) {
+		return fmt.Errorf("%w: %w", ErrMissingWAL, err)
 	}
-	return nil
+	return err
 }
 
-func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, prefix []byte, _ int) error {
+func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, prefix []byte, _ int) (err error) {
+	if isWriteReport(messageType, prefix) {
+		return errOmitMessage
+	}
 	if isFeedback(messageType, prefix) {
 		s.streams.ReplayLSN.Store(uint64(getReplayLSN(prefix)))
 		flushed := domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)}
-		if err := s.verifyBacklog(flushed); err != nil {
+		if err := s.verifyReceived(flushed); err != nil {
 			return err
 		}
 		s.streams.SwapFlushedPosition(flushed)
-	}
-	if isWriteReport(messageType, prefix) {
-		return errOmitMessage
 	}
 	if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
 		return nil
@@ -98,6 +94,9 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	s.lastQuery = string(prefix)
 	start := parseStartPosition(s.lastQuery)
 	s.timeline.Store(uint64(start.Timeline))
+	if s.ancestors, err = pgdata.ReadHistory(s.log.Directory, start.Timeline); err != nil {
+		return err
+	}
 	s.streams.OnStart()
 	if next := s.nextStart.Load(); next != nil && *next == start {
 		return nil
