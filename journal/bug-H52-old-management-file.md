@@ -1,9 +1,14 @@
-# H52: an old management file keeps a former primary from rejoining (open)
+# H52: an old management file kept a former primary from rejoining (partly open)
 
 **Found by** a model tester, who attacked the fix of L5.
 
-**How it shows.** A failed primary returns with current data and an old `DATA_DIRECTORY.siteshift.json`. It is named as promoted outside an election, and stays out until its directory is emptied. Nothing is lost.
+**How it showed.** A failed primary returned with current data and an old `DATA_DIRECTORY.siteshift.json`. It was named as promoted outside an election, and stayed out. Nothing was lost.
 
-**Cause.** Only that file shows that the agent began the timeline.
+**Cause.** Only that file showed that the agent began the timeline.
 
-**Why it is open.** Accepting a timeline that the upstream has with the same fork was rejected. A standby that a script promotes during a failover gets the same number and the same fork as the winner, with other records.
+**Fix.** The epoch marker, which every release writes after a promotion, shows it too. Accepting a timeline that the upstream has with the same fork was rejected:
+a standby that a script promotes during a failover gets the same number and fork as the winner, with other records.
+
+**Test.** `TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker`, whose last step is an expected failure.
+
+**Open.** The marker is gone once the epoch has written more than `wal_keep_size`. Such a replica must still be emptied by hand.

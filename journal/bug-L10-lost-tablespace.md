@@ -7,10 +7,12 @@
 **Cause.** PostgreSQL starts without a tablespace's directory, and nothing looked for it.
 
 **Fix.** A standby checks its tablespaces twice a second, and is copied if it lacks one that its upstream has. It cannot win against a complete replica.
-No replica is rewound or copied from an upstream that lacks one of its tablespaces. A tablespace disk that is old, and not empty, is still not detected.
+No replica is rewound or copied from an upstream that lacks one of its tablespaces.
 
-**Test.** "lost tablespace" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADefectiveDiskNeitherWinsNorBlocksAnElection`.
+An old disk has that directory. After each checkpoint the agent now renames an empty directory in the tablespace, and then one in `base`. A tablespace with
+an older name counts as lost. A primary that loses a tablespace is replaced.
+
+**Test.** "lost tablespace" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADefectiveDiskNeitherWinsNorBlocksAnElection`;
+`TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain`.
 
 **Cost.** A full copy, also for a tablespace that held only temporary files.
-
-**Not covered.** An old tablespace disk, a single missing file and a loss under a running primary are not detected. `verify` compares the tables.

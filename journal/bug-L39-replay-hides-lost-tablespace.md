@@ -6,10 +6,9 @@
 
 **Cause.** While its upstream was unreachable it started unchecked, and the replay created the directory that the fix of L10 looks for.
 
-**Fix.** Such a replica stays stopped until it has been compared with an upstream.
+**Fix.** Such a replica stays stopped until it has been compared with an upstream. A directory that the replay of a running standby creates again
+lacks the stamp of L10, so it stays lost.
 
-**Test.** `TestAReplicaWithoutATablespaceDoesNotReplayBeforeItHasAnUpstream`.
+**Test.** `TestAReplicaWithoutATablespaceDoesNotReplayBeforeItHasAnUpstream`; `TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain`.
 
 **Cost.** None.
-
-**Not covered.** A running standby's replay can recreate the directory within 0.5 s of its loss.

@@ -6,10 +6,9 @@
 
 **Cause.** The fix of L5 looked for a stray timeline only on a host that had last run a standby.
 
-**Fix.** A timeline above that of the agent's last promotion is stray too, unless the directory is a standby's.
+**Fix.** A timeline above those in the management file is stray on every host, also with `standby.signal`, unless it has an epoch marker. A backup may bring its own
+management file, so the election also ignores a timeline that no epoch has reached, if the other two replicas have data.
 
-**Test.** `TestATimelineIsStrayUnlessTheAgentBeganItAtThePromisedPosition`.
+**Test.** `TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker`; `TestATimelineThatNoEpochHasReachedDoesNotWinEvenIfItsAgentTrustsIt`.
 
 **Cost.** None.
-
-**Not covered.** A promoted backup that has `standby.signal`, or comes with its own management file, is not recognized.

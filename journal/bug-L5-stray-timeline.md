@@ -9,8 +9,10 @@
 **Fix.** The management file records that the server is a standby, and each promotion by the agent. Any other new timeline is stray. The server is stopped,
 passes that timeline to nobody and promises as an empty disk. It is copied, unless a transaction has committed there.
 
-**Test.** "manual promotion" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADefectiveReplicaIsCopiedUnlessItHoldsWhatItsUpstreamLacks`.
+A first version trusted every directory with `standby.signal`. A standby now records each timeline and its fork before it receives WAL there, and any
+other needs an epoch marker (H52).
 
-**Cost.** A full copy. A stray timeline from before the upgrade has no such record, and must be emptied by hand.
+**Test.** "manual promotion" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADefectiveReplicaIsCopiedUnlessItHoldsWhatItsUpstreamLacks`;
+`TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker`.
 
-**Not covered.** A promoted standby whose `standby.signal` is put back by hand is not recognized.
+**Cost.** A full copy. Each standby has one durable write for each timeline, inside a handoff's stall. A stray timeline from before the upgrade must be emptied by hand.

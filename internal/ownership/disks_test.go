@@ -233,3 +233,17 @@ func TestSavedWritesSurviveCrashesAndOneDiskFaultAtAnyMoment(t *testing.T) {
 		require.True(t, s.runUntil(30*time.Second, s.isHealthy), "%s\nseed %d: %s %s", strings.Join(s.trace, "\n"), seed, s.violation, s.machines[0].node.GetBlocker())
 	}
 }
+
+func TestATimelineThatNoEpochHasReachedDoesNotWinEvenIfItsAgentTrustsIt(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSimulation(seed)
+		s.machines[seed%3].replaceDisk(buildStrayLog(), diskState{})
+		for _, m := range s.machines[:3] {
+			m.startAgent()
+		}
+		isWritable := s.runUntil(time.Minute, func() bool { return s.findWritable() != nil })
+		s.runFor(time.Second)
+		require.Empty(t, s.violation)
+		require.True(t, isWritable)
+	}
+}

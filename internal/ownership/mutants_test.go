@@ -30,6 +30,9 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 		"another system's log does not vote": {
 			"DefectiveDisk", "promises.go", "len(systemCounts) > 1 &&", "false &&",
 		},
+		"a timeline above every epoch does not vote": {
+			"NoEpochHasReached", "promises.go", "n.config.HasWAL &&", "false &&",
+		},
 		"a replica with missing files does not win": {
 			"DefectiveDisk", "promises.go", "promise.Incomplete && hasCompleteReplica", "false && hasCompleteReplica",
 		},

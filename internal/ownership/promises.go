@@ -25,15 +25,23 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 	isDisputed := func(promise Promise) bool {
 		return len(systemCounts) > 1 && promise.SystemID != 0 && promise.SystemID != majoritySystemID
 	}
+	// No earlier election has begun a timeline from epoch on. Only a majority of such logs shows that the epoch is too low.
+	isAhead := func(promise Promise) bool { return domain.Epoch(promise.Position.Timeline) >= epoch }
+	expected := filterStatuses(given, func(status Status) bool {
+		return !isAhead(status.Promise) && (!status.Promise.Empty || status.isUnderRepair())
+	})
+	isStray := func(promise Promise) bool {
+		return n.config.HasWAL && n.record.LastPrimary != "" && len(expected) >= n.getMajorityCount() && isAhead(promise)
+	}
 	hasCompleteReplica := slices.ContainsFunc(given, func(status Status) bool {
-		return !status.Promise.Empty && !status.Promise.Incomplete && !isDisputed(status.Promise)
+		return !status.Promise.Empty && !status.Promise.Incomplete && !isDisputed(status.Promise) && !isStray(status.Promise)
 	})
 	for _, status := range given {
 		promise := status.Promise
 		if isDisputed(promise) && majoritySystemID == 0 {
 			continue
 		}
-		if isDisputed(promise) || promise.Incomplete && hasCompleteReplica {
+		if isDisputed(promise) || isStray(promise) || promise.Incomplete && hasCompleteReplica {
 			status.Promise = Promise{Given: true, Epoch: epoch, Empty: true, RemoteLog: promise.RemoteLog}
 		}
 		promises = append(promises, status)

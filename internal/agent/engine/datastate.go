@@ -18,4 +18,11 @@ type Lineage struct {
 	StandbyTimeline domain.Timeline `json:"standby_timeline,omitempty"`
 	// Promotion is the timeline of the agent's last promotion, and the lowest LSN at which that may begin.
 	Promotion domain.Position `json:"promotion,omitzero"`
+	// ConfirmedStart is the newest timeline that the agent has begun or an upstream has supplied, with the LSN of its fork if that is known.
+	ConfirmedStart domain.Position `json:"confirmed_start,omitzero"`
+}
+
+// GetHighestTimeline returns the highest timeline that any field names.
+func (l Lineage) GetHighestTimeline() domain.Timeline {
+	return max(l.StandbyTimeline, l.Promotion.Timeline, l.ConfirmedStart.Timeline)
 }

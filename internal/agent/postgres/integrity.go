@@ -94,23 +94,70 @@ func (e *Engine) checkLineage() error {
 
 // checkTimeline returns errStrayTimeline if the server has left recovery without its agent, or before the end of its log.
 func (e *Engine) checkTimeline() error {
-	// A promotion removes standby.signal before it writes the history, and the agent records its own before both.
+	// A promotion removes standby.signal before it writes the history and the control file, and the agent records its own before all three.
+	// The server reports an unreadable control file itself.
+	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	timeline, ancestors, err := e.histories.ReadNewestHistory(e.WALDirectory, e.Process.GetPID())
 	if err != nil {
 		return err
 	}
 	lineage := e.Management.Get().Lineage
-	if known := max(lineage.StandbyTimeline, lineage.Promotion.Timeline); known != 0 && timeline > known && !files.IsPresent(e.GetStandbySignalPath()) {
-		return fmt.Errorf("%w: the server was promoted to timeline %d without its agent", errStrayTimeline, timeline)
+	confirmed, promotion, known := lineage.ConfirmedStart, lineage.Promotion, lineage.GetHighestTimeline()
+	switch {
+	case known != 0 && timeline > known:
+		return e.checkUnrecordedTimeline(timeline)
+	case timeline == confirmed.Timeline && confirmed.LSN != 0 && ancestors.GetStart() != confirmed.LSN:
+		return fmt.Errorf("%w: timeline %d begins at %s, expected %s", errStrayTimeline, timeline, ancestors.GetStart(), confirmed.LSN)
+	case timeline != known || !control.IsPrimary() || pgdata.IsUnrecoveredBackup(e.DataDirectory):
+	case timeline > promotion.Timeline || promotion.LSN != 0 && pgdata.ReadRecoveredBackupTimeline(e.DataDirectory) == timeline:
+		// A start without standby.signal continues the timeline, with other records than its primary has written.
+		return fmt.Errorf("%w: a standby or a backup has run as a second primary of timeline %d", errStrayTimeline, timeline)
 	}
-	return checkPromotion(lineage.Promotion, timeline, ancestors)
+	return checkPromotion(promotion, timeline, ancestors)
+}
+
+// checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
+func (e *Engine) checkUnrecordedTimeline(timeline domain.Timeline) error {
+	return e.withLog(func(log pgdata.Log) error {
+		if files.IsPresent(e.GetStandbySignalPath()) {
+			// A history file arrives before confirmTimeline is called, and its WAL afterwards. Earlier releases confirm nothing.
+			end, err := log.FindEnd()
+			if lineage := e.Management.Get().Lineage; err != nil || lineage.ConfirmedStart.Timeline == 0 || end.Timeline <= lineage.GetHighestTimeline() {
+				return err
+			}
+			timeline = end.Timeline
+		}
+		if hasMarker, err := log.HasEpochMarker(timeline); hasMarker || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: the server was promoted to timeline %d without its agent", errStrayTimeline, timeline)
+	})
+}
+
+// confirmTimeline notes that the upstream has supplied the standby's newest history file. After a failure, the epoch marker shows the same.
+func (e *Engine) confirmTimeline() {
+	timeline, ancestors, err := e.histories.ReadNewestHistory(e.WALDirectory, e.Process.GetPID())
+	// A standby that is promoted by hand writes a history file of its own.
+	if err == nil && files.IsPresent(e.GetStandbySignalPath()) {
+		err = e.Management.Update(func(m *engine.Management) {
+			m.Lineage.ConfirmedStart = domain.Position{Timeline: timeline, LSN: ancestors.GetStart()}
+		})
+	}
+	if err != nil {
+		slog.Warn("the upstream's timeline is not recorded", "resource", e.Resource.Name, "error", err)
+	}
 }
 
 // recordStandby notes that the server is a standby on timeline. systemID is 0 unless an upstream has confirmed it. A
 // failure must not stop the replication, on which the primary's commits may depend.
 func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
+	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	err := e.Management.Update(func(m *engine.Management) {
 		m.Lineage.StandbyTimeline = timeline
+		if control.IsPrimary() && m.Lineage.Promotion.Timeline < timeline {
+			// checkTimeline has accepted this former primary, which keeps that state until its recovery begins.
+			m.Lineage.Promotion = domain.Position{Timeline: timeline}
+		}
 		if systemID != 0 {
 			m.Lineage.SystemID = systemID
 		}
@@ -127,6 +174,6 @@ func (e *Engine) recordPromotion(promotion domain.Position) error {
 		return err
 	}
 	return e.Management.Update(func(m *engine.Management) {
-		m.Lineage = engine.Lineage{SystemID: control.SystemID, Promotion: promotion}
+		m.Lineage = engine.Lineage{SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline}}
 	})
 }

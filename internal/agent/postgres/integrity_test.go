@@ -2,11 +2,13 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -47,19 +49,51 @@ func TestAReplicaWithoutATablespaceDoesNotReplayBeforeItHasAnUpstream(t *testing
 	require.NoFileExists(t, e.GetStandbySignalPath())
 }
 
-func TestAnElectedTimelineIsNotStrayAfterAnOldManagementFileHasReturned(t *testing.T) {
-	t.Parallel()
-	server := testserver.StartPostgres(t)
-	e, path := newTestEngine(t, server), server.GetDataDirectory()+".siteshift.json"
-	e.recordStandby(0, 1)
-	oldContent, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, e.recordPromotion(domain.Position{Timeline: 2, LSN: 0x2000}))
-	instancetest.WriteFile(t, "1\t0/2000\n", pgdata.GetHistoryPath(e.WALDirectory, 2))
-	require.NoError(t, newTestEngine(t, server).checkTimeline())
+// startRestoredBackup starts a base backup of source on a host whose management file has lineage.
+func startRestoredBackup(t *testing.T, source *testserver.Postgres, lineage engine.Lineage, options ...string) (*Engine, func(...string) *pgx.Conn) {
+	e := newTestEngine(t, source.StartCopy(t, func(directory string) { copyBaseBackup(t, source, directory, options...) }))
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Lineage = lineage }))
+	return e, instancetest.OpenSession(t, e.Instance)
+}
 
-	instancetest.WriteFile(t, string(oldContent), path)
-	err = newTestEngine(t, server).checkTimeline()
-	knownbug.Expect(t, "H52", err != nil, "the former primary's own timeline counts as stray, so it does not rejoin")
-	require.ErrorIs(t, err, errStrayTimeline)
+func TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker(t *testing.T) {
+	t.Parallel()
+	e, runSQL := startRestoredBackup(t, testserver.StartPostgres(t), engine.Lineage{StandbyTimeline: 1}, "-R")
+	e.streams.OnStart()
+	require.NoError(t, e.checkTimeline())
+	runSQL("SELECT pg_promote()", "SELECT pg_logical_emit_message(true, 'siteshift', 'other')")
+	require.ErrorIs(t, e.checkTimeline(), errStrayTimeline)
+	require.NoError(t, e.WriteStandbySignal())
+	require.ErrorIs(t, e.checkTimeline(), errStrayTimeline, "standby.signal was put back")
+
+	_, err := e.barrier.WriteMarker(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, e.checkTimeline(), "a copy of another replica")
+	require.NoError(t, os.Remove(e.GetStandbySignalPath()))
+	require.NoError(t, e.checkTimeline(), "a former primary with an old management file")
+
+	runSQL("SELECT pg_switch_wal()", "CHECKPOINT")
+	knownbug.Expect(t, "H52", errors.Is(e.checkTimeline(), errStrayTimeline), "a former primary does not rejoin once the WAL with its marker is removed")
+}
+
+func TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing(t *testing.T) {
+	t.Parallel()
+	source := testserver.StartPostgres(t)
+	for _, lineage := range []engine.Lineage{{StandbyTimeline: 1}, {Promotion: domain.Position{Timeline: 1, LSN: 1}}} {
+		e, _ := startRestoredBackup(t, source, lineage)
+		position, err := e.Freeze(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, position)
+		require.ErrorContains(t, e.defect, "has run as a second primary of timeline 1")
+	}
+}
+
+func TestKnownBugASecondPrimaryThatIsRestartedAsAStandbyByHandIsNotRecognized(t *testing.T) {
+	t.Parallel()
+	source := testserver.StartPostgres(t)
+	secondPrimary := source.StartCopy(t, func(directory string) { copyBaseBackup(t, source, directory) })
+	e, _ := startRestoredBackup(t, secondPrimary, engine.Lineage{StandbyTimeline: 1}, "-R")
+	position, err := e.Freeze(t.Context())
+	require.NoError(t, err)
+	knownbug.Expect(t, "L42", position != domain.Position{}, "a diverged log is promised in an election")
 }

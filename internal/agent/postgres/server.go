@@ -99,7 +99,11 @@ func New(config engine.Config) (*Engine, error) {
 	e.barrier = e.createBarrier()
 	server.OnFindServer, server.OnDisconnect = e.Configuration.InvalidateCache, e.barrier.Disconnect
 	e.streams = &replication.Streams{
-		Downstreams: e.Downstreams, OpenLog: e.OpenLog, ReadProgress: e.ReadProgress, OnStart: e.summarizeForks, CheckTimeline: e.checkTimeline,
+		Downstreams: e.Downstreams, OpenLog: e.OpenLog, ReadProgress: e.ReadProgress, CheckTimeline: e.checkTimeline,
+		OnStart: func() {
+			e.confirmTimeline()
+			e.summarizeForks()
+		},
 	}
 	e.Slots = e.createSlotServer()
 	e.Unlogged = &unlogged.Server{DataDirectory: e.DataDirectory, ConnectDatabase: e.ConnectDatabase, ListWaivers: e.ListWaivers}
@@ -115,6 +119,7 @@ func New(config engine.Config) (*Engine, error) {
 		OnRelease: func() {
 			e.clearPrimaryState()
 			e.Unlogged.DiscardStaged()
+			e.removeStamps()
 		},
 	}
 	return e, nil
@@ -214,6 +219,7 @@ func (e *Engine) demoteServer() error {
 // Reset implements engine.Engine.
 func (e *Engine) Reset() {
 	e.KillServer()
+	e.stampTablespaces(false)
 	// A primary that is left running for the next run of the agent must not look sealed.
 	if e.primaryEpoch != 0 && e.Process.GetPID() == 0 {
 		// This fails on a full or missing disk, and the next start repeats it.

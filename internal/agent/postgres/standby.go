@@ -26,6 +26,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.demoteServer(); err != nil {
 		return err
 	}
+	e.stampTablespaces(false)
 	needsCopy := e.IsEmpty() && !e.isRewound.Load()
 	if e.Process.GetPID() != 0 && errors.Is(e.checkTimeline(), errStrayTimeline) {
 		e.KillServer()
@@ -67,7 +68,8 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return e.Slots.RunUntilStaged(ctx, func(ctx context.Context) error {
 			return e.streamWAL(ctx, connection, isAwaited)
 		}, e.KillServer)
-	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) }, e.watchTablespaces, e.watchDatabases)
+	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) },
+		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchDatabases)
 	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) {
 		e.KillServer()
 	}
@@ -156,7 +158,7 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	case repair.KeepForeignData:
 		return false, instance.DescribeForeignData(e.DataDirectory, replica.SystemID, source.SystemID)
 	case repair.KeepStrayTimeline:
-		const format = "%w: it was promoted to timeline %d outside an election, and may hold writes that no other replica has; save them, and empty %s"
+		const format = "%w: it has been a primary of timeline %d outside an election, and may hold writes that no other replica has; save them, and empty %s"
 		return false, fmt.Errorf(format, engine.ErrNeedsOperator, replica.TargetTimeline, e.DataDirectory)
 	case repair.KeepTablespaces:
 		const format = "%w: it needs a rewind or a copy, but its upstream lacks the files of %v; restore them there"

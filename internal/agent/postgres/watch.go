@@ -3,17 +3,11 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync"
-	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/liveness"
-	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
-	"siteshift.example/siteshift/internal/platform/clock"
 )
-
-const tablespaceCheckInterval = 500 * time.Millisecond
 
 // runWatched calls work, and cancels it when one of watches fails. It then returns that watch's error, unless work has succeeded.
 func runWatched(ctx context.Context, work func(context.Context) error, watches ...func(context.Context) error) error {
@@ -53,19 +47,4 @@ func (e *Engine) watchLimits(ctx context.Context, upstream engine.Upstream) erro
 		return cmp.Or(scheduler.AwaitRestart(ctx), err)
 	}
 	return err
-}
-
-// watchTablespaces fails once the replica has lost the files of a tablespace.
-func (e *Engine) watchTablespaces(ctx context.Context) error {
-	listMissing := func() []string {
-		// Without a listing, nothing counts as lost.
-		tablespaces, _ := pgdata.ReadTablespaces(e.DataDirectory)
-		return tablespaces.ListMissing()
-	}
-	for known := listMissing(); clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
-		if missing := listMissing(); len(missing) > len(known) {
-			return fmt.Errorf("the files of %v are missing", missing)
-		}
-	}
-	return ctx.Err()
 }

@@ -27,7 +27,9 @@ const (
 	minRecoveryPointOffset               = 136
 	minRecoveryTimelineOffset            = 144
 	stateShutDown                        = 1
+	stateShuttingDown                    = 3
 	stateInArchiveRecovery               = 5
+	stateInProduction                    = 6
 	minSegmentSize, maxSegmentSize       = 1 << 20, 1 << 30
 )
 
@@ -128,6 +130,11 @@ func (c *ControlFile) UnmarshalJSON(encoded []byte) (err error) {
 
 // IsShutDown reports whether the server last ran as a primary and has written its shutdown checkpoint.
 func (c ControlFile) IsShutDown() bool { return c.State == stateShutDown }
+
+// IsPrimary reports whether the server runs, or last ran, as a primary.
+func (c ControlFile) IsPrimary() bool {
+	return c.IsShutDown() || c.State == stateShuttingDown || c.State == stateInProduction
+}
 
 // BuildStandbyFile returns the control file of a server that is not consistent before end.
 func (c ControlFile) BuildStandbyFile(end domain.Position) []byte {

@@ -2,39 +2,138 @@ package pgdata
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+
+	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
-// Tablespaces tells for each link in pg_tblspc whether its target holds the server's directory. PostgreSQL starts
-// without that directory, as on a replaced or unmounted disk, and fails only when a table in it is read.
+const (
+	tablespaceLinksName = "pg_tblspc"
+	// stampFormat names an empty directory by a tablespace's OID and a checkpoint's LSN. One lies in base and one in the tablespace.
+	// Backups omit names with this prefix, and DROP TABLESPACE removes empty directories.
+	stampPrefix = "pgsql_tmp.siteshift-"
+	stampFormat = stampPrefix + "%s-%016X"
+)
+
+// Tablespaces tells for each link in pg_tblspc whether its target holds the server's directory, and that is no older than the
+// last stamp. PostgreSQL starts on a replaced, unmounted or old disk, and fails or answers wrongly only when a table there is read.
 type Tablespaces map[string]bool
 
-// ReadTablespaces returns the tablespaces of dataDirectory, by their paths relative to it.
-func ReadTablespaces(dataDirectory string) (Tablespaces, error) {
-	const linksName = "pg_tblspc"
+// tablespace is the target of one link. Each field is empty if what it names is absent.
+type tablespace struct{ oid, directory, stamp, expectedStamp string }
+
+func (t tablespace) isCurrent() bool { return t.directory != "" && t.stamp >= t.expectedStamp }
+
+func (t tablespace) getLinkName() string { return filepath.Join(tablespaceLinksName, t.oid) }
+
+// findLastEntry returns the highest name in directory that has prefix. An unreadable directory has none.
+func findLastEntry(directory, prefix string) (name string, err error) {
+	entries, err := os.ReadDir(directory)
+	if IsTransient(err) {
+		return "", err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			name = entry.Name()
+		}
+	}
+	return name, nil
+}
+
+func listTablespaces(dataDirectory string) (tablespaces []tablespace, err error) {
 	version, versionErr := ReadMajorVersion(dataDirectory)
-	links, err := os.ReadDir(filepath.Join(dataDirectory, linksName))
+	links, err := os.ReadDir(filepath.Join(dataDirectory, tablespaceLinksName))
 	if err := errors.Join(versionErr, err); err != nil {
 		return nil, err
 	}
-	tablespaces := Tablespaces{}
+	findEntry := func(directory, prefix string) string {
+		name, findErr := findLastEntry(directory, prefix)
+		err = errors.Join(err, findErr)
+		return name
+	}
 	for _, link := range links {
 		if link.Type().IsRegular() {
 			continue
 		}
-		name := filepath.Join(linksName, link.Name())
-		entries, err := os.ReadDir(filepath.Join(dataDirectory, name))
-		if IsTransient(err) {
-			return nil, err
+		// The stamp in base is read first and advanced last.
+		t := tablespace{oid: link.Name(), expectedStamp: findEntry(filepath.Join(dataDirectory, "base"), stampPrefix+link.Name()+"-")}
+		location := filepath.Join(dataDirectory, t.getLinkName())
+		if name := findEntry(location, FormatTablespacePrefix(version)); name != "" {
+			t.directory = filepath.Join(location, name)
+			t.stamp = findEntry(t.directory, stampPrefix+t.oid+"-")
 		}
-		tablespaces[name] = slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return strings.HasPrefix(entry.Name(), FormatTablespacePrefix(version)) })
+		tablespaces = append(tablespaces, t)
+	}
+	return tablespaces, err
+}
+
+// ReadTablespaces returns the tablespaces of dataDirectory, by their paths relative to it.
+func ReadTablespaces(dataDirectory string) (Tablespaces, error) {
+	list, err := listTablespaces(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	tablespaces := Tablespaces{}
+	for _, t := range list {
+		tablespaces[t.getLinkName()] = t.isCurrent()
 	}
 	return tablespaces, nil
+}
+
+// StampTablespaces records that each current tablespace holds the last checkpoint. The replay repairs a disk that is only as old as that.
+// restoresStamps is for a running primary, on which a DROP TABLESPACE that fails removes a stamp, and nothing recreates a lost directory.
+func StampTablespaces(dataDirectory string, restoresStamps bool) error {
+	tablespaces, err := listTablespaces(dataDirectory)
+	if err != nil || len(tablespaces) == 0 {
+		return err
+	}
+	control, err := ReadControlFile(dataDirectory)
+	if err != nil {
+		return err
+	}
+	for _, t := range tablespaces {
+		if !t.isCurrent() && (t.directory == "" || t.stamp != "" || !restoresStamps) {
+			continue
+		}
+		next := max(fmt.Sprintf(stampFormat, t.oid, uint64(control.CheckpointLSN)), t.stamp)
+		stampErr := replaceStamp(t.directory, t.stamp, next)
+		if stampErr == nil {
+			stampErr = replaceStamp(filepath.Join(dataDirectory, "base"), t.expectedStamp, next)
+		}
+		err = errors.Join(err, stampErr)
+	}
+	return err
+}
+
+func replaceStamp(directory, previous, next string) (err error) {
+	switch previous {
+	case next:
+		return nil
+	case "":
+		err = os.Mkdir(filepath.Join(directory, next), 0o700)
+	default:
+		err = os.Rename(filepath.Join(directory, previous), filepath.Join(directory, next))
+	}
+	return errors.Join(err, durable.SyncDirectory(directory))
+}
+
+// RemoveStamps undoes StampTablespaces.
+func RemoveStamps(dataDirectory string) (err error) {
+	for _, parent := range []string{"base", tablespaceLinksName + "/*/*"} {
+		// The pattern is valid.
+		names, _ := fs.Glob(os.DirFS(dataDirectory), parent+"/"+stampPrefix+"*")
+		for _, name := range names {
+			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(dataDirectory, name)))
+		}
+	}
+	return err
 }
 
 // IsTransient reports whether err shows a lack of the process's resources, and so says nothing about a file.
@@ -42,7 +141,7 @@ func IsTransient(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// ListMissing returns the tablespaces without their directory, sorted.
+// ListMissing returns the tablespaces whose directory is absent or old, sorted.
 func (t Tablespaces) ListMissing() (names []string) {
 	for name, isPresent := range t {
 		if !isPresent {

@@ -65,8 +65,10 @@ type Record struct {
 	// End is where the next record begins.
 	End domain.LSN
 	// PaddingStart equals End, except in a switch record.
-	PaddingStart    domain.LSN
-	TransactionID   uint32
+	PaddingStart  domain.LSN
+	TransactionID uint32
+	// size excludes page headers and alignment.
+	size            uint32
 	resourceManager byte
 	info            byte
 }
@@ -125,7 +127,7 @@ func (r *Reader) readRecord(lsn domain.LSN) (record Record, ok bool) {
 		start: lsn, End: alignLSN(next, RecordAlignment), previous: domain.LSN(binary.NativeEndian.Uint64(header[8:])),
 		TransactionID: binary.NativeEndian.Uint32(header[4:]), info: header[16] & recordInfoMask, resourceManager: header[17],
 	}
-	record.PaddingStart = record.End
+	record.PaddingStart, record.size = record.End, binary.NativeEndian.Uint32(header)
 	if record.IsSwitch() {
 		record.End = alignLSN(next, r.log.SegmentSize)
 	}

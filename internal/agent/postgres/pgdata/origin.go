@@ -1,0 +1,54 @@
+package pgdata
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
+)
+
+const (
+	// markerPayload is the prefix and the content of the logical message that an agent writes after each promotion.
+	markerPayload = "siteshift\x00marker"
+	maxMarkerSize = 256
+	// maxMarkerDistance limits what direct clients and held transactions may write between a promotion and its marker.
+	maxMarkerDistance = 64 << 20
+)
+
+// HasEpochMarker reports whether the log still shows that an agent has opened timeline.
+func (l Log) HasEpochMarker(timeline domain.Timeline) (bool, error) {
+	reader, err := l.newHistoryReader(timeline)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	fork := reader.ancestors.GetStart()
+	for record := range reader.ReadRecords(fork, fork+maxMarkerDistance) {
+		if record.resourceManager != resourceManagerMessage || record.size > maxMarkerSize {
+			continue
+		}
+		var content []byte
+		reader.readBytes(record.start, int(record.size), func(chunk []byte) { content = append(content, chunk...) })
+		if bytes.HasSuffix(content, []byte(markerPayload)) {
+			return true, nil
+		}
+	}
+	return false, reader.err
+}
+
+// IsUnrecoveredBackup reports whether dataDirectory is a base backup that no server has started. Its control file describes the backup's source.
+func IsUnrecoveredBackup(dataDirectory string) bool {
+	return files.IsPresent(filepath.Join(dataDirectory, "backup_label"))
+}
+
+// ReadRecoveredBackupTimeline returns the timeline of the base backup that dataDirectory was last recovered from, or 0.
+func ReadRecoveredBackupTimeline(dataDirectory string) (timeline domain.Timeline) {
+	label, _ := os.ReadFile(filepath.Join(dataDirectory, "backup_label.old"))
+	_, field, _ := strings.Cut(string(label), "\nSTART TIMELINE: ")
+	_, _ = fmt.Sscanf(field, "%d", &timeline)
+	return timeline
+}

@@ -1,0 +1,51 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+const tablespaceCheckInterval = 500 * time.Millisecond
+
+// WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace fails too, since its standbys have the files.
+func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
+	watchFlush := func(ctx context.Context) error { return e.Instance.WatchCommits(ctx, timeout) }
+	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) })
+}
+
+// watchTablespaces fails once the replica has lost the files of a tablespace.
+func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
+	// DROP TABLESPACE removes the directory just before the link, so one check proves nothing.
+	const maxFailureCount = 2
+	// Without a listing, nothing counts as lost.
+	initial, _ := pgdata.ReadTablespaces(e.DataDirectory)
+	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
+		e.stampTablespaces(isPrimary && len(initial.ListMissing()) == 0)
+		current, _ := pgdata.ReadTablespaces(e.DataDirectory)
+		if missing := current.ListMissing(); len(missing) <= len(initial.ListMissing()) {
+			failureCount = 0
+		} else if failureCount++; failureCount == maxFailureCount {
+			return fmt.Errorf("the files of %v are missing", missing)
+		}
+	}
+	return ctx.Err()
+}
+
+// stampTablespaces leaves a failure, as on a full disk, to the next call. An older stamp only detects less.
+func (e *Engine) stampTablespaces(restoresStamps bool) {
+	if e.Management.Get().GetState() == api.ManagementManaged && !e.IsEmpty() {
+		_ = pgdata.StampTablespaces(e.DataDirectory, restoresStamps)
+	}
+}
+
+func (e *Engine) removeStamps() {
+	if err := pgdata.RemoveStamps(e.DataDirectory); err != nil {
+		slog.Warn("the empty directories that date the tablespaces remain", "resource", e.Resource.Name, "error", err)
+	}
+}

@@ -1,0 +1,70 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "allow_in_place_tablespaces=on")
+	e := newTestEngine(t, server)
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }))
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	runSQL("CREATE TABLESPACE archive LOCATION ''", "CREATE TABLE public.archived (id int) TABLESPACE archive")
+	directories, err := filepath.Glob(filepath.Join(e.DataDirectory, "pg_tblspc/*/*"))
+	require.NoError(t, err)
+	directory, oldDisk, currentDisk := directories[0], e.DataDirectory+".old", e.DataDirectory+".current"
+	isIncomplete := func() bool {
+		_, err := e.Freeze(t.Context())
+		require.NoError(t, errors.Join(err, e.defect))
+		return e.dataState.Incomplete
+	}
+	e.stampTablespaces(false)
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(directory)))
+	runSQL("INSERT INTO public.archived VALUES (1)", "CHECKPOINT")
+	e.stampTablespaces(false)
+	require.False(t, isIncomplete())
+
+	require.NoError(t, errors.Join(os.Rename(directory, currentDisk), os.Rename(oldDisk, directory)))
+	e.stampTablespaces(true)
+	require.True(t, isIncomplete(), "an old disk")
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+	e.stampTablespaces(false)
+	require.True(t, isIncomplete(), "a directory that the replay has created again")
+	require.NoError(t, errors.Join(os.Remove(directory), os.Rename(currentDisk, directory)))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result := make(chan error, 1)
+	require.NoError(t, pgdata.RemoveStamps(e.DataDirectory))
+	go func() { result <- e.WatchCommits(ctx, time.Hour) }()
+	awaitStamp := func() (stamps []string) {
+		require.Eventually(t, func() bool {
+			stamps, _ = filepath.Glob(filepath.Join(directory, "pgsql_tmp.*"))
+			return len(stamps) == 1
+		}, time.Minute, 10*time.Millisecond)
+		return stamps
+	}
+	// A DROP TABLESPACE that fails may have removed the stamp first.
+	require.NoError(t, os.Remove(awaitStamp()[0]))
+	awaitStamp()
+	require.Empty(t, result)
+	require.NoError(t, os.Rename(directory, currentDisk))
+	require.ErrorContains(t, <-result, "are missing")
+
+	require.NoError(t, errors.Join(os.Rename(currentDisk, directory), server.GetAccount().GrantOwnership(directory)))
+	runSQL("DROP TABLE public.archived", "DROP TABLESPACE archive")
+	require.False(t, isIncomplete())
+}
