@@ -42,7 +42,7 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 		return nil
 	})
 	err := group.Wait()
-	if errors.Is(err, engine.ErrReplayStalled) {
+	if errors.Is(err, engine.ErrReplayStalled) || errors.Is(err, engine.ErrEpochInUse) {
 		// The incarnation goes on, so the next election does not need every replica.
 		s.logger.Warn("abandoning the promotion", "epoch", goal.Epoch, "error", err)
 		s.updateReport(goal, func(report *serverReport) { report.AbandonedGoalID, report.blocker = goal.ID, err.Error() })

@@ -35,7 +35,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 		}
 		err = errors.Join(err, e.reopenPrimary(ctx))
 	} else {
-		err = e.promoteStandby(ctx, goal)
+		err = e.promoteWithChecks(ctx, goal)
 	}
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 		return err
 	}
 	// pg_rewind removes every file that its source lacks.
-	if err := e.PreserveForeignFiles(true); err != nil {
+	if err := e.PreserveFilesFromRewind(); err != nil {
 		return err
 	}
 	log, err := e.OpenLog()
