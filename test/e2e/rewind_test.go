@@ -12,6 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
@@ -88,6 +91,14 @@ func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
 	var serverLog strings.Builder
 	single.Stdin, single.Stderr = strings.NewReader("CREATE ROLE unsaved\n"), &serverLog
 	require.NoError(t, l.RunAsMember(single), "%s", &serverLog)
+	// Without the record of its promotion, the server would be a standby that was started as a primary by hand.
+	l.GetAccount().RunWithFileAccess(func() {
+		var management *engine.ManagementFile
+		if management, err = engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: diverged.DataDirectory}); err == nil {
+			err = management.Update(func(m *engine.Management) { m.Lineage.Promotion.Timeline = m.Lineage.GetHighestTimeline() })
+		}
+	})
+	require.NoError(t, err)
 
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 1)
 	runLabCommand(t, l, "start", diverged.Agent)
