@@ -43,6 +43,8 @@ func TestOversizedHeaderIsRefused(t *testing.T) {
 		require.Equal(t, http.StatusOK, f.callIngress("GET /", "", "Cookie", strings.Repeat("x", 100<<10)).status)
 	})
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, f.callIngress("GET /", "", "Cookie", strings.Repeat("x", 140<<10)).status)
+	// At weight 0, no peer applies its own limit.
+	f.setWeight(0)
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, f.callIngress("GET /", "", "Cookie", strings.Repeat("x", 129<<10)).status)
 }
 
