@@ -63,6 +63,7 @@ func (v *validator) checkDeployment() {
 	v.checkControls()
 	v.checkAgents()
 	v.checkResources()
+	v.checkNestedDirectories()
 	v.checkProxies()
 	v.checkServices()
 	v.checkIngress()
