@@ -63,7 +63,7 @@ func (a *agent) verifyReplicas(ctx context.Context, request *api.VerifyRequest, 
 			_ = send(&partial)
 		}
 	}}
-	for _, placement := range a.findResource(request.Resource).Replicas {
+	for _, placement := range a.findResource(request.Resource).ListServers() {
 		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); peer.Site != a.config.Site && replica.management.Get().IsFinalized {
 			continue
 		}

@@ -40,5 +40,9 @@ func (f *fixture) checkReadReplicaChanges() {
 			}
 			return nil
 		})
+		var report struct{ Resources []api.Verification }
+		// The other site's copies may be incomplete, which exit code 5 reports.
+		f.lab.RunCommand(f, "verify", name, "--json").RequireExitCode(f, 0, 5).DecodeJSON(f, &report)
+		require.Contains(f, report.Resources[0].Replicas, expected.Agent)
 	}
 }

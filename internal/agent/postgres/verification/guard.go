@@ -21,8 +21,9 @@ const untrustedObjectQuery = `SELECT coalesce(min(pg_describe_object(refclassid,
 // constant parts of a relation's index and statistics expressions. The guard's transaction never commits: its COMMENT only takes the
 // lock that excludes new indexes and statistics.
 func (d *databaseComparison) freezeDefinition(ctx context.Context, t table) error {
-	// The replica role keeps event triggers from running. The timeout precedes the cancellation of an autovacuum.
-	const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL session_replication_role = replica; SET LOCAL lock_timeout = 900"
+	// The replica role keeps event triggers from running. The short deadlock_timeout makes autovacuum yield its lock.
+	const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL session_replication_role = replica; " +
+		"SET LOCAL lock_timeout = 900; SET LOCAL deadlock_timeout = 5"
 	if _, err := d.guard.Exec(ctx, begin); err != nil {
 		return err
 	}

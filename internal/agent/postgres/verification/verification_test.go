@@ -3,6 +3,7 @@ package verification
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -60,4 +61,18 @@ func TestATableFromSingleUserModeIsListed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, tables, 2)
 	require.Equal(t, "public.items", tables[1].Name)
+}
+
+func TestATableWithAGeneratedColumnIsComparedDuringAutovacuum(t *testing.T) {
+	server := testserver.StartPostgres(t, "autovacuum=on", "autovacuum_naptime=1")
+	primary := connectAndExecute(t, server, `CREATE TABLE items (n int, doubled int GENERATED ALWAYS AS (2 * n) STORED)
+		WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1, fillfactor = 10); INSERT INTO items SELECT generate_series(1, 20000)`)
+	comparison := newComparison(t, server, primary)
+	require.Eventually(t, func() bool {
+		return primary.QueryRow(t.Context(), "SELECT FROM pg_locks WHERE relation = 'items'::regclass AND mode = 'ShareUpdateExclusiveLock'").Scan() == nil
+	}, time.Minute, 10*time.Millisecond)
+	result, err := comparison.CompareDatabases(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, slices.Concat(result.Skipped, result.Differences))
+	require.EqualValues(t, 20000, result.RowCount)
 }
