@@ -3,6 +3,7 @@ package adoption
 import (
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,12 +55,10 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 		e.runCommand(0, "adopt", "--wait-for-seeding")
 	})
 	require.Equal(e, pid, e.readPID(leader))
-	labtest.WaitUntil(e, func() error {
-		if result := e.lab.RunCommand(e, "onboard", e.resource.Name); result.ExitCode != 0 {
-			return fmt.Errorf("onboard is declined: %s%s", result.Stdout, result.Stderr)
-		}
-		return nil
-	})
+	// A direct client counts for 5 s after the agent has last seen it.
+	e.waitForValue(proxied, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'", "1")
+	time.Sleep(5 * time.Second)
+	e.runCommand(0, "onboard")
 
 	var members string
 	var standby int
