@@ -101,6 +101,9 @@ type LogTail struct {
 	Checksum uint32          `json:"checksum"`
 }
 
+// IncompleteDetachBlocker is the ReplicaStatus.Blocker of a replica on which a step of the detach has not succeeded.
+const IncompleteDetachBlocker = "its detach is incomplete; run it again"
+
 // LogComparison is the request and the reply of CompareLogs.
 type LogComparison struct {
 	Resource string `json:"resource"`

@@ -11,3 +11,6 @@
 **Test.** `TestABackupOfAnAdoptedServerHasItsOwnSettings`.
 
 **Cost.** Still open: the `reject` rules stay in a backup's `pg_hba.conf`, which has no optional include in PostgreSQL 15. The test expects that failure. A file system snapshot has the settings too.
+
+**Rejected by reading.** An `@` file that backups omit would keep the restored server from starting. A separate `hba_file` needs a restart, and would ignore the operator's reloads.
+Without the rules, a direct client could write for 0.5 s.

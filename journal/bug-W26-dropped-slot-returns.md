@@ -6,8 +6,12 @@
 
 **Cause.** A drop reaches the standbys up to 1 s later, and the checks looked only for new names.
 
-**Fix.** The preflight waits until the copies of a dropped slot are gone, and a drop after it aborts the handoff. A first version declined `evacuate` in that second, which now waits too.
+**Fix.** The preflight waits until the copies of a dropped slot are gone, and a drop after it aborts the handoff. For a failover, the gate holds its replies after a drop until the
+site's standbys have dropped their copies.
 
-**Test.** `TestTheRecheckBlocksExactlyOnWhatAPromotionWouldLose`.
+**Test.** `TestTheRecheckBlocksExactlyOnWhatAPromotionWouldLose`, `TestAFailoverToAReplacedHostKeepsAnIdleSlotAndNotADroppedOne`.
 
-**Cost.** Still open for a failover within that second, since a drop writes no WAL that a reply could wait for.
+**Cost.** Each reply costs one `stat` for each logical slot. A standby that does not answer delays the replies after a drop by 0.5 s.
+
+**Still open.** For a direct client, whose reply no agent can hold, and if the standby that wins did not answer in that time.
+`TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover` expects that.

@@ -180,7 +180,7 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 			inspection.IsManagedPrimary = r.getNodeStatus().Writable || inspection.AdoptedPrimary == r.agent.config.Name
 		}
 	case management.IsAdopted:
-		inspection.Server, inspection.Problems = api.ServerUnknown, []string{"its detach is incomplete; run it again"}
+		inspection.Server, inspection.Problems = api.ServerUnknown, []string{api.IncompleteDetachBlocker}
 	default:
 		inspection = r.supervisor.engine.Inspect(ctx, primary)
 		if management.ForwardedEpoch != 0 {
@@ -204,6 +204,9 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 func (r *replica) describeUnadopted(state api.ManagementState) api.ReplicaStatus {
 	status := api.ReplicaStatus{Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, Blocker: string(state)}
 	status.IsReadReplica = r.nodeConfig.IsReadReplica
+	if management := r.management.Get(); state == api.ManagementDetached && (management.IsAdopted || management.NeedsConfirmation) {
+		status.Blocker = api.IncompleteDetachBlocker
+	}
 	if seen := r.adoption.lastInspection.Load(); seen != nil && state == api.ManagementObserved {
 		status.PID, status.Position, status.Blocker = seen.PID, seen.Position, "not adopted; found "+seen.DescribeServer()
 	}

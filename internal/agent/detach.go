@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -29,7 +30,9 @@ func (r *replica) runDetachStep(ctx context.Context, request *api.DetachReplicaR
 	switch {
 	case request.Primary == "":
 		result.Primary, err = r.findPrimaryToKeep(ctx)
-	case !management.IsAdopted && request.Step != api.DetachConfirm:
+	case request.Step == api.DetachConfirm:
+		result.Outcome, err = r.confirmRelease(ctx, order)
+	case !management.IsAdopted:
 		result.Outcome = "is " + string(management.GetState()) + " already"
 	case request.Preparation != "":
 		if blocker := r.prepareClients(ctx, order); blocker != nil {
@@ -80,12 +83,32 @@ func (r *replica) releaseServer(ctx context.Context, order engine.ReleaseOrder) 
 	epoch := r.stopDetachedNode(ctx, needsRestart, order.TerminateSessions)
 	r.supervisor.process.SetOwned(true)
 	defer r.supervisor.process.SetOwned(false)
+	var notes []string
+	if order.IsPrimary {
+		if notes, err = r.supervisor.maintenance.ReleasePrimary(); err != nil {
+			notes = append(notes, err.Error())
+		}
+	}
 	outcome, err = r.supervisor.engine.Release(ctx, order)
 	if err != nil {
 		return "", err
 	}
+	outcome = strings.Join(append([]string{outcome}, notes...), "; ")
 	r.logger.Info("detached the replica", "outcome", outcome)
-	return outcome, r.management.Update(func(m *engine.Management) { m.IsAdopted, m.ForwardedEpoch = false, epoch })
+	return outcome, r.management.Update(func(m *engine.Management) {
+		m.IsAdopted, m.ForwardedEpoch, m.NeedsConfirmation = false, epoch, order.IsPrimary
+	})
+}
+
+// confirmRelease succeeds once, so that a repeated detach does not change a server that has another manager by then.
+func (r *replica) confirmRelease(ctx context.Context, order engine.ReleaseOrder) (outcome string, err error) {
+	if !r.management.Get().NeedsConfirmation {
+		return "", nil
+	}
+	if outcome, err = r.supervisor.engine.Release(ctx, order); err != nil {
+		return "", err
+	}
+	return outcome, r.management.Update(func(m *engine.Management) { m.NeedsConfirmation = false })
 }
 
 // stopDetachedNode returns the epoch in which a primary's gate now holds its sessions, or 0.

@@ -43,6 +43,9 @@ func (r *replica) createGateAndMaintainer() {
 			r.supervisor.directClients.ObserveGateDial(local)
 			server.Connector.ObserveClientDial()
 		}
+		gateConfig.StartBarrier = func(confirmsCommit bool, finish lease.BarrierCallback) {
+			server.StartBarrier(confirmsCommit, r.supervisor.maintenance.(*maintenance.Maintainer).AddSlotDropWait(r.lease.AddCheck(finish)))
+		}
 		gateConfig.Loop = server.GetLoop()
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
 		gateConfig.Driver = newPostgresDriver(server)
@@ -148,6 +151,7 @@ func (noMaintenance) CheckBeforeCopy(context.Context, string) error    { return 
 func (noMaintenance) CheckSuccessors(context.Context, []string) error  { return nil }
 func (noMaintenance) ThrottleRecovery(context.Context, ownership.Goal) {}
 func (noMaintenance) FlushBuffers(context.Context) error               { return nil }
+func (noMaintenance) ReleasePrimary() ([]string, error)                { return nil, nil }
 func (noMaintenance) PrepareDetach(context.Context) (bool, error)      { return false, nil }
 
 func (noMaintenance) StartHandoff(context.Context, ownership.HandoffOrder, func(string)) engine.TaskRunner {

@@ -25,8 +25,7 @@ func newDetachCommand(output *printer) *cobra.Command {
 			if request.DryRun {
 				output.printProgress("this is a dry run; after a detach:")
 			}
-			isManaged := func(resource api.ResourceStatus) bool { return resource.GetUnmanagedState() == "" }
-			return output.runForSelection(ctx, controls, selection, arguments, isManaged, func(ctx context.Context, name string) (resourceReport, error) {
+			return output.runForSelection(ctx, controls, selection, arguments, needsDetach, func(ctx context.Context, name string) (resourceReport, error) {
 				return output.detachResource(ctx, controls, request, name)
 			})
 		}),
@@ -39,6 +38,16 @@ func newDetachCommand(output *printer) *cobra.Command {
 		"how long to wait for the transactions that the detach would close, up to 10m")
 	command.Flags().BoolVar(&request.TerminateSessions, "terminate-sessions", false, "close the transactions that outlast that wait, instead of declining")
 	return command
+}
+
+// needsDetach reports whether an agent manages resource, or may not have completed its detach.
+func needsDetach(resource api.ResourceStatus) bool {
+	state := resource.GetUnmanagedState()
+	isIncomplete := func(replica api.ReplicaStatus) bool {
+		return replica.Blocker == api.IncompleteDetachBlocker || replica.Management != api.ManagementDetached && replica.Management != api.ManagementObserved
+	}
+	return state == "" || state == api.ManagementDetached &&
+		(len(resource.UnreachableAgents) > 0 || slices.ContainsFunc(slices.Concat(resource.Replicas, resource.ReadReplicas), isIncomplete))
 }
 
 func (p *printer) detachResource(ctx context.Context, controls *client.Client, request api.DetachRequest, name string) (resourceReport, error) {

@@ -50,6 +50,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},
 		{inventory.Resource{Name: "automatic", Kind: domain.KindPostgres, AutoAdopt: true}, testAutoAdoptWaitsUntilADivergedCloneIsRemoved},
+		{inventory.Resource{Name: "own-address", Kind: domain.KindPostgres}, testADetachedCopyListensOnItsOwnAddress},
 		{inventory.Resource{Name: "restrictive", Kind: domain.KindPostgres}, testAServerWithRestrictiveDefaultsIsMovedAndVerified},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "relocated", Kind: domain.KindPostgres}, testAnAdoptionAtTheOtherSiteRaisesTheEpoch},

@@ -74,3 +74,12 @@ func testJobsAndVariablesThatACopyWouldLoseAreDeclined(e *estate) {
 	require.NotRegexp(e, "UNSET|UNUSED", output)
 	e.runScript("pg_ctl -D data0 stop")
 }
+
+func testADetachedCopyListensOnItsOwnAddress(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.auto.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0`)
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	e.runCommand(0, "resource handoff", "--to", "ridge")
+	primary := e.waitUntilHealthy()
+	e.runCommand(0, "detach")
+	e.mustQuery(e.getURL("app", primary), "INSERT INTO entries VALUES (1)")
+}

@@ -175,3 +175,21 @@ func TestASegmentThatTheArchiveRejectsIsArchivedAfterALaterHandoff(t *testing.T)
 	require.NoError(t, os.Remove(rejectionPath))
 	l.waitForArchive(t)
 }
+
+func TestArchivingGoesOnAfterADetachThatFollowsADuplicateSegment(t *testing.T) {
+	t.Parallel()
+	l := startArchivingLab(t)
+	require.NoError(t, os.WriteFile(l.stallPath, nil, 0o644))
+	name := l.finishSegment(t)
+	require.NoError(t, os.WriteFile(filepath.Join(l.directory, name), nil, 0o644))
+	handOverDatabase(t, l.Lab, lab.Ridge).RequireExitCode(t, exitDone)
+	require.NoError(t, os.Remove(l.stallPath))
+	primary := l.WaitForPrimary(t, database)
+	require.Contains(t, l.MustRunCommand(t, "detach", database).Stdout, name)
+	// Without this file, a checkpoint would offer the segment again, and the archiver would never get past it.
+	require.FileExists(t, filepath.Join(primary.DataDirectory, "pg_wal", "archive_status", name+".done"))
+	direct := labtest.ConnectPostgres(t, primary.DirectURL)
+	executeSQL(t, direct, insertSQL, 0)
+	last := queryValue[string](t, direct, "SELECT pg_walfile_name(pg_switch_wal())")
+	labtest.WaitUntil(t, func() error { return findArchiveGap(l.directory, l.firstSegment, last) })
+}

@@ -70,11 +70,7 @@ func TestANewUnloggedSequenceWorksAfterAFailover(t *testing.T) {
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), "CREATE UNLOGGED SEQUENCE identifiers START 7")
 	primary := l.WaitForPrimary(t, database)
 	require.NoError(t, l.KillProcess(t.Context(), primary.Agent))
-	waitForStatus(t, l, func(status api.Status) bool {
-		return slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool {
-			return resource.Name == database && resource.Primary != "" && resource.Primary != primary.Agent
-		})
-	})
+	waitForSuccessor(t, l, primary.Agent)
 	require.Equal(t, 7, queryValue[int](t, connectToPrimary(t, l, lab.North), "SELECT nextval('identifiers')"))
 }
 
@@ -99,4 +95,12 @@ func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 	direct = labtest.ConnectPostgres(t, primary.DirectURL)
 	executeSQL(t, direct, "COPY (SELECT) TO PROGRAM 'rmdir "+location+"/*; cat'")
 	executeSQL(t, direct, "CREATE TABLESPACE later LOCATION '"+location+"'")
+}
+
+func waitForSuccessor(t *testing.T, l *labtest.Lab, agent string) {
+	waitForStatus(t, l, func(status api.Status) bool {
+		return slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool {
+			return resource.Name == database && resource.Primary != "" && resource.Primary != agent
+		})
+	})
 }

@@ -81,6 +81,10 @@ type Management struct {
 	// DetachedPrimary is the agent that has kept the writable server of a detached resource.
 	DetachedPrimary string           `json:"detached_primary,omitempty"`
 	DirectAccess    api.DirectAccess `json:"direct_access,omitempty"`
+	// ClearedQuorum is the synchronous_standby_names that a detach has cleared, until its confirmation.
+	ClearedQuorum string `json:"cleared_quorum,omitempty"`
+	// NeedsConfirmation is set from the release of a primary until the last step of its detach has succeeded.
+	NeedsConfirmation bool `json:"needs_confirmation,omitempty"`
 	// ForwardedEpoch is the epoch whose sessions the gate still forwards to a detached primary.
 	ForwardedEpoch domain.Epoch `json:"forwarded_epoch,omitempty"`
 	// Original is nil unless a server was running at the adoption.

@@ -31,6 +31,8 @@ type Maintainer interface {
 	FlushBuffers(ctx context.Context) error
 	// PrepareDetach does the slow part of a primary's restart, if its release needs one.
 	PrepareDetach(ctx context.Context) (needsRestart bool, err error)
+	// ReleasePrimary follows the end of Run in a detach, and returns what the operator must know of the unfinished work.
+	ReleasePrimary() (notes []string, err error)
 }
 
 // TaskRunner runs one task of a handoff.

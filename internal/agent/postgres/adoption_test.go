@@ -218,6 +218,10 @@ func TestDetachRestoresOrReportsTheOriginalQuorum(t *testing.T) {
 			order.Primary, order.StandbyUpstream, order.Step = "successor", "host=successor", api.DetachRelease
 			_, err := e.Release(t.Context(), order)
 			require.NoError(t, err)
+			// The agent restarts between the two steps.
+			e, err = New(e.Config)
+			require.NoError(t, err)
+			t.Cleanup(e.Pool.Close)
 			order.Step = api.DetachConfirm
 			outcome, err := e.Release(t.Context(), order)
 			require.NoError(t, err)
@@ -265,4 +269,33 @@ func TestAnAdoptedServerThatTheAgentHasRestartedGetsItsOwnFilesBack(t *testing.T
 	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Original.Process.StartTime-- }))
 	require.NoError(t, e.EnforceSettings(t.Context(), false))
 	require.Equal(t, expected, readAutoFile())
+}
+
+func TestADetachedServerKeepsTheRestartOnlySettingsOfTheInventory(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	instancetest.OpenSession(t, e.Instance)
+	attachTestPrimary(t, e)
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Original.Process.StartTime-- }))
+	e.Resource.Settings = map[string]string{"wal_level": "logical", "max_prepared_transactions": "0", "work_mem": "9MB"}
+	order := engine.ReleaseOrder{}
+	order.Step = api.DetachRelease
+	_, err := e.Release(t.Context(), order)
+	require.NoError(t, err)
+	content, err := os.ReadFile(filepath.Join(e.DataDirectory, serverconfig.AutoFileName))
+	require.NoError(t, err)
+	require.Regexp(t, `^(#.*\n)*wal_level = 'logical'\n$`, string(content))
+}
+
+func TestTheSlotOfAStandbyThatADetachStopsRetainsNoWAL(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	connection := instancetest.OpenSession(t, e.Instance)()
+	attachTestPrimary(t, e)
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Original.Slots = []string{"remote"} }))
+	order := engine.ReleaseOrder{IsPrimary: true}
+	order.Step = api.DetachRelease
+	_, err := e.Release(t.Context(), order)
+	require.NoError(t, err)
+	require.NoError(t, connection.QueryRow(t.Context(), "SELECT FROM pg_replication_slots WHERE slot_name = 'remote' AND restart_lsn IS NULL").Scan())
 }

@@ -57,8 +57,6 @@ type Adopter struct {
 	// settings are those of a server that runs without the agent's command line.
 	settings          map[string]string
 	originPublishedAt time.Time
-	// clearedQuorum is the synchronous_standby_names that a release has cleared, until its confirmation.
-	clearedQuorum string
 }
 
 // DescribeOriginal implements engine.Adopter.

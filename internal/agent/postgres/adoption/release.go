@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,7 +28,7 @@ const startPollInterval = 5 * time.Millisecond
 // Release implements engine.Adopter. A server that still runs as the adoption found it needs only a
 // reload. Any other has the agent's settings on its command line, and loses them by a restart.
 func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (string, error) {
-	if order.Step == api.DetachConfirm && a.clearedQuorum != "" {
+	if order.Step == api.DetachConfirm && a.Management.Get().ClearedQuorum != "" {
 		return a.restoreQuorum(ctx, order.StandbyUpstream != "")
 	} else if order.Step == api.DetachConfirm {
 		return a.confirmWritable(ctx)
@@ -60,6 +61,11 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 	if !order.IsPrimary && order.StandbyUpstream != "" && order.IsAtOwningSite {
 		overrides["primary_conninfo"], overrides["primary_slot_name"] = order.StandbyUpstream, ""
 	}
+	if hasOriginalFiles && !isAttached {
+		if err := a.addRestartSettings(ctx, overrides); err != nil {
+			return "", err
+		}
+	}
 	if order.IsPrimary && !isAttached && id.PID > 0 {
 		if err := a.endCommitWaits(ctx); err != nil {
 			slog.Warn("a session with temporary tables may delay the shutdown", "resource", a.Resource.Name, "error", err)
@@ -90,7 +96,8 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 		err = a.startReleased(ctx, overrides)
 	}
 	if err == nil && order.IsPrimary && isOriginalTopology {
-		const query = `SELECT pg_create_physical_replication_slot(name, true) ` +
+		// A slot retains WAL only once its standby has connected, since the detach may leave that stopped.
+		const query = `SELECT pg_create_physical_replication_slot(name) ` +
 			`FROM unnest($1::name[]) AS name WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)`
 		err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(connection *pgx.Conn) error {
 			_, err := connection.Exec(ctx, query, original.Slots)
@@ -149,7 +156,7 @@ func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string)
 		maps.Copy(lines, serverconfig.FormatSettingLines(overrides))
 	}
 	settings := map[string]string{"port": a.Port}
-	maps.Copy(settings, a.Resource.Settings)
+	maps.Copy(settings, a.Configuration.GetInventorySettings())
 	_, isOriginal := a.Configuration.GetPaths()
 	_, editErr := a.Configuration.EditSettingLines(serverconfig.AutoFileName, lines)
 	if isOriginal || errors.Join(err, editErr) != nil {
@@ -157,8 +164,40 @@ func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string)
 	}
 	// A copy gets into its own file what it had on the command line, so that pg_ctl can start it.
 	a.Configuration.AddReleasedListeners(ctx, settings)
-	_, err = a.Configuration.EditSettingLines(serverconfig.ConfigFileName, serverconfig.FormatSettingLines(settings))
+	if _, err := a.Configuration.EditSettingLines(serverconfig.ConfigFileName, serverconfig.FormatSettingLines(settings)); err != nil {
+		return err
+	}
+	// ALTER SYSTEM on the adopted server must not override them.
+	for name := range settings {
+		settings[name] = ""
+	}
+	_, err = a.Configuration.EditSettingLines(serverconfig.AutoFileName, settings)
 	return err
+}
+
+// addRestartSettings adds to overrides the inventory's restart-only settings that differ from the adopted server's
+// own. Its data may depend on them, as a logical slot does on wal_level.
+func (a *Adopter) addRestartSettings(ctx context.Context, overrides map[string]string) error {
+	descriptions, err := instance.ReadHostOutput(ctx, a.GetToolPath("postgres"), "--describe-config")
+	if err != nil {
+		return err
+	}
+	original := a.Management.Get().Original
+	own := maps.Collect(maps.All(original.CommandLine))
+	maps.Copy(own, original.Locations)
+	for name, value := range a.Configuration.GetInventorySettings() {
+		if !strings.Contains("\n"+descriptions, "\n"+name+"\tpostmaster\t") || original.Locations[name] != "" {
+			continue
+		}
+		changed := maps.Clone(own)
+		changed[name] = value
+		// The server reports an invalid configuration at its start.
+		current, _ := a.ReadConfiguredValue(ctx, name, a.FormatArguments(own))
+		if required, _ := a.ReadConfiguredValue(ctx, name, a.FormatArguments(changed)); required != current {
+			overrides[name] = value
+		}
+	}
+	return nil
 }
 
 // startReleased starts the server with its original command line, if it has one.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -33,8 +34,14 @@ func (a *Adopter) clearQuorum(ctx context.Context) error {
 		return err
 	}
 	slog.Info("clearing synchronous_standby_names until standbys meet it", "resource", a.Resource.Name, "value", names)
-	a.clearedQuorum = names
+	if err := a.storeClearedQuorum(names); err != nil {
+		return err
+	}
 	return a.writeQuorum("")
+}
+
+func (a *Adopter) storeClearedQuorum(names string) error {
+	return a.Management.Update(func(m *engine.Management) { m.ClearedQuorum = names })
 }
 
 // writeQuorum takes "" or the original value. It avoids postgresql.auto.conf where it can, which would override the
@@ -64,14 +71,15 @@ func (a *Adopter) restoreQuorum(ctx context.Context, expectsStandbys bool) (outc
 		}); err != nil {
 			return "", err
 		}
-		names := a.clearedQuorum
+		names := a.Management.Get().ClearedQuorum
 		if meetsQuorum(names, standbys) {
-			a.clearedQuorum = ""
-			return "", errors.Join(a.writeQuorum(names), syscall.Kill(id.PID, syscall.SIGHUP))
+			if err := errors.Join(a.writeQuorum(names), syscall.Kill(id.PID, syscall.SIGHUP)); err != nil {
+				return "", err
+			}
+			return "", a.storeClearedQuorum("")
 		}
 		if !expectsStandbys || time.Now().After(deadline) {
-			a.clearedQuorum = ""
-			return describeClearedQuorum(names), nil
+			return describeClearedQuorum(names), a.storeClearedQuorum("")
 		}
 	}
 	return "", err

@@ -68,7 +68,7 @@ func (t *Takeover) fetchMissingSegments(ctx context.Context) error {
 // fetchSegment takes a segment from the first of peers that has it, and offers it to the archiver.
 func (t *Takeover) fetchSegment(ctx context.Context, peers []string, name string, segmentSize domain.LSN) (isFound bool, failures error) {
 	for _, peer := range peers {
-		content, err := t.downloadSegment(ctx, peer, name, segmentSize)
+		content, err := DownloadSegment(ctx, t.peers, peer, name, segmentSize)
 		if err == nil {
 			err = t.tracker.installSegment(name, content)
 			return err == nil, err
@@ -80,9 +80,10 @@ func (t *Takeover) fetchSegment(ctx context.Context, peers []string, name string
 	return false, failures
 }
 
-func (t *Takeover) downloadSegment(ctx context.Context, peer, name string, segmentSize domain.LSN) (content []byte, err error) {
+// DownloadSegment returns fs.ErrNotExist if peer lacks the segment name.
+func DownloadSegment(ctx context.Context, peers Peers, peer, name string, segmentSize domain.LSN) (content []byte, err error) {
 	for domain.LSN(len(content)) < segmentSize {
-		chunk, err := t.peers.ReadSegmentChunk(ctx, peer, name, domain.LSN(len(content)))
+		chunk, err := peers.ReadSegmentChunk(ctx, peer, name, domain.LSN(len(content)))
 		if err != nil {
 			return nil, err
 		}

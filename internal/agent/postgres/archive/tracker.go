@@ -50,6 +50,8 @@ type Tracker struct {
 	unconfirmed []string
 	// ownTimeline is set while the status files in pg_wal account for all unarchived WAL.
 	ownTimeline atomic.Uint64
+	// isTakeoverIncomplete is set if AwaitTakeover has timed out.
+	isTakeoverIncomplete atomic.Bool
 }
 
 type stateFile struct {

@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/postgres/prewarm"
+	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -73,6 +74,8 @@ type Maintainer struct {
 	pageRelay   pageRelay
 	// lastArchivedTimeline is where the next search of the WAL archive continues.
 	lastArchivedTimeline atomic.Uint64
+	// slotReplicator is set on the primary of an open epoch.
+	slotReplicator atomic.Pointer[slots.Replicator]
 	// sealedTransfer is set from the seal of a handoff with unlogged relations until its result.
 	sealedTransfer atomic.Pointer[sealedTransfer]
 }
@@ -120,7 +123,13 @@ func (m *Maintainer) runForEachPeer(visit func(peer inventory.Agent)) {
 
 // PrepareDetach implements engine.Maintainer.
 func (m *Maintainer) PrepareDetach(ctx context.Context) (needsRestart bool, err error) {
+	m.Server.Archive.AwaitTakeover(ctx)
 	return m.Server.PrepareRelease(ctx)
+}
+
+// ReleasePrimary implements engine.Maintainer.
+func (m *Maintainer) ReleasePrimary() (notes []string, err error) {
+	return m.Server.Archive.ReleaseArchiver()
 }
 
 func (m *Maintainer) expectTakeover() {

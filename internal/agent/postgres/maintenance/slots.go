@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/lease"
 	"siteshift.example/siteshift/internal/agent/peers"
+	"siteshift.example/siteshift/internal/agent/postgres/archive"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
@@ -33,6 +36,8 @@ const (
 // replicateSlots runs on the primary of an open epoch. Without wal_level=logical it ends after one query.
 func (m *Maintainer) replicateSlots(ctx context.Context) {
 	replicator := &slots.Replicator{Server: m.Server.Slots, Standbys: slotStandbys{m, map[string]time.Time{}}}
+	m.slotReplicator.Store(replicator)
+	defer m.slotReplicator.CompareAndSwap(replicator, nil)
 	var isEnabled bool
 	var lastFailure string
 	for clock.Sleep(ctx, slotInterval) == nil {
@@ -52,6 +57,29 @@ func (m *Maintainer) replicateSlots(ctx context.Context) {
 			lastFailure = err.Error()
 			m.Logger.Warn("a logical replication slot is not replicated to every standby", "error", err)
 		}
+	}
+}
+
+// AddSlotDropWait returns a callback that makes finish wait until no failover can bring a dropped slot back.
+func (m *Maintainer) AddSlotDropWait(finish lease.BarrierCallback) lease.BarrierCallback {
+	replicator := m.slotReplicator.Load()
+	if replicator == nil || !replicator.HasPendingDrop() {
+		return finish
+	}
+	var standbys []string
+	for _, peer := range m.Peers.Inventory.Get().ListReplicaAgents(*m.Server.GetCurrentResource(), m.Server.Agent.Site) {
+		if peer.Name != m.Server.Agent.Name {
+			standbys = append(standbys, peer.Name)
+		}
+	}
+	return func(wait func(context.Context) error) {
+		finish(func(ctx context.Context) error {
+			replicator.ReplicateDrops(ctx, standbys)
+			if wait == nil {
+				return nil
+			}
+			return wait(ctx)
+		})
 	}
 }
 
@@ -131,11 +159,31 @@ func (s Service) applySlotOrder(ctx context.Context, order *api.SlotOrder) (*api
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), slotOrderTimeout)
 		defer cancel()
 	}
-	report, err := m.Server.Slots.ApplyOrder(ctx, order, progress.Position, func() { m.ReleaseReaders(ctx) })
+	sources := slices.Compact([]string{m.GetState().Goal.Upstream, rpc.GetCaller(ctx).Name})
+	report, err := m.Server.Slots.ApplyOrder(ctx, order, progress.Position, slots.Host{
+		PrepareRestart: func() { m.ReleaseReaders(ctx) },
+		DownloadSegment: func(ctx context.Context, name string, size domain.LSN) ([]byte, error) {
+			return m.downloadSegment(ctx, sources, name, size)
+		},
+	})
 	if err == nil {
 		report.IsStreaming = m.GetState().IsStreaming && !report.IsRestarting
 	}
 	return report, err
+}
+
+// downloadSegment takes a segment from the first of agents that has it, within the host's budget.
+func (m *Maintainer) downloadSegment(ctx context.Context, agents []string, name string, size domain.LSN) (content []byte, err error) {
+	const chunkSize = 1 << 20
+	for _, agent := range agents {
+		if content, err = archive.DownloadSegment(ctx, &archivePeers{Maintainer: m}, agent, name, size); err == nil {
+			break
+		}
+	}
+	for chunk := range slices.Chunk(content, chunkSize) {
+		err = errors.Join(err, m.Server.Budget.WaitForBytes(ctx, len(chunk)))
+	}
+	return content, err
 }
 
 // refreshFindingsWithSlotCopies is refreshFindings, but waits for the copies of a new slot, or those of a rewound replica.

@@ -16,7 +16,7 @@ func (c *Configuration) ReadRestoreCommand(ctx context.Context) (string, error) 
 	if isOriginal {
 		maps.Copy(settings, c.Management.Get().Original.CommandLine)
 	}
-	maps.Copy(settings, c.Resource.Settings)
+	maps.Copy(settings, c.GetInventorySettings())
 	if _, err := c.Process.Identify(pgdata.ReadPIDFile(c.DataDirectory).PID); err != nil {
 		if mode, err := c.ReadConfiguredValue(ctx, "archive_mode", c.FormatArguments(settings)); err != nil || mode == "off" {
 			return "", err

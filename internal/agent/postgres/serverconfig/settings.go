@@ -36,6 +36,15 @@ type Configuration struct {
 // InvalidateCache makes the next start read the listeners from the files again.
 func (c *Configuration) InvalidateCache() { c.localListeners.Store(nil) }
 
+// GetInventorySettings returns the resource's settings under their canonical names.
+func (c *Configuration) GetInventorySettings() map[string]string {
+	settings := map[string]string{}
+	for name, value := range c.Resource.Settings {
+		settings[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
+	}
+	return settings
+}
+
 // BuildSettings returns the settings that every server of the resource runs with.
 func (c *Configuration) BuildSettings() map[string]string {
 	standbyNames := make([]string, len(c.LocalPeers))
@@ -47,9 +56,7 @@ func (c *Configuration) BuildSettings() map[string]string {
 		// Nothing waits for its replay, and its other readers leave at max_read_lag.
 		settings["max_standby_streaming_delay"], settings["max_standby_archive_delay"] = "6h", "6h"
 	}
-	for name, value := range c.Resource.Settings {
-		settings[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
-	}
+	maps.Copy(settings, c.GetInventorySettings())
 	maps.Copy(settings, map[string]string{
 		"listen_addresses":          c.Host,
 		"port":                      c.Port,

@@ -132,28 +132,13 @@ func (s *Server) writeMappings(mappings map[string][]byte) error {
 	return nil
 }
 
-// checkWAL fails if the segment of the slot's restart position is missing.
-func (s *Server) checkWAL(files api.SlotFiles) error {
-	restartLSN, err := pgdata.ParseSlotRestartLSN(files.State)
-	if err != nil {
-		return err
-	}
-	log, err := s.OpenLog()
-	if err != nil {
-		return err
-	}
-	segments, err := log.ListSegments()
-	for _, segment := range segments {
-		if segment.Start == restartLSN-restartLSN%log.SegmentSize {
-			return nil
-		}
-	}
-	return errors.Join(fmt.Errorf("this replica lacks the WAL at restart_lsn %s; its consumer must advance first", restartLSN), err)
-}
-
 // writeFiles needs a stopped server, which removes a directory with the suffix .tmp at its start.
 func (s *Server) writeFiles(files api.SlotFiles) error {
-	if err := s.writeMappings(files.Mappings); err != nil {
+	// The last restartpoint may have removed further segments.
+	if missing, err := s.listMissingSegments(files); err != nil || len(missing) > 0 {
+		return errors.Join(fmt.Errorf("slot %s still lacks %d WAL segments", files.Name, len(missing)), err)
+	}
+	if err := errors.Join(s.installFetchedSegments(), s.writeMappings(files.Mappings)); err != nil {
 		return err
 	}
 	for lsn, content := range files.Snapshots {

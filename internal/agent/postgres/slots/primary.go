@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -34,6 +36,10 @@ type Replicator struct {
 	reports map[string]*api.SlotReport
 	// isIdle is set while no replica has a copy or a horizon slot.
 	isIdle bool
+	// lastOrder lists every slot that may have a copy.
+	lastOrder atomic.Pointer[api.SlotOrder]
+	// dropping admits one ReplicateDrops at a time.
+	dropping sync.Mutex
 }
 
 // IsDecodingEnabled reports whether the server can have logical slots. That changes only at a restart.
@@ -64,6 +70,7 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 		return err
 	}
 	r.reports = r.Standbys.BroadcastOrder(ctx, order)
+	r.lastOrder.Store(&order)
 	catalogXmins, isComplete := r.listReportedXmins()
 	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0
 	return errors.Join(r.sendMissingCopies(ctx, order), r.joinFailures())

@@ -30,6 +30,8 @@ type Server struct {
 
 	// applying admits one ApplyOrder at a time.
 	applying sync.Mutex
+	// fetching is locked while fetchSegments runs.
+	fetching sync.Mutex
 
 	mutex sync.Mutex
 	// staged holds the copies that await the restart which requestRestart has asked for.

@@ -104,7 +104,7 @@ func (c *cluster) BroadcastOrder(ctx context.Context, order api.SlotOrder) map[s
 }
 
 func (c *cluster) SendOrder(ctx context.Context, _ string, order api.SlotOrder) (*api.SlotReport, error) {
-	report, err := c.standby.ApplyOrder(ctx, &order, c.waitForReplay(), func() {})
+	report, err := c.standby.ApplyOrder(ctx, &order, c.waitForReplay(), Host{PrepareRestart: func() {}})
 	if err == nil {
 		report.IsStreaming = true
 	}
@@ -233,7 +233,7 @@ func TestCopyDecodesAcrossAnEarlierRewriteOfTheCatalogs(t *testing.T) {
 	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:1 amount[integer]:500"}, c.standby.consumeInserts())
 }
 
-func TestADroppedSlotStaysDroppedAfterAnImmediateFailover(t *testing.T) {
+func TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover(t *testing.T) {
 	c := startCluster(t)
 	c.installCopy()
 	c.primary.runSQL("SELECT pg_drop_replication_slot('decoder')")

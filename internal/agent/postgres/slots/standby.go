@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -36,8 +37,8 @@ func (s *Server) getInstallationTime(name string) time.Time {
 }
 
 // ApplyOrder makes the copies of a standby that has replayed up to replayed follow order. A failure that concerns one slot is
-// in the report. It calls prepareRestart before it asks for a restart.
-func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed domain.Position, prepareRestart func()) (*api.SlotReport, error) {
+// in the report.
+func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed domain.Position, host Host) (*api.SlotReport, error) {
 	if order.Position.Timeline != replayed.Timeline {
 		return nil, fmt.Errorf("the slots are from timeline %d, and this standby is on timeline %d", order.Position.Timeline, replayed.Timeline)
 	}
@@ -69,7 +70,11 @@ func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed 
 		}
 	}
 	if replayed.LSN >= order.Position.LSN {
-		s.stageCopies(ctx, order.Files, report, prepareRestart)
+		s.stageCopies(ctx, order.Files, report, host)
+	}
+	if !slices.ContainsFunc(order.Slots, func(slot api.LogicalSlot) bool { return !slices.Contains(report.Names, slot.Name) }) {
+		// The next order repeats a removal that fails.
+		_ = os.RemoveAll(s.getFetchedPath(""))
 	}
 	return report, nil
 }
@@ -112,13 +117,17 @@ func (s *Server) advanceCopy(ctx context.Context, slot localSlot, lsn domain.LSN
 	return nil
 }
 
-func (s *Server) stageCopies(ctx context.Context, offered []api.SlotFiles, report *api.SlotReport, prepareRestart func()) {
+func (s *Server) stageCopies(ctx context.Context, offered []api.SlotFiles, report *api.SlotReport, host Host) {
 	var accepted []api.SlotFiles
 	for _, files := range offered {
 		if slices.Contains(report.Names, files.Name) {
 			continue
 		}
-		if err := s.checkInstallation(ctx, files, len(accepted)+1); err != nil {
+		err := s.checkInstallation(ctx, files, len(accepted)+1)
+		if err == nil {
+			err = s.checkWAL(ctx, files, host)
+		}
+		if err != nil {
 			report.Failures[files.Name] = err.Error()
 			continue
 		}
@@ -129,7 +138,7 @@ func (s *Server) stageCopies(ctx context.Context, offered []api.SlotFiles, repor
 	}
 	// The restartpoint only shortens the recovery.
 	_, _ = s.Pool.Exec(ctx, "CHECKPOINT")
-	prepareRestart()
+	host.PrepareRestart()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestRestart != nil && ctx.Err() == nil {
@@ -156,7 +165,7 @@ func (s *Server) checkInstallation(ctx context.Context, files api.SlotFiles, add
 	case time.Since(s.getInstallationTime(files.Name)) < reinstallDelay:
 		return fmt.Errorf("the last copy was unusable, and the next attempt follows within %s", reinstallDelay)
 	}
-	return s.checkWAL(files)
+	return nil
 }
 
 // RunUntilStaged runs stream, the replication of a standby. If copies arrive meanwhile, it ends stream, calls
