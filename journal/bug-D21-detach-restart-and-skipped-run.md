@@ -4,5 +4,6 @@
 - **Symptom:** The restart of a `detach` cost 375 payments behind PgBouncer. A cron run during a move ran at neither site.
 - **Fix:** The proxies hold their sessions during that restart, and forward them afterwards.
 - **Open:** The skipped run. Waiting for the next active site would run it twice if the other site's cron fired just before the revocation.
-  A fix needs an identifier for each run in the store.
+  Two designs without new state were rejected on paper. Any rule by time alone skips runs in a window as wide as the skew between the crons that it tolerates.
+  Revoking only between two minutes works for no lease above about 40 s. A fix needs an identifier for each run in the store, which is a new feature.
 - **Test:** `TestAttachedClientsFollowTheWholeMigration`. `TestKnownBugSingleRunIsSkippedWhileItsJobMoves` is the expected failure.

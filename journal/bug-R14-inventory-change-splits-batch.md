@@ -4,5 +4,5 @@
 - **Symptom:** The rollback exited with 0 while the target site owned the resource.
 - **Cause:** `inventory apply` accepted the removal of the graph node by which the plan lists it.
 - **Fix:** It declines that for a batch that has begun.
-- **Test:** `TestInventoryChangeKeepsTheResourcesOfABegunBatch`.
+- **Test:** `TestInventoryChangeKeepsTheResourcesOfABegunBatch` and `TestInventoryChangeThatTakesAResourceOutOfAMovedBatchIsDeclined`.
 - **Cost:** None.

@@ -16,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -36,7 +37,7 @@ func (n *node) applyInventory(ctx context.Context, request *rpc.ApplyInventoryRe
 	if change.IsBaseOutdated || base.Version > 0 && next.Digest == base.Digest {
 		return change, nil
 	}
-	check := changeCheck{node: n, current: n.views.GetLatest(), nodes: n.gatherVersions(ctx), baseDigest: base.Digest}
+	check := changeCheck{node: n, current: n.views.GetLatest(), nodes: n.gatherVersions(ctx), baseDigest: base.Digest, trust: n.credential.GetTrust()}
 	check.applied, err = n.inventory.DecodeDocument(base)
 	if err == nil {
 		check.next, err = n.inventory.DecodeDocument(next)
@@ -78,6 +79,7 @@ type changeCheck struct {
 	baseDigest    string
 	current       *view.View
 	nodes         clusterVersions
+	trust         identity.Trust
 	// pollHealth asks the agents at its first call.
 	pollHealth func() map[string][]api.ReplicaStatus
 	problems   []string
@@ -94,16 +96,21 @@ func (c *changeCheck) findProblems(ctx context.Context) []string {
 	})
 	c.problems = inventory.CheckChange(c.applied, c.next, c.isUnadopted)
 	if len(c.problems) == 0 {
-		c.problems = c.getMachine().CheckInventoryChange(c.current.State, c.next)
-		c.checkControls()
-		c.checkFirstBase()
-		c.checkProxies()
-		c.checkOutdatedListeners()
-		c.checkReturningProxies(c.credential.GetTrust())
-		c.checkResources()
-		c.checkReplacements()
+		c.checkClusterState()
 	}
 	return c.problems
+}
+
+// checkClusterState needs a valid change.
+func (c *changeCheck) checkClusterState() {
+	c.problems = rollout.Machine{Inventory: c.applied, Site: c.self.Site}.CheckInventoryChange(c.current.State, c.next)
+	c.checkControls()
+	c.checkFirstBase()
+	c.checkProxies()
+	c.checkOutdatedListeners()
+	c.checkReturningProxies()
+	c.checkResources()
+	c.checkReplacements()
 }
 
 // checkControls requires both sites, since one with a restored store may not know the latest version.
@@ -180,8 +187,8 @@ func (c *changeCheck) checkOutdatedListeners() {
 
 // checkReturningProxies declines to add a proxy that has a valid credential and has not acknowledged the applied version.
 // It may have been removed earlier, and would start without the control nodes from the listeners that it had then.
-func (c *changeCheck) checkReturningProxies(trust identity.Trust) {
-	for _, credential := range trust.ListCredentials() {
+func (c *changeCheck) checkReturningProxies() {
+	for _, credential := range c.trust.ListCredentials() {
 		_, isApplied := c.applied.FindProxy(credential.Name)
 		_, isListed := c.next.FindProxy(credential.Name)
 		isValid := !credential.EnrolledAt.IsZero() && credential.Revoked.IsZero() && time.Now().Before(credential.ExpiresAt)

@@ -11,8 +11,10 @@ import (
 	"siteshift.example/siteshift/internal/control/reports"
 	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/control/view"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 func TestAChangedTraceWindowAppliesToTheRunningNode(t *testing.T) {
@@ -42,6 +44,26 @@ func TestFirstInventoryChangeNeedsTheFileOfTheRunningAgents(t *testing.T) {
 	}
 }
 
+// runAllChecks returns the problems of check at a node that has state and reaches the other site.
+func runAllChecks(check changeCheck, state rollout.State) []string {
+	check.node, check.current = &node{process: &process{}}, &view.View{State: rollout.SiteState{Migration: state}}
+	check.nodes.answeredControls = []inventory.Control{{}}
+	check.checkClusterState()
+	return check.problems
+}
+
+func TestInventoryChangeThatTakesAResourceOutOfAMovedBatchIsDeclined(t *testing.T) {
+	buildInventory := func(graphNodes ...string) *inventory.Inventory {
+		return &inventory.Inventory{Version: 2, Resources: []inventory.Resource{{Name: "orders", GraphNodes: graphNodes}}}
+	}
+	problems := runAllChecks(changeCheck{applied: buildInventory("orders/main"), next: buildInventory()}, rollout.State{
+		Plan:    &domain.Plan{Batches: []domain.Batch{{Name: "shop", Members: []string{"orders/main"}}}},
+		Batches: map[string]rollout.Batch{"shop": {Weight: 100}},
+	})
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0], `would leave batch "shop"`)
+}
+
 func TestProxyWithAnEarlierVersionGetsNoNewListenerAddress(t *testing.T) {
 	buildInventory := func(address string) *inventory.Inventory {
 		proxy := inventory.Proxy{Node: inventory.Node{Name: "proxy"}, ResourceAddresses: map[string]string{"orders": address}}
@@ -54,8 +76,7 @@ func TestProxyWithAnEarlierVersionGetsNoNewListenerAddress(t *testing.T) {
 	}{{1, ":5000", 0}, {1, "", 0}, {2, ":5001", 0}, {1, ":5001", 1}} {
 		check := changeCheck{applied: buildInventory(":5000"), next: buildInventory(test.address)}
 		check.nodes.versions = nodeVersions{"proxy": {Version: test.version}}
-		check.checkOutdatedListeners()
-		require.Len(t, check.problems, test.problemCount, test)
+		require.Len(t, runAllChecks(check, rollout.State{}), test.problemCount, test)
 	}
 }
 
@@ -75,9 +96,9 @@ func TestRemovedProxyReturnsOnlyWithTheAppliedVersionOrANewCredential(t *testing
 	} {
 		check := changeCheck{applied: &inventory.Inventory{Version: 2}, next: next}
 		check.nodes.versions = nodeVersions{"proxy": {Version: test.version}}
-		check.checkReturningProxies(identity.Trust{Credentials: map[string]identity.Credential{"id": {
+		check.trust = identity.Trust{Credentials: map[string]identity.Credential{"id": {
 			Subject: identity.Subject{Name: "proxy"}, EnrolledAt: test.enrolledAt, ExpiresAt: time.Now().Add(time.Hour), Revoked: identity.Change{Time: test.revokedAt},
-		}}})
-		require.Len(t, check.problems, test.problemCount, name)
+		}}}
+		require.Len(t, runAllChecks(check, rollout.State{}), test.problemCount, name)
 	}
 }

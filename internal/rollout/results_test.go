@@ -122,3 +122,16 @@ func TestRehearsalStopIsLoggedUnderItsOwnActor(t *testing.T) {
 	c.submitCommand(north, attributeTo("bob", api.Command{Kind: api.CommandEndRehearsal}))
 	require.Equal(t, "bob", keepLast(c.sites[north].state.Migration.AuditLog, 1)[0].Actor)
 }
+
+func TestOverdueCallsAtTheTargetSiteBlockAnAdvance(t *testing.T) {
+	c := startCluster(t, 1)
+	c.editObservation = func(observation *Observation) {
+		if strata := observation.Reports[north].Strata["shop"]; strata != nil {
+			stratum := strata[api.EntryStratum]
+			stratum.Target.OverdueCount = stratum.Target.CallCount
+			strata[api.EntryStratum] = stratum
+		}
+	}
+	require.Contains(t, c.requireOutcome(api.CommandIncomplete, buildAdvance("shop", 100)).Reason, "calls open for over")
+	c.requireShop(api.BatchShifting, 5, north)
+}

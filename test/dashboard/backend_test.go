@@ -198,8 +198,8 @@ func (*generatedBackend) PredictCommands(context.Context, []api.Command) (*api.P
 	return &api.Predictions{}, nil
 }
 
-// FollowCommand echoes the batch's name.
+// FollowCommand echoes the batch's name, and its digest as the next action.
 func (*generatedBackend) FollowCommand(_ context.Context, command api.Command, onEvent func(api.Event), _ func(string)) (api.CommandResult, error) {
 	onEvent(api.Event{Time: time.Now(), Message: command.Batch})
-	return api.CommandResult{Outcome: api.CommandDone, Reason: command.Batch}, nil
+	return api.CommandResult{Outcome: api.CommandDone, Reason: command.Batch, NextAction: command.BatchDigest}, nil
 }

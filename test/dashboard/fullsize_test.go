@@ -163,3 +163,24 @@ func TestRejoiningBatchIsNotAProblem(t *testing.T) {
 	p.waitForText("[data-key=Batches]", "rejoining")
 	require.NotContains(t, p.readText(".problems"), backend.status.Batches[1].Name+" is not reversible")
 }
+
+func TestConfirmationCarriesTheDigestFromWhenItsDialogOpened(t *testing.T) {
+	backend := generateBackend("")
+	setDigests := func(digest string) {
+		for index := range backend.status.Batches {
+			backend.status.Batches[index].Digest = digest
+		}
+	}
+	setDigests("shown-digest")
+	p := openGeneratedPage(t, backend)
+	p.openDialog("rollback", "search", 0, "a reason")
+	p.clickElement("dialog button[name=dry_run]")
+	p.waitForText("dialog .result", "^done")
+	backend.silence.Lock()
+	setDigests("later-digest")
+	backend.status.IsLinkUp = false
+	backend.silence.Unlock()
+	// This shows that the page has the later status.
+	p.waitForText("dialog [aria-live]", "^The dry run is out of date")
+	p.confirmDialog("shown-digest")
+}
