@@ -55,6 +55,8 @@ type Snapshot struct {
 	Weights map[string]domain.Weight `json:"weights,omitempty"`
 	// IsRefusing makes a proxy refuse all traffic. It is valid whenever RoutingVersion is not 0.
 	IsRefusing bool `json:"is_dark,omitempty"`
+	// RefusalDeadline is the wall time at which a proxy ends the refusal without the control nodes. Earlier releases omit it.
+	RefusalDeadline time.Time `json:"refusal_deadline,omitzero"`
 	// Routes maps a resource name to the newest route that the site knows.
 	Routes map[string]domain.Route `json:"routes,omitempty"`
 	// Affinity corrects the rules of Plan. It changes without a new RoutingVersion.

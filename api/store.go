@@ -12,6 +12,8 @@ type StoreBackup struct {
 	CreatedAt time.Time   `json:"created_at"`
 	// ClusterID is identity.Trust.GetClusterID. Release d60c6e8 omits it.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// OmitsInventory is set if the caller may not read the applied inventory.
+	OmitsInventory bool `json:"omits_inventory,omitempty"`
 	// Entries maps each key to its value.
 	Entries map[string][]byte `json:"entries"`
 }

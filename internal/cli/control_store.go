@@ -27,16 +27,21 @@ type backupReport struct {
 	File      string      `json:"file"`
 	CreatedAt time.Time   `json:"created_at"`
 	KeyCount  int         `json:"key_count"`
+	// OmitsInventory is api.StoreBackup.OmitsInventory.
+	OmitsInventory bool `json:"omits_inventory,omitempty"`
 	// NextAction is set by a restore, which is complete only once every node has started.
 	NextAction string `json:"next_action,omitempty"`
 }
 
 func newBackupReport(path string, backup api.StoreBackup) backupReport {
-	return backupReport{Site: backup.Site, File: path, CreatedAt: backup.CreatedAt, KeyCount: len(backup.Entries)}
+	return backupReport{Site: backup.Site, File: path, CreatedAt: backup.CreatedAt, KeyCount: len(backup.Entries), OmitsInventory: backup.OmitsInventory}
 }
 
 func (r backupReport) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "%s: %d keys of site %s at %s\n", r.File, r.KeyCount, r.Site, r.CreatedAt.Format(time.RFC3339))
+	if r.OmitsInventory {
+		fmt.Fprintln(writer, "warning: the backup lacks the applied inventory, which only an admin's backup has")
+	}
 	if r.NextAction != "" {
 		fmt.Fprintf(writer, "next: %s\n", r.NextAction)
 	}

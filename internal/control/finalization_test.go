@@ -3,6 +3,7 @@ package control_test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,19 @@ func TestDetachedReplicaFinalizesAStoreThatWasRestoredFromAnEarlierBackup(t *tes
 		assert.True(t, status.IsFinalized)
 		assert.EqualValues(t, 100, c.snapshots[ridge].Load().Weights["shop"])
 	})
+}
+
+func TestProxiesGetTheDeadlineOfARehearsal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator, advance := c.newClient(north), buildAdvance(100)
+	for _, advance.Batch = range []string{"shop", "accounts"} {
+		c.requireOutcome(api.CommandDone, operator, advance)
+	}
+	earliest := time.Now().Add(time.Hour)
+	requireOutcome := c.startCommand(t.Context(), operator, api.Command{Kind: api.CommandRehearse, Duration: time.Hour})
+	require.Eventually(t, func() bool { return c.snapshots[north].Load().IsRefusing }, waitTimeout, pollInterval)
+	require.WithinRange(t, c.snapshots[north].Load().RefusalDeadline, earliest, time.Now().Add(time.Hour+2*time.Second))
+	c.requireOutcome(api.CommandDone, operator, api.Command{Kind: api.CommandEndRehearsal})
+	requireOutcome(api.CommandDone)
 }

@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/control/distribution"
+	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/control/view"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/wakeup"
@@ -87,8 +88,8 @@ func (n *node) commitInventory(ctx context.Context, update *inventory.Update) (*
 // storeInventory writes document, unless the store has a later version than maxReplacedVersion.
 func (n *node) storeInventory(ctx context.Context, document *inventory.Document, maxReplacedVersion uint64) error {
 	for stored := n.views.GetLatest().Inventory; stored.Version <= maxReplacedVersion; stored = n.views.GetLatest().Inventory {
-		isUnchanged := clientv3.Compare(clientv3.ModRevision(view.InventoryKey), "=", stored.Revision)
-		isCommitted, err := n.views.CommitWrites(ctx, []clientv3.Cmp{isUnchanged}, clientv3.OpPut(view.InventoryKey, string(document.Compress())))
+		isUnchanged := clientv3.Compare(clientv3.ModRevision(store.InventoryKey), "=", stored.Revision)
+		isCommitted, err := n.views.CommitWrites(ctx, []clientv3.Cmp{isUnchanged}, clientv3.OpPut(store.InventoryKey, string(document.Compress())))
 		if err != nil {
 			return fmt.Errorf("store version %d of the inventory: %w", document.Version, err)
 		}

@@ -104,13 +104,14 @@ func (n *node) buildProxySnapshot(current *view.View) api.Snapshot {
 		return api.Snapshot{Routes: current.Routes, Instances: current.Instances.GetAddresses()}
 	}
 	return api.Snapshot{
-		RoutingVersion: current.State.RoutingVersion,
-		Plan:           current.State.Migration.Plan,
-		Weights:        current.State.GetWeights(),
-		Routes:         current.Routes,
-		Affinity:       &api.AffinityCorrections{Entries: current.State.Migration.Affinity},
-		Pinning:        current.State.BuildPinningPolicy(),
-		Instances:      current.Instances.GetAddresses(),
-		IsRefusing:     n.self.Site == n.getInventory().SourceSite && current.State.IsSourceRefusing(),
+		RoutingVersion:  current.State.RoutingVersion,
+		Plan:            current.State.Migration.Plan,
+		Weights:         current.State.GetWeights(),
+		Routes:          current.Routes,
+		Affinity:        &api.AffinityCorrections{Entries: current.State.Migration.Affinity},
+		Pinning:         current.State.BuildPinningPolicy(),
+		Instances:       current.Instances.GetAddresses(),
+		IsRefusing:      n.self.Site == n.getInventory().SourceSite && current.State.IsSourceRefusing(),
+		RefusalDeadline: current.State.GetRefusalDeadline(),
 	}
 }

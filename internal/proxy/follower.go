@@ -34,6 +34,8 @@ type follower struct {
 	mutex sync.Mutex
 	// applied is the snapshot in effect. Only applySnapshot's caller may read it without mutex.
 	applied api.Snapshot
+	// refusalTimer, if set, fires at applied.RefusalDeadline.
+	refusalTimer *time.Timer
 	// startup ends with the first received snapshot, or after firstSnapshotTimeout.
 	startup     context.Context
 	endStartup  context.CancelFunc
@@ -90,9 +92,24 @@ func (f *follower) applySnapshot(current api.Snapshot) {
 	update := current
 	update.Instances, f.applied = snapshot.DiffInstances(f.applied, current), current
 	f.table.Update(update)
-	f.table.Refusal.SetActive(update.IsRefusing)
+	f.updateRefusalLocked()
 	f.httpProxy.Update(update)
 	f.hasSnapshot.Store(true)
+}
+
+func (f *follower) updateRefusalLocked() {
+	if f.refusalTimer != nil {
+		f.refusalTimer.Stop()
+	}
+	remaining := time.Until(f.applied.RefusalDeadline)
+	f.table.Refusal.SetActive(f.applied.IsRefusing && (f.applied.RefusalDeadline.IsZero() || remaining > 0))
+	if f.applied.IsRefusing && remaining > 0 {
+		f.refusalTimer = time.AfterFunc(remaining, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.updateRefusalLocked()
+		})
+	}
 }
 
 // awaitFirstSnapshot delays handler, so that a starting proxy does not steer by outdated weights, or without any.

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxRehearsalDuration limits a rehearsal.
 	MaxRehearsalDuration = 7 * 24 * time.Hour
+	// refusalMargin lets the home site end a rehearsal before a proxy whose clock is ahead does.
+	refusalMargin = 2 * time.Second
 	// fenceTimeout limits the wait for the target's records and replicas, before the commit of a finalize.
 	fenceTimeout = 10 * time.Second
 
@@ -24,6 +26,16 @@ const (
 // this site has accepted ends that at once.
 func (s SiteState) IsSourceRefusing() bool {
 	return len(s.LocalRollbacks) == 0 && slices.ContainsFunc(s.Migration.Operations, func(operation Operation) bool { return operation.Phase == PhaseRehearsal })
+}
+
+// GetRefusalDeadline returns the wall time by which the running rehearsal must have ended, or the zero time.
+func (s SiteState) GetRefusalDeadline() time.Time {
+	for _, operation := range s.Migration.Operations {
+		if operation.Phase == PhaseRehearsal {
+			return operation.PhaseWallTime.Add(operation.Command.Duration + refusalMargin)
+		}
+	}
+	return time.Time{}
 }
 
 // IsClosed reports whether site has left the deployment.

@@ -26,6 +26,9 @@ import (
 )
 
 const (
+	// InventoryKey holds the compressed inventory.Document. It is absent until the first one is applied.
+	InventoryKey = "/inventory"
+
 	backupFormat        = "siteshift-store-backup"
 	backupFormatVersion = 1
 	// maxBackupFileSize allows for the largest response of rpc.BackupStore and the file's header.
@@ -41,9 +44,14 @@ type backupFile struct {
 }
 
 // createBackup reads every key at one revision. Keys with a lease describe running processes, and
-// are omitted.
+// are omitted. So is the inventory, which has passwords, unless the caller is an admin.
 func (s *Store) createBackup(ctx context.Context, _ *api.Empty) (*api.StoreBackup, error) {
-	return s.readEntries(ctx, s.member)
+	backup, err := s.readEntries(ctx, s.member)
+	if err == nil && !rpc.GetCaller(ctx).HasRole(rpc.Admin) {
+		_, backup.OmitsInventory = backup.Entries[InventoryKey]
+		delete(backup.Entries, InventoryKey)
+	}
+	return backup, err
 }
 
 func (s *Store) readEntries(ctx context.Context, source *member, options ...clientv3.OpOption) (*api.StoreBackup, error) {

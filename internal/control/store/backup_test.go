@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -167,4 +169,24 @@ func TestSecondRestoreKeepsTheDataFromBeforeTheFirst(t *testing.T) {
 	kept, err := filepath.Glob(s.disk.getMemberDirectory() + ".before-restore*")
 	require.NoError(t, err)
 	require.Len(t, kept, 2)
+}
+
+func TestOnlyAnAdminsBackupHasTheInventory(t *testing.T) {
+	site := newTestSite(t, 1)
+	stores, _ := openStores(t, site)
+	_, err := stores[0].Client().Put(t.Context(), InventoryKey, "password")
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	mux := http.NewServeMux()
+	stores[0].RegisterProcedures(mux)
+	go func() { _ = rpc.Serve(t.Context(), listener, stores[0].credential, mux) }()
+	for role, expected := range map[identity.Role]string{identity.RoleOperator: "", identity.RoleAdmin: "password"} {
+		caller := rpc.NewClient(identitytest.NewUser(role))
+		defer caller.Close()
+		backup, err := rpc.BackupStore.Call(t.Context(), caller, listener.Addr().String(), &api.Empty{})
+		require.NoError(t, err)
+		require.Equal(t, expected, string(backup.Entries[InventoryKey]))
+		require.Equal(t, expected == "", backup.OmitsInventory)
+	}
 }

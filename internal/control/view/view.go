@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// InventoryKey holds the compressed inventory.Document. It is absent until the first one is applied.
-	InventoryKey = "/inventory"
 	// PeerRecordPrefix starts the key of each mirrored record of the other site.
 	PeerRecordPrefix = "/peer-records/"
 	// StoreTimeout limits one read or write. It exceeds the time of an election.
@@ -112,7 +110,7 @@ func (c *Cache) applyEntries(next View, revision int64, entries []*mvccpb.KeyVal
 			next.RestoreID = string(entry.Value)
 		case StateKey:
 			next.StateRevision = entry.ModRevision
-		case InventoryKey:
+		case store.InventoryKey:
 			// applyRecords then computes the route of every resource.
 			next.Routes = nil
 			next.Inventory, err = c.installInventory(entry)
@@ -242,7 +240,7 @@ func (c *Cache) WrapStoreError(err error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the store of site %s has no quorum: %w", c.site, err))
 }
 
-// storedInventory describes the value of InventoryKey.
+// storedInventory describes the value of store.InventoryKey.
 type storedInventory struct {
 	Version  uint64
 	Revision int64

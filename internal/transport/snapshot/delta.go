@@ -33,7 +33,7 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 		delta.Plan, delta.Weights = next.Plan, next.Weights
 	}
 	if next.RoutingVersion != previous.RoutingVersion || delta.Plan != nil || len(delta.Weights) > 0 {
-		delta.RoutingVersion, delta.IsRefusing = next.RoutingVersion, next.IsRefusing
+		delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline = next.RoutingVersion, next.IsRefusing, next.RefusalDeadline
 	}
 	return delta
 }
@@ -53,7 +53,7 @@ func DiffInstances(previous, next api.Snapshot) map[string][]string {
 // Merge returns base with delta applied. It modifies neither argument.
 func Merge(base, delta api.Snapshot) api.Snapshot {
 	if delta.RoutingVersion != 0 {
-		base.RoutingVersion, base.IsRefusing = delta.RoutingVersion, delta.IsRefusing
+		base.RoutingVersion, base.IsRefusing, base.RefusalDeadline = delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline
 	}
 	if delta.Plan != nil {
 		base.Plan, base.Weights = delta.Plan, nil
