@@ -85,3 +85,34 @@ func TestAMissingSegmentIsAGapOnlyIfItIsUnarchivedAndEveryReplicaLacksIt(t *test
 		})
 	}
 }
+
+func TestAFormerPrimaryKeepsItsBacklogUntilThatIsArchived(t *testing.T) {
+	server := testserver.StartPostgres(t, "archive_mode=on", "archive_command=false")
+	connection, err := pgx.Connect(t.Context(), server.URL)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	_, err = connection.Exec(t.Context(), "SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal() FROM generate_series(1, 6); CHECKPOINT")
+	require.NoError(t, err)
+	tracker := &Tracker{StatePath: filepath.Join(t.TempDir(), "state"), WALDirectory: filepath.Join(server.GetDataDirectory(), "pg_wal")}
+	tracker.OpenLog = func() (pgdata.Log, error) { return pgdata.OpenLog(server.GetDataDirectory()) }
+	names, listError := tracker.listReadyFiles()
+	serverLog, err := tracker.OpenLog()
+	require.NoError(t, errors.Join(listError, err))
+	first, _ := pgdata.ParseSegmentName(names[0], serverLog.SegmentSize)
+
+	tracker.ReleaseBacklog()
+	_, err = tracker.MergePosition(domain.Position{Timeline: 1, LSN: first.Start + serverLog.SegmentSize})
+	require.NoError(t, err)
+	for index, name := range names {
+		// A restartpoint does this.
+		require.NoError(t, files.RemoveIfPresent(filepath.Join(tracker.WALDirectory, name)))
+		chunk, err := tracker.ReadRetainedChunk(name, 0)
+		require.NoError(t, err)
+		require.Equal(t, index > 0, len(chunk) > 0, name)
+	}
+	require.NoError(t, os.WriteFile(pgdata.GetHistoryPath(tracker.WALDirectory, 2), nil, 0o600))
+	inherited, missing, err := tracker.listInheritedFiles(pgdata.History{{Timeline: 1, LSN: first.Start + domain.LSN(len(names))*serverLog.SegmentSize}})
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	require.Len(t, inherited, len(names)-1)
+}

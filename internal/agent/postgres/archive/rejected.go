@@ -37,6 +37,9 @@ func (t *Tracker) ReadRetainedChunk(name string, offset domain.LSN) ([]byte, err
 	const chunkSize = 1 << 20
 	file, err := os.Open(t.getRetainedPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
+		file, err = os.Open(t.getBacklogPath(filepath.Base(name)))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -179,7 +179,11 @@ func (t *Tracker) listInheritedFiles(ancestors pgdata.History) (inherited map[st
 		}
 		for start -= start % log.SegmentSize; end.Timeline >= archived.Timeline && start+log.SegmentSize <= end.LSN; start += log.SegmentSize {
 			segment := pgdata.Segment{Timeline: end.Timeline, Start: start}
-			if slices.Contains(segments, segment) {
+			isRestored, err := t.restoreBacklogSegment(segment.FormatName(log.SegmentSize))
+			if err != nil {
+				return nil, nil, err
+			}
+			if isRestored || slices.Contains(segments, segment) {
 				if err := log.RepairPadding(segment); err != nil {
 					return nil, nil, err
 				}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,6 +106,7 @@ func (t *Tracker) mergeStateLocked(state api.ArchivedPosition) (api.ArchivedPosi
 		return state, nil
 	}
 	t.position, t.adoptedTimeline = state.Position, state.AdoptedTimeline
+	t.removeArchivedBacklogLocked()
 	return state, t.storeStateLocked(state.UnconfirmedFiles)
 }
 
@@ -239,6 +241,9 @@ func (t *Tracker) RecordSeal(end domain.Position) {
 // ReleaseBacklog leaves the unarchived WAL of a stopped server to the next primary. This replica would
 // otherwise archive it a second time after a later promotion, which is all that a failure here causes.
 func (t *Tracker) ReleaseBacklog() {
+	if err := t.RetainBacklog(); err != nil {
+		slog.Error("unarchived WAL may be removed before the next primary has it", "resource", t.Resource, "error", err)
+	}
 	archived, err := t.MergePosition(domain.Position{})
 	if err != nil || archived == (domain.Position{}) {
 		return

@@ -52,6 +52,13 @@ func (i *Instance) PreserveFilesFromRewind() error {
 	return i.preserveEntries(names)
 }
 
+// HasPreservedWAL reports whether the file name of a subdirectory of pg_wal awaits RestoreForeignFiles.
+func (i *Instance) HasPreservedWAL(name string) bool {
+	// A name that is no valid pattern matches nothing.
+	paths, _ := fs.Glob(os.DirFS(i.getPreservedPath()), "*/"+walDirectoryName+"/*/"+filepath.Base(name))
+	return len(paths) > 0
+}
+
 // isInLinkedLocation reports whether name is directly in the location of a tablespace outside the data directory.
 func (i *Instance) isInLinkedLocation(name string) bool {
 	_, err := os.Readlink(filepath.Join(i.DataDirectory, filepath.Dir(name)))

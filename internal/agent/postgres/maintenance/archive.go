@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -111,7 +112,11 @@ func (s Service) readSegmentChunk(ctx context.Context, request *api.SegmentReque
 	if err != nil {
 		return nil, err
 	}
+	wasPreserved := m.Server.HasPreservedWAL(request.Name)
 	content, err := m.Server.Archive.ReadRetainedChunk(request.Name, request.Offset)
+	if wasPreserved || m.Server.HasPreservedWAL(request.Name) {
+		return nil, errors.New("the replica is being repaired")
+	}
 	if err == nil && len(content) == 0 {
 		content, err = m.Server.ReadSegmentChunk(request.Name, request.Offset)
 	}
