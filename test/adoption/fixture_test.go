@@ -42,6 +42,8 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 	t.Parallel()
 	administrator := []inventory.DirectClient{{User: "postgres"}}
 	scenarios := []scenario{
+		// This one precedes every restart of an agent, which would adopt its directories while they are empty.
+		{inventory.Resource{Name: "automatic", Kind: domain.KindPostgres, AutoAdopt: true}, testAutoAdoptWaitsUntilADivergedCloneIsRemoved},
 		{inventory.Resource{
 			Name: "debian", Kind: domain.KindPostgres, AllowedDirectClients: []inventory.DirectClient{{User: "postgres"}, {User: "monitor", Application: "exporter"}},
 		}, testDebianLayoutIsAdoptedUnderLoadAndMoved},
@@ -49,7 +51,6 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},
-		{inventory.Resource{Name: "automatic", Kind: domain.KindPostgres, AutoAdopt: true}, testAutoAdoptWaitsUntilADivergedCloneIsRemoved},
 		{inventory.Resource{Name: "own-address", Kind: domain.KindPostgres}, testADetachedCopyListensOnItsOwnAddress},
 		{inventory.Resource{Name: "restrictive", Kind: domain.KindPostgres}, testAServerWithRestrictiveDefaultsIsMovedAndVerified},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
@@ -87,11 +88,10 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			require.NoError(t, l.StartProcess(t.Context(), process.Name))
 		}
 	}
-	t.Run("reattach", func(t *testing.T) { testARestartedAgentKeepsItsStandbys(t, l) })
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
 			// These stop or kill agents, which all resources share.
-			if !slices.Contains([]string{"debian", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
+			if !slices.Contains([]string{"automatic", "debian", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
 				t.Parallel()
 			}
 			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}
@@ -100,6 +100,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			scenario.run(e)
 		})
 	}
+	t.Run("reattach", func(t *testing.T) { testARestartedAgentKeepsItsStandbys(t, l) })
 }
 
 func replacePort(address string, port int) string {
@@ -166,6 +167,24 @@ func (e *estate) runCommand(expectedCode int, command string, flags ...string) s
 	e.Helper()
 	result := e.lab.RunCommand(e, slices.Concat(strings.Fields(command), []string{e.resource.Name}, flags)...).RequireExitCode(e, expectedCode)
 	return result.Stdout + result.Stderr
+}
+
+// onboardAfterDirectClients runs onboard once, when the closed direct connections no longer count.
+func (e *estate) onboardAfterDirectClients() {
+	e.Helper()
+	const directClientWindow = 5 * time.Second
+	labtest.WaitUntil(e, func() error {
+		var result api.OnboardResult
+		e.lab.RunCommand(e, "onboard", e.resource.Name, "--dry-run", "--json").DecodeJSON(e, &result)
+		require.Empty(e, result.Failures)
+		for _, client := range result.Clients {
+			if !client.IsAllowed && time.Since(client.LastSeen) < directClientWindow {
+				return fmt.Errorf("the client %+v still counts", client)
+			}
+		}
+		return nil
+	})
+	e.runCommand(0, "onboard")
 }
 
 func (e *estate) getStatus() api.ResourceStatus {

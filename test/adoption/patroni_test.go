@@ -3,7 +3,6 @@ package adoption
 import (
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,10 +54,7 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 		e.runCommand(0, "adopt", "--wait-for-seeding")
 	})
 	require.Equal(e, pid, e.readPID(leader))
-	// A direct client counts for 5 s after the agent has last seen it.
-	e.waitForValue(proxied, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'", "1")
-	time.Sleep(5 * time.Second)
-	e.runCommand(0, "onboard")
+	e.onboardAfterDirectClients()
 
 	var members string
 	var standby int

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -236,7 +235,7 @@ func testAStoppedServerIsStartedAndAReplacedHostJoins(e *estate) {
 	e.waitUntilHealthy()
 
 	// The next replacement of that host follows the onboarding, and first holds a standby of another database.
-	require.Eventually(e, func() bool { return e.lab.RunCommand(e, "onboard", e.resource.Name).ExitCode == 0 }, labtest.Timeout, time.Second)
+	e.onboardAfterDirectClients()
 	require.NoError(e, e.lab.StopProcess(e.Context(), agent))
 	e.runScript("rm -r data5*; initdb -D data5 -U postgres --no-sync; touch data5/standby.signal")
 	require.NoError(e, e.lab.StartProcess(e.Context(), agent))
@@ -314,14 +313,24 @@ func testAnUnfinishedAdoptionNeverStopsThePrimary(e *estate) {
 func testAnAdoptionAtTheOtherSiteRaisesTheEpoch(e *estate) {
 	// The archive's timelines give north an epoch that ridge has never used.
 	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; mkdir archive; touch archive/0000000{2..7}.history
-		printf '%s\n' archive_mode=on archive_command=true "restore_command='cp $PWD/archive/%f %p'" >> data0/postgresql.conf; pg_ctl -D data0 -l log0 start`)
+		printf '%s\n' archive_mode=on archive_command=true "restore_command='cp $PWD/archive/%f %p'" >> data0/postgresql.conf
+		cp -a data0 initial; pg_ctl -D data0 -l log0 start`)
 	e.runCommand(0, "adopt", "--wait-for-seeding")
 	require.EqualValues(e, 7, e.getStatus().Epoch)
+	// Ridge's record does not learn of this election.
+	e.runScript("kill -KILL " + e.readPID(0))
+	labtest.WaitUntil(e, func() error {
+		if epoch := e.getStatus().Epoch; epoch <= 7 {
+			return fmt.Errorf("the epoch is %d", epoch)
+		}
+		return nil
+	})
+	primary, lastEpoch := e.waitUntilHealthy(), e.getStatus().Epoch
 	e.runCommand(0, "detach")
-	e.runScript(setupFunctions + `pg_ctl -D data0 stop; rm -r data[1-5]; mv data0 data3; configure_address 3 data3/postgresql.conf
+	e.runScriptOn(primary, setupFunctions+`pg_ctl -D data$N stop; rm -r data[0-5]; mv initial data3; configure_address 3 data3/postgresql.conf
 		rm -r archive; pg_ctl -D data3 -l log3 start; create_schema $PORT3`)
 	e.runCommand(0, "adopt", "--wait-for-seeding")
-	require.Greater(e, uint64(e.getStatus().Epoch), uint64(7))
+	require.Greater(e, e.getStatus().Epoch, lastEpoch)
 	e.mustQuery(formatURL("app", e.getProxyAddress()), "INSERT INTO entries VALUES (1)")
 
 	archiveTimelines := func(last int) {
@@ -329,7 +338,7 @@ func testAnAdoptionAtTheOtherSiteRaisesTheEpoch(e *estate) {
 	}
 	archiveTimelines(16)
 	e.runCommand(0, "resource handoff", "--to", "north")
-	primary := e.waitUntilHealthy()
+	primary = e.waitUntilHealthy()
 	require.Greater(e, uint64(e.getStatus().Epoch), uint64(16))
 
 	e.Log("a copy has restore_command too, and a failover asks it")

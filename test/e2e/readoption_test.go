@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,6 +36,30 @@ func TestADetachedResourceIsAdoptedAgainAfterFinalize(t *testing.T) {
 	executeSQL(t, forwarded, "COMMIT")
 	l.MustRunCommand(t, "adopt", database, "--allow-restart")
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 1)
+
+	t.Log("the record of a detached resource is restored from a backup")
+	l.MustRunCommand(t, "detach", database)
+	backupPath := filepath.Join(labtest.CreateSharedDirectory(t), "backup.json")
+	l.MustRunCommand(t, "control", "backup", "--site", string(lab.Ridge), "--output", backupPath)
+	var controls []string
+	for _, process := range l.MustGetStatus(t).Processes {
+		if process.Role == lab.RoleControl && process.Site == lab.Ridge {
+			controls = append(controls, process.Name)
+			require.NoError(t, l.StopProcess(t.Context(), process.Name))
+		}
+	}
+	require.NoError(t, os.Chmod(backupPath, 0o644))
+	for _, control := range controls {
+		restore := exec.CommandContext(t.Context(), labtest.GetExecutable(t), "control", "restore", backupPath, "--inventory", l.GetInventoryPath(), "--name", control)
+		restore.Stderr = t.Output()
+		require.NoError(t, l.RunAsMember(restore))
+	}
+	for _, control := range controls {
+		require.NoError(t, l.StartProcess(t.Context(), control))
+	}
+	waitForStatus(t, l, func(status api.Status) bool { return len(status.Batches) > 0 })
+	l.MustRunCommand(t, "adopt", database, "--allow-restart")
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 2)
 }
 
 func TestAPrimaryIsResumedAfterTheStateDirectoryHasChanged(t *testing.T) {
