@@ -6,6 +6,8 @@ import "siteshift.example/siteshift/internal/domain"
 const (
 	CallerOutside   = "outside clients"
 	CallerOtherSite = "the other site"
+	// CallerOpenStream makes one call in each second for which a stream is open.
+	CallerOpenStream = "open streams"
 )
 
 // MaxReportGap is the silence after which a proxy counts as unmeasured. Within it, the proxy repeats the

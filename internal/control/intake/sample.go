@@ -73,7 +73,7 @@ func GatherSample(ctx context.Context, client *rpc.Client, addresses []string, r
 				switch edge.From {
 				case api.CallerOutside:
 					sample.ingressCounts[edge.To] += edge.CallCount
-				case api.CallerOtherSite: // The proxy that steered the call has counted it too.
+				case api.CallerOtherSite, api.CallerOpenStream: // The proxy that steered the call has counted it too.
 				default:
 					sample.edges[edgeKey{edge.From, edge.To}] += edge.CallCount
 				}

@@ -74,7 +74,7 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 		defer deletePeerHeaders(c.request.Header)
 		setPeerHeaders(c.request.Header, c.service.Name, options.hasFallback)
 	}
-	if c.body.abortCall != nil {
+	if c.body.abortCall != nil && c.origin != originPeer {
 		p.addStream(c, site, c.body.abortCall)
 	}
 	lastError := errNotSent

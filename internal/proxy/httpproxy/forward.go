@@ -31,13 +31,15 @@ func (p *Proxy) forwardCall(c *call) {
 		// net/http would write it from the goroutine of the upload, concurrently with an interim response.
 		c.writer.WriteHeader(http.StatusContinue)
 	}
-	if isGRPCCall && c.origin != originPeer {
+	if isGRPCCall {
 		// A server sends its headers only with its first message, so until then a stream looks like any other call.
 		ctx, cancel := context.WithCancelCause(c.request.Context())
 		defer cancel(nil)
 		c.request, c.body.abortCall = c.request.WithContext(ctx), func() { cancel(errServiceMoved) }
 	}
+	stopWatch := p.watchSourceStream(c, c.body.abortCall)
 	response, err := p.dispatchRequest(c)
+	stopWatch()
 	c.markAnswered()
 	if err != nil {
 		c.writeDispatchError(err)
@@ -47,9 +49,10 @@ func (p *Proxy) forwardCall(c *call) {
 	c.response, c.headOutcome = response, classifyHead(response)
 	exchange := response.Body.(httpmessage.ResponseBody)
 	isBodyDue := response.ContentLength == 0 || exchange.IsReadable()
-	if c.origin != originPeer {
-		if body := newStreamBody(response); body != nil {
-			response.Body = body
+	if body := newStreamBody(response); body != nil {
+		response.Body = body
+		defer p.watchSourceStream(c, body.startDrain)()
+		if c.origin != originPeer {
 			p.addStream(c, c.servingSite, body.startDrain)
 		}
 	}

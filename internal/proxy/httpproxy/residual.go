@@ -1,11 +1,36 @@
 package httpproxy
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
+
+// An open stream counts as one residual call in each streamCountInterval.
+const streamCountInterval = time.Second
+
+// watchSourceStream counts a stream at the source site as residual traffic, and calls endStream if a rehearsal starts before stop.
+func (p *Proxy) watchSourceStream(c *call, endStream func()) (stop func()) {
+	if p.node.Site != p.inv.SourceSite || endStream == nil {
+		return func() {}
+	}
+	counter := p.table.Inbound.GetEdgeCounter(api.CallerOpenStream, c.service.Name)
+	ctx, cancel := context.WithCancel(c.request.Context())
+	go func() {
+		for clock.Sleep(ctx, streamCountInterval) == nil {
+			counter.Add(1)
+		}
+	}()
+	stopRefusal := p.table.Refusal.CallWhenActive(endStream)
+	return func() {
+		cancel()
+		stopRefusal()
+	}
+}
 
 // admitCall counts a call for the residual-traffic report, and refuses it during a rehearsal.
 func (p *Proxy) admitCall(writer http.ResponseWriter, c *call) bool {
