@@ -71,6 +71,9 @@ func (m *Model) CreatePlan(options Options) (*Plan, error) {
 	s.options.Kept.Batches = m.extendKeptBatches(options.Kept.Batches, groups)
 	createPlan := s.searchPlan
 	if options.Previous != nil && len(options.Previous.Batches) > 0 {
+		if err := m.checkPendingMembers(s.options.Kept.Batches, options.Previous.Batches); err != nil {
+			return nil, err
+		}
 		createPlan = s.revisePlan
 	}
 	plan, err := createPlan()
@@ -164,6 +167,18 @@ func (m *Model) extendKeptBatches(kept []domain.Batch, groups *grouping) []domai
 		}
 	}
 	return batches
+}
+
+// checkPendingMembers fails if planning.move_together has added a member of pending to the extended kept batches.
+func (m *Model) checkPendingMembers(kept, pending []domain.Batch) error {
+	keptIndexes, pendingIndexes := indexMembers(kept), indexMembers(pending)
+	for _, name := range slices.Concat(m.inventory.Planning.MoveTogether...) {
+		keptIndex, isKept := keptIndexes[name]
+		if _, isPending := pendingIndexes[name]; isKept && isPending {
+			return fmt.Errorf("conflict: %s has not moved, but planning.move_together binds it to the kept batch %s", name, kept[keptIndex].Name)
+		}
+	}
+	return nil
 }
 
 var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9]+`)

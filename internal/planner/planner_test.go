@@ -387,3 +387,11 @@ func TestGraphNodeThatMatchesNothingIsAnError(t *testing.T) {
 	require.NoError(t, requireModel(t, "resources: [{name: main, graph_nodes: [a-db]}]", "shop(a-db)").CheckGraphNodes())
 	require.ErrorContains(t, requireModel(t, "resources: [{name: main, graph_nodes: [typo]}]", "shop(a-db)").CheckGraphNodes(), `"typo" of the resource main`)
 }
+
+func TestAPendingMemberThatMustMoveWithAKeptOneIsAConflict(t *testing.T) {
+	_, err := requireModel(t, "planning: {move_together: [[a-db, b-db]]}", "a(a-db)", "b(b-db)").CreatePlan(Options{
+		Kept:     domain.Plan{Batches: []domain.Batch{{Name: "a", Members: []string{"a", "a-db"}}}},
+		Previous: &Plan{Plan: domain.Plan{Batches: []domain.Batch{{Name: "b", Members: []string{"b", "b-db"}}}}},
+	})
+	require.ErrorContains(t, err, "conflict: b-db has not moved")
+}

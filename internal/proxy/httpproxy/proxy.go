@@ -76,7 +76,7 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 	previous := p.state.Load()
 	next := &routingState{
 		version:  snapshot.RoutingVersion,
-		steering: previous.steering.DeriveSteering(p.inv, snapshot),
+		steering: previous.steering.DeriveSteering(p.configuration.Load().Inventory, snapshot),
 		traffic:  map[string]*batchCounters{},
 	}
 	next.operations = carryOperationCounters(previous.operations, next.steering.IndexShiftingOperations())

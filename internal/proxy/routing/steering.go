@@ -206,6 +206,8 @@ func (s *Steering) SteerCall(call Call) Decision {
 		decision.Site = s.selectCohortSite(call.Bucket, weight)
 	case policy.batch != "" || policy.runsAtBothSites:
 		decision.Site = s.site
+	case s.pinning.IsSourceClosed:
+		decision.Site = s.targetSite
 	default:
 		decision.Site = s.sourceSite
 	}

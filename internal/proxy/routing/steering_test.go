@@ -106,3 +106,11 @@ func TestAffinityMatchesMethodAndWholeSegments(t *testing.T) {
 		require.Equal(t, test.isPinned, steering.SteerCall(routing.Call{Service: "orders", Method: test.method, Path: test.path}).IsPinned, test)
 	}
 }
+
+func TestAServiceInNoBatchRunsAtTheTargetOnceTheSourceIsClosed(t *testing.T) {
+	inv := newInventory()
+	for isClosed, expected := range map[bool]domain.Site{false: "north", true: "ridge"} {
+		steering := routing.NewSteering(inv, "ridge", routing.NewTable(inv, "ridge"), api.Snapshot{Pinning: &api.PinningPolicy{IsSourceClosed: isClosed}})
+		require.Equal(t, expected, steering.SteerCall(routing.Call{Service: "added"}).Site)
+	}
+}
