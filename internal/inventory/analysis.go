@@ -24,8 +24,8 @@ type Analysis struct {
 	MaxTrialDuration time.Duration `yaml:"max_trial_duration,omitempty"`
 	// MaxErrorRateIncrease is a fraction of all calls. The default is 0.01.
 	MaxErrorRateIncrease float64 `yaml:"max_error_rate_increase,omitempty"`
-	// MaxLatencyRatio and LatencyMargin limit the median latency at the target site. The defaults
-	// are 2, and the largest latency budget plus two round trips.
+	// MaxLatencyRatio and LatencyMargin limit the latency at the target site. The defaults
+	// are 1.25, and the largest latency budget plus two round trips.
 	MaxLatencyRatio float64       `yaml:"max_latency_ratio,omitempty"`
 	LatencyMargin   time.Duration `yaml:"latency_margin,omitempty"`
 	// MaxLag limits the replication lag between the sites. The default is 3 s.

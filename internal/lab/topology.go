@@ -72,8 +72,9 @@ type topologyBuilder struct {
 type serverTools struct{ postgresBinDirectory, redisServerPath string }
 
 // BuildAnalysis returns settings under which a stage takes seconds at requestRate requests a second.
+// Both sites share one host with other programs, so the latency limits are those for uneven hosts.
 func BuildAnalysis(requestRate int) inventory.Analysis {
-	return inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, requestRate/20)), TrialPercent: trialPercent}
+	return inventory.Analysis{Soak: analysisSoak, MinRequestCount: uint64(max(3, requestRate/20)), TrialPercent: trialPercent, MaxLatencyRatio: 2}
 }
 
 func (l *Lab) buildTopology(tools serverTools, options Options) *inventory.Inventory {

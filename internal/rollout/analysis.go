@@ -16,9 +16,7 @@ const (
 	defaultSoak                 = time.Minute
 	defaultMinRequestCount      = 200
 	defaultMaxErrorRateIncrease = 0.01
-	// defaultMaxLatencyRatio is the factor by which healthy hosts differ in speed.
-	defaultMaxLatencyRatio = 2
-	minLatencyMargin       = 10 * time.Millisecond
+	minLatencyMargin            = 10 * time.Millisecond
 	// maxSoakFactor is the number of soak periods for which an analysis waits for a verdict.
 	maxSoakFactor = 10
 	// maxSpilloverShare is the ratio of spilled to shifted calls above which a stage cannot pass.
@@ -117,6 +115,19 @@ func (c *change) extendBaseline(operation *Operation) {
 	}
 }
 
+// getBaseline returns the baseline of operation, or of the earlier one whose watch it repeats.
+func (c *change) getBaseline(operation *Operation) map[string]api.CallSample {
+	if len(operation.Baseline) > 0 {
+		return operation.Baseline
+	}
+	return c.state.Baselines[operation.Command.Batch]
+}
+
+// hasLostBaseline reports whether operation repeats a watch whose baseline an earlier version has not retained.
+func (c *change) hasLostBaseline(operation *Operation) bool {
+	return operation.Initial.Weight == fullWeight && len(c.getBaseline(operation)) == 0
+}
+
 // getRoundTripTime returns the measured or the planned round-trip time, whichever is longer.
 func (c *change) getRoundTripTime() time.Duration {
 	return max(c.Health.Link.RTT, cmp.Or(c.state.Plan.Basis, &domain.PlanBasis{}).RoundTripTime)
@@ -132,7 +143,7 @@ func (c *change) computeLimits() canary.Limits {
 	}
 	return canary.Limits{
 		ErrorRateIncrease: cmp.Or(analysis.MaxErrorRateIncrease, defaultMaxErrorRateIncrease),
-		LatencyRatio:      cmp.Or(analysis.MaxLatencyRatio, defaultMaxLatencyRatio),
+		LatencyRatio:      cmp.Or(analysis.MaxLatencyRatio, canary.DefaultLatencyRatio),
 		LatencyMargin:     cmp.Or(analysis.LatencyMargin, max(budget+2*roundTripTime, minLatencyMargin)),
 	}
 }
@@ -141,9 +152,15 @@ func (c *change) computeLimits() canary.Limits {
 func (c *change) analyzeBatch(operation *Operation) (api.Analysis, canary.TrialResult) {
 	name := operation.Command.Batch
 	weight, strata, limits := c.state.Batches[name].Weight, c.sumStrata(name), c.computeLimits()
+	if c.hasLostBaseline(operation) {
+		const format = "no calls of the source site are stored to compare with; run %s to collect them"
+		check := buildCheck("sample", "", []string{fmt.Sprintf(format, describeCommand(api.Command{Kind: api.CommandRollback, Batch: name, Weight: new(domain.Weight(20))}))})
+		return api.Analysis{Weight: weight, Verdict: check.Verdict, Basis: check.Detail, Checks: []api.Check{check}}, canary.TrialResult{}
+	}
 	if weight == fullWeight {
+		baseline := c.getBaseline(operation)
 		for name, stratum := range strata {
-			stratum.Source = operation.Baseline[name]
+			stratum.Source = baseline[name]
 			strata[name] = stratum
 		}
 	}

@@ -39,7 +39,7 @@ func TestAnalysisVerdicts(t *testing.T) {
 		expectedBasis string
 	}{
 		"errors fail":         {func(c *modelCluster) { c.trafficPerTick.Target.ErrorCount = 1 }, api.CommandAborted, "errors in"},
-		"slow calls fail":     {func(c *modelCluster) { c.trafficPerTick.Target.TotalLatency = time.Second }, api.CommandAborted, "calls took over 12ms"},
+		"slow calls fail":     {func(c *modelCluster) { c.trafficPerTick.Target.TotalLatency = time.Second }, api.CommandAborted, "calls took over 11ms"},
 		"too few calls block": {func(c *modelCluster) { c.inv.Analysis.MinRequestCount = 5000 }, api.CommandIncomplete, "needs 5000 shifted calls"},
 		"pinned calls alone never pass": {func(c *modelCluster) {
 			c.trafficPerTick = api.BatchTraffic{PinnedCount: 50}

@@ -25,7 +25,7 @@ const (
 type Limits struct {
 	// ErrorRateIncrease is added to the source's error rate.
 	ErrorRateIncrease float64
-	// The median latency may reach LatencyRatio times the source's, plus LatencyMargin.
+	// A latency may reach LatencyRatio times the source's, plus LatencyMargin.
 	LatencyRatio  float64
 	LatencyMargin time.Duration
 }

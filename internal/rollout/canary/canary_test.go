@@ -13,7 +13,7 @@ import (
 	"siteshift.example/siteshift/api"
 )
 
-var testLimits = Limits{ErrorRateIncrease: 0.01, LatencyRatio: 2, LatencyMargin: 36 * time.Millisecond}
+var testLimits = Limits{ErrorRateIncrease: 0.01, LatencyRatio: DefaultLatencyRatio, LatencyMargin: 36 * time.Millisecond}
 
 // behavior describes the calls of one site: log-normal latency with a median of 20 ms, plus delay
 // for delayedShare of them.
@@ -40,8 +40,8 @@ func (b behavior) recordCall(random *rand.Rand, sample *api.CallSample) {
 }
 
 // listFailureSizes runs analyses at weight 5, with 5 shifted calls and one evaluation a second. It
-// returns the number of shifted calls after which each failed one did.
-func listFailureSizes(analysisCount, maxCallCount int, source, target behavior, limits Limits) (callCounts []int) {
+// returns the number of shifted calls after which each failed one did, and the most with which any latency check still passed.
+func listFailureSizes(analysisCount, maxCallCount int, source, target behavior, limits Limits) (callCounts []int, maxPassingCount int) {
 	for seed := range uint64(analysisCount) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var stratum api.Stratum
@@ -61,40 +61,49 @@ func listFailureSizes(analysisCount, maxCallCount int, source, target behavior, 
 				callCounts = append(callCounts, callCount)
 				break
 			}
+			if latency.Verdict == api.VerdictPass {
+				maxPassingCount = max(maxPassingCount, callCount)
+			}
 		}
 	}
 	slices.Sort(callCounts)
-	return callCounts
+	return callCounts, maxPassingCount
 }
 
 func TestEqualSitesStayWithinTheFalseAlarmRateWithoutAnyTolerance(t *testing.T) {
 	const analysisCount = 400
 	for _, errorRate := range []float64{0.001, 0.02, 0.3} {
 		both := behavior{errorRate: errorRate}
-		failures := listFailureSizes(analysisCount, 500, both, both, Limits{LatencyRatio: 1})
+		failures, _ := listFailureSizes(analysisCount, 500, both, both, Limits{LatencyRatio: 1})
 		t.Logf("error rate %g: %d of %d analyses failed", errorRate, len(failures), analysisCount)
 		require.LessOrEqual(t, float64(len(failures)), 2*falseAlarmRate*analysisCount)
 	}
 }
 
 func TestTheLinksRoundTripsDoNotFail(t *testing.T) {
-	require.Empty(t, listFailureSizes(100, 1000, behavior{}, behavior{delayedShare: 1, delay: 27 * time.Millisecond}, testLimits))
+	failures, _ := listFailureSizes(100, 1000, behavior{}, behavior{delayedShare: 1, delay: 27 * time.Millisecond}, testLimits)
+	require.Empty(t, failures)
 }
 
+// A slowdown must block the step from maxDetectionCount shifted calls on, until it has outlasted MaxDisturbance and fails.
 func TestRegressionsFail(t *testing.T) {
 	const analysisCount = 200
+	buildDelayed := func(share float64, delay time.Duration) behavior { return behavior{delayedShare: share, delay: delay} }
 	for name, test := range map[string]struct {
-		source, target behavior
-		maxCallCount   int
+		source, target                  behavior
+		maxDetectionCount, maxCallCount int
 	}{
-		"5% errors":                 {behavior{}, behavior{errorRate: 0.05}, 500},
-		"5% errors on top of 1%":    {behavior{errorRate: 0.01}, behavior{errorRate: 0.06}, 1500},
-		"every call is 100 ms late": {behavior{}, behavior{delayedShare: 1, delay: 100 * time.Millisecond}, 150},
-		"a tenth is 1 s late":       {behavior{}, behavior{delayedShare: 0.1, delay: time.Second}, 2500},
+		"5% errors":                          {behavior{}, behavior{errorRate: 0.05}, 500, 500},
+		"5% errors on top of 1%":             {behavior{errorRate: 0.01}, behavior{errorRate: 0.06}, 1500, 1500},
+		"every call is 100 ms late":          {behavior{}, buildDelayed(1, 100*time.Millisecond), 50, 100},
+		"a tenth is 1 s late":                {behavior{}, buildDelayed(0.1, time.Second), 500, 1500},
+		"a third is 150 ms late":             {behavior{}, buildDelayed(0.33, 150*time.Millisecond), 200, 400},
+		"every call takes 1.8 times as long": {buildDelayed(1, 500*time.Millisecond), buildDelayed(1, 916*time.Millisecond), 50, 100},
 	} {
-		failures := listFailureSizes(analysisCount, test.maxCallCount, test.source, test.target, testLimits)
+		failures, maxPassingCount := listFailureSizes(analysisCount, test.maxCallCount, test.source, test.target, testLimits)
 		require.Len(t, failures, analysisCount, name)
-		t.Logf("%s: median %d, worst %d shifted calls", name, failures[analysisCount/2], failures[analysisCount-1])
+		require.Less(t, maxPassingCount, test.maxDetectionCount, name)
+		t.Logf("%s: passed up to %d, and failed after a median of %d and at most %d shifted calls", name, maxPassingCount, failures[analysisCount/2], failures[analysisCount-1])
 	}
 }
 

@@ -13,15 +13,26 @@ const (
 	// backlog, makes all calls of a stratum slow. Those calls are not independent samples, however many they are.
 	MaxDisturbance = 10 * time.Second
 
+	// DefaultLatencyRatio is the default of Limits.LatencyRatio.
+	DefaultLatencyRatio = 1.25
+
 	minSlowCount = 20
 	// minRecoveredCount is the number of later calls that outweigh a slow warm-up.
 	minRecoveredCount = 2 * minSlowCount
 	// slowShareTolerance is the share of calls that may exceed the latency limit.
 	slowShareTolerance = 0.05
-	// tailLimitFactor multiplies the limit for the quantiles above the median. Queues on a slower host lengthen
-	// them far more than they do the median.
-	tailLimitFactor = 3
+	// From a LatencyRatio of unevenHostRatio on, unevenTailFactor multiplies the limit for the quantiles above the
+	// median. Queues on a slower host lengthen them far more than they do the median.
+	unevenHostRatio  = 2
+	unevenTailFactor = 3
 )
+
+func (l Limits) getTailFactor() int {
+	if l.LatencyRatio >= unevenHostRatio {
+		return unevenTailFactor
+	}
+	return 1
+}
 
 // slowdown is the largest significant excess of slow calls in one stratum. Its zero value means that there is none.
 type slowdown struct {
@@ -62,8 +73,10 @@ func CompareLatency(
 	case blocker != "":
 		check.Verdict, check.Detail = api.VerdictInsufficientData, blocker
 	default:
-		check.Detail = fmt.Sprintf("no median above %g times the source site's plus %s, and no tail above %d times that limit",
-			limits.LatencyRatio, limits.LatencyMargin.Round(time.Millisecond), tailLimitFactor)
+		check.Detail = fmt.Sprintf("no latency above %g times the source site's plus %s", limits.LatencyRatio, limits.LatencyMargin.Round(time.Millisecond))
+		if factor := limits.getTailFactor(); factor > 1 {
+			check.Detail += fmt.Sprintf(", or %d times that above the median", factor)
+		}
 	}
 	return check, slowdownStarts
 }
@@ -86,7 +99,7 @@ func findSlowdown(targetSample, sourceSample api.CallSample, limits Limits, stra
 		bound := api.GetLatencyBound(bucket)
 		limit := limits.getLatencyLimit(bound)
 		if countAbove(targetSample, api.FindLatencyBucket(limit)).getRate() < 0.5 {
-			limit *= tailLimitFactor
+			limit *= time.Duration(limits.getTailFactor())
 		}
 		target, source := countAbove(targetSample, api.FindLatencyBucket(limit)), countAbove(sourceSample, bucket)
 		excessShare := target.getRate() - source.getRate()

@@ -20,6 +20,8 @@ const (
 	modelTimeout      = 10 * modelSoak
 )
 
+var unevenHostLimits = Limits{LatencyRatio: unevenHostRatio, LatencyMargin: testLimits.LatencyMargin}
+
 // modelHost is up to twice as slow as another. About once a minute it pauses, for a median of 0.3 s and at most 5 s.
 type modelHost struct {
 	slowness float64
@@ -76,7 +78,7 @@ func analyzeUnevenHosts(seed uint64, build behavior) (api.Verdict, time.Duration
 			hosts[modelHostCount+index%modelHostCount].recordCalls(random, targetBuild, &stratum.Target, callCount, now)
 			strata[name] = stratum
 		}
-		check, slowdownStarts = CompareLatency(strata, testLimits, slowdownStarts, time.Unix(0, 0).Add(now))
+		check, slowdownStarts = CompareLatency(strata, unevenHostLimits, slowdownStarts, time.Unix(0, 0).Add(now))
 		if check.Verdict == api.VerdictFail || check.Verdict == api.VerdictPass && now >= modelSoak {
 			return check.Verdict, now
 		}
