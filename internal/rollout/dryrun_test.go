@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -52,9 +53,11 @@ func TestRandomSchedulesWithRollbackDryRunsAreSafeAndConverge(t *testing.T) {
 }
 
 func TestProjectionAppliesCommandsInOrderAndUsesMeasuredHolds(t *testing.T) {
-	site := startCluster(t, 1).sites[north]
+	c := startCluster(t, 1)
+	c.inv.Resources[0].Kind, c.inv.Resources[1].Kind, c.inv.Resources[2].Kind = domain.KindPostgres, domain.KindPostgres, domain.KindRedis
+	site := c.sites[north]
 	state := site.state
-	state.Migration.RecentHolds = []MeasuredHold{{"orders", 30}, {"orders", 10}, {"removed", 900}, {"orders", 20}}
+	state.Migration.RecentHolds = []MeasuredHold{{"orders", 30}, {"orders", 10}, {"removed", 900}, {"users", 800}, {"orders", 20}}
 	records := SiteRecords{north: {}}
 	for _, name := range resourceNames {
 		records[north][name] = ownership.Record{Role: ownership.RoleOwner, Epoch: 2}
@@ -67,6 +70,7 @@ func TestProjectionAppliesCommandsInOrderAndUsesMeasuredHolds(t *testing.T) {
 		{Resource: "orders", Destination: ridge, Median: 20, Worst: 30, SampleCount: 3, Basis: "orders"},
 	}, projections[0].Stalls)
 	require.Len(t, projections[1].Stalls, 1, "orders has moved already")
+	require.Equal(t, api.StallPrediction{Resource: "carts", Destination: ridge, Median: 20, Worst: 30, SampleCount: 3, Basis: "postgres"}, projections[1].Stalls[0])
 	require.Len(t, projections[2].Stalls, 2)
 	separateBatchCounts := map[string]int{}
 	for _, placement := range projections[1].Placements {

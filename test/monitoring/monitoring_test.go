@@ -149,6 +149,7 @@ func (c cluster) testAlerts(t *testing.T) {
 	cache := redis.NewClient(options)
 	require.NoError(t, errors.Join(cache.Set(t.Context(), "unreplicated", 1, 0).Err(), cache.Close()))
 	server.waitForAlert(t, "SiteshiftReleaseStuck", `site="north", resource="payments-db"`)
+	server.waitForAlert(t, "SiteshiftResourceNotWritable", `resource="payments-db"`)
 	c.waitForReadiness(t, agent, "503 unhealthy replicas: ")
 	server.waitForAlert(t, "SiteshiftLinkDown", `site="north"`)
 	server.waitForAlert(t, "SiteshiftBatchNotReversible", `batch="orders"`)

@@ -29,7 +29,7 @@ groups:
           runbook: docs/operations/incidents.md#siteshiftreleasestuck
 
       - alert: SiteshiftResourceNotWritable
-        expr: max by (site, resource) (siteshift_problem{kind="ResourceNotWritable"})
+        expr: max by (site, resource) (siteshift_problem{kind=~"ResourceNotWritable|ReleaseStuck"})
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -113,6 +113,10 @@ var cases = []struct {
 		s.Sites[1].UnhealthyServices = []api.UnhealthyService{{Name: "cart", Batch: "shop", IsRouted: true}, {Name: "mail", Batch: "later"}}
 	}, `ServiceDown: service cart is down at ridge.*\nServiceDegraded: service mail .*`},
 	{"lag", func(s *api.Status) { s.Resources[0].Replicas[0].Replication.Lag = time.Minute }, `ReplicationLag: .* 1m0s behind.*`},
+	{"lag within the limit", func(s *api.Status) { s.Resources[0].Replicas[0].Replication.Lag = 29 * time.Second }, ``},
+	{"lag during a copy", func(s *api.Status) {
+		s.Resources[0].Replicas[0].Replication.Lag, s.Resources[0].Replicas[0].Copies = 31*time.Second, []api.CopyStatus{{}}
+	}, `ReplicationLag: .* 31s behind.*`},
 	{"no replication", stopReplication, `ReplicationLag: .* not replicating.*\nRedundancyLost: .* at ridge.*`},
 	{"seeding", func(s *api.Status) {
 		stopReplication(s)

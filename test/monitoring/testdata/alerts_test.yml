@@ -23,7 +23,8 @@ tests:
     input_series:
       - {series: 'siteshift_replica_release_open{site="north", node="a", resource="orders"}', values: 1 1}
       - {series: 'siteshift_replica_release_open{site="north", node="a", resource="payments"}', values: 0 1}
-      - {series: 'siteshift_problem{site="north", kind="ResourceNotWritable", resource="orders"}', values: 1 1}
+      - {series: 'siteshift_problem{site="north", kind="ReleaseStuck", resource="orders"}', values: 1 1}
+      - {series: 'siteshift_problem{site="north", kind="ResourceNotWritable", resource="carts"}', values: 1 1}
       - {series: 'siteshift_problem{site="north", kind="ResourceNotWritable", resource="payments"}', values: _ 1}
     promql_expr_test:
       - expr: *firing
@@ -31,6 +32,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="SiteshiftReleaseStuck", site="north", resource="orders"}', value: 1}
           - {labels: '{alertname="SiteshiftResourceNotWritable", site="north", resource="orders"}', value: 1}
+          - {labels: '{alertname="SiteshiftResourceNotWritable", site="north", resource="carts"}', value: 1}
 
   - name: lag and a missing replica alert after two minutes
     interval: 15s
@@ -45,6 +47,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="SiteshiftReplicationLag", resource="orders"}', value: 1}
           - {labels: '{alertname="SiteshiftRedundancyLost", site="ridge", resource="payments"}', value: 1}
+    alert_rule_test:
+      - alertname: SiteshiftReplicationLag
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {resource: orders, severity: warning}
+            exp_annotations:
+              summary: orders does not replicate to the other site, or lags by more than 30 s.
+              runbook: docs/operations/incidents.md#siteshiftreplicationlag
 
   - name: failing calls alert with their own severity, and one unhealthy instance does not
     interval: 15s
