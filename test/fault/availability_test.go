@@ -31,6 +31,7 @@ func TestSitesKeepServingWhatTheyOwn(t *testing.T) {
 		{name: "serve/rollback_with_link_cut", isShort: true, prepare: func(e *experiment) { e.placeBatch(lab.Ridge) }, run: runRollbackWithLinkCut},
 		{name: "serve/primary_hangs_before_its_marker", isShort: true, prepare: placeBatchAtNorth, run: runHangBeforeMarker},
 		{name: "serve/rolling_restart", isShort: true, run: runRollingRestart},
+		{name: "serve/unexplained_crash_is_reported", isShort: true, run: runUnexplainedCrash},
 	}
 	for _, subject := range []struct {
 		name            string

@@ -56,7 +56,7 @@ func selectProxy(e *experiment, site domain.Site) []lab.Process {
 // prepareDiskRestore copies the disks of the selected processes, and returns the fault that puts them back.
 func (e *experiment) prepareDiskRestore(selectProcesses processSelector, site domain.Site) fault {
 	// The copy pauses the process, which can cause a failover.
-	e.faultEndCallbacks = append(e.faultEndCallbacks, e.recorder.BeginFault(history.Fault{Description: "copy a disk"}))
+	e.recordFault(history.Fault{Description: "copy a disk"})
 	processes := selectProcesses(e, site)
 	e.saveDisks(processes...)
 	e.waitForRecovery()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
@@ -38,7 +40,7 @@ const (
 
 var resourceNames = []string{database, estate.PaymentsDatabase, cache}
 
-// cluster is a minimal lab whose plan has one batch with all resources.
+// cluster is a minimal lab whose plan has one batch with all resources and one HTTP service.
 type cluster struct {
 	*labtest.Lab
 	controls *client.Client
@@ -53,7 +55,9 @@ func startCluster(t *testing.T, executable string) *cluster {
 }
 
 func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *cluster {
+	service := startService(t)
 	editInventory := func(inv *inventory.Inventory) {
+		inv.Services, inv.Ingress.Routes = []inventory.Service{service}, map[string]string{"/": serviceName}
 		inv.Resources[slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == cache })].Cache = !holdsData
 	}
 	// Go listens with Multipath TCP by default, whose sockets accept no packet filter. No client uses it.
@@ -70,7 +74,10 @@ func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *clu
 	c.controls, err = client.Load(c.GetClientConfigPath())
 	require.NoError(t, err)
 	t.Cleanup(c.controls.Close)
-	plan := &domain.Plan{FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: resourceNames}}}
+	plan := &domain.Plan{
+		FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: append([]string{serviceName}, resourceNames...)}},
+		Affinity: []domain.AffinityRule{{Service: serviceName, Operation: "GET " + pinnedPath, Store: database}},
+	}
 	result, err := c.controls.RunCommand(t.Context(), api.Command{Kind: api.CommandApply, Plan: plan}, nil)
 	require.NoError(t, cmp.Or(err, result.GetError()))
 	return c
@@ -86,16 +93,22 @@ type experiment struct {
 	// undoActions undo the active faults, and faultEndCallbacks record that the cluster has recovered from them.
 	undoActions, faultEndCallbacks []func()
 	operators                      sync.WaitGroup
+	// allowedCrashCounts holds, by process name, the crashes before the scenario plus those that its faults explain.
+	allowedCrashCounts map[string]int
 }
 
-// requireScenario runs s, and requires a recovery without an operator and a history without violations.
+// requireScenario runs s, and requires a recovery without an operator, no unexplained crash and a history without violations.
 func (c *cluster) requireScenario(t *testing.T, s scenario) {
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("replay with: go test ./test/fault -seed %d -scenario '^%s$'", *seed, s.name)
 		}
 	})
-	c.runScenario(t, s, (*experiment).waitForRecovery, func(report *history.Report) {
+	finish := func(e *experiment) {
+		e.waitForRecovery()
+		require.Empty(t, e.listUnexplainedCrashes(), "processes that crashed without a fault")
+	}
+	c.runScenario(t, s, finish, func(report *history.Report) {
 		t.Log(report)
 		if report.HasViolations() {
 			t.Fail()
@@ -108,13 +121,14 @@ func (c *cluster) requireScenario(t *testing.T, s scenario) {
 func (c *cluster) runScenario(t *testing.T, s scenario, finish func(*experiment), judge func(*history.Report)) {
 	nameHash := fnv.New64a()
 	_, _ = nameHash.Write([]byte(s.name))
-	e := &experiment{cluster: c, t: t, random: rand.New(rand.NewPCG(*seed, nameHash.Sum64()))}
+	e := &experiment{cluster: c, t: t, random: rand.New(rand.NewPCG(*seed, nameHash.Sum64())), allowedCrashCounts: c.countCrashes(t)}
 	if s.prepare != nil {
 		s.prepare(e)
 	}
 	config := history.Config{
 		Resources: e.listResources(), ClientConfigPath: c.GetClientConfigPath(), Rate: *operationRate, Seed: e.random.Uint64(), ListsAllFaults: true,
 	}
+	e.addRoutes(&config)
 	if *isLong && s.rateFactor != 0 {
 		config.Rate *= s.rateFactor
 	}
@@ -126,6 +140,13 @@ func (c *cluster) runScenario(t *testing.T, s scenario, finish func(*experiment)
 		// The history is checked even if a fault cannot be healed.
 		defer func() { judge(e.finishHistory(s.name)) }()
 		e.healFaults()
+	}()
+	ctx, stopSampling := context.WithCancel(t.Context())
+	var sampler errgroup.Group
+	sampler.Go(func() error { return e.recordOverloads(ctx) })
+	defer func() {
+		stopSampling()
+		require.NoError(t, sampler.Wait())
 	}()
 	e.waitForAllProxies()
 	s.run(e)
@@ -157,14 +178,17 @@ func (e *experiment) finishHistory(scenarioName string) *history.Report {
 		e.t.Log(err)
 	}
 	e.limitStallExemptions(recorded)
-	path := filepath.Join(e.GetDirectory(), "logs", strings.ReplaceAll(scenarioName, "/", "-")+".history.jsonl.gz")
+	e.addHolds(recorded)
+	path := filepath.Join(cmp.Or(*historyDirectory, filepath.Join(e.GetDirectory(), "logs")), strings.ReplaceAll(scenarioName, "/", "-")+".history.jsonl.gz")
 	require.NoError(e.t, recorded.WriteFile(path))
 	return history.Check(recorded)
 }
 
 // waitForRecovery heals all faults, and waits until no step runs, every resource has one primary and
 // five healthy replicas, every process runs, and every proxy serves every resource.
+// Before that, the faults last until each HTTP route that they do not exempt has followed its rollback, or is late.
 func (e *experiment) waitForRecovery() {
+	labtest.WaitUntil(e.t, e.recorder.CheckRoutingSettled)
 	e.healFaults()
 	e.operators.Wait()
 	labtest.WaitUntil(e.t, func() error {
@@ -194,6 +218,7 @@ func (e *experiment) waitForRecovery() {
 	})
 	e.waitForStoreMembers()
 	e.waitForAllProxies()
+	labtest.WaitUntil(e.t, e.recorder.CheckRoutingSettled)
 	for _, endFault := range e.faultEndCallbacks {
 		endFault()
 	}
@@ -204,27 +229,34 @@ func (e *experiment) waitForRecovery() {
 // site's store. Until then, the loss of another node would be outside the fault model.
 func (e *experiment) waitForStoreMembers() {
 	for _, address := range slices.Concat(e.controls.ListAddresses(lab.North), e.controls.ListAddresses(lab.Ridge)) {
-		labtest.WaitUntil(e.t, func() error {
-			ctx, cancel := context.WithTimeout(e.t.Context(), history.MaxStall)
-			defer cancel()
-			if _, err := rpc.GetStatus.Call(ctx, e.controls.API(), address, &api.GetStatusRequest{IsForwarded: true}); err != nil {
-				return fmt.Errorf("control node %s: %w", address, err)
-			}
-			return nil
-		})
+		labtest.WaitUntil(e.t, func() error { return e.checkStoreMember(address, history.MaxStall) })
 	}
 }
 
-// waitForWrite returns the first acknowledged write to resource that started after start, through a
+func (e *experiment) checkStoreMember(address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(e.t.Context(), timeout)
+	defer cancel()
+	if _, err := rpc.GetStatus.Call(ctx, e.controls.API(), address, &api.GetStatusRequest{IsForwarded: true}); err != nil {
+		return fmt.Errorf("control node %s: %w", address, err)
+	}
+	return nil
+}
+
+// findWrite returns the first acknowledged write to resource that started after start, through a
 // proxy whose address has addressPrefix.
+func (e *experiment) findWrite(resource string, start time.Duration, addressPrefix string) (history.Operation, bool) {
+	return e.recorder.FindOperation(start, func(o *history.Operation) bool {
+		return o.Resource == resource && o.Outcome == history.OutcomeOK &&
+			(o.Kind == history.KindAppend || o.Kind == history.KindCacheSet) && strings.HasPrefix(o.Address, addressPrefix)
+	})
+}
+
+// waitForWrite waits until findWrite finds one.
 func (e *experiment) waitForWrite(resource string, start time.Duration, addressPrefix string) (write history.Operation) {
 	e.t.Helper()
 	labtest.WaitUntil(e.t, func() error {
 		var found bool
-		write, found = e.recorder.FindOperation(start, func(o *history.Operation) bool {
-			return o.Resource == resource && o.Outcome == history.OutcomeOK &&
-				(o.Kind == history.KindAppend || o.Kind == history.KindCacheSet) && strings.HasPrefix(o.Address, addressPrefix)
-		})
+		write, found = e.findWrite(resource, start, addressPrefix)
 		if !found {
 			return fmt.Errorf("%s has acknowledged no write via %q since %s", resource, addressPrefix+"*", start)
 		}
@@ -247,9 +279,13 @@ func (e *experiment) waitForAllProxies() {
 	start := e.recorder.GetTime()
 	for _, proxy := range e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleProxy }) {
 		for _, resource := range resourceNames {
-			e.waitForWrite(resource, start, proxy.Address[:strings.LastIndex(proxy.Address, ":")+1])
+			e.waitForWrite(resource, start, getHost(proxy)+":")
 		}
 	}
+}
+
+func getHost(process lab.Process) string {
+	return netip.MustParseAddrPort(process.Address).Addr().String()
 }
 
 // keepLoad lets the clients run for duration, which is a part of the scenario and not a wait for a condition.

@@ -27,12 +27,25 @@ import (
 type fault struct {
 	history.Fault
 	inject, heal func(context.Context) error
+	processes    []lab.Process
+}
+
+func (f fault) affectsProcess(name string) bool {
+	return slices.ContainsFunc(f.processes, func(p lab.Process) bool { return p.Name == name })
+}
+
+// recordFault records a fault that lasts until the next recovery.
+func (e *experiment) recordFault(f history.Fault) (markHealed func()) {
+	markHealed, endFault := e.recorder.BeginFault(f)
+	e.faultEndCallbacks = append(e.faultEndCallbacks, endFault)
+	return markHealed
 }
 
 func (e *experiment) injectFault(f fault) {
 	e.t.Helper()
-	e.faultEndCallbacks = append(e.faultEndCallbacks, e.recorder.BeginFault(f.Fault))
+	markHealed := e.recordFault(f.Fault)
 	e.undoActions = append(e.undoActions, func() {
+		markHealed()
 		require.NoError(e.t, f.heal(e.t.Context()), "heal %s", f.Description)
 		e.logEvent("healed: %s", f.Description)
 	})
@@ -72,11 +85,13 @@ const (
 // that the lab is responsible for; an agent restarts its servers.
 func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault {
 	var names []string
-	f := fault{Fault: history.Fault{KeepsCaches: true}}
+	f := fault{Fault: history.Fault{KeepsCaches: true}, processes: processes}
 	for _, process := range processes {
 		names = append(names, process.Name)
 		f.KeepsCaches = f.KeepsCaches && process.Role != lab.RoleAgent && process.Role != lab.RoleRedis
-		f.ExemptsRouting = f.ExemptsRouting || process.Role == lab.RoleProxy
+		if process.Role == lab.RoleProxy {
+			f.ExemptsRouting, f.ProxyHosts = true, append(f.ProxyHosts, getHost(process))
+		}
 	}
 	f.Description = fmt.Sprintf("%s %s", a, strings.Join(names, ", "))
 	apply := map[action]func(context.Context, string) error{
@@ -103,6 +118,9 @@ func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault
 				err = errors.Join(err, applyError)
 			}
 		}
+		for _, process := range processes {
+			e.allowCrashes(a, process)
+		}
 		return err
 	}
 	f.heal = func(ctx context.Context) (err error) {
@@ -112,7 +130,7 @@ func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault
 				err = errors.Join(err, e.limitFileSize(ctx, process.PID, "unlimited"), e.limitFileSize(ctx, process.PID, "unlimited"))
 			}
 			err = errors.Join(err, e.ResumeProcess(ctx, process.Name))
-			if !isServer(process) {
+			if !isServer(process) && a != actionPause {
 				err = errors.Join(err, e.StartProcess(ctx, process.Name))
 			}
 		}
@@ -184,7 +202,7 @@ func (e *experiment) saveDisks(processes ...lab.Process) {
 // buildCutFault drops what site sends, or all traffic between the sites if site is empty.
 func (e *experiment) buildCutFault(site domain.Site) fault {
 	return fault{
-		Fault:  history.Fault{Description: strings.TrimSuffix("cut the link from "+string(site), " from "), KeepsCaches: true, ExemptsStall: site == ""},
+		Fault:  history.Fault{Description: strings.TrimSuffix("cut the link from "+string(site), " from "), KeepsCaches: true, ExemptsStall: site == "", CutsLink: true},
 		inject: func(ctx context.Context) error { return e.CutLink(ctx, linkemulator.Selector{From: site}) },
 		heal:   e.HealLink,
 	}
@@ -206,7 +224,7 @@ func (e *experiment) buildSlowLinkFault(rtt time.Duration, bandwidth domain.Band
 // buildStoreLossFault applies a to all control nodes of sites.
 func (e *experiment) buildStoreLossFault(a action, sites ...domain.Site) fault {
 	f := e.buildProcessFault(a, e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleControl && slices.Contains(sites, p.Site) })...)
-	f.ExemptsStall, f.ExemptsRouting = true, true
+	f.ExemptsStall, f.ExemptsRouting, f.StoreSites = true, true, sites
 	return f
 }
 

@@ -26,6 +26,12 @@ const (
 	maxReleaseDelay = 250 * time.Millisecond
 )
 
+var (
+	phaseLinePattern = regexp.MustCompile(`(?m)^time=(\S+) .*msg="handoff phase" resource=(\S+) phase=(\w+)$`)
+	// heldPhases begin while requests are held. The target may serve before the source enters a later one.
+	heldPhases = []string{"seal", "confirm", "release", "revoke", "verdict", "back_off", "reopen"}
+)
+
 // watchLogs follows the logs of processes from their current end. The function that it returns waits
 // for a line that matches pattern, and returns the process that wrote it. It gives up once isOver
 // returns true.
@@ -101,6 +107,28 @@ func (e *experiment) limitStallExemptions(recorded *history.History) {
 				})
 			})
 			fault.ExemptsStall = len(fault.ExemptResources) > 0
+		}
+	}
+}
+
+// addHolds adds the time from each phase "hold" in the agents' logs to the last of heldPhases that follows it.
+// A paused agent logs its next phase late, so a long phase ends the hold. The checker counts long waits without one.
+func (e *experiment) addHolds(recorded *history.History) {
+	recorded.Holds = map[string][]history.Interval{}
+	for _, agent := range e.selectProcesses(func(p lab.Process) bool { return p.Role == lab.RoleAgent }) {
+		content, err := os.ReadFile(agent.Log)
+		require.NoError(e.t, err)
+		isHolding := map[string]bool{}
+		for _, match := range phaseLinePattern.FindAllStringSubmatch(string(content), -1) {
+			loggedAt, err := time.Parse(time.RFC3339Nano, match[1])
+			require.NoError(e.t, err)
+			offset, resource, phase := loggedAt.Sub(recorded.StartedAt), match[2], match[3]
+			isHolding[resource] = phase == "hold" || isHolding[resource] && slices.Contains(heldPhases, phase)
+			if holds := recorded.Holds[resource]; phase == "hold" {
+				recorded.Holds[resource] = append(holds, history.Interval{Start: offset, End: offset})
+			} else if isHolding[resource] && offset-holds[len(holds)-1].End <= history.MaxNormalLatency {
+				holds[len(holds)-1].End = offset
+			}
 		}
 	}
 }

@@ -19,15 +19,16 @@ import (
 )
 
 var (
-	isLong          = flag.Bool("long", false, "run the long set")
-	seed            = flag.Uint64("seed", 1, "seed of the workload, of the order of aimed faults, and of random faults")
-	durationLimit   = flag.Duration("duration", 10*time.Minute, "with -long, the time after which the aimed and the random test each start no further scenario")
-	scenarioPattern = flag.String("scenario", "", "run only the scenarios whose names match this regular expression, from the long set")
-	maxLabCount     = flag.Int("labs", 3, "greatest number of labs at once")
-	shardIndex      = flag.Int("shard", 0, "index, from 0, of the shard to run")
-	shardCount      = flag.Int("shards", 1, "number of disjoint shards into which each test divides its selected scenarios")
-	redisHoldsData  = flag.Bool("redis-data", false, "make the Redis hold data in every scenario, and check it as a database")
-	operationRate   = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
+	isLong           = flag.Bool("long", false, "run the long set")
+	seed             = flag.Uint64("seed", 1, "seed of the workload, of the order of aimed faults, and of random faults")
+	durationLimit    = flag.Duration("duration", 10*time.Minute, "with -long, the time after which the aimed, random and overlapping tests each start no further scenario")
+	scenarioPattern  = flag.String("scenario", "", "run only the scenarios whose names match this regular expression, from the long set")
+	maxLabCount      = flag.Int("labs", 3, "greatest number of labs at once")
+	shardIndex       = flag.Int("shard", 0, "index, from 0, of the shard to run")
+	shardCount       = flag.Int("shards", 1, "number of disjoint shards into which each test divides its selected scenarios")
+	redisHoldsData   = flag.Bool("redis-data", false, "make the Redis hold data in every scenario, and check it as a database")
+	historyDirectory = flag.String("histories", "", "existing directory that receives every scenario's history (default: the lab's logs)")
+	operationRate    = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
 )
 
 const (

@@ -31,7 +31,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 		expected history.Rule
 	}{
 		{
-			scenario{name: "mutant/no_barrier", run: runPrimaryLostWithoutStandbys},
+			scenario{name: "mutant/no_barrier", isShort: true, run: runPrimaryLostAfterUnsavedWrite},
 			[]mutant.Edit{{File: "internal/agent/postgres/barrier/barrier.go", Old: "getLSN(r.confirmsCommit) <= majorityLSN", New: "getLSN(false) <= majorityLSN || true"}},
 			history.RuleLostWrite,
 		},

@@ -306,7 +306,7 @@ func runStaleReplicaStartsFirst(e *experiment) {
 // runOldDiskAndStaleReplica leaves a running majority without the last writes: one replica was down when
 // they were saved, and the other restarts on an old disk. Only the dead primary has them.
 func runOldDiskAndStaleReplica(e *experiment) {
-	e.faultEndCallbacks = append(e.faultEndCallbacks, e.recorder.BeginFault(history.Fault{Description: "copy a disk"}))
+	e.recordFault(history.Fault{Description: "copy a disk"})
 	replicas := e.listOwnerReplicas()
 	e.saveDisks(replicas[1])
 	e.makeStale(replicas[2])
@@ -327,6 +327,7 @@ func runOldDiskDuringSeal(e *experiment) {
 	e.injectFault(e.buildSlowLinkFault(2*aimingRTT, lab.DefaultBandwidth))
 	e.runUntilPhase(aim{"advance", "seal"})
 	e.injectFault(pause)
+	e.allowCrashes(actionRestoreDisk, primary)
 	savedDirectory := filepath.Join(e.GetDirectory(), "saved-disks", primary.Name)
 	require.NoError(e.t, unix.Renameat2(unix.AT_FDCWD, savedDirectory, unix.AT_FDCWD, primary.DataDirectory, unix.RENAME_EXCHANGE))
 	e.keepLoad(2 * minFaultDuration)
@@ -361,10 +362,38 @@ func (e *experiment) runSealedPrimaryResumes(isAborted bool) {
 
 // runPrimaryLostWithoutStandbys loses the primary's disk after a time in which no standby received WAL.
 func runPrimaryLostWithoutStandbys(e *experiment) {
-	replicas := e.listOwnerReplicas()
-	standbyHosts := e.listHostProcesses(replicas[1:]...)
-	e.injectFault(e.buildMajorityLossFault(actionPause, standbyHosts...))
+	replicas, _ := e.pauseStandbyHosts()
+	e.wipePrimaryAndKillStandbys(replicas)
+}
+
+// runPrimaryLostAfterUnsavedWrite is runPrimaryLostWithoutStandbys for a build that acknowledges unsaved writes.
+// An overloaded machine may answer no client before the lease lapses, so it repeats the pause until one was answered.
+func runPrimaryLostAfterUnsavedWrite(e *experiment) {
+	labtest.WaitUntil(e.t, func() error {
+		replicas, hasAcknowledged := e.pauseStandbyHosts()
+		if !hasAcknowledged {
+			e.waitForRecovery()
+			return errors.New("no write was acknowledged while both standbys were paused")
+		}
+		e.wipePrimaryAndKillStandbys(replicas)
+		return nil
+	})
+}
+
+// pauseStandbyHosts returns after the primary's lease has lapsed. It reports whether an append that started during the pause was acknowledged.
+func (e *experiment) pauseStandbyHosts() (replicas []lab.Process, hasAcknowledged bool) {
+	replicas = e.listOwnerReplicas()
+	e.injectFault(e.buildMajorityLossFault(actionPause, e.listHostProcesses(replicas[1:]...)...))
+	start := e.recorder.GetTime()
 	e.keepLoad(minFaultDuration)
+	_, hasAcknowledged = e.recorder.FindOperation(start, func(o *history.Operation) bool {
+		return o.Resource == database && o.Kind == history.KindAppend && o.Outcome == history.OutcomeOK
+	})
+	return replicas, hasAcknowledged
+}
+
+func (e *experiment) wipePrimaryAndKillStandbys(replicas []lab.Process) {
+	standbyHosts := e.listHostProcesses(replicas[1:]...)
 	e.injectFault(e.buildMajorityLossFault(actionWipe, replicas[0]))
 	// This discards the WAL that the agents' sockets have buffered.
 	e.injectFault(e.buildMajorityLossFault(actionKill, standbyHosts...))

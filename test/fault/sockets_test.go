@@ -53,14 +53,14 @@ func listSocketFaultKinds() []faultKind {
 
 // buildSocketFilterFault attaches a filter that drops every packet to the selected sockets of process,
 // so that TCP retransmits as it does in a partition. It needs permission to trace the process and to
-// attach a filter, and skips the scenario without either.
+// attach a filter, and skips the scenario without either, except in CI.
 func (e *experiment) buildSocketFilterFault(description string, process lab.Process, selects socketSelector) fault {
 	processDescriptor, err := unix.PidfdOpen(process.PID, 0)
 	require.NoError(e.t, err)
 	e.t.Cleanup(func() { _ = unix.Close(processDescriptor) })
 	probe, err := unix.PidfdGetfd(processDescriptor, unix.Stdin, 0)
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOSYS) {
-		e.t.Skipf("pidfd_getfd on %s: %v", process.Name, err)
+		e.skipOutsideCI("pidfd_getfd on "+process.Name, err)
 	}
 	require.NoError(e.t, errors.Join(err, unix.Close(probe)))
 
@@ -69,7 +69,7 @@ func (e *experiment) buildSocketFilterFault(description string, process lab.Proc
 	require.NoError(e.t, err)
 	err = errors.Join(unix.SetsockoptSockFprog(ownSocket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll), unix.Close(ownSocket))
 	if errors.Is(err, unix.EPERM) {
-		e.t.Skipf("SO_ATTACH_FILTER: %v", err)
+		e.skipOutsideCI("SO_ATTACH_FILTER", err)
 	}
 	require.NoError(e.t, err)
 	filtered := map[string]bool{}
@@ -117,6 +117,11 @@ func (e *experiment) buildSocketFilterFault(description string, process lab.Proc
 			}))
 		},
 	}
+}
+
+func (e *experiment) skipOutsideCI(operation string, err error) {
+	require.Empty(e.t, os.Getenv("CI"), "%s: %v", operation, err)
+	e.t.Skipf("%s: %v", operation, err)
 }
 
 // visitSockets calls visit with a duplicate of each socket of a process, and with its name in /proc,

@@ -33,7 +33,9 @@ const (
 	RuleStaleCache   Rule = "P3 cache returns a stale value"
 	RuleEmptiedCache Rule = "P3 cache loses a value without a fault"
 	RuleStall        Rule = "P4 write stall exceeds 5 s"
+	RuleSessionStall Rule = "P4 one session's stall exceeds 5 s"
 	RuleRouting      Rule = "P5 rollback routing exceeds 30 s"
+	RuleStaleRouting Rule = "P5 target site answers after an acknowledged rollback"
 )
 
 // Report is the checker's verdict and its measurements.
@@ -45,8 +47,9 @@ type Report struct {
 	EpochCount   int `json:"epoch_count"`
 	CommandCount int `json:"command_count"`
 	FaultCount   int `json:"fault_count"`
-	// MaxCutoverStall and MaxRoutingDuration cover the cases that are not exempt.
+	// MaxCutoverStall, MaxSessionStall and MaxRoutingDuration cover the cases that are not exempt.
 	MaxCutoverStall    time.Duration `json:"max_cutover_stall"`
+	MaxSessionStall    time.Duration `json:"max_session_stall"`
 	MaxRoutingDuration time.Duration `json:"max_routing_duration"`
 	// MaxWriteGap is the longest time in which a database acknowledged no write, for any reason.
 	MaxWriteGap time.Duration `json:"max_write_gap"`
@@ -63,7 +66,9 @@ func Check(histories ...*History) *Report {
 		resources := map[string][]*Operation{}
 		for index := range h.Operations {
 			operation := &h.Operations[index]
-			resources[operation.Resource] = append(resources[operation.Resource], operation)
+			if !operation.isRequest() {
+				resources[operation.Resource] = append(resources[operation.Resource], operation)
+			}
 			report.OutcomeCounts[operation.Outcome]++
 		}
 		if len(resources) == 0 {
@@ -98,9 +103,11 @@ func (r *Report) String() string {
 		violationCount += r.ViolationCounts[rule]
 		fmt.Fprintf(&text, "%s (%d):\n  %s\n", rule, r.ViolationCounts[rule], strings.Join(r.Examples[rule], "\n  "))
 	}
-	fmt.Fprintf(&text, "violations=%d ok=%d failed=%d unknown=%d epochs=%d commands=%d faults=%d max_cutover_stall=%s max_write_gap=%s max_routing=%s",
+	fmt.Fprintf(&text,
+		"violations=%d ok=%d failed=%d unknown=%d epochs=%d commands=%d faults=%d max_cutover_stall=%s max_session_stall=%s max_write_gap=%s max_routing=%s",
 		violationCount, r.OutcomeCounts[OutcomeOK], r.OutcomeCounts[OutcomeFailed], r.OutcomeCounts[OutcomeUnknown], r.EpochCount, r.CommandCount, r.FaultCount,
-		r.MaxCutoverStall.Round(time.Millisecond), r.MaxWriteGap.Round(time.Millisecond), r.MaxRoutingDuration.Round(time.Millisecond))
+		r.MaxCutoverStall.Round(time.Millisecond), r.MaxSessionStall.Round(time.Millisecond),
+		r.MaxWriteGap.Round(time.Millisecond), r.MaxRoutingDuration.Round(time.Millisecond))
 	return text.String()
 }
 
@@ -123,11 +130,14 @@ func (c *resourceChecker) checkResource(epochWriters map[resourceEpoch]*Operatio
 		}
 		return
 	}
-	c.checkEpochs(epochWriters)
+	state, found := c.history.FinalStates[c.name]
+	if !state.IsRedis {
+		c.checkEpochs(epochWriters)
+	}
 	c.checkStalls()
-	if state, found := c.history.FinalStates[c.name]; found {
+	if found {
 		c.checkLists(state.Lists)
-		if len(c.selectOperations(nil, KindTransfer, KindReadTotal)) > 0 || len(state.Balances) > 0 {
+		if !state.IsRedis {
 			c.checkMoney(state)
 		}
 	} else {

@@ -15,8 +15,6 @@ type resourceEpoch struct {
 // checkEpochs requires one writing server in each epoch, and epochs that never decrease in real time.
 func (c *resourceChecker) checkEpochs(epochWriters map[resourceEpoch]*Operation) {
 	writes := c.selectOperations(isAcknowledged, KindAppend, KindProbe, KindTransfer)
-	// A Redis reports no epoch.
-	writes = slices.DeleteFunc(writes, func(write *Operation) bool { return write.Epoch == 0 })
 	for _, write := range writes {
 		key := resourceEpoch{c.name, write.Epoch}
 		if first, found := epochWriters[key]; !found {

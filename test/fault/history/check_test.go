@@ -88,6 +88,17 @@ func addFault(h *History, fault Fault) {
 	h.Faults = append(h.Faults, fault)
 }
 
+func removeBank(h *History) {
+	h.Operations[transfer], h.Operations[totalRead] = h.Operations[firstRead], h.Operations[firstRead]
+	h.FinalStates["db"] = FinalState{Lists: h.FinalStates["db"].Lists}
+}
+
+func requireBrokenRules(t *testing.T, h *History, expected []Rule) {
+	t.Helper()
+	report := Check(h)
+	require.ElementsMatch(t, expected, slices.Collect(maps.Keys(report.ViolationCounts)), report.String())
+}
+
 func TestCheckerReportsExactlyTheBrokenRules(t *testing.T) {
 	setFinalList := func(h *History, values ...int64) { h.FinalStates["db"].Lists[0] = values }
 	for _, example := range []struct {
@@ -119,6 +130,13 @@ func TestCheckerReportsExactlyTheBrokenRules(t *testing.T) {
 		{"half of a transfer", func(h *History) { h.FinalStates["db"].Balances[1] = initialBalance }, []Rule{RuleMoney}},
 		{"two servers in one epoch", func(h *History) { h.Operations[secondAppend].Epoch = 2 }, []Rule{RuleSharedEpoch}},
 		{"a write in a stale epoch", func(h *History) { h.Operations[secondAppend].Epoch = 1 }, []Rule{RuleStaleEpoch}},
+		{"a PostgreSQL write without an epoch", func(h *History) { h.Operations[secondAppend].Epoch = 0 }, []Rule{RuleStaleEpoch}},
+		{"a PostgreSQL without accounts", removeBank, []Rule{RuleMoney}},
+		{"a Redis without epochs and accounts", func(h *History) {
+			removeBank(h)
+			h.Operations[firstAppend].Epoch, h.Operations[secondAppend].Epoch = 0, 0
+			h.FinalStates["db"] = FinalState{IsRedis: true, Lists: h.FinalStates["db"].Lists}
+		}, nil},
 		{"a replaced cache value", func(h *History) { h.Operations[cacheHit].Value = 6 }, []Rule{RuleStaleCache}},
 		{"a missed invalidation, even with a fault", func(h *History) { h.Operations[cacheMiss].Value = 7; addFault(h, Fault{}) }, []Rule{RuleStaleCache}},
 		{"an unknown set that takes effect late", func(h *History) { h.Operations[firstSet].Outcome, h.Operations[cacheHit].Value = OutcomeUnknown, 6 }, nil},
@@ -156,8 +174,7 @@ func TestCheckerReportsExactlyTheBrokenRules(t *testing.T) {
 		t.Run(example.name, func(t *testing.T) {
 			h := buildValidHistory()
 			example.edit(h)
-			report := Check(h)
-			require.ElementsMatch(t, example.expected, slices.Collect(maps.Keys(report.ViolationCounts)), report.String())
+			requireBrokenRules(t, h, example.expected)
 		})
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"siteshift.example/siteshift/api"
 )
 
 const (
@@ -15,8 +13,8 @@ const (
 	MaxStall = 5 * time.Second
 	// MaxRoutingDuration is the promised limit on the time in which a rollback restores the routing.
 	MaxRoutingDuration = 30 * time.Second
-	// minGap is the shortest time without an acknowledged write that counts toward a stall. The
-	// workload's own pauses are shorter.
+	// minGap is the shortest time without an acknowledged write that counts toward a database's stall. The
+	// workload's own pauses are shorter. checkSessionStalls covers shorter holds and refusals.
 	minGap = 300 * time.Millisecond
 )
 
@@ -27,35 +25,47 @@ type cutover struct {
 }
 
 // checkStalls adds up, for each cutover, the times in which the database acknowledged no write through
-// any proxy, to any recorder. If the cluster was healthy, it also limits the longest such time at each single proxy.
+// any proxy, to any recorder. If all faults are known, it also judges each proxy and each session.
 func (c *resourceChecker) checkStalls() {
 	writes := c.addOtherRecordersWrites(c.selectOperations(isAcknowledged, KindAppend, KindTransfer))
-	gaps, proxyWrites := c.listGaps(writes), map[string][]*Operation{}
+	gaps, cutovers := c.listGaps(writes), c.listCutovers(writes)
 	for _, gap := range gaps {
 		c.MaxWriteGap = max(c.MaxWriteGap, gap.getDuration())
 	}
-	for _, operation := range c.selectOperations(nil, KindAppend, KindTransfer) {
-		proxyWrites[operation.Address] = append(proxyWrites[operation.Address], operation)
-	}
-	proxyGaps := map[string][]Interval{}
-	for address, operations := range proxyWrites {
-		proxyGaps[address] = c.listGaps(slices.DeleteFunc(operations, func(o *Operation) bool { return !isAcknowledged(o) }))
-	}
-	for _, step := range c.listCutovers(writes) {
-		var stall time.Duration
-		var counted []Interval
-		for _, gap := range gaps {
-			if gap.overlaps(step.Interval) && !c.history.hasFault(gap, c.isStallExempt) {
-				stall, counted = stall+gap.getDuration(), append(counted, gap)
-			}
-		}
+	gaps = slices.DeleteFunc(gaps, func(gap Interval) bool { return c.history.hasFault(gap, c.isStallExempt) })
+	for _, step := range cutovers {
+		stall, counted := sumOverlapping(gaps, step.Interval)
 		c.MaxCutoverStall = max(c.MaxCutoverStall, stall)
 		if stall > MaxStall {
 			c.addViolation(RuleStall, "%s at %s: no write was acknowledged for %s, in %v", step.description, step.Interval, stall, counted)
 		}
-		for _, address := range slices.Sorted(maps.Keys(proxyGaps)) {
-			for _, gap := range proxyGaps[address] {
-				if gap.getDuration() > MaxStall && gap.overlaps(step.Interval) && c.history.ListsAllFaults && !c.history.hasFault(gap, func(Fault) bool { return true }) {
+	}
+	if c.history.ListsAllFaults {
+		c.checkProxyStalls(cutovers)
+		c.checkSessionStalls(cutovers, gaps)
+	}
+}
+
+// sumOverlapping returns the intervals that overlap window, and the sum of their whole durations.
+func sumOverlapping(intervals []Interval, window Interval) (total time.Duration, overlapping []Interval) {
+	for _, interval := range intervals {
+		if interval.overlaps(window) {
+			total, overlapping = total+interval.getDuration(), append(overlapping, interval)
+		}
+	}
+	return total, overlapping
+}
+
+// checkProxyStalls limits the longest time without an acknowledged write at each proxy.
+func (c *resourceChecker) checkProxyStalls(cutovers []cutover) {
+	proxyWrites := map[string][]*Operation{}
+	for _, operation := range c.selectOperations(nil, KindAppend, KindTransfer) {
+		proxyWrites[operation.Address] = append(proxyWrites[operation.Address], operation)
+	}
+	for _, address := range slices.Sorted(maps.Keys(proxyWrites)) {
+		for _, gap := range c.listGaps(slices.DeleteFunc(proxyWrites[address], func(o *Operation) bool { return !isAcknowledged(o) })) {
+			for _, step := range cutovers {
+				if gap.getDuration() > MaxStall && gap.overlaps(step.Interval) && !c.isProxyExempt(getHost(address), gap) {
 					c.addViolation(RuleStall, "%s at %s: no write was acknowledged via %s in %s", step.description, step.Interval, address, gap)
 				}
 			}
@@ -115,19 +125,4 @@ func (c *resourceChecker) listCutovers(writes []*Operation) (cutovers []cutover)
 		}
 	}
 	return cutovers
-}
-
-// checkRouting requires both sites to acknowledge the weight of each rollback in time.
-func (r *Report) checkRouting(h *History) {
-	for _, command := range h.Commands {
-		if command.Command.Kind != api.CommandRollback || h.hasFault(command.Interval, func(fault Fault) bool { return fault.ExemptsRouting }) {
-			continue
-		}
-		duration := command.RoutedAt - command.Start
-		r.MaxRoutingDuration = max(r.MaxRoutingDuration, duration)
-		if command.RoutedAt == 0 || duration > MaxRoutingDuration {
-			r.addViolation(RuleRouting, "rollback of %s at %s: routed at %s, outcome %q, unrouted sites %v: %s%s", command.Command.Batch, command.Interval,
-				command.RoutedAt, command.Result.Outcome, command.Result.UnroutedSites, command.Result.Reason, command.Error)
-		}
-	}
 }

@@ -19,6 +19,7 @@ const (
 	// operationsPerClient is the greatest rate of one client, so that it rarely waits for itself.
 	operationsPerClient = 15
 	probeRate           = 20
+	requestRate         = 10
 )
 
 // profile is the way in which a client uses its connection.
@@ -56,11 +57,8 @@ type workloadClient struct {
 func (r *Recorder) buildClients() (clients []*workloadClient) {
 	for _, resource := range r.config.Resources {
 		addClient := func(rate float64, p profile, urls ...string) {
-			c := &workloadClient{Recorder: r, id: len(clients), resource: resource.Name, rate: rate}
-			c.random = rand.New(rand.NewPCG(r.config.Seed, uint64(c.id)))
+			c := r.buildClient(len(clients), resource.Name, rate, urls...)
 			for _, text := range urls {
-				parsed, _ := url.Parse(text)
-				c.addresses = append(c.addresses, parsed.Host)
 				switch {
 				case resource.isCache():
 					c.connections = append(c.connections, &cacheConnection{url: text, keyPrefix: r.history.ID})
@@ -88,7 +86,22 @@ func (r *Recorder) buildClients() (clients []*workloadClient) {
 			}
 		}
 	}
+	for _, route := range r.config.Routes {
+		c := r.buildClient(len(clients), route.Batch, requestRate, route.URL)
+		c.connections = []connection{&httpConnection{Route: route}}
+		clients = append(clients, c)
+	}
 	return clients
+}
+
+// buildClient returns a client without connections.
+func (r *Recorder) buildClient(id int, resource string, rate float64, urls ...string) *workloadClient {
+	c := &workloadClient{Recorder: r, id: id, resource: resource, rate: rate, random: rand.New(rand.NewPCG(r.config.Seed, uint64(id)))}
+	for _, text := range urls {
+		parsed, _ := url.Parse(text)
+		c.addresses = append(c.addresses, parsed.Host)
+	}
+	return c
 }
 
 func (c *workloadClient) runSchedule(ctx context.Context) {

@@ -6,11 +6,13 @@
 package history
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"time"
 
@@ -31,11 +33,19 @@ type History struct {
 	Duration time.Duration `json:"duration"`
 	// ServerSites maps each server's cluster_name to its site.
 	ServerSites map[string]domain.Site `json:"server_sites"`
+	// ProxySites maps each proxy's host to its site. It is needed only for a Fault with CutsLink or StoreSites.
+	ProxySites map[string]domain.Site `json:"proxy_sites,omitempty"`
+	// SourceSite is the site that must answer HTTP requests after a rollback.
+	SourceSite domain.Site `json:"source_site,omitempty"`
 	// ListsAllFaults is set if the cluster was healthy outside Faults. The checker then also requires
-	// that caches keep their contents, and that no single proxy stalls.
+	// that caches keep their contents, and that no single proxy or session stalls.
 	ListsAllFaults bool      `json:"lists_all_faults"`
 	Faults         []Fault   `json:"faults"`
 	Commands       []Command `json:"commands"`
+	// Holds lists, by resource name, the times in which a handoff is known to have held requests.
+	Holds map[string][]Interval `json:"holds,omitempty"`
+	// Overloads are the disjoint times in which the cluster's host had no idle CPU time.
+	Overloads []Interval `json:"overloads,omitempty"`
 	// FinalStates is keyed by database name.
 	FinalStates map[string]FinalState `json:"final_states"`
 	// Operations follow the other fields in a file, one to a line.
@@ -51,6 +61,16 @@ type Interval struct {
 func (i Interval) getDuration() time.Duration { return i.End - i.Start }
 
 func (i Interval) overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
+
+// listIntersections returns the parts of i that lie within others.
+func (i Interval) listIntersections(others []Interval) (parts []Interval) {
+	for _, other := range others {
+		if i.overlaps(other) {
+			parts = append(parts, Interval{max(i.Start, other.Start), min(i.End, other.End)})
+		}
+	}
+	return parts
+}
 
 func (i Interval) String() string {
 	return fmt.Sprintf("%.3fs..%.3fs", i.Start.Seconds(), i.End.Seconds())
@@ -75,6 +95,10 @@ const (
 	KindCacheDelete Kind = "cache_delete"
 	// KindCacheGet returns Value, which is 0 for a miss.
 	KindCacheGet Kind = "cache_get"
+	// KindRequest is an HTTP request that follows the weight of the batch Resource. Server is the site that answered.
+	KindRequest Kind = "request"
+	// KindPinnedRequest is a KindRequest that follows the owner of a resource.
+	KindPinnedRequest Kind = "pinned_request"
 )
 
 // Outcome is what the client knows about an operation's effect.
@@ -111,7 +135,10 @@ type Operation struct {
 func (o *Operation) String() string {
 	text := fmt.Sprintf("%s %s(key %d, value %d) of client %d via %s at %s", o.Outcome, o.Kind, o.Key, o.Value, o.Client, o.Address, o.Interval)
 	if o.Server != "" {
-		text += fmt.Sprintf(" by %s in epoch %d", o.Server, o.Epoch)
+		text += " by " + o.Server
+	}
+	if o.Epoch != 0 {
+		text += fmt.Sprintf(" in epoch %d", o.Epoch)
 	}
 	if o.Error != "" {
 		text += ": " + o.Error
@@ -122,6 +149,10 @@ func (o *Operation) String() string {
 func (o *Operation) isDatabaseWrite() bool {
 	return o.Kind == KindAppend || o.Kind == KindProbe || o.Kind == KindTransfer
 }
+
+func (o *Operation) isRequest() bool { return o.Kind == KindRequest || o.Kind == KindPinnedRequest }
+
+func getHost(address string) string { return (&url.URL{Host: address}).Hostname() }
 
 // Fault lasts from its injection until the cluster is healthy again.
 type Fault struct {
@@ -136,7 +167,17 @@ type Fault struct {
 	ExemptResources []string `json:"exempt_resources,omitempty"`
 	// ExemptsRouting is set if a proxy, or the majority of a site's control nodes, is down.
 	ExemptsRouting bool `json:"exempts_routing,omitempty"`
+	// ProxyHosts are the hosts of the proxies, and StoreSites the sites of the site stores, that the fault affects.
+	// If either is set, ExemptsRouting does not cover the HTTP requests of other proxies.
+	ProxyHosts []string      `json:"proxy_hosts,omitempty"`
+	StoreSites []domain.Site `json:"store_sites,omitempty"`
+	// CutsLink is set if the link drops all traffic in one or both directions.
+	CutsLink bool `json:"cuts_link,omitempty"`
+	// HealedAt is when the healing of the fault began, or 0 if that is unknown. Recovery lasts until End.
+	HealedAt time.Duration `json:"healed_at,omitempty"`
 }
+
+func (f Fault) getHealTime() time.Duration { return cmp.Or(f.HealedAt, f.End) }
 
 // Command is one operator command and its result.
 type Command struct {
@@ -150,6 +191,8 @@ type Command struct {
 
 // FinalState is the content of a database after the clients have stopped.
 type FinalState struct {
+	// IsRedis is set for a Redis that holds data, which has no accounts and names no epoch in its replies.
+	IsRedis  bool              `json:"is_redis,omitempty"`
 	Lists    map[int64][]int64 `json:"lists"`
 	Balances map[int64]int64   `json:"balances"`
 	Ledger   []LedgerEntry     `json:"ledger"`

@@ -43,6 +43,10 @@ func (r Resource) isRedis() bool { return strings.HasPrefix(r.ProxyURLs[0], "red
 type Config struct {
 	Resources        []Resource
 	ClientConfigPath string
+	Routes           []Route
+	// SourceSite and ProxySites are copied to the History.
+	SourceSite domain.Site
+	ProxySites map[string]domain.Site
 	// Rate is the number of operations a second on each resource.
 	Rate float64
 	Seed uint64
@@ -75,7 +79,7 @@ func StartRecording(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	r := &Recorder{config: config, controls: controls, history: History{
 		FormatVersion: FormatVersion, ID: "history_" + strings.ToLower(rand.Text()[:8]), ListsAllFaults: config.ListsAllFaults,
-		ServerSites: map[string]domain.Site{}, FinalStates: map[string]FinalState{},
+		ServerSites: map[string]domain.Site{}, FinalStates: map[string]FinalState{}, SourceSite: config.SourceSite, ProxySites: config.ProxySites,
 	}}
 	err = r.learnServerSites(ctx)
 	for _, resource := range config.Resources {
@@ -107,6 +111,11 @@ func (c Config) checkFields() error {
 			if parsed, err := url.Parse(text); err != nil || parsed.Hostname() == "" || !slices.Contains([]string{"postgres", "postgresql", "redis"}, parsed.Scheme) {
 				return fmt.Errorf("a URL of resource %q is not of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE or redis://HOST:PORT", resource.Name)
 			}
+		}
+	}
+	for _, route := range c.Routes {
+		if _, err := url.Parse(route.URL); err != nil {
+			return fmt.Errorf("a route of batch %q: %w", route.Batch, err)
 		}
 	}
 	return nil
@@ -150,17 +159,42 @@ func (r *Recorder) FindOperation(start time.Duration, matches func(*Operation) b
 }
 
 // BeginFault records that fault starts now. It lasts until endFault is called, or until Finish.
-func (r *Recorder) BeginFault(fault Fault) (endFault func()) {
+// markHealed records that its healing begins.
+func (r *Recorder) BeginFault(fault Fault) (markHealed, endFault func()) {
 	var index int
 	fault.Interval = Interval{Start: r.GetTime(), End: never}
 	r.updateHistory(func(h *History) { index, h.Faults = len(h.Faults), append(h.Faults, fault) })
-	return func() { r.updateHistory(func(h *History) { h.Faults[index].End = r.GetTime() }) }
+	return func() { r.updateHistory(func(h *History) { h.Faults[index].HealedAt = r.GetTime() }) },
+		func() { r.updateHistory(func(h *History) { h.Faults[index].End = r.GetTime() }) }
+}
+
+// AddOverload adds interval to History.Overloads.
+func (r *Recorder) AddOverload(interval Interval) {
+	r.updateHistory(func(h *History) { h.Overloads = append(h.Overloads, interval) })
+}
+
+// CheckRoutingSettled returns an error while a route that no active fault exempts has neither followed a
+// rollback nor exceeded MaxRoutingDuration, so that Check could not judge it yet.
+func (r *Recorder) CheckRoutingSettled() error {
+	var snapshot History
+	r.updateHistory(func(h *History) {
+		snapshot = *h
+		snapshot.Faults, snapshot.Commands, snapshot.Duration = slices.Clone(h.Faults), slices.Clone(h.Commands), r.GetTime()
+	})
+	for _, route := range snapshot.listRolledBackRoutes() {
+		if route.firstAtSource == nil && route.End == snapshot.Duration && route.Start <= route.End && route.getDuration() <= MaxRoutingDuration {
+			return fmt.Errorf("%s: the source site has not answered yet", route)
+		}
+	}
+	return nil
 }
 
 // RunCommand runs an operator command to its result, and records it.
 func (r *Recorder) RunCommand(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
 	command.ID = cmp.Or(command.ID, rand.Text())
-	record := Command{Command: command, Interval: Interval{Start: r.GetTime()}}
+	record := Command{Command: command, Interval: Interval{Start: r.GetTime(), End: never}}
+	var index int
+	r.updateHistory(func(h *History) { index, h.Commands = len(h.Commands), append(h.Commands, record) })
 	for isDetached := true; isDetached && ctx.Err() == nil; {
 		attemptCtx, cancel := ctx, func() {}
 		if command.Kind == api.CommandRollback && record.RoutedAt == 0 && r.GetTime()-record.Start <= MaxRoutingDuration {
@@ -177,7 +211,7 @@ func (r *Recorder) RunCommand(ctx context.Context, command api.Command) (result 
 		record.Error = err.Error()
 	}
 	record.End, record.Result = r.GetTime(), result
-	r.updateHistory(func(h *History) { h.Commands = append(h.Commands, record) })
+	r.updateHistory(func(h *History) { h.Commands[index] = record })
 	return result, err
 }
 

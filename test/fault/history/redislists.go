@@ -61,7 +61,7 @@ func readRedisLists(ctx context.Context, url, keyPrefix string, keyLimit int64) 
 	if _, err := pipeline.Exec(ctx); err != nil {
 		return FinalState{}, err
 	}
-	state := FinalState{Lists: map[int64][]int64{}}
+	state := FinalState{IsRedis: true, Lists: map[int64][]int64{}}
 	for key, reply := range replies {
 		var list []int64
 		if err := reply.ScanSlice(&list); err != nil {
