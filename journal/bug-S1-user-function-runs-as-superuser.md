@@ -10,4 +10,6 @@
 
 **Test.** `TestNoFunctionOfAUserRunsAsTheSuperuser`, `TestNeitherThePreflightNorTheWarmUpRunsAUsersFunction`.
 
-**Cost.** Those skips, and the agents' CPU time for the hash. The functions of `amcheck` and `pg_prewarm` are still called by name, one round trip after their owner was checked, so the owner of their schema could race that check.
+**Cost.** Those skips, and the agents' CPU time for the hash.
+
+**The extensions' functions** were called by name, one round trip after their owner was checked, so the owner of their schema could race that check. The warm-up now calls `pg_prewarm` by its OID (`TestAFunctionThatTakesTheNameOfTheExtensionsIsNotCalled`). A WAL sender refuses such a call, so near a connection limit indexes reach only the page cache. `verify` connects as one, and therefore locks the rows of `bt_index_check` and its schema on the primary for each table (`TestTheNameOfTheIndexCheckerCannotChangeBeforeItsCall`).

@@ -153,18 +153,26 @@ func (l Loader) loadRelation(ctx context.Context, connection *pgx.Conn, relation
 	statement := `SELECT count(currtid2($3::oid::regclass::text, ('(' || block || ',1)')::tid)) FROM ` + ranges +
 		`, generate_series(first, first + length - 1) AS block
 		WHERE (SELECT pg_is_in_recovery()) AND block < (SELECT pg_relation_size($3::oid) / current_setting('block_size')::int)`
+	loadRanges := func(firstBlocks, lengths []int64) error {
+		_, err := connection.Exec(ctx, statement, pgx.QueryExecModeSimpleProtocol, firstBlocks, lengths, oid)
+		return err
+	}
 	if !isTable {
 		function, err := adminpool.FindExtensionFunction(ctx, connection, "pg_prewarm", "pg_prewarm(regclass, text, text, int8, int8)")
-		if function == "" {
+		if function == 0 {
 			return err
 		}
-		statement = `SELECT ` + function + `($3::oid::regclass, 'buffer'::text, 'main'::text, first, first + length - 1) FROM ` + ranges
+		// A standby cannot lock the function's name, which the owner of its schema could give to another function.
+		loadRanges = func(firstBlocks, lengths []int64) error {
+			var argumentLists [][]any
+			for index, first := range firstBlocks {
+				argumentLists = append(argumentLists, []any{oid, "buffer", "main", first, first + lengths[index] - 1})
+			}
+			return adminpool.CallFunction(ctx, connection.PgConn(), function, argumentLists)
+		}
 	}
 	for start, end := range groupRanges(relation.Lengths, blocksPerStatement) {
-		err := l.Budget.RunStep(ctx, func() error {
-			_, err := connection.Exec(ctx, statement, pgx.QueryExecModeSimpleProtocol, relation.FirstBlocks[start:end], relation.Lengths[start:end], oid)
-			return err
-		})
+		err := l.Budget.RunStep(ctx, func() error { return loadRanges(relation.FirstBlocks[start:end], relation.Lengths[start:end]) })
 		if err != nil {
 			return err
 		}

@@ -127,3 +127,28 @@ func TestASilentStandbyDoesNotDelayASchemaChange(t *testing.T) {
 		require.NoError(t, err, trigger)
 	}
 }
+
+func TestTheNameOfTheIndexCheckerCannotChangeBeforeItsCall(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	comparison := newComparison(t, server, connectAndExecute(t, server, "CREATE SCHEMA tools; CREATE EXTENSION amcheck SCHEMA tools; CREATE TABLE orders (id int PRIMARY KEY)"))
+	owner := connectAndExecute(t, server, "SELECT")
+	var results []error
+	tryLockingNames := sync.OnceFunc(func() {
+		for _, row := range []string{"pg_namespace WHERE nspname = 'tools'", "pg_proc WHERE proname = 'bt_index_check'"} {
+			_, err := owner.Exec(t.Context(), "SELECT FROM "+row+" FOR NO KEY UPDATE NOWAIT")
+			results = append(results, err)
+		}
+	})
+	comparison.Standbys[0].Config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return pausedConnection{connection, "tools.bt_index_check(", tryLockingNames}, err
+	}
+	result, err := comparison.CompareDatabases(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, append(result.Skipped, result.Differences...))
+	require.Len(t, results, 2)
+	for _, err := range results {
+		require.ErrorContains(t, err, "55P03")
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/postgres/adminpool"
 	"siteshift.example/siteshift/internal/agent/postgres/rowdigest"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -49,10 +48,7 @@ func listTables(ctx context.Context, primary *pgx.Conn) ([]table, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[table])
 }
 
-// findIndexChecker returns the qualified name of amcheck's function, or "" if that extension is not installed.
-func findIndexChecker(ctx context.Context, reader *pgx.Conn) (string, error) {
-	return adminpool.FindExtensionFunction(ctx, reader, "amcheck", "bt_index_check(regclass, bool)")
-}
+const indexCheckerExtension, indexCheckerSignature = "amcheck", "bt_index_check(regclass, bool)"
 
 // compareTable adds the table to the result. It holds the table's lock on the primary throughout, so
 // no lock conflict can hold up a standby's replay, and gives way to any session that waits for it.
@@ -129,6 +125,10 @@ func (d *databaseComparison) scanTable(ctx context.Context, t table, digests []d
 	if err := d.lockTable(ctx, t); err != nil {
 		return err
 	}
+	indexChecker, err := d.lockIndexChecker(ctx)
+	if err != nil {
+		return err
+	}
 	results := make(chan error, 1)
 	waitForStandbys := func() error {
 		select {
@@ -149,7 +149,7 @@ func (d *databaseComparison) scanTable(ctx context.Context, t table, digests []d
 	tasks.Go(func() {
 		results <- d.runOnStandbys(func(index int) error {
 			reader, result := d.readers[1+index], &digests[1+index]
-			indexError := d.checkIndexes(ctx, reader, t)
+			indexError := d.checkIndexes(ctx, reader, t, indexChecker)
 			*result = d.computeDigest(ctx, reader, t)
 			result.err = cmp.Or(result.err, indexError)
 			return nil
@@ -194,7 +194,7 @@ func (d *databaseComparison) computeDigest(ctx context.Context, reader *pgx.Conn
 // checkIndexes checks the B-tree indexes of t, and that they hold every row. If an expression relies on the
 // application's search_path, it checks only the structure of the indexes with expressions: a guessed path could
 // compute other keys. amcheck evaluates them as the table's owner.
-func (d *databaseComparison) checkIndexes(ctx context.Context, reader *pgx.Conn, t table) error {
+func (d *databaseComparison) checkIndexes(ctx context.Context, reader *pgx.Conn, t table, indexChecker string) error {
 	const query = `SELECT indexrelid, indexprs IS NULL AND indpred IS NULL, pg_relation_size(indexrelid) + pg_relation_size(indrelid)
 		FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
 		WHERE indrelid = %d AND amname = 'btree' AND indisvalid AND pg_relation_filenode(indexrelid) = relfilenode`
@@ -210,7 +210,7 @@ func (d *databaseComparison) checkIndexes(ctx context.Context, reader *pgx.Conn,
 			err = d.Budget.WaitForBytes(ctx, int(min(remaining, chunkSize)))
 		}
 		if err == nil {
-			err = checkIndex(ctx, reader, index)
+			err = checkIndex(ctx, reader, index, indexChecker)
 		}
 	}
 	return err
@@ -224,12 +224,8 @@ type btreeIndex struct {
 	ReadSize int64
 }
 
-func checkIndex(ctx context.Context, reader *pgx.Conn, index btreeIndex) error {
+func checkIndex(ctx context.Context, reader *pgx.Conn, index btreeIndex, indexChecker string) error {
 	const undefinedObjectClass = "42"
-	indexChecker, err := findIndexChecker(ctx, reader)
-	if indexChecker == "" {
-		return cmp.Or(err, errors.New("the extension amcheck was dropped or moved after the snapshot"))
-	}
 	runCheck := func(comparesRows bool) error {
 		_, err := reader.Exec(ctx, fmt.Sprintf("SAVEPOINT indexes; SELECT %s(%d::oid::regclass, %t)", indexChecker, index.OID, comparesRows))
 		if err != nil {
@@ -238,7 +234,7 @@ func checkIndex(ctx context.Context, reader *pgx.Conn, index btreeIndex) error {
 		}
 		return err
 	}
-	err = runCheck(true)
+	err := runCheck(true)
 	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && strings.HasPrefix(refusal.Code, undefinedObjectClass) {
 		return runCheck(index.IsPlain)
 	}

@@ -218,13 +218,13 @@ func (d *databaseComparison) compareTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	indexChecker, err := findIndexChecker(ctx, d.readers[0])
+	indexChecker, err := adminpool.FindExtensionFunction(ctx, d.readers[0], indexCheckerExtension, indexCheckerSignature)
 	if err != nil {
 		return err
 	}
-	d.checksIndexes = indexChecker != ""
+	d.checksIndexes = indexChecker != 0
 	d.result.Databases = append(d.result.Databases, api.VerifiedDatabase{Name: d.name, Position: position, HasCheckedIndexes: d.checksIndexes})
-	if slices.ContainsFunc(tables, func(t table) bool { return t.NeedsPlan }) {
+	if d.checksIndexes || slices.ContainsFunc(tables, func(t table) bool { return t.NeedsPlan }) {
 		if d.guard, err = d.Primary.connect(ctx, d.name); err != nil {
 			return err
 		}
