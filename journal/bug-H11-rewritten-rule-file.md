@@ -8,4 +8,7 @@
 - **Test:** `TestEditsOfTheRuleFile`.
 - **Cost:** Direct access is closed again only once the writer has finished.
 
-**Not covered.** A writer that opens the file during the agent's own replacement, or on a file system without leases, can lose its output.
+A writer that arrived while the agent synced its replacement still lost its output. The agent now keeps the lease, exchanges the two files, and exchanges them
+back if the lease was broken or another file had taken the name (`TestAWriterThatArrivesDuringAReplacementLosesNoOutput`).
+
+**Not covered.** A file system without leases does not show an idle writer, and no call shows one between its lookup of the name and its break of the lease.

@@ -5,6 +5,10 @@
 - **Cause:** The last valid rules were those of the last login.
 - **Fix:** The agent also reads the rules whenever its check, every 0.5 s, finds the file changed.
 - **Test:** `TestEditsOfTheRuleFile`.
-- **Cost:** A file that includes others is parsed at every check. A version that lasts under 0.5 s can be missed.
+- **Cost:** A file that includes others is parsed at every check.
 
-**Not covered.** A valid file that an invalid one replaces within 0.5 s is missed.
+A version that lasted under 0.5 s was still missed, although the server could have loaded it. The agent now counts versions with inotify. If it has missed one,
+the server has reloaded, and the current file is invalid, the gate refuses logins until the file is corrected.
+
+**Open.** Only `pg_hba.conf` itself is watched, not a file that it includes (an expected failure in the same test). No view names the file of an `@` list.
+Refusing logins after every reload of an invalid file was rejected, since one typing error would then be an outage.

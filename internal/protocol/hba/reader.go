@@ -52,10 +52,16 @@ SELECT $1::text::name::text, $2::text::name::text,
 
 // Reader reads policies from one server. The zero value is ready, and safe for concurrent use.
 type Reader struct {
+	// Versions is for pg_hba.conf.
+	Versions VersionCounter
+
 	// mutex keeps a burst of logins from taking every connection of the pool.
 	mutex sync.Mutex
 	// lastRules stay in force while the file is missing, has an error or has no entry, as they do in the server.
 	lastRules []Rule
+	// versionCount and reloadedAt are the count of Versions and the Unix time of the server's last reload, at the last read.
+	versionCount uint64
+	reloadedAt   float64
 	// lastReadAt is the start of the last successful read, which serves every login that began before it.
 	lastReadAt time.Time
 	// policies were read after lastReadAt. They are keyed by user and database.
@@ -143,14 +149,22 @@ type ruleRow struct {
 func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	var before, after []byte
 	var ruleRows []ruleRow
+	var reloadedAt float64
 	var batch pgx.Batch
+	batch.Queue("SELECT date_part('epoch', pg_conf_load_time())").QueryRow(func(row pgx.Row) error { return row.Scan(&reloadedAt) })
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	batch.Queue(rulesQuery).Query(func(rows pgx.Rows) (err error) {
 		ruleRows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ruleRow])
 		return err
 	})
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
-	if err := admin.SendBatch(ctx, &batch).Close(); err != nil {
+	versionCount := r.Versions.readCount()
+	err := admin.SendBatch(ctx, &batch).Close()
+	// The server may have loaded a version that no read has seen, so it may refuse a login that lastRules admit.
+	if r.Versions.readCount() > r.versionCount+1 && reloadedAt > r.reloadedAt {
+		r.lastRules = nil
+	}
+	if err != nil {
 		if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == codeUndefinedFile && r.lastRules != nil {
 			return nil
 		}
@@ -159,6 +173,7 @@ func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	if !bytes.Equal(before, after) {
 		return errors.New("pg_hba.conf has changed while it was being read")
 	}
+	r.versionCount, r.reloadedAt = versionCount, reloadedAt
 	if index := slices.IndexFunc(ruleRows, func(row ruleRow) bool { return row.Type == "" }); index >= 0 {
 		if r.lastRules != nil {
 			return nil

@@ -20,7 +20,7 @@ type Control struct {
 	Configuration *serverconfig.Configuration
 	peerLogins    peerLogins
 	policies      hba.Reader
-	// refreshedContent is that of pg_hba.conf before the last read by refreshPolicies.
+	// refreshedContent is that of pg_hba.conf, with its version count, before the last read by refreshPolicies.
 	refreshedContent atomic.Pointer[string]
 }
 

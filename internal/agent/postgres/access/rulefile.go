@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"time"
 
@@ -12,7 +14,9 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
 const writerPollInterval = 10 * time.Millisecond
@@ -26,16 +30,19 @@ var (
 // editRuleFile is serverconfig.EditFile for a file that the operator may be rewriting. It waits until no process
 // has the file open for writing, since the rest of that process's output would go to the replaced file.
 func editRuleFile(ctx context.Context, path string, edit func(content string) string) (isChanged bool, err error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	for {
-		isBusy := false
-		isChanged, err = serverconfig.EditFile(path, func(content string) string {
-			edited := edit(content)
-			if isBusy = edited != content && !hasFinalContent(path, content); isBusy {
-				return content
-			}
-			return edited
-		})
-		if !isBusy || err != nil {
+		content, err := files.ReadIfPresent(path)
+		edited := edit(content)
+		if err != nil || edited == content {
+			return false, err
+		}
+		if !files.IsPresent(path) {
+			return serverconfig.EditFile(path, edit)
+		}
+		if isChanged, err = tryReplaceFile(path, content, edited, exchangeFiles); isChanged || err != nil {
 			return isChanged, err
 		}
 		if clock.Sleep(ctx, writerPollInterval) != nil {
@@ -44,17 +51,43 @@ func editRuleFile(ctx context.Context, path string, edit func(content string) st
 	}
 }
 
-// hasFinalContent reports whether the file at path has content and no writer. A writer makes the kernel refuse a read
-// lease. A file system without leases shows none.
-func hasFinalContent(path, content string) bool {
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); errors.Is(err, unix.EAGAIN) {
-			return false
-		}
+func exchangeFiles(first, second string) error {
+	return unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE)
+}
+
+// tryReplaceFile replaces content with edited, unless another process writes or replaces the file at path. A writer makes
+// the kernel refuse or break a read lease. A file system without leases shows none.
+func tryReplaceFile(path, content, edited string, exchange func(first, second string) error) (isReplaced bool, err error) {
+	original, err := os.Open(path)
+	if err != nil {
+		return false, err
 	}
-	current, _ := files.ReadIfPresent(path)
-	return current == content
+	defer original.Close()
+	_, leaseErr := unix.FcntlInt(original.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	info, statErr := original.Stat()
+	current, err := io.ReadAll(original)
+	if err := errors.Join(statErr, err); err != nil || errors.Is(leaseErr, unix.EAGAIN) || string(current) != content {
+		return false, err
+	}
+	temporary := path + hba.TemporarySuffix
+	defer os.Remove(temporary)
+	if err := errors.Join(durable.WriteFile(temporary, []byte(edited)), os.Chmod(temporary, info.Mode().Perm())); err != nil {
+		return false, err
+	}
+	isUnchanged := func(location string) bool {
+		lease, _ := unix.FcntlInt(original.Fd(), unix.F_GETLEASE, 0)
+		found, err := os.Stat(location)
+		return err == nil && os.SameFile(info, found) && found.ModTime().Equal(info.ModTime()) && (leaseErr != nil || lease == unix.F_RDLCK)
+	}
+	switch {
+	case !isUnchanged(path):
+		return false, nil
+	case exchange(temporary, path) != nil: // The file system may lack that call.
+		err = os.Rename(temporary, path)
+	case !isUnchanged(temporary):
+		return false, exchangeFiles(temporary, path)
+	}
+	return err == nil, errors.Join(err, durable.SyncDirectory(filepath.Dir(path)))
 }
 
 // prependRules leaves a pg_hba.conf without entries as it is. The server refuses to load it, and rules would make it valid.
@@ -68,6 +101,7 @@ func prependRules(rules, content string) string {
 // refreshPolicies follows each edit of the file at path, so that a later error in it leaves the latest valid rules in force.
 func (c *Control) refreshPolicies(ctx context.Context, path string) {
 	content, _ := files.ReadIfPresent(path)
+	content += fmt.Sprint("\n# version ", c.policies.Versions.WatchFile(path))
 	if known := c.refreshedContent.Load(); known != nil && *known == content && !includePattern.MatchString(content) {
 		return
 	}

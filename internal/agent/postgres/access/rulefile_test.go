@@ -2,6 +2,8 @@ package access
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -10,13 +12,16 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const openRules = "local all all trust\nhost all all all trust\n"
@@ -49,6 +54,14 @@ func (f ruleFixture) readMethod() string {
 	return policy.FindRule(f.Context(), netip.MustParseAddr("127.0.0.2"), false).Method
 }
 
+func (f ruleFixture) reloadServer() {
+	var startedAt time.Time
+	require.NoError(f, f.control.Pool.QueryRow(f.Context(), "SELECT now() FROM pg_reload_conf()").Scan(&startedAt))
+	require.Eventually(f, func() (hasReloaded bool) {
+		return f.control.Pool.QueryRow(f.Context(), "SELECT pg_conf_load_time() > $1", startedAt).Scan(&hasReloaded) == nil && hasReloaded
+	}, time.Minute, time.Millisecond)
+}
+
 func TestEditsOfTheRuleFile(t *testing.T) {
 	server := testserver.StartPostgres(t)
 	pool, err := pgxpool.New(t.Context(), server.SocketURL)
@@ -70,6 +83,34 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 		f.closeAccess()
 		f.writeRules("mistake\n" + f.readRules())
 		require.Equal(f, "reject", f.readMethod())
+	})
+
+	runCase("an error revives no rule after a version that only the server has read", func(f ruleFixture) {
+		_, err := f.control.UpdateRules(f.Context(), false)
+		require.NoError(f, err)
+		f.writeRules("mistake\n" + openRules)
+		f.reloadServer()
+		f.closeAccess()
+		require.Equal(f, "trust", f.readMethod(), "the agent's own edit is not a missed version")
+
+		f.writeRules("host all alice all reject\n" + openRules)
+		f.reloadServer()
+		f.writeRules("mistake\n" + openRules)
+		_, err = f.control.ReadPolicy(f.Context(), "alice", "postgres")
+		require.ErrorContains(f, err, "error in line 1")
+		f.writeRules(openRules)
+		require.Equal(f, "trust", f.readMethod())
+	})
+
+	runCase("a version of an included file that only the server has read", func(f ruleFixture) {
+		included := filepath.Join(filepath.Dir(f.path), "rejected")
+		require.NoError(f, os.WriteFile(included, []byte("bob"), 0o644))
+		f.writeRules("host all @rejected all reject\n" + openRules)
+		f.closeAccess()
+		require.NoError(f, os.WriteFile(included, []byte("alice"), 0o644))
+		f.reloadServer()
+		require.NoError(f, os.Remove(included))
+		knownbug.Expect(f, "S7", f.readMethod() == "trust", "the gate admits a role that the server rejects")
 	})
 
 	runCase("a file without entries is neither edited nor applied", func(f ruleFixture) {
@@ -105,4 +146,31 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 		f.closeAccess()
 		require.Contains(f, f.readRules(), `local all "alice" peer`)
 	})
+}
+
+func TestAWriterThatArrivesDuringAReplacementLosesNoOutput(t *testing.T) {
+	path, written := filepath.Join(t.TempDir(), "pg_hba.conf"), make(chan error, 1)
+	for name, startWriter := range map[string]func(){
+		"in place": func() {
+			// This breaks the lease, and the descriptor keeps the file that the writer has looked up.
+			_, err := os.OpenFile(path, os.O_WRONLY|unix.O_NONBLOCK, 0)
+			require.ErrorIs(t, err, unix.EWOULDBLOCK)
+			found, err := os.Open(path)
+			require.NoError(t, err)
+			go func() {
+				defer found.Close()
+				written <- os.WriteFile(fmt.Sprint("/proc/self/fd/", found.Fd()), []byte("operator"), 0o600)
+			}()
+		},
+		"by a rename": func() { written <- durable.WriteFile(path, []byte("operator")) },
+	} {
+		require.NoError(t, os.WriteFile(path, []byte("old"), 0o600))
+		isReplaced, err := tryReplaceFile(path, "old", "agent", func(first, second string) error {
+			startWriter()
+			return exchangeFiles(first, second)
+		})
+		require.NoError(t, errors.Join(err, <-written))
+		require.False(t, isReplaced, name)
+		require.Equal(t, "operator", ruleFixture{T: t, path: path}.readRules(), name)
+	}
 }
