@@ -11,4 +11,6 @@
 If the default user loses those commands later, the primary does not pass that rule to its replicas, so undoing it on the primary
 is enough (`TestRulesThatLockOutTheAgentDoNotReachTheReplicas`).
 
-**Not covered.** Denying `FUNCTION` to the default user after the adoption stops a data Redis until it is allowed again.
+Denying `FUNCTION` after the adoption still stopped a data Redis. The agent now allows exactly its own commands again (`TestOnlyTheAgentsCommandsAreAllowedAgain`).
+That grants nothing, since a user with `ACL SETUSER` can allow itself anything. If `ACL` is denied too, the agent has no way in, and the Redis confirms nothing until
+another user restores the rule.

@@ -95,8 +95,11 @@ func (g *gapState) endDeferral() {
 }
 
 // AwaitOpenTransactions returns once each transaction that is open now has ended. The gate learns the
-// durations of transactions from then until lifetime ends.
+// durations of transactions from then until lifetime ends. Redis needs no gap, since a hold interrupts its blocking commands.
 func (g *Gate) AwaitOpenTransactions(ctx, lifetime context.Context) error {
+	if !g.traits.HasProcessPerSession {
+		return nil
+	}
 	tracker := newDurationTracker()
 	g.durations.Store(tracker)
 	context.AfterFunc(lifetime, func() {

@@ -1,6 +1,7 @@
 package gate_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"strings"
@@ -119,4 +120,14 @@ func TestRedisNameFromHelloNeedsNoPermissionAtAHandoff(t *testing.T) {
 	require.NoError(t, client.Hello(t.Context(), 2, "reader", "pw", "shop").Err())
 	f.handOff()
 	require.Equal(t, "shop", client.ClientGetName(t.Context()).Val())
+}
+
+func TestRedisWorkerDoesNotDelayASwitchover(t *testing.T) {
+	f := startRedisFixture(t)
+	f.exchange(f.dial(f.getAddress()), "BRPOP jobs 0\r\n", "")
+	f.waitForBlockedClients(f.connect(redis.Options{Addr: f.server.Address}), 1)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, f.getPrimary().AwaitRestartGap(ctx))
+	f.exchange(f.dial(f.getAddress()), "PING\r\n", "+PONG\r\n")
 }

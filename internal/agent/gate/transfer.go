@@ -290,9 +290,7 @@ func (s *session) redirect(route domain.Route) error {
 	}
 	redirect := gatewire.Redirect{Route: route, Transfer: gatewire.Transfer{State: s.encodedState}}
 	redirect.ReconnectsAtOnce = s.isSubscribed() || s.connectsWithoutRequest()
-	if s.gate.traits.HasProcessPerSession {
-		redirect.ReconnectAfter = minClaimDelay + rand.N(maxClaimDelay-minClaimDelay)
-	}
+	redirect.ReconnectAfter = minClaimDelay + rand.N(maxClaimDelay-minClaimDelay)
 	if !s.heldSince.IsZero() {
 		redirect.HeldFor = time.Since(s.heldSince)
 	}

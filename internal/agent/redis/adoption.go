@@ -203,7 +203,7 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	}
 	err = errors.Join(e.unsealServer(ctx), e.endMarkers(ctx))
 	if order.IsPrimary {
-		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary} {
+		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary} {
 			if deleteErr := e.client.FunctionDelete(ctx, library).Err(); !goredis.HasErrorPrefix(deleteErr, "Library not found") {
 				err = errors.Join(err, deleteErr)
 			}

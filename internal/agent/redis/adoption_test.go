@@ -3,6 +3,7 @@ package redis
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	goredis "github.com/redis/go-redis/v9"
@@ -136,4 +137,12 @@ func TestSessionWithARemovedPasswordIsNamed(t *testing.T) {
 	require.NoError(t, captureSession())
 	require.NoError(t, e.client.ACLSetUser(ctx, "shop", "<old").Err())
 	require.ErrorContains(t, captureSession(), "no longer valid")
+}
+
+func TestInspectionNamesRenamedCommandsThatThePrimaryPropagates(t *testing.T) {
+	e := startFromFile(t, testserver.StartRedis(t).Host, "rename-command DEL remove\nrename-command MULTI begin")
+	defer e.Process.Forget()
+	problems := strings.Join(e.Inspect(t.Context(), nil).Problems, "\n")
+	require.Contains(t, problems, "replication needs DEL")
+	require.Contains(t, problems, "replication needs MULTI")
 }

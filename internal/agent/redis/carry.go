@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -62,6 +64,8 @@ func (e *Engine) getCarriedPath() string {
 
 func (e *Engine) useConfiguration(stored storedConfiguration) {
 	e.carried.stored.Store(&stored)
+	maxClients, _ := strconv.Atoi(cmp.Or(stored.Settings["maxclients"], e.Resource.Settings["maxclients"]))
+	e.Driver.Slots.SetMaxClients(maxClients)
 	e.Driver.Users.Store(&stored.Users)
 	e.Driver.Renames.Store(session.NewRenames(stored.Renames))
 }
@@ -123,6 +127,9 @@ func (e *Engine) publishAmendedConfiguration(ctx context.Context, amend func(*co
 	e.carried.mutex.Lock()
 	defer e.carried.mutex.Unlock()
 	current, err := e.readConfiguration(ctx)
+	if previous := e.carried.get().Users["default"]; err == nil && previous != "" && current.Users["default"] != previous && e.restorePermissions(ctx) {
+		current, err = e.readConfiguration(ctx)
+	}
 	if err != nil {
 		return err
 	}

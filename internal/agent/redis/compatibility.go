@@ -3,6 +3,7 @@ package redis
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/redis/session"
 )
 
 const (
@@ -30,13 +32,12 @@ var requiredPermissions = []string{
 	"REPLCONF", "REPLICAOF NO ONE", "SCRIPT EXISTS hash", "SCRIPT LOAD code",
 }
 
-// checkPermissions returns an error that names the commands which the ACL denies to the agent.
-func (e *Engine) checkPermissions(ctx context.Context) error {
+// listDeniedCommands returns the examples that the ACL denies to the agent.
+func (e *Engine) listDeniedCommands(ctx context.Context) (denied []string, err error) {
 	commands := slices.Clone(requiredPermissions)
 	if e.Resource.Cache {
 		commands = append(commands, "FLUSHALL")
 	}
-	var denied []string
 	for _, command := range commands {
 		var arguments []any
 		for argument := range strings.FieldsSeq(command) {
@@ -47,16 +48,39 @@ func (e *Engine) checkPermissions(ctx context.Context) error {
 		}
 		answer, err := e.client.ACLDryRun(ctx, "default", arguments...).Result()
 		if err != nil {
-			return fmt.Errorf("ACL DRYRUN default %s has failed: %w", command, err)
+			return nil, fmt.Errorf("ACL DRYRUN default %s has failed: %w", command, err)
 		}
 		if answer != "OK" {
 			denied = append(denied, command)
 		}
 	}
+	return denied, nil
+}
+
+// restorePermissions allows the agent's commands again, and reports whether it has changed a rule. That gives the default
+// user no new power, since it works only if that user may change its own rules.
+func (e *Engine) restorePermissions(ctx context.Context) (isChanged bool) {
+	denied, _ := e.listDeniedCommands(ctx)
+	for _, example := range denied {
+		words := strings.Fields(example)
+		rule := "+" + words[0]
+		if slices.Contains(session.ContainerCommands, words[0]) {
+			rule += "|" + words[1]
+		}
+		err := e.client.ACLSetUser(ctx, "default", rule).Err()
+		slog.Warn("restoring a permission of the default user that the agent needs", "resource", e.Resource.Name, "rule", rule, "error", err)
+		isChanged = isChanged || err == nil
+	}
+	return isChanged
+}
+
+// checkPermissions returns an error that names the commands which the ACL denies to the agent.
+func (e *Engine) checkPermissions(ctx context.Context) error {
+	denied, err := e.listDeniedCommands(ctx)
 	if len(denied) > 0 {
 		return fmt.Errorf("the agent logs in as the default user, which may not run %s; allow that in the ACL", strings.Join(denied, ", "))
 	}
-	return nil
+	return err
 }
 
 // checkVersion returns an error for the api.Inspection.Version of a server that has no function libraries.

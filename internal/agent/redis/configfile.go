@@ -19,10 +19,11 @@ const (
 )
 
 // requiredCommands are used by the agent or the gate. They may be renamed, but not disabled.
-var requiredCommands = strings.Fields("ACL CLIENT CONFIG DISCARD EXEC FUNCTION INFO MULTI REPLICAOF")
+var requiredCommands = strings.Fields("ACL CLIENT CONFIG DISCARD FUNCTION INFO REPLICAOF")
 
-// replicationCommands are sent by a replica under their original names.
-var replicationCommands = strings.Fields("PING PSYNC REPLCONF")
+// replicationCommands are sent under their original names: by a replica, or by a primary for an expiry, a script or a command that it rewrites.
+var replicationCommands = strings.Fields(`PING PSYNC REPLCONF DEL EXEC HDEL HSET LMOVE LPOP MULTI PERSIST PEXPIREAT RPOP RPOPLPUSH SELECT SET SREM
+	UNLINK XCLAIM XGROUP ZPOPMAX ZPOPMIN HPERSIST HPEXPIREAT`)
 
 // oftenDisabledCommands exist in every supported version, so the absence of one reveals a rename-command.
 var oftenDisabledCommands = strings.Fields("bgrewriteaof bgsave debug del eval flushall flushdb keys migrate module monitor save shutdown slaveof swapdb")

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	goredis "github.com/redis/go-redis/v9"
@@ -62,6 +63,9 @@ func (e *Engine) readConfiguration(ctx context.Context) (current configuration, 
 	if err != nil {
 		return current, fmt.Errorf("read the server's configuration: %w", err)
 	}
+	// The running server's value can differ from the stored one and from the inventory's.
+	maxClients, _ := strconv.Atoi(settings.Val()["maxclients"])
+	e.Driver.Slots.SetMaxClients(maxClients)
 	current = e.carried.get().configuration
 	current.Settings, current.Users = e.selectCarriedSettings(settings.Val()), map[string]string{}
 	for _, line := range users.Val() {

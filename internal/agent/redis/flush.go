@@ -4,6 +4,8 @@ import (
 	"context"
 	"strconv"
 	"strings"
+
+	goredis "github.com/redis/go-redis/v9"
 )
 
 const deleteBatchSize = 10000
@@ -11,7 +13,7 @@ const deleteBatchSize = 10000
 // deleteAllKeys empties a cache, key by key if FLUSHALL is disabled.
 func (e *Engine) deleteAllKeys(ctx context.Context) error {
 	if e.Driver.Renames.Load().GetCurrentName("FLUSHALL") != "" {
-		return e.client.FlushAllAsync(ctx).Err()
+		return e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) { pipeline.FlushAllAsync(ctx) })
 	}
 	sections, err := e.client.InfoMap(ctx, "keyspace").Result()
 	for name := range sections["Keyspace"] {
@@ -29,7 +31,11 @@ func (e *Engine) deleteDatabaseKeys(ctx context.Context, databaseIndex int) erro
 	for cursor := uint64(0); ; {
 		keys, next, err := client.Scan(ctx, cursor, "", deleteBatchSize).Result()
 		if len(keys) > 0 {
-			err = client.Unlink(ctx, keys...).Err()
+			err = e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) {
+				pipeline.Select(ctx, databaseIndex)
+				pipeline.Unlink(ctx, keys...)
+				pipeline.Select(ctx, 0)
+			})
 		}
 		if err != nil || next == 0 {
 			return err

@@ -21,6 +21,7 @@ const (
 	scriptLibrary     = "siteshift_scripts"
 	markerLibrary     = session.MarkerLibrary
 	subscriberLibrary = "siteshift_subscribers"
+	sessionLibrary    = "siteshift_sessions"
 )
 
 // encodeLibrary returns the code of a library whose function returns values.
@@ -37,6 +38,15 @@ func encodeLibrary(library string, values []string) string {
 // storeValues replaces library with one whose function returns values.
 func (e *Engine) storeValues(ctx context.Context, library string, values []string) error {
 	return e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) { pipeline.FunctionLoadReplace(ctx, encodeLibrary(library, values)) })
+}
+
+// storeOptionalValues is storeValues, but creates no library without values.
+func (e *Engine) storeOptionalValues(ctx context.Context, library string, values []string) error {
+	published, err := e.loadValues(ctx, library)
+	if err != nil || len(values)+len(published) == 0 {
+		return err
+	}
+	return e.storeValues(ctx, library, values)
 }
 
 // loadValues returns what storeValues has stored, or nothing. It does not call the function: a client may have

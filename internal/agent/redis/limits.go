@@ -7,8 +7,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	goredis "github.com/redis/go-redis/v9"
+
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+const (
+	minReplicasName = "min-replicas-to-write"
+	// replicaTimeout allows for a replica that retries once a second.
+	replicaTimeout = 1500 * time.Millisecond
 )
 
 // writeLimit is a setting that makes a server refuse writes with errorCode, unless it has liftedValue.
@@ -16,7 +25,7 @@ type writeLimit struct{ errorCode, name, liftedValue string }
 
 var writeLimits = []writeLimit{
 	{"OOM", "maxmemory", strconv.FormatInt(math.MaxInt64, 10)},
-	{"NOREPLICAS", "min-replicas-to-write", "0"},
+	{"NOREPLICAS", minReplicasName, "0"},
 	{"MISCONF", "stop-writes-on-bgsave-error", "no"},
 }
 
@@ -66,4 +75,18 @@ func (e *Engine) runWithSettings(ctx context.Context, temporary map[string]strin
 		}
 	}
 	return err
+}
+
+// awaitRequiredReplicas waits up to replicaTimeout until min-replicas-to-write admits the held writes. A promotion disconnects the replicas.
+func (e *Engine) awaitRequiredReplicas(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	requiredCount, _ := strconv.Atoi(e.client.ConfigGet(ctx, minReplicasName).Val()[minReplicasName])
+	for requiredCount > 0 {
+		// The field is absent if the limit is off.
+		count, err := strconv.Atoi(e.client.InfoMap(ctx, "replication").Item("Replication", "min_slaves_good_slaves"))
+		if err != nil || count >= requiredCount || clock.Sleep(ctx, startPollDelay) != nil {
+			return
+		}
+	}
 }

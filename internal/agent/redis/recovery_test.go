@@ -393,11 +393,45 @@ func TestReplicaKeepsItsFilesWhenTheInventoryNamesOthers(t *testing.T) {
 
 func TestRulesThatLockOutTheAgentDoNotReachTheReplicas(t *testing.T) {
 	ctx, p := t.Context(), startDataPair(t, "")
-	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "-@scripting").Err())
+	require.NoError(t, p.primary.client.ACLSetUser(ctx, "operator", "on", ">pw", "+@all").Err())
+	operator := goredis.NewClient(&goredis.Options{Addr: p.primary.Replica.Address, Username: "operator", Password: "pw"})
+	defer operator.Close()
+	require.NoError(t, operator.ACLSetUser(ctx, "default", "-@scripting", "-acl|setuser").Err())
 	require.ErrorContains(t, p.primary.publishConfiguration(ctx), "NOPERM")
-	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "+@scripting").Err())
+	require.NoError(t, operator.ACLSetUser(ctx, "default", "+@all").Err())
 	require.NoError(t, p.primary.publishConfiguration(ctx))
 	p.saveValue("second")
+}
+
+func TestOnlyTheAgentsCommandsAreAllowedAgain(t *testing.T) {
+	ctx, p := t.Context(), startDataPair(t, "")
+	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "-@scripting").Err())
+	require.NoError(t, p.primary.publishConfiguration(ctx))
+	p.saveValue("second")
+	for _, e := range []*Engine{p.primary, p.standby} {
+		require.Eventually(t, func() bool { return goredis.HasErrorPrefix(e.client.Eval(ctx, "return 1", nil).Err(), "NOPERM") }, testTimeout, startPollDelay)
+	}
+}
+
+func TestFailoverEmptiesACacheThatRequiresReplicas(t *testing.T) {
+	for _, directive := range []string{"", `rename-command FLUSHALL ""`} {
+		ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, directive)
+		require.NoError(t, e.AttachPrimary(ctx))
+		require.NoError(t, e.client.Set(ctx, "key", 1, 0).Err())
+		require.NoError(t, e.client.Copy(ctx, "key", "key", 3, false).Err())
+		require.NoError(t, e.client.ConfigSet(ctx, "min-replicas-to-write", "1").Err())
+		require.NoError(t, e.deleteAllKeys(ctx))
+		require.Empty(t, e.client.InfoMap(ctx, "keyspace").Val()["Keyspace"])
+		e.Process.Forget()
+	}
+}
+
+func TestPromotionWaitsForTheReplicasThatWritesRequire(t *testing.T) {
+	p := startDataPair(t, "")
+	require.NoError(t, p.primary.client.ConfigSet(t.Context(), "min-replicas-to-write", "2").Err())
+	startedAt := time.Now()
+	p.promoteServer(ownership.FirstEpoch)
+	require.Greater(t, time.Since(startedAt), time.Second, "a replica retries once a second")
 }
 
 // damageValue changes value in the append-only files of e, and keeps its length.

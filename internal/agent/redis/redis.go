@@ -177,9 +177,14 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 
 // Promote implements engine.Engine.
 func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	isResuming := e.primaryEpoch == goal.Epoch
 	if err := e.enableWrites(ctx, goal); err != nil {
 		return err
 	}
+	if goal.Lossless || isResuming {
+		e.expectSessions(ctx)
+	}
+	e.awaitRequiredReplicas(ctx)
 	go e.watchConfiguration(ctx)
 	if e.Resource.Cache {
 		return nil
@@ -218,7 +223,7 @@ func (e *Engine) enableWrites(ctx context.Context, goal ownership.Goal) error {
 
 // Seal implements engine.Engine. The pause also stops expiry, eviction and direct clients.
 func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
-	err := errors.Join(e.Preflight(ctx), e.publishSubscribers(ctx), e.client.ConfigSet(ctx, pingPeriodName, sealedPingPeriod).Err())
+	err := errors.Join(e.Preflight(ctx), e.publishSubscribers(ctx), e.publishSessionCount(ctx), e.client.ConfigSet(ctx, pingPeriodName, sealedPingPeriod).Err())
 	if err == nil && e.Resource.Cache {
 		err = e.client.Do(ctx, "CLIENT", "PAUSE", sealDuration.Milliseconds(), "WRITE").Err()
 	} else if err == nil {

@@ -12,7 +12,9 @@ import (
 )
 
 // SuspendPrimary implements engine.Adopter. The server cannot list its scripts, which a later handoff needs.
-func (e *Engine) SuspendPrimary(ctx context.Context) error { return e.publishScripts(ctx) }
+func (e *Engine) SuspendPrimary(ctx context.Context) error {
+	return errors.Join(e.publishScripts(ctx), e.publishSessionCount(ctx))
+}
 
 // ResumePrimary implements engine.Adopter.
 func (e *Engine) ResumePrimary(ctx context.Context, id engine.ProcessID) error {

@@ -13,12 +13,7 @@ const subscriberTimeout = 500 * time.Millisecond
 // publishSubscribers tells the next primary which subscribers to wait for. If the server refuses that,
 // they are only closed, while a failed seal or promotion would end the server.
 func (e *Engine) publishSubscribers(ctx context.Context) error {
-	ids := e.Driver.Subscribers.ListIDs()
-	published, err := e.loadValues(ctx, subscriberLibrary)
-	if err == nil && len(ids)+len(published) > 0 {
-		err = e.storeValues(ctx, subscriberLibrary, ids)
-	}
-	return ignoreRefusal(err)
+	return ignoreRefusal(e.storeOptionalValues(ctx, subscriberLibrary, e.Driver.Subscribers.ListIDs()))
 }
 
 // admitSubscribers waits for the subscribers of a sealed primary. After a failover it admits none.

@@ -56,7 +56,8 @@ const (
 // configurationCommands change what the replicas take over from their primary.
 var configurationCommands = []string{"ACL DELUSER", "ACL LOAD", "ACL SETUSER", "CONFIG SET"}
 
-var containerCommands = []string{"ACL", commandClient, "CONFIG", "FUNCTION", "SCRIPT"}
+// ContainerCommands take a subcommand.
+var ContainerCommands = []string{"ACL", commandClient, "CONFIG", "FUNCTION", "SCRIPT"}
 
 var commandEffects = indexCommands(map[effect]string{
 	effectBlock:        "BLPOP,BRPOP,BRPOPLPUSH,BLMOVE,BLMPOP,BZPOPMIN,BZPOPMAX,BZMPOP,XREAD,XREADGROUP,WAIT,WAITAOF",
@@ -90,7 +91,7 @@ func indexCommands[Class comparable](namesByClass map[Class]string) map[string]C
 
 // command is a request whose reply the gate has to observe.
 type command struct {
-	// name is in upper case, and includes the subcommand of one of containerCommands.
+	// name is in upper case, and includes the subcommand of one of ContainerCommands.
 	name   string
 	effect effect
 	// arguments include the name. They are set if effect.needsArguments.
@@ -107,7 +108,7 @@ type command struct {
 // more of the argumentCount arguments.
 func (s *Session) classifyCommand(leading [][]byte, argumentCount int) (result command, isClassified bool) {
 	result.name, result.argumentCount = s.renames.GetOriginalName(string(leading[0])), argumentCount-1
-	if slices.Contains(containerCommands, result.name) && argumentCount > 1 {
+	if slices.Contains(ContainerCommands, result.name) && argumentCount > 1 {
 		if len(leading) < 2 {
 			return result, false
 		}

@@ -21,6 +21,7 @@ type Driver struct {
 	// Scripts collects the scripts that the clients load.
 	Scripts     ScriptCache
 	Subscribers SubscriberSet
+	Slots       SlotSet
 	// ConfigurationChangeCount grows before a reply that may confirm a change of settings or users.
 	ConfigurationChangeCount atomic.Uint64
 	// Renames holds the server's rename-command directives, if it has any.
@@ -47,8 +48,11 @@ func (d *Driver) NewSession(ctx context.Context, endpoints driver.Endpoints, enc
 
 func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, encodedState []byte) (*Session, error) {
 	s := &Session{driver: d, ctx: ctx, epoch: endpoints.Epoch, renames: d.Renames.Load(), canMoveSubscriptions: endpoints.Client.CanReconnectAtOnce}
-	s.observedScripts = map[string]string{}
-	context.AfterFunc(ctx, func() { d.Subscribers.setMember(s, "") })
+	s.observedScripts, s.hasMoved = map[string]string{}, len(encodedState) > 0
+	context.AfterFunc(ctx, func() {
+		d.Subscribers.setMember(s, "")
+		d.Slots.releaseSlot(s)
+	})
 	return s, s.state.decode(encodedState)
 }
 

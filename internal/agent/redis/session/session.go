@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -34,12 +35,17 @@ type Session struct {
 	canMoveSubscriptions bool
 
 	state sessionState
+	// hasMoved is set if the session has come from another server connection, and isCaptured from a Capture until the next command.
+	hasMoved   bool
+	isCaptured atomic.Bool
 	// immovableReason is set once the connection has state that cannot be transferred.
 	immovableReason string
 
 	sentCount, answeredCount uint64
 	// requiredCount is sentCount after the last command that may change or return data.
 	requiredCount uint64
+	// transactionEndCount is sentCount after the last command that may end a MULTI.
+	transactionEndCount uint64
 	// observed holds the unanswered commands that have an effect, oldest first.
 	observed     []command
 	observedSize int
@@ -106,7 +112,8 @@ func (s *Session) GetIdleTime() time.Time {
 
 // NeedsRequest reports whether the client's next bytes certainly belong to the open transaction.
 func (s *Session) NeedsRequest() bool {
-	return s.isInRequest() || !s.isUntracked && s.sentCount == s.answeredCount && s.transaction.isOpen()
+	staysInMulti := s.transaction.isInMulti && s.answeredCount >= s.transactionEndCount
+	return s.isInRequest() || !s.isUntracked && (staysInMulti || s.sentCount == s.answeredCount && s.transaction.isOpen())
 }
 
 // ScanRequest consumes a part of at most one command from input, and returns the bytes for the
@@ -200,6 +207,10 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	if command.name != "PING" && command.effect != effectSubscription {
 		s.requiredCount = s.sentCount
 	}
+	if slices.Contains([]effect{effectExec, effectDiscard, effectReset}, command.effect) {
+		s.transactionEndCount = s.sentCount
+	}
+	s.isCaptured.Store(false)
 	s.lastRead = nil
 	if command.name == commandStreamRead {
 		s.lastRead = &streamRead{sentAt: time.Now(), answered: make(chan struct{})}

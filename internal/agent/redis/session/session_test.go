@@ -102,3 +102,17 @@ func FuzzRequestScanIsIndependentOfChunking(f *testing.F) {
 		}
 	})
 }
+
+func TestAHoldAdmitsThePipelinedCommandsOfAnOpenMulti(t *testing.T) {
+	for _, end := range []string{"EXEC", "DISCARD", "RESET"} {
+		_, session, err := scanRequests(t, []byte("MULTI\r\nINCR a\r\nINCR b\r\n"), 100)
+		require.NoError(t, err)
+		require.False(t, session.NeedsRequest(), "the MULTI may fail")
+		_, err = session.ScanReplies([]byte("+OK\r\n"))
+		require.NoError(t, err)
+		require.True(t, session.NeedsRequest())
+		_, _, err = session.ScanRequest([]byte(end + "\r\n"))
+		require.NoError(t, err)
+		require.False(t, session.NeedsRequest(), end)
+	}
+}

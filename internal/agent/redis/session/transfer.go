@@ -110,6 +110,7 @@ func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 	if s.transaction.isWatching || s.transaction.hasLostWatch {
 		s.state.Commands[commandWatch] = []string{commandWatch}
 	}
+	s.isCaptured.Store(true)
 	encode := gatewire.EncodeState
 	if s.HasInterruptedRequest() {
 		encode = gatewire.EncodeExtendedState
@@ -123,6 +124,9 @@ func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 
 // Restore recreates the captured state on a new server connection, in one round trip.
 func (s *Session) Restore(dial driver.Dialer) error {
+	if err := s.driver.Slots.acquireSlot(s); err != nil {
+		return err
+	}
 	server, err := dial(nil)
 	if err != nil {
 		return err
