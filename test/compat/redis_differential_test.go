@@ -2,6 +2,7 @@ package compat
 
 import (
 	"bufio"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -28,6 +29,16 @@ var generatedPipelines = []string{
 	"SUBSCRIBE c? c?", "PSUBSCRIBE c*", "SSUBSCRIBE c?", "UNSUBSCRIBE c?", "PUNSUBSCRIBE", "SUNSUBSCRIBE c0 c1 c2", "SUBSCRIBE", "PING",
 	"PUBLISH c? ?", "PUBLISH c? ?", "SPUBLISH c? ?",
 }
+
+// generatedChanges alter what Redis does not replicate, and stored code. Each is followed by stateQueries after a handoff.
+var generatedChanges = []string{
+	"CONFIG SET zset-max-listpack-entries 20?", "CONFIG SET timeout 100?", "ACL SETUSER u? reset on >p? ~k? +get", "ACL DELUSER u?",
+	`FUNCTION LOAD REPLACE "#!lua name=shop\nredis.register_function('version', function() return ? end)"`,
+}
+
+const stateQueries = "CONFIG GET zset-max-listpack-entries;CONFIG GET timeout;ACL USERS;ACL DRYRUN u? GET k?;FCALL version 0;CLIENT GETNAME;MGET k0 k1 k2"
+
+var redisSeed = flag.Uint64("redis-seed", 1, "the seed of the generated Redis sessions")
 
 type rawConnection struct {
 	net.Conn
@@ -60,8 +71,8 @@ func (c rawConnection) runPipeline(t *testing.T, pipeline string) []string {
 }
 
 func testGeneratedRedisSessions(t *testing.T, cluster *labtest.Lab) {
-	const seed, sessionCount, handoffCount, stepsPerHandoff = 1, 24, 8, 400
-	random, reference := rand.New(rand.NewPCG(seed, 0)), testserver.StartRedis(t)
+	const sessionCount, handoffCount, stepsPerHandoff = 24, 8, 400
+	random, reference := rand.New(rand.NewPCG(*redisSeed, 0)), testserver.StartRedis(t)
 	var direct, proxied []rawConnection
 	for range sessionCount {
 		direct = append(direct, dialRaw(t, reference.Address))
@@ -69,15 +80,21 @@ func testGeneratedRedisSessions(t *testing.T, cluster *labtest.Lab) {
 	}
 	proxied[0].runPipeline(t, "FLUSHALL;SCRIPT FLUSH")
 	for step := range (handoffCount + 1) * stepsPerHandoff {
+		requireSameReplies := func(index int, pipeline string) {
+			for strings.Contains(pipeline, "?") {
+				pipeline = strings.Replace(pipeline, "?", fmt.Sprint(random.IntN(3)), 1)
+			}
+			require.Equal(t, direct[index].runPipeline(t, pipeline), proxied[index].runPipeline(t, pipeline), "step %d, session %d: %s", step, index, pipeline)
+		}
 		if step > 0 && step%stepsPerHandoff == 0 {
+			requireSameReplies(random.IntN(sessionCount), "RESET;"+strings.Join(generatedChanges, ";"))
 			handOffToOtherSite(t, cluster)
 			// A handoff counts as a change of every watched key.
 			dialRaw(t, reference.Address).runPipeline(t, "SET watched 1;SELECT 1;SET watched 1;SELECT 2;SET watched 1")
+			for index := range sessionCount {
+				requireSameReplies(index, stateQueries)
+			}
 		}
-		index, pipeline := random.IntN(sessionCount), generatedPipelines[random.IntN(len(generatedPipelines))]
-		for strings.Contains(pipeline, "?") {
-			pipeline = strings.Replace(pipeline, "?", fmt.Sprint(random.IntN(3)), 1)
-		}
-		require.Equal(t, direct[index].runPipeline(t, pipeline), proxied[index].runPipeline(t, pipeline), "step %d, session %d: %s", step, index, pipeline)
+		requireSameReplies(random.IntN(sessionCount), generatedPipelines[random.IntN(len(generatedPipelines))])
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -16,6 +17,7 @@ func TestRedisSessionsGetTheAnswersOfOneServer(t *testing.T) {
 	cluster := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal})
 	t.Run("generated sessions", func(t *testing.T) { testGeneratedRedisSessions(t, cluster) })
 	t.Run("scans", func(t *testing.T) { testScans(t, cluster) })
+	t.Run("scan in a script", func(t *testing.T) { testScanInAScript(t, cluster) })
 	t.Run("subscribers", func(t *testing.T) { testSubscribers(t, cluster) })
 	t.Run("slow script", func(t *testing.T) { testSlowScript(t, cluster) })
 }
@@ -67,6 +69,24 @@ func testScans(t *testing.T, cluster *labtest.Lab) {
 		delete(found, "1") // the value or score of every element
 		require.Equal(t, elementCount, len(found), name)
 	}
+}
+
+func testScanInAScript(t *testing.T, cluster *labtest.Lab) {
+	const elementCount = 5000
+	ctx, client, found := t.Context(), connectRedis(t, cluster.GetURL(cacheName, lab.North)), map[any]bool{}
+	require.NoError(t, client.Eval(ctx, "for i = 1, tonumber(ARGV[1]) do redis.call('SADD', 'scripted', 'e' .. i) end return 1", nil, elementCount).Err())
+	for step, cursor := 0, any("0"); step == 0 || cursor != "0"; step++ {
+		if step == 25 {
+			handOffToOtherSite(t, cluster)
+		}
+		reply, err := client.Eval(ctx, "return redis.call('SSCAN', 'scripted', ARGV[1], 'COUNT', 100)", nil, cursor).Slice()
+		require.NoError(t, err)
+		cursor = reply[0]
+		for _, element := range reply[1].([]any) {
+			found[element] = true
+		}
+	}
+	knownbug.Expect(t, "W12", len(found) < elementCount, "a scan whose cursor passes through a script misses elements")
 }
 
 func testSubscribers(t *testing.T, cluster *labtest.Lab) {

@@ -140,3 +140,22 @@ func (t *durationTracker) endDeferral() {
 func (g *Gate) defersHold(holdID uint64) bool {
 	return g.durations.Load().beginDeferral(func() { g.expireNotice(holdID) })
 }
+
+// needsBoundaryLocked reports whether the session's pipeline has to run empty, for a task or because its
+// transactions would otherwise count as one long one.
+func (s *session) needsBoundaryLocked() bool {
+	const maxPipelineAge = 10 * time.Millisecond
+	isNeeded := s.task.Load() != nil || s.gate.durations.Load().isOpenFor(s, maxPipelineAge)
+	return isNeeded && s.isInFlightLocked() && !s.protocol.NeedsRequest()
+}
+
+// isOpenFor is false for a nil receiver.
+func (t *durationTracker) isOpenFor(s *session, duration time.Duration) bool {
+	if t == nil {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	transaction, isOpen := t.open[s]
+	return isOpen && time.Since(transaction.startedAt) > duration
+}

@@ -3,9 +3,13 @@ package gate_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate"
@@ -61,4 +65,27 @@ func TestATransactionOfUnknownDurationIsAwaitedAndNamed(t *testing.T) {
 	require.Len(t, source.EndHandoff(false), 1)
 	gap := runAsync(func() error { return source.AwaitGap(t.Context()) })
 	require.NoError(t, errors.Join(f.execute(dump, "COMMIT"), <-gap))
+}
+
+func TestAPipelineThatIsNeverEmptyIsNoLongTransaction(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	connection, query := f.connect(), &pgproto3.Query{String: "SELECT pg_sleep(0.002)"}
+	const pipelineDepth = 10
+	expected := exchangeMessages(connection, slices.Repeat(requests{query}, pipelineDepth))
+	var isStopped atomic.Bool
+	worker := runAsync(func() error {
+		for !isStopped.Load() {
+			if actual := exchangeMessages(connection, requests{query}); !slices.Equal(expected, actual) {
+				return fmt.Errorf("got %q", actual)
+			}
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	assert.Empty(t, f.getPrimary().InspectSessions(ctx, true))
+	assert.NoError(t, f.getPrimary().AwaitRestartGap(ctx))
+	isStopped.Store(true)
+	require.NoError(t, <-worker)
 }

@@ -185,6 +185,7 @@ func (m *Mirror) resetLostCopies(ctx context.Context) error {
 func (m *Mirror) listDueSessions(ctx context.Context, isDue func(*sessionCopy, *session) bool) ([]*session, error) {
 	// The target must not need more connections than this server has had at one time.
 	sessions := m.gate.listSessions()
+	m.gate.prepareFirstCapture(ctx, sessions)
 	if err := m.removeEnded(ctx); err != nil {
 		return nil, err
 	}

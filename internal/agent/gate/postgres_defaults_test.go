@@ -125,3 +125,24 @@ func TestLoginsAndCapturesReadNoDefaultsOfOtherRoles(t *testing.T) {
 	require.NoError(t, f.execute(connection, "SELECT"))
 	require.Less(t, rowCount.Load(), int64(roleCount))
 }
+
+func TestADryRunNamesASessionThatHasLostAPrivilegeOfItsRestore(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	admin := f.connectDirectly("CREATE USER shop PASSWORD 'pw'; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC")
+	for privilege, statement := range map[string]string{
+		"pg_monitor": "SET ROLE pg_monitor", "SET ON PARAMETER session_replication_role": "SET session_replication_role = replica",
+		"TEMPORARY ON DATABASE postgres": "CREATE TEMP TABLE staging (id int)",
+	} {
+		require.NoError(t, f.execute(admin, "GRANT "+privilege+" TO shop"))
+		connection := f.connectTo(f.getURL("shop", "pw"), statement)
+		expected := f.queryText(connection, "SELECT current_user::text")
+		require.Empty(t, f.getPrimary().InspectSessions(t.Context(), false), statement)
+		require.Equal(t, expected, f.queryText(connection, "SELECT current_user::text"))
+		require.NoError(t, f.execute(admin, "REVOKE "+privilege+" FROM shop"))
+		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), 1, statement)
+		require.Equal(t, expected, f.queryText(connection, "SELECT current_user::text"))
+		f.handOff()
+		requireClosedAtHandoff(t, connection, "lost the privilege")
+	}
+}

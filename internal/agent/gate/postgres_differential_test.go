@@ -3,8 +3,10 @@ package gate_test
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 const differentialSchema = `CREATE SCHEMA tenant; CREATE TABLE tenant.items AS SELECT 7 AS id; CREATE TABLE tenant.shared AS SELECT 'tenant' AS name;
@@ -27,7 +30,8 @@ var (
 	generatedQueries = []string{
 		"SET app.a = #", "SET app.user$id = #", "SET work_mem = '#MB'", "RESET work_mem", "BEGIN; SET LOCAL app.a = #; COMMIT", "SET TIME ZONE #",
 		"BEGIN; SET work_mem = '#MB'; ROLLBACK", `SELECT "set tîmeout$"(#)`, "INSERT INTO checked VALUES (#)", "SET DateStyle = German",
-		"PREPARE p# AS SELECT #", "EXECUTE p#", "DEALLOCATE p#", "DEALLOCATE s#", "RESET ALL", "DISCARD ALL", "SET ROLE web", "RESET ROLE", "RESET ROLE",
+		"PREPARE p# AS SELECT #", "EXECUTE p#", "DEALLOCATE p#", "DEALLOCATE s#", "DEALLOCATE ALL",
+		"RESET ALL", "DISCARD ALL", "SET ROLE web", "RESET ROLE", "RESET ROLE",
 		"UPDATE settings SET setting = '#000' WHERE name = 'work_mem'", `SELECT 'C:\', 'SELECT setseed(1); --'`,
 		"SELECT pg_advisory_lock(#)", "SELECT pg_advisory_unlock(#)", "SELECT pg_advisory_lock_shared(#, #)", "SELECT pg_advisory_unlock_shared(#, #)",
 		"LISTEN c#", "UNLISTEN c#", "NOTIFY c#",
@@ -38,7 +42,17 @@ var (
 		"FETCH # IN c#", "FETCH IN c#", "FETCH BACKWARD IN c#", "CLOSE c#",
 		"SELECT count(*) FROM generate_series(1, #)",
 	}
-	immovableQueries = []string{"CREATE TEMP VIEW v AS SELECT", "SELECT setseed(0.#)", "SELECT set_config('app.' || 'a', '#', false)"}
+	// immovableQueries have the reason with which they close a session.
+	immovableQueries = [][2]string{
+		{"CREATE TEMP VIEW v AS SELECT", "such as view v"}, {"SELECT setseed(0.#)", "seeded"}, {"SELECT set_config('app.' || 'a', '#', false)", "names are computed"},
+	}
+	// generatedChanges run directly on every server.
+	generatedChanges = []string{
+		"ALTER TABLE shared ADD IF NOT EXISTS c# int", "ALTER TABLE shared DROP IF EXISTS c#", "ALTER TABLE tenant.items ALTER id TYPE numeric(#)", "ANALYZE shared",
+		"ALTER DATABASE postgres SET work_mem = '1#MB'", "ALTER ROLE CURRENT_USER SET lock_timeout = '1#s'", "ALTER ROLE CURRENT_USER SET TimeZone = 'Etc/GMT+#'",
+		"ALTER DATABASE postgres RESET ALL", "ALTER ROLE CURRENT_USER RESET ALL",
+		`CREATE OR REPLACE FUNCTION "set tîmeout$"(int) RETURNS text LANGUAGE sql AS $$ SELECT set_config('lock_timeout', $1 || '#s', false) $$`,
+	}
 	// Each generated statement is valid, or has other columns, after one of generatedPreambles.
 	generatedStatements = []string{
 		"SELECT #", "TABLE items", "TABLE shared", "INSERT INTO loaded VALUES (#) RETURNING id", "SELECT set_config('app.b', '#', false)",
@@ -52,23 +66,29 @@ const sessionStateQuery = `SELECT current_setting(name, true) FROM unnest('{app.
 
 type requests = []pgproto3.FrontendMessage
 
-// generateRequests returns messages that end with one Query or Sync.
-func generateRequests(random *rand.Rand) requests {
-	choose := func(texts ...string) string {
-		return strings.ReplaceAll(texts[random.IntN(len(texts))], "#", fmt.Sprint(1+random.IntN(3)))
+var seedCount = flag.Uint64("seeds", 2, "the number of seeds for generated sessions")
+
+func chooseText(random *rand.Rand, texts ...string) string {
+	return strings.ReplaceAll(texts[random.IntN(len(texts))], "#", fmt.Sprint(1+random.IntN(3)))
+}
+
+func buildExecution(text string) requests {
+	const name = "step"
+	return requests{
+		&pgproto3.Close{ObjectType: 'S', Name: name}, &pgproto3.Parse{Name: name, Query: text}, &pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{},
 	}
-	run := func(text string) requests {
-		const name = "step"
-		return requests{
-			&pgproto3.Close{ObjectType: 'S', Name: name}, &pgproto3.Parse{Name: name, Query: text}, &pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{},
-		}
-	}
+}
+
+// generateRequests returns messages that end with one Query or Sync. closeReason is set if they are one of immovableQueries.
+func generateRequests(random *rand.Rand) (_ requests, closeReason string) {
+	choose := func(texts ...string) string { return chooseText(random, texts...) }
 	if draw := random.IntN(200); draw == 0 {
-		return requests{&pgproto3.Query{String: choose(immovableQueries...)}}
+		immovable := immovableQueries[random.IntN(len(immovableQueries))]
+		return requests{&pgproto3.Query{String: choose(immovable[0])}}, immovable[1]
 	} else if draw < 130 {
-		return requests{&pgproto3.Query{String: choose(generatedQueries...)}}
+		return requests{&pgproto3.Query{String: choose(generatedQueries...)}}, ""
 	}
-	messages, name := run(choose(generatedPreambles...)), choose("s#", "s#", "")
+	messages, name := buildExecution(choose(generatedPreambles...)), choose("s#", "s#", "")
 	switch random.IntN(8) {
 	case 0:
 		messages = append(messages, &pgproto3.Close{ObjectType: 'S', Name: name})
@@ -77,7 +97,7 @@ func generateRequests(random *rand.Rand) requests {
 	case 3:
 		messages = append(messages, &pgproto3.Describe{ObjectType: 'S', Name: name})
 	}
-	return append(messages, &pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	return append(messages, &pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{}, &pgproto3.Sync{}), ""
 }
 
 // exchangeMessages returns the replies, without the parts that differ between servers.
@@ -117,46 +137,77 @@ func exchangeMessages(connection *pgx.Conn, messages requests) (replies []string
 
 func TestGeneratedSessionsGetTheAnswersOfDirectOnesOrAnAnnouncedClose(t *testing.T) {
 	t.Parallel()
-	servers, reference := startTwoServers(t), testserver.StartPostgres(t)
-	f := startTwoServerFixture(t, servers)
-	for _, server := range append(servers[:], reference) {
-		f.connectTo(server.SocketURL, differentialSchema)
-	}
-	for _, seed := range []uint64{1, 3} {
-		compareGeneratedSessions(t, f, reference, seed)
+	for index := range *seedCount {
+		seed := 1 + 2*index
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			compareGeneratedSessions(t, seed)
+		})
 	}
 }
 
-func compareGeneratedSessions(t *testing.T, f postgresFixture, reference *testserver.Postgres, seed uint64) {
+func compareGeneratedSessions(t *testing.T, seed uint64) {
+	servers, reference := startTwoServers(t), testserver.StartPostgres(t)
+	f := startTwoServerFixture(t, servers)
+	var admins []*pgx.Conn
+	for _, server := range append(servers[:], reference) {
+		admins = append(admins, f.connectTo(server.SocketURL, differentialSchema))
+	}
 	direct, proxied := f.connectTo(reference.URL), f.connect()
-	defer func() { _ = errors.Join(direct.Close(t.Context()), proxied.Close(t.Context())) }()
-	random, movedCount, closedCount := rand.New(rand.NewPCG(seed, 2)), 0, 0
+	random, movedCount, closedCount, closeReasons := rand.New(rand.NewPCG(seed, 2)), 0, 0, []string{}
 	for step := range 2000 {
-		messages := generateRequests(random)
-		switch random.IntN(12) {
+		requireSameReplies := func(messages ...pgproto3.FrontendMessage) {
+			encoded, _ := json.Marshal(messages)
+			require.Equal(t, exchangeMessages(direct, messages), exchangeMessages(proxied, messages), "step %d: %s", step, encoded)
+		}
+		switch random.IntN(24) {
 		case 0:
-			f.prepareOnce(f.gates[(f.epoch+1)%2])
-		case 1:
-			require.Equal(t, exchangeMessages(direct, requests{&pgproto3.Sync{}}), exchangeMessages(proxied, requests{&pgproto3.Sync{}}), "step %d", step)
+			change := chooseText(random, generatedChanges...)
+			for _, admin := range admins {
+				require.NoError(t, f.execute(admin, change))
+			}
+		case 1, 2:
+			f.prepareHandoff(1 - min(1, len(closeReasons)+len(listOwnerReasons(direct))))
+		case 3, 4:
+			requireSameReplies(&pgproto3.Sync{})
 			announced := f.getPrimary().InspectSessions(t.Context(), false)
 			f.handOff()
-			if random.IntN(2) == 0 {
-				messages = requests{&pgproto3.Query{String: sessionStateQuery}}
-			}
 			if len(announced) == 0 {
 				movedCount++
+				// Unlike a Query, these leave the unnamed statement for later steps.
+				for query := range strings.SplitSeq(sessionStateQuery, ";") {
+					requireSameReplies(append(buildExecution(query), &pgproto3.Sync{})...)
+				}
 				break
 			}
 			closedCount++
+			closeReasons = append(closeReasons, listOwnerReasons(direct)...)
+			isCause := func(reason string) bool { return strings.Contains(announced[0].Reason, reason) }
+			require.True(t, slices.ContainsFunc(closeReasons, isCause), "step %d: %s, expected one of %q", step, announced, closeReasons)
 			require.Equal(t, []string{"57P03", "closed"}, exchangeMessages(proxied, nil), "step %d: %s", step, announced)
 			require.NoError(t, direct.Close(t.Context()))
-			direct, proxied = f.connectTo(reference.URL), f.connect()
+			direct, proxied, closeReasons = f.connectTo(reference.URL), f.connect(), nil
 		}
-		encoded, _ := json.Marshal(messages)
-		require.Equal(t, exchangeMessages(direct, messages), exchangeMessages(proxied, messages), "step %d: %s", step, encoded)
+		messages, closeReason := generateRequests(random)
+		if closeReason != "" {
+			closeReasons = append(closeReasons, closeReason)
+		}
+		requireSameReplies(messages...)
 	}
 	require.Positive(t, closedCount)
 	require.Greater(t, movedCount, 4*closedCount)
+}
+
+// listOwnerReasons returns the reason for a close if direct has a temporary table of another role than its current one.
+func listOwnerReasons(direct *pgx.Conn) []string {
+	const name, query = "owners", "SELECT FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r' AND pg_get_userbyid(relowner) <> current_user"
+	replies := exchangeMessages(direct, requests{
+		&pgproto3.Parse{Name: name, Query: query}, &pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{}, &pgproto3.Close{ObjectType: 'S', Name: name}, &pgproto3.Sync{},
+	})
+	if slices.ContainsFunc(replies, func(reply string) bool { return reply[0] == pgwire.ReplyDataRow }) {
+		return []string{"such as table"}
+	}
+	return nil
 }
 
 func exchangeQuery(connection *pgx.Conn, text string) []string {

@@ -46,6 +46,13 @@ func (g *Gate) listSessions() []*session {
 	return slices.Collect(maps.Keys(g.sessions))
 }
 
+// prepareFirstCapture precedes a round of inspectState over sessions.
+func (g *Gate) prepareFirstCapture(ctx context.Context, sessions []*session) {
+	if preparer, sharesReads := g.config.Driver.(driver.CapturePreparer); sharesReads && len(sessions) > 0 {
+		preparer.PrepareFirstCapture(ctx)
+	}
+}
+
 // inspection is the result of a capture while writes flow.
 type inspection struct {
 	state []byte

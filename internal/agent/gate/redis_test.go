@@ -152,11 +152,13 @@ func TestRedisCommandsApplyOnceAndInOrderAcrossHandoffs(t *testing.T) {
 	})
 }
 
-func TestRedisDrainWaitsForMultiAndPartialCommands(t *testing.T) {
-	f := startRedisFixture(t)
+func TestRedisDrainWaitsForMultiAndWatch(t *testing.T) {
+	f := startConfiguredRedisFixture(t, gate.Config{Driver: &redissession.Driver{WatchTimeout: time.Hour}})
 	client := f.dial(f.getAddress())
 	for _, transaction := range [][4]string{
 		{"MULTI\r\n", "+OK\r\n", "PING\r\nEXEC\r\n", "+QUEUED\r\n*1\r\n+PONG\r\n"},
+		{"WATCH key\r\n", "+OK\r\n", "UNWATCH\r\n", "+OK\r\n"},
+		{"WATCH key\r\nEXEC\r\n", "+OK\r\n-ERR EXEC without MULTI\r\n", "MULTI\r\nDISCARD\r\n", "+OK\r\n+OK\r\n"},
 		{"WATCH key\r\nEXEC\r\nMULTI\r\n", "+OK\r\n-ERR EXEC without MULTI\r\n+OK\r\n", "DISCARD\r\n", "+OK\r\n"},
 		{"PING\r\n*2\r\n$4\r\nECHO\r\n$2\r\na", "+PONG\r\n", "b\r\n", "$2\r\nab\r\n"},
 	} {
@@ -205,10 +207,30 @@ func TestRedisSubscriberSurvivesAnAbortAndIsClosedIfItMayMissAMessage(t *testing
 	f.getPrimary().Open(f.epoch)
 	f.exchange(client, "", "*3\r\n$7\r\nmessage\r\n$1\r\na\r\n$1\r\nb\r\n")
 	sessions.Subscribers.AdmitSubscribers(t.Context(), f.epoch+1, nil)
+	f.gates[(f.epoch+1)%2].BeginHandoff(false)
 	f.handOff()
 	reply, err := io.ReadAll(client)
 	require.NoError(t, err)
-	require.Contains(t, string(reply), "messages may have been published")
+	require.Empty(t, string(reply))
+	require.Contains(t, fmt.Sprint(f.getPrimary().EndHandoff(true)), "messages may have been published")
+}
+
+func TestRedisClientGetsAnErrorOnlyAsTheReplyToACommand(t *testing.T) {
+	f := startRedisFixture(t)
+	idle, held, bystander := f.dial(f.getAddress()), f.dial(f.getAddress()), f.dial(f.getAddress())
+	f.exchange(idle, "CLIENT TRACKING on\r\n", "+OK\r\n")
+	f.exchange(held, "CLIENT TRACKING on\r\nMULTI\r\n", "+OK\r\n+OK\r\n")
+	f.getPrimary().Hold(f.epoch)
+	f.exchange(held, "DISCARD\r\nPING\r\n", "+OK\r\n")
+	f.handOff()
+	f.exchange(held, "", "-TRYAGAIN")
+	f.exchange(bystander, "PING\r\n", "+PONG\r\n")
+	require.NoError(t, f.proxyListener.Close())
+	for _, client := range []net.Conn{idle, bystander} {
+		reply, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.Empty(t, string(reply))
+	}
 }
 
 func TestRedisOwnershipCommandsAreRejected(t *testing.T) {

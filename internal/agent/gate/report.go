@@ -70,6 +70,7 @@ func (g *Gate) EndHandoff(hasMoved bool) (reports []domain.SessionReport) {
 // blocking within blockingTimeout only delays it.
 func (g *Gate) InspectSessions(ctx context.Context, waitsForSessions bool) []domain.SessionReport {
 	report, sessions := newHandoffReport(waitsForSessions), g.listSessions()
+	g.prepareFirstCapture(ctx, sessions)
 	var rechecks sync.WaitGroup
 	_ = runPaced(ctx, len(sessions), func(_ context.Context, index int) error {
 		sessions[index].inspectState(ctx, report, false)

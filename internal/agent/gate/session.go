@@ -68,7 +68,7 @@ type session struct {
 	heldSince time.Time
 	// wasHeld is set once the next request has waited for more than a connection or a reply.
 	wasHeld bool
-	// isQueued is set while the next request waits for the reply to a blocking command, as it would in the server.
+	// isQueued is set while the next request waits for the reply to an earlier one, as it would in the server.
 	isQueued bool
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status

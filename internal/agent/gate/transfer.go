@@ -313,6 +313,9 @@ func (s *session) failIdleSession(reason error) error {
 		"client_address", report.ClientAddress, "reason", report.Reason)
 	s.gate.report.Load().setEntry(s, report.Effect, report.Reason)
 	s.leaveGate(reason)
+	if s.gate.traits.AnswersOnlyRequests && s.input.Buffered() == 0 && !s.hasInterruptedRequest() {
+		return errors.Join(reason, s.writeReply(nil)) // Without a reply, the proxy would offer the session again.
+	}
 	return errors.Join(reason, s.writeReply(s.protocol.EncodeError(reason.Error())))
 }
 

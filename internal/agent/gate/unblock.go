@@ -87,11 +87,11 @@ func (s *session) resumeRequestLocked(current *status) {
 	}
 }
 
-// queueRequestLocked reports whether the next request has to wait for a blocking command. The server learns that a
+// queueRequestLocked reports whether the next request has to wait for the reply to an earlier one. The server learns that a
 // client has left only from the end of its input, so such a client's requests pass.
 func (s *session) queueRequestLocked() bool {
 	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	s.isQueued = canBlock && unblocker.DelaysNextRequest() && !eventloop.Unwrap(s.proxy).HasInputEnded()
+	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest()) && !eventloop.Unwrap(s.proxy).HasInputEnded()
 	s.awaitsReply = s.awaitsReply || s.isQueued
 	return s.isQueued
 }

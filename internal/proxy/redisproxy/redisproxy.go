@@ -15,6 +15,7 @@ import (
 
 // Serve accepts the Redis clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
+	config.AnswersOnlyRequests = true
 	relay.Serve(ctx, listener, config, resp.EncodeRetryableError, func(sessions *relay.Relay, client net.Conn) {
 		if config.TLS != nil {
 			encrypted, err := config.TLS.Accept(client, requireCertificateOfCA)

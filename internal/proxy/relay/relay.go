@@ -39,6 +39,8 @@ type Config struct {
 	LatencyAllowance time.Duration
 	// FirstReplyAllowance is the least time for which an unanswered first request causes no route query.
 	FirstReplyAllowance time.Duration
+	// AnswersOnlyRequests closes a session that has no request without an error.
+	AnswersOnlyRequests bool
 }
 
 // Relay serves the sessions of one resource.

@@ -94,7 +94,7 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		case r.shutdown.Err() != nil:
 			if err := s.sendToSuccessor(); err != nil {
 				slog.Info("closing a session that no successor has taken", "resource", r.Resource, "error", err)
-				_, _ = client.Write(r.encodeError("the proxy is shutting down"))
+				s.writeError("the proxy is shutting down")
 			}
 			return
 		case s.unsent.Len() > 0 || s.reconnectsAtOnce:
@@ -106,6 +106,13 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 			slog.Debug("session ended", "resource", r.Resource, "reason", err)
 			return
 		}
+	}
+}
+
+// writeError precedes the close of a session whose unsent requests have not run.
+func (s *session) writeError(message string) {
+	if !s.AnswersOnlyRequests || s.unsent.Len() > 0 {
+		_, _ = s.client.Write(s.encodeError(message))
 	}
 }
 
@@ -180,7 +187,7 @@ func (s *session) attemptRoute() error {
 		return nil
 	}
 	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.Resource, gatewire.HoldTimeout, failure)
-	_, _ = s.client.Write(s.encodeError(err.Error()))
+	s.writeError(err.Error())
 	return err
 }
 

@@ -43,6 +43,8 @@ type Traits struct {
 	KeepsConnections bool
 	// HasProcessPerSession makes the gate limit the concurrency of the backlog after a hold.
 	HasProcessPerSession bool
+	// AnswersOnlyRequests is set if a client would take an unrequested error for the reply to its next request.
+	AnswersOnlyRequests bool
 }
 
 // Dialer replaces the session's server connection with a new one. options may be nil.

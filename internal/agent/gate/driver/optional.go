@@ -95,6 +95,8 @@ type Preparer interface {
 type CapturePreparer interface {
 	// PrepareCaptures makes those reads quick for a hold that is about to begin.
 	PrepareCaptures()
+	// PrepareFirstCapture does the work for which the first captures on a server would wait with their sessions parked.
+	PrepareFirstCapture(ctx context.Context)
 }
 
 // Stage is how much of a session's state its server connection has. Each includes the earlier ones.

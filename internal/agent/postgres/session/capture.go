@@ -71,6 +71,9 @@ func (s *Session) captureState(server io.ReadWriter, isEarly bool) ([]byte, erro
 	if err == nil && !isEarly {
 		_, err = s.formatDefaultOptions(defaults)
 	}
+	if err == nil && !isEarly {
+		err = s.checkPrivileges(server, s.surveyedPrivilegeVersion)
+	}
 	if errors.Is(err, driver.ErrServerUnavailable) {
 		err = newBlockingError("changed defaults that could not be checked: %s", s.driver.RedactError(err))
 	}
@@ -166,6 +169,7 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 			return err
 		}
 	}
+	s.hasTemporaryTables = len(s.state.Objects) > 0
 	for _, row := range rows["cursor"] {
 		if err := s.captureCursor(server, row); err != nil {
 			return err

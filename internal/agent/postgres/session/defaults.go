@@ -172,7 +172,7 @@ func (s *Session) connectWithLoginDefaults(dial driver.Dialer) (server io.ReadWr
 }
 
 func isInvalidOption(err error) bool {
-	const codeInvalidParameterValue, codeUndefinedObject, codeInsufficientPrivilege = "22023", "42704", "42501"
+	const codeInvalidParameterValue, codeUndefinedObject = "22023", "42704"
 	return hasErrorCode(err, codeInvalidParameterValue) || hasErrorCode(err, codeUndefinedObject) || hasErrorCode(err, codeInsufficientPrivilege)
 }
 

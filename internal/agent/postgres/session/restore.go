@@ -86,6 +86,7 @@ func (s *Session) Connect(dial driver.Dialer) (io.ReadWriter, error) {
 		return nil, fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
 	}
 	s.attachServer()
+	s.driver.observeProcess(s.process.getPID(), s.state.Database)
 	if !s.IsLoggedIn() {
 		s.state.CancelKey, s.process.stage = s.process.key, driver.StageActive
 		s.state.Effects.HasNoSequenceValues = true

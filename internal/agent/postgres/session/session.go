@@ -99,6 +99,11 @@ type Session struct {
 	hasCountedLocks bool
 	// hasAwaitedLock is set if one of those had a waiter at the last capture.
 	hasAwaitedLock bool
+	// privilegedNames are the settings that the session has assigned, and that not every role may.
+	privilegedNames    map[string]bool
+	hasTemporaryTables bool
+	// surveyedPrivilegeVersion is that of the last survey, and checkedPrivilegeVersion that of the last checkPrivileges.
+	surveyedPrivilegeVersion, checkedPrivilegeVersion string
 	// defaultValues holds the built-in settings that the session has named, and that need no restore.
 	defaultValues map[string]string
 

@@ -18,7 +18,8 @@ const (
 	// listedSettingsQuery includes the names in $2, and the defaults that the session may set again.
 	listedSettingsQuery = `
 SELECT 'setting', name, pg_catalog.current_setting(name), CASE WHEN is_restored THEN source ELSE 'unchanged' END
-	FROM (SELECT name, source, source OPERATOR(pg_catalog.=) 'session'
+	FROM (SELECT name, CASE WHEN source OPERATOR(pg_catalog.=) 'session' AND context OPERATOR(pg_catalog.<>) 'user' THEN 'privileged' ELSE source END,
+		source OPERATOR(pg_catalog.=) 'session'
 		OR source OPERATOR(pg_catalog.=) ANY ('{global,database,user,database user}') AND context OPERATOR(pg_catalog.=) 'user'
 		OR name OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($2, ' '))
 		FROM pg_catalog.pg_show_all_settings()) AS settings(name, source, is_restored)
@@ -78,7 +79,7 @@ func (s *Session) addSettingQueries(requests *batch, code *storedcode.Code) {
 }
 
 func (s *Session) replaceSettings(rows []captureRow) {
-	s.state.Settings, s.defaultValues = nil, map[string]string{}
+	s.state.Settings, s.defaultValues, s.privilegedNames = nil, map[string]string{}, map[string]bool{}
 	for _, row := range rows {
 		_, isDefault := s.defaultValues[row.name]
 		switch {
@@ -86,7 +87,9 @@ func (s *Session) replaceSettings(rows []captureRow) {
 		case row.detail == "unchanged":
 			s.defaultValues[row.name] = string(row.value)
 		default:
-			s.state.Settings = append(s.state.Settings, setting{Name: row.name, Value: string(row.value), IsImplicit: row.detail != "session"})
+			s.privilegedNames[row.name] = row.detail == "privileged"
+			isImplicit := row.detail != "session" && !s.privilegedNames[row.name]
+			s.state.Settings = append(s.state.Settings, setting{Name: row.name, Value: string(row.value), IsImplicit: isImplicit})
 			// The next server does not list the setting of a module until it has loaded that module.
 			if !storedcode.IsBuiltinSetting(row.name) {
 				s.state.Effects.addName(row.name)

@@ -42,6 +42,8 @@ type survey struct {
 	refusedLogins  []login
 	defaults       []scopedDefault
 	temporarySlots []temporarySlot
+	// privilegeVersions has the one row of privilegeVersionQuery.
+	privilegeVersions []struct{ Version string }
 }
 
 func (d *Driver) readSurvey() (result survey, err error) {
@@ -77,6 +79,9 @@ func (d *Driver) readSurvey() (result survey, err error) {
 	if err == nil {
 		result.temporarySlots, err = queryRows[temporarySlot](d, temporarySlotsQuery)
 	}
+	if err == nil {
+		result.privilegeVersions, err = queryRows[struct{ Version string }](d, privilegeVersionQuery)
+	}
 	return result, err
 }
 
@@ -86,6 +91,7 @@ func (s *Session) applySurvey(server io.ReadWriter) ([]setting, error) {
 	if err != nil {
 		return nil, newBlockingError("advisory locks that could not be listed: %s", s.driver.RedactError(err))
 	}
+	s.surveyedPrivilegeVersion = current.privilegeVersions[0].Version
 	s.hasAwaitedLock = current.awaitedPIDs[s.process.getPID()]
 	if err := s.captureLocks(server, slices.Clone(current.locksByPID[s.process.getPID()])); err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 const (
 	// A probe outlives the capture that has started it, so that the next capture does not begin a slow one again.
 	probeTimeout       = 20 * time.Second
+	firstProbeTimeout  = 4 * time.Second
 	maxProbeAttempts   = 3
 	probeRetryInterval = 20 * time.Millisecond
 )
@@ -55,16 +56,12 @@ func (p *layoutProbe) needsRetry() bool {
 // FindLayout returns the memory layout of the server process pid, which is connected to database. The end of ctx
 // ends only the wait.
 func (d *Driver) FindLayout(ctx context.Context, pid int, database string) (*pgdata.SessionLayout, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return nil, err
-	}
-	stat, err := process.Stat()
+	postmasterPID, err := readParentPID(pid)
 	if err != nil {
 		return nil, err
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		probe := d.startProbe(stat.PPID, database)
+		probe := d.startProbe(postmasterPID, database)
 		select {
 		case <-probe.done:
 		case <-ctx.Done():
@@ -74,6 +71,40 @@ func (d *Driver) FindLayout(ctx context.Context, pid int, database string) (*pgd
 			return probe.layout, probe.err
 		}
 	}
+}
+
+// PrepareFirstCapture implements driver.CapturePreparer. The captures report a failure.
+func (d *Driver) PrepareFirstCapture(ctx context.Context) {
+	latest := d.latestProcess.Load()
+	if latest == nil {
+		return
+	}
+	select {
+	case <-d.startProbe(latest.postmasterPID, latest.database).done:
+	case <-time.After(cmp.Or(d.LayoutTimeout, firstProbeTimeout)):
+	case <-ctx.Done():
+	}
+}
+
+// processOrigin has the arguments of startProbe.
+type processOrigin struct {
+	postmasterPID int
+	database      string
+}
+
+func (d *Driver) observeProcess(pid int, database string) {
+	if postmasterPID, err := readParentPID(pid); err == nil {
+		d.latestProcess.Store(&processOrigin{postmasterPID, database})
+	}
+}
+
+func readParentPID(pid int) (int, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.PPID, err
 }
 
 // startProbe reuses the latest probe of postmasterPID, unless that needs a retry.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	goredis "github.com/redis/go-redis/v9"
 
@@ -16,6 +17,8 @@ import (
 type Driver struct {
 	// HoldsData is false for a cache.
 	HoldsData bool
+	// WatchTimeout, unless zero, replaces watchTimeout.
+	WatchTimeout time.Duration
 	// AdminClient has the agent's connections to the server, on which it interrupts blocking commands.
 	AdminClient *goredis.Client
 	// Scripts collects the scripts that the clients load.
@@ -57,7 +60,9 @@ func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, 
 }
 
 // GetTraits implements driver.Driver.
-func (*Driver) GetTraits() driver.Traits { return driver.Traits{CapturesWithoutServer: true} }
+func (*Driver) GetTraits() driver.Traits {
+	return driver.Traits{CapturesWithoutServer: true, AnswersOnlyRequests: true}
+}
 
 // RedactError implements driver.Driver.
 func (*Driver) RedactError(err error) string {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -106,8 +107,11 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 		s.applyCommand(command)
 	}
 	s.transaction.applyCommand(command.effect, hasFailed)
+	if s.transaction.isWatching {
+		s.transaction.watchDeadline = time.Now().Add(cmp.Or(s.driver.WatchTimeout, watchTimeout))
+	}
 	if s.lastRead != nil && s.answeredCount == s.sentCount && s.finishStreamRead(whole) {
-		whole, s.transaction.repliedAt = nil, time.Time{} // a WATCH must not admit a request ahead of the interrupted one
+		whole, s.transaction.watchDeadline = nil, time.Time{} // a WATCH must not admit a request ahead of the interrupted one
 	}
 	if command.effect == effectExec && s.isSubscribedInRESP2() {
 		s.transaction = transaction{} // a refused EXEC ends a WATCH even without MULTI

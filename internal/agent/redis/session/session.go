@@ -107,7 +107,7 @@ func (s *Session) GetIdleTime() time.Time {
 	if !s.transaction.isWatching || s.transaction.isInMulti || s.isInRequest() || s.sentCount != s.answeredCount || s.replies.IsInValue() {
 		return time.Time{}
 	}
-	return s.transaction.repliedAt.Add(watchTimeout)
+	return s.transaction.watchDeadline
 }
 
 // NeedsRequest reports whether the client's next bytes certainly belong to the open transaction.

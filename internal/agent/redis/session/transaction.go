@@ -14,8 +14,8 @@ type transaction struct {
 	// hasLostWatch is set if keys were watched on an earlier server. They may have changed, so the next EXEC
 	// fails as if they had.
 	hasLostWatch bool
-	// repliedAt is maintained while isWatching.
-	repliedAt time.Time
+	// watchDeadline is when a drain stops waiting for the WATCH.
+	watchDeadline time.Time
 	// queuedCount is the number of commands in the open MULTI, and scanIndexes are those that return a cursor.
 	queuedCount   int
 	scanIndexes   []int
@@ -25,7 +25,7 @@ type transaction struct {
 }
 
 func (t *transaction) isOpen() bool {
-	return t.isInMulti || t.isWatching && time.Since(t.repliedAt) < watchTimeout
+	return t.isInMulti || t.isWatching && time.Now().Before(t.watchDeadline)
 }
 
 func (t *transaction) applyCommand(effect effect, hasFailed bool) {
@@ -46,9 +46,6 @@ func (t *transaction) applyCommand(effect effect, hasFailed bool) {
 		t.isWatching = true
 	case effect == effectUnwatch:
 		t.isWatching, t.hasLostWatch = false, false
-	}
-	if t.isWatching {
-		t.repliedAt = time.Now()
 	}
 }
 

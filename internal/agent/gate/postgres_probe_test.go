@@ -1,0 +1,33 @@
+package gate_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/postgres/session"
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func TestSessionsRunWhileAPreparationWaitsForTheLayoutProbe(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config := buildUnprobedConfig(t, server)
+	sessions, armed, answers := config.Driver.(*session.Driver), make(chan *pgx.Conn, 1), make(chan []string, 1)
+	connect := sessions.Catalogs.Connect
+	sessions.LayoutTimeout = 2 * testTimeout
+	sessions.Catalogs.Connect = func(ctx context.Context, database string) (*pgx.Conn, error) {
+		select {
+		case client := <-armed:
+			answers <- exchangeQuery(client, "SELECT")
+		default:
+		}
+		return connect(ctx, database)
+	}
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	armed <- f.connect("SELECT")
+	f.prepareOnce(f.gates[0])
+	require.NotContains(t, <-answers, "closed")
+}

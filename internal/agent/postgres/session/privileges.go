@@ -1,0 +1,52 @@
+package session
+
+import (
+	"io"
+	"slices"
+
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+)
+
+// privilegeVersionQuery returns a value that changes with any role, membership, or privilege on a database or a setting.
+const privilegeVersionQuery = `
+SELECT concat_ws(' ', count(*), sum(xmin::text::int8)) FROM (
+	SELECT xmin FROM pg_authid UNION ALL SELECT xmin FROM pg_auth_members UNION ALL SELECT xmin FROM pg_database
+	UNION ALL SELECT xmin FROM pg_parameter_acl) AS versions`
+
+const codeInsufficientPrivilege = "42501"
+
+// checkPrivileges fails if the session has lost a privilege that its restore needs. It repeats the assignments for one
+// transaction, once for each version, a result of privilegeVersionQuery.
+func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
+	isAssigned := func(captured setting) bool {
+		return s.privilegedNames[captured.Name] || captured.Name == "role" && captured.Value != "none" ||
+			captured.Name == "session_authorization" && captured.Value != s.state.Credential.User
+	}
+	if version == s.checkedPrivilegeVersion || !slices.ContainsFunc(s.state.Settings, isAssigned) && !s.hasTemporaryTables {
+		return nil
+	}
+	const assignQuery = "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL"
+	var requests batch
+	requests.closeInternalStatement()
+	s.beginRestoreTransaction(&requests)
+	for _, name := range []string{"session_authorization", "role"} {
+		requests.addQuery("SELECT WHERE pg_catalog.set_config($1, NULL, true) IS NULL", name)
+	}
+	for _, captured := range slices.SortedStableFunc(slices.Values(s.state.Settings), compareSettingOrder) {
+		if isAssigned(captured) {
+			requests.addQuery(assignQuery, captured.Name, captured.Value)
+		}
+	}
+	if s.hasTemporaryTables {
+		requests.addQuery("SELECT WHERE NOT pg_catalog.has_database_privilege(pg_catalog.current_database(), 'TEMPORARY')")
+	}
+	result, err := s.runTransaction(server, &requests)
+	switch {
+	case hasErrorCode(err, codeInsufficientPrivilege) || len(result.rows) > 0:
+		return &gatewire.ImmovableError{Reason: "a role, a setting or temporary tables for which it has lost the privilege"}
+	case result.err != nil:
+		return nil // The restore decides.
+	}
+	s.checkedPrivilegeVersion = version
+	return err
+}
