@@ -8,4 +8,5 @@
 - **Test:** `TestAMovedSessionKeepsTheDefaultsOfItsLogin`, `TestStoredCodeClosesOnlySessionsThatMayHaveRunIt`, `TestEditsOfTheRuleFile`.
 - **Cost:** `SHOW` of such a setting changes with the move.
 
-**Not covered.** A restore that fails for a lost privilege gets 57P03, and the dry run does not name it.
+A restore also failed unannounced for a lost role, a lost privilege on a setting, or a lost `TEMPORARY`. After any change of roles or privileges, the capture of
+such a session now repeats its assignments for one transaction (`TestADryRunNamesASessionThatHasLostAPrivilegeOfItsRestore`).

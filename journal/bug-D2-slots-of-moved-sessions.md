@@ -7,4 +7,5 @@
 - **Test:** `TestANewLoginDoesNotTakeTheSlotOfAMovedSession`.
 - **Cost:** A login to a full server waits for up to 3 s after a handoff. A session without a prepared connection has no slot kept.
 
-**Not covered.** After an `evacuate` at `max_connections`, a login can take an idle session's slot for 2.5 s.
+**Open.** After an `evacuate` at `max_connections`, a login can take an idle session's slot for 2.5 s. The successor is chosen after the seal, so nothing is prepared there.
+That session gets `57P03` (`TestANewLoginAndTheSlotOfASessionThatMovesUnprepared`, an expected failure).

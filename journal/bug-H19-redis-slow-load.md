@@ -5,6 +5,6 @@
 - **Cause:** A loading server answers only after 1,024 commands or 2 MB, and that counted as a failure.
 - **Fix:** A start has no timeout, and continues under the next goal. Servers answer after each 16 KB of a snapshot.
 - **Test:** `TestInterruptedStartIsContinued`, `TestStandbyAnswersWhileASnapshotArrivesSlowly`.
-- **Cost:** One value that takes over 2 s to cross the link still silences the server.
+- **Cost:** None measured.
 
-**Not covered.** One value that needs over 2 s of the link still silences the receiver.
+One large value was thought to silence the receiver still. It does not on Redis 7.0 or Valkey 9.1, as the second case of the latter test shows.

@@ -6,7 +6,7 @@
 - **Cause:** The preparation ended after 10 s, whatever was left, and proxies abandoned redirects that queued for 1 s.
 - **Fix:** The preparation goes on while it sends 4 MiB in 10 s, and waits for its frames to leave. A live gate is not abandoned after 1 s. In one
   run, the slowest write then took 0.95 s and no session was closed.
-- **Test:** `TestAPreparationContinuesWhileItSendsMuchState`.
+- **Test:** `TestAPreparationContinuesWhileItSendsMuchState`, `TestAPreparationThatHasSentLargeStatementsReportsProgress`, `TestAProxyWaitsForTheLateRedirectOfALiveGate`.
 - **Cost:** Such a handoff, a rollback included, prepares for up to 90 s. What is left then still crosses in the stall.
 
-**Not covered.** State that needs over 90 s of the link still crosses it in the stall. The test covers only the new timer.
+**Not covered.** State that needs over 90 s of the link still crosses it in the stall.

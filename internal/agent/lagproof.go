@@ -38,6 +38,9 @@ func (p *lagProof) observeProgress(pid int, progress engine.Progress, isStreamin
 		return
 	}
 	for ; len(p.pending) > 0 && progress.Position.Compare(p.pending[0].position) >= 0; p.pending = p.pending[1:] {
-		p.provedAt.Store(int64(p.pending[0].askedAt))
+		// A later timeline may have forked before the sample. If it has not, the next sample is of that timeline.
+		if progress.Position.Timeline == p.pending[0].position.Timeline {
+			p.provedAt.Store(int64(p.pending[0].askedAt))
+		}
 	}
 }

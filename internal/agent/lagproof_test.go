@@ -33,3 +33,12 @@ func TestLagProofAppliesToOneStreamingProcess(t *testing.T) {
 		require.Equal(t, step.isProvable, proof.provedAt.Load() != 0, step.name)
 	}
 }
+
+func TestALaterTimelineProvesNoLag(t *testing.T) {
+	var proof lagProof
+	for range 2 {
+		proof.pending = []lagSample{{askedAt: 1, position: domain.Position{Timeline: 1, LSN: 100}}}
+		proof.observeProgress(1, engine.Progress{IsStandby: true, Position: domain.Position{Timeline: 3, LSN: 200}}, true)
+	}
+	require.Zero(t, proof.provedAt.Load())
+}

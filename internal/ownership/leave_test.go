@@ -104,4 +104,5 @@ func TestASwitchoverThatMayTerminateNoSessionReopensBehindALongTransaction(t *te
 	require.NoError(t, primary.node.StartSwitchover(s.now, false))
 	s.runFor(ownership.StallLimit)
 	require.Equal(t, primary.name, s.findWritable().name)
+	require.True(t, primary.hasLongTransaction)
 }

@@ -2,6 +2,7 @@ package attached
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,23 @@ func TestReaderDoesNotWaitBehindBlockedReplay(t *testing.T) {
 	require.NotErrorIs(t, read(), context.DeadlineExceeded)
 	require.NoError(t, connectReader(lab.Ridge)())
 	require.NoError(t, report.PgConn().Exec(t.Context(), listPaymentsSQL).Close())
+}
+
+func TestReaderIsClosedWhileItsStandbyIsPaused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.executeSQL(f.url, createPaymentsSQL, createArchiveSQL)
+	f.waitForReadReplica(lab.North)
+	reader := labtest.ConnectPostgres(t, f.readOnlyURLs[lab.North])
+	var agent string
+	require.NoError(t, reader.PgConn().Exec(t.Context(), "BEGIN").Close())
+	require.NoError(t, reader.QueryRow(t.Context(), "SHOW cluster_name").Scan(&agent))
+	processes := f.lab.MustGetStatus(t).Processes
+	server := processes[slices.IndexFunc(processes, func(process lab.Process) bool { return process.Resource == database && process.Agent == agent })]
+	require.NoError(t, f.lab.PauseProcess(t.Context(), server.Name))
+	defer func() { require.NoError(t, f.lab.ResumeProcess(t.Context(), server.Name)) }()
+	ctx, cancel := context.WithTimeout(t.Context(), queryTimeout)
+	defer cancel()
+	require.Error(t, readReport(ctx, reader, lab.North))
+	require.NoError(t, ctx.Err())
 }

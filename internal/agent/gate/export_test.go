@@ -85,3 +85,6 @@ func (g *Gate) HasAnswered(requestSize int) bool {
 	defer s.mutex.Unlock()
 	return s.consumedCount.Load() == uint64(requestSize) && !s.isInFlightLocked()
 }
+
+// GetSentSize returns the progress that LimitPreparation sees.
+func (m *Mirror) GetSentSize() int64 { return m.sentSize.Load() }

@@ -174,6 +174,20 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		knownbug.Expect(t, "W9", !slices.Equal(expected, actual) && !slices.Contains(actual, "57P03"), "a timestamp is parsed in the session's time zone")
 	})
 
+	t.Run("a deferred statement after the close of another", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		const create = "BEGIN; CREATE TEMP TABLE loaded (id int) ON COMMIT DROP"
+		pair := f.connectPair()
+		pair.runQuery(create)
+		pair.prepareStatement("closed", "TABLE loaded")
+		pair.prepareStatement("kept", "TABLE loaded")
+		pair.runQuery("COMMIT")
+		f.handOff()
+		pair.requireSameReplies(&pgproto3.Close{ObjectType: 'S', Name: "closed"}, &pgproto3.Bind{PreparedStatement: "closed"}, &pgproto3.Sync{})
+		pair.runQuery(create)
+		pair.runStatement("kept")
+	})
+
 	t.Run("a lock on the table of an unused statement", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		pair, locker := f.connectPair(), f.connectDirectly("CREATE TABLE report AS SELECT 1 AS total")

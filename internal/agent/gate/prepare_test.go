@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -190,4 +191,18 @@ func startStandby(t *testing.T, server *testserver.Postgres) *testserver.Postgre
 		output, err := exec.CommandContext(t.Context(), filepath.Join(server.BinDirectory, "pg_basebackup"), arguments...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	})
+}
+
+func TestAPreparationThatHasSentLargeStatementsReportsProgress(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	_, err := f.connect().Prepare(t.Context(), "large", "SELECT 1 -- "+strings.Repeat("x", 100<<10))
+	require.NoError(t, err)
+	var sentSize atomic.Int64
+	mirror := f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+		sentSize.Add(int64(len(request.State)))
+		return &api.SessionResult{}, nil
+	})
+	require.Eventually(t, func() bool { return mirror.Synchronize(t.Context()) == nil && sentSize.Load() > 0 }, testTimeout, time.Millisecond)
+	require.Equal(t, sentSize.Load(), mirror.GetSentSize())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,11 +13,16 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/gate"
+	redissession "siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
+	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/internal/proxy/redisproxy"
+	"siteshift.example/siteshift/internal/proxy/relay"
 )
 
 // cuttableListener relays each connection to a second socket, and passes on nothing in a direction whose cut is locked.
@@ -184,4 +190,46 @@ func TestAClientThatLogsOutDuringAHoldGetsNoError(t *testing.T) {
 		require.Empty(t, string(reply))
 		require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
 	}
+}
+
+func TestALargeAbandonedWriteDoesNotStartAfterACut(t *testing.T) {
+	f := startRedisFixture(t)
+	abandoning := f.dial(f.getAddress())
+	f.exchange(abandoning, "PING\r\n", "+PONG\r\n")
+	f.requestCut.Lock()
+	// The end of the value exceeds the stream's window.
+	_, err := abandoning.Write(resp.EncodeCommand("SET", "key", strings.Repeat("v", 2<<20)))
+	require.NoError(t, errors.Join(err, abandoning.Close()))
+	time.Sleep(2 * detectedCutDuration)
+	f.requestCut.Unlock()
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
+	require.Zero(t, f.countKeys())
+}
+
+func TestAProxyDropsAWriteThatWasAbandonedBeforeItWasRead(t *testing.T) {
+	f := startRedisFixture(t)
+	listener := listen(t)
+	abandoning := f.dial(listener.Addr().String())
+	f.exchange(abandoning, "SET key abandoned\r\n", "")
+	gatewire.CloseWrite(abandoning)
+	time.Sleep(2 * gatewire.AbandonAge)
+	var proxy sync.WaitGroup
+	t.Cleanup(proxy.Wait)
+	proxy.Go(func() {
+		redisproxy.Serve(t.Context(), listener, relay.Config{Resource: resourceName, Table: f.table, Credential: proxyCredential})
+	})
+	_, _ = io.Copy(io.Discard, abandoning)
+	require.Zero(t, f.countKeys())
+}
+
+func TestAProxyWaitsForTheLateRedirectOfALiveGate(t *testing.T) {
+	t.Parallel()
+	f := redisFixture{fixture: startLatencyTolerantFixture(t, gate.Config{BackendAddress: testserver.StartRedis(t).Address, Driver: new(redissession.Driver)})}
+	client := f.dial(f.getAddress())
+	f.exchange(client, "PING\r\n", "+PONG\r\n")
+	require.NoError(t, f.drain(testTimeout))
+	f.table.ObserveRoute(resourceName, getRoute(f.epoch+1))
+	time.Sleep(2 * time.Second) // A proxy abandons a silent gate after 1 s.
+	f.switchPrimary()
+	f.exchange(client, "PING\r\n", "+PONG\r\n")
 }

@@ -188,6 +188,11 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	case len(upstream) != 2 || original.Primary != order.Primary:
 		upstream, outcome = nil, "is stopped"
 	}
+	keepsReplicas := order.StandbyUpstream != "" || original.Process == id && original.Primary == order.Primary
+	liftsLimit := order.IsPrimary && !keepsReplicas && e.readRequiredReplicaCount(ctx) > 0
+	if liftsLimit {
+		outcome += "; " + minReplicasName + " is 0, since it may have no replica"
+	}
 	if order.Step == api.DetachPlan {
 		return outcome, nil
 	}
@@ -204,12 +209,16 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	err = errors.Join(e.unsealServer(ctx), e.endMarkers(ctx))
 	if order.IsPrimary {
 		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary} {
-			if deleteErr := e.client.FunctionDelete(ctx, library).Err(); !goredis.HasErrorPrefix(deleteErr, "Library not found") {
+			deleteErr := e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) { pipeline.FunctionDelete(ctx, library) })
+			if !goredis.HasErrorPrefix(deleteErr, "Library not found") {
 				err = errors.Join(err, deleteErr)
 			}
 		}
 	}
 	err = errors.Join(err, e.restoreSettings(ctx, original), e.client.Do(ctx, "REPLICAOF", upstream[0], upstream[1]).Err())
+	if liftsLimit {
+		err = errors.Join(err, e.client.ConfigSet(ctx, minReplicasName, "0").Err())
+	}
 	if err != nil {
 		return outcome, err
 	}

@@ -146,3 +146,11 @@ func TestInspectionNamesRenamedCommandsThatThePrimaryPropagates(t *testing.T) {
 	require.Contains(t, problems, "replication needs DEL")
 	require.Contains(t, problems, "replication needs MULTI")
 }
+
+func TestDetachLeavesAPrimaryWithoutReplicasWritable(t *testing.T) {
+	p := startDataPair(t, "")
+	p.stopFollowing()
+	require.NoError(t, p.primary.client.ConfigSet(t.Context(), "min-replicas-to-write", "2").Err())
+	releasePrimary(t, p.primary)
+	require.NoError(t, p.primary.client.Set(t.Context(), "key", 1, 0).Err())
+}

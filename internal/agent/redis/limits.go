@@ -81,7 +81,7 @@ func (e *Engine) runWithSettings(ctx context.Context, temporary map[string]strin
 func (e *Engine) awaitRequiredReplicas(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
-	requiredCount, _ := strconv.Atoi(e.client.ConfigGet(ctx, minReplicasName).Val()[minReplicasName])
+	requiredCount := e.readRequiredReplicaCount(ctx)
 	for requiredCount > 0 {
 		// The field is absent if the limit is off.
 		count, err := strconv.Atoi(e.client.InfoMap(ctx, "replication").Item("Replication", "min_slaves_good_slaves"))
@@ -89,4 +89,9 @@ func (e *Engine) awaitRequiredReplicas(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (e *Engine) readRequiredReplicaCount(ctx context.Context) int {
+	count, _ := strconv.Atoi(e.client.ConfigGet(ctx, minReplicasName).Val()[minReplicasName])
+	return count
 }

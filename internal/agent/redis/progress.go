@@ -29,6 +29,16 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 		}
 		progress.KeyCount += keyCount
 	}
+	// An owner that returns with old disks is checked against this rank, so it must outlast the link and a restart.
+	if !e.Resource.Cache && progress.IsStandby && sections["Persistence"]["loading"] == "0" && sections["Persistence"]["async_loading"] == "0" {
+		last, err := e.readMarker(ctx)
+		if err != nil && (progress.IsSynchronized || ignoreRefusal(err) != nil) {
+			return progress, err
+		}
+		if !e.isForeign(last) {
+			progress.SavedRank = last.getSavedRank()
+		}
+	}
 	if fields["master_link_down_since_seconds"] == "-1" {
 		// The replica has never been synchronized.
 		return progress, nil
@@ -42,11 +52,6 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	default:
 		// A copy that exists only in memory must confirm nothing.
 		progress.IsSynchronized = false
-	}
-	if err == nil && progress.IsSynchronized && !e.Resource.Cache {
-		var last marker
-		last, err = e.readMarker(ctx)
-		progress.SavedRank = last.getSavedRank()
 	}
 	return progress, err
 }

@@ -330,10 +330,17 @@ func (u *narrowUpstream) Read(buffer []byte) (int, error) {
 }
 
 func TestStandbyAnswersWhileASnapshotArrivesSlowly(t *testing.T) {
+	t.Run("small values", func(t *testing.T) {
+		testSlowSnapshot(t, "for i = 1, 3000 do redis.call('SETRANGE', i, 1000, 'x') end return 1")
+	})
+	t.Run("one large value", func(t *testing.T) { testSlowSnapshot(t, "return redis.call('SETRANGE', 'key', 3000000, 'x')") })
+}
+
+func testSlowSnapshot(t *testing.T, fillScript string) {
 	host := testserver.StartRedis(t).Host
 	primary := startFromFile(t, host, "rdbcompression no")
 	defer primary.Process.Forget()
-	require.NoError(t, primary.client.Eval(t.Context(), "for i = 1, 3000 do redis.call('SETRANGE', i, 1000, 'x') end return 1", nil).Err())
+	require.NoError(t, primary.client.Eval(t.Context(), fillScript, nil).Err())
 	require.NoError(t, primary.AttachPrimary(t.Context()))
 	require.NoError(t, primary.publishConfiguration(t.Context())) // which would close the stream later
 	standby := createEngine(t, true, inventory.Replica{Address: host + ":20003", DataDirectory: t.TempDir()})
@@ -432,6 +439,25 @@ func TestPromotionWaitsForTheReplicasThatWritesRequire(t *testing.T) {
 	startedAt := time.Now()
 	p.promoteServer(ownership.FirstEpoch)
 	require.Greater(t, time.Since(startedAt), time.Second, "a replica retries once a second")
+}
+
+func TestStandbyReportsItsSavedRankWithoutALink(t *testing.T) {
+	p := startDataPair(t, "")
+	p.saveValue("second")
+	linked, err := p.standby.ReadProgress(t.Context())
+	require.NoError(t, err)
+	require.NotZero(t, linked.SavedRank)
+	p.stopFollowing()
+	var unlinked engine.Progress
+	require.Eventually(t, func() bool {
+		unlinked, err = p.standby.ReadProgress(t.Context())
+		return err == nil && !unlinked.IsSynchronized
+	}, testTimeout, startPollDelay)
+	require.Equal(t, linked.SavedRank, unlinked.SavedRank)
+	restartServer(t, p.standby)
+	restarted, err := p.standby.ReadProgress(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, linked.SavedRank, restarted.SavedRank)
 }
 
 // damageValue changes value in the append-only files of e, and keeps its length.

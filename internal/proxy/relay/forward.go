@@ -30,9 +30,9 @@ func (s *session) takeRequests() {
 	}
 }
 
-// uploadRequests returns an error only if the client's connection has failed. After a failed write,
+// uploadRequests returns an error only if the client's connection has failed, or has ended behind a delayed request. After a failed write,
 // a redirect may still be waiting to be read.
-func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCount *atomic.Uint64) error {
+func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor, consumedCount *atomic.Uint64) error {
 	output := eventloop.Unwrap(gate)
 	writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes())
 	forwardInput := func() eventloop.Action {
@@ -46,6 +46,10 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCo
 			s.input.Discard(s.input.Buffered())
 			return eventloop.ReadMore
 		}
+		if monitor.isAbandoned(s.input.Buffered()) {
+			writeErr = errAbandoned
+			return eventloop.Stop
+		}
 		s.unsent.discardUpTo(consumedCount.Load())
 		_, writeErr = gate.Write(s.input.Bytes())
 		s.takeRequests()
@@ -54,7 +58,10 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCo
 		}
 		return eventloop.ReadMore
 	}
-	for writeErr == nil && output.Flush() == nil {
+	for writeErr == nil {
+		if writeErr = monitor.flushRequests(output); writeErr != nil {
+			break
+		}
 		switch err := s.input.Consume(forwardInput); {
 		case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
 			gatewire.CloseWrite(gate)
@@ -64,6 +71,9 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, consumedCo
 		case err != nil:
 			return err
 		}
+	}
+	if errors.Is(writeErr, errAbandoned) {
+		return writeErr
 	}
 	return nil
 }

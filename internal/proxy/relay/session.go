@@ -223,7 +223,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
-	if (wasHeld || time.Since(s.heldSince) > gatewire.AbandonAge) && eventloop.Unwrap(s.client).HasInputEnded() {
+	if eventloop.Unwrap(s.client).HasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {
 		// The gate still has to hear of the close, in order to release the session's locks.
 		s.unsent.Discard(s.unsent.Len())
 		s.isRefused = true
@@ -239,7 +239,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	var consumedCount atomic.Uint64
 	s.unsent.offset = 0
 	workers.Go(func() {
-		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, &consumedCount) }); err != nil {
+		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared), &consumedCount) }); err != nil {
 			cancel()
 		}
 	})
@@ -295,7 +295,7 @@ func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan
 	const stepCount = 10
 	// The redirect of a gate that still sends heartbeats may be queued behind those of other sessions.
 	const liveStepCount = 10 * stepCount
-	for silentCount := 0; silentCount < stepCount || silentCount < liveStepCount && !shared.isSilentFor(maxSilence); silentCount++ {
+	for silentCount := 0; silentCount < stepCount || silentCount < liveStepCount && !shared.isSilentFor(maxSilence+s.LatencyAllowance); silentCount++ {
 		select {
 		case <-ctx.Done():
 			return

@@ -45,8 +45,9 @@ func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
 	case hasErrorCode(err, codeInsufficientPrivilege) || len(result.rows) > 0:
 		return &gatewire.ImmovableError{Reason: "a role, a setting or temporary tables for which it has lost the privilege"}
 	case result.err != nil:
-		return nil // The restore decides.
+		err = nil // The restore decides.
+	default:
+		s.checkedPrivilegeVersion = version
 	}
-	s.checkedPrivilegeVersion = version
 	return err
 }

@@ -92,7 +92,8 @@ func (s *Session) startRequest(input []byte) (prefix []byte, isStarted bool, err
 	if err != nil {
 		return prefix, false, err
 	}
-	s.hasRunRequests = true
+	// A pending Close can have removed the statement that was being checked.
+	s.hasRunRequests, s.statementCheck = true, nil
 	s.isRequestSkipped = s.pipeline.isSkipping
 	s.pipeline.observeRequest(request)
 	return prefix, true, nil

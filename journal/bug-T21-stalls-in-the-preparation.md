@@ -1,0 +1,10 @@
+# T21: sessions stalled in the preparation
+
+- **Found by:** A model's check of each session's stall.
+- **Symptom:** On saturated cores, 5 of 18 sessions waited for up to 3.1 s before the hold.
+- **Cause:** The first captures on a server waited for the probe of its memory layout, with their sessions parked.
+- **Fix:** The gate waits for that probe, up to 4 s, before it parks any session.
+- **Test:** `TestSessionsRunWhileAPreparationWaitsForTheLayoutProbe`.
+- **Cost:** None.
+
+A cutover can also defer a session's long transactions for up to 2.5 s in each attempt, which the stall's budget does not count. That was not changed.
