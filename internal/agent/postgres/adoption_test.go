@@ -123,6 +123,7 @@ func TestACloneThatHasRunAsAPrimaryIsNotAdoptedAsAStandby(t *testing.T) {
 		require.Len(t, problems, 1, statement)
 		require.Contains(t, problems[0], "the log of clone")
 	}
+	require.Len(t, primary.FindDivergedLogs(map[string]api.LogTail{"promoted": {End: domain.Position{Timeline: 2, LSN: 1 << 25}}}), 1)
 }
 
 func TestInspectionFindsWhatACopyOrAStartAsAStandbyWouldLose(t *testing.T) {

@@ -23,8 +23,8 @@ func (a *Adopter) ReadLogTail() api.LogTail {
 	return api.LogTail{}
 }
 
-// FindDivergedLogs returns a problem for each agent whose log has other records than this primary's on the same timeline. That
-// is the log of a clone that has run as a primary without a promotion. Replication compares only positions, and would not notice.
+// FindDivergedLogs returns a problem for each agent whose log has other records than this primary's on its
+// timeline or a later one: that of a clone that has run as a primary, or that of a history which a restore of the primary has discarded.
 func (a *Adopter) FindDivergedLogs(tails map[string]api.LogTail) (problems []string) {
 	for _, agent := range slices.Sorted(maps.Keys(tails)) {
 		if hasDiverged, err := a.HasDivergedFrom(tails[agent], true); err != nil {
@@ -38,7 +38,7 @@ func (a *Adopter) FindDivergedLogs(tails map[string]api.LogTail) (problems []str
 }
 
 // HasDivergedFrom reports whether the log that ends with tail has records that this replica's lacks. allowsRewind
-// exempts those after a fork.
+// exempts those after a fork, on an earlier timeline.
 func (a *Adopter) HasDivergedFrom(tail api.LogTail, allowsRewind bool) (bool, error) {
 	log, err := pgdata.OpenLog(a.DataDirectory)
 	if err != nil || tail == (api.LogTail{}) {
@@ -50,7 +50,7 @@ func (a *Adopter) HasDivergedFrom(tail api.LogTail, allowsRewind bool) (bool, er
 		return false, err
 	}
 	if !append(ancestors, end).ContainsPosition(tail.End) {
-		return tail.End.Timeline == end.Timeline || !allowsRewind, nil
+		return tail.End.Timeline >= end.Timeline || !allowsRewind, nil
 	}
 	// A replica whose WAL the primary has removed is copied again.
 	checksum, isKnown := log.ComputeTailChecksum(tail.End)
