@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -79,8 +80,19 @@ func (r *replica) releaseServer(ctx context.Context, order engine.ReleaseOrder) 
 			return "", err
 		}
 	}
+	var recordedEpoch domain.Epoch
+	if order.IsPrimary && !r.isOwnerPrimary() {
+		// An earlier attempt has stopped the node.
+		record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
+		if err != nil {
+			return "", err
+		}
+		if record.Primary == order.Primary {
+			recordedEpoch = record.Epoch
+		}
+	}
 	defer r.updateForwarding()
-	epoch := r.stopDetachedNode(ctx, needsRestart, order.TerminateSessions)
+	epoch := cmp.Or(r.stopDetachedNode(ctx, needsRestart, order.TerminateSessions), recordedEpoch)
 	r.supervisor.process.SetOwned(true)
 	defer r.supervisor.process.SetOwned(false)
 	var notes []string

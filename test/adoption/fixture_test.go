@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	exitDeclined = 3
-	firstPort    = 24000
-	password     = "secret"
+	exitDeclined   = 3
+	exitIncomplete = 5
+	firstPort      = 24000
+	password       = "secret"
 )
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }

@@ -80,6 +80,11 @@ func testADetachedCopyListensOnItsOwnAddress(e *estate) {
 	e.runCommand(0, "adopt", "--wait-for-seeding")
 	e.runCommand(0, "resource handoff", "--to", "ridge")
 	primary := e.waitUntilHealthy()
+	// The first attempt fails at the restart.
+	e.runScriptOn(primary, "echo 'work_mem = invalid' >> data$N/postgresql.conf")
+	e.runCommand(exitIncomplete, "detach")
+	e.runScriptOn(primary, "sed -i '/= invalid/d' data$N/postgresql.conf")
 	e.runCommand(0, "detach")
 	e.mustQuery(e.getURL("app", primary), "INSERT INTO entries VALUES (1)")
+	e.mustQuery(formatURL("app", e.getProxyAddress()), "INSERT INTO entries VALUES (2)")
 }
