@@ -8,6 +8,6 @@
 
 **Fix.** `adopt` leaves the closed site out, and its record stays finalized. A detached agent verifies the record as detached if no replica manages the resource.
 
-**Test.** `TestADetachedResourceIsAdoptedAgainAfterFinalize`. `TestARestoredRecordCanBeResetAfterADetachedVerification` covers only the transitions of the second case.
+**Test.** `TestADetachedResourceIsAdoptedAgainAfterFinalize` covers both cases; `TestARestoredRecordCanBeResetAfterADetachedVerification`.
 
 **Cost.** None.

@@ -8,8 +8,6 @@
 
 **Fix.** The control node collects both sites' highest epochs, and the primary's agent starts above them.
 
-**Test.** `TestServersThatWereStartedByHand/relocated`.
+**Test.** `TestServersThatWereStartedByHand/relocated`. It needs an election before the detach, which the other site does not learn of.
 
 **Cost.** One store read in each inspection of a detached replica.
-
-**Not covered.** That test also passes without the fix. Only the tester's script has shown the difference.

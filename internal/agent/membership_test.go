@@ -2,14 +2,17 @@ package agent
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/transport/pacing"
 )
 
 func TestAReplacementIsAppliedOnlyOnceTheReplacedAgentsConnectionHasEnded(t *testing.T) {
@@ -45,5 +48,13 @@ func TestOnlyAReplicaThatWasCreatedWithoutInheritedStandbyNamesIsOutdated(t *tes
 		r := &replica{agent: &agent{config: inv.Agents[0]}, management: management}
 		r.config.Replicas = []inventory.Replica{{Agent: "kept"}, {Agent: peerAtStart}}
 		require.Equal(t, expected, r.hasOutdatedStandbyNames(inv, applied), peerAtStart)
+		if expected {
+			a, isStopped := r.agent, false
+			r.logger, a.scheduler = slog.Default(), &linkScheduler{pacer: pacing.NewPacer(inv.Link)}
+			a.datagrams, a.replicas = &peers.DatagramSocket{}, map[string]*replica{"": r}
+			r.stop, inv.Resources = func() { isStopped = true }, []inventory.Resource{applied}
+			require.NoError(t, a.applyInventory(inv))
+			require.True(t, isStopped)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -186,6 +187,21 @@ func (l editedLab) checkCommandsForManyResources(t *testing.T, batches []api.Bat
 	require.NotEmpty(t, listEntries(t, labtest.ConnectPostgres(t, primary.DirectURL)))
 }
 
+// checkFirstChangeNeedsTheAgentsFile needs a change that is not applied yet.
+func (l editedLab) checkFirstChangeNeedsTheAgentsFile(t *testing.T) {
+	const agent = "ridge-agent-3"
+	original, originalError := os.ReadFile(l.GetInventoryPath())
+	changed, err := os.ReadFile(l.writeInventory(t))
+	require.NoError(t, errors.Join(originalError, err))
+	restartAgent := func(content []byte) {
+		require.NoError(t, errors.Join(os.WriteFile(l.GetInventoryPath(), content, 0o644), l.StopProcess(t.Context(), agent), l.StartProcess(t.Context(), agent)))
+		l.RequireHealthy(t)
+	}
+	restartAgent(changed)
+	require.Contains(t, l.applyInventory(t, exitDeclined).Stderr, "another inventory file")
+	restartAgent(original)
+}
+
 func TestAnInventoryChangeIsSafeWithStaleNodesAndOutlivesTheControlPlane(t *testing.T) {
 	t.Parallel()
 	l := startEditedLab(t, lab.SizeMinimal)
@@ -198,6 +214,7 @@ func TestAnInventoryChangeIsSafeWithStaleNodesAndOutlivesTheControlPlane(t *test
 	dryRun := []string{"resource", "handoff", database, "--to", "ridge", "--dry-run"}
 	l.RunCommand(t, dryRun...).RequireExitCode(t, exitDeclined)
 	l.Inventory.Resources[0].WaivedFindings = []string{"unlogged_relation:shop.public.scratch"}
+	l.checkFirstChangeNeedsTheAgentsFile(t)
 	runLinkCommand("cut")
 	require.Contains(t, l.applyInventory(t, exitDeclined).Stderr, "needs both sites")
 	runLinkCommand("heal")
