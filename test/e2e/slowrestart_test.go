@@ -13,7 +13,6 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -58,7 +57,7 @@ func TestAnAbortAfterASealByShutdownStaysWithinTheStallLimitOnASlowHost(t *testi
 	delayStart()
 	startedAt := time.Now()
 	_, err := client.Exec(t.Context(), insertSQL, 1)
-	isStalled := err != nil || time.Since(startedAt) > stallLimit
+	require.NoError(t, err)
+	require.Less(t, time.Since(startedAt), stallLimit)
 	require.Contains(t, (<-results).Stdout, "the primary has reopened")
-	knownbug.Expect(t, "T15", isStalled, "a write fails or waits for over 5 s while the primary restarts")
 }

@@ -20,6 +20,26 @@ func (d *Downstreams) CutStreams(end domain.LSN) bool {
 	return false
 }
 
+// CutStreamsAtVoters is CutStreams for a switchover. A voter takes the place of the other site, and every voter that has
+// acknowledged currentLSN must have been given the log up to end too.
+func (d *Downstreams) CutStreamsAtVoters(end, currentLSN domain.LSN) (isCut bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for downstream := range d.open {
+		switch {
+		case !downstream.IsVoter() || downstream.IsCopy:
+		case downstream.forwardedLSN == end:
+			isCut = d.forwardedLSN == end
+		case downstream.acknowledgedLSN >= currentLSN:
+			return false
+		}
+	}
+	if isCut {
+		d.restored = make(chan struct{})
+	}
+	return isCut
+}
+
 // RestoreStreams undoes CutStreams.
 func (d *Downstreams) RestoreStreams() {
 	d.mutex.Lock()

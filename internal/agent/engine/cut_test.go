@@ -32,3 +32,16 @@ func TestStreamsAreCutOnlyWhereTheOtherSiteHasEverythingThatAnyoneHas(t *testing
 	downstreams.Reset()
 	require.Error(t, remote.WaitToForward(ended, 201), "a connection of the sealed primary after its demotion")
 }
+
+func TestASwitchoverCutsTheStreamsOnceEachCurrentVoterHasEverything(t *testing.T) {
+	var downstreams engine.Downstreams
+	downstreams.Admit(true, true)
+	ahead, behind := downstreams.Register(false, false, func() {}), downstreams.Register(false, false, func() {})
+	require.False(t, downstreams.CutStreamsAtVoters(200, 101))
+	require.True(t, ahead.TryForward(200) && behind.TryForward(100))
+	behind.Acknowledge(100)
+	require.False(t, downstreams.CutStreamsAtVoters(100, 101))
+	require.False(t, downstreams.CutStreamsAtVoters(200, 100))
+	require.True(t, downstreams.CutStreamsAtVoters(200, 101))
+	require.False(t, ahead.TryForward(201))
+}

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/postgres/checkpoint"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
@@ -17,10 +16,11 @@ import (
 )
 
 const (
-	// A log that grows maxGrowthCount times, over at least pauseTimeout, counts as never quiet. A stream that
-	// is only slow is waited for, since a shutdown would be no faster, and its abort costs a restart.
+	// A log that grows maxGrowthCount times, over at least pauseTimeout, counts as never quiet.
 	pauseTimeout   = 40 * time.Millisecond
 	maxGrowthCount = 10
+	// voterWaitTimeout is how long a switchover waits to give the end of the log to both standbys.
+	voterWaitTimeout = 250 * time.Millisecond
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
 	preparationValidity = 2 * time.Minute
 	repairWaitTimeout   = 5 * time.Second
@@ -42,7 +42,7 @@ func (e *Engine) getSealMethod() sealMethod { return sealMethod(e.sealMethod.Loa
 
 func (e *Engine) setSealMethod(method sealMethod) { e.sealMethod.Store(int32(method)) }
 
-// Seal implements engine.Engine. It shuts the server down outside a handoff, or if the log is never quiet and few buffers are dirty.
+// Seal implements engine.Engine. It shuts the server down only if it cannot suspend it, since an abort then waits for a restart.
 func (e *Engine) Seal(ctx context.Context) (position domain.Position, err error) {
 	if e.primaryEpoch == 0 {
 		return position, errors.New("the server is not a primary")
@@ -84,27 +84,38 @@ func (e *Engine) noteSavedPosition() {
 // sealByPause ends the log where the streams end. No standby receives more, so no later commit can be
 // saved, whatever the server does. Suspending it only keeps its own log from running past that point.
 func (e *Engine) sealByPause(ctx context.Context, log pgdata.Log) (domain.Position, error) {
-	isPrepared := e.IsHandoffPrepared()
 	e.preparedAt.Store(nil)
-	if !isPrepared || e.IsLeaving() {
-		return domain.Position{}, errors.New("no handoff is prepared")
-	}
 	reader := log.NewReader(e.primaryTimeline)
 	defer reader.Close()
 	logEnd, err := e.switchSegment(ctx, reader, domain.LSN(e.lastMarkerLSN.Load()))
-	if err != nil {
-		return domain.Position{}, err
+	if ctx.Err() != nil {
+		return domain.Position{}, ctx.Err()
+	} else if err != nil {
+		slog.Info("sealing within a segment", "resource", e.Resource.Name, "reason", err)
 	}
-	for {
-		position, err := e.pauseWhenQuiet(ctx, reader, logEnd)
-		if !errors.Is(err, errLogGrows) {
-			return position, err
-		}
+	position, err := e.pauseWhenQuiet(ctx, reader, logEnd)
+	for errors.Is(err, errLogGrows) {
 		logEnd = reader.SkipRecords(logEnd)
-		if control, readError := pgdata.ReadControlFile(e.DataDirectory); readError != nil || logEnd <= control.RedoLSN+checkpoint.MaxImmediateSize {
-			return position, errors.Join(err, readError)
-		}
 		e.terminateWriters(ctx)
+		// A suspended postmaster lets no writer connect again.
+		if err = errors.Join(ctx.Err(), e.Process.Signal(syscall.SIGSTOP)); err == nil {
+			position, err = e.pauseWhenQuiet(ctx, reader, logEnd)
+		}
+	}
+	if err != nil {
+		err = errors.Join(err, e.Process.Signal(syscall.SIGCONT))
+	}
+	return position, err
+}
+
+func (e *Engine) cutStreams(end domain.LSN, waitDuration time.Duration) bool {
+	switch {
+	case !e.IsLeaving():
+		return e.Downstreams.CutStreams(end)
+	case waitDuration < voterWaitTimeout:
+		return e.Downstreams.CutStreamsAtVoters(end, domain.LSN(e.lastMarkerLSN.Load()))
+	default:
+		return e.Downstreams.CutStreamsAtVoters(end, pgdata.NoLimit)
 	}
 }
 
@@ -124,7 +135,7 @@ func (e *Engine) pauseWhenQuiet(ctx context.Context, reader *pgdata.Reader, logE
 			logEnd = next
 			growthCount++
 		}
-		if e.Downstreams.CutStreams(logEnd) {
+		if e.cutStreams(logEnd, time.Since(startedAt)) {
 			e.setSealMethod(sealedByPause)
 			err := e.Process.Pause()
 			if err == nil && reader.SkipRecords(logEnd) == logEnd {
