@@ -1,11 +1,20 @@
-# W20: a deposed primary confirms a direct client's cancelled commit (open)
+# W20: a deposed primary answered direct clients (partly open)
 
 **Found by** a model tester.
 
-**How it shows.** The primary's agent is paused and another replica takes over. A client that bypasses the proxy reads old data there. If it cancels
-its waiting commit, PostgreSQL reports success with a warning, and the rewind discards the row.
+**How it showed.** The primary's agent was paused and another replica took over. A client that bypassed the proxy read old data there. When it cancelled
+its waiting commit, PostgreSQL reported success with a warning, and the rewind discarded the row.
 
-**Cause.** PostgreSQL ends the wait for a standby on a cancel request, and has no setting against that. Only the gate withholds such a reply.
+**Cause.** Only the agent stopped a deposed server. PostgreSQL ends the wait for a standby on a cancel request, and has no setting against that.
 
-**Why it is open.** Nothing of siteshift runs between that client and the server while the agent is paused. A second process that kills the server when the
-lease ends would end the stale reads, but a commit that is cancelled before then would still be confirmed. Closing direct access removes the case.
+**Fix.** A watchdog outlives a paused or dead agent, polls the site store, and kills the primary once a later epoch is recorded.
+
+Stopping the server as soon as the lease ends was rejected on paper. The lease also ends when nobody can take over, as while the other two agents are down. A kill
+would then empty the unlogged tables, and a suspension would leave a frozen server behind an agent that was stopped on purpose.
+
+**Test.** `TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead`, which also holds the expected failure.
+
+**Cost.** Two idle processes for each agent with a PostgreSQL primary. The killed replica votes only after it has caught up.
+
+**Open.** A commit that is cancelled before the election is still confirmed. The kill races with the successor's promotion, and does not happen
+while the host is cut off from the site store. Closing direct access removes all three cases.

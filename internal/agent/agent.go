@@ -160,6 +160,7 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 	servers.Go(func() { a.scheduler.exchangeReports(serveContext) })
 	servers.Go(func() { a.hostMonitor.Run(serveContext) })
 	servers.Go(func() { a.balancePrimaries(serveContext) })
+	servers.Go(func() { a.keepWatchdog(serveContext) })
 	servers.Go(func() { a.scheduler.probeLink(serveContext) })
 	servers.Go(func() { a.datagrams.ReceiveDatagrams(serveContext, a.deliverDatagram) })
 	servers.Go(func() {

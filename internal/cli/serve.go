@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/agent"
+	"siteshift.example/siteshift/internal/agent/fence"
 	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/control/distribution"
 	"siteshift.example/siteshift/internal/control/enrolment"
@@ -28,6 +29,9 @@ func newServeCommand(output *printer) *cobra.Command {
 		newServeRoleCommand(output, "control", "Run a control node", control.Run),
 		newServeRoleCommand(output, "agent", "Run the agent of a data host", agent.Run),
 		newServeRoleCommand(output, "proxy", "Run a proxy", runStandaloneProxy),
+		&cobra.Command{Use: fence.CommandName, Hidden: true, Args: cobra.NoArgs, RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
+			return nil, fence.Run(ctx)
+		})},
 	)
 }
 

@@ -1,31 +1,51 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
-func TestKnownBugDeposedPrimaryAnswersADirectClient(t *testing.T) {
+func TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
-	oldPrimary := l.WaitForPrimary(t, database)
-	direct := labtest.ConnectPostgres(t, oldPrimary.DirectURL)
-	runLabCommand(t, l, "pause", oldPrimary.Agent)
-	defer runLabCommand(t, l, "resume", oldPrimary.Agent)
-	labtest.WaitUntil(t, func() error {
-		connection, err := pgx.Connect(t.Context(), l.GetURL(database, lab.North))
-		if err == nil {
-			defer connection.Close(t.Context())
-			executeSQL(t, connection, "INSERT INTO entries VALUES (1)")
+	url := l.GetURL(database, lab.North)
+	for _, fault := range []struct{ begin, end string }{{"pause", "resume"}, {"kill", "start"}} {
+		oldPrimary := l.WaitForPrimary(t, database)
+		reader, writer := labtest.ConnectPostgres(t, oldPrimary.DirectURL), labtest.ConnectPostgres(t, oldPrimary.DirectURL)
+		// An election needs both peers, so the primary is not deposed before this one is resumed.
+		var peer string
+		for _, server := range listServers(t, l, lab.North) {
+			if server.Name != oldPrimary.Name {
+				peer = server.Agent
+			}
 		}
-		return err
-	})
-	var rowCount int
-	err := direct.QueryRow(t.Context(), "SELECT count(*) FROM entries").Scan(&rowCount)
-	knownbug.Expect(t, "W20", err == nil && rowCount == 0, "the deposed primary answers without a saved row")
+		runLabCommand(t, l, "pause", peer)
+		runLabCommand(t, l, fault.begin, oldPrimary.Agent)
+		commitResult := make(chan error, 1)
+		go func() {
+			_, err := writer.Exec(t.Context(), insertSQL, 1)
+			commitResult <- err
+		}()
+		waitForStatement(t, oldPrimary.DirectURL, "SELECT 1 / count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'INSERT%'")
+		commitErr := <-commitResult
+		runLabCommand(t, l, "resume", peer)
+		labtest.WaitUntil(t, func() error {
+			if reader.Ping(t.Context()) == nil {
+				return errors.New("the deposed primary still answers")
+			}
+			return nil
+		})
+		runLabCommand(t, l, fault.end, oldPrimary.Agent)
+		l.RequireHealthy(t)
+		waitForStatement(t, url, "SELECT")
+		require.NotEqual(t, oldPrimary.PID, l.WaitForPrimary(t, database).PID)
+		knownbug.Expect(t, "W20", commitErr == nil, "a direct client's cancelled commit is confirmed although no standby has it")
+		executeSQL(t, labtest.ConnectPostgres(t, url), "DELETE FROM entries")
+	}
 }
