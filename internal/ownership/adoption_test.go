@@ -27,18 +27,18 @@ func newAdoption(seed uint64, timeline domain.Timeline) (s *simulation, primary 
 
 // serveDirectClient models an attached primary: it confirms writes at once until the quorum is on.
 func (m *machine) serveDirectClient() {
-	if !m.hasQuorum && m.majorityLSN > 0 {
+	if !m.hasQuorum && m.getMajorityLength() > 0 {
 		m.hasQuorum = true
 		m.appendEntry()
 		m.markerLength = len(m.log)
 	}
-	if m.hasQuorum && m.majorityLSN >= m.markerLength {
+	if m.hasQuorum && m.getMajorityLength() >= m.markerLength {
 		m.state.ReachedGoalID, m.state.Position, m.state.CaughtUp = m.goal.ID, getPosition(m.log), true
 	}
 	m.appendEntry()
 	confirmed := m.log
 	if m.hasQuorum {
-		confirmed = m.log[:m.majorityLSN]
+		confirmed = m.log[:m.getMajorityLength()]
 	}
 	if len(confirmed) > len(m.savedLog) {
 		m.savedLog = confirmed

@@ -63,8 +63,8 @@ func (m *machine) attemptPromotion() bool {
 
 func (m *machine) beginRewind(upstream *machine) {
 	description := repair.Upstream{
-		Position: getPosition(upstream.log), MajorityLSN: domain.LSN(upstream.majorityLSN),
-		IsOpening: upstream.goal.Mode == ownership.ModeLead && upstream.majorityLSN < upstream.markerLength,
+		Position: getPosition(upstream.log), MajorityLSN: domain.LSN(upstream.getMajorityLength()),
+		IsOpening: upstream.goal.Mode == ownership.ModeLead && upstream.getMajorityLength() < upstream.markerLength,
 	}
 	if m.rewindDelay.MustWait(m.now, description) {
 		return
@@ -73,7 +73,9 @@ func (m *machine) beginRewind(upstream *machine) {
 		m.log = m.log[:len(m.log)-1]
 	}
 	m.discarded = slices.MaxFunc([]domain.Position{m.discarded, getPosition(m.log)}, domain.Position.Compare)
-	m.log, m.majorityLSN, m.state.CaughtUp = nil, 0, false
+	m.replaceLog(nil)
+	m.downstreams.Reset()
+	m.state.CaughtUp = false
 }
 
 // replaceDisk restarts the server on log, with the defects in state.

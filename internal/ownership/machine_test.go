@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -39,6 +40,7 @@ type machine struct {
 	// log is the disk. Entries are never changed in place, so slices of it can be shared.
 	log, oldDisk []logEntry
 	diskState
+	logTail
 	// adoption and hasQuorum survive a restart.
 	adoption  ownership.Adoption
 	hasQuorum bool
@@ -76,7 +78,7 @@ type machine struct {
 	primaryEpoch domain.Epoch
 	timeline     domain.Timeline
 	markerLength int
-	majorityLSN  int
+	downstreams  engine.Downstreams
 	isStreaming  bool
 	// needsOperator is set while the log is not in the history of an upstream at the other site.
 	needsOperator bool
@@ -96,7 +98,8 @@ func (m *machine) startAgent() {
 	m.node.ObserveStoredRoute(m.lastRoute)
 	if m.isSuspended {
 		m.state = ownership.ReplicaState{Incarnation: m.state.Incarnation, CaughtUp: true}
-		m.goal, m.majorityLSN, m.isSuspended = ownership.Goal{}, 0, false
+		m.goal, m.isSuspended = ownership.Goal{}, false
+		m.downstreams.Reset()
 	} else {
 		m.crashServer()
 	}
@@ -105,7 +108,8 @@ func (m *machine) startAgent() {
 func (m *machine) crashServer() {
 	m.isSuspended = false
 	m.state = ownership.ReplicaState{Incarnation: ownership.Incarnation(m.random.Uint64())}
-	m.goal, m.primaryEpoch, m.majorityLSN, m.isStreaming = ownership.Goal{}, 0, 0, false
+	m.goal, m.primaryEpoch, m.isStreaming = ownership.Goal{}, 0, false
+	m.downstreams.Reset()
 }
 
 func (m *machine) runTicks() {
@@ -231,10 +235,11 @@ func (m *machine) submitTransition(transition ownership.Transition) {
 
 func (m *machine) appendEntry() {
 	m.lastWriteID++
+	m.logTail = logTail{}
 	m.log = append(m.log, logEntry{timeline: m.timeline, id: m.lastWriteID})
 }
 
-func (m *machine) replaceLog(log []logEntry) { m.log = slices.Clip(log) }
+func (m *machine) replaceLog(log []logEntry) { m.log, m.logTail = slices.Clip(log), logTail{} }
 
 func (m *machine) pursueGoal(goal ownership.Goal) {
 	if goal != m.output.Goal || goal.Incarnation != m.state.Incarnation {
@@ -242,7 +247,7 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	}
 	isAttached := m.goal.Mode == ownership.ModeAttach && goal.Mode == ownership.ModeLead
 	if !isAttached && goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
-		m.majorityLSN = 0
+		m.downstreams.Reset()
 	}
 	m.goal, m.isStreaming, m.needsOperator = goal, false, false
 	switch goal.Mode {
@@ -264,6 +269,7 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 			if !m.attemptPromotion() {
 				return
 			}
+			m.downstreams.AdvanceTimeline(m.timeline)
 		}
 		m.appendEntry()
 		m.markerLength = len(m.log)
@@ -275,6 +281,7 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	}
 	m.state.ReachedGoalID, m.state.Position, m.state.Empty = goal.ID, getPosition(m.log), len(m.log) == 0
 	if goal.Mode == ownership.ModeFreeze {
+		m.state.Position = m.measureLog()
 		m.inspectDisk()
 	}
 }
@@ -293,8 +300,9 @@ func (m *machine) replicateLog() {
 	} else {
 		m.streamFrom(upstream)
 	}
+	m.downstreams.AdvanceTimeline(getPosition(m.log).Timeline)
 	m.state.Disconnected = !m.isStreaming && !m.needsOperator
-	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.majorityLSN), 0
+	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.getMajorityLength()), 0
 	if m.output.Tunnel.IsMarkerOverdue {
 		m.pausedReplayLength = 0
 	}
@@ -315,7 +323,7 @@ func (m *machine) admitsDownstream(downstream *machine) bool {
 		return false
 	}
 	if m.primaryEpoch != 0 {
-		return downstream.site == m.site || m.majorityLSN >= m.markerLength
+		return downstream.site == m.site || m.getMajorityLength() >= m.markerLength
 	}
 	return (m.goal.Mode == ownership.ModeFollow || m.goal.Mode == ownership.ModeAttach) && downstream.site == m.site && len(m.log) > 0 && !m.hasDefect()
 }
@@ -326,7 +334,7 @@ func (m *machine) streamFrom(upstream *machine) {
 	}
 	available := upstream.log
 	if upstream.site != m.site {
-		available = available[:upstream.majorityLSN]
+		available = upstream.getSavedLog()
 	}
 	for m.pausedReplayLength > 0 && getPosition(available).Timeline > getPosition(m.log).Timeline {
 		available = available[:len(available)-1]
@@ -337,6 +345,9 @@ func (m *machine) streamFrom(upstream *machine) {
 		if upstream.site == m.site && getPosition(m.log).Timeline < getPosition(upstream.log).Timeline {
 			m.beginRewind(upstream)
 		}
+		return
+	}
+	if m.awaitsAbandonedRecord(upstream) {
 		return
 	}
 	if !m.isStreaming {
@@ -351,8 +362,9 @@ func (m *machine) streamFrom(upstream *machine) {
 	if getPosition(m.log).Compare(m.discarded) >= 0 {
 		m.discarded = domain.Position{}
 	}
+	m.receiveFragment(upstream)
 	if upstream.site == m.site {
-		upstream.majorityLSN = max(upstream.majorityLSN, len(m.log))
+		m.acknowledgeLog(upstream)
 	}
 }
 
@@ -369,13 +381,13 @@ func (m *machine) serveClient() {
 		return
 	}
 	m.state.PromotedGoalID = m.goal.ID
-	if m.majorityLSN >= m.markerLength {
+	if m.getMajorityLength() >= m.markerLength {
 		m.state.ReachedGoalID, m.state.CaughtUp = m.goal.ID, true
 	}
 	if m.canReply() {
-		m.checkReply(m, m.log[:m.majorityLSN])
+		m.checkReply(m, m.getSavedLog())
 	}
-	if m.output.Gate.Mode == ownership.GateOpen {
+	if m.output.Gate.Mode == ownership.GateOpen && m.fragmentLength == 0 {
 		m.appendEntry()
 	}
 }

@@ -33,6 +33,9 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 		"a timeline above every epoch does not vote": {
 			"NoEpochHasReached", "promises.go", "n.config.HasWAL &&", "false &&",
 		},
+		"no majority position outlives its timeline": {
+			"AbandonedFragment", "../agent/engine/downstreams.go", "d.timeline != 0 && timeline > d.timeline", "false",
+		},
 		"a replica with missing files does not win": {
 			"DefectiveDisk", "promises.go", "promise.Incomplete && hasCompleteReplica", "false && hasCompleteReplica",
 		},

@@ -14,7 +14,7 @@ func TestATargetThatOpensBeforeItsMarkerIsSavedNeitherRepliesNorReportsWritable(
 		s := startHandoff(t, seed, isReleased)
 		target := s.findMachine(s.stores["ridge"].record.Primary)
 		require.True(t, s.runUntil(orderTimeout, func() bool { return target.output.Gate.Mode == ownership.GateOpen }))
-		if status := target.node.GetStatus(); status.Leased && target.majorityLSN < target.markerLength {
+		if status := target.node.GetStatus(); status.Leased && target.getMajorityLength() < target.markerLength {
 			leasedCount++
 			require.False(t, status.Writable)
 			require.False(t, target.canReply())

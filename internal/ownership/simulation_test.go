@@ -25,6 +25,7 @@ type simulation struct {
 	// noticeTimeout applies to the agents that start afterwards.
 	noticeTimeout time.Duration
 	firstAgent    string
+	engineDefects
 
 	// lossRate and maxDelay apply to every datagram and every store call.
 	lossRate float64
