@@ -8,6 +8,6 @@
 
 **Fix.** The agent kills a PostgreSQL primary once processes have waited 20 s for its WAL while neither the flushed nor the saved position has moved.
 
-**Test.** `TestAPrimaryFailsIfItsFlushHangsAndNotIfItIsSlow`.
+**Test.** `TestAPrimaryFailsIfItsFlushHangsAndNotIfItIsSlow` and `TestAPrimaryWhoseFlushHangsEndsItsIncarnation`, each seen to fail without its part of the fix.
 
 **Cost.** One query every 2.5 s. A disk that is slow and still advances causes no failover.

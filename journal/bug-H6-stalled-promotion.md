@@ -8,9 +8,8 @@
 
 **Fix.** A winner whose startup process does no work for 2.5 s starts another election, and ranks last among equal logs. A standby in that state is restarted
 if the new primary waits for it. The timeout doubles with each stall in a row.
+`status` names a standby as unhealthy once its startup process is suspended with WAL left to replay.
 
 **Test.** "stalled replay" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestAWinnerThatCannotOpenIsReplaced`.
 
 **Cost.** One more election. Such a restart closes the standby's readers.
-
-**Not covered.** `status` calls a standby with a suspended replay healthy until it is needed.

@@ -9,6 +9,8 @@
 **Fix.** The agent checks each record before it forwards the acknowledgement. A damaged one ends the stream, and the standby is copied if the next stream
 does not advance its replay. A first version checked only the backlog of a new stream, so both standbys acknowledged a sector that was zeroed before a running sender read it.
 
+Both standbys may need that copy, so each keeps its data until the primary has completed a checkpoint after the damage. A damaged record before the last checkpoint no longer ends a log.
+
 The search for records after a gap raced with the WAL receiver, and could cause a needless copy. It now reads the record at the gap once more.
 
 **Test.** "damaged backlog" and "damaged stream" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`;

@@ -16,3 +16,6 @@ is being rewound, and the new primary's disk fails too, the site stays closed an
 
 **Cost.** If the third replica fails just after an election, the site opens 10 s later. The rewind waits 1 s more once the site is open: in one
 fault test, commits stalled for 2 s during its checkpoint, directly after the failover's own stall.
+
+**A review of the discarded position.** It could block an election without a loss in one case: the agent failed just as it began to copy a stray timeline, whose end
+then counted as discarded. `TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins` covers the fix. In every other case that was read, the upstream's log is at least as long.

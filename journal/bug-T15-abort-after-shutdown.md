@@ -8,6 +8,7 @@
 
 **Fix.** Every seal suspends the server. An evacuation ends the log where the streams of its own site end. Writers that keep the log growing are terminated, and the
 postmaster is suspended so that they cannot return. A shutdown remains only for a kernel that does not list a process's children.
+A reopened primary keeps its streams. With the suspension alone the test still failed, since a standby whose replay is stalled cannot open a new one.
 
 **Test.** `TestAnAbortAfterASealByShutdownStaysWithinTheStallLimitOnASlowHost`; `TestASwitchoverCutsTheStreamsOnceEachCurrentVoterHasEverything`;
 `TestWritersThatReconnectAtOnceDoNotForceASealByShutdown`.

@@ -8,6 +8,6 @@
 
 **Fix.** A standby announces its restart in its status, and keeps flushing WAL until the other one is available.
 
-**Test.** `TestTheOwnersStandbysRestartOneAtATime`.
+**Test.** `TestTheOwnersStandbysRestartOneAtATime`, which fails if every request is granted at once.
 
 **Cost.** While the other standby is down, the replay stands for up to 5 minutes. The restart then stalls writes.

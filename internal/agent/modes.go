@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -32,7 +33,7 @@ var errNotStandby = errors.New("the server runs as a primary, expected a standby
 func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previousMode ownership.Mode) error {
 	// Streams outlive the steps of a handoff that keep the server running, and nothing else.
 	keepsStreams := goal.Mode == ownership.ModeSeal || previousMode == ownership.ModeFollow && goal.Mode != ownership.ModeFreeze ||
-		previousMode == ownership.ModeAttach && goal.Mode == ownership.ModeLead
+		goal.Mode == ownership.ModeLead && (previousMode == ownership.ModeAttach || previousMode == ownership.ModeSeal && s.traits.HasOrderedLog)
 	if !keepsStreams {
 		s.downstreams.Reset()
 	}
@@ -177,7 +178,8 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 // pollStandby reports the replay position. The goal counts as reached while the standby answers.
 func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 	var isDiskFull bool
-	var diskCheckedAt time.Time
+	var diskCheckedAt, advancedAt time.Time
+	var previous domain.Position
 	for ctx.Err() == nil {
 		progress, err := s.readStandbyProgress(ctx)
 		if errors.Is(err, errNotStandby) {
@@ -187,6 +189,12 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 		if time.Since(diskCheckedAt) >= diskCheckInterval {
 			isDiskFull, diskCheckedAt = s.isDiskFull(), time.Now()
 		}
+		if progress.Position != previous {
+			previous, advancedAt = progress.Position, time.Now()
+		}
+		// The agent itself suspends a recovery for moments, to pace it.
+		monitor, canMonitor := s.engine.(engine.ReplayMonitor)
+		isSuspended := canMonitor && progress.IsStandby && time.Since(advancedAt) >= liveness.FrozenTimeout && monitor.IsReplaySuspended(progress.Position.LSN)
 		interval := startingPollInterval
 		s.updateReport(goal, func(report *serverReport) {
 			report.ReachedGoalID, report.keyCount = 0, progress.KeyCount
@@ -210,6 +218,9 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 				interval = trackingPollInterval
 			} else if report.isStreaming || report.streamTarget == (domain.Position{}) {
 				interval = clock.UntilTick(idlePollInterval)
+			}
+			if isSuspended {
+				report.isStreaming, report.blocker = false, "its startup process is suspended"
 			}
 		})
 		select {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"syscall"
@@ -80,4 +81,25 @@ func TestAnAgentThatExitsDoesNotLeaveASealedPrimarySuspended(t *testing.T) {
 	r.leaveServer(t.Context())
 	process.Kill("sleep")
 	require.Eventually(t, func() bool { return !engine.ReadActivity(pid).IsStopped }, time.Minute, time.Millisecond)
+}
+
+var errFlushHangs = errors.New("the flush hangs")
+
+// hungEngine is a primary that commits nothing.
+type hungEngine struct{ primaryEngine }
+
+func (hungEngine) Promote(context.Context, ownership.Goal) error { return nil }
+
+func (hungEngine) WatchCommits(context.Context, time.Duration) error { return errFlushHangs }
+
+func (hungEngine) WriteMarker(ctx context.Context) (domain.Position, error) {
+	<-ctx.Done()
+	return domain.Position{}, ctx.Err()
+}
+
+func TestAPrimaryWhoseFlushHangsEndsItsIncarnation(t *testing.T) {
+	s := &supervisor{engine: hungEngine{}, process: &engine.Process{}, onChange: func() {}}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.ErrorIs(t, s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeLead}, ownership.ModeFreeze), errFlushHangs)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -102,6 +103,12 @@ func crashWhileEachReplayIsStalled(t *testing.T, s ownerSite) {
 		suspendReplay(t, standby)
 	}
 	s.saveRow()
+	labtest.WaitUntil(t, func() error {
+		if standby := s.GetProcess(t, s.standbys[0].Name); standby.Healthy || !strings.Contains(standby.Blocker, "suspended") {
+			return fmt.Errorf("the blocker of %s is %q", standby.Name, standby.Blocker)
+		}
+		return nil
+	})
 	runLabCommand(t, s.Lab, "kill", s.primary.Name)
 }
 
@@ -145,7 +152,7 @@ func sendADamagedSector(t *testing.T, s ownerSite) {
 
 // sendADamagedSectorInARunningStream delays the replays, which would otherwise end the streams soon after the acknowledgement.
 func sendADamagedSectorInARunningStream(t *testing.T, s ownerSite) {
-	executeSQL(t, s.direct, "SELECT pg_switch_wal()")
+	executeSQL(t, s.direct, "SELECT pg_switch_wal(); CHECKPOINT")
 	s.saveRow()
 	pids := queryValue[[]int](t, s.direct, "SELECT array_agg(pid) FROM pg_stat_replication")
 	signalSenders := func(signal syscall.Signal) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
@@ -79,8 +81,8 @@ func TestPrimaryIsReplacedOnlyWhenItHasFailedAndThenWithoutLoss(t *testing.T) {
 		require.Contains(t, standbys, l.WaitForPrimary(t, database).PID, "the promoted server was not restarted")
 	})
 
-	for index, losesHost := range []bool{true, false} {
-		t.Run(fmt.Sprintf("over 64 subtransactions are open at the checkpoint, losesHost=%t", losesHost), func(t *testing.T) {
+	for index, fault := range []struct{ losesHost, delaysReplay bool }{{losesHost: true}, {}, {losesHost: true, delaysReplay: true}} {
+		t.Run(fmt.Sprintf("over 64 subtransactions are open at the checkpoint, %+v", fault), func(t *testing.T) {
 			l.RequireHealthy(t)
 			primary, client := l.WaitForPrimary(t, database), labtest.ConnectPostgres(t, url)
 			const subtransaction = "SAVEPOINT step; INSERT INTO steps DEFAULT VALUES; RELEASE step;"
@@ -89,18 +91,24 @@ func TestPrimaryIsReplacedOnlyWhenItHasFailedAndThenWithoutLoss(t *testing.T) {
 			direct := labtest.ConnectPostgres(t, primary.DirectURL)
 			executeSQL(t, direct, "CHECKPOINT")
 			checkpointLSN := queryValue[string](t, direct, "SELECT pg_current_wal_flush_lsn()::text")
-			for _, server := range listServers(t, l, lab.North) {
-				if !server.Primary {
-					restartAtCheckpoint(t, l, server, checkpointLSN)
+			standbys := slices.DeleteFunc(listServers(t, l, lab.North), func(server lab.Process) bool { return server.Primary })
+			var suspendedPIDs []int
+			for _, standby := range standbys {
+				restartAtCheckpoint(t, l, standby, checkpointLSN)
+				if fault.delaysReplay {
+					suspendedPIDs = append(suspendedPIDs, restartWithoutReplay(t, l, standby, direct))
 				}
 			}
 			executeSQL(t, client, insertSQL, 20+index)
 			expected := listEntries(t, client)
-			if losesHost {
+			if fault.losesHost {
 				runLabCommand(t, l, "kill", primary.Agent)
 				defer runLabCommand(t, l, "start", primary.Agent)
 			}
 			require.NoError(t, syscall.Kill(primary.PID, syscall.SIGKILL))
+			for _, pid := range suspendedPIDs {
+				require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
+			}
 			waitForStatement(t, url, "UPDATE entries SET id = id")
 			require.Equal(t, expected, listEntries(t, labtest.ConnectPostgres(t, url)))
 		})
@@ -117,6 +125,38 @@ func restartAtCheckpoint(t *testing.T, l *labtest.Lab, standby lab.Process, lsn 
 		}
 		return nil
 	})
+}
+
+// restartWithoutReplay restarts a standby, which then acknowledges its stream and replays none of it. It returns the suspended process.
+func restartWithoutReplay(t *testing.T, l *labtest.Lab, standby lab.Process, primary *pgx.Conn) (startupPID int) {
+	// The lock delays the login of the next WAL sender, and the standby lacks the record that follows it.
+	executeSQL(t, primary, "BEGIN; LOCK pg_authid")
+	senderQuery := fmt.Sprintf("SELECT pid FROM pg_stat_get_activity(NULL) WHERE application_name ~ '%s'", strings.ReplaceAll(standby.Agent, "-", "."))
+	senderPID := queryValue[int](t, primary, senderQuery)
+	require.NoError(t, syscall.Kill(senderPID, syscall.SIGSTOP))
+	executeSQL(t, primary, "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+	oldPID := l.GetProcess(t, standby.Name).PID
+	runLabCommand(t, l, "kill", standby.Name)
+	require.NoError(t, syscall.Kill(senderPID, syscall.SIGCONT))
+	labtest.WaitUntil(t, func() error {
+		pid := l.GetProcess(t, standby.Name).PID
+		children, _ := engine.ListChildren(pid)
+		findChild := func(title string) int {
+			return slices.IndexFunc(children, func(child int) bool { return strings.Contains(engine.ReadCommandLine(child), title) })
+		}
+		startupIndex := findChild("startup")
+		if pid == oldPID || startupIndex < 0 || findChild("walreceiver") < 0 {
+			return fmt.Errorf("%s has not started its WAL receiver", standby.Name)
+		}
+		startupPID = children[startupIndex]
+		return syscall.Kill(startupPID, syscall.SIGSTOP)
+	})
+	executeSQL(t, primary, "COMMIT")
+	lsn := queryValue[string](t, primary, "SELECT pg_current_wal_flush_lsn()::text")
+	labtest.WaitUntil(t, func() error {
+		return primary.QueryRow(t.Context(), "SELECT FROM pg_stat_replication WHERE flush_lsn >= '"+lsn+"' AND pid IN ("+senderQuery+")").Scan()
+	})
+	return startupPID
 }
 
 func TestClientsKeepEveryConnectionOfTheirLimitAcrossHandoffs(t *testing.T) {

@@ -150,6 +150,12 @@ type CommitWatcher interface {
 	WatchCommits(ctx context.Context, timeout time.Duration) error
 }
 
+// ReplayMonitor is an engine whose standby acknowledges the log before it replays it.
+type ReplayMonitor interface {
+	// IsReplaySuspended reports whether the log after replayedLSN waits for a process that a signal has stopped.
+	IsReplaySuspended(replayedLSN domain.LSN) bool
+}
+
 // RestartScheduler is an Upstream whose commits wait for its standbys.
 type RestartScheduler interface {
 	// AwaitRestart returns once another standby can acknowledge them, or ctx has ended.

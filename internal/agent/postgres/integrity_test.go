@@ -97,3 +97,13 @@ func TestKnownBugASecondPrimaryThatIsRestartedAsAStandbyByHandIsNotRecognized(t 
 	require.NoError(t, err)
 	knownbug.Expect(t, "L42", position != domain.Position{}, "a diverged log is promised in an election")
 }
+
+func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) {
+	t.Parallel()
+	e, runSQL := startRestoredBackup(t, testserver.StartPostgres(t), engine.Lineage{StandbyTimeline: 1}, "-R")
+	runSQL("SELECT pg_promote()")
+	instancetest.WriteFile(t, "0 0/0\n", e.GetRebuildFlagPath())
+	_, err := e.Freeze(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, e.dataState.DiscardedPosition)
+}

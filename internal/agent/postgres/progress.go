@@ -27,6 +27,11 @@ func (e *Engine) findReportedReplay() (lsn domain.LSN, isConsistent bool) {
 	return lsn, err == nil && control.MinRecoveryLSN != 0 && lsn >= control.MinRecoveryLSN
 }
 
+// IsReplaySuspended implements engine.ReplayMonitor.
+func (e *Engine) IsReplaySuspended(replayedLSN domain.LSN) bool {
+	return domain.LSN(e.streams.VerifiedLSN.Load()) > replayedLSN && e.IsStartupProcessStopped()
+}
+
 // ReadProgress implements engine.Engine.
 func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	e.Connector.Poll()

@@ -53,7 +53,7 @@ func (e *Engine) findDiscardedPosition() (domain.Position, error) {
 	// The first release has left the flag empty.
 	recorded, _ := pgdata.ParsePosition(flag)
 	positions := []domain.Position{recorded, e.highestPosition}
-	if flag != "" && e.Management.Get().Lineage.StandbyTimeline != 0 {
+	if flag != "" && e.Management.Get().Lineage.StandbyTimeline != 0 && !errors.Is(e.checkTimeline(), errStrayTimeline) {
 		// A rewound standby acknowledges WAL before it is consistent. A log that cannot be read is a lost disk.
 		end, _ := e.FindLogEnd()
 		positions = append(positions, end)

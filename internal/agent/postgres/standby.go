@@ -176,6 +176,12 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	case repair.Rewind:
 		return true, e.rewindToUpstream(ctx, upstream, description)
 	case repair.CopyForMissingWAL:
+		// If that WAL is damaged, the upstream cannot recover from a crash before its next checkpoint, and needs this replica's data.
+		if !source.IsRemote {
+			if err := upstream.RunCheckpoint(ctx); err != nil {
+				return false, fmt.Errorf("a copy needs a checkpoint of the upstream: %w", err)
+			}
+		}
 		return true, e.copyFromUpstream(ctx, upstream, replication.ErrMissingWAL.Error())
 	case repair.CopyForDamage:
 		return e.replaceDamagedReplica(ctx, upstream, logEnd == domain.Position{})

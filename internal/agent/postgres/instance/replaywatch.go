@@ -39,3 +39,13 @@ func (i *Instance) sampleReplay() (workCount uint64, isIdle bool) {
 	isIdle = activity.IsStopped || !activity.IsWorking && len(commands) == 0 && !engine.ReadActivity(i.Process.GetPID()).IsWaitingForDisk
 	return activity.WorkCount, isIdle
 }
+
+// IsStartupProcessStopped reports whether a signal has suspended the replay.
+func (i *Instance) IsStartupProcessStopped() bool {
+	startup := i.findStartupProcess()
+	if startup == nil {
+		return false
+	}
+	defer func() { _ = startup.Release() }()
+	return engine.ReadActivity(startup.Pid).IsStopped
+}

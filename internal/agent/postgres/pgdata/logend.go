@@ -35,6 +35,8 @@ func (l Log) FindEnd() (domain.Position, error) {
 	if err != nil {
 		return domain.Position{}, err
 	}
+	// isLinked reports an unreadable control file if it depends on it.
+	control, _ := l.readControlFile()
 	for _, segment := range slices.Backward(segments) {
 		reader, err := l.newHistoryReader(segment.Timeline)
 		if err != nil {
@@ -42,6 +44,12 @@ func (l Log) FindEnd() (domain.Position, error) {
 		}
 		timelineStart := reader.ancestors.GetStart()
 		first, end := reader.scanSegment(segment.Start, timelineStart)
+		if redo := control.RedoLSN; end < redo && redo-redo%l.SegmentSize == segment.Start {
+			// No recovery reads a damaged record before the checkpoint.
+			if redoRecord, redoEnd := reader.scanChain(redo); redoEnd != 0 {
+				first, end = redoRecord, redoEnd
+			}
+		}
 		// The first segment of a timeline starts with a copy of its parent's records.
 		isEnd := end > timelineStart && reader.isLinked(first)
 		reader.Close()
@@ -67,7 +75,12 @@ func (r *Reader) scanSegment(start, timelineStart domain.LSN) (first Record, end
 			return first, 0
 		}
 	}
-	for record := range r.readChain(next) {
+	return r.scanChain(next)
+}
+
+// scanChain returns the record at start and the end of its chain, or 0.
+func (r *Reader) scanChain(start domain.LSN) (first Record, end domain.LSN) {
+	for record := range r.readChain(start) {
 		if end == 0 {
 			first = record
 		}

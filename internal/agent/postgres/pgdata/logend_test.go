@@ -265,3 +265,17 @@ func TestRecordsThatArriveAfterTheEndWasFoundAreNoGap(t *testing.T) {
 	generated.writeFiles(t, generated.getEnd(), nil)
 	require.False(t, log.HasRecordsAfterGap(end))
 }
+
+func TestADamagedRecordBeforeTheCheckpointDoesNotEndTheLog(t *testing.T) {
+	log := createLog(t)
+	generated := &generatedLog{Log: log, timeline: 1, origin: log.SegmentSize}
+	for range 4 {
+		generated.appendRecord(100, 0)
+	}
+	clear(generated.content[generated.records[1].start-generated.origin:][:recordHeaderSize])
+	generated.records = generated.records[2:]
+	generated.writeFiles(t, generated.getEnd(), nil)
+	end, err := log.FindEnd()
+	require.NoError(t, err)
+	require.Equal(t, generated.getEnd(), end.LSN)
+}
