@@ -29,6 +29,9 @@ func (e *Engine) beginRebuild(ctx context.Context, upstream engine.Upstream) err
 	if err := e.AwaitArchiveCommand(ctx); err != nil {
 		return err
 	}
+	if err := e.Archive.RetainBacklog(); err != nil {
+		return err
+	}
 	discarded, err := e.findDiscardedPosition()
 	if err != nil {
 		return err
