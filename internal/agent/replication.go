@@ -15,7 +15,11 @@ import (
 	"siteshift.example/siteshift/internal/transport/pacing"
 )
 
-const handshakeTimeout = 2 * time.Second
+const (
+	handshakeTimeout = 2 * time.Second
+	// redisStreamTimeout equals wal_receiver_timeout. A Redis replica sends an acknowledgement every second.
+	redisStreamTimeout = 5 * time.Second
+)
 
 // replicationHello opens a connection to an upstream's server.
 type replicationHello struct {
@@ -53,6 +57,10 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 			return nil, engine.Description{}, fmt.Errorf("upstream %s refused: %s", upstreamName, reply.Error)
 		}
 		if upstream.Site != a.config.Site && hello.CopyPart == "" && !hello.IsProbe && !hello.IsVerification {
+			if a.findResource(hello.Resource).Kind == domain.KindRedis {
+				// After a failure the kernel's longer timeout applies.
+				_ = connection.(*link.Connection).SetDeliveryTimeout(redisStreamTimeout)
+			}
 			connection = link.CompressConnection(connection)
 		}
 		return connection, reply.Description, nil

@@ -46,6 +46,8 @@ type machine struct {
 	hasQuorum bool
 	// isSuspended is set while a primary runs without its agent, whose next run resumes it.
 	isSuspended bool
+	// isCache makes the agent's next run report as that of a cache, whose own log counts as a majority.
+	isCache bool
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
@@ -92,7 +94,7 @@ func (m *machine) startAgent() {
 	config.NoticeTimeout, config.FirstAgent = m.noticeTimeout, m.firstAgent
 	config.LocalPeers, config.RemotePeers = m.listPeers()
 	config.RemoteSite = m.findMachine(config.RemotePeers[0]).site
-	config.Adoption, config.HasWAL = m.adoption, true
+	config.Adoption, config.HasWAL = m.adoption, !m.isCache
 	config.IsFinalized = m.isFinalized
 	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
 	m.node.ObserveStoredRoute(m.lastRoute)
@@ -303,6 +305,9 @@ func (m *machine) replicateLog() {
 	m.downstreams.AdvanceTimeline(getPosition(m.log).Timeline)
 	m.state.Disconnected = !m.isStreaming && !m.needsOperator
 	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.getMajorityLength()), 0
+	if m.isCache {
+		m.state.MajorityLSN = m.state.Position.LSN
+	}
 	if m.output.Tunnel.IsMarkerOverdue {
 		m.pausedReplayLength = 0
 	}

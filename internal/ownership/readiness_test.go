@@ -70,3 +70,21 @@ func TestAFailoverResumesAPausedReplayThatKeepsWritesFromBeingSaved(t *testing.T
 	s.findWritable().killAgent()
 	s.requireOwner(t, "north")
 }
+
+func TestACacheMovesOnlyToASiteThatCanGrantItsLease(t *testing.T) {
+	for killedCount, expected := range map[int]ownership.Outcome{1: ownership.OutcomeMoved, 2: ownership.OutcomeDeclined} {
+		s := newSimulation(1)
+		for _, m := range s.machines[3:] {
+			m.isCache = true
+			m.startAgent()
+		}
+		s.runFor(5 * time.Second)
+		for _, standby := range s.listStandbys("ridge")[:killedCount] {
+			standby.killAgent()
+		}
+		s.runFor(2 * time.Second)
+		require.True(t, s.orderHandoff(ownership.HandoffOrder{}))
+		result := s.waitForResult(t)
+		require.Equal(t, expected, result.Outcome, result.Reason)
+	}
+}
