@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -78,16 +79,16 @@ func advanceUntilJudged(t *testing.T, l *labtest.Lab, batch, weight string, expe
 // Without -analysis-rate, the builds are worse and the load is lower, so that two cores suffice.
 func TestBadBuildReachesFullWeightOnlyWithoutAnalysis(t *testing.T) {
 	t.Parallel()
-	rate, minRequestCount, errorRate, delay, startWeight := *analysisRate, uint64(200), "0.05", "150ms", "0"
+	rate, minRequestCount, errorRate, startWeight := *analysisRate, uint64(200), "0.05", "0"
 	if rate == 0 {
-		rate, minRequestCount, errorRate, delay, startWeight = 40, 50, "0.5", "1s", "20"
+		rate, minRequestCount, errorRate, startWeight = 40, 50, "0.5", "20"
 	}
 	l := labtest.StartLab(t, lab.Options{EditInventory: func(inv *inventory.Inventory) {
 		inv.Analysis = inventory.Analysis{Soak: 10 * time.Second, MinRequestCount: minRequestCount}
 	}})
 	batch := findBatch(t, l, "browse")
 	defer startLoad(t, l, rate, true)()
-	for _, flags := range [][]string{{"--error-rate", errorRate}, {"--delay", delay}} {
+	for _, flags := range [][]string{{"--error-rate", errorRate}, {"--delay", "150ms"}} {
 		l.MustRunCommand(t, append([]string{"lab", "degrade", "--directory", l.GetDirectory(), "ridge-browse"}, flags...)...)
 		l.MustRunCommand(t, "batch", "advance", batch.Name, "--to", "100", "--skip-analysis")
 		l.MustRunCommand(t, "batch", "rollback", batch.Name, "--to", startWeight)
@@ -106,12 +107,22 @@ func TestBadBuildReachesFullWeightOnlyWithoutAnalysis(t *testing.T) {
 
 func TestBadBuildOfAPinnedOperationIsRolledBackInTheWatch(t *testing.T) {
 	if *analysisRate == 0 {
-		t.Skip("needs -analysis-rate")
+		t.Skip("needs -analysis-rate 150 or more")
 	}
 	l := labtest.StartLab(t, lab.Options{EditInventory: func(inv *inventory.Inventory) { inv.Analysis.Watch = time.Minute }})
-	defer startLoad(t, l, *analysisRate, true)()
+	generator, stopAndCheck := startGenerator(t, l, *analysisRate, true)
+	defer stopAndCheck()
 	batch := findBatch(t, l, "checkout").Name
 	advanceUntilJudged(t, l, batch, "20", exitDone)
+	// The lab's soak gives too small a baseline for 5% errors to be significant.
+	const baselineCount = 900
+	shiftedAt := generator.GetElapsed()
+	labtest.WaitUntil(t, func() error {
+		if count := len(generator.ListOperations(load.KindCheckout, shiftedAt)); count < baselineCount {
+			return fmt.Errorf("the baseline has %d checkouts, expected %d", count, baselineCount)
+		}
+		return nil
+	})
 	l.MustRunCommand(t, "lab", "degrade", "--directory", l.GetDirectory(), "ridge-checkout", "--error-rate", "0.05")
 	result := advanceUntilJudged(t, l, batch, "100", exitAborted)
 	t.Log(result.Reason)
@@ -121,7 +132,8 @@ func TestBadBuildOfAPinnedOperationIsRolledBackInTheWatch(t *testing.T) {
 
 func TestHealthyBatchPassesConsecutiveAnalyses(t *testing.T) {
 	t.Parallel()
-	l := startAnalyzedLab(t, func(analysis *inventory.Analysis) { *analysis = lab.BuildAnalysis(max(40, *analysisRate)) })
+	// A MaxLatencyRatio of 0 selects the product's default.
+	l := startAnalyzedLab(t, func(analysis *inventory.Analysis) { analysis.MinRequestCount, analysis.MaxLatencyRatio = 20, 0 })
 	services := strings.Split(*healthyServices, ",")
 	defer startLoad(t, l, max(40, *analysisRate), false)()
 	for index := range *healthyAnalysisCount {

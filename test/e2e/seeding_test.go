@@ -51,7 +51,7 @@ func waitForRemoteCopy(t *testing.T, l *labtest.Lab, isExpected func(api.CopySta
 		for _, replica := range resource.Replicas {
 			for _, found = range replica.Copies {
 				if replica.Site == lab.North && strings.HasPrefix(found.Receiver, string(lab.Ridge)) && isExpected(found) {
-					require.LessOrEqual(t, resource.HealthyReplicaCount, 3)
+					require.LessOrEqual(t, resource.HealthyReplicaCount, 3, "%+v", resource.Replicas)
 					return nil
 				}
 			}
@@ -170,7 +170,7 @@ func TestFollowerBeyondTheRetainedWALIsReportedAndReseeded(t *testing.T) {
 	}
 	labtest.WaitUntil(t, func() error { return checkHealthyCount(getResourceStatus(t, l.Lab, seededDatabase), 3) })
 	waitForRemoteCopy(t, l.Lab, func(sent api.CopyStatus) bool { return strings.Contains(sent.Reason, "no longer has the WAL") })
-	setBudget(100 * domain.Mbit)
+	setBudget(20 * domain.Mbit)
 	l.RequireHealthy(t)
 	l.MustRunCommand(t, "resource", "handoff", seededDatabase, "--to", string(lab.Ridge))
 	require.Len(t, listEntries(t, labtest.ConnectPostgres(t, l.GetURL(seededDatabase, lab.Ridge))), segmentCount)

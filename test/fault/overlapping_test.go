@@ -54,8 +54,9 @@ type scheduledFault struct {
 func (s *faultSchedule) runFaults() {
 	s.destination, s.results = lab.Ridge, s.startCommand(buildBatchCommand(lab.Ridge))
 	for range overlappingFaultCount {
-		s.runUntil(s.recorder.GetTime() + minFaultInterval + time.Duration(s.random.Int64N(int64(maxFaultInterval-minFaultInterval))))
+		injectionTime := s.recorder.GetTime() + minFaultInterval + time.Duration(s.random.Int64N(int64(maxFaultInterval-minFaultInterval)))
 		f := s.drawFault()
+		s.runUntil(injectionTime)
 		if s.losesMajority(f) {
 			_, endExemption := s.recorder.BeginFault(history.Fault{Description: "lose a majority", ExemptsStall: true, ExemptsRouting: f.processes[0].Role == lab.RoleControl})
 			s.exemptionEndCallbacks, s.majorityHealTime = append(s.exemptionEndCallbacks, endExemption), s.recorder.GetTime()+overlappingFaultDuration
@@ -105,15 +106,20 @@ func (s *faultSchedule) isAffected(processName string) bool {
 }
 
 // losesMajority reports whether f takes a replica or a control node while another one of its three is down or has not recovered.
+// A failover needs its site's store, so the loss of that store together with a replica counts too.
 func (s *faultSchedule) losesMajority(f fault) bool {
 	processes := s.MustGetStatus(s.t).Processes
 	isTaken := func(p lab.Process) bool { return f.affectsProcess(p.Name) || f.affectsProcess(p.Agent) }
 	return slices.ContainsFunc(processes, func(peer lab.Process) bool {
 		losesPeer := slices.ContainsFunc(processes, func(p lab.Process) bool {
-			return isTaken(p) && p.Site == peer.Site && p.Role == peer.Role && p.Resource == peer.Resource
+			return isTaken(p) && p.Site == peer.Site && (p.Role == peer.Role && p.Resource == peer.Resource || len(f.StoreSites) > 0)
 		})
-		return losesPeer && !isTaken(peer) && !s.isAvailable(peer)
+		return losesPeer && !isTaken(peer) && !s.isAvailable(peer) || isTaken(peer) && peer.Primary && !s.hasStore(peer.Site)
 	})
+}
+
+func (s *faultSchedule) hasStore(site domain.Site) bool {
+	return slices.ContainsFunc(s.controls.ListAddresses(site), func(address string) bool { return s.checkStoreMember(address, time.Second) == nil })
 }
 
 func (s *faultSchedule) isAvailable(process lab.Process) bool {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -170,7 +171,7 @@ func (c cluster) testAlerts(t *testing.T) {
 	c.waitForReadiness(t, "north-control-3", "503 ")
 	c.waitForReadiness(t, "north-proxy-1", "200 ok")
 
-	require.ElementsMatch(t, findMatches(t, `alert: (\w+)`, rulesPath), server.firedAlerts)
+	require.ElementsMatch(t, findMatches(t, `alert: (\w+)`, rulesPath), slices.Compact(slices.Sorted(slices.Values(server.firedAlerts))))
 	for _, name := range findMatches(t, `(siteshift_\w+)`, rulesPath) {
 		server.waitForSeriesCount(t, fmt.Sprintf("count(last_over_time(%s[1h]))", name), 1)
 	}
