@@ -274,10 +274,15 @@ func TestAnAdoptedServerThatTheAgentHasRestartedGetsItsOwnFilesBack(t *testing.T
 
 func TestADetachedServerKeepsTheRestartOnlySettingsOfTheInventory(t *testing.T) {
 	t.Parallel()
-	e := newTestEngine(t, testserver.StartPostgres(t))
+	e := newTestEngine(t, testserver.StartPostgres(t, "max_worker_processes=11"))
 	instancetest.OpenSession(t, e.Instance)
 	attachTestPrimary(t, e)
-	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Original.Process.StartTime-- }))
+	require.NoError(t, e.Management.Update(func(m *engine.Management) {
+		m.Original.Process.StartTime--
+		// The control file has the higher limit, as after the replay of another primary's.
+		m.Original.CommandLine = map[string]string{"max_worker_processes": "8"}
+	}))
+	e.LocalPeers = []string{"second", "third"}
 	e.Resource.Settings = map[string]string{"wal_level": "logical", "max_prepared_transactions": "0", "work_mem": "9MB"}
 	order := engine.ReleaseOrder{}
 	order.Step = api.DetachRelease
@@ -285,7 +290,7 @@ func TestADetachedServerKeepsTheRestartOnlySettingsOfTheInventory(t *testing.T) 
 	require.NoError(t, err)
 	content, err := os.ReadFile(filepath.Join(e.DataDirectory, serverconfig.AutoFileName))
 	require.NoError(t, err)
-	require.Regexp(t, `^(#.*\n)*wal_level = 'logical'\n$`, string(content))
+	require.Regexp(t, `^(#.*\n)*max_worker_processes = '11'\nwal_level = 'logical'\n$`, string(content))
 }
 
 func TestTheSlotOfAStandbyThatADetachStopsRetainsNoWAL(t *testing.T) {

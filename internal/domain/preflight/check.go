@@ -93,6 +93,9 @@ func CheckReplica(source, replica Profile, agent string) []domain.Finding {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		compareValues("setting:"+name, source.Configuration.Settings[name], replica.Configuration.Settings[name], "set it on every replica, or waive this finding")
 	}
+	if expected, actual := source.Configuration.ArchiverDigest, replica.Configuration.ArchiverDigest; expected != "" && actual != "" {
+		compareValues("setting:archive_command", expected, actual, "set it and archive_library alike on every replica, or waive this finding if all reach one archive")
+	}
 	if source.Configuration.OrderedRules == nil || replica.Configuration.OrderedRules == nil {
 		requireAll(accessRulePrefix, source.Configuration.AccessRules, replica.Configuration.AccessRules, accessRuleRemedy)
 		return findings

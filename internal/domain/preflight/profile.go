@@ -28,7 +28,9 @@ type Host struct {
 // Configuration is the part of a server's configuration files that applications depend on.
 // Replication does not carry it.
 type Configuration struct {
-	Settings map[string]string `json:"settings"`
+	// ArchiverDigest is a hash of archive_command and archive_library. It is empty if the server does not archive.
+	ArchiverDigest string            `json:"archiver_digest,omitempty"`
+	Settings       map[string]string `json:"settings"`
 	// AccessRules holds the database, role and method of each pg_hba.conf rule that admits TCP clients.
 	AccessRules []string `json:"access_rules"`
 	// OrderedRules holds the rules for TCP clients, except the agent's own. It is nil from an agent of the first release.

@@ -66,6 +66,14 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 			return "", err
 		}
 	}
+	if !isAttached {
+		// Prepared transactions and clients depend on the limits that this replica has taken from a primary.
+		for _, argument := range a.Configuration.GetLimitArguments() {
+			if name, value, isSetting := strings.Cut(argument, "="); isSetting {
+				overrides[name] = value
+			}
+		}
+	}
 	if order.IsPrimary && !isAttached && id.PID > 0 {
 		if err := a.endCommitWaits(ctx); err != nil {
 			slog.Warn("a session with temporary tables may delay the shutdown", "resource", a.Resource.Name, "error", err)
@@ -169,7 +177,7 @@ func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string)
 	}
 	// ALTER SYSTEM on the adopted server must not override them.
 	for name := range settings {
-		settings[name] = ""
+		settings[name] = serverconfig.FormatSettingLines(overrides)[name]
 	}
 	_, err = a.Configuration.EditSettingLines(serverconfig.AutoFileName, settings)
 	return err

@@ -101,11 +101,15 @@ func TestAFormerPrimaryKeepsItsBacklogUntilThatIsArchived(t *testing.T) {
 	first, _ := pgdata.ParseSegmentName(names[0], serverLog.SegmentSize)
 
 	tracker.ReleaseBacklog()
+	require.NoDirExists(t, tracker.getBacklogPath(""), "no primary has tracked the archive")
+	_, err = tracker.MergePosition(first.GetPosition())
+	require.NoError(t, err)
+	tracker.ReleaseBacklog()
 	_, err = tracker.MergePosition(domain.Position{Timeline: 1, LSN: first.Start + serverLog.SegmentSize})
 	require.NoError(t, err)
 	for index, name := range names {
-		// A restartpoint does this.
-		require.NoError(t, files.RemoveIfPresent(filepath.Join(tracker.WALDirectory, name)))
+		// Until a restartpoint does this, a slot or a standby may need the file.
+		require.NoError(t, os.Remove(filepath.Join(tracker.WALDirectory, name)))
 		chunk, err := tracker.ReadRetainedChunk(name, 0)
 		require.NoError(t, err)
 		require.Equal(t, index > 0, len(chunk) > 0, name)

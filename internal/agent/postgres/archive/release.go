@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
 )
@@ -40,8 +42,26 @@ func (t *Tracker) ReleaseArchiver() (notes []string, err error) {
 		}
 		notes = append(notes, fmt.Sprintf("the WAL archive has rejected %s, so archive that file unless it is there", t.getRetainedPath(name)))
 	}
+	if err == nil && state.Position != (domain.Position{}) {
+		err = t.offerWithdrawnFiles()
+	}
 	if t.isTakeoverIncomplete.Swap(false) {
 		notes = append(notes, "WAL of an earlier primary still awaits the archiver, and archive_command must accept a file that the archive already has")
 	}
 	return notes, err
+}
+
+// offerWithdrawnFiles gives the archiver back each inherited file that is not done. A checkpoint would do so only for segments.
+func (t *Tracker) offerWithdrawnFiles() error {
+	_, ancestors, err := pgdata.ReadNewestHistory(t.WALDirectory)
+	if err != nil {
+		return err
+	}
+	inherited, _, err := t.listInheritedFiles(ancestors)
+	for name := range inherited {
+		if !files.IsPresent(t.getStatusPath(name + doneSuffix)) {
+			err = errors.Join(err, t.markReady(name))
+		}
+	}
+	return err
 }

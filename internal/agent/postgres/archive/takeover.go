@@ -129,7 +129,7 @@ func (t *Takeover) loadFiles(ctx context.Context, ancestors pgdata.History) erro
 		// A placeholder must not replace the history of a restored backup.
 		if !slices.ContainsFunc(ancestors, func(end domain.Position) bool { return end.Timeline == timeline }) {
 			if _, isFound := t.restoreFile(ctx, name); isFound {
-				err = errors.Join(err, t.confirmFile(name))
+				err = errors.Join(err, tracker.markDone(name), t.confirmFile(name))
 			}
 		}
 	}

@@ -116,3 +116,12 @@ func TestAPlaceholderDoesNotReplaceAnArchivedHistory(t *testing.T) {
 	require.NoError(t, a.takeover.loadFiles(t.Context(), pgdata.History{{Timeline: 1, LSN: 1 << 20}}))
 	require.Equal(t, []string{"00000003.history"}, slices.Collect(maps.Keys(a.takeover.inherited)))
 }
+
+func TestADetachOffersAWithdrawnHistoryAgain(t *testing.T) {
+	tracker := newFakeArchiver(t, nil, historyName).takeover.tracker
+	_, err := tracker.MergePosition(domain.Position{Timeline: 1, LSN: 1 << 24})
+	require.NoError(t, errors.Join(err, os.WriteFile(pgdata.GetHistoryPath(tracker.WALDirectory, 3), []byte("1\t0/1000100\n"), 0o600)))
+	_, err = tracker.ReleaseArchiver()
+	require.NoError(t, err)
+	require.FileExists(t, tracker.getStatusPath(historyName+readySuffix))
+}

@@ -156,7 +156,8 @@ func (t *Tracker) ResetState(adoptedTimeline domain.Timeline) error {
 	t.mutex.Lock()
 	t.position, t.adoptedTimeline, t.unconfirmed = domain.Position{}, 0, nil
 	t.ownTimeline.Store(0)
-	err := files.RemoveIfPresent(t.StatePath)
+	// The detached server may have recycled the linked segments.
+	err := errors.Join(files.RemoveIfPresent(t.StatePath), os.RemoveAll(t.getBacklogPath("")))
 	t.mutex.Unlock()
 	if err := errors.Join(err, durable.SyncDirectory(filepath.Dir(t.StatePath))); err != nil {
 		return err

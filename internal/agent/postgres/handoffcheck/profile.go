@@ -112,14 +112,17 @@ func (c *Checker) readConfiguration(ctx context.Context) (configuration prefligh
 			FROM (SELECT name, setting, seqno FROM pg_file_settings UNION ALL SELECT *, NULL FROM unnest($2::text[], $3::text[])) AS entries
 			WHERE lower(name) = ANY ($1) OR name LIKE '%.%' ORDER BY 1, seqno DESC) AS settings),
 		array(SELECT DISTINCT concat_ws(' ', database, user_name, auth_method) FROM pg_hba_file_rules
-			WHERE type <> 'local' AND auth_method <> 'reject' AND database <> '{replication}' ORDER BY 1)`
+			WHERE type <> 'local' AND auth_method <> 'reject' AND database <> '{replication}' ORDER BY 1),
+		CASE WHEN current_setting('archive_mode') = 'off' THEN ''
+			ELSE left(encode(sha256(textsend(current_setting('archive_command') || ' ' || current_setting('archive_library'))), 'hex'), 8) END`
 	var names, values []string
 	if _, isOriginal := c.Configuration.GetPaths(); isOriginal {
 		for name, value := range c.Management.Get().Original.CommandLine {
 			names, values = append(names, name), append(values, value)
 		}
 	}
-	if err := c.Pool.QueryRow(ctx, query, comparedSettings, names, values).Scan(&configuration.Settings, &configuration.AccessRules); err != nil {
+	err = c.Pool.QueryRow(ctx, query, comparedSettings, names, values).Scan(&configuration.Settings, &configuration.AccessRules, &configuration.ArchiverDigest)
+	if err != nil {
 		return configuration, err
 	}
 	configuration.OrderedRules, err = c.readAccessRules(ctx)

@@ -43,3 +43,16 @@ func TestEveryDifferenceInTheAccessRulesIsAFinding(t *testing.T) {
 		require.Equal(t, isBlocking, preflight.JoinBlocking(preflight.CheckReplica(source, readProfile(rules), "target")) != nil, rules)
 	}
 }
+
+func TestADifferentArchiveCommandIsAFinding(t *testing.T) {
+	readProfile := func(command string) preflight.Profile {
+		c, _ := startRecheckedServer(t, "archive_mode=on", "archive_command="+command)
+		c.Configuration = &serverconfig.Configuration{Instance: c.Instance}
+		configuration, err := c.readConfiguration(t.Context())
+		require.NoError(t, err)
+		return preflight.Profile{Configuration: &configuration, Usage: &preflight.Usage{}}
+	}
+	source := readProfile("test -f %p")
+	require.Empty(t, preflight.CheckReplica(source, source, "target"))
+	require.ErrorContains(t, preflight.JoinBlocking(preflight.CheckReplica(source, readProfile("true"), "target")), "setting:archive_command")
+}

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// BacklogDirectoryName is the directory in pg_wal with hard links to unarchived segments. A server must not recycle segments while it exists.
+const BacklogDirectoryName = "siteshift_backlog"
+
 var (
 	// omittedNames are those that a base backup omits.
 	omittedNames = []string{

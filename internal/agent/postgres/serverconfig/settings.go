@@ -5,6 +5,7 @@ package serverconfig
 import (
 	"cmp"
 	"maps"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/unlogged"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // RestoreSettingNames are left over from a point-in-time restore or from an earlier life as a standby. A
@@ -99,6 +101,10 @@ func (c *Configuration) BuildServerArguments() []string {
 		c.addLocalListeners(settings)
 	}
 	c.addLogSettings(settings)
+	if files.IsPresent(filepath.Join(c.WALDirectory, pgdata.BacklogDirectoryName)) {
+		// This comes last, so that the arguments still count as current once the directory is gone.
+		return append(c.FormatArguments(settings), "-c", "wal_recycle=off")
+	}
 	return c.FormatArguments(settings)
 }
 
