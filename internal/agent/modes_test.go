@@ -69,3 +69,11 @@ func TestAStandbyVotesOnceItsIntactLogHasWhatItsUpstreamHadEvenIfItsReplayLags(t
 		require.Equal(t, server.defect != nil, s.getReport().Empty)
 	}
 }
+
+func TestAStandbyDoesNotCountAsStreamingWhileItsUpstreamCatchesUp(t *testing.T) {
+	s := &supervisor{report: serverReport{isStreaming: true}}
+	for _, isCatchingUp := range []bool{true, false} {
+		s.applyOutput(ownership.Output{Tunnel: ownership.TunnelPolicy{IsUpstreamCatchingUp: isCatchingUp}})
+		require.Equal(t, !isCatchingUp, s.getReport().isStreaming)
+	}
+}

@@ -47,3 +47,14 @@ func TestAFinalizedResourceStaysAndSurvivesTheLossOfItsStoreWithoutTheOtherSite(
 	s.requireOwner(t, "north")
 	require.True(t, s.stores["north"].record.Finalized)
 }
+
+func TestAFollowersStandbysLearnThatItsPrimaryHasNotCaughtUp(t *testing.T) {
+	s := newSimulation(1)
+	s.isCutFrom["north"] = true
+	s.findMachine(s.stores["ridge"].record.Primary).crashServer()
+	s.runFor(time.Second)
+	require.True(t, s.listStandbys("ridge")[0].output.Tunnel.IsUpstreamCatchingUp)
+	clear(s.isCutFrom)
+	s.runFor(5 * time.Second)
+	require.False(t, s.listStandbys("ridge")[0].output.Tunnel.IsUpstreamCatchingUp)
+}

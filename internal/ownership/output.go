@@ -123,6 +123,8 @@ type TunnelPolicy struct {
 	IsDryRun bool
 	// IsMarkerOverdue is set while the site takes no write because its new primary waits for a standby.
 	IsMarkerOverdue bool
+	// IsUpstreamCatchingUp is set at a follower whose primary has not reached the owner's position since it was restarted or copied.
+	IsUpstreamCatchingUp bool
 	// CanRestart answers RestartRequested.
 	CanRestart bool
 }
