@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
@@ -203,6 +204,24 @@ func loseATablespace(t *testing.T, s ownerSite) {
 	waitForStatement(t, standby.DirectURL, check)
 }
 
+// restartWithoutARelationFile removes a file from the replica with the longest log, whose recovery then creates it again.
+func restartWithoutARelationFile(t *testing.T, s ownerSite) {
+	executeSQL(t, s.direct, "CREATE TABLE numbers AS SELECT generate_series(1, 1000) AS id; GRANT SELECT ON numbers TO PUBLIC")
+	executeSQL(t, s.direct, "CHECKPOINT")
+	path := queryValue[string](t, s.direct, "SELECT pg_relation_filepath('numbers')")
+	labtest.WaitUntil(t, func() error {
+		if listing, err := os.ReadFile(pgdata.GetNotePath(s.primary.DataDirectory, "files")); !strings.Contains(string(listing), path) {
+			return errors.Join(fmt.Errorf("%s is not listed", path), err)
+		}
+		return nil
+	})
+	executeSQL(t, s.direct, "INSERT INTO numbers VALUES (1001)")
+	s.restartHosts(t, func() { require.NoError(t, os.Remove(filepath.Join(s.primary.DataDirectory, path))) })
+	for _, url := range []string{s.GetURL(database, lab.North), s.primary.DirectURL} {
+		waitForStatement(t, url, "DO $$ BEGIN ASSERT (SELECT count(*) FROM numbers) = 1001; END $$")
+	}
+}
+
 // createTemplate creates the database staging before the last checkpoint of server, so that no replay there restores it.
 func (s ownerSite) createTemplate(t *testing.T, server lab.Process) {
 	executeSQL(t, s.direct, "CREATE DATABASE staging")
@@ -264,6 +283,7 @@ func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) 
 		{"damaged stream", sendADamagedSectorInARunningStream},
 		{"empty WAL disk", restartWithAnEmptyWALDisk},
 		{"lost tablespace", loseATablespace},
+		{"lost relation file", restartWithoutARelationFile},
 		{"crash after a file copy", crashAStandbyAfterAFileCopy},
 		{"rewind after a file copy", rewindAfterAFileCopy},
 	} {

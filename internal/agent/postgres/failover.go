@@ -29,6 +29,9 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 	if err := e.promoteStandby(ctx, goal); err != nil {
 		return err
 	}
+	if err := e.checkFilesAfterElection(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, sequenceRepairTimeout)
 	defer cancel()
 	if err := e.Checker.RepairUnloggedSequences(ctx); err != nil {

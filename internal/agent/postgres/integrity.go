@@ -67,7 +67,7 @@ func isDefect(err error) bool {
 // inspectData returns an error unless a promotion would continue the resource's history from end.
 func (e *Engine) inspectData(ctx context.Context, end domain.Position) (ownership.DataState, error) {
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
-	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
+	tablespaces, err := e.readTablespaces()
 	if err := errors.Join(controlErr, err, e.checkLineage()); err != nil {
 		return ownership.DataState{}, err
 	}

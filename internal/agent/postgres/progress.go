@@ -75,7 +75,7 @@ func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
 		return engine.Description{}, err
 	}
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
-	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
+	tablespaces, err := e.readTablespaces()
 	description := engine.Description{SystemID: control.SystemID, History: ancestors, Position: progress.Position, Tablespaces: tablespaces}
 	return description, errors.Join(controlErr, err, e.checkTimeline())
 }

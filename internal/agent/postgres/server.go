@@ -5,6 +5,7 @@ package postgres
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -161,6 +162,9 @@ func (e *Engine) startStandby() error {
 		return err
 	}
 	e.RestoreForeignFiles()
+	if err := e.noteRemovedFiles(false); err != nil {
+		slog.Warn("the replica starts without a check for lost files", "resource", e.Resource.Name, "error", err)
+	}
 	e.recordStandby(0, position.Timeline)
 	e.Archive.ReleaseBacklog()
 	if err := e.startServer(); err != nil {

@@ -69,7 +69,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 			return e.streamWAL(ctx, connection, isAwaited)
 		}, e.KillServer)
 	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) },
-		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchDatabases)
+		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases)
 	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) {
 		e.KillServer()
 	}
@@ -90,7 +90,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 // startWithoutUpstream leaves a replica stopped that lacks a tablespace. Its replay would create the directory again, and so hide the loss.
 func (e *Engine) startWithoutUpstream() error {
 	// The server reports an unreadable directory itself.
-	tablespaces, _ := pgdata.ReadTablespaces(e.DataDirectory)
+	tablespaces, _ := e.readTablespaces()
 	if missing := tablespaces.ListMissing(); len(missing) > 0 {
 		return fmt.Errorf("the files of %v are missing", missing)
 	}
@@ -120,7 +120,7 @@ func (e *Engine) describeReplica(source repair.Upstream) (repair.Replica, error)
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	logEnd, logErr := e.measureLog()
 	target, ancestors, historyErr := pgdata.ReadNewestHistory(e.WALDirectory)
-	tablespaces, tablespacesErr := pgdata.ReadTablespaces(e.DataDirectory)
+	tablespaces, tablespacesErr := e.readTablespaces()
 	replica.SystemID, replica.TargetTimeline, replica.Tablespaces = control.SystemID, target, tablespaces
 	switch err := errors.Join(controlErr, logErr, historyErr, tablespacesErr); {
 	case errors.Is(err, engine.ErrDiskChanged) || pgdata.IsTransient(err):

@@ -13,10 +13,10 @@ import (
 
 const tablespaceCheckInterval = 500 * time.Millisecond
 
-// WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace fails too, since its standbys have the files.
+// WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace or a relation's file fails too, since its standbys have the files.
 func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
 	watchFlush := func(ctx context.Context) error { return e.Instance.WatchCommits(ctx, timeout) }
-	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) })
+	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }, e.watchRelationFiles)
 }
 
 // watchTablespaces fails once the replica has lost the files of a tablespace.
@@ -24,10 +24,10 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	// DROP TABLESPACE removes the directory just before the link, so one check proves nothing.
 	const maxFailureCount = 2
 	// Without a listing, nothing counts as lost.
-	initial, _ := pgdata.ReadTablespaces(e.DataDirectory)
+	initial, _ := e.readTablespaces()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
 		e.stampTablespaces(isPrimary && len(initial.ListMissing()) == 0)
-		current, _ := pgdata.ReadTablespaces(e.DataDirectory)
+		current, _ := e.readTablespaces()
 		if missing := current.ListMissing(); len(missing) <= len(initial.ListMissing()) {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxFailureCount {
@@ -37,9 +37,13 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	return ctx.Err()
 }
 
+func (e *Engine) isManaged() bool {
+	return e.Management.Get().GetState() == api.ManagementManaged && !e.IsEmpty()
+}
+
 // stampTablespaces leaves a failure, as on a full disk, to the next call. An older stamp only detects less.
 func (e *Engine) stampTablespaces(restoresStamps bool) {
-	if e.Management.Get().GetState() == api.ManagementManaged && !e.IsEmpty() {
+	if e.isManaged() {
 		_ = pgdata.StampTablespaces(e.DataDirectory, restoresStamps)
 	}
 }

@@ -124,7 +124,7 @@ func replaceStamp(directory, previous, next string) (err error) {
 	return errors.Join(err, durable.SyncDirectory(directory))
 }
 
-// RemoveStamps undoes StampTablespaces.
+// RemoveStamps undoes StampTablespaces, and removes each file of GetNotePath.
 func RemoveStamps(dataDirectory string) (err error) {
 	for _, parent := range []string{"base", tablespaceLinksName + "/*/*"} {
 		// The pattern is valid.

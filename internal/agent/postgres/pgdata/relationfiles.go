@@ -1,0 +1,37 @@
+package pgdata
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// GetNotePath returns the path of a file of the agent's that moves with dataDirectory, and that backups, copies and rewinds omit.
+func GetNotePath(dataDirectory, name string) string {
+	return filepath.Join(dataDirectory, "base", stampPrefix+name)
+}
+
+// ListRelationFiles returns the sorted paths, relative to dataDirectory, of all segments of the relations' main forks.
+func ListRelationFiles(dataDirectory string) (paths []string, err error) {
+	root := os.DirFS(dataDirectory)
+	for _, pattern := range []string{"global", "base/[0-9]*", tablespaceLinksName + "/*/PG_*/[0-9]*"} {
+		// The pattern is valid.
+		directories, _ := fs.Glob(root, pattern)
+		for _, directory := range directories {
+			entries, err := fs.ReadDir(root, directory)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			for _, entry := range entries {
+				path := directory + "/" + entry.Name()
+				if _, forkSuffix, isRelation := ParseRelationFile(path); isRelation && forkSuffix == "" {
+					paths = append(paths, path)
+				}
+			}
+		}
+	}
+	slices.Sort(paths)
+	return paths, nil
+}

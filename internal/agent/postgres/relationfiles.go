@@ -1,0 +1,183 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
+)
+
+// PostgreSQL starts without a relation's file, and its replay creates the file again with only the pages that it writes. The agent
+// therefore notes each file that has disappeared since its last listing, and asks the catalog whether the relation was dropped.
+
+const (
+	relationListingInterval = 30 * time.Second
+	catalogCheckTimeout     = time.Second
+	// relationFilesName is the entry of a pgdata.Tablespaces that is false after errRelationFileLost.
+	relationFilesName = "some relations"
+)
+
+var errRelationFileLost = errors.New("a relation's file is lost")
+
+// relationListing holds sorted paths that are relative to the data directory.
+type relationListing struct {
+	Present []string `json:"present"`
+	// Removed have not been looked up in the catalog yet.
+	Removed []string `json:"removed,omitempty"`
+}
+
+func (e *Engine) getListingPath() string { return pgdata.GetNotePath(e.DataDirectory, "files") }
+
+func (e *Engine) getLossFlagPath() string { return pgdata.GetNotePath(e.DataDirectory, "lost") }
+
+// readTablespaces counts a lost file like a lost tablespace.
+func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
+	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
+	if err == nil {
+		tablespaces[relationFilesName] = !files.IsPresent(e.getLossFlagPath())
+	}
+	return tablespaces, err
+}
+
+// readListing returns an empty listing in place of an unreadable one.
+func (e *Engine) readListing() (listing relationListing) {
+	content, _ := os.ReadFile(e.getListingPath())
+	_ = json.Unmarshal(content, &listing)
+	return listing
+}
+
+func (e *Engine) writeListing(listing relationListing) error {
+	content, err := json.Marshal(listing)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(e.getListingPath(), content)
+}
+
+// noteRemovedFiles must precede a start of the server. With addsNewFiles, it syncs their directories, so that no power loss removes them.
+func (e *Engine) noteRemovedFiles(addsNewFiles bool) error {
+	if !e.isManaged() {
+		return nil
+	}
+	listing := e.readListing()
+	present, err := pgdata.ListRelationFiles(e.DataDirectory)
+	removed, added := subtractPaths(listing.Present, present), subtractPaths(present, listing.Present)
+	if !addsNewFiles {
+		present, added = subtractPaths(present, added), nil
+	}
+	if err != nil || len(removed)+len(added) == 0 {
+		return err
+	}
+	for directory := range groupByDirectory(added) {
+		if err := durable.SyncDirectory(filepath.Join(e.DataDirectory, directory)); err != nil {
+			return err
+		}
+	}
+	return e.writeListing(relationListing{Present: present, Removed: slices.Sorted(slices.Values(append(listing.Removed, removed...)))})
+}
+
+func subtractPaths(paths, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		_, found := slices.BinarySearch(sorted, path)
+		return found
+	})
+}
+
+func groupByDirectory(paths []string) map[string][]string {
+	groups := map[string][]string{}
+	for _, path := range paths {
+		groups[filepath.Dir(path)] = append(groups[filepath.Dir(path)], path)
+	}
+	return groups
+}
+
+// checkRemovedFiles returns errRelationFileLost, and marks the replica until its next copy, if a removed file is still in the catalog.
+func (e *Engine) checkRemovedFiles(ctx context.Context) error {
+	listing := e.readListing()
+	if len(listing.Removed) == 0 {
+		return nil
+	}
+	var lost []string
+	for directory, paths := range groupByDirectory(listing.Removed) {
+		used, err := e.selectUsedFiles(ctx, filepath.Base(directory), paths)
+		if err != nil {
+			return err
+		}
+		lost = append(lost, used...)
+	}
+	var loss error
+	if len(lost) > 0 {
+		loss = fmt.Errorf("%w: %v", errRelationFileLost, lost)
+		slog.Error("the replica needs a copy", "resource", e.Resource.Name, "error", loss)
+		if err := durable.WriteFile(e.getLossFlagPath(), fmt.Appendln(nil, lost)); err != nil {
+			return errors.Join(loss, err)
+		}
+	}
+	return errors.Join(loss, e.writeListing(relationListing{Present: listing.Present}))
+}
+
+// selectUsedFiles returns those of paths that belong to a logged relation. databaseOID is "global" for the shared catalogs.
+func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths []string) (used []string, err error) {
+	// An interrupted DROP DATABASE leaves a connection limit of -2.
+	const databaseQuery = "SELECT datname FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
+	const fileQuery = `SELECT array_agg(path) FROM unnest($1::text[]) AS path
+		WHERE split_part(path, '.', 1) IN (SELECT pg_relation_filepath(oid) FROM pg_class WHERE relpersistence = 'p')`
+	const undefinedFile = "58P01"
+	var database string
+	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database); errors.Is(err, pgx.ErrNoRows) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	connection, err := e.ConnectDatabase(ctx, database)
+	if err == nil {
+		defer connection.Close(ctx)
+		err = connection.QueryRow(ctx, fileQuery, paths).Scan(&used)
+	}
+	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == undefinedFile && failure.File == "md.c" {
+		// The catalog itself has lost a file.
+		return paths, nil
+	}
+	return used, err
+}
+
+// checkFilesAfterElection keeps a winner that has lost a file from opening. watchRelationFiles repeats a check that fails.
+func (e *Engine) checkFilesAfterElection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
+	defer cancel()
+	if err := errors.Join(e.noteRemovedFiles(false), e.checkRemovedFiles(ctx)); errors.Is(err, errRelationFileLost) {
+		return err
+	}
+	return nil
+}
+
+// watchRelationFiles lists the files after each checkpoint, and every relationListingInterval. It ends only with ctx.
+func (e *Engine) watchRelationFiles(ctx context.Context) error {
+	var checkpointLSN domain.LSN
+	var listedAt time.Time
+	for clock.Sleep(ctx, time.Second+clock.UntilTick(tablespaceCheckInterval)) == nil {
+		control, err := pgdata.ReadControlFile(e.DataDirectory)
+		if err != nil || e.IsStarting() || control.CheckpointLSN == checkpointLSN && time.Since(listedAt) < relationListingInterval {
+			continue
+		}
+		checkpointLSN, listedAt = control.CheckpointLSN, time.Now()
+		// watchTablespaces acts on a loss, and the next round repeats any other failure.
+		_ = errors.Join(e.noteRemovedFiles(true), e.checkRemovedFiles(ctx))
+	}
+	return ctx.Err()
+}

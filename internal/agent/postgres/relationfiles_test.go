@@ -1,0 +1,44 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
+)
+
+func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t, "allow_in_place_tablespaces=on"))
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }))
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	checkFiles := func() error { return errors.Join(e.noteRemovedFiles(true), e.checkRemovedFiles(t.Context())) }
+	for _, statement := range []string{
+		"CREATE TABLE public.kept AS SELECT 1 AS id", "CREATE TABLE public.dropped ()", "CREATE TABLESPACE archive LOCATION ''", "CREATE DATABASE moved",
+		"DROP TABLE public.dropped", "VACUUM FULL public.kept, pg_class, pg_database", "ALTER TABLE public.kept SET TABLESPACE archive",
+		"ALTER DATABASE moved SET TABLESPACE archive", "DROP DATABASE moved",
+	} {
+		runSQL(statement, "CHECKPOINT")
+		require.NoError(t, checkFiles(), statement)
+	}
+	var path string
+	require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_relation_filepath('public.kept')").Scan(&path))
+	path = filepath.Join(e.DataDirectory, path)
+
+	require.NoError(t, os.Truncate(path, 0))
+	knownbug.Expect(t, "L10", checkFiles() == nil, "a file that is damaged, or created again before the next listing, counts as intact")
+
+	require.NoError(t, errors.Join(os.Remove(path), e.noteRemovedFiles(false)))
+	instancetest.WriteFile(t, "", path)
+	require.ErrorIs(t, checkFiles(), errRelationFileLost)
+	_, err := e.Freeze(t.Context())
+	require.NoError(t, err)
+	require.True(t, e.dataState.Incomplete)
+}
