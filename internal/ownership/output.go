@@ -167,4 +167,6 @@ type DataState struct {
 	DiscardedPosition domain.Position `json:"discarded_position,omitzero"`
 	// Incomplete is set if the log is intact, but a part of the other files is missing.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// ConfigurationVersion orders the replicas of a cache, whose winner passes its users and settings to all.
+	ConfigurationVersion uint64 `json:"configuration_version,omitempty"`
 }
