@@ -71,7 +71,7 @@ func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	if !r.config.IsReplicaAgent(rpc.GetCaller(ctx).Subject) {
+	if !r.membership.getResource().IsReplicaAgent(rpc.GetCaller(ctx).Subject) {
 		return nil, rpc.DenyCaller(ctx, "access resource %q", request.Resource)
 	}
 	r.gate.AddShortKinds(request.ShortKinds)

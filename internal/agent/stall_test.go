@@ -1,13 +1,20 @@
 package agent
 
 import (
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/identity/identitytest"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
 func TestAStallAboveTheLimitOrStillGrowingAddsAWarning(t *testing.T) {
@@ -20,5 +27,23 @@ func TestAStallAboveTheLimitOrStillGrowingAddsAWarning(t *testing.T) {
 		recordStall(&result, measurement, time.Second)
 		require.Equal(t, measurement.Stall, result.Stall)
 		require.Regexp(t, expected, result.Warning)
+	}
+}
+
+func TestTheStallIsReadByTheCurrentMembersOfAResource(t *testing.T) {
+	r := &replica{gate: &gate.Gate{}, config: inventory.Resource{Replicas: []inventory.Replica{{Agent: "former"}}}}
+	r.membership.setResource(inventory.Resource{Replicas: []inventory.Replica{{Agent: "replacement"}}})
+	mux := http.NewServeMux()
+	rpc.ReadStall.Register(mux, (&agent{replicas: map[string]*replica{"orders": r}}).readStall)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleAgent, "target", "ridge"), mux)
+	}()
+	for name, isAdmitted := range map[string]bool{"former": false, "replacement": true} {
+		client := rpc.NewClient(identitytest.NewNode(identity.RoleAgent, name, "north"))
+		_, err := rpc.ReadStall.Call(t.Context(), client, listener.Addr().String(), &api.StallRequest{Resource: "orders"})
+		client.Close()
+		require.Equal(t, isAdmitted, err == nil, "%s: %v", name, err)
 	}
 }
