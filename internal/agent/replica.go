@@ -161,6 +161,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
 		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
+		IsStoreUnreachable: r.agent.store.isUnreachable(),
 	}
 }
 

@@ -16,15 +16,28 @@ import (
 // storeCallTimeout is short because a paused control node must not use up a handoff's stall budget.
 const storeCallTimeout = 400 * time.Millisecond
 
+// storeSilenceTimeout outlasts the search for a control node that answers.
+const storeSilenceTimeout = 10 * time.Second
+
 // storeClient calls the site store through the control node that answered last.
 type storeClient struct {
 	client    *rpc.Client
 	addresses []string
 	preferred atomic.Int32
+	// lastContact is when a control node last sent a snapshot or a heartbeat.
+	lastContact atomic.Pointer[time.Time]
 }
 
 func newStoreClient(inv *inventory.Inventory, site domain.Site, credential *identity.Identity) *storeClient {
 	return &storeClient{client: rpc.NewClient(credential), addresses: inv.ListControlAddresses(site, site)}
+}
+
+func (s *storeClient) recordContact() { s.lastContact.Store(new(time.Now())) }
+
+// isUnreachable is false before the first contact.
+func (s *storeClient) isUnreachable() bool {
+	last := s.lastContact.Load()
+	return last != nil && time.Since(*last) > storeSilenceTimeout
 }
 
 // submitTransition returns the record after the transition, or the zero record if the call failed.

@@ -11,12 +11,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/control/view"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/wakeup"
 	"siteshift.example/siteshift/internal/rollout"
-	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
 const (
@@ -117,14 +115,11 @@ func (l *leader) stepRollout(ctx context.Context) error {
 // sendOrder first finds a path on which the agent answers, and then sends the order once, because a
 // repeated order could hold writes a second time.
 func (l *leader) sendOrder(ctx context.Context, order rollout.Order) *rollout.CallResult {
-	agent, _ := l.getInventory().FindAgent(order.Agent)
-	paths := client.NewAddressGroup(l.client, agent.API.GetAddresses(l.self.Site, agent.Site))
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if _, err := client.CallFirst(probeContext, paths, rpc.ListReplicas, &api.Empty{}); err != nil {
+	path, err := l.findAgentPath(ctx, order.Agent)
+	if err != nil {
 		return &rollout.CallResult{Error: err.Error(), IsUndelivered: true}
 	}
-	result, err := rpc.Handoff.Call(ctx, l.client, paths.GetPreferredAddress(), &api.HandoffRequest{Resource: order.ID.Resource, Order: order.Handoff})
+	result, err := l.callHandoff(ctx, path, api.HandoffRequest{Resource: order.ID.Resource, Order: order.Handoff})
 	if err != nil {
 		return &rollout.CallResult{Error: err.Error()}
 	}

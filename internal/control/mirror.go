@@ -97,11 +97,11 @@ func selectChangedRecords(previous, next map[string]ownership.Record) map[string
 // each path in turn.
 func (l *leader) followPeer(ctx context.Context) {
 	isOutageLogged := false
-	for {
-		for _, address := range l.getInventory().ListControlAddresses(l.self.Site, l.otherSite) {
-			isConnected, err := l.readPeerStream(ctx, address)
+	for round := 0; ; round++ {
+		for _, path := range l.listPeerPaths(round) {
+			isConnected, err := l.readPeerStream(ctx, path)
 			if ctx.Err() == nil && (isConnected || !isOutageLogged) {
-				slog.Warn("the stream from the other site ended", "address", address, "error", err)
+				slog.Warn("the stream from the other site ended", "relay", path.relayAddress, "error", err)
 				isOutageLogged = true
 			}
 		}
@@ -115,13 +115,13 @@ func (l *leader) followPeer(ctx context.Context) {
 	}
 }
 
-func (l *leader) readPeerStream(ctx context.Context, address string) (isConnected bool, err error) {
+func (l *leader) readPeerStream(ctx context.Context, path peerPath) (isConnected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(mirrorSilenceTimeout, func() { cancel(errors.New("no heartbeat within " + mirrorSilenceTimeout.String())) })
 	defer silenceTimer.Stop()
 	var peer peerSite
-	err = watchSiteProcedure.Call(ctx, l.client, address, &watchSiteRequest{AcceptsOmittedInstances: true}, func(delta *siteDelta) error {
+	err = l.watchSite(ctx, &path, func(delta *siteDelta) error {
 		silenceTimer.Reset(mirrorSilenceTimeout)
 		if delta.FormatVersion != rollout.FormatVersion {
 			return fmt.Errorf("the migration state has format_version %d, but this build reads version %d", delta.FormatVersion, rollout.FormatVersion)

@@ -77,3 +77,15 @@ func TestBatchIsNotReversibleWithoutAProxyAtTheSourceSite(t *testing.T) {
 		require.Equal(t, isReversible, c.getBatchStatus(north, 0).IsReversible)
 	}
 }
+
+func TestBatchIsNotReversibleWhileAPrimaryCannotReachItsStore(t *testing.T) {
+	c := startClusterAt(t, 100)
+	for _, agent := range c.inv.Agents {
+		c.editObservation = func(observation *Observation) {
+			for index, replica := range observation.Health.Replicas["orders"] {
+				observation.Health.Replicas["orders"][index].IsStoreUnreachable = replica.Agent == agent.Name
+			}
+		}
+		require.Equal(t, agent.Name != c.getRecord(agent.Site, "orders").Primary, c.getBatchStatus(north, 0).IsReversible, agent.Name)
+	}
+}

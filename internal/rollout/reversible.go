@@ -25,6 +25,11 @@ func (c *change) listRollbackBlockers(batchName string, resources []string, isEx
 		return append(blockers, c.describeUnreachableResources(moved))
 	}
 	for _, resource := range moved {
+		for _, site := range c.listSites() {
+			if primary := c.findPrimary(resource, site); primary.IsStoreUnreachable {
+				blockers = append(blockers, fmt.Sprintf("%s: agent %s cannot reach the store of site %s", resource, primary.Agent, site))
+			}
+		}
 		for _, finding := range c.findPrimary(resource, c.Inventory.TargetSite).Findings {
 			if finding.Blocking {
 				blockers = append(blockers, fmt.Sprintf("%s: %s", resource, finding))

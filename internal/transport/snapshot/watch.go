@@ -33,6 +33,17 @@ func Watch(ctx context.Context, client *rpc.Client, controlAddresses []string, n
 func WatchWithAddress(
 	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot, receive func(controlAddress string, current api.Snapshot),
 ) {
+	followStreams(ctx, client, controlAddresses, node, known, receive, func() {})
+}
+
+// WatchWithHeartbeats is Watch that also calls notifyMessage for each message, including a heartbeat.
+func WatchWithHeartbeats(ctx context.Context, client *rpc.Client, controlAddresses []string, node string, receive func(api.Snapshot), notifyMessage func()) {
+	followStreams(ctx, client, controlAddresses, node, api.Snapshot{}, func(_ string, current api.Snapshot) { receive(current) }, notifyMessage)
+}
+
+func followStreams(
+	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot, receive func(string, api.Snapshot), notifyMessage func(),
+) {
 	if len(controlAddresses) == 0 {
 		<-ctx.Done()
 		return
@@ -43,7 +54,7 @@ func WatchWithAddress(
 	for {
 		for _, index := range order {
 			address := controlAddresses[index]
-			err := readStream(ctx, client, address, request, known, func(current api.Snapshot) {
+			err := readStream(ctx, client, address, request, known, notifyMessage, func(current api.Snapshot) {
 				known, isOutageLogged = current, false
 				receive(address, current)
 			})
@@ -62,7 +73,7 @@ func WatchWithAddress(
 }
 
 func readStream(
-	ctx context.Context, client *rpc.Client, address string, request *api.WatchSnapshotRequest, known api.Snapshot, receive func(api.Snapshot),
+	ctx context.Context, client *rpc.Client, address string, request *api.WatchSnapshotRequest, known api.Snapshot, notifyMessage func(), receive func(api.Snapshot),
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -75,6 +86,7 @@ func readStream(
 		// The time spent in receive is not silence of the control node.
 		silenceTimer.Stop()
 		defer silenceTimer.Reset(silenceTimeout)
+		notifyMessage()
 		switch {
 		case isFirstMessage:
 			current, isFirstMessage = RestoreKnown(*delta, known), false
