@@ -25,6 +25,8 @@ type ReplicaStatus struct {
 	Management ManagementState `json:"management"`
 	// IsStoreUnreachable is set while the agent hears no control node of its site, and so can take no part in a handoff.
 	IsStoreUnreachable bool `json:"store_unreachable,omitempty"`
+	// HasBlockingClient is set while a DirectClient blocks a handoff from this replica.
+	HasBlockingClient bool `json:"blocking_client,omitempty"`
 	// IsFinalized is set on a detached replica that was managed after a finalize.
 	IsFinalized bool `json:"finalized,omitempty"`
 	// IsReadReplica is set on a replica that neither votes nor becomes a primary.

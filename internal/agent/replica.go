@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -156,12 +157,14 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	if status.Writable {
 		replication = r.supervisor.getReplicationStatus()
 	}
+	clients, _ := r.supervisor.directClients.ListClients(time.Now())
 	return api.ReplicaStatus{
 		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, PID: r.supervisor.process.GetPID(),
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
 		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(),
+		HasBlockingClient:  slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
 	}
 }
 

@@ -89,3 +89,15 @@ func TestBatchIsNotReversibleWhileAPrimaryCannotReachItsStore(t *testing.T) {
 		require.Equal(t, agent.Name != c.getRecord(agent.Site, "orders").Primary, c.getBatchStatus(north, 0).IsReversible, agent.Name)
 	}
 }
+
+func TestBatchIsNotReversibleWhileItsOwnerHasADirectClient(t *testing.T) {
+	c := startClusterAt(t, 100)
+	for _, isAtOwner := range []bool{false, true} {
+		c.editObservation = func(observation *Observation) {
+			for index, replica := range observation.Health.Replicas["orders"] {
+				observation.Health.Replicas["orders"][index].HasBlockingClient = replica.Writable == isAtOwner
+			}
+		}
+		require.Equal(t, !isAtOwner, c.getBatchStatus(north, 0).IsReversible)
+	}
+}

@@ -30,7 +30,11 @@ func (c *change) listRollbackBlockers(batchName string, resources []string, isEx
 				blockers = append(blockers, fmt.Sprintf("%s: agent %s cannot reach the store of site %s", resource, primary.Agent, site))
 			}
 		}
-		for _, finding := range c.findPrimary(resource, c.Inventory.TargetSite).Findings {
+		owner := c.findPrimary(resource, c.Inventory.TargetSite)
+		if owner.HasBlockingClient {
+			blockers = append(blockers, fmt.Sprintf("%s: clients bypass the proxies; see `siteshift onboard %[1]s --dry-run`", resource))
+		}
+		for _, finding := range owner.Findings {
 			if finding.Blocking {
 				blockers = append(blockers, fmt.Sprintf("%s: %s", resource, finding))
 			}
