@@ -6,3 +6,5 @@
 - **Fix:** Only a sample of the standby's own timeline counts.
 - **Test:** `TestALaterTimelineProvesNoLag`.
 - **Cost:** After a promotion, a proof can take one more sample.
+
+`adopt` also declines a replica on a later timeline (`TestACloneThatHasRunAsAPrimaryIsNotAdoptedAsAStandby`).

@@ -71,6 +71,7 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	compareVoters := func(a, b Status) int {
 		return cmp.Or(a.Promise.Position.Compare(b.Promise.Position), compareBools(!a.Leaving, !b.Leaving),
 			cmp.Compare(b.Promise.FailedPromotionCount, a.Promise.FailedPromotionCount), compareBools(isPreferred(a), isPreferred(b)),
+			cmp.Compare(a.Promise.ConfigurationVersion, b.Promise.ConfigurationVersion),
 			compareBools(!a.DiskFull, !b.DiskFull), compareHostLoads(b, a), cmp.Compare(b.Agent, a.Agent))
 	}
 	winner = chooseWinner(voters, compareVoters, func(position domain.Position) bool {

@@ -143,6 +143,10 @@ func (e *Engine) publishAmendedConfiguration(ctx context.Context, amend func(*co
 		current.Settings[pingPeriodName] = e.getPingPeriod()
 	}
 	amend(&current)
+	if !reflect.DeepEqual(current, e.carried.get().configuration) {
+		// The clock orders a change after one that a deposed primary has not passed on.
+		current.Version = max(current.Version+1, uint64(time.Now().UnixMilli()))
+	}
 	return e.storeConfigurationLocked(storedConfiguration{configuration: current, StartSettings: e.carried.get().StartSettings})
 }
 

@@ -22,6 +22,8 @@ var hostSettingPattern = regexp.MustCompile(`^(bind|tls-|rdma-|cluster-|unixsock
 
 // configuration is what Redis does not replicate, and every replica takes over from the primary.
 type configuration struct {
+	// Version grows with each change on a primary.
+	Version uint64 `json:"version,omitempty"`
 	// Renames and Modules hold the arguments of each rename-command and loadmodule.
 	Renames  [][]string        `json:"renames,omitempty"`
 	Modules  [][]string        `json:"modules,omitempty"`

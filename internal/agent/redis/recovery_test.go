@@ -460,6 +460,38 @@ func TestStandbyReportsItsSavedRankWithoutALink(t *testing.T) {
 	require.Equal(t, linked.SavedRank, restarted.SavedRank)
 }
 
+func TestAHungDiskEndsThePrimary(t *testing.T) {
+	e := createEngine(t, false, inventory.Replica{DataDirectory: t.TempDir()})
+	// Opening a FIFO blocks until it has a reader.
+	path := filepath.Join(e.Replica.DataDirectory, probeFileName)
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, engine.CommitWatcher(e).WatchCommits(ctx, 100*time.Millisecond), "has not completed a write")
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+}
+
+func TestCacheReplicasRankByTheirConfiguration(t *testing.T) {
+	ctx, host := t.Context(), testserver.StartRedis(t).Host
+	getVersion := func(e *Engine) uint64 {
+		state, _ := e.GetDataState()
+		return state.ConfigurationVersion
+	}
+	primary := createEngine(t, true, inventory.Replica{Address: host + ":20002", DataDirectory: t.TempDir()})
+	require.Zero(t, getVersion(primary))
+	require.NoError(t, primary.Promote(ctx, ownership.Goal{Epoch: ownership.FirstEpoch}))
+	standby, stopFollowing := startStandby(t, primary, host+":20003")
+	require.Eventually(t, func() bool { return getVersion(standby) > 0 }, testTimeout, startPollDelay)
+	stopFollowing()
+	require.NoError(t, primary.publishConfiguration(ctx))
+	require.Equal(t, getVersion(standby), getVersion(primary))
+	require.NoError(t, primary.client.ACLSetUser(ctx, "shop", "on", ">pw").Err())
+	require.NoError(t, primary.publishConfiguration(ctx))
+	require.Greater(t, getVersion(primary), getVersion(standby))
+}
+
 // damageValue changes value in the append-only files of e, and keeps its length.
 func damageValue(t *testing.T, e *Engine, value string) {
 	matchCount := 0

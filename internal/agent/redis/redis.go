@@ -261,6 +261,14 @@ func (e *Engine) GetTraits() engine.Traits {
 // IsEmpty implements engine.Engine. A cache without contents is still usable.
 func (e *Engine) IsEmpty() bool { return e.isEmpty.Load() }
 
+// GetDataState implements engine.Inspector. Any stored configuration outranks none.
+func (e *Engine) GetDataState() (state ownership.DataState, defect error) {
+	if stored := e.carried.get(); e.Resource.Cache && stored.FormatVersion != 0 {
+		state.ConfigurationVersion = stored.Version + 1
+	}
+	return state, nil
+}
+
 // IsUnproven implements engine.Unproven. That is so if the data has no marker of this resource, or one whose
 // author waited for no replica: during an adoption, or in release d60c6e8.
 func (e *Engine) IsUnproven() bool { return e.isUnproven.Load() }
