@@ -11,4 +11,4 @@
 A writer that arrived while the agent synced its replacement still lost its output. The agent now keeps the lease, exchanges the two files, and exchanges them
 back if the lease was broken or another file had taken the name (`TestAWriterThatArrivesDuringAReplacementLosesNoOutput`).
 
-**Not covered.** A file system without leases does not show an idle writer, and no call shows one between its lookup of the name and its break of the lease.
+**Open** (`TestAWriterThatNoLeaseShows`). A file system without leases does not show an idle writer, and no call shows one between its lookup of the name and its break of the lease.

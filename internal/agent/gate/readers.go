@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"log/slog"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
@@ -36,10 +37,12 @@ func (s *session) returnReaderIfMovable(current *status) error {
 	if s.server == nil {
 		return nil
 	}
+	s.gate.prepareFirstCapture(s.ctx, []*session{s})
 	if err := s.captureState(s.protocol.Capture); err != nil {
 		return err
 	}
 	if !s.hasMovableServer() || s.needsReservation.Load() || !s.protocol.(driver.StandbyReader).CanLogInAgain() {
+		slog.Info("a reader cannot leave a read replica on which a dump starts", "resource", s.gate.config.Resource, "is_captured", s.stateErr == nil)
 		return nil
 	}
 	return s.returnToProxy(current)

@@ -174,3 +174,16 @@ func TestAWriterThatArrivesDuringAReplacementLosesNoOutput(t *testing.T) {
 		require.Equal(t, "operator", ruleFixture{T: t, path: path}.readRules(), name)
 	}
 }
+
+func TestAWriterThatNoLeaseShows(t *testing.T) {
+	f := ruleFixture{T: t, path: filepath.Join(t.TempDir(), "pg_hba.conf")}
+	f.writeRules("old")
+	// The writer has looked the name up, but has not opened the file for writing yet.
+	found, err := os.Open(f.path)
+	require.NoError(t, err)
+	defer found.Close()
+	_, err = editRuleFile(t.Context(), f.path, func(string) string { return "agent" })
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(fmt.Sprint("/proc/self/fd/", found.Fd()), []byte("operator"), 0o600))
+	knownbug.Expect(t, "H11", f.readRules() == "agent", "the writer's output goes to the replaced file")
+}

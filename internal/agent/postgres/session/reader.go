@@ -75,7 +75,11 @@ func (s *readerSession) Connect(dial driver.Dialer) (io.ReadWriter, error) {
 		s.state.StartupPacket = slices.Concat(packet[:len(packet)-1], []byte(readOnlyParameter))
 		binary.BigEndian.PutUint32(s.state.StartupPacket, uint32(len(s.state.StartupPacket)))
 	}
-	return s.Session.Connect(dial)
+	server, err := s.Session.Connect(dial)
+	if latest := s.driver.latestProcess.Load(); err == nil && s.dumps != nil && latest != nil {
+		s.driver.startProbe(latest.postmasterPID, latest.database) // A dump waits only briefly for the captures of the other readers.
+	}
+	return server, err
 }
 
 // YieldsToDump implements driver.StandbyReader.
