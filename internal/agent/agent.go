@@ -164,7 +164,7 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 	servers.Go(func() { a.scheduler.probeLink(serveContext) })
 	servers.Go(func() { a.datagrams.ReceiveDatagrams(serveContext, a.deliverDatagram) })
 	servers.Go(func() {
-		snapshot.Watch(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot)
+		snapshot.WatchWithHeartbeats(serveContext, a.store.client, a.store.addresses, a.config.Name, a.deliverSnapshot, a.store.recordContact)
 	})
 
 	select {
