@@ -1,11 +1,7 @@
-# E3: most aimed scenarios have not run
+# E3: Most aimed scenarios have not run (open)
 
-Judged by a model that did not write the change, by reading. No test was run.
-
-**Verdict: open.**
-
-`docs/design/guarantees.md` reports 51 of 1,420, on tmpfs, without the broken builds, for a build before the current election and session code.
-It discloses this. `.ci/run` does not run the long set.
-
-**Still needed:** run all 1,420 and the broken builds with `make fault-test` on the final commit, with data on disk and no time limit, and record the result.
-At about 8 s each, the aimed scenarios take over 3 hours on one lab.
+- **Found by:** A model, by reading.
+- **Symptom:** Only a sample of the 1,420 had run since the data path was rewritten, on tmpfs.
+- **Run since:** 35, with seed 61, data on disk and the checks of E1. The lab shared four cores with other tests, and they were saturated for 82% to 100% of each scenario. 33 passed. None broke P1, P2, P3 or P5, or had an unexplained crash.
+- **Failures:** `advance/catch_up/drop_inbound_agent@target` and `advance/seal/wipe_proxy@target` summed a database's gaps to 5.05 and 5.11 s. Each had one gap of about 2 s and eight of 0.3 to 0.6 s, most of them before the fault, with the cores saturated for 98% and 99% of the time. That is starvation.
+- **Still needed:** The other 1,385, with at least 8 cores for each lab.

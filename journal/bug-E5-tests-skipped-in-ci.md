@@ -1,10 +1,7 @@
-# E5: CI skips two tests
+# E5: CI skipped two tests
 
-Judged by a model that did not write the change, by reading. No test was run.
-
-**Verdict: open.**
-
-`TestBadBuildOfAPinnedOperationIsRolledBackInTheWatch` in `test/e2e/analysis_test.go` needs `-analysis-rate`, and `test/compat/pgx_suite_test.go` needs `-pgx-packages`.
-Neither `.ci/run` nor the `Makefile` sets them. The waiver is narrow: the waived tests read `pg_stat_ssl`, which describes the gate's connection.
-
-**Still needed:** in `.ci/run`, run the first with `-analysis-rate`, and run `scripts/run-pgx-suite`.
+- **Found by:** A model, by reading.
+- **Symptom:** `TestBadBuildOfAPinnedOperationIsRolledBackInTheWatch` and pgx's suite never ran in CI.
+- **Cause:** Each needs a flag that nothing set.
+- **Fix:** `.ci/run` runs both, beside the fault tests. The first now waits for a baseline against which 5% errors are significant.
+- **Not covered:** CI leaves out pgx's `TestListenNotifyWhileBusyIsSafe`, which takes minutes through a proxy. Two tests that read `pg_stat_ssl` remain waived, since it describes the gate's connection.
