@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/lease"
+	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -61,6 +62,9 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 	}
 	config.IsRankedByMarker, config.FirstAgent = resource.IsRedisWithData(), inv.ListReplicaAgents(resource, config.Site)[0].Name
 	config.HasWAL, config.IsReadReplica = resource.Kind == domain.KindPostgres, resource.HasReadReplica(a.config.Name)
+	if config.IsRankedByMarker {
+		config.GetDurableRank = redis.GetDurableRank
+	}
 	config.LocalPeers, config.RemotePeers = listPeers(inv, resource, a.config)
 	r := &replica{
 		agent: a, resource: resource.Name, logger: slog.With("resource", resource.Name),

@@ -110,7 +110,9 @@ func newInstanceListCommand(output *printer) *cobra.Command {
 			for _, site := range controls.ListSites() {
 				list, err := client.CallSite(ctx, controls, site, rpc.ListInstances, &api.Empty{})
 				if err != nil {
-					failure = errors.Join(failure, fmt.Errorf("site %s: %w", site, err))
+					if !controls.IsSiteClosed(ctx, site) {
+						failure = errors.Join(failure, fmt.Errorf("site %s: %w", site, err))
+					}
 					continue
 				}
 				result.Services = append(result.Services, slices.DeleteFunc(list.Services, func(entry api.ServiceInstances) bool {

@@ -49,12 +49,13 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 	migration := migrateReport{Batches: []*commandReport{}}
 	var orders []api.Command
 	var failures []error
+	isMoving := !order.DryRun && p.approvedActor == ""
 	for index, batch := range status.Batches {
 		if batch.State == api.BatchMoved && batch.Blocker == "" {
 			continue
 		}
 		p.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
-		if !order.DryRun {
+		if isMoving {
 			if err := p.waitForSeeding(ctx, controls.GetStatus, batch); err != nil {
 				return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
 			}
@@ -64,7 +65,7 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 		if result != nil {
 			migration.Batches, orders = append(migration.Batches, result), append(orders, order)
 		}
-		if err == nil && !order.DryRun {
+		if err == nil && isMoving {
 			err = checkEarlierBatches(ctx, controls.GetStatus, batch.Name)
 		}
 		if err == nil {

@@ -8,7 +8,9 @@ import (
 )
 
 func (n *node) newAdoptionCoordinator() adoption.Coordinator {
-	return adoption.Coordinator{Inventory: n.inventory, Site: n.self.Site, Client: n.client, IsClosed: n.isClosed, RecordAction: n.recordAction}
+	return adoption.Coordinator{
+		Inventory: n.inventory, Site: n.self.Site, Client: n.client, IsClosed: n.isClosed, AuthorizeAction: n.authorizeAction, RecordAction: n.recordAction,
+	}
 }
 
 // summarizeUnadopted replaces the blockers of a resource that no agent manages with what the agents see.

@@ -58,14 +58,21 @@ func (n *node) registerAuditProcedures(mux *http.ServeMux) {
 	})
 }
 
-// recordAction precedes a change that the caller makes to resource outside the migration state. An
-// error forbids the change. Approvals are part of that state, so a cluster that requires them admits
-// only admins here.
-func (n *node) recordAction(ctx context.Context, resource, message string) error {
-	caller := rpc.GetCaller(ctx)
-	if n.getInventory().Security.RequireApproval && !caller.HasRole(rpc.Admin) {
+// authorizeAction checks a change that the caller makes to resource outside the migration state. Approvals are part of
+// that state, so a cluster that requires them admits only admins here.
+func (n *node) authorizeAction(ctx context.Context, resource string) error {
+	if n.getInventory().Security.RequireApproval && !rpc.GetCaller(ctx).HasRole(rpc.Admin) {
 		return rpc.DenyCaller(ctx, "change resource %q directly, which needs role %s while require_approval is set", resource, rpc.Admin)
 	}
+	return nil
+}
+
+// recordAction calls authorizeAction, and logs the change before it is made. An error forbids the change.
+func (n *node) recordAction(ctx context.Context, resource, message string) error {
+	if err := n.authorizeAction(ctx, resource); err != nil {
+		return err
+	}
+	caller := rpc.GetCaller(ctx)
 	if resource != "" {
 		message = resource + ": " + message
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	IsFinalized bool
 	// IsRankedByMarker marks a Redis that holds data. It starts empty, and its promises are not positions of its stream.
 	IsRankedByMarker bool
+	// GetDurableRank, if set, returns the part of a promised position that a restart of the server keeps.
+	GetDurableRank func(domain.Position) domain.Position
 	// HasWAL marks replicas that acknowledge a log before they replay it, and whose replay positions are
 	// ordered across timelines.
 	HasWAL bool

@@ -91,6 +91,10 @@ func (n *Node) buildRecovery() Recovery {
 	if promises := n.listPromises(0); n.needsSurvey() && len(promises) == n.getReplicaCount() {
 		recovery.Surveyed = true
 		recovery.Position = slices.MaxFunc(promises, func(a, b Status) int { return a.Promise.Position.Compare(b.Promise.Position) }).Promise.Position
+		if n.config.GetDurableRank != nil {
+			// Otherwise a follower whose servers kept running would outrank an owner whose servers restarted.
+			recovery.Position = n.config.GetDurableRank(recovery.Position)
+		}
 	}
 	return recovery
 }

@@ -19,6 +19,11 @@ type restartedSite struct {
 
 // recoverCache runs the six nodes of a cache, whose log positions are always equal, and returns both sites' records.
 func recoverCache(north, ridge restartedSite) [2]ownership.Record {
+	return recoverAtPositions(north, ridge, [2]domain.Position{}, nil)
+}
+
+// recoverAtPositions is recoverCache for replicas that promise their site's entry in positions.
+func recoverAtPositions(north, ridge restartedSite, positions [2]domain.Position, getDurableRank func(domain.Position) domain.Position) [2]ownership.Record {
 	records := [2]ownership.Record{north.record, ridge.record}
 	var names []string
 	for index := range 6 {
@@ -30,6 +35,7 @@ func recoverCache(north, ridge restartedSite) [2]ownership.Record {
 		nodes[name] = ownership.NewNode(ownership.Config{
 			Agent: name, Site: sites[siteIndex], RemoteSite: sites[1-siteIndex], IsSourceSite: siteIndex == 0, Seed: uint64(index), StartTime: time.Unix(1, 0),
 			LocalPeers: []string{names[3*siteIndex+(index+1)%3], names[3*siteIndex+(index+2)%3]}, RemotePeers: names[3-3*siteIndex:][:3],
+			GetDurableRank: getDurableRank,
 		}, 0)
 		nodes[name].ObserveStoredRoute([]restartedSite{north, ridge}[siteIndex].storedRoute)
 	}
@@ -37,7 +43,9 @@ func recoverCache(north, ridge restartedSite) [2]ownership.Record {
 	for now := time.Duration(0); now < 10*time.Second; now += ownership.TickInterval {
 		var messages []ownership.Message
 		for index, name := range names {
-			nodes[name].ObserveReplica(ownership.ReplicaState{Incarnation: ownership.Incarnation(index + 1), CaughtUp: true, ReachedGoalID: goalIDs[index]})
+			nodes[name].ObserveReplica(ownership.ReplicaState{
+				Incarnation: ownership.Incarnation(index + 1), CaughtUp: true, ReachedGoalID: goalIDs[index], Position: positions[index/3],
+			})
 			output := nodes[name].Step(now)
 			goalIDs[index], messages = output.Goal.ID, append(messages, output.Messages...)
 			if output.Transition == nil {
@@ -94,4 +102,17 @@ func TestRecoveredFollowerKeepsItsSealedPosition(t *testing.T) {
 	recovered := recoverCache(restartedSite{record: follower}, restartedSite{record: owner})[0]
 	require.False(t, recovered.Unverified)
 	require.Equal(t, follower.SealedPosition, recovered.SealedPosition)
+}
+
+func TestOnlyADurableLeadGivesTheFollowerAResourceAfterTheLossOfBothStores(t *testing.T) {
+	getDurableRank := func(rank domain.Position) domain.Position {
+		return domain.Position{Timeline: rank.Timeline, LSN: rank.LSN / 100 * 100}
+	}
+	route := domain.Route{Epoch: 2, Site: "north"}
+	for followerLSN, ownerIndex := range map[domain.LSN]int{150: 0, 200: 1} {
+		records := recoverAtPositions(restartedSite{ownership.NewRecord(true), route}, restartedSite{ownership.NewRecord(false), route},
+			[2]domain.Position{{Timeline: 2, LSN: 100}, {Timeline: 2, LSN: followerLSN}}, getDurableRank)
+		require.True(t, records[0].Initialized && records[1].Initialized)
+		require.Equal(t, []any{ownership.RoleOwner, ownership.RoleFollower}, []any{records[ownerIndex].Role, records[1-ownerIndex].Role})
+	}
 }

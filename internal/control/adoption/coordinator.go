@@ -24,6 +24,8 @@ type Coordinator struct {
 	Client    *rpc.Client
 	// IsClosed reports whether a site has been finalized.
 	IsClosed func(domain.Site) bool
+	// AuthorizeAction returns the error with which RecordAction would deny the caller.
+	AuthorizeAction func(ctx context.Context, resource string) error
 	// RecordAction writes the audit log. A change is made only after it has succeeded.
 	RecordAction func(ctx context.Context, resource, message string) error
 }

@@ -17,6 +17,11 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	if err != nil {
 		return nil, err
 	}
+	if !request.DryRun {
+		if err := c.AuthorizeAction(ctx, resource.Name); err != nil {
+			return nil, err
+		}
+	}
 	request.Resource = resource.Name
 	result := &api.DetachResult{Resource: resource.Name, Replicas: make([]api.DetachedReplica, len(agents))}
 	order := api.DetachReplicaRequest{DetachRequest: *request}

@@ -56,10 +56,10 @@ func (c *Client) RenewCredential(ctx context.Context) (identity.Peer, error) {
 func (c *Client) RevokeCredentials(ctx context.Context, request rpc.TrustChangeRequest) (trust identity.Trust, err error) {
 	var failure error
 	for _, site := range slices.Sorted(maps.Keys(c.siteNodes)) {
-		if changed, err := callWithTimeout(ctx, credentialCallTimeout, c.siteNodes[site], rpc.RevokeCredentials, &request); err != nil {
-			failure = fmt.Errorf("site %s: %w", site, describeCallError(err))
-		} else {
+		if changed, err := callWithTimeout(ctx, credentialCallTimeout, c.siteNodes[site], rpc.RevokeCredentials, &request); err == nil {
 			trust = trust.Merge(*changed)
+		} else if !c.IsSiteClosed(ctx, site) {
+			failure = fmt.Errorf("site %s: %w", site, describeCallError(err))
 		}
 	}
 	if failure != nil && len(trust.Credentials) > 0 {

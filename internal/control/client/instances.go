@@ -19,6 +19,17 @@ const instanceCallTimeout = 5 * time.Second
 // ListSites returns the configured sites in alphabetical order.
 func (c *Client) ListSites() []domain.Site { return slices.Sorted(maps.Keys(c.siteNodes)) }
 
+// IsSiteClosed reports whether another site says that a finalize has closed site, so that a failed call to it is no error.
+func (c *Client) IsSiteClosed(ctx context.Context, site domain.Site) bool {
+	return slices.ContainsFunc(c.ListSites(), func(other domain.Site) bool {
+		if other == site {
+			return false
+		}
+		status, err := CallSite(ctx, c, other, rpc.GetStatus, &api.GetStatusRequest{IsForwarded: true})
+		return err == nil && status.IsFinalized && status.HomeSite != site
+	})
+}
+
 // CallSite calls an idempotent procedure at any control node of site.
 func CallSite[Request, Response any](
 	ctx context.Context, c *Client, site domain.Site, procedure rpc.Unary[Request, Response], request *Request,
@@ -40,7 +51,13 @@ func CallSite[Request, Response any](
 // leader. It fails if a node does not, or if the nodes have read different instances.
 func (c *Client) ReloadInstances(ctx context.Context) (results []api.ReloadResult, _ error) {
 	var failures []error
-	for _, address := range c.allNodes.addresses {
+	var addresses []string
+	for _, site := range c.ListSites() {
+		if !c.IsSiteClosed(ctx, site) {
+			addresses = append(addresses, c.ListAddresses(site)...)
+		}
+	}
+	for _, address := range addresses {
 		callContext, cancel := context.WithTimeout(ctx, instanceCallTimeout)
 		result, err := rpc.ReloadInstances.Call(callContext, c.api, address, &api.Empty{})
 		cancel()
