@@ -43,7 +43,9 @@ func TestCommandsNeedTheSourceSiteOnlyUntilItIsClosed(t *testing.T) {
 	rpc.ListInstances.Register(mux, func(context.Context, *api.Empty) (*api.InstanceList, error) { return &api.InstanceList{}, nil })
 	rpc.ReloadInstances.Register(mux, func(context.Context, *api.Empty) (*api.ReloadResult, error) { return &api.ReloadResult{}, nil })
 	rpc.RevokeCredentials.Register(mux, func(context.Context, *rpc.TrustChangeRequest) (*identity.Trust, error) {
-		return &identity.Trust{Credentials: map[string]identity.Credential{"id": {}}}, nil
+		trust := identitytest.NewUser(identity.RoleAdmin).GetTrust()
+		trust.Credentials = map[string]identity.Credential{"id": {ID: "id", Subject: identity.Subject{Role: identity.RoleOperator, Name: "alice"}}}
+		return &trust, nil
 	})
 	d := serveOnlyRidge(t, mux)
 	d.requireCommand(exitError, "site north", "instance", "list")
