@@ -35,7 +35,9 @@ func (n *Node) advanceAdoption() {
 	hasLostRecord := slices.ContainsFunc(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration), func(status Status) bool {
 		return status.Recovery.Active && !status.Adopting
 	})
-	if n.record.isVerified() || hasLostRecord {
+	// The record of an adoption that a detach undoes names no primary, and must not depose the running one.
+	isUndone := n.record.Detached && n.record.Primary == ""
+	if n.record.isVerified() && !isUndone || hasLostRecord {
 		n.adoption.Primary = ""
 	}
 }
