@@ -63,6 +63,8 @@ type Slot struct {
 	Name      string `json:"name"`
 	IsLogical bool   `json:"is_logical"`
 	IsActive  bool   `json:"is_active"`
+	// IsNew is set until the copies of any earlier logical slot of this name are dropped.
+	IsNew bool `json:"is_new,omitempty"`
 }
 
 // Archive is the state of WAL archiving on the primary.

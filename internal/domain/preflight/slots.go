@@ -16,7 +16,7 @@ const slotCopyRemedy = "repeat the command once the slot is replicated, and see 
 func CheckSlotCopies(usage Usage, replica Profile, agent string) []domain.Finding {
 	var findings findingList
 	for _, slot := range usage.Slots {
-		if slot.IsLogical && !slices.Contains(replica.SlotCopies, slot.Name) {
+		if slot.IsLogical && (slot.IsNew || !slices.Contains(replica.SlotCopies, slot.Name)) {
 			findings.addFinding(slotPrefix+slot.Name, true, slotCopyRemedy, "%s has no copy of the logical replication slot %s", agent, slot.Name)
 		}
 	}

@@ -55,7 +55,11 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 		return profile, err
 	}
 	profile.Usage = &preflight.Usage{}
-	return profile, c.readUsage(ctx, profile.Usage)
+	err = c.readUsage(ctx, profile.Usage)
+	for index, slot := range profile.Usage.Slots {
+		profile.Usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
+	}
+	return profile, err
 }
 
 func (c *Checker) inspectHost(ctx context.Context) (preflight.Host, error) {

@@ -16,7 +16,7 @@ const (
 	dropRetryInterval = 10 * time.Millisecond
 )
 
-func (r *Replicator) isDropped(slot api.LogicalSlot) bool { return !r.Server.isReplicated(slot.Name) }
+func (r *Replicator) isDropped(slot api.LogicalSlot) bool { return !r.Server.IsReplicated(slot.Name) }
 
 // HasPendingDrop reports whether a slot was dropped whose copies may still exist. Without slots it makes no system call.
 func (r *Replicator) HasPendingDrop() bool {

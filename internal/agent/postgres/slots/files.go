@@ -34,7 +34,8 @@ func (s *Server) getSnapshotPath(lsn domain.LSN) string {
 	return filepath.Join(s.DataDirectory, "pg_logical", "snapshots", fmt.Sprintf(snapshotNameFormat, uint32(lsn>>32), uint32(lsn)))
 }
 
-func (s *Server) isReplicated(name string) bool {
+// IsReplicated reports whether the slot name is a copy, or an original that a round has seen.
+func (s *Server) IsReplicated(name string) bool {
 	return files.IsPresent(s.getSlotPath(name, markerFileName))
 }
 
@@ -42,7 +43,7 @@ func (s *Server) listReplicatedNames() (names []string) {
 	// An empty replica has no such directory, and no slot.
 	entries, _ := os.ReadDir(s.getSlotPath())
 	for _, entry := range entries {
-		if s.isReplicated(entry.Name()) {
+		if s.IsReplicated(entry.Name()) {
 			names = append(names, entry.Name())
 		}
 	}

@@ -62,9 +62,9 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	}
 	for _, slot := range originals {
 		order.Slots = append(order.Slots, slot.LogicalSlot)
-		if !r.Server.isReplicated(slot.Name) {
-			err = errors.Join(err, durable.WriteFile(r.Server.getSlotPath(slot.Name, markerFileName), nil))
-		}
+	}
+	if err == nil {
+		err = r.markNewSlots(ctx, order)
 	}
 	if err != nil {
 		return err
@@ -74,6 +74,21 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	catalogXmins, isComplete := r.listReportedXmins()
 	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0
 	return errors.Join(r.sendMissingCopies(ctx, order), r.joinFailures())
+}
+
+// markNewSlots first drops the copies that have the name of a new slot, which are those of an earlier one.
+func (r *Replicator) markNewSlots(ctx context.Context, order api.SlotOrder) (err error) {
+	all := order.Slots
+	if order.Slots = slices.DeleteFunc(slices.Clone(all), r.isDropped); len(order.Slots) == len(all) {
+		return nil
+	}
+	r.Standbys.BroadcastOrder(ctx, order)
+	for _, slot := range all {
+		if !slices.Contains(order.Slots, slot) {
+			err = errors.Join(err, durable.WriteFile(r.Server.getSlotPath(slot.Name, markerFileName), nil))
+		}
+	}
+	return err
 }
 
 func (r *Replicator) listReportedXmins() (catalogXmins []uint64, isComplete bool) {

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/knownbug"
@@ -240,4 +241,14 @@ func TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover(t *test
 	c.promoteStandby()
 	names := c.standby.runSQL("SELECT slot_name FROM pg_replication_slots")
 	knownbug.Expect(t, "W26", slices.Contains(names, "decoder"), "a promotion before the next round revives a dropped slot")
+}
+
+func TestTheCopyOfADroppedSlotDoesNotCountForANewOneOfItsName(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	c.primary.runSQL("SELECT pg_drop_replication_slot('decoder')", createSlotSQL)
+	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, IsNew: !c.primary.IsReplicated("decoder")}}}
+	require.NotEmpty(t, preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies()}, "standby"))
+	c.runRound()
+	require.Empty(t, c.standby.ListCopies())
 }

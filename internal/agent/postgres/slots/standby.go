@@ -65,7 +65,7 @@ func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed 
 	}
 	for _, slot := range existing {
 		report.Names = append(report.Names, slot.Name)
-		if slot.IsValid && s.isReplicated(slot.Name) {
+		if slot.IsValid && s.IsReplicated(slot.Name) {
 			report.CatalogXmins = append(report.CatalogXmins, slot.CatalogXmin)
 		}
 	}
@@ -82,7 +82,7 @@ func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed 
 // updateCopy advances or drops slot. Neither statement has an effect after a promotion.
 func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.SlotOrder, replayedLSN domain.LSN) error {
 	index := slices.IndexFunc(order.Slots, func(original api.LogicalSlot) bool { return original.Name == slot.Name })
-	switch isCopy := s.isReplicated(slot.Name); {
+	switch isCopy := s.IsReplicated(slot.Name); {
 	case !isCopy && index < 0:
 		return nil
 	case !isCopy:
