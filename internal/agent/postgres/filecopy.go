@@ -89,15 +89,19 @@ func (e *Engine) watchDatabases(ctx context.Context) error {
 
 // listDatabases returns the databases with their tablespaces, as of replayedLSN or later.
 func (e *Engine) listDatabases(ctx context.Context) (replayedLSN domain.LSN, databases string, err error) {
-	err = pgx.BeginFunc(ctx, e.Pool, func(transaction pgx.Tx) error {
-		// A user's lock on the catalog must not cost a connection, since it blocks new ones too.
-		const query = "SELECT (pg_last_wal_replay_lsn() - '0/0')::int8 FROM set_config('lock_timeout', '1ms', true)"
+	err = e.queryWithoutWaiting(ctx, func(transaction pgx.Tx) error {
+		const query = "SELECT (pg_last_wal_replay_lsn() - '0/0')::int8"
 		if err := transaction.QueryRow(ctx, query).Scan(&replayedLSN); err != nil {
 			return err
 		}
 		return transaction.QueryRow(ctx, "SELECT array_agg((oid, dattablespace) ORDER BY oid)::text FROM pg_database").Scan(&databases)
 	})
 	return replayedLSN, databases, err
+}
+
+// queryWithoutWaiting runs query with a minimal lock_timeout. A user's lock on the catalog must not cost a connection, since it blocks new ones too.
+func (e *Engine) queryWithoutWaiting(ctx context.Context, query func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, e.Pool, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '1ms'"}, query)
 }
 
 func (e *Engine) runRestartpoint(ctx context.Context) error {

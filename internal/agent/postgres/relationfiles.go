@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,8 +38,11 @@ var errRelationFileLost = errors.New("a relation's file is lost")
 // relationListing holds sorted paths that are relative to the data directory.
 type relationListing struct {
 	Present []string `json:"present"`
-	// Removed have not been looked up in the catalog yet.
-	Removed []string `json:"removed,omitempty"`
+	// Versions maps a database's OID to the xmin of its catalog row before Present was listed. A move to another tablespace and
+	// back changes that, and removes every file in between.
+	Versions map[string]string `json:"versions"`
+	// Removed maps each path that has not been looked up in the catalog yet to the version in which it was last present.
+	Removed map[string]string `json:"removed,omitempty"`
 }
 
 func (e *Engine) getListingPath() string { return pgdata.GetNotePath(e.DataDirectory, "files") }
@@ -56,6 +60,7 @@ func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
 
 // readListing returns an empty listing in place of an unreadable one.
 func (e *Engine) readListing() (listing relationListing) {
+	listing.Removed = map[string]string{}
 	content, _ := os.ReadFile(e.getListingPath())
 	_ = json.Unmarshal(content, &listing)
 	return listing
@@ -69,18 +74,33 @@ func (e *Engine) writeListing(listing relationListing) error {
 	return durable.WriteFile(e.getListingPath(), content)
 }
 
-// noteRemovedFiles must precede a start of the server. With addsNewFiles, it syncs their directories, so that no power loss removes them.
-func (e *Engine) noteRemovedFiles(addsNewFiles bool) error {
+// noteRemovedFiles must precede a start of the server.
+func (e *Engine) noteRemovedFiles() error { return e.updateListing(nil) }
+
+// refreshListing is noteRemovedFiles for a server that answers, and adds the new files.
+func (e *Engine) refreshListing(ctx context.Context) error {
+	var versions map[string]string
+	err := e.queryWithoutWaiting(ctx, func(transaction pgx.Tx) error {
+		return transaction.QueryRow(ctx, "SELECT json_object_agg(oid, xmin::text) FROM pg_database").Scan(&versions)
+	})
+	if err != nil {
+		return err
+	}
+	return e.updateListing(versions)
+}
+
+// updateListing adds files only with their databases' versions. It syncs their directories, so that no power loss removes them.
+func (e *Engine) updateListing(versions map[string]string) error {
 	if !e.isManaged() {
 		return nil
 	}
 	listing := e.readListing()
 	present, err := pgdata.ListRelationFiles(e.DataDirectory)
 	removed, added := subtractPaths(listing.Present, present), subtractPaths(present, listing.Present)
-	if !addsNewFiles {
-		present, added = subtractPaths(present, added), nil
+	if versions == nil {
+		present, added, versions = subtractPaths(present, added), nil, listing.Versions
 	}
-	if err != nil || len(removed)+len(added) == 0 {
+	if err != nil || len(removed)+len(added) == 0 && maps.Equal(versions, listing.Versions) {
 		return err
 	}
 	for directory := range groupByDirectory(added) {
@@ -88,7 +108,10 @@ func (e *Engine) noteRemovedFiles(addsNewFiles bool) error {
 			return err
 		}
 	}
-	return e.writeListing(relationListing{Present: present, Removed: slices.Sorted(slices.Values(append(listing.Removed, removed...)))})
+	for _, path := range removed {
+		listing.Removed[path] = listing.Versions[filepath.Base(filepath.Dir(path))]
+	}
+	return e.writeListing(relationListing{Present: present, Versions: versions, Removed: listing.Removed})
 }
 
 func subtractPaths(paths, sorted []string) []string {
@@ -113,8 +136,8 @@ func (e *Engine) checkRemovedFiles(ctx context.Context) error {
 		return nil
 	}
 	var lost []string
-	for directory, paths := range groupByDirectory(listing.Removed) {
-		used, err := e.selectUsedFiles(ctx, filepath.Base(directory), paths)
+	for directory, paths := range groupByDirectory(slices.Sorted(maps.Keys(listing.Removed))) {
+		used, err := e.selectUsedFiles(ctx, filepath.Base(directory), paths, listing.Removed)
 		if err != nil {
 			return err
 		}
@@ -128,21 +151,26 @@ func (e *Engine) checkRemovedFiles(ctx context.Context) error {
 			return errors.Join(loss, err)
 		}
 	}
-	return errors.Join(loss, e.writeListing(relationListing{Present: listing.Present}))
+	return errors.Join(loss, e.writeListing(relationListing{Present: listing.Present, Versions: listing.Versions}))
 }
 
-// selectUsedFiles returns those of paths that belong to a logged relation. databaseOID is "global" for the shared catalogs.
-func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths []string) (used []string, err error) {
+// selectUsedFiles returns those of paths that belong to a logged relation, and whose database still has their version in versions.
+// databaseOID is "global" for the shared catalogs.
+func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths []string, versions map[string]string) (used []string, err error) {
 	// An interrupted DROP DATABASE leaves a connection limit of -2.
-	const databaseQuery = "SELECT datname FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
+	const databaseQuery = "SELECT datname, xmin::text FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
 	const fileQuery = `SELECT array_agg(path) FROM unnest($1::text[]) AS path
 		WHERE split_part(path, '.', 1) IN (SELECT pg_relation_filepath(oid) FROM pg_class WHERE relpersistence = 'p')`
 	const undefinedFile = "58P01"
-	var database string
-	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database); errors.Is(err, pgx.ErrNoRows) {
+	var database, version string
+	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database, &version); errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return databaseOID != "global" && versions[path] != version })
+	if len(paths) == 0 {
+		return nil, nil
 	}
 	connection, err := e.ConnectDatabase(ctx, database)
 	if err == nil {
@@ -160,7 +188,7 @@ func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths 
 func (e *Engine) checkFilesAfterElection(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
 	defer cancel()
-	if err := errors.Join(e.noteRemovedFiles(false), e.checkRemovedFiles(ctx)); errors.Is(err, errRelationFileLost) {
+	if err := errors.Join(e.noteRemovedFiles(), e.checkRemovedFiles(ctx)); errors.Is(err, errRelationFileLost) {
 		return err
 	}
 	return nil
@@ -177,7 +205,7 @@ func (e *Engine) watchRelationFiles(ctx context.Context) error {
 		}
 		checkpointLSN, listedAt = control.CheckpointLSN, time.Now()
 		// watchTablespaces acts on a loss, and the next round repeats any other failure.
-		_ = errors.Join(e.noteRemovedFiles(true), e.checkRemovedFiles(ctx))
+		_ = errors.Join(e.refreshListing(ctx), e.checkRemovedFiles(ctx))
 	}
 	return ctx.Err()
 }

@@ -19,15 +19,22 @@ func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
 	e := newTestEngine(t, testserver.StartPostgres(t, "allow_in_place_tablespaces=on"))
 	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }))
 	runSQL := instancetest.OpenSession(t, e.Instance)
-	checkFiles := func() error { return errors.Join(e.noteRemovedFiles(true), e.checkRemovedFiles(t.Context())) }
+	checkFiles := func() error { return errors.Join(e.refreshListing(t.Context()), e.checkRemovedFiles(t.Context())) }
 	for _, statement := range []string{
 		"CREATE TABLE public.kept AS SELECT 1 AS id", "CREATE TABLE public.dropped ()", "CREATE TABLESPACE archive LOCATION ''", "CREATE DATABASE moved",
 		"DROP TABLE public.dropped", "VACUUM FULL public.kept, pg_class, pg_database", "ALTER TABLE public.kept SET TABLESPACE archive",
-		"ALTER DATABASE moved SET TABLESPACE archive", "DROP DATABASE moved",
+		"ALTER DATABASE moved SET TABLESPACE archive",
 	} {
 		runSQL(statement, "CHECKPOINT")
 		require.NoError(t, checkFiles(), statement)
 	}
+	runSQL("ALTER DATABASE moved SET TABLESPACE pg_default")
+	require.NoError(t, e.refreshListing(t.Context()))
+	runSQL("ALTER DATABASE moved SET TABLESPACE archive")
+	require.NoError(t, checkFiles(), "a database that has moved back")
+	runSQL("DROP DATABASE moved")
+	require.NoError(t, checkFiles())
+
 	var path string
 	require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_relation_filepath('public.kept')").Scan(&path))
 	path = filepath.Join(e.DataDirectory, path)
@@ -35,7 +42,7 @@ func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 0))
 	knownbug.Expect(t, "L10", checkFiles() == nil, "a file that is damaged, or created again before the next listing, counts as intact")
 
-	require.NoError(t, errors.Join(os.Remove(path), e.noteRemovedFiles(false)))
+	require.NoError(t, errors.Join(os.Remove(path), e.noteRemovedFiles()))
 	instancetest.WriteFile(t, "", path)
 	require.ErrorIs(t, checkFiles(), errRelationFileLost)
 	_, err := e.Freeze(t.Context())

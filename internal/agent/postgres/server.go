@@ -162,7 +162,7 @@ func (e *Engine) startStandby() error {
 		return err
 	}
 	e.RestoreForeignFiles()
-	if err := e.noteRemovedFiles(false); err != nil {
+	if err := e.noteRemovedFiles(); err != nil {
 		slog.Warn("the replica starts without a check for lost files", "resource", e.Resource.Name, "error", err)
 	}
 	e.recordStandby(0, position.Timeline)

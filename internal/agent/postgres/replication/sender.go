@@ -36,6 +36,8 @@ type outboundStream struct {
 	isStreaming atomic.Bool
 	// timeline and sentLSN are the position that the downstream has been given.
 	timeline, sentLSN atomic.Uint64
+	// finalLSN, unless 0, ends the stream once it is acknowledged.
+	finalLSN atomic.Uint64
 
 	mutex  sync.Mutex
 	writer *bufio.Writer
@@ -128,6 +130,9 @@ func (s *outboundStream) inspectFeedback(_ context.Context, messageType byte, pr
 		// A standby first reports its own replay position, which may lie on an abandoned branch.
 		s.downstream.Acknowledge(min(getFlushLSN(prefix), domain.LSN(s.sentLSN.Load())))
 		s.downstream.ReportReplay(getReplayLSN(prefix))
+		if finalLSN := domain.LSN(s.finalLSN.Load()); finalLSN != 0 && getFlushLSN(prefix) >= finalLSN {
+			return errLongPadding
+		}
 	}
 	return nil
 }

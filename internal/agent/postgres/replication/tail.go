@@ -2,10 +2,16 @@ package replication
 
 import (
 	"context"
+	"errors"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 )
+
+// maxDiscardedPaddingSize is the padding that a WAL sender reads in about the time of a new connection.
+const maxDiscardedPaddingSize = 16 << 20
+
+var errLongPadding = errors.New("a new stream skips the padding of the segment")
 
 // segmentTail is the end of a segment that a switch record has closed. The streams omit the padding
 // after that record, except for its last bytes: a WAL receiver writes each message at the LSN that the
@@ -69,6 +75,10 @@ func (s *outboundStream) sendTailLocked(ctx context.Context) error {
 	start := s.tail.paddingStart - domain.LSN(len(s.tail.records))
 	if !s.hasUnsentTailLocked() || s.sentLSN.Load() < uint64(start) {
 		return nil
+	}
+	// Only a sealed primary has records, and it accepts no new stream.
+	if s.tail.records == nil && s.tail.end-s.tail.paddingStart > maxDiscardedPaddingSize {
+		s.finalLSN.Store(uint64(s.tail.end))
 	}
 	if err := s.writeWALLocked(ctx, start, s.tail.records); err != nil {
 		return err

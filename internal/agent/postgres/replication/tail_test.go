@@ -77,3 +77,21 @@ func TestAStreamOmitsOnlyThePaddingOfItsOwnTimelineAndTheNextHopFindsTheGap(t *t
 	}
 	require.Greater(t, gapCount, 500)
 }
+
+func TestACascadedStreamEndsOnceALongPaddingIsAcknowledged(t *testing.T) {
+	for segmentSize, expected := range map[domain.LSN]error{16 << 20: nil, 256 << 20: errLongPadding} {
+		registry := &engine.Downstreams{}
+		registry.Admit(true, false)
+		stream := &outboundStream{registry: registry, downstream: registry.Register(false, false, func() {}), writer: bufio.NewWriter(io.Discard)}
+		require.NoError(t, stream.inspectFeedback(t.Context(), 'Q', []byte("START_REPLICATION 0/8 TIMELINE 2"), 0))
+		require.NoError(t, stream.forwardReply(t.Context(), &pgproto3.CopyBothResponse{}, true))
+		stream.tail = segmentTail{timeline: 2, paddingStart: 8, end: segmentSize}
+		require.NoError(t, stream.sendTailLocked(t.Context()))
+		acknowledge := func(lsn domain.LSN) error {
+			return stream.inspectFeedback(t.Context(), 'd', append([]byte{'r'}, bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(lsn)), 3)...), 0)
+		}
+		require.NoError(t, acknowledge(8))
+		require.Equal(t, expected, acknowledge(segmentSize))
+		require.Equal(t, segmentSize, registry.GetMajorityLSN())
+	}
+}
