@@ -20,6 +20,8 @@ type Lineage struct {
 	Promotion domain.Position `json:"promotion,omitzero"`
 	// ConfirmedStart is the newest timeline that the agent has begun or an upstream has supplied, with the LSN of its fork if that is known.
 	ConfirmedStart domain.Position `json:"confirmed_start,omitzero"`
+	// BackupStart is where the backup began that the directory had last been recovered from at Promotion, or zero if there was none.
+	BackupStart *domain.Position `json:"backup_start,omitempty"`
 }
 
 // GetHighestTimeline returns the highest timeline that any field names.

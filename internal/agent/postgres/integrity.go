@@ -109,11 +109,18 @@ func (e *Engine) checkTimeline() error {
 	case timeline == confirmed.Timeline && confirmed.LSN != 0 && ancestors.GetStart() != confirmed.LSN:
 		return fmt.Errorf("%w: timeline %d begins at %s, expected %s", errStrayTimeline, timeline, ancestors.GetStart(), confirmed.LSN)
 	case timeline != known || !control.IsPrimary() || pgdata.IsUnrecoveredBackup(e.DataDirectory):
-	case timeline > promotion.Timeline || promotion.LSN != 0 && pgdata.ReadRecoveredBackupTimeline(e.DataDirectory) == timeline:
+	case timeline > promotion.Timeline || e.isRestoredBackup(lineage):
 		// A start without standby.signal continues the timeline, with other records than its primary has written.
 		return fmt.Errorf("%w: a standby or a backup has run as a second primary of timeline %d", errStrayTimeline, timeline)
 	}
 	return checkPromotion(promotion, timeline, ancestors)
+}
+
+// isRestoredBackup reports whether the primary's data directory was replaced with a backup of the timeline of lineage.Promotion.
+func (e *Engine) isRestoredBackup(lineage engine.Lineage) bool {
+	start := pgdata.ReadRecoveredBackupStart(e.DataDirectory)
+	isUnexpected := lineage.Promotion.LSN != 0 || lineage.BackupStart != nil && *lineage.BackupStart != start
+	return isUnexpected && start.Timeline == lineage.Promotion.Timeline
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
@@ -174,6 +181,18 @@ func (e *Engine) recordPromotion(promotion domain.Position) error {
 		return err
 	}
 	return e.Management.Update(func(m *engine.Management) {
-		m.Lineage = engine.Lineage{SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline}}
+		m.Lineage = engine.Lineage{
+			SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline},
+			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)),
+		}
 	})
+}
+
+// recordRunningPrimary is recordPromotion for a primary that is attached, or that an earlier release has promoted. Its timeline may be below its epoch.
+func (e *Engine) recordRunningPrimary() error {
+	timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
+	if lineage := e.Management.Get().Lineage; err != nil || lineage.Promotion.Timeline == timeline && (lineage.Promotion.LSN != 0 || lineage.BackupStart != nil) {
+		return err
+	}
+	return e.recordPromotion(domain.Position{Timeline: timeline})
 }

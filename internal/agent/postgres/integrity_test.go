@@ -16,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/test/knownbug"
 )
 
@@ -79,7 +80,13 @@ func TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker(t *t
 func TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing(t *testing.T) {
 	t.Parallel()
 	source := testserver.StartPostgres(t)
-	for _, lineage := range []engine.Lineage{{StandbyTimeline: 1}, {Promotion: domain.Position{Timeline: 1, LSN: 1}}} {
+	adopted, _ := startRestoredBackup(t, source, engine.Lineage{})
+	adopted.AssumeEpoch(2)
+	require.NoError(t, adopted.Promote(t.Context(), ownership.Goal{Epoch: 2}))
+	require.NoError(t, adopted.checkTimeline(), "a primary that was restored before its adoption")
+	adoptedLineage := adopted.Management.Get().Lineage
+	require.EqualValues(t, 1, adoptedLineage.GetHighestTimeline(), "a promoted backup would have timeline 2")
+	for _, lineage := range []engine.Lineage{{StandbyTimeline: 1}, {Promotion: domain.Position{Timeline: 1, LSN: 1}}, adoptedLineage} {
 		e, _ := startRestoredBackup(t, source, lineage)
 		position, err := e.Freeze(t.Context())
 		require.NoError(t, err)

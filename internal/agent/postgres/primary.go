@@ -29,11 +29,7 @@ const (
 func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	var err error
 	if e.primaryEpoch == goal.Epoch {
-		if timeline := domain.Timeline(goal.Epoch); e.Management.Get().Lineage.Promotion.Timeline != timeline {
-			// The primary is attached, or was promoted by a release that records no promotion.
-			err = e.recordPromotion(domain.Position{Timeline: timeline})
-		}
-		err = errors.Join(err, e.reopenPrimary(ctx))
+		err = errors.Join(e.recordRunningPrimary(), e.reopenPrimary(ctx))
 	} else {
 		err = e.promoteWithChecks(ctx, goal)
 	}

@@ -2,10 +2,9 @@ package pgdata
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -18,6 +17,8 @@ const (
 	// maxMarkerDistance limits what direct clients and held transactions may write between a promotion and its marker.
 	maxMarkerDistance = 64 << 20
 )
+
+var backupLabelPattern = regexp.MustCompile(`(?s)^START WAL LOCATION: (\S+).*\nSTART TIMELINE: (\d+)`)
 
 // HasEpochMarker reports whether the log still shows that an agent has opened timeline.
 func (l Log) HasEpochMarker(timeline domain.Timeline) (bool, error) {
@@ -45,10 +46,11 @@ func IsUnrecoveredBackup(dataDirectory string) bool {
 	return files.IsPresent(filepath.Join(dataDirectory, "backup_label"))
 }
 
-// ReadRecoveredBackupTimeline returns the timeline of the base backup that dataDirectory was last recovered from, or 0.
-func ReadRecoveredBackupTimeline(dataDirectory string) (timeline domain.Timeline) {
+// ReadRecoveredBackupStart returns the start of the base backup that dataDirectory was last recovered from, or zero.
+func ReadRecoveredBackupStart(dataDirectory string) (start domain.Position) {
 	label, _ := os.ReadFile(filepath.Join(dataDirectory, "backup_label.old"))
-	_, field, _ := strings.Cut(string(label), "\nSTART TIMELINE: ")
-	_, _ = fmt.Sscanf(field, "%d", &timeline)
-	return timeline
+	if fields := backupLabelPattern.FindStringSubmatch(string(label)); fields != nil {
+		start, _ = ParsePosition(fields[2] + " " + fields[1])
+	}
+	return start
 }
