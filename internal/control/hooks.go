@@ -36,9 +36,9 @@ func (l *leader) runHooks(ctx context.Context) {
 			if slices.ContainsFunc(calls, func(call rollout.DueHookCall) bool { return call.Sequence == sequence }) {
 				continue
 			}
-			// The result is applied, or the other site has taken the state by force.
-			cancel()
+			// A call that has not ended continues after the state has moved to the other site, which waits it out.
 			if _, hasEnded := l.hooks.failures[sequence]; hasEnded {
+				cancel()
 				delete(l.hooks.failures, sequence)
 				delete(cancels, sequence)
 			}

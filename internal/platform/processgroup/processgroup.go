@@ -95,19 +95,25 @@ func (g *Group) startSupervisor(command *exec.Cmd) error {
 	return command.Start()
 }
 
-// duplicateInheritedFiles returns the consecutive descriptors from firstExtraDescriptor that a child inherits,
-// such as that of a shell's `3<file`. Other extra files must follow them.
+// duplicateInheritedFiles returns, as exec.Cmd.ExtraFiles, the descriptors that a child inherits, such as that of a
+// shell's `4<file`. The entries between them are nil, and other extra files must follow them.
 func duplicateInheritedFiles() (files []*os.File) {
-	for descriptor := uintptr(firstExtraDescriptor); ; descriptor++ {
-		if flags, err := unix.FcntlInt(descriptor, unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
-			return files
+	entries, _ := os.ReadDir("/proc/self/fd") // Without /proc, the supervisor's start fails.
+	for _, entry := range entries {
+		descriptor, err := strconv.Atoi(entry.Name())
+		if err != nil || descriptor < firstExtraDescriptor {
+			continue
 		}
-		duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
-		if err != nil {
-			return files
+		if flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+			continue
 		}
-		files = append(files, os.NewFile(uintptr(duplicate), "inherited"))
+		if duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			index := descriptor - firstExtraDescriptor
+			files = append(files, make([]*os.File, max(0, index+1-len(files)))...)
+			files[index] = os.NewFile(uintptr(duplicate), "inherited")
+		}
 	}
+	return files
 }
 
 func closeFiles(files ...*os.File) {

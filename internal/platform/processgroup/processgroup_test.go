@@ -124,3 +124,21 @@ func TestCommandThatCannotStartIsReported(t *testing.T) {
 	_, err = Start(exec.Command(filepath.Join(t.TempDir(), "missing")), time.Now().Add(time.Hour))
 	require.ErrorContains(t, err, "missing: no such file or directory")
 }
+
+func TestCommandInheritsDescriptorsThatAreNotConsecutive(t *testing.T) {
+	const childVariable = "PROCESSGROUP_TEST_CHILD"
+	if os.Getenv(childVariable) != "" {
+		group, err := Start(exec.Command("sh", "-c", "echo 4 >&4; echo 6 >&6"), time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		require.NoError(t, group.Release())
+		return
+	}
+	output, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer output.Close()
+	child := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	child.Env, child.ExtraFiles = append(os.Environ(), childVariable+"=1"), []*os.File{nil, writer, nil, writer}
+	log, err := child.CombinedOutput()
+	require.NoError(t, errors.Join(err, writer.Close()), string(log))
+	requireOutput(t, "4\n6\n", output)
+}
