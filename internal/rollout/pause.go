@@ -18,6 +18,12 @@ func (c *change) submitMode(command api.Command) {
 	case command.Kind == api.CommandPause:
 		c.state.Mode = api.ModePaused
 	case command.Kind == api.CommandAbort:
+		if c.state.Mode == api.ModePaused {
+			// The abort ends the pause, which must not resume these.
+			for name := range c.state.Batches {
+				c.cancelRepeat(name)
+			}
+		}
 		c.state.Mode = api.ModeAborted
 		if rollback := c.state.resolveAbort(command); rollback.Kind == api.CommandRollback {
 			c.logEvent(nil, "aborting the migration")

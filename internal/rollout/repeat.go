@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -40,7 +41,20 @@ func (c *change) scheduleRepeat(operation *Operation) {
 	}
 	batch.Repeat = Repeat{Number: operation.RepeatNumber + 1, TerminatesStragglers: operation.TerminatesStragglers}
 	c.state.Batches[operation.Command.Batch] = batch
-	operation.Result.NextAction += fmt.Sprintf(", or wait %s for its automatic repeat", batch.Repeat.getDelay())
+	operation.Result.NextAction += batch.Repeat.describeAlternative()
+}
+
+func (r Repeat) describeAlternative() string {
+	return fmt.Sprintf(", or wait %s for its automatic repeat", r.getDelay())
+}
+
+// cancelRepeat ignores a name that is not a batch.
+func (c *change) cancelRepeat(batchName string) {
+	if batch := c.state.Batches[batchName]; batch.Repeat.Number > 0 {
+		batch.NextAction = strings.TrimSuffix(batch.NextAction, batch.Repeat.describeAlternative())
+		batch.Repeat = Repeat{}
+		c.state.Batches[batchName] = batch
+	}
 }
 
 // startDueRepeats starts no repeat while the migration is paused, or a command concerns the batch.

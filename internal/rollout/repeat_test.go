@@ -41,10 +41,20 @@ func TestExhaustedRollbackIsRepeatedAtGrowingIntervals(t *testing.T) {
 }
 
 func TestOperatorStopsTheRepeatsOfARollback(t *testing.T) {
-	for _, command := range []api.Command{{Kind: api.CommandPause}, buildUnanalyzedAdvance(100), {Kind: api.CommandHandoff, Resource: "carts", Site: ridge}} {
-		c := exhaustRollback(t)
-		c.requireOutcome(api.CommandDone, command)
-		c.requireNoHandoffFor(5 * time.Minute)
+	for _, commands := range [][]api.Command{
+		{{Kind: api.CommandPause}},
+		{{Kind: api.CommandPause}, {Kind: api.CommandAbort}},
+		{buildUnanalyzedAdvance(100)},
+		{{Kind: api.CommandHandoff, Resource: "carts", Site: ridge}},
+		{{Kind: api.CommandHandoff, Resource: "orders", Site: ridge}},
+	} {
+		t.Run(describeCommand(commands[len(commands)-1]), func(t *testing.T) {
+			c := exhaustRollback(t)
+			for _, command := range commands {
+				c.requireOutcome(api.CommandDone, command)
+			}
+			c.requireNoHandoffFor(5 * time.Minute)
+		})
 	}
 }
 

@@ -276,6 +276,9 @@ func (c *change) submitHandoff(command api.Command) {
 	}
 	operation := c.createOperation(command)
 	if !c.declineOnConflict(operation) && len(c.listResourcesAwayFrom(command.Site, operation.Resources)) == 0 {
+		if command.Site == c.Inventory.TargetSite && !command.DryRun {
+			c.cancelRepeat(c.findBatchOf(command.Resource))
+		}
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s already owns %s", command.Site, command.Resource))
 	}
 }
