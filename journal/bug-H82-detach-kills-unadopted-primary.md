@@ -4,7 +4,7 @@
 
 **Symptom.** Its clients got `unexpected postmaster exit`, and the detach started it again.
 
-**Cause.** The detach writes a record without a primary, and then stops the node. A node that saw the record first ended its adoption, and deposed its server.
+**Cause.** The detach writes a follower's record, and then stops the node. A node that saw the record first ended its adoption, and deposed its server.
 
 **Fix.** Such a record does not end the adoption.
 

@@ -54,7 +54,7 @@ func (r *replica) findPrimaryToKeep(ctx context.Context) (string, error) {
 		return management.DetachedPrimary, nil
 	}
 	record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
-	if !record.Initialized || record.Detached && record.Primary == "" {
+	if !record.Initialized || record.Detached && record.Role == ownership.RoleFollower {
 		return management.Adoption.Primary, err
 	}
 	if record.Role == ownership.RoleOwner && !record.Unverified {

@@ -35,8 +35,8 @@ func (n *Node) advanceAdoption() {
 	hasLostRecord := slices.ContainsFunc(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration), func(status Status) bool {
 		return status.Recovery.Active && !status.Adopting
 	})
-	// The record of an adoption that a detach undoes names no primary, and must not depose the running one.
-	isUndone := n.record.Detached && n.record.Primary == ""
+	// The record of an adoption that a detach undoes is a follower's, and must not depose the running primary.
+	isUndone := n.record.Detached && n.record.Role == RoleFollower
 	if n.record.isVerified() && !isUndone || hasLostRecord {
 		n.adoption.Primary = ""
 	}

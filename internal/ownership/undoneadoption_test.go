@@ -10,7 +10,12 @@ func TestThePrimaryOfAnUndoneAdoptionStaysAttached(t *testing.T) {
 	n := NewNode(Config{Agent: "first", LocalPeers: []string{"second", "third"}, Adoption: Adoption{Primary: "first"}}, 0)
 	record, err := Record{}.Apply(Record{}.BuildDetachedVerification())
 	require.NoError(t, err)
-	n.ObserveRecord(0, record)
-	n.advanceAdoption()
-	require.Equal(t, ModeAttach, n.chooseGoal().Mode)
+	appointed, err := record.Apply(Transition{Kind: Appoint, Basis: record, Agent: "second"})
+	require.NoError(t, err)
+	for _, observed := range []Record{record, appointed} {
+		n.ObserveTransition(0, observed)
+		n.Step(0)
+		require.Equal(t, observed, n.record)
+		require.Equal(t, ModeAttach, n.goal.Mode)
+	}
 }
