@@ -201,6 +201,8 @@ func (t *Tracker) listInheritedFiles(ancestors pgdata.History) (inherited map[st
 // archive commands fail for a file that the archive already has. It reports whether the archiver has anything to do.
 func (t *Takeover) offerFiles(ctx context.Context, archiver archiverState, now time.Time) (needsArchiver bool, failures error) {
 	tracker := t.tracker
+	// Each failure costs the archiver seconds, so a retry by time alone yields to every other file.
+	isIdle := archiver.BacklogSize == 0
 	for name, file := range t.inherited {
 		isReady, isUnconfirmed := files.IsPresent(tracker.getStatusPath(name+readySuffix)), slices.Contains(t.unconfirmed, name)
 		retriesAtSuccess := !isUnconfirmed && file.rejectionCount < maxRejectionCount
@@ -219,9 +221,9 @@ func (t *Takeover) offerFiles(ctx context.Context, archiver archiverState, now t
 		case archiver.lastArchivedFile == name:
 			// The archiver's own retry has succeeded after the withdrawal.
 			err = errors.Join(tracker.markDone(name), t.confirmFile(name))
-		case !now.Before(file.retryAt) || retriesAtSuccess && archiver.archivedCount >= file.retryAtCount:
+		case isIdle && !now.Before(file.retryAt) || retriesAtSuccess && archiver.archivedCount >= file.retryAtCount:
 			err = tracker.markReady(name)
-			file.isOffered, file.knownFailedCount, isReady = err == nil, archiver.failedCount, true
+			file.isOffered, file.knownFailedCount, isReady, isIdle = err == nil, archiver.failedCount, true, false
 		}
 		needsArchiver, failures = needsArchiver || isReady || archiver.FailingFile == name, errors.Join(failures, err)
 	}

@@ -98,7 +98,11 @@ func TestARejectedFileIsOfferedUntilTheArchiveTakesIt(t *testing.T) {
 
 	a.takeover = newTestTracker(t, tracker.WALDirectory).NewTakeover(nil, a.takeover.readArchivedFile)
 	require.NoError(t, a.takeover.loadFiles(t.Context(), nil))
-	a.rejected = nil
+	a.state.BacklogSize = 1
+	failedCount := a.state.failedCount
+	a.runRounds(10)
+	require.Equal(t, failedCount, a.state.failedCount, "an unconfirmed file does not delay a backlog")
+	a.rejected, a.state.BacklogSize = nil, 0
 	a.runRounds(10)
 	require.Equal(t, map[string]string{firstSegment: firstSegment, secondSegment: secondSegment, historyName: historyName}, a.archived)
 	require.Empty(t, a.takeover.unconfirmed)

@@ -138,6 +138,10 @@ func (s *Server) stageCopies(ctx context.Context, offered []api.SlotFiles, repor
 	}
 	// The restartpoint only shortens the recovery.
 	_, _ = s.Pool.Exec(ctx, "CHECKPOINT")
+	// It may have removed further segments.
+	if slices.ContainsFunc(accepted, func(files api.SlotFiles) bool { return s.checkWAL(ctx, files, host) != nil }) {
+		return
+	}
 	host.PrepareRestart()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
