@@ -62,3 +62,8 @@ the sealed position. That standby's incarnation goes into the record, so a cache
 A primary that an agent has started must restart to lose its command line. Clients had to move to its address first, and a default PgBouncer
 refused them for 15 s after that restart. Keeping the quorum in `postgresql.auto.conf` would avoid the restart, but would let `ALTER SYSTEM`
 lower it on every primary. The gate instead holds its sessions through the restart and keeps forwarding, so clients move after the detach.
+
+## A resumed primary that was deposed
+
+`test/upgrade` once saw a cache's primary replaced after a restart of 2 s on an overloaded host. By reading, the 3 s also cover the drain, of up to 1.5 s, and the new run's
+first read of the store, so that restart was over the limit. It was not reproduced. The limit stays, since a longer one would break P4 when the agent does not return.

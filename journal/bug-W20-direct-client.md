@@ -14,7 +14,7 @@ would then empty the unlogged tables, and a suspension would leave a frozen serv
 
 **Test.** `TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead`, which also holds the expected failure.
 
-**Cost.** Two idle processes for each agent with a PostgreSQL primary. The killed replica votes only after it has caught up.
+**Cost.** Two idle processes for each agent with a PostgreSQL primary.
 
 **Open.** A commit that is cancelled before the election is still confirmed. The kill races with the successor's promotion, and does not happen
 while the host is cut off from the site store. Closing direct access removes all three cases.

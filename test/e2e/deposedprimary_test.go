@@ -56,6 +56,11 @@ func TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead(t *testing.T) {
 		l.RequireHealthy(t)
 		waitForStatement(t, url, "SELECT")
 		require.NotEqual(t, oldPrimary.PID, l.WaitForPrimary(t, database).PID)
+		if fault.begin == "pause" {
+			log, err := os.ReadFile(oldPrimary.Log)
+			require.NoError(t, err)
+			require.NotContains(t, string(log), database+` error="the server exited`, "a crash would cost the replica its vote")
+		}
 		knownbug.Expect(t, "W20", commitErr == nil, "a direct client's cancelled commit is confirmed although no standby has it")
 		executeSQL(t, labtest.ConnectPostgres(t, url), "DELETE FROM entries")
 	}

@@ -75,7 +75,10 @@ func Run(ctx context.Context) error {
 	for _, primary := range order.Primaries {
 		watchers.Go(func() {
 			if primary.awaitDeposition(ctx, client, order.ControlAddresses) {
-				slog.Warn("killed the deposed primary of a silent agent", "resource", primary.Resource, "epoch", primary.Epoch, "error", primary.killServer())
+				slog.Warn("stopping the deposed primary of a silent agent", "resource", primary.Resource, "epoch", primary.Epoch)
+				if err := primary.killServer(ctx, order.AgentPID); err != nil {
+					slog.Error("the deposed primary may still run", "resource", primary.Resource, "error", err)
+				}
 			}
 		})
 	}
@@ -117,7 +120,7 @@ func (p Primary) awaitDeposition(ctx context.Context, client *rpc.Client, addres
 }
 
 // killServer signals only this server's processes, since the agent may return and start another at any time.
-func (p Primary) killServer() error {
+func (p Primary) killServer(ctx context.Context, agentPID int) error {
 	process := engine.NewProcess(p.DataDirectory, "", func() {})
 	if err := process.Attach(p.Process); err != nil {
 		return err
@@ -128,6 +131,10 @@ func (p Primary) killServer() error {
 	for _, pid := range children {
 		// A suspended parent reaps no child, so the pid is not reused.
 		_ = syscall.Kill(pid, syscall.SIGKILL)
+	}
+	// A paused agent would take the postmaster's exit for a crash, and lose its vote. It kills the suspended process itself.
+	for os.Getppid() == agentPID && ctx.Err() == nil {
+		_ = clock.Sleep(ctx, maxPollInterval)
 	}
 	return errors.Join(pauseErr, err, process.Signal(syscall.SIGKILL))
 }

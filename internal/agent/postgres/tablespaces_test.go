@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *testing.T) {
@@ -44,6 +45,10 @@ func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *test
 	e.stampTablespaces(false)
 	require.True(t, isIncomplete(), "a directory that the replay has created again")
 	require.NoError(t, errors.Join(os.Remove(directory), os.Rename(currentDisk, directory)))
+
+	stamps, err := filepath.Glob(filepath.Join(directory, "pgsql_tmp.*"))
+	require.NoError(t, errors.Join(err, os.Remove(stamps[0])))
+	knownbug.Expect(t, "D54", isIncomplete(), "a primary that crashes just after a failed DROP TABLESPACE is copied")
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
