@@ -145,7 +145,7 @@ func (c *change) describeMovingJobs(batchName string) (descriptions []string) {
 		job := c.getJobState(*c.state, definition.Name)
 		if c.findBatchOf(definition.GetMember()) == batchName && (job.isRevoked() || job.Site != c.getJobDestination(definition)) {
 			descriptions = append(descriptions, fmt.Sprintf("job %s moves to site %s once it has stopped at site %s",
-				definition.Name, c.getJobDestination(definition), job.Site))
+				definition.Name, c.getJobDestination(definition), c.Inventory.GetOtherSite(c.getJobDestination(definition))))
 		}
 	}
 	return descriptions

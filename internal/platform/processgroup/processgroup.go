@@ -31,6 +31,8 @@ type Group struct {
 	PID        int
 	id         int
 	supervisor *exec.Cmd
+	// leader has the process ID id, and reserves it until it is reaped. The command must not lead the group, or its setsid would fail.
+	leader *exec.Cmd
 	// socket carries the supervisor's reports. The supervisor kills its descendants when it reads EOF there.
 	socket *os.File
 	// timer is a timerfd, which becomes readable at the deadline.
@@ -58,8 +60,14 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	exited, allExited := make(chan struct{}), make(chan struct{})
 	g := &Group{Exited: exited, AllExited: allExited, timer: os.NewFile(uintptr(descriptor), "timerfd")}
 	g.SetDeadline(deadline)
-	if err := g.startSupervisor(command); err != nil {
-		closeFiles(g.socket, g.timer)
+	g.leader = exec.Command("/bin/sh", "-c", ":")
+	g.leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err = g.leader.Start(); err == nil {
+		g.id = g.leader.Process.Pid
+		err = g.startSupervisor(command)
+	}
+	if err != nil {
+		g.freeResources()
 		return nil, err
 	}
 	reports := json.NewDecoder(g.socket)
@@ -88,7 +96,7 @@ func (g *Group) startSupervisor(command *exec.Cmd) error {
 	files := slices.Concat(inherited, []*os.File{os.NewFile(uintptr(sockets[1]), "socket")})
 	defer closeFiles(files...)
 	command.ExtraFiles = slices.Concat(files, []*os.File{g.timer})
-	command.Args = append([]string{supervisorName, strconv.Itoa(firstExtraDescriptor + len(inherited)), command.Path}, command.Args...)
+	command.Args = append([]string{supervisorName, strconv.Itoa(firstExtraDescriptor + len(inherited)), strconv.Itoa(g.id), command.Path}, command.Args...)
 	command.Path = "/proc/self/exe"
 	// A signal to the caller's process group must not reach the supervisor.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -132,7 +140,7 @@ func (g *Group) readStartReport(reports *json.Decoder) error {
 	case report.Error != "":
 		return errors.New(report.Error)
 	}
-	g.PID, g.id = report.PID, report.GroupID
+	g.PID = report.PID
 	return nil
 }
 
@@ -186,5 +194,10 @@ func (g *Group) stopSupervisor() {
 	_ = g.supervisor.Process.Signal(syscall.SIGCONT)
 	<-g.AllExited
 	_ = g.supervisor.Wait() // The reports have the command's result.
+	g.freeResources()
+}
+
+func (g *Group) freeResources() {
+	_ = g.leader.Wait() // A signal to the group may have ended it.
 	closeFiles(g.socket, g.timer)
 }

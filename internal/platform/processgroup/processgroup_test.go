@@ -142,3 +142,12 @@ func TestCommandInheritsDescriptorsThatAreNotConsecutive(t *testing.T) {
 	require.NoError(t, errors.Join(err, writer.Close()), string(log))
 	requireOutput(t, "4\n6\n", output)
 }
+
+func TestGroupIDStaysReservedAfterItsLastMemberHasEnded(t *testing.T) {
+	group, err := Start(exec.Command("true"), time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	<-group.AllExited
+	groupID, err := syscall.Getpgid(group.id)
+	require.NoError(t, errors.Join(err, group.Release()))
+	require.Equal(t, group.id, groupID)
+}

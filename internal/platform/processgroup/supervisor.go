@@ -15,7 +15,7 @@ import (
 
 const (
 	// supervisorName is argv[0] of a supervisor. Its other arguments are the descriptor of its socket, which that of
-	// its timer follows, the command's path, and the command's argv.
+	// its timer follows, and the command's process group, path and argv.
 	supervisorName = "process-supervisor"
 	// releaseRequest makes a supervisor exit without killing its descendants.
 	releaseRequest = 'R'
@@ -27,35 +27,36 @@ const (
 // startReport is a supervisor's first report. The second is the command's syscall.WaitStatus, and EOF follows
 // the end of the last descendant.
 type startReport struct {
-	PID, GroupID int
-	IsExpired    bool
-	Error        string
+	PID       int
+	IsExpired bool
+	Error     string
 }
 
 // init lets every executable that imports this package serve as its own supervisor. It runs on the main
 // thread, whose end triggers the command's Pdeathsig.
 func init() {
-	if len(os.Args) < 4 || os.Args[0] != supervisorName {
+	if len(os.Args) < 5 || os.Args[0] != supervisorName {
 		return
 	}
 	descriptor, err := strconv.Atoi(os.Args[1])
-	if err != nil {
+	groupID, groupError := strconv.Atoi(os.Args[2])
+	if err != nil || groupError != nil {
 		return
 	}
 	syscall.CloseOnExec(descriptor)
 	syscall.CloseOnExec(descriptor + 1)
-	superviseCommand(os.NewFile(uintptr(descriptor), "socket"), os.NewFile(uintptr(descriptor+1), "timerfd"), os.Args[2], os.Args[3:])
+	superviseCommand(os.NewFile(uintptr(descriptor), "socket"), os.NewFile(uintptr(descriptor+1), "timerfd"), groupID, os.Args[3], os.Args[4:])
 	syscall.Exit(0)
 }
 
-func superviseCommand(socket, timer *os.File, path string, arguments []string) {
+func superviseCommand(socket, timer *os.File, groupID int, path string, arguments []string) {
 	// A service manager signals every process of a unit, and the supervisor must outlast the others.
 	for _, caught := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
 		if !signal.Ignored(caught) {
 			signal.Notify(make(chan os.Signal, 1), caught)
 		}
 	}
-	report, err := startCommand(timer, path, arguments)
+	report, err := startCommand(timer, groupID, path, arguments)
 	if err != nil {
 		sendReport(socket, startReport{IsExpired: errors.Is(err, os.ErrDeadlineExceeded), Error: err.Error()})
 		return
@@ -74,7 +75,7 @@ func superviseCommand(socket, timer *os.File, path string, arguments []string) {
 		return
 	}
 	for deadline := time.Now().Add(killTimeout); time.Now().Before(deadline); {
-		signalDescendants(os.Getpid(), report.GroupID, syscall.SIGKILL)
+		signalDescendants(os.Getpid(), groupID, syscall.SIGKILL)
 		select {
 		case <-allReaped:
 			return
@@ -88,27 +89,22 @@ func sendReport(socket io.Writer, report any) {
 	_ = json.NewEncoder(socket).Encode(report) // If the parent has ended, waitForRelease reads EOF.
 }
 
-// startCommand starts the command in a new process group, and makes this process the parent of its orphaned descendants.
-func startCommand(timer *os.File, path string, arguments []string) (startReport, error) {
+// startCommand starts the command in the process group groupID, and makes this process the parent of its orphaned descendants.
+func startCommand(timer *os.File, groupID int, path string, arguments []string) (startReport, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return startReport{}, os.NewSyscallError("prctl", err)
-	}
-	// The command must not lead the group, or its setsid would fail. An unreaped leader keeps the group in existence.
-	leader, err := os.StartProcess("/bin/sh", []string{"sh", "-c", ":"}, &os.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true}})
-	if err != nil {
-		return startReport{}, err
 	}
 	if pollFiles(0, timer) != nil {
 		return startReport{}, os.ErrDeadlineExceeded
 	}
 	command, err := os.StartProcess(path, arguments, &os.ProcAttr{
 		Files: []*os.File{os.Stdin, os.Stdout, os.Stderr},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pgid: leader.Pid, Pdeathsig: syscall.SIGKILL},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pgid: groupID, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		return startReport{}, err
 	}
-	return startReport{PID: command.Pid, GroupID: leader.Pid}, nil
+	return startReport{PID: command.Pid}, nil
 }
 
 // reapChildren returns once this process has no descendant. It calls reportExit when it reaps commandPID.
