@@ -10,5 +10,5 @@
 A version that lasted under 0.5 s was still missed, although the server could have loaded it. The agent now counts versions with inotify. If it has missed one,
 the server has reloaded, and the current file is invalid, the gate refuses logins until the file is corrected.
 
-**Open.** Only `pg_hba.conf` itself is watched, not a file that it includes (an expected failure in the same test). No view names the file of an `@` list.
+**Open.** A second reload within the same 0.5 s hides the first (H84). Only `pg_hba.conf` itself is watched, not a file that it includes (an expected failure in the same test). No view names the file of an `@` list.
 Refusing logins after every reload of an invalid file was rejected, since one typing error would then be an outage.

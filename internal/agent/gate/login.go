@@ -59,7 +59,9 @@ func (s *session) continueLogin(login driver.Authenticator, current *status) err
 	step, err := login.Authenticate(ctx, input)
 	cancel()
 	if err == nil && step.ConsumedCount == 0 {
-		s.heldSince = time.Time{}
+		if len(input) > 0 { // The message that the proxy has held follows its Hello.
+			s.heldSince = time.Time{}
+		}
 		return s.awaitInput()
 	}
 	if err == nil && step.Challenge == nil {

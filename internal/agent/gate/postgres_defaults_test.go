@@ -145,4 +145,7 @@ func TestADryRunNamesASessionThatHasLostAPrivilegeOfItsRestore(t *testing.T) {
 		f.handOff()
 		requireClosedAtHandoff(t, connection, "lost the privilege")
 	}
+	require.NoError(t, f.execute(admin, "GRANT pg_monitor TO shop; GRANT TEMPORARY ON DATABASE postgres TO shop; ALTER USER shop SET role = pg_monitor"))
+	f.connectTo(f.getURL("shop", "pw"), "SET ROLE NONE", "CREATE TEMP TABLE staging (id int)")
+	require.Empty(t, f.getPrimary().InspectSessions(t.Context(), false))
 }

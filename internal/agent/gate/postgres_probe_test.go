@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -9,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/hba"
 )
 
 func TestSessionsRunWhileAPreparationWaitsForTheLayoutProbe(t *testing.T) {
@@ -30,4 +32,18 @@ func TestSessionsRunWhileAPreparationWaitsForTheLayoutProbe(t *testing.T) {
 	armed <- f.connect("SELECT")
 	f.prepareOnce(f.gates[0])
 	require.NotContains(t, <-answers, "closed")
+}
+
+func TestALoginWithoutReadableRulesEndsWithARetryableError(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config := buildUnprobedConfig(t, server)
+	config.Driver.(*session.Driver).ReadPolicy = func(context.Context, string, string) (hba.Policy, error) {
+		return hba.Policy{}, errors.New("pg_hba.conf has an error")
+	}
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := pgx.Connect(ctx, f.getURL(server.User, server.Password)+"&sslmode=disable")
+	require.ErrorContains(t, err, "57P03")
 }

@@ -134,6 +134,8 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 			f.connect(prepare, set), f.connect(prepare + ";" + set), f.connect(set, prepare, "RESET ALL"),
 			f.connect("BEGIN", set, prepare, "ROLLBACK"), f.connect(set, "BEGIN", "SET LOCAL transform_null_equals = off", prepare, "COMMIT"),
 		}
+		f.connect("BEGIN; SET LOCAL transform_null_equals = on; COMMIT", prepare)
+		f.connect(set, "DISCARD ALL", prepare)
 		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(changed))
 		f.handOff()
 		for _, connection := range changed {

@@ -71,6 +71,8 @@ func TestRedisStreamReadInAPipelineMissesNoEntryAtAHold(t *testing.T) {
 		reader, id := f.dial(f.getAddress()), fmt.Sprint("1-", index)
 		f.exchange(reader, test.requests, test.earlierReplies)
 		f.waitForBlockedClients(admin, 1)
+		f.handOff()
+		f.waitForBlockedClients(admin, 1)
 		require.NoError(t, f.drain(testTimeout))
 		require.NoError(t, admin.Do(t.Context(), "XADD", "s", id, "f", "v").Err())
 		f.handOff()

@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate"
 	redissession "siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 func TestRedisClientsTakeNeitherTheAgentsSlotsNorThoseOfMovedSessions(t *testing.T) {
@@ -42,8 +43,13 @@ func TestRedisClientsTakeNeitherTheAgentsSlotsNorThoseOfMovedSessions(t *testing
 	lastID := admin.ClientID(t.Context()).Val()
 	count, isScarce := drivers[1].Slots.CountSessions()
 	require.True(t, isScarce)
-	drivers[0].Slots.ExpectSessions(count)
 	f.handOff()
+	drivers[0].Slots.ExpectSessions(count)
+	go func() { // This keeps the slots for as long as a slow host needs.
+		for clock.Sleep(t.Context(), observationTime) == nil {
+			drivers[0].Slots.ExpectSessions(count)
+		}
+	}()
 	requireRefusal()
 	require.Eventually(t, func() bool {
 		return admin.Do(t.Context(), "CLIENT", "LIST", "ID", lastID+sessionCount).Val() != ""

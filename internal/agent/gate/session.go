@@ -23,7 +23,7 @@ import (
 const progressInterval = 1 << 20
 
 var (
-	errRedirected = errors.New("session was redirected")
+	errRedirected = driver.ErrRedirected
 	errAborted    = errors.New("session was closed in flight")
 )
 

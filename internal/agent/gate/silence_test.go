@@ -233,3 +233,16 @@ func TestAProxyWaitsForTheLateRedirectOfALiveGate(t *testing.T) {
 	f.switchPrimary()
 	f.exchange(client, "PING\r\n", "+PONG\r\n")
 }
+
+func TestALargeAbandonedWriteDoesNotStartAfterAHold(t *testing.T) {
+	f := startRedisFixture(t)
+	abandoning := f.dial(f.getAddress())
+	f.exchange(abandoning, "PING\r\n", "+PONG\r\n")
+	require.NoError(t, f.drain(testTimeout))
+	_, err := abandoning.Write(resp.EncodeCommand("SET", "key", strings.Repeat("v", 2<<20)))
+	require.NoError(t, errors.Join(err, abandoning.Close()))
+	require.Eventually(t, f.getPrimary().HasClosedClient, testTimeout, time.Millisecond)
+	f.getPrimary().Open(f.epoch)
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
+	require.Zero(t, f.countKeys())
+}

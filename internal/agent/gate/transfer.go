@@ -25,6 +25,8 @@ const (
 	minClaimDelay = time.Second
 	maxClaimDelay = 2500 * time.Millisecond
 	claimPeriod   = 3 * time.Second
+	// cheapClaimDivisor shortens the delays for a server that starts no process for a connection.
+	cheapClaimDivisor = 5
 )
 
 var errNotCaptured = errors.New("its state was not captured before the server stopped being the primary")
@@ -291,6 +293,9 @@ func (s *session) redirect(route domain.Route) error {
 	redirect := gatewire.Redirect{Route: route, Transfer: gatewire.Transfer{State: s.encodedState}}
 	redirect.ReconnectsAtOnce = s.isSubscribed() || s.connectsWithoutRequest()
 	redirect.ReconnectAfter = minClaimDelay + rand.N(maxClaimDelay-minClaimDelay)
+	if !s.gate.traits.HasProcessPerSession {
+		redirect.ReconnectAfter /= cheapClaimDivisor
+	}
 	if !s.heldSince.IsZero() {
 		redirect.HeldFor = time.Since(s.heldSince)
 	}

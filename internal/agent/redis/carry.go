@@ -127,7 +127,7 @@ func (e *Engine) publishAmendedConfiguration(ctx context.Context, amend func(*co
 	e.carried.mutex.Lock()
 	defer e.carried.mutex.Unlock()
 	current, err := e.readConfiguration(ctx)
-	if previous := e.carried.get().Users["default"]; err == nil && previous != "" && current.Users["default"] != previous && e.restorePermissions(ctx) {
+	if previous := e.carried.get().Users["default"]; previous != "" && ignoreRefusal(err) == nil && current.Users["default"] != previous && e.restorePermissions(ctx) {
 		current, err = e.readConfiguration(ctx)
 	}
 	if err != nil {

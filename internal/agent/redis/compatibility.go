@@ -30,6 +30,7 @@ var requiredPermissions = []string{
 	"ACL DELUSER name", "ACL SETUSER name", "CLIENT KILL address", "CLIENT PAUSE timeout", "CLIENT UNBLOCK id", "CLIENT UNPAUSE",
 	"CONFIG SET name value", "EXEC", "FUNCTION DELETE name", "FUNCTION LIST", "FUNCTION LOAD code", "MULTI", "PING", "PSYNC id offset",
 	"REPLCONF", "REPLICAOF NO ONE", "SCRIPT EXISTS hash", "SCRIPT LOAD code",
+	"ACL LIST", "CLIENT LIST", "CLIENT SETNAME name", "CONFIG GET name", "INFO",
 }
 
 // listDeniedCommands returns the examples that the ACL denies to the agent.

@@ -412,7 +412,7 @@ func TestRulesThatLockOutTheAgentDoNotReachTheReplicas(t *testing.T) {
 
 func TestOnlyTheAgentsCommandsAreAllowedAgain(t *testing.T) {
 	ctx, p := t.Context(), startDataPair(t, "")
-	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "-@scripting").Err())
+	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "-@scripting", "-config", "-info", "-client").Err())
 	require.NoError(t, p.primary.publishConfiguration(ctx))
 	p.saveValue("second")
 	for _, e := range []*Engine{p.primary, p.standby} {

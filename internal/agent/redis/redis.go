@@ -181,10 +181,10 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if err := e.enableWrites(ctx, goal); err != nil {
 		return err
 	}
+	e.awaitRequiredReplicas(ctx)
 	if goal.Lossless || isResuming {
 		e.expectSessions(ctx)
 	}
-	e.awaitRequiredReplicas(ctx)
 	go e.watchConfiguration(ctx)
 	if e.Resource.Cache {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,7 @@ const (
 
 const (
 	contentQuery = `SELECT pg_read_binary_file(current_setting('hba_file'))`
+	reloadQuery  = `SELECT date_part('epoch', pg_conf_load_time()), current_setting('hba_file')`
 	// The view has the column file_name from PostgreSQL 16 on. A line with a fatal error has no type.
 	rulesQuery = `
 WITH rules AS MATERIALIZED (
@@ -150,8 +152,9 @@ func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	var before, after []byte
 	var ruleRows []ruleRow
 	var reloadedAt float64
+	var path string
 	var batch pgx.Batch
-	batch.Queue("SELECT date_part('epoch', pg_conf_load_time())").QueryRow(func(row pgx.Row) error { return row.Scan(&reloadedAt) })
+	batch.Queue(reloadQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&reloadedAt, &path) })
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	batch.Queue(rulesQuery).Query(func(rows pgx.Rows) (err error) {
 		ruleRows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ruleRow])
@@ -161,7 +164,7 @@ func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	versionCount := r.Versions.readCount()
 	err := admin.SendBatch(ctx, &batch).Close()
 	// The server may have loaded a version that no read has seen, so it may refuse a login that lastRules admit.
-	if r.Versions.readCount() > r.versionCount+1 && reloadedAt > r.reloadedAt {
+	if r.Versions.readCount() > r.versionCount+1 && reloadedAt > r.reloadedAt && isModifiedAfter(path, reloadedAt) {
 		r.lastRules = nil
 	}
 	if err != nil {
@@ -198,4 +201,10 @@ func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
 		r.lastRules = rules
 	}
 	return nil
+}
+
+// isModifiedAfter reads the local file, since pg_stat_file has whole seconds only.
+func isModifiedAfter(path string, unixTime float64) bool {
+	info, err := os.Stat(path)
+	return err == nil && float64(info.ModTime().UnixNano())/float64(time.Second) > unixTime
 }

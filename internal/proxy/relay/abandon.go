@@ -13,6 +13,8 @@ import (
 
 const (
 	closePollInterval = 50 * time.Millisecond
+	// maxFlushDuration is how long the gate may take no input before the request counts as delayed.
+	maxFlushDuration = 100 * time.Millisecond
 	// continuationTimeout is the longest pause between two reads of input that has waited in the client's socket.
 	continuationTimeout = 100 * time.Millisecond
 	// minContinuedSize is the least size of a read after which more such input is expected.
@@ -31,19 +33,16 @@ func (s *session) getInputAge() (age time.Duration) {
 	return age
 }
 
-// uploadMonitor finds a client that has left while an interruption kept its request in the proxy. The gate cannot, since
+// uploadMonitor finds a client that has left while a hold or an interruption kept its request in the proxy. The gate cannot, since
 // the close would follow the request, and heartbeats overtake both.
 type uploadMonitor struct {
 	client *eventloop.Conn
-	// isGateSilent reports an interruption.
-	isGateSilent func() bool
 	// delayedUntil is when further input no longer counts as the rest of a delayed request. It may be zero.
 	delayedUntil time.Time
 }
 
-func (s *session) newUploadMonitor(shared *sharedConnection) *uploadMonitor {
+func (s *session) newUploadMonitor() *uploadMonitor {
 	monitor := &uploadMonitor{client: eventloop.Unwrap(s.client)}
-	monitor.isGateSilent = func() bool { return shared.isSilentFor(echoTimeout + s.LatencyAllowance) }
 	if s.unsent.Len() > 0 && time.Since(s.heldSince) > gatewire.AbandonAge {
 		monitor.expectContinuation()
 	}
@@ -72,9 +71,9 @@ func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
 	if !gate.IsCongested() {
 		return gate.Flush()
 	}
-	result := make(chan error, 1)
+	result, startedAt := make(chan error, 1), time.Now()
 	go func() { result <- gate.Flush() }()
-	for isDelayed := m.isDelayed(); !isDelayed || !m.client.HasInputEnded(); isDelayed = isDelayed || m.isGateSilent() {
+	for isDelayed := m.isDelayed(); !isDelayed || !m.client.HasInputEnded(); isDelayed = isDelayed || time.Since(startedAt) > maxFlushDuration {
 		select {
 		case err := <-result:
 			if isDelayed {

@@ -239,7 +239,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	var consumedCount atomic.Uint64
 	s.unsent.offset = 0
 	workers.Go(func() {
-		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared), &consumedCount) }); err != nil {
+		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(), &consumedCount) }); err != nil {
 			cancel()
 		}
 	})

@@ -64,6 +64,9 @@ var ErrServerFull = errors.New("the server has no free connection slot")
 // ErrServerUnavailable matches the error of a Restore that may succeed when it is repeated.
 var ErrServerUnavailable = errors.New("the server is unavailable")
 
+// ErrRedirected is the cause that ends the context of a session which returns to its proxy.
+var ErrRedirected = errors.New("session was redirected")
+
 // ErrReplyPending from ScanRequest makes the gate send the output, and call again after the next reply.
 var ErrReplyPending = errors.New("the request waits for a reply")
 

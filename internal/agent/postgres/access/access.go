@@ -34,7 +34,7 @@ func (c *Control) UpdateRules(ctx context.Context, isClosed bool) (isChanged boo
 		}
 	}
 	paths, _ := c.Configuration.GetPaths()
-	defer c.refreshPolicies(ctx, paths["hba_file"])
+	c.refreshPolicies(ctx, paths["hba_file"])
 	c.peerLogins.mutex.Lock()
 	defer c.peerLogins.mutex.Unlock()
 	return editRuleFile(ctx, paths["hba_file"], func(content string) string {

@@ -88,13 +88,15 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 	runCase("an error revives no rule after a version that only the server has read", func(f ruleFixture) {
 		_, err := f.control.UpdateRules(f.Context(), false)
 		require.NoError(f, err)
+		f.writeRules("# edited\n" + openRules)
 		f.writeRules("mistake\n" + openRules)
 		f.reloadServer()
 		f.closeAccess()
-		require.Equal(f, "trust", f.readMethod(), "the agent's own edit is not a missed version")
+		require.Equal(f, "trust", f.readMethod(), "the reload has followed both edits")
 
 		f.writeRules("host all alice all reject\n" + openRules)
 		f.reloadServer()
+		time.Sleep(20 * time.Millisecond) // A file's time can be one tick of the kernel behind.
 		f.writeRules("mistake\n" + openRules)
 		_, err = f.control.ReadPolicy(f.Context(), "alice", "postgres")
 		require.ErrorContains(f, err, "error in line 1")

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -101,7 +102,8 @@ type parseLog struct {
 	assignedSettings []string
 	// preparedNames maps the name in each PREPARE since the last listing to the assignedSettings before it.
 	preparedNames map[string][]string
-	// isReassigned has a key for each of unreportedSettingNames that SQL has assigned. It is true if that has replaced an earlier assignment.
+	// isReassigned has a key for each of unreportedSettingNames that was assigned in the open transaction, or in one that has
+	// prepared a statement. It is true if that has replaced an earlier assignment.
 	isReassigned map[string]bool
 }
 
@@ -145,6 +147,9 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 		}
 	case kind == pgwire.ReplyReadyForQuery:
 		log.lateStatements, log.hasRunPrepare = nil, false
+		if !s.pipeline.isBusy {
+			maps.DeleteFunc(log.isReassigned, func(name string, _ bool) bool { return !s.hasOtherStatements(name) })
+		}
 	}
 	if log.hasRunPrepare {
 		if log.prepareSettings == nil {
@@ -175,12 +180,10 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 // checkParseSettings fails if the constants of a named statement depend on an ambiguous setting. The unnamed one
 // fails at its next use instead, which few clients make.
 func (s *Session) checkParseSettings() error {
-	// RESET ALL or the end of a transaction can have undone an assignment.
+	// The end of a transaction can have undone an assignment.
 	for name, isReassigned := range s.process.parseLog.isReassigned {
 		index := findSetting(s.state.Settings, name)
-		if !s.hasOtherStatements(name) && index < 0 {
-			delete(s.process.parseLog.isReassigned, name)
-		} else if s.hasOtherStatements(name) && (isReassigned || index < 0 || s.state.Settings[index].IsImplicit) {
+		if s.hasOtherStatements(name) && (isReassigned || index < 0 || s.state.Settings[index].IsImplicit) {
 			return &gatewire.ImmovableError{Reason: unreportedChangePrefix + name}
 		}
 	}
@@ -212,8 +215,9 @@ func (s *Session) observeParserSettings(names []string) {
 	}
 	log := &s.process.parseLog
 	log.assignedSettings = mergeNames(log.assignedSettings, names)
-	for _, name := range names {
-		if !slices.Contains(unreportedSettingNames, name) {
+	resetsAll := slices.Contains(names, sqlscan.AllSettings)
+	for _, name := range unreportedSettingNames {
+		if !slices.Contains(names, name) && (!resetsAll || !s.state.Effects.Names[name]) {
 			continue
 		}
 		if s.hasOtherStatements(name) {
@@ -223,7 +227,7 @@ func (s *Session) observeParserSettings(names []string) {
 			log.isReassigned = map[string]bool{}
 		}
 		_, wasAssigned := log.isReassigned[name]
-		log.isReassigned[name] = wasAssigned || findSetting(s.state.Settings, name) >= 0
+		log.isReassigned[name] = wasAssigned || s.state.Effects.Names[name]
 	}
 }
 
@@ -237,14 +241,4 @@ func (s *Session) hasOtherStatements(settingName string) bool {
 		}
 	}
 	return len(s.process.parseLog.preparedNames) > 0
-}
-
-// observeRestoredSettings lets checkParseSettings notice the reset of a value that was assigned on an earlier server.
-func (s *Session) observeRestoredSettings() {
-	s.process.parseLog.isReassigned = map[string]bool{}
-	for _, restored := range s.state.Settings {
-		if !restored.IsImplicit && slices.Contains(unreportedSettingNames, restored.Name) {
-			s.process.parseLog.isReassigned[restored.Name] = false
-		}
-	}
 }

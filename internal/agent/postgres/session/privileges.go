@@ -33,7 +33,7 @@ func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
 		requests.addQuery("SELECT WHERE pg_catalog.set_config($1, NULL, true) IS NULL", name)
 	}
 	for _, captured := range slices.SortedStableFunc(slices.Values(s.state.Settings), compareSettingOrder) {
-		if isAssigned(captured) {
+		if isAssigned(captured) || captured.Name == "role" {
 			requests.addQuery(assignQuery, captured.Name, captured.Value)
 		}
 	}

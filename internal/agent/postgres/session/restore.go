@@ -140,7 +140,6 @@ func (s *Session) ApplyState(server io.ReadWriter, stage driver.Stage) error {
 	if err := s.applyStatements(server, stage == driver.StageActive); err != nil {
 		return err
 	}
-	s.observeRestoredSettings()
 	// An adopted connection proves the login only once it has worked. It may have been terminated.
 	s.process.stage, s.isVerified = stage, true
 	return nil

@@ -125,7 +125,12 @@ func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
 			if err == nil && consumedCount == 0 { // The names in a message have to be complete.
 				consumedCount, output, err = session.ScanRequest(requests)
 			}
+			if err == nil && consumedCount == 0 && len(requests) >= pgwire.HeaderSize {
+				size, _ := pgwire.GetBodySize(requests)
+				require.Less(t, len(requests), pgwire.HeaderSize+size, "the scanner stalls on a complete message")
+			}
 			if err != nil || consumedCount == 0 {
+				require.True(t, err != nil || session.requests.IsAtBoundary(), "the scanner stalls inside a message")
 				break
 			}
 			expected := slices.Clone(requests[:consumedCount])

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -35,9 +34,9 @@ type Session struct {
 	canMoveSubscriptions bool
 
 	state sessionState
-	// hasMoved is set if the session has come from another server connection, and isCaptured from a Capture until the next command.
-	hasMoved   bool
-	isCaptured atomic.Bool
+	// hasMoved is set if the session has come from another server connection.
+	hasMoved    bool
+	connectedAt time.Time
 	// immovableReason is set once the connection has state that cannot be transferred.
 	immovableReason string
 
@@ -210,7 +209,6 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	if slices.Contains([]effect{effectExec, effectDiscard, effectReset}, command.effect) {
 		s.transactionEndCount = s.sentCount
 	}
-	s.isCaptured.Store(false)
 	s.lastRead = nil
 	if command.name == commandStreamRead {
 		s.lastRead = &streamRead{sentAt: time.Now(), answered: make(chan struct{})}

@@ -1,16 +1,22 @@
 package session
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
+
+	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 const (
 	// reservedSlotCount is the part of maxclients that stays free for the replicas and the agent, without which no reply is released.
 	reservedSlotCount = 10
 	// claimTimeout outlasts the time in which the proxies reconnect their idle sessions.
-	claimTimeout = 5 * time.Second
+	claimTimeout = 1500 * time.Millisecond
+	// closeTimeout is how long a new client waits for the slot of one that has just closed.
+	closeTimeout = time.Second
 )
 
 // errNoSlot has the server's own text.
@@ -59,17 +65,18 @@ func (s *SlotSet) getKeptCountLocked() int {
 func (s *SlotSet) acquireSlot(session *Session) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	usedCount := len(s.members)
-	switch {
-	case s.members[session] || session.ctx.Err() != nil:
+	if s.members[session] || session.ctx.Err() != nil {
 		return nil
+	}
+	freeCount := s.limit - len(s.members)
+	switch {
+	case s.limit == 0:
+	case freeCount <= 0 && time.Since(session.connectedAt) > closeTimeout:
+		return errNoSlot
+	case freeCount <= 0 || !session.hasMoved && freeCount <= s.getKeptCountLocked():
+		return fmt.Errorf("%w: %w", driver.ErrServerUnavailable, errNoSlot) // The client of a kept slot may have left.
 	case session.hasMoved:
 		s.keptCount--
-	default:
-		usedCount += s.getKeptCountLocked()
-	}
-	if s.limit > 0 && usedCount >= s.limit {
-		return errNoSlot
 	}
 	if s.members == nil {
 		s.members = map[*Session]bool{}
@@ -82,7 +89,7 @@ func (s *SlotSet) acquireSlot(session *Session) error {
 func (s *SlotSet) releaseSlot(session *Session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.members[session] && session.isCaptured.Load() {
+	if s.members[session] && errors.Is(context.Cause(session.ctx), driver.ErrRedirected) {
 		s.keptCount, s.claimDeadline = s.getKeptCountLocked()+1, time.Now().Add(claimTimeout)
 	}
 	delete(s.members, session)

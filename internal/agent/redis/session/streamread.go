@@ -21,6 +21,8 @@ type streamRead struct {
 	encoded       []byte
 	sentAt        time.Time
 	databaseIndex string
+	// isResumed is set if the gate has repeated the command, whose IDs may have been relative.
+	isResumed bool
 	// auth is the session's AUTH command, if it has one.
 	auth []string
 	// resolvedArguments is set only while the gate interrupts the command.
@@ -57,7 +59,7 @@ func (s *Session) awaitsRelativeRead() bool {
 		return false
 	}
 	arguments, _, ids := s.lastRead.parseArguments()
-	return findKeyword(arguments, "BLOCK") >= 0 && slices.ContainsFunc(ids, isRelativeID)
+	return s.lastRead.isResumed || findKeyword(arguments, "BLOCK") >= 0 && slices.ContainsFunc(ids, isRelativeID)
 }
 
 func (s *Session) canResumeReads() bool {
@@ -159,7 +161,8 @@ func (s *Session) ResumeRequest() []byte {
 	request := s.state.InterruptedRequest
 	if request != nil {
 		s.state.InterruptedRequest = nil
-		s.collectStreamRead(s.observeCommand(command{name: commandStreamRead, effect: effectBlock}, nil, request))
+		s.observeCommand(command{name: commandStreamRead, effect: effectBlock}, nil, request)
+		s.lastRead.encoded, s.lastRead.isResumed = slices.Clip(request), true
 	}
 	return request
 }

@@ -110,7 +110,6 @@ func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 	if s.transaction.isWatching || s.transaction.hasLostWatch {
 		s.state.Commands[commandWatch] = []string{commandWatch}
 	}
-	s.isCaptured.Store(true)
 	encode := gatewire.EncodeState
 	if s.HasInterruptedRequest() {
 		encode = gatewire.EncodeExtendedState

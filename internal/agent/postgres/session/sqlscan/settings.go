@@ -25,6 +25,7 @@ func (s *Scanner) scanSet(ahead lexer) {
 	switch string(name) {
 	case "transaction", "constraints":
 	case "all", "authorization", "catalog", "characteristics", "names", "schema", "session", "time", "xml":
+		s.summary.addParserSetting(name)
 		s.summary.Change = ChangeAny
 	default:
 		s.summary.AddSetting(name)

@@ -21,9 +21,12 @@ const (
 	maxIdentifierSize = 63
 )
 
+// AllSettings stands for RESET ALL in Summary.ParserSettings.
+const AllSettings = "all"
+
 // parserSettingNames change the meaning of SQL text.
 var parserSettingNames = []string{
-	"standard_conforming_strings", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "array_nulls", "transform_null_equals",
+	"standard_conforming_strings", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "array_nulls", "transform_null_equals", AllSettings,
 }
 
 // Name identifies an unqualified identifier, in any letter case and encoding.
