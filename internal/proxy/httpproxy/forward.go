@@ -37,7 +37,7 @@ func (p *Proxy) forwardCall(c *call) {
 		defer cancel(nil)
 		c.request, c.body.abortCall = c.request.WithContext(ctx), func() { cancel(errServiceMoved) }
 	}
-	stopWatch := p.watchSourceStream(c, c.body.abortCall)
+	stopWatch := p.watchSourceStream(c, p.getMinDrainDelay(), c.body.abortCall)
 	response, err := p.dispatchRequest(c)
 	stopWatch()
 	c.markAnswered()
@@ -51,7 +51,7 @@ func (p *Proxy) forwardCall(c *call) {
 	isBodyDue := response.ContentLength == 0 || exchange.IsReadable()
 	if body := newStreamBody(response); body != nil {
 		response.Body = body
-		defer p.watchSourceStream(c, body.startDrain)()
+		defer p.watchSourceStream(c, 0, body.startDrain)()
 		if c.origin != originPeer {
 			p.addStream(c, c.servingSite, body.startDrain)
 		}

@@ -13,8 +13,8 @@ import (
 // An open stream counts as one residual call in each streamCountInterval.
 const streamCountInterval = time.Second
 
-// watchSourceStream counts a stream at the source site as residual traffic, and calls endStream if a rehearsal starts before stop.
-func (p *Proxy) watchSourceStream(c *call, endStream func()) (stop func()) {
+// watchSourceStream counts a stream at the source site as residual traffic, and calls endStream delay after the start of a rehearsal, unless stop is called first.
+func (p *Proxy) watchSourceStream(c *call, delay time.Duration, endStream func()) (stop func()) {
 	if p.node.Site != p.inv.SourceSite || endStream == nil {
 		return func() {}
 	}
@@ -25,7 +25,11 @@ func (p *Proxy) watchSourceStream(c *call, endStream func()) (stop func()) {
 			counter.Add(1)
 		}
 	}()
-	stopRefusal := p.table.Refusal.CallWhenActive(endStream)
+	stopRefusal := p.table.Refusal.CallWhenActive(func() {
+		if clock.Sleep(ctx, delay) == nil {
+			endStream()
+		}
+	})
 	return func() {
 		cancel()
 		stopRefusal()

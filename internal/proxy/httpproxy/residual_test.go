@@ -1,7 +1,10 @@
 package httpproxy_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +26,26 @@ func TestAnOpenStreamAtTheSourceSiteIsResidualTrafficAndEndsInARehearsal(t *test
 	f.north.table.Refusal.SetActive(true)
 	readUntilClosed(t, atSource)
 	readUntilClosed(t, throughSource)
+}
+
+func TestARehearsalEndsAGRPCCallWithoutHeadersOnlyAfterHalfOfTheDrainTimeout(t *testing.T) {
+	for _, c := range []struct {
+		drainTimeout, callDuration time.Duration
+		expectedStatus             string
+	}{{time.Hour, 200 * time.Millisecond, "0"}, {time.Millisecond, time.Hour, "14"}} {
+		var f *fixture
+		f = newFixture(t, []string{startInstance(t, "north", func(writer http.ResponseWriter, request *http.Request) {
+			f.north.table.Refusal.SetActive(true)
+			select {
+			case <-time.After(c.callDuration):
+				writer.Header().Set("Grpc-Status", "0")
+			case <-request.Context().Done():
+			}
+		}, func(server *httptest.Server) {
+			server.Config.Protocols = &http.Protocols{}
+			server.Config.Protocols.SetUnencryptedHTTP2(true)
+		})}, nil, func(inv *inventory.Inventory) { inv.Routing.StreamDrainTimeout = c.drainTimeout })
+		f.client = newClient(t, 2)
+		require.Equal(t, c.expectedStatus, f.callIngress("POST /shop.Orders/Pay", "\x00\x00\x00\x00\x00", "Content-Type", "application/grpc").header.Get("Grpc-Status"))
+	}
 }

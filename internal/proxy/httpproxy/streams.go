@@ -64,7 +64,7 @@ func (p *Proxy) reviewStreamLocked(c *call, stream *streamState) {
 		stream.cancelDrain()
 	} else if stream.drainTimer == nil {
 		// Short streams end by themselves in the first half, and the reconnections spread over the second.
-		half := cmp.Or(p.configuration.Load().Routing.StreamDrainTimeout, defaultStreamDrainTimeout) / 2
+		half := p.getMinDrainDelay()
 		stream.drainTimer = time.AfterFunc(half+rand.N(half+1), func() {
 			p.streams.mutex.Lock()
 			defer p.streams.mutex.Unlock()
@@ -72,6 +72,10 @@ func (p *Proxy) reviewStreamLocked(c *call, stream *streamState) {
 			stream.startDrain()
 		})
 	}
+}
+
+func (p *Proxy) getMinDrainDelay() time.Duration {
+	return cmp.Or(p.configuration.Load().Routing.StreamDrainTimeout, defaultStreamDrainTimeout) / 2
 }
 
 func (s *streamState) cancelDrain() {
