@@ -13,3 +13,5 @@ Model reviewers found these by reading.
 | A forced move drops automatic rollbacks | Fixed with R6. |
 | A restore after `finalize` and a full `detach` | H64. |
 | A rollback does not cancel an `after_100` hook | H54. |
+| `migrate pause` does not stop a running repeat of a rollback | Intended: a pause stops no running rollback. |
+| An undone advance drops a scheduled repeat | Intended: the operator's last command was to move forward. The batch stays `split` until the next command. |
