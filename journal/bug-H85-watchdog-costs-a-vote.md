@@ -6,8 +6,9 @@
 
 **Cause.** The resumed agent took the kill for a crash, after which a replica votes only once it has caught up.
 
-**Fix.** While the agent's process exists, the watchdog suspends the postmaster and kills only its children. The agent then demotes the server as before.
+**Fix.** While the agent's process exists, the watchdog only suspends the server, and the agent then demotes it as before. A first version killed the
+postmaster's children, so a server that was paused and resumed together with its agent still crashed.
 
-**Test.** `TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead`.
+**Test.** `TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead`.
 
-**Cost.** Meanwhile a new direct connection to that server waits instead of being refused.
+**Cost.** Meanwhile that server's direct clients wait instead of getting an error.

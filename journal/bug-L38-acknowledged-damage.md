@@ -11,8 +11,6 @@ does not advance its replay. A first version checked only the backlog of a new s
 
 Both standbys may need that copy, so each keeps its data until the primary has completed a checkpoint after the damage. A damaged record before the last checkpoint no longer ends a log.
 
-The search for records after a gap raced with the WAL receiver, and could cause a needless copy. It now reads the record at the gap once more.
-
 **Test.** "damaged backlog" and "damaged stream" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`;
 `TestRecordsThatArriveAfterTheEndWasFoundAreNoGap`.
 

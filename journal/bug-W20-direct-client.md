@@ -7,12 +7,12 @@ its waiting commit, PostgreSQL reported success with a warning, and the rewind d
 
 **Cause.** Only the agent stopped a deposed server. PostgreSQL ends the wait for a standby on a cancel request, and has no setting against that.
 
-**Fix.** A watchdog outlives a paused or dead agent, polls the site store, and kills the primary once a later epoch is recorded.
+**Fix.** A watchdog outlives a paused or dead agent, polls the site store, and suspends or kills the primary once a later epoch is recorded.
 
 Stopping the server as soon as the lease ends was rejected on paper. The lease also ends when nobody can take over, as while the other two agents are down. A kill
 would then empty the unlogged tables, and a suspension would leave a frozen server behind an agent that was stopped on purpose.
 
-**Test.** `TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead`, which also holds the expected failure.
+**Test.** `TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead`, which also holds the expected failure.
 
 **Cost.** Two idle processes for each agent with a PostgreSQL primary.
 

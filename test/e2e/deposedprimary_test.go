@@ -19,7 +19,7 @@ import (
 	"siteshift.example/siteshift/test/labtest"
 )
 
-func TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead(t *testing.T) {
+func TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
 	url := l.GetURL(database, lab.North)
@@ -47,7 +47,7 @@ func TestADeposedPrimaryIsKilledWhileItsAgentIsPausedOrDead(t *testing.T) {
 		commitErr := <-commitResult
 		runLabCommand(t, l, "resume", peer)
 		labtest.WaitUntil(t, func() error {
-			if reader.Ping(t.Context()) == nil {
+			if fault.begin == "pause" && !engine.ReadActivity(int(reader.PgConn().PID())).IsStopped || fault.begin == "kill" && reader.Ping(t.Context()) == nil {
 				return errors.New("the deposed primary still answers")
 			}
 			return nil

@@ -1,4 +1,4 @@
-// Package fence kills a deposed primary whose agent is paused or dead, since its direct clients pass no gate. A shell waits for
+// Package fence stops a deposed primary whose agent is paused or dead, since its direct clients pass no gate. A shell waits for
 // the agent's timer, and only then starts the process that reads the site store. A primary that is not deposed keeps running.
 package fence
 
@@ -127,14 +127,17 @@ func (p Primary) killServer(ctx context.Context, agentPID int) error {
 	}
 	// A child that saw its parent exit would stop waiting for a standby, and might confirm its commit.
 	pauseErr := process.Pause()
+	// A paused agent would take the server's exit for a crash, and lose its vote. It kills the suspended server itself.
+	for os.Getppid() == agentPID && ctx.Err() == nil {
+		_ = clock.Sleep(ctx, maxPollInterval)
+	}
+	if process.GetPID() == 0 {
+		return nil
+	}
 	children, err := engine.ListChildren(p.Process.PID)
 	for _, pid := range children {
 		// A suspended parent reaps no child, so the pid is not reused.
 		_ = syscall.Kill(pid, syscall.SIGKILL)
-	}
-	// A paused agent would take the postmaster's exit for a crash, and lose its vote. It kills the suspended process itself.
-	for os.Getppid() == agentPID && ctx.Err() == nil {
-		_ = clock.Sleep(ctx, maxPollInterval)
 	}
 	return errors.Join(pauseErr, err, process.Signal(syscall.SIGKILL))
 }

@@ -158,19 +158,15 @@ func (e *Engine) checkRemovedFiles(ctx context.Context) error {
 // databaseOID is "global" for the shared catalogs.
 func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths []string, versions map[string]string) (used []string, err error) {
 	// An interrupted DROP DATABASE leaves a connection limit of -2.
-	const databaseQuery = "SELECT datname, xmin::text FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
+	const databaseQuery = "SELECT datname FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
 	const fileQuery = `SELECT array_agg(path) FROM unnest($1::text[]) AS path
 		WHERE split_part(path, '.', 1) IN (SELECT pg_relation_filepath(oid) FROM pg_class WHERE relpersistence = 'p')`
 	const undefinedFile = "58P01"
 	var database, version string
-	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database, &version); errors.Is(err, pgx.ErrNoRows) {
+	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database); errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return databaseOID != "global" && versions[path] != version })
-	if len(paths) == 0 {
-		return nil, nil
 	}
 	connection, err := e.ConnectDatabase(ctx, database)
 	if err == nil {
@@ -179,9 +175,14 @@ func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths 
 	}
 	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == undefinedFile && failure.File == "md.c" {
 		// The catalog itself has lost a file.
-		return paths, nil
+		used, err = paths, nil
 	}
-	return used, err
+	if err != nil || len(used) == 0 || databaseOID == "global" {
+		return used, err
+	}
+	// The version is read last, since the login waits for a move to commit.
+	err = e.Pool.QueryRow(ctx, "SELECT xmin::text FROM pg_database WHERE oid::text = $1", databaseOID).Scan(&version)
+	return slices.DeleteFunc(used, func(path string) bool { return versions[path] != version }), err
 }
 
 // checkFilesAfterElection keeps a winner that has lost a file from opening. watchRelationFiles repeats a check that fails.
@@ -204,7 +205,7 @@ func (e *Engine) watchRelationFiles(ctx context.Context) error {
 			continue
 		}
 		checkpointLSN, listedAt = control.CheckpointLSN, time.Now()
-		// watchTablespaces acts on a loss, and the next round repeats any other failure.
+		// A standby's watchTablespaces acts on a loss, and the next round repeats any other failure.
 		_ = errors.Join(e.refreshListing(ctx), e.checkRemovedFiles(ctx))
 	}
 	return ctx.Err()

@@ -13,7 +13,7 @@ import (
 
 const tablespaceCheckInterval = 500 * time.Millisecond
 
-// WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace or a relation's file fails too, since its standbys have the files.
+// WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace fails too, since its standbys have the files.
 func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
 	watchFlush := func(ctx context.Context) error { return e.Instance.WatchCommits(ctx, timeout) }
 	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }, e.watchRelationFiles)
@@ -23,12 +23,19 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	// DROP TABLESPACE removes the directory just before the link, so one check proves nothing.
 	const maxFailureCount = 2
-	// Without a listing, nothing counts as lost.
-	initial, _ := e.readTablespaces()
+	listMissing := func() []string {
+		// Without a listing, nothing counts as lost.
+		tablespaces, _ := e.readTablespaces()
+		if isPrimary {
+			// One file does not justify closing every session. The replica still loses the next election.
+			delete(tablespaces, relationFilesName)
+		}
+		return tablespaces.ListMissing()
+	}
+	initial := listMissing()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
-		e.stampTablespaces(isPrimary && len(initial.ListMissing()) == 0)
-		current, _ := e.readTablespaces()
-		if missing := current.ListMissing(); len(missing) <= len(initial.ListMissing()) {
+		e.stampTablespaces(isPrimary && len(initial) == 0)
+		if missing := listMissing(); len(missing) <= len(initial) {
 			failureCount = 0
 		} else if failureCount++; failureCount == maxFailureCount {
 			return fmt.Errorf("the files of %v are missing", missing)
