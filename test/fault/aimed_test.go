@@ -132,9 +132,10 @@ func (e *experiment) runCommandUntilPhase(command api.Command, a aim) <-chan api
 		waitForSeal, waitForPhase := e.watchLogs(formatPhasePattern("seal"), agents...), e.watchLogs(formatPhasePattern(a.phase), agents...)
 		results := e.startCommand(command)
 		hasEnded := func() bool { return len(results) > 0 }
+		isCut := false
 		if a.phase == "reopen" {
 			// Without the target's confirmation, the source aborts after it has sealed.
-			if _, found := waitForSeal(hasEnded); found {
+			if _, isCut = waitForSeal(hasEnded); isCut {
 				e.injectFault(cut)
 			}
 		}
@@ -142,7 +143,9 @@ func (e *experiment) runCommandUntilPhase(command api.Command, a aim) <-chan api
 			return results
 		}
 		e.logEvent("%s did not reach phase %s", database, a.phase)
-		require.NoError(e.t, e.HealLink(e.t.Context()))
+		if isCut {
+			e.healLatestFault()
+		}
 		e.placeBatch(a.getSource())
 	}
 	require.FailNow(e.t, "the fault cannot be aimed", "%s did not reach phase %s in %d commands", database, a.phase, maxAimCount)

@@ -45,6 +45,8 @@ type cluster struct {
 	*labtest.Lab
 	controls *client.Client
 	account  toolchain.Account
+	// initialProcesses gives names, roles and logs without a status call, which would wait for a paused agent.
+	initialProcesses []lab.Process
 	// hasDurableRedis is set if the Redis holds data, so that it is checked as a database.
 	hasDurableRedis bool
 }
@@ -68,6 +70,7 @@ func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *clu
 			c.keepServerLogs(t)
 		}
 	})
+	c.initialProcesses = c.MustGetStatus(t).Processes
 	var err error
 	c.account, err = toolchain.SelectAccount(c.GetDirectory(), labtest.GetExecutable(t))
 	require.NoError(t, err)

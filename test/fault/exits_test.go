@@ -19,7 +19,7 @@ var nodeCrashPattern = regexp.MustCompile(`(?m)^(panic|fatal error): `)
 // countCrashes returns, by process name, the Go panics in each node's log and the exits of each server that its agent did not order.
 func (c *cluster) countCrashes(t *testing.T) map[string]int {
 	counts := map[string]int{}
-	for _, process := range c.MustGetStatus(t).Processes {
+	for _, process := range c.initialProcesses {
 		content, err := os.ReadFile(process.Log)
 		require.NoError(t, err)
 		pattern := nodeCrashPattern
@@ -44,8 +44,17 @@ func (e *experiment) listUnexplainedCrashes() (names []string) {
 func (e *experiment) allowCrashes(a action, process lab.Process) {
 	switch {
 	case a == actionFillDisk:
-		for _, affected := range e.selectProcesses(func(p lab.Process) bool { return p.Name == process.Name || p.Agent == process.Name }) {
-			e.allowedCrashCounts[affected.Name] = unlimitedExitCount
+		for _, affected := range e.initialProcesses {
+			if affected.Name == process.Name || affected.Agent == process.Name {
+				e.allowedCrashCounts[affected.Name] = unlimitedExitCount
+			}
+		}
+	case process.Role == lab.RoleAgent:
+		// The watchdog kills a PostgreSQL that is deposed while its agent does not run.
+		for _, server := range e.initialProcesses {
+			if server.Agent == process.Name && server.Role == lab.RolePostgres {
+				e.allowedCrashCounts[server.Name]++
+			}
 		}
 	case !isServer(process) || a == actionPause:
 	case a == actionWipe || a == actionRestoreDisk:
