@@ -250,7 +250,8 @@ func (e *experiment) listReplicas(resource string, site domain.Site) []lab.Proce
 	replicas := e.selectProcesses(func(p lab.Process) bool { return p.Resource == resource && p.Site == site })
 	leaderIndex := slices.IndexFunc(replicas, func(p lab.Process) bool { return p.Primary })
 	if leaderIndex < 0 {
-		leaderIndex = e.findLatestLogger(replicas, fmt.Sprintf("resource=%s mode=follow epoch=0 upstream=%s", resource, getOtherSite(site)))
+		leaderIndex = e.findLatestLogger(replicas, fmt.Sprintf("resource=%s mode=follow epoch=0 upstream=%s", resource, getOtherSite(site)),
+			"resource="+resource+" mode=lead")
 	}
 	replicas[0], replicas[leaderIndex] = replicas[leaderIndex], replicas[0]
 	return replicas
@@ -261,14 +262,16 @@ func (e *experiment) findControlLeader(site domain.Site) lab.Process {
 	return controls[e.findLatestLogger(controls, "leading the site")]
 }
 
-// findLatestLogger returns the index of the process that has logged text most recently.
-func (e *experiment) findLatestLogger(processes []lab.Process, text string) (latestIndex int) {
+// findLatestLogger returns the index of the process that has logged one of texts most recently.
+func (e *experiment) findLatestLogger(processes []lab.Process, texts ...string) (latestIndex int) {
 	var latest time.Time
 	for index, process := range processes {
-		if times := e.listLogTimes(process, text); len(times) > 0 && times[len(times)-1].After(latest) {
-			latestIndex, latest = index, times[len(times)-1]
+		for _, text := range texts {
+			if times := e.listLogTimes(process, text); len(times) > 0 && times[len(times)-1].After(latest) {
+				latestIndex, latest = index, times[len(times)-1]
+			}
 		}
 	}
-	require.NotZero(e.t, latest, "no log holds %q", text)
+	require.NotZero(e.t, latest, "no log holds any of %q", texts)
 	return latestIndex
 }
