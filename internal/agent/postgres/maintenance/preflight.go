@@ -78,20 +78,14 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		defer cancel()
 		request := &api.ProfileRequest{Resource: m.Resource, PrecedesHandoff: precedesHandoff && peer.Site != m.Server.Agent.Site, BurstSize: burstSize}
 		profile, callError := peers.Call(ctx, m.Peers, peer.Name, rpc.ReadProfile, request)
-		if callError == nil && profile.Configuration == nil && peer.Name == target {
-			callError = errors.New("its server has not reported its configuration")
+		var differences []domain.Finding
+		if callError == nil {
+			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if callError != nil {
-			if peer.Name == target {
-				err = fmt.Errorf("agent %s of site %s has not answered the preflight checks: %w", peer.Name, peer.Site, callError)
-			}
-			return
-		}
-		differences := preflight.CheckReplica(source, *profile, peer.Name)
-		if profile.Configuration != nil || peer.Name == target {
-			differences = append(differences, preflight.CheckSlotCopies(*source.Usage, *profile, peer.Name)...)
+		if callError != nil && peer.Name == target {
+			err = fmt.Errorf("agent %s of site %s has not answered the preflight checks: %w", peer.Name, peer.Site, callError)
 		}
 		for _, finding := range differences {
 			finding.Blocking = peer.Site != m.Server.Agent.Site
@@ -102,6 +96,19 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 	findings = preflight.ApplyWaivers(findings, m.Server.ListWaivers())
 	if ctx.Err() == nil {
 		m.findings.Store(&findings)
+	}
+	return findings, err
+}
+
+// checkProfile returns an error if the replica's server has not answered. The target's missing slot copies are findings
+// even then, since its server restarts to load them.
+func checkProfile(source, replica preflight.Profile, agent string, isTarget bool) (findings []domain.Finding, err error) {
+	findings = preflight.CheckReplica(source, replica, agent)
+	if replica.Configuration == nil {
+		err = errors.New("its server has not reported its configuration")
+	}
+	if err == nil || isTarget {
+		findings = append(findings, preflight.CheckSlotCopies(*source.Usage, replica, agent)...)
 	}
 	return findings, err
 }
