@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,8 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestAGapOpensBetweenOverlappingLongTransactionsWhileShortOnesRun(t *testing.T) {
@@ -91,4 +94,19 @@ func TestAPipelineThatIsNeverEmptyIsNoLongTransaction(t *testing.T) {
 	assert.NoError(t, f.getPrimary().AwaitRestartGap(ctx))
 	isStopped.Store(true)
 	require.NoError(t, <-worker)
+}
+
+func TestADeferralAndAHoldWithinItsBudgetAddUp(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	const query, holdBudget = "SELECT pg_sleep(0.3)", ownership.StallLimit / 2
+	require.NoError(t, f.getPrimary().AwaitOpenTransactions(t.Context(), t.Context()))
+	worker := f.connect(query, query)
+	startedAt := time.Now()
+	require.NoError(t, f.getPrimary().AwaitGap(t.Context()))
+	require.NoError(t, f.execute(worker, query))
+	require.NoError(t, f.drain(testTimeout))
+	time.AfterFunc(holdBudget, func() { f.getPrimary().Open(f.epoch) })
+	require.NoError(t, f.execute(worker, query))
+	knownbug.Expect(t, "T21", time.Since(startedAt) > ownership.StallLimit, "two transactions of 0.3 s take over 5 s")
 }
