@@ -53,9 +53,12 @@ func testTheMovedServerBehavesLikeTheAdoptedOne(e *estate) {
 	e.mustQuery(proxied, "INSERT INTO entries SELECT generate_series(1, 50000); UPDATE entries SET id = -id")
 	e.runCommand(0, "resource handoff", "--to", "ridge")
 
-	e.runScriptOn(e.waitUntilHealthy(), `test ! -e command_has_run
-		psql -h localhost -p $PORT -c 'ALTER SYSTEM SET autovacuum_naptime = 1'; psql -h $PWD -p $PORT -c 'SELECT pg_reload_conf()'`)
-	e.waitForValue(proxied, "SELECT autovacuum_count > 0 FROM pg_stat_user_tables WHERE relname = 'entries'", "t")
+	// Concurrent labs share the ports of localhost, so that connection must change nothing.
+	e.runScriptOn(e.waitUntilHealthy(), `test ! -e command_has_run; psql -h localhost -p $PORT -c SELECT
+		psql -h $PWD -p $PORT -v ON_ERROR_STOP=1 -c 'ALTER SYSTEM SET autovacuum_naptime = 1' -c 'SELECT pg_reload_conf()'`)
+	require.Contains(e, e.mustQuery(proxied, "SHOW listen_addresses"), "localhost")
+	e.waitForValue(proxied, `SELECT CASE WHEN autovacuum_count > 0 THEN 'vacuumed' ELSE current_setting('autovacuum_naptime') || to_json(counters)::text END
+		FROM pg_stat_user_tables AS counters WHERE relname = 'entries'`, "vacuumed")
 	e.runCommand(0, "detach")
 }
 
