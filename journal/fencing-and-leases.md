@@ -83,9 +83,6 @@ passes through the agent's tunnel, so the agent drops the rows of segments befor
 `pg_rewind` then deletes the target's own old segments, which a lagging follower site might still need, so they are hard-linked
 aside and put back.
 
-## Two slow recoveries that were seen once
+## A slow recovery that was seen once
 
 `serve/primary_hangs_before_its_marker` once took 5.7 s. One more run on a loaded host passed, and the cause is unproven.
-
-Write gaps summed to 5.3 and 6.7 s in a rollback with the owner's host paused. Three such scenarios on a loaded host gave sums of 4.3, 5.0 and 5.5 s for the worst
-session, with no single gap over 2.9 s, cutover stalls of up to 3.3 s, and no violation. Each has a failover and then a handoff. The sum was not broken down further.
