@@ -49,8 +49,8 @@ func (e *experiment) allowCrashes(a action, process lab.Process) {
 				e.allowedCrashCounts[affected.Name] = unlimitedExitCount
 			}
 		}
-	case process.Role == lab.RoleAgent:
-		// The watchdog kills a PostgreSQL that is deposed while its agent does not run.
+	case process.Role == lab.RoleAgent && a != actionPause:
+		// The watchdog kills the deposed PostgreSQL of a dead agent, whose successor may just have attached to it.
 		for _, server := range e.initialProcesses {
 			if server.Agent == process.Name && server.Role == lab.RolePostgres {
 				e.allowedCrashCounts[server.Name]++
