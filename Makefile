@@ -1,4 +1,4 @@
-.PHONY: build package docs tools demo unit-test package-test test fault-test bench bench-database bench-http bench-stall lint
+.PHONY: build package docs tools demo unit-test test fault-test bench bench-database bench-http bench-stall lint
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -36,13 +36,11 @@ unit-test:
 # The open-loop probes of bench/scale fall behind on a saturated host, so it runs alone.
 CPU_BOUND_PACKAGES := /(internal/(ownership|planner|rollout)|spec)\b
 # SPIN can be installed only as root. Without it the model check is skipped, except in CI.
-package-test: tools
+test: tools
 	-scripts/install-tools spin
 	go test $(TEST_FLAGS) $$(go list ./internal/... ./spec/... | grep -E '$(CPU_BOUND_PACKAGES)')
 	go test $(TEST_FLAGS) $$(go list ./api/... ./cmd/... ./internal/... | grep -Ev '$(CPU_BOUND_PACKAGES)')
 	go test $(TEST_FLAGS) ./bench/...
-
-test: package-test
 	go test $(TEST_FLAGS) ./test/...
 
 fault-test: tools
