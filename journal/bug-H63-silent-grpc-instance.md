@@ -6,3 +6,5 @@
 - **Fix:** A proxy dials an instance that has answered none of its calls for 250 ms.
 - **Test:** `TestAnUnansweredCallMakesAnInstanceWithoutHealthPathDueForAProbe`.
 - **Cost:** Up to one connection a second from each calling proxy to a slow instance.
+
+The new probe hung `TestRetryBudgetLimitsBurstThatWaitedForDeadInstance` once, on a busy host: it ejected the instance before all 600 calls had dialed. That test now suppresses probes from its start.

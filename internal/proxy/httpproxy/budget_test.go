@@ -35,12 +35,13 @@ func TestRetryBudgetLimitsBurstThatWaitedForDeadInstance(t *testing.T) {
 	// Every call dials the dead instance first, and all the dials fail together.
 	instances := *proxy.findService("orders").instances.Load()
 	instances[1].outlierExpiry.Store(getUptime() + int64(time.Hour))
+	// A probe would eject the dead instance before the last call has dialed it.
+	instances[0].lastProbeTime.Store(getUptime() + int64(time.Hour))
 	var dialing, calls sync.WaitGroup
 	dialing.Add(callCount)
 	instances[0].http1.dial = func(context.Context) (net.Conn, error) {
 		dialing.Done()
 		dialing.Wait()
-		instances[0].lastProbeTime.Store(getUptime() + int64(time.Hour))
 		instances[0].isEjected.Store(true)
 		return nil, errNotSent
 	}
