@@ -53,6 +53,7 @@ func TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead(t *testing.T) {
 			return nil
 		})
 		runLabCommand(t, l, fault.end, oldPrimary.Agent)
+		require.Error(t, reader.Ping(t.Context()), "the deposed primary answers again")
 		l.RequireHealthy(t)
 		waitForStatement(t, url, "SELECT")
 		require.NotEqual(t, oldPrimary.PID, l.WaitForPrimary(t, database).PID)

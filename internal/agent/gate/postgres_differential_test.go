@@ -160,6 +160,13 @@ func compareGeneratedSessions(t *testing.T, seed uint64) {
 			encoded, _ := json.Marshal(messages)
 			require.Equal(t, exchangeMessages(direct, messages), exchangeMessages(proxied, messages), "step %d: %s", step, encoded)
 		}
+		requireSameState := func() {
+			// Unlike a Query, these leave the unnamed statement for later steps.
+			for query := range strings.SplitSeq(sessionStateQuery, ";") {
+				requireSameReplies(append(buildExecution(query), &pgproto3.Sync{})...)
+			}
+		}
+		isStateDue := false
 		switch random.IntN(24) {
 		case 0:
 			change := chooseText(random, generatedChanges...)
@@ -174,9 +181,9 @@ func compareGeneratedSessions(t *testing.T, seed uint64) {
 			f.handOff()
 			if len(announced) == 0 {
 				movedCount++
-				// Unlike a Query, these leave the unnamed statement for later steps.
-				for query := range strings.SplitSeq(sessionStateQuery, ";") {
-					requireSameReplies(append(buildExecution(query), &pgproto3.Sync{})...)
+				// Half of the moves are followed at once by a generated request.
+				if isStateDue = step%2 == 1; !isStateDue {
+					requireSameState()
 				}
 				break
 			}
@@ -193,6 +200,9 @@ func compareGeneratedSessions(t *testing.T, seed uint64) {
 			closeReasons = append(closeReasons, closeReason)
 		}
 		requireSameReplies(messages...)
+		if isStateDue {
+			requireSameState()
+		}
 	}
 	require.Positive(t, closedCount)
 	require.Greater(t, movedCount, 4*closedCount)

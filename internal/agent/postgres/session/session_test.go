@@ -123,6 +123,10 @@ func FuzzSessionForwardsRequestsUnchanged(f *testing.F) {
 		for len(requests) > 0 {
 			consumedCount, output, err := session.ScanRequest(requests[:min(len(requests), int(chunkSize)+1)])
 			if err == nil && consumedCount == 0 { // The names in a message have to be complete.
+				require.True(t, session.requests.IsAtBoundary())
+				if min(len(requests), int(chunkSize)+1) >= pgwire.HeaderSize {
+					require.Contains(t, []byte{pgwire.RequestBind, pgwire.RequestDescribe, pgwire.RequestClose}, requests[0])
+				}
 				consumedCount, output, err = session.ScanRequest(requests)
 			}
 			if err == nil && consumedCount == 0 && len(requests) >= pgwire.HeaderSize {
