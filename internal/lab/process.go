@@ -165,6 +165,20 @@ func (l *Lab) StartProcess(ctx context.Context, name string) error {
 	return context.Cause(ctx)
 }
 
+// WaitForStoreReadOrExit returns once the control node called name has exited, or has answered a read of its site store that
+// began after this call. etcd answers none between a failed write and its exit.
+func (l *Lab) WaitForStoreReadOrExit(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	return clock.WaitUntil(ctx, pollInterval, func() error {
+		t, err := l.findTarget(name)
+		if err != nil || t.main.PID == 0 {
+			return err
+		}
+		return l.checkControl(ctx, t.Address)
+	})
+}
+
 func (l *Lab) waitForServer(ctx context.Context, spec processSpec) error {
 	if agent, err := l.findTarget(spec.Agent); err != nil || agent.main.PID == 0 || agent.main.isPaused() {
 		return errors.Join(err, fmt.Errorf("%s is started by %s, which is dead or paused", spec.Name, spec.Agent))

@@ -32,6 +32,7 @@ func TestSitesKeepServingWhatTheyOwn(t *testing.T) {
 		{name: "serve/primary_hangs_before_its_marker", isShort: true, prepare: placeBatchAtNorth, run: runHangBeforeMarker},
 		{name: "serve/rolling_restart", isShort: true, run: runRollingRestart},
 		{name: "serve/unexplained_crash_is_reported", isShort: true, run: runUnexplainedCrash},
+		{name: "serve/control_exits_after_its_disk_is_freed", isShort: true, prepare: placeBatchAtNorth, run: runDelayedExitAfterFullDisk},
 	}
 	for _, subject := range []struct {
 		name            string

@@ -213,12 +213,7 @@ func (e *experiment) waitForRecovery() {
 	})
 	e.RequireHealthy(e.t)
 	// A rollback that a fault has blocked resumes by itself, and its handoffs restart servers.
-	labtest.WaitUntil(e.t, func() error {
-		if exited := e.selectProcesses(func(p lab.Process) bool { return p.PID == 0 }); len(exited) > 0 {
-			return fmt.Errorf("%s has exited; see %s", exited[0].Name, exited[0].Log)
-		}
-		return nil
-	})
+	labtest.WaitUntil(e.t, e.checkProcessesRunning)
 	e.waitForStoreMembers()
 	e.waitForAllProxies()
 	labtest.WaitUntil(e.t, e.recorder.CheckRoutingSettled)
@@ -226,6 +221,13 @@ func (e *experiment) waitForRecovery() {
 		endFault()
 	}
 	e.faultEndCallbacks = nil
+}
+
+func (e *experiment) checkProcessesRunning() error {
+	if exited := e.selectProcesses(func(p lab.Process) bool { return p.PID == 0 }); len(exited) > 0 {
+		return fmt.Errorf("%s has exited; see %s", exited[0].Name, exited[0].Log)
+	}
+	return nil
 }
 
 // waitForStoreMembers waits until each control node answers, which it does once it has rejoined its

@@ -128,6 +128,10 @@ func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault
 			if a == actionFillDisk {
 				// The second pass covers a child that was forked during the first.
 				err = errors.Join(err, e.limitFileSize(ctx, process.PID, "unlimited"), e.limitFileSize(ctx, process.PID, "unlimited"))
+				if process.Role == lab.RoleControl {
+					// A node whose write has failed may not have exited yet, and StartProcess would take it for running.
+					err = errors.Join(err, e.WaitForStoreReadOrExit(ctx, process.Name))
+				}
 			}
 			err = errors.Join(err, e.ResumeProcess(ctx, process.Name))
 			if !isServer(process) && a != actionPause {
