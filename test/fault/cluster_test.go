@@ -98,6 +98,7 @@ type experiment struct {
 	operators                      sync.WaitGroup
 	// allowedCrashCounts holds, by process name, the crashes before the scenario plus those that its faults explain.
 	allowedCrashCounts map[string]int
+	fenceLogs          []fenceLog
 }
 
 // requireScenario runs s, and requires a recovery without an operator, no unexplained crash and a history without violations.

@@ -5,7 +5,9 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,12 +40,50 @@ func (c *cluster) countCrashes(t *testing.T) map[string]int {
 
 // listUnexplainedCrashes names the processes that have crashed more often than the scenario's faults explain.
 func (e *experiment) listUnexplainedCrashes() (names []string) {
-	for name, count := range e.countCrashes(e.t) {
-		if count > e.allowedCrashCounts[name] {
+	counts, fenceCounts := e.countCrashes(e.t), e.countFencedServers()
+	for name, count := range counts {
+		if count > e.allowedCrashCounts[name]+fenceCounts[name] {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// fenceLog is the output of an agent's watchdog from offset, which is its size when the agent was ended.
+type fenceLog struct {
+	agent  string
+	file   *os.File
+	offset int64
+}
+
+// watchFenceLog must precede a fault that ends agent. The open file outlives a wipe of the agent's directory.
+func (e *experiment) watchFenceLog(agent lab.Process) {
+	log := fenceLog{agent: agent.Name}
+	var err error
+	e.account.RunWithFileAccess(func() {
+		log.file, err = os.OpenFile(filepath.Join(agent.DataDirectory, "fence.out"), os.O_RDONLY|os.O_CREATE, 0o600)
+	})
+	require.NoError(e.t, err)
+	e.t.Cleanup(func() { _ = log.file.Close() })
+	log.offset, err = log.file.Seek(0, io.SeekEnd)
+	require.NoError(e.t, err)
+	e.fenceLogs = append(e.fenceLogs, log)
+}
+
+// countFencedServers returns, by server name, how often the watchdog of an ended agent has killed the server as a deposed primary.
+// The agent's next run may just have attached to that server, and then logs a crash.
+func (e *experiment) countFencedServers() map[string]int {
+	counts := map[string]int{}
+	for _, log := range e.fenceLogs {
+		content, err := io.ReadAll(io.NewSectionReader(log.file, log.offset, math.MaxInt32))
+		require.NoError(e.t, err)
+		for _, server := range e.initialProcesses {
+			if server.Agent == log.agent && strings.Contains(string(content), "stopping the deposed primary of a silent agent resource="+server.Resource+" ") {
+				counts[server.Name]++
+			}
+		}
+	}
+	return counts
 }
 
 func (e *experiment) allowCrashes(a action, process lab.Process) {
@@ -52,13 +92,6 @@ func (e *experiment) allowCrashes(a action, process lab.Process) {
 		for _, affected := range e.initialProcesses {
 			if affected.Name == process.Name || affected.Agent == process.Name {
 				e.allowedCrashCounts[affected.Name] = unlimitedExitCount
-			}
-		}
-	case process.Role == lab.RoleAgent && a != actionPause:
-		// The watchdog kills the deposed PostgreSQL of a dead agent, whose successor may just have attached to it.
-		for _, server := range e.initialProcesses {
-			if server.Agent == process.Name && server.Role == lab.RolePostgres {
-				e.allowedCrashCounts[server.Name]++
 			}
 		}
 	case !isServer(process) || a == actionPause:
@@ -70,8 +103,11 @@ func (e *experiment) allowCrashes(a action, process lab.Process) {
 }
 
 // runUnexplainedCrash kills a standby without a fault that explains it. The check must report it after its restart.
+// An earlier kill of its agent is no explanation, since the watchdog stops no standby.
 func runUnexplainedCrash(e *experiment) {
 	standby := e.listOwnerReplicas()[1]
+	e.injectFault(e.buildProcessFault(actionKill, e.GetProcess(e.t, standby.Agent)))
+	e.waitForRecovery()
 	require.NoError(e.t, e.KillProcess(e.t.Context(), standby.Name))
 	e.waitForRecovery()
 	require.Equal(e.t, []string{standby.Name}, e.listUnexplainedCrashes())

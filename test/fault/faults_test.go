@@ -111,6 +111,9 @@ func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault
 			}
 		}
 		for _, process := range processes {
+			if process.Role == lab.RoleAgent && a != actionPause && a != actionFillDisk {
+				e.watchFenceLog(process)
+			}
 			if a == actionFillDisk {
 				err = errors.Join(err, e.limitFileSize(ctx, process.PID, "0"))
 			} else if applyError := apply(ctx, process.Name); a != actionPause || !isServer(process) {
