@@ -104,6 +104,6 @@ func TestASwitchoverThatMayTerminateNoSessionReopensBehindALongTransaction(t *te
 	require.NoError(t, primary.node.StartSwitchover(s.now, false))
 	s.runFor(2 * time.Second)
 	require.Equal(t, ownership.SwitchoverDraining, primary.node.GetSwitchoverPhase(), "the transaction was terminated")
-	s.runFor(ownership.StallLimit)
+	s.runFor(ownership.StallLimit - 2*time.Second)
 	require.Equal(t, primary.name, s.findWritable().name)
 }

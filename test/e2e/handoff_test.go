@@ -20,7 +20,11 @@ func startLabWithTable(t *testing.T) *labtest.Lab { return startLabWithInventory
 
 // startLabWithInventory is startLabWithTable with a change to the inventory.
 func startLabWithInventory(t *testing.T, editInventory func(*inventory.Inventory)) *labtest.Lab {
-	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: editInventory})
+	return startLabWithOptions(t, lab.Options{Size: lab.SizeMinimal, EditInventory: editInventory})
+}
+
+func startLabWithOptions(t *testing.T, options lab.Options) *labtest.Lab {
+	l := labtest.StartLab(t, options)
 	planPath := filepath.Join(t.TempDir(), "plan.json")
 	require.NoError(t, os.WriteFile(planPath, []byte(`{"batches": [{"name": "orders", "members": ["orders-db", "payments-db", "catalog-cache"]}]}`), 0o600))
 	l.MustRunCommand(t, "apply", planPath)

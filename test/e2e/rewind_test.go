@@ -63,9 +63,9 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 	require.FileExists(t, filepath.Join(oldPrimary.DataDirectory, "dump.csv"))
 }
 
-func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
-	t.Parallel()
-	l := startLabWithTable(t)
+// divergeReplicaAtHandoff moves the database to ridge, and returns a stopped replica of north whose log has gone on as a primary's.
+// earlierLog is its agent's log so far.
+func divergeReplicaAtHandoff(t *testing.T, l *labtest.Lab) (_ lab.Process, earlierLog []byte) {
 	oldPrimary, diverged := l.WaitForPrimary(t, database), l.GetProcess(t, "north-"+database+"-3")
 	if diverged.Name == oldPrimary.Name {
 		diverged = l.GetProcess(t, "north-"+database+"-2")
@@ -91,7 +91,15 @@ func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
 	var serverLog strings.Builder
 	single.Stdin, single.Stderr = strings.NewReader("CREATE ROLE unsaved\n"), &serverLog
 	require.NoError(t, l.RunAsMember(single), "%s", &serverLog)
+	return diverged, earlierLog
+}
+
+func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	diverged, earlierLog := divergeReplicaAtHandoff(t, l)
 	// Without the record of its promotion, the server would be a standby that was started as a primary by hand.
+	var err error
 	l.GetAccount().RunWithFileAccess(func() {
 		var management *engine.ManagementFile
 		if management, err = engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: diverged.DataDirectory}); err == nil {
@@ -107,6 +115,30 @@ func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(log[len(earlierLog):]), "rewinding the replica")
 	require.NotContains(t, string(log[len(earlierLog):]), "starting a copy")
+	requireOnlySavedWrites(t, l, diverged)
+}
+
+func TestStandbyThatRanAsAPrimaryAtAHandoffIsKeptUntilItsDirectoryIsEmptied(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	diverged, earlierLog := divergeReplicaAtHandoff(t, l)
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 1)
+	runLabCommand(t, l, "start", diverged.Agent)
+	labtest.WaitUntil(t, func() error {
+		if replica := l.GetProcess(t, diverged.Name); replica.Healthy || !strings.Contains(replica.Blocker, "may hold writes that no other replica has") {
+			return fmt.Errorf("the blocker of %s is %q", replica.Name, replica.Blocker)
+		}
+		return nil
+	})
+	log, err := os.ReadFile(diverged.Log)
+	require.NoError(t, err)
+	require.NotRegexp(t, "rewinding the replica|starting a copy", string(log[len(earlierLog):]))
+	runLabCommand(t, l, "wipe", diverged.Name)
+	l.RequireHealthy(t)
+	requireOnlySavedWrites(t, l, diverged)
+}
+
+func requireOnlySavedWrites(t *testing.T, l *labtest.Lab, diverged lab.Process) {
 	rewound := labtest.ConnectPostgres(t, diverged.DirectURL)
 	require.Equal(t, []int{1}, listEntries(t, rewound))
 	var hasUnsavedRole bool

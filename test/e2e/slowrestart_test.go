@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
+	"siteshift.example/siteshift/test/mutant"
 )
 
 // createBinDirectory returns links to PostgreSQL's programs. After delayStart, the server takes 4 s longer to start.
@@ -60,4 +61,31 @@ func TestAnAbortAfterASealByShutdownStaysWithinTheStallLimitOnASlowHost(t *testi
 	require.NoError(t, err)
 	require.Less(t, time.Since(startedAt), stallLimit)
 	require.Contains(t, (<-results).Stdout, "the primary has reopened")
+}
+
+// The overlay imitates a kernel without CONFIG_PROC_CHILDREN, the only host on which a seal is a shutdown.
+func TestASealByShutdownLosesNoWriteInAnAbortOrAHandoff(t *testing.T) {
+	t.Parallel()
+	overlay := mutant.WriteOverlay(t, mutant.Edit{File: "internal/agent/engine/pause.go", Old: `/children"`, New: `/missing"`})
+	l := startLabWithOptions(t, lab.Options{Size: lab.SizeMinimal, Executable: labtest.BuildWithOverlay(t, overlay)})
+	primary, url := l.WaitForPrimary(t, database), l.GetURL(database, lab.North)
+	executeSQL(t, labtest.ConnectPostgres(t, url), insertSQL, 1)
+	var suspendedPIDs []int
+	for _, server := range listServers(t, l, lab.North) {
+		if !server.Primary {
+			suspendedPIDs = append(suspendedPIDs, suspendReplay(t, server))
+		}
+	}
+	require.Contains(t, l.RunCommand(t, "evacuate", primary.Agent).Stdout, "the primary has reopened")
+	for _, pid := range suspendedPIDs {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+	l.RequireHealthy(t)
+	executeSQL(t, labtest.ConnectPostgres(t, url), insertSQL, 2)
+	handOverDatabase(t, l, lab.Ridge).RequireExitCode(t, exitDone)
+	require.Equal(t, []int{1, 2}, listEntries(t, labtest.ConnectPostgres(t, url)))
+	l.RequireHealthy(t)
+	log, err := os.ReadFile(primary.Log)
+	require.NoError(t, err)
+	require.Contains(t, string(log), `msg="sealing by a shutdown" resource=`+database)
 }

@@ -3,7 +3,6 @@ package fault_test
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -76,7 +75,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			// The edits must match the sources even if the scenario is skipped.
 			overlay := mutant.WriteOverlay(t, broken.edits...)
 			selectScenarios(t, []scenario{broken.scenario})
-			c := startCluster(t, buildExecutable(t, overlay))
+			c := startCluster(t, labtest.BuildWithOverlay(t, overlay))
 			// A broken build need not recover, but it must answer for the final state to be read.
 			c.runScenario(t, broken.scenario, func(e *experiment) { e.healFaults(); e.waitForWrites() }, func(report *history.Report) {
 				require.NotZero(t, report.ViolationCounts[broken.expected], "violations of %q in:\n%s", broken.expected, report)
@@ -99,19 +98,8 @@ func TestStaleSessionIsDetectedWithoutTheEpochCheck(t *testing.T) {
 	// The failing test keeps its lab's logs, and the lab's account must reach them.
 	directory := labtest.CreateDirectory(t)
 	require.NoError(t, os.Chmod(directory, 0o755))
-	command.Env = append(os.Environ(), "SITESHIFT_TEST_EXECUTABLE="+buildExecutable(t, overlay), "TMPDIR="+directory)
+	command.Env = append(os.Environ(), "SITESHIFT_TEST_EXECUTABLE="+labtest.BuildWithOverlay(t, overlay), "TMPDIR="+directory)
 	output, err := command.CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "executed a request of a stale epoch")
-}
-
-// buildExecutable builds siteshift with overlay, in a directory that the lab's account can read.
-func buildExecutable(t *testing.T, overlay string) string {
-	path := labtest.GetExecutable(t) + "-" + filepath.Base(t.Name())
-	t.Cleanup(func() { _ = os.Remove(path) })
-	command := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "siteshift.example/siteshift/cmd/siteshift")
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
 }

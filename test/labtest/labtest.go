@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -38,13 +39,26 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		return "", errors.New("TestMain must call labtest.RunTests")
 	}
 	path := filepath.Join(buildDirectory, "siteshift")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "siteshift.example/siteshift/cmd/siteshift")
+	return path, runGoBuild("-o", path)
+})
+
+func runGoBuild(flags ...string) error {
+	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false"}, flags, []string{"siteshift.example/siteshift/cmd/siteshift"})...)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w: %s", err, output)
+		return fmt.Errorf("go build: %w: %s", err, output)
 	}
-	return path, nil
-})
+	return nil
+}
+
+// BuildWithOverlay builds siteshift with the go command's -overlay flag, in a directory that the lab's account can read.
+func BuildWithOverlay(t testing.TB, overlay string) string {
+	t.Helper()
+	path := GetExecutable(t) + "-" + filepath.Base(t.Name())
+	t.Cleanup(func() { _ = os.Remove(path) })
+	require.NoError(t, runGoBuild("-overlay", overlay, "-o", path))
+	return path
+}
 
 // RunTests runs a package's tests, and removes the executable that they built.
 func RunTests(m *testing.M) {
