@@ -10,7 +10,7 @@
 other election asks for its own timeline, and abandons the promotion if the archive has it, which also covers a server that is adopted while stopped. Copies keep the
 `restore_command` of the adopted server. No placeholder is archived over another server's history.
 
-**Test.** `TestServersThatWereStartedByHand/relocated` and `/automatic`, `TestTheTimelinesOfTheArchiveAreFound`, `TestAPlaceholderDoesNotReplaceAnArchivedHistory`.
+**Test.** `TestServersThatWereStartedByHand/drills`, `/relocated` and `/automatic`, `TestTheTimelinesOfTheArchiveAreFound`, `TestAPlaceholderDoesNotReplaceAnArchivedHistory`.
 
 **Cost.** The failover of a resource that archives waits up to 1 s for `restore_command`. Without that command nothing can read the archive, and the collision remains, as it does
 after PostgreSQL's own promotion.

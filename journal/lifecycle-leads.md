@@ -11,8 +11,8 @@ A model checked each by reading. The other leads have their own entries.
 | A `cert` user needs a `trust` rule for the data host | It does, and `docs/reference/clients.md` says so. |
 | pgBackRest fails just after a cutover | It needs a checkpoint after any promotion; see `docs/operations/backups.md`. |
 
-## One failure with an unproven cause
+## One failure of a test
 
-On PostgreSQL 18, `TestServersThatWereStartedByHand/restored` once saw no autovacuum in 90 s. The server's log was not kept, and three other runs on that version passed.
-The test sent its `ALTER SYSTEM` to `localhost`, whose ports concurrent labs share, so it may have changed another lab's server. It now uses the server's own
-socket, and a failure shows `autovacuum_naptime` and the table's counters.
+On PostgreSQL 18, `TestServersThatWereStartedByHand/restored` once saw no autovacuum in 90 s. The test sent its `ALTER SYSTEM` to `localhost`, on a port that was the same
+in every run. With two runs of that version at once, one failed with the same message and the other passed. `.ci/run` never overlaps two runs, but two checkouts on one host do.
+Each run now reserves its own ports, and checks that `localhost` leads to its own server.

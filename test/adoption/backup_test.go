@@ -56,6 +56,24 @@ func testBaseBackupsRestore(e *estate) {
 	e.restoreAcrossPromotions(tool)
 }
 
+func testArchivingContinuesAfterRestoresIntoTheSameArchive(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; mkdir archive
+		echo "ROOT=$PWD;" 'test -e $ROOT/archive/$2 && exec cmp $1 $ROOT/archive/$2; cp $1 $ROOT/archive/.$$; mv $ROOT/archive/.$$ $ROOT/archive/$2' > push
+		printf '%s\n' archive_mode=on "archive_command='sh -e $PWD/push %p %f'" "restore_command='cp $PWD/archive/%f %p'" >> data0/postgresql.conf
+		pg_ctl -D data0 -l log0 start; create_schema $PORT0; pg_basebackup -h $PWD -p $PORT0 -c fast -N -D full`)
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	e.runScript(`for timeline in 2 3; do
+		cp -a full restored; touch restored/recovery.signal; pg_ctl -D restored -l restored.log -o "-h '' -k $PWD -p 1234" start
+		until [[ -e archive/0000000$timeline.history ]]; do sleep 0.1; done; pg_ctl -D restored stop; rm -r restored
+	done`)
+	e.runCommand(0, "resource handoff", "--to", "ridge")
+	primary, proxied := e.waitUntilHealthy(), formatURL("postgres", e.getProxyAddress())
+	require.Greater(e, uint64(e.getStatus().Epoch), uint64(3))
+	e.mustQuery(proxied, "INSERT INTO entries VALUES (1)")
+	e.waitUntilArchived(primary, e.mustQuery(proxied, "SELECT pg_switch_wal()"))
+	e.runCommand(0, "detach")
+}
+
 func testPgBackRestRestores(e *estate) {
 	e.requireSystemTool("pgbackrest")
 	const program = "pgbackrest --config=$PWD/pgbackrest.conf --stanza=main "

@@ -4,6 +4,7 @@ package adoption
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -25,10 +26,10 @@ import (
 )
 
 const (
-	exitDeclined   = 3
-	exitIncomplete = 5
-	firstPort      = 24000
-	password       = "secret"
+	exitDeclined     = 3
+	exitIncomplete   = 5
+	password         = "secret"
+	portsPerScenario = 10
 )
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
@@ -61,6 +62,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restored-stopped", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testTheMovedServerBehavesLikeTheAdoptedOne},
 		{inventory.Resource{Name: "cron", Kind: domain.KindPostgres}, testJobsAndVariablesThatACopyWouldLoseAreDeclined},
 		{inventory.Resource{Name: "basebackup", Kind: domain.KindPostgres}, testBaseBackupsRestore},
+		{inventory.Resource{Name: "drills", Kind: domain.KindPostgres}, testArchivingContinuesAfterRestoresIntoTheSameArchive},
 		{inventory.Resource{Name: "pgbackrest", Kind: domain.KindPostgres}, testPgBackRestRestores},
 		{inventory.Resource{Name: "barman", Kind: domain.KindPostgres}, testBarmanRestores},
 		{inventory.Resource{
@@ -70,12 +72,13 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			Name: "locks", Kind: domain.KindRedis, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"},
 		}, testRedisKeepsItsContents},
 	}
+	firstPort := claimPorts(t, portsPerScenario*len(scenarios))
 	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal})
 	inv, err := inventory.LoadDeployment(l.GetInventoryPath())
 	require.NoError(t, err)
 	root := filepath.Join(l.GetDirectory(), "disks", "estate")
 	for index := range scenarios {
-		addResource(inv, &scenarios[index].resource, root, firstPort+10*index)
+		addResource(inv, &scenarios[index].resource, root, firstPort+portsPerScenario*index)
 	}
 	content, err := yaml.Marshal(inv)
 	require.NoError(t, err)
@@ -102,6 +105,21 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		})
 	}
 	t.Run("reattach", func(t *testing.T) { testARestartedAgentKeepsItsStandbys(t, l) })
+}
+
+// claimPorts reserves portCount ports until the end of the test, by listening on the one before them. Some
+// servers also listen on localhost, which concurrent labs share.
+func claimPorts(t *testing.T, portCount int) (firstPort int) {
+	const minPort, maxPort = 25000, 29000
+	labtest.WaitUntil(t, func() error {
+		firstPort = minPort + 1 + (portCount+1)*rand.IntN((maxPort-minPort)/(portCount+1))
+		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort-1))
+		if err == nil {
+			t.Cleanup(func() { _ = claim.Close() })
+		}
+		return err
+	})
+	return firstPort
 }
 
 func replacePort(address string, port int) string {

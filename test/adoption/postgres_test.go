@@ -346,6 +346,12 @@ func testAnAdoptionAtTheOtherSiteRaisesTheEpoch(e *estate) {
 	e.runScript("kill -KILL " + e.readPID(primary))
 	e.waitForValue(formatURL("postgres", e.getProxyAddress()), "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) > '00000018'", "t")
 	e.waitUntilHealthy()
+
+	// Each step adds few timelines, since a handoff limits the duration of its search.
+	archiveTimelines(32)
+	e.runCommand(0, "resource handoff", "--to", "ridge")
+	e.waitUntilHealthy()
+	require.Greater(e, uint64(e.getStatus().Epoch), uint64(32))
 	e.runCommand(0, "detach")
 }
 

@@ -53,8 +53,7 @@ func testTheMovedServerBehavesLikeTheAdoptedOne(e *estate) {
 	e.mustQuery(proxied, "INSERT INTO entries SELECT generate_series(1, 50000); UPDATE entries SET id = -id")
 	e.runCommand(0, "resource handoff", "--to", "ridge")
 
-	// Concurrent labs share the ports of localhost, so that connection must change nothing.
-	e.runScriptOn(e.waitUntilHealthy(), `test ! -e command_has_run; psql -h localhost -p $PORT -c SELECT
+	e.runScriptOn(e.waitUntilHealthy(), `test ! -e command_has_run; test $(psql -h localhost -p $PORT -Atc 'SHOW data_directory') -ef data$N
 		psql -h $PWD -p $PORT -v ON_ERROR_STOP=1 -c 'ALTER SYSTEM SET autovacuum_naptime = 1' -c 'SELECT pg_reload_conf()'`)
 	require.Contains(e, e.mustQuery(proxied, "SHOW listen_addresses"), "localhost")
 	e.waitForValue(proxied, `SELECT CASE WHEN autovacuum_count > 0 THEN 'vacuumed' ELSE current_setting('autovacuum_naptime') || to_json(counters)::text END
