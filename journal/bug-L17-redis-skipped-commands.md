@@ -8,4 +8,5 @@
 - **Test:** `TestReplicaNeverPassesACommandThatItRejects`, `TestInspectionNamesDeniedCommandsAndOtherVersions`.
 - **Cost:** A rejected command costs a full copy. Mixed versions need the waiver.
 
-**Not covered.** A newer Redis on a host of the owner can get a rollback declined.
+**Still open.** A newer Redis on a host of the owner can be elected, and a rollback is then declined, since the other site cannot load its data. Nothing is lost. Keeping that replica
+out of elections would make every rolling upgrade an outage. `TestKnownBugAReplicaWithANewerExecutableCanBeElected` is the expected failure.

@@ -9,4 +9,5 @@
 - **Test:** `TestForeignDataRanksLastAndIsLeftUntouched`, `TestCopiesKeepTheirOrderAndReplicateUnderANewOrigin`.
 - **Cost:** Files that release d60c6e8 wrote last have no origin, and still count as the resource's own.
 
-**Not covered.** Files that the first release wrote last name no origin.
+**Still open.** Foreign files that the first release wrote last name no origin, and can win. They cannot be told from the resource's own files of that release, which must still open, and
+which may have the only copy of a saved write during an upgrade. `TestKnownBugForeignDataOfTheFirstReleaseOutranksTheOwnData` is the expected failure.
