@@ -12,9 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	gatedriver "siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // connectWithDefaults logs in as a new role after ALTER ROLE with atLogin, and then runs it with afterLogin.
@@ -148,4 +151,44 @@ func TestADryRunNamesASessionThatHasLostAPrivilegeOfItsRestore(t *testing.T) {
 	require.NoError(t, f.execute(admin, "GRANT pg_monitor TO shop; GRANT TEMPORARY ON DATABASE postgres TO shop; ALTER USER shop SET role = pg_monitor"))
 	f.connectTo(f.getURL("shop", "pw"), "SET ROLE NONE", "CREATE TEMP TABLE staging (id int)")
 	require.Empty(t, f.getPrimary().InspectSessions(t.Context(), false))
+}
+
+func TestADryRunNamesASettingThatOnlySetRolePermits(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	f.connectDirectly("CREATE ROLE administrator SUPERUSER; CREATE USER shop PASSWORD 'pw' IN ROLE administrator")
+	f.connectTo(f.getURL("shop", "pw"), "SET ROLE administrator", "SET session_replication_role = replica")
+	announced := f.getPrimary().InspectSessions(t.Context(), false)
+	require.Len(t, announced, 1)
+	require.Contains(t, announced[0].Reason, "only its SET ROLE permits")
+}
+
+// firstReleaseDriver removes the fields of a session's state that release d60c6e8 does not send.
+type firstReleaseDriver struct{ *session.Driver }
+
+func (d firstReleaseDriver) NewSession(ctx context.Context, endpoints gatedriver.Endpoints, encodedState []byte) (gatedriver.Session, error) {
+	var state struct {
+		StartupPacket, CancelKey []byte
+		Credential               struct{ ScramClientKey []byte }
+	}
+	err := gatewire.DecodeState(encodedState, &state)
+	if err == nil && state.CancelKey != nil {
+		encodedState, err = gatewire.EncodeState(state)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.Driver.NewSession(ctx, endpoints, encodedState)
+}
+
+func TestDefaultsOfASessionOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config := buildPostgresConfig(t, server)
+	config.Driver = firstReleaseDriver{config.Driver.(*session.Driver)}
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	pair := f.connectWithDefaults("RESET ALL", "SET lock_timeout = '9s'", "")
+	f.handOff()
+	require.Equal(t, "0", f.queryText(pair.direct, "SHOW lock_timeout"))
+	knownbug.Expect(t, "W2", f.queryText(pair.proxied, "SHOW lock_timeout") == "9s", "the session takes a default that was added after its login")
 }

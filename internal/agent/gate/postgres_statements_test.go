@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // sessionPair is a direct session and one through the proxy, which must get the same replies.
@@ -169,11 +168,38 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 	t.Run("constants from a setting that stored code assigns for one transaction", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		f.connectDirectly("CREATE FUNCTION set_zone() RETURNS text RETURN set_config('TimeZone', 'Asia/Tokyo', true)")
-		pair := f.connectPair()
-		pair.runQuery("SELECT set_zone(); PREPARE sql AS " + constants)
+		parseAfter := func(command string) requests {
+			return requests{
+				&pgproto3.Parse{Query: command}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Parse{Name: "protocol", Query: constants}, &pgproto3.Sync{},
+			}
+		}
+		pipelined, afterBegin, withoutCode := f.connectPair(), f.connectPair(), f.connectPair()
+		pipelined.requireSameReplies(parseAfter("SELECT set_zone()")...)
+		afterBegin.requireSameReplies(parseAfter("BEGIN")...)
+		afterBegin.runQuery("COMMIT; SELECT set_zone()")
+		withoutCode.requireSameReplies(parseAfter("SELECT")...)
+		closed := []*pgx.Conn{
+			pipelined.proxied, f.connect("SELECT set_zone(); PREPARE sql AS " + constants),
+			f.connect("DO $$ BEGIN PERFORM set_zone(); PREPARE sql AS " + constants + "; END $$"),
+			f.connect("SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); PREPARE sql AS " + constants),
+		}
+		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(closed))
 		f.handOff()
-		expected, actual := exchangeQuery(pair.direct, "EXECUTE sql"), exchangeQuery(pair.proxied, "EXECUTE sql")
-		knownbug.Expect(t, "W9", !slices.Equal(expected, actual) && !slices.Contains(actual, "57P03"), "a timestamp is parsed in the session's time zone")
+		for _, connection := range closed {
+			requireClosedAtHandoff(t, connection, "constants")
+		}
+		afterBegin.runStatement("protocol")
+		withoutCode.runStatement("protocol")
+	})
+
+	t.Run("constants of a PREPARE in a DO block", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		const prepare = "DO $$ BEGIN PREPARE sql AS " + constants + "; END $$"
+		pair, changed := f.connectPair(), f.connect(prepare, "SET TIME ZONE 'Asia/Tokyo'")
+		pair.runQuery(prepare)
+		f.handOff()
+		pair.runQuery("EXECUTE sql")
+		requireClosedAtHandoff(t, changed, "constants")
 	})
 
 	t.Run("a deferred statement after the close of another", func(t *testing.T) {

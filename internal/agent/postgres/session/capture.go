@@ -145,6 +145,7 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	}
 	if err == nil {
 		s.usage.MarkCaptured(code)
+		s.markStatementsAfterStoredCode()
 	}
 	return err
 }

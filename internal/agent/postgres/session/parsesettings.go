@@ -94,8 +94,11 @@ func (p *preparedStatement) listRequiredSettings(current parseSettings) []settin
 type parseLog struct {
 	// lateStatements were parsed in the current round trip after a command, and so before or after any such change.
 	lateStatements []*statement
-	// hasRunPrepare covers the current round trip.
-	hasRunPrepare bool
+	// hasRunPrepare and mayHaveRunStoredCode cover the current round trip.
+	hasRunPrepare, mayHaveRunStoredCode bool
+	// hasLatePrepare is set by a PREPARE while mayHaveRunStoredCode, and hasChangedSettings by an assignment or a reported change of
+	// a setting. Both cover the time since the statements were last listed.
+	hasLatePrepare, hasChangedSettings bool
 	// prepareSettings are those under which a PREPARE may have run since the statements were last listed.
 	prepareSettings map[parseSettings]bool
 	// assignedSettings are the sqlscan.Summary.ParserSettings of the requests since the last Sync or Query.
@@ -108,6 +111,12 @@ type parseLog struct {
 }
 
 func (l *parseLog) endRoundTrip() { l.assignedSettings = nil }
+
+func (l *parseLog) endListing() {
+	clear(l.prepareSettings)
+	clear(l.preparedNames)
+	l.hasLatePrepare, l.hasChangedSettings = false, false
+}
 
 func mergeNames(left, right []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
@@ -131,11 +140,14 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 	switch {
 	case kind == pgwire.ReplyParseComplete && request.statement != nil:
 		request.statement.ParseSettings = current.markAmbiguous(request.statement.unknownSettings...)
+		request.statement.mayFollowStoredCode = log.mayHaveRunStoredCode
 		if s.hasCompletedCommand {
 			log.lateStatements = append(slices.DeleteFunc(log.lateStatements, func(late *statement) bool { return s.process.statements[late.Name] != late }), request.statement)
 		}
 	case kind == pgwire.ReplyCommandComplete && string(body) == "PREPARE\x00":
-		log.hasRunPrepare = true
+		log.hasRunPrepare, log.hasLatePrepare = true, log.hasLatePrepare || log.mayHaveRunStoredCode
+	case kind == pgwire.ReplyCommandComplete && !isFreeOfData(kind, body), kind == pgwire.ReplyPortalSuspended:
+		log.mayHaveRunStoredCode = true
 	case kind == pgwire.ReplyParameterStatus:
 		s.state.ReportedSettings, s.encodedState = current, nil
 		for _, late := range log.lateStatements {
@@ -146,7 +158,7 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 			}
 		}
 	case kind == pgwire.ReplyReadyForQuery:
-		log.lateStatements, log.hasRunPrepare = nil, false
+		log.lateStatements, log.hasRunPrepare, log.mayHaveRunStoredCode = nil, false, false
 		if !s.pipeline.isBusy {
 			maps.DeleteFunc(log.isReassigned, func(name string, _ bool) bool { return !s.hasOtherStatements(name) })
 		}
@@ -170,11 +182,23 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 		created.ParseSettings = candidate
 	}
 	unknown, isFromClient := l.preparedNames[created.Name]
-	if !isFromClient {
-		unknown = parseSettingNames[1:] // A function has prepared it, possibly under settings of its own.
+	if !isFromClient && l.hasChangedSettings {
+		unknown = parseSettingNames[1:] // A function has prepared it, before or after that change.
 	}
+	created.mayFollowStoredCode = l.hasLatePrepare || !isFromClient
 	created.ParseSettings = cmp.Or(created.ParseSettings, current).markAmbiguous(unknown...)
 	return nil
+}
+
+// markStatementsAfterStoredCode follows storedcode.Usage.FindEffects. The server does not report a setting that stored code
+// assigns for a transaction which ends in the same round trip.
+func (s *Session) markStatementsAfterStoredCode() {
+	for _, prepared := range s.process.statements {
+		if prepared.mayFollowStoredCode && s.usage.MayHaveAssignedParserSettings {
+			prepared.ParseSettings, prepared.mayFollowStoredCode = prepared.ParseSettings.markAmbiguous(parseSettingNames[1:]...), false
+			s.hasExportedStatements = false
+		}
+	}
 }
 
 // checkParseSettings fails if the constants of a named statement depend on an ambiguous setting. The unnamed one
@@ -214,7 +238,7 @@ func (s *Session) observeParserSettings(names []string) {
 		return
 	}
 	log := &s.process.parseLog
-	log.assignedSettings = mergeNames(log.assignedSettings, names)
+	log.assignedSettings, log.hasChangedSettings = mergeNames(log.assignedSettings, names), true
 	resetsAll := slices.Contains(names, sqlscan.AllSettings)
 	for _, name := range unreportedSettingNames {
 		if !slices.Contains(names, name) && (!resetsAll || !s.state.Effects.Names[name]) {

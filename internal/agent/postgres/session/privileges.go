@@ -43,7 +43,7 @@ func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
 	result, err := s.runTransaction(server, &requests)
 	switch {
 	case hasErrorCode(err, codeInsufficientPrivilege) || len(result.rows) > 0:
-		return &gatewire.ImmovableError{Reason: "a role, a setting or temporary tables for which it has lost the privilege"}
+		return &gatewire.ImmovableError{Reason: "a role, a setting or temporary tables for which it has lost the privilege, or a setting that only its SET ROLE permits"}
 	case result.err != nil:
 		err = nil // The restore decides.
 	default:

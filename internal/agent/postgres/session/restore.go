@@ -52,7 +52,9 @@ func (p *serverProcess) getPID() int {
 func (p *serverProcess) observeParameterStatus(body []byte) {
 	var status pgproto3.ParameterStatus
 	_ = status.Decode(body)
-	p.parseSettings = p.parseSettings.replaceValue(status.Name, status.Value)
+	previous := p.parseSettings
+	p.parseSettings = previous.replaceValue(status.Name, status.Value)
+	p.parseLog.hasChangedSettings = p.parseLog.hasChangedSettings || len(previous.listDifferences(p.parseSettings)) > 0
 	switch status.Name {
 	case "application_name":
 		p.application = status.Value

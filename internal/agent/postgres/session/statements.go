@@ -73,6 +73,8 @@ type statement struct {
 	assignedSettings []string
 	// unknownSettings may have had another value at the Parse than the server had reported.
 	unknownSettings []string
+	// mayFollowStoredCode is set if stored code can have run between the server's last report of its settings and the Parse.
+	mayFollowStoredCode bool
 	// identifierHash caches hashIdentifiers for Text.
 	identifierHash sqlscan.Name
 }
@@ -122,8 +124,7 @@ func (s *Session) reconcileStatements(server io.ReadWriter, rows []captureRow) e
 		}
 	}
 	s.process.statements, s.hasExportedStatements = listed, false
-	clear(s.process.parseLog.prepareSettings)
-	clear(s.process.parseLog.preparedNames)
+	s.process.parseLog.endListing()
 	return s.checkStatementsResolve(server, sqlNames)
 }
 

@@ -1,6 +1,9 @@
 package sqlscan
 
-import "strconv"
+import (
+	"bytes"
+	"strconv"
+)
 
 // scanSet handles the text after SET or RESET.
 func (s *Scanner) scanSet(ahead lexer) {
@@ -76,6 +79,10 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 	name, isConstant := ahead.decodeString(argument)
 	isLocal := s.skipArguments(&ahead)
 	switch {
+	case isLocal && (!isConstant || bytes.IndexByte(name, computedByte) >= 0):
+		for _, candidate := range reportedSettingNames {
+			s.summary.addParserSetting([]byte(candidate))
+		}
 	case isLocal:
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)

@@ -25,9 +25,10 @@ const (
 const AllSettings = "all"
 
 // parserSettingNames change the meaning of SQL text.
-var parserSettingNames = []string{
-	"standard_conforming_strings", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "array_nulls", "transform_null_equals", AllSettings,
-}
+var parserSettingNames = append([]string{"timezone_abbreviations", "array_nulls", "transform_null_equals", AllSettings}, reportedSettingNames...)
+
+// reportedSettingNames are those of parserSettingNames that the server reports. A computed name stands for each of them.
+var reportedSettingNames = []string{"standard_conforming_strings", "datestyle", "intervalstyle", "timezone"}
 
 // Name identifies an unqualified identifier, in any letter case and encoding.
 type Name uint64

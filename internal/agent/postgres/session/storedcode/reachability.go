@@ -25,6 +25,8 @@ const (
 	// These make an earlier capture outdated, and do not prevent the next.
 	effectNamedSettings
 	effectVisibleState
+	// effectParserSettings can change a constant of a statement that is parsed before its transaction ends.
+	effectParserSettings
 )
 
 // codeEffect is what the code at an entryPoint may do to a session.
@@ -72,6 +74,9 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		}
 		if definition.HiddenState != "" {
 			addEntries(definition, 0, effectHiddenState, codeEffect{hiddenState: definition.HiddenState, objectName: definition.ObjectName})
+		}
+		if len(definition.ParserSettings) > 0 {
+			addEntries(definition, 0, effectParserSettings, codeEffect{})
 		}
 		if definition.Change == sqlscan.ChangeAny || definition.HiddenState != "" || slices.ContainsFunc(definition.SettingNames, IsBuiltinSetting) {
 			addEntries(definition, 0, effectVisibleState, codeEffect{})

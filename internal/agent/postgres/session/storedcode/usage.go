@@ -21,6 +21,9 @@ type Period struct{ captureCount, readCount uint32 }
 
 // Usage summarizes the SQL that one server process has received.
 type Usage struct {
+	// MayHaveAssignedParserSettings is set once that SQL reaches stored code with sqlscan.Summary.ParserSettings.
+	MayHaveAssignedParserSettings bool
+
 	catalog     *Catalog
 	connectedAt time.Time
 	// names maps each identifier to its last use.
@@ -82,7 +85,7 @@ func (u *Usage) AddParameterTypes(oids []uint32) {
 func (u *Usage) AddFunctionCall() { u.matchesAll, u.change = true, sqlscan.ChangeAny }
 
 // FindEffects returns what may have changed since MarkCaptured. hiddenState, unless empty, describes state
-// that stored code may have left and that cannot be captured.
+// that stored code may have left and that cannot be captured. It updates MayHaveAssignedParserSettings.
 func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState string) {
 	if u.connectedAt.Before(code.knownSince) {
 		return u.change, "state from stored code that could not be read when it logged in"
@@ -100,6 +103,8 @@ func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState stri
 			mayHaveRun := u.matchesAll && entry.required&sqlscan.ConditionHandler == 0 || isNamed && entry.required&^u.met == 0
 			switch {
 			case !mayHaveRun || !effect.hasExistedSince(u.connectedAt):
+			case entry.kind == effectParserSettings:
+				u.MayHaveAssignedParserSettings = true
 			case entry.kind <= effectSequenceRead:
 				hiddenState = max(hiddenState, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
 			case used.captureCount != u.captureCount && code == u.capturedCode || !effect.hasExistedSince(u.capturedAt):
