@@ -10,5 +10,5 @@
 A cutover can also defer a session's long transactions for up to 2.5 s in each order, which the stall's budget does not count. That is open, and no fix was tried
 (`TestADeferralAndAHoldWithinItsBudgetAddUp`, an expected failure).
 
-`TestReaderDoesNotWaitBehindBlockedReplay` failed once on saturated cores: its reader had not left the read replica. The same probe is the likely cause, which
-no log proved. A read replica now starts the probe at its first login, and logs a reader that stays.
+`TestReaderDoesNotWaitBehindBlockedReplay` failed once on saturated cores: its reader had not left the read replica. The same probe was a first guess, so
+a read replica starts it at its first login, and logs a reader that stays. The failure came back, and its cause is H93.

@@ -8,4 +8,6 @@
 - **Test:** `TestAMovedSessionKeepsTheDefaultsOfItsLogin`.
 - **Cost:** Two reads of `pg_db_role_setting` around each login, which concurrent logins share.
 
-**Not covered.** A session that logged in at an agent of the first release has no record of its defaults.
+**Open.** A session that logged in at an agent of the first release has no record of its defaults, so a handoff gives it the current ones
+(`TestDefaultsOfASessionOfTheFirstRelease`, an expected failure). They cannot be reconstructed: the catalog keeps no earlier values, and that release's state does not tell a
+default from a `SET`, and lacks custom settings that no SQL has named. `upgrade-agent` closes such sessions, so this needs a handoff before their agent is upgraded.

@@ -9,8 +9,8 @@
 - **Cost:** About 40 bytes a statement, and a Parse in the stall for each affected one.
 
 The server reports no setting that is assigned and reset within one round trip, as by `SET LOCAL`. The gate therefore also follows the assignments in the
-SQL. A setting is ambiguous for a statement that follows one in its round trip, and for a `PREPARE` in a function. That closes some sessions which could have moved.
+SQL. A setting is ambiguous for a statement that follows one in its round trip, and for a `PREPARE` in a function, if the session has changed one. That closes some sessions which could have moved.
 
-**Open.** Stored code can assign the setting for one transaction, in the round trip of a Parse and of that transaction's end (an expected failure in the same test).
-The gate learns what stored code does only at a capture, when the order is gone. Taking every earlier command for such code would close each driver that sends
-`BEGIN` with its first statement. A direct session gets the same changed constant whenever the server analyzes the statement again.
+Stored code can assign the setting for one transaction too, in the round trip of a Parse and of that transaction's end. The gate learns what stored code does only at
+a capture, when the order is gone. It therefore marks each statement that follows a command other than `BEGIN` or `PREPARE` in its round trip. A marked statement is ambiguous
+if the session can reach code that assigns such a setting. A `set_config` for one transaction with a computed name counts as such an assignment.

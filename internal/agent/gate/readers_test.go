@@ -1,9 +1,12 @@
 package gate_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +52,26 @@ func TestReadersOfAReadReplica(t *testing.T) {
 			require.Equal(t, keepsSnapshot, f.execute(report, "SELECT 1") == nil)
 		})
 	}
+}
+
+func TestAReturnedReaderIsNotServedAgainDuringADump(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config, dumps := buildPostgresConfig(t, server), new(session.DumpReservation)
+	config.Driver = session.ReaderDriver{Driver: config.Driver.(*session.Driver), Dumps: dumps, CheckLag: func() error { return nil }}
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	dumps.ReturnReaders = func(context.Context) {}
+	returnSessions := func() {
+		countRemaining := f.getPrimary().TrackSessions()
+		f.getPrimary().ReturnSessions()
+		require.Eventually(t, func() bool { return countRemaining() == 0 }, testTimeout, time.Millisecond)
+	}
+	// The proxy has no other gate, as when the other standbys have not proved their lag yet.
+	reader, locker := f.connect(), f.connect("SELECT pg_advisory_lock(1)")
+	returnSessions()
+	require.NoError(t, f.execute(reader, "SELECT"))
+	f.connectTo(strings.Replace(f.getURL(server.User, server.Password), "=client", "=pg_dump", 1))
+	f.getPrimary().ReturnReadersForDump(t.Context())
+	requireSQLState(t, f.execute(reader, "SELECT"), "57P03")
+	require.NoError(t, f.execute(locker, "SELECT"))
 }

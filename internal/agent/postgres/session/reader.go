@@ -98,7 +98,11 @@ func (s *readerSession) IsWaitingForLock() bool {
 	return bytes.HasSuffix(bytes.TrimRight(title, " \x00"), []byte(" waiting"))
 }
 
+// AdoptServer is subject to a dump as Connect is, unless the session cannot leave this server.
 func (s *readerSession) AdoptServer(placeholder driver.Preparer) error {
+	if err := s.dumps.admitSession(s); err != nil && !s.NeedsReservation() {
+		return err
+	}
 	return s.Session.AdoptServer(placeholder.(*readerSession).Session)
 }
 
