@@ -32,6 +32,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.MovePrimaries.Register(mux, a.movePrimaries)
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)
 	rpc.ReadRedisVersions.Register(mux, a.readRedisVersions)
+	relayUpdateRecordProcedure.Register(mux, a.relayUpdateRecord)
 	maintenance.Service{FindMaintainer: a.findMaintainer}.RegisterProcedures(mux)
 	monitoring.RegisterEndpoints(mux, a)
 	return mux

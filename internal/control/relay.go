@@ -15,6 +15,7 @@ import (
 )
 
 // A leader that has lost a path uses these procedures of a sibling, another control node of its site, that still has it.
+// For an order, it also uses the other site's control nodes.
 var (
 	relayWatchSiteProcedure = rpc.NewStream[peerPath, siteDelta]("/siteshift.v1.Control/RelayWatchSite", rpc.Control)
 	relayProbeProcedure     = rpc.NewUnary[probeRequest, agentPath]("/siteshift.v1.Control/RelayProbe", rpc.Control)
@@ -24,7 +25,7 @@ var (
 // relayProbeDelay is the time for which a leader probes only its own paths to an agent.
 const relayProbeDelay = probeTimeout / 2
 
-// agentPath leads to the agent at Address, through the sibling at RelayAddress if that is set.
+// agentPath leads to the agent at Address, through the control node at RelayAddress if that is set.
 type agentPath struct {
 	Address      string `json:"address"`
 	RelayAddress string `json:"relay_address,omitempty"`
@@ -93,27 +94,46 @@ func (n *node) relayProbe(ctx context.Context, request *probeRequest) (*agentPat
 	return &agentPath{Address: address, RelayAddress: n.self.API.Address}, err
 }
 
-// findAgentPath returns, within probeTimeout, a path on which the agent called name answers. It prefers a direct one.
+// findAgentPath returns, within probeTimeout, a path on which the agent called name answers. It prefers a direct one,
+// and then one through a sibling.
 func (n *node) findAgentPath(ctx context.Context, name string) (agentPath, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	directFailed, relayedPaths := make(chan struct{}), make(chan *agentPath, 1)
-	go func() {
-		var path *agentPath
-		if wakeup.WaitForChange(ctx, relayProbeDelay, directFailed) {
-			// The direct probe's error describes a failure.
-			path, _ = client.CallFirst(ctx, client.NewAddressGroup(n.client, n.listSiblingAddresses()), relayProbeProcedure, &probeRequest{Agent: name})
-		}
-		relayedPaths <- path
-	}()
+	directFailed := make(chan struct{})
+	var relayedPaths []chan *agentPath
+	for _, relayAddresses := range [][]string{n.listSiblingAddresses(), n.getInventory().ListControlAddresses(n.self.Site, n.otherSite)} {
+		result := make(chan *agentPath, 1)
+		relayedPaths = append(relayedPaths, result)
+		go func() {
+			var path *agentPath
+			if wakeup.WaitForChange(ctx, relayProbeDelay, directFailed) {
+				path = n.findRelayedPath(ctx, name, relayAddresses)
+			}
+			result <- path
+		}()
+	}
 	address, err := n.probeAgent(ctx, name)
 	if err != nil {
 		close(directFailed)
-		if path := <-relayedPaths; path != nil {
-			return *path, nil
+		for _, result := range relayedPaths {
+			if path := <-result; path != nil {
+				return *path, nil
+			}
 		}
 	}
 	return agentPath{Address: address}, err
+}
+
+// findRelayedPath returns nil unless a control node at one of relayAddresses reaches the agent called name.
+func (n *node) findRelayedPath(ctx context.Context, name string, relayAddresses []string) *agentPath {
+	relays := client.NewAddressGroup(n.client, relayAddresses)
+	path, err := client.CallFirst(ctx, relays, relayProbeProcedure, &probeRequest{Agent: name})
+	if err != nil {
+		return nil // The direct probe's error describes the failure.
+	}
+	// A relay reports its address within its own site.
+	path.RelayAddress = relays.GetPreferredAddress()
+	return path
 }
 
 func (n *node) callHandoff(ctx context.Context, path agentPath, request api.HandoffRequest) (*ownership.HandoffResult, error) {

@@ -53,3 +53,21 @@ func TestLeaderWithoutAPathToTheOtherSiteRollsBackThroughASibling(t *testing.T) 
 	require.NoError(t, err)
 	c.waitForShop(api.BatchPending, 0, north, bothSites...)
 }
+
+func TestSiteWithoutAPathToAnAgentRollsBackThroughTheOtherSite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	operator, name := c.newClient(north), c.listControlNames(north)[0]
+	c.requireOutcome(api.CommandDone, operator, buildAdvance(100))
+	inv := c.buildInventoryWithoutRidge()
+	inv.Controls = c.inv.Controls
+	c.stops[name]()
+	credential := identitytest.ForNode(t, c.inv, name)
+	c.startTask(name, func(ctx context.Context) error { return control.Run(ctx, inventory.NewLive(inv), credential, name) })
+	c.waitForStatus(operator, func(t *assert.CollectT, status *api.Status) { assert.True(t, status.IsLinkUp) })
+	confirmed := rollbackShop
+	confirmed.AcceptsOutage = true
+	_, err := operator.RunCommand(t.Context(), confirmed, nil)
+	require.NoError(t, err)
+	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
