@@ -72,6 +72,9 @@ func (c *ClientConnection) readSocket(buffer []byte) (int, error) {
 	return c.socket.Read(buffer)
 }
 
+// Drain closes the connection once its requests have finished.
+func (c *ClientConnection) Drain() { c.startClosing() }
+
 func (c *ClientConnection) startClosingLocked() { c.refuseStreamsLocked() }
 
 func (c *ClientConnection) receiveGoAwayLocked(lastStreamID uint32) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,6 +69,8 @@ type upstream struct {
 
 	isEjected atomic.Bool
 	isProbing atomic.Bool
+	// expectsHTTP2 is set during an instance's HTTP/2 handshake, and after one that has succeeded.
+	expectsHTTP2 atomic.Bool
 	// hasAnswered is set if a call has succeeded since the last survey.
 	hasAnswered atomic.Bool
 	// unansweredSince is the start of the first call since the last response, or 0.
@@ -95,8 +98,11 @@ func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
 		return nil, err
 	}
 	if !u.isPeer {
+		u.expectsHTTP2.Store(true)
 		// gRPC servers close connections that ping often.
-		return h2c.NewClientConnection(socket, instanceHandshakeTimeout, h2c.Keepalive{})
+		connection, err := h2c.NewClientConnection(socket, instanceHandshakeTimeout, h2c.Keepalive{})
+		u.expectsHTTP2.Store(err == nil)
+		return connection, err
 	}
 	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{Interval: pingInterval, Timeout: pingTimeout})
 	if err != nil {
@@ -236,11 +242,7 @@ func (u *upstream) probeHealth() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	if u.probeRequest == nil {
-		connection, err := u.dialConnection(ctx)
-		if err != nil {
-			return err
-		}
-		return connection.Close()
+		return u.probeConnection(ctx)
 	}
 	request, err := u.probeRequest(ctx)
 	if err != nil {
@@ -254,6 +256,25 @@ func (u *upstream) probeHealth() error {
 	_, _ = io.CopyN(io.Discard, response.Body, maxProbeBodySize) // Reading to the end keeps the connection.
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return fmt.Errorf("health check %s returned status %d, expected 2xx", request.URL.Path, response.StatusCode)
+	}
+	return nil
+}
+
+// probeConnection dials the instance. The kernel accepts connections for a paused process, so a gRPC
+// instance must also answer the HTTP/2 handshake. Any answer counts, since the address may serve HTTP/1.1 by now.
+func (u *upstream) probeConnection(ctx context.Context) error {
+	socket, err := u.dialConnection(ctx)
+	if err != nil {
+		return err
+	}
+	if !u.expectsHTTP2.Load() {
+		return socket.Close()
+	}
+	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{})
+	if err == nil {
+		connection.Drain()
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
 	}
 	return nil
 }

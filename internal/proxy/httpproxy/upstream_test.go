@@ -2,12 +2,15 @@ package httpproxy
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 )
 
 func TestAnUnansweredCallMakesAnInstanceWithoutHealthPathDueForAProbe(t *testing.T) {
@@ -22,4 +25,45 @@ func TestAnUnansweredCallMakesAnInstanceWithoutHealthPathDueForAProbe(t *testing
 	require.ErrorIs(t, err, context.Canceled)
 	require.NoError(t, server.Listener.Close())
 	require.Eventually(t, func() bool { return instance.getHealth() == ejected }, 30*time.Second, 10*time.Millisecond)
+}
+
+// pausableListener leaves connections unanswered while isPaused is set, as the kernel does for a stopped process.
+type pausableListener struct {
+	net.Listener
+	t        *testing.T
+	isPaused atomic.Bool
+}
+
+func (l *pausableListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil || !l.isPaused.Load() {
+			return connection, err
+		}
+		context.AfterFunc(l.t.Context(), func() { _ = connection.Close() })
+	}
+}
+
+func TestAPausedGRPCInstanceFailsItsProbeUntilItResumes(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener, server := &pausableListener{Listener: socket, t: t}, grpc.NewServer()
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	instance := newUpstream(socket.Addr().String(), nil)
+	connection, err := instance.connectHTTP2()
+	require.NoError(t, err)
+	defer connection.Drain()
+	listener.isPaused.Store(true)
+	require.Error(t, instance.probeHealth())
+	listener.isPaused.Store(false)
+	require.Eventually(t, func() bool { return instance.probeHealth() == nil }, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestAnHTTP1InstanceAtTheAddressOfAGRPCInstancePassesItsProbe(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	instance := newUpstream(server.Listener.Addr().String(), nil)
+	instance.expectsHTTP2.Store(true)
+	require.Eventually(t, func() bool { return instance.probeHealth() == nil }, 30*time.Second, 10*time.Millisecond)
 }
