@@ -33,7 +33,9 @@ type Identity struct {
 	directory   string
 	current     atomic.Pointer[state]
 	updateMutex sync.Mutex
-	serverNames atomic.Pointer[map[string]string]
+	// hasUnsavedRevocation is guarded by updateMutex.
+	hasUnsavedRevocation bool
+	serverNames          atomic.Pointer[map[string]string]
 	// peerKeys maps the name of each sender of a message to its peerKey.
 	peerKeys sync.Map
 
@@ -211,6 +213,7 @@ func (i *Identity) applyChange(buildUpdate func(*state) (Bundle, error)) error {
 	if err != nil && (isRenewal || next.Trust.countRevocations() == previous.Trust.countRevocations()) {
 		return err
 	}
+	i.hasUnsavedRevocation = err != nil
 	next.previousKey = previous.previousKey
 	if isRenewal {
 		next.previousKey = previous.key
@@ -218,6 +221,18 @@ func (i *Identity) applyChange(buildUpdate func(*state) (Bundle, error)) error {
 	i.current.Store(next)
 	close(previous.superseded)
 	i.notifyRevoked()
+	return err
+}
+
+// SaveRevocations writes the trust store if a revocation has taken effect without reaching the disk.
+func (i *Identity) SaveRevocations() error {
+	i.updateMutex.Lock()
+	defer i.updateMutex.Unlock()
+	if !i.hasUnsavedRevocation {
+		return nil
+	}
+	err := i.current.Load().writeFiles(i.directory, false)
+	i.hasUnsavedRevocation = err != nil
 	return err
 }
 

@@ -184,3 +184,23 @@ func TestNodeStartsWithItsCredentialAlthoughATokenIsUnusable(t *testing.T) {
 	_, err = enrolment.OpenNode(t.Context(), &renamed, "proxy")
 	require.ErrorContains(t, err, "siteshift credential issue")
 }
+
+func TestRevocationIsSavedOnceTheDiskWorksAgain(t *testing.T) {
+	c := startCluster(t, 0)
+	token, err := c.nodes["north"].IssueToken(identity.Subject{Name: "bob", Role: identity.RoleViewer}, nil, time.Hour, identity.NewChange("admin", ""))
+	require.NoError(t, err)
+	holder, err := identity.New(token.Bundle)
+	require.NoError(t, err)
+	isRevoked := func(node *identity.Identity) bool {
+		return !node.GetTrust().Credentials[holder.GetSelf().CredentialID].Revoked.IsZero()
+	}
+	directory := c.inv.GetCredentialDirectory("agent")
+	require.NoError(t, os.Rename(directory, directory+".unavailable"))
+	require.NoError(t, c.nodes["north"].RevokeCredentials("bob", identity.NewChange("admin", "")))
+	require.Eventually(t, func() bool { return isRevoked(c.nodes["agent"]) }, waitTimeout, pollInterval)
+	require.NoError(t, os.Rename(directory+".unavailable", directory))
+	require.Eventually(t, func() bool {
+		restarted, err := identity.Load(directory)
+		return err == nil && isRevoked(restarted)
+	}, waitTimeout, pollInterval)
+}

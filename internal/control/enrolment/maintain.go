@@ -63,6 +63,9 @@ func followTrust(ctx context.Context, self *identity.Identity, addresses []strin
 			continue
 		}
 		request.Digest, request.Cursor, delay = update.Digest, update.Cursor, minPollInterval
+		if err := self.SaveRevocations(); err != nil {
+			slog.Warn("storing the trust store failed", "error", err)
+		}
 		afterPoll(address)
 		// A control node learns of a renewal from the certificate of the next connection.
 		if current := self.GetSelf(); current != presented {
