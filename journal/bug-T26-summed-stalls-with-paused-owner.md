@@ -13,6 +13,12 @@
 
 The checker passed all four, since it deducts the time in which the host was overloaded.
 
-**Cause.** Not established. Each run has an interrupted hold, a failover and a second handoff, but the sums were not broken down into those.
+**Cause.** A rollback is charged only the holds that agents report, or may have made. It is charged neither a failover of its origin (`chargeFailover` is for
+cutovers) nor its clients' waits after a hold. In the rollout simulation, a failover of 3 s is followed by an attempt that may hold for over 2 s more. The sums of the runs
+above were not broken down into those parts.
 
-**Why it is open.** No fix was tried. There is no expected-failure test, since no run without load has exceeded 5 s.
+**Why it is open.** The failover cannot be declined, and an attempt needs a budget of 1.2 s. Charging both would end the rollback with exit code 5 whenever
+they exceed 5 s, and leave the data at the failing site for a minute, until the repeat. That gives up a rollback that completes today, mostly with a second hold of
+a few hundred milliseconds, so it was not built.
+
+**Test.** `TestKnownBugARollbackIsNotChargedAFailoverOfItsOrigin`.

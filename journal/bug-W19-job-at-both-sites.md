@@ -1,4 +1,4 @@
-# W19: a job ran at both sites
+# W19: a job ran at both sites (partly open)
 
 - **Found by:** A model tester.
 - **Symptom:** The command went on while its wrapper was paused, or in a descendant with its own session. After `control move --force` in a link cut, each site started it.
@@ -10,4 +10,5 @@
   `TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite`.
 - **Cost:** One more process of the executable for each job and hook. A rollback during a job's move starts the wait of 1.25 leases again, and needs the link.
   If the other site is gone, the operator says so with `--start-jobs`.
-- **Not covered:** A process that is no descendant or belongs to another user, which no unprivileged process can stop. A descendant in its own session, if the supervisor gets SIGKILL.
+- **Open:** A process that is no descendant or belongs to another user, which an unprivileged wrapper can neither recognize nor stop. A descendant in its own session, if the supervisor gets SIGKILL:
+  a second subreaper would only move that case to its own death. `TestKnownBugProcessThatADaemonStartsOutlivesTheJob` is the expected failure.

@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestACutoverIsChargedItsClientsWaitUpToItsBudgetAndAReturnOnlyItsHold(t *testing.T) {
@@ -38,4 +39,25 @@ func TestReturnAfterAnAbortedAttemptGetsAFullBudgetWhileTheStallLimitAllows(t *t
 		transfer := Transfer{Destination: north, AbortCount: 1, Holds: HoldAccount{Reported: held}}
 		require.Equal(t, expected, c.computeStallBudget(&Operation{Phase: PhaseReturn}, &transfer))
 	}
+}
+
+func TestKnownBugARollbackIsNotChargedAFailoverOfItsOrigin(t *testing.T) {
+	const failoverDuration = 3 * time.Second
+	c := startClusterAt(t, 100)
+	commandID := c.submitCommand(north, buildRollback("shop", 0))
+	c.runUntilHandoffStep(stepHold)
+	c.electionsBlockedUntil = c.now.Add(failoverDuration)
+	c.startElection(ridge, "orders")
+	var retry Order
+	c.runUntil("orders has another order", func() bool {
+		for _, handoff := range c.handoffs {
+			if handoff.order.ID.Resource == "orders" && handoff.order.ID.Attempt > 1 {
+				retry = handoff.order
+			}
+		}
+		return retry.Agent != ""
+	})
+	knownbug.Expect(t, "T26", failoverDuration+retry.Handoff.StallBudget > ownership.StallLimit, "the failover and the next attempt may stall writes for over 5 s")
+	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
+	c.requireShop(api.BatchPending, 0, north)
 }

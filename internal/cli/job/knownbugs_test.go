@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -48,4 +49,19 @@ func TestDescendantInItsOwnSessionEndsWithTheJob(t *testing.T) {
 func TestKnownBugSingleRunIsSkippedWhileItsJobMoves(t *testing.T) {
 	err := newRunner(t, 1, exec.Command("true")).RunOnce(t.Context())
 	knownbug.Expect(t, "D21", errors.Is(err, ErrNotActive), "a run that starts while no site is active is skipped")
+}
+
+func TestKnownBugProcessThatADaemonStartsOutlivesTheJob(t *testing.T) {
+	daemon := exec.Command("sh", "-c", "read request && exec cat")
+	requests, err := daemon.StdinPipe()
+	require.NoError(t, err)
+	var reply strings.Builder
+	daemon.Stdout = &reply
+	require.NoError(t, daemon.Start())
+	command := exec.Command("echo", "start")
+	command.Stdout = requests
+	runError := newRunner(t, 0, command).RunOnce(t.Context())
+	_, err = io.WriteString(requests, "running")
+	require.NoError(t, errors.Join(runError, err, requests.Close(), daemon.Wait()))
+	knownbug.Expect(t, "W19", reply.String() == "running", "work that the command has handed to a daemon runs without a lease")
 }
