@@ -10,4 +10,6 @@
 
 **Test.** `TestACascadedStreamEndsOnceALongPaddingIsAcknowledged`.
 
-**Not covered.** After a failover or an evacuation, PostgreSQL itself writes a whole segment. An evacuation took 1.0 to 2.7 s at that size. 1 GB was not measured.
+**Failovers and evacuations** are no cutovers, and have no time limit. After one, PostgreSQL itself writes a whole segment, which the manual says. An evacuation took 1.0 to 2.7 s at 256 MB.
+With 1 GB, the largest size, the longest time without a write was 1.2 s for a handoff, 1.8 s for an evacuation and 1.4 s for a killed primary. That is one run each, on tmpfs at a
+load average of 150, so a disk adds the time to write the segment.
