@@ -156,9 +156,9 @@ func (t *Tracker) listInheritedFiles(ancestors pgdata.History) (inherited map[st
 	}
 	if archived == (domain.Position{}) {
 		// No earlier primary has reported, so the status files of this replica are all that is known.
-		// The segment that ends at the fork is the one that a seal has completed.
-		archived = ancestors[len(ancestors)-1]
-		archived.LSN--
+		if archived, err = t.findBacklogStart(ancestors, log.SegmentSize); err != nil {
+			return nil, nil, err
+		}
 		// The next primary starts here too, if the archiver never succeeds.
 		if _, err := t.MergePosition(archived); err != nil {
 			return nil, nil, err
@@ -195,6 +195,23 @@ func (t *Tracker) listInheritedFiles(ancestors pgdata.History) (inherited map[st
 		start = end.LSN
 	}
 	return inherited, missing, nil
+}
+
+// findBacklogStart returns a position in ancestors that precedes each file which awaits the archiver.
+func (t *Tracker) findBacklogStart(ancestors pgdata.History, segmentSize domain.LSN) (domain.Position, error) {
+	names, err := t.listReadyFiles()
+	for index, end := range ancestors {
+		for _, name := range names {
+			if segment, isSegment := pgdata.ParseSegmentName(name, segmentSize); isSegment && segment.Timeline == end.Timeline && segment.Start < end.LSN {
+				return segment.GetPosition(), err
+			}
+		}
+		// The segment that ends at the fork is the one that a seal has completed.
+		if index == len(ancestors)-1 || slices.Contains(names, pgdata.GetHistoryPath("", ancestors[index+1].Timeline)) {
+			return domain.Position{Timeline: end.Timeline, LSN: end.LSN - 1}, err
+		}
+	}
+	return domain.Position{}, err
 }
 
 // offerFiles withdraws a file that the archiver fails on, so that the files behind it go on, and offers it again later. Many

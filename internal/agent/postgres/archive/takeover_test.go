@@ -36,6 +36,23 @@ func TestASecondAdoptionOffersExactlyTheHistoriesThatTheArchiveLacks(t *testing.
 	require.Equal(t, []string{"00000004.history"}, slices.Collect(maps.Keys(inherited)))
 }
 
+func TestTheBacklogOfAnAdoptedServerDoesNotCountAsArchived(t *testing.T) {
+	ancestors := pgdata.History{{Timeline: 1, LSN: 3<<24 + 8}, {Timeline: 3, LSN: 5 << 24}}
+	for name, expected := range map[string]domain.Position{
+		secondSegment:              {Timeline: 1, LSN: 2 << 24},
+		"00000003.history":         {Timeline: 1, LSN: 3<<24 + 7},
+		"000000030000000000000003": {Timeline: 3, LSN: 3 << 24},
+		"000000020000000000000003": {Timeline: 3, LSN: 5<<24 - 1},
+	} {
+		tracker := newTestTracker(t, t.TempDir())
+		require.NoError(t, errors.Join(tracker.markReady(name), os.WriteFile(pgdata.GetHistoryPath(tracker.WALDirectory, 4), nil, 0o600)))
+		_, _, listErr := tracker.listInheritedFiles(ancestors)
+		archived, err := tracker.MergePosition(domain.Position{})
+		require.NoError(t, errors.Join(listErr, err))
+		require.Equal(t, expected, archived, name)
+	}
+}
+
 // fakeArchiver archives the ready files of a takeover into archived, except those in rejected.
 type fakeArchiver struct {
 	*testing.T
@@ -107,6 +124,18 @@ func TestARejectedFileIsOfferedUntilTheArchiveTakesIt(t *testing.T) {
 	require.Equal(t, map[string]string{firstSegment: firstSegment, secondSegment: secondSegment, historyName: historyName}, a.archived)
 	require.Empty(t, a.takeover.unconfirmed)
 	require.NoFileExists(t, tracker.getRetainedPath(firstSegment))
+}
+
+func TestARejectedSegmentAfterAnAcceptedOneIsOfferedUntilTheArchiveTakesIt(t *testing.T) {
+	a := newFakeArchiver(t, nil, firstSegment, secondSegment)
+	a.rejected = []string{secondSegment}
+	a.runRounds(300)
+	require.Equal(t, map[string]string{firstSegment: firstSegment}, a.archived)
+	require.Equal(t, []string{secondSegment}, a.takeover.unconfirmed)
+	a.rejected = nil
+	a.runRounds(100)
+	require.Equal(t, secondSegment, a.archived[secondSegment])
+	require.Empty(t, a.takeover.inherited)
 }
 
 func TestOnlyEqualContentInTheArchiveConfirmsARejectedFile(t *testing.T) {
