@@ -6,6 +6,6 @@
 
 **Fix.** It is compared afterwards. A lost relation file also no longer ends a running primary. The agent logs it, and that replica loses the next election.
 
-**Test.** The tester's script. `TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt` covers the comparison, but not its order.
+**Test.** `TestADatabaseThatChangesDuringTheLookupOfItsFilesHasLostNone`.
 
 **Cost.** Queries of such a relation fail until `evacuate` moves the primary.

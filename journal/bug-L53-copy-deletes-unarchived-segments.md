@@ -8,6 +8,6 @@
 
 **Fix.** It also runs before a rewind or a copy.
 
-**Test.** `TestAFormerPrimaryKeepsItsBacklogUntilThatIsArchived` covers the retention, but not that call. The tester's script does.
+**Test.** `TestARewindOrACopyOfAFormerPrimaryRetainsItsUnarchivedSegments`, `TestAFormerPrimaryKeepsItsBacklogUntilThatIsArchived`.
 
 **Cost.** See L47.

@@ -22,6 +22,8 @@ type Lineage struct {
 	ConfirmedStart domain.Position `json:"confirmed_start,omitzero"`
 	// BackupStart is where the backup began that the directory had last been recovered from at Promotion, or zero if there was none.
 	BackupStart *domain.Position `json:"backup_start,omitempty"`
+	// SignalChangeTime is the ctime of standby.signal, in Unix nanoseconds, when the agent last started or checked the standby.
+	SignalChangeTime int64 `json:"signal_change_time,omitempty"`
 }
 
 // GetHighestTimeline returns the highest timeline that any field names.

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -123,6 +127,23 @@ func (e *Engine) isRestoredBackup(lineage engine.Lineage) bool {
 	return isUnexpected && start.Timeline == lineage.Promotion.Timeline
 }
 
+// readSignalChangeTime returns the ctime of standby.signal in Unix nanoseconds, or 0. A rename changes it too.
+func (e *Engine) readSignalChangeTime() int64 {
+	var status unix.Stat_t
+	if unix.Stat(e.GetStandbySignalPath(), &status) != nil {
+		return 0
+	}
+	return status.Ctim.Nano()
+}
+
+// hasRunWithReplacedSignal reports whether standby.signal has changed since recordStandby, and a server has started after that. Such
+// a start erases from the control file that the standby has run as a second primary. Each start writes postmaster.opts.
+func (e *Engine) hasRunWithReplacedSignal() bool {
+	options, err := os.Stat(filepath.Join(e.DataDirectory, "postmaster.opts"))
+	recorded, actual := e.Management.Get().Lineage.SignalChangeTime, e.readSignalChangeTime()
+	return err == nil && recorded != 0 && actual != 0 && actual != recorded && options.ModTime().UnixNano() >= actual
+}
+
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
 func (e *Engine) checkUnrecordedTimeline(timeline domain.Timeline) error {
 	return e.withLog(func(log pgdata.Log) error {
@@ -160,7 +181,7 @@ func (e *Engine) confirmTimeline() {
 func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
 	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	err := e.Management.Update(func(m *engine.Management) {
-		m.Lineage.StandbyTimeline = timeline
+		m.Lineage.StandbyTimeline, m.Lineage.SignalChangeTime = timeline, e.readSignalChangeTime()
 		if control.IsPrimary() && m.Lineage.Promotion.Timeline < timeline {
 			// checkTimeline has accepted this former primary, which keeps that state until its recovery begins.
 			m.Lineage.Promotion = domain.Position{Timeline: timeline}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -77,6 +78,17 @@ func TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker(t *t
 	knownbug.Expect(t, "H52", errors.Is(e.checkTimeline(), errStrayTimeline), "a former primary does not rejoin once the WAL with its marker is removed")
 }
 
+func TestARecordedPromotionIsNotStrayAfterARestartOfTheAgent(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	e := newTestEngine(t, server)
+	e.recordStandby(0, 1)
+	instancetest.WriteFile(t, "1\t0/2000\n", pgdata.GetHistoryPath(e.WALDirectory, 2))
+	require.ErrorIs(t, newTestEngine(t, server).checkTimeline(), errStrayTimeline)
+	require.NoError(t, e.recordPromotion(domain.Position{Timeline: 2, LSN: 0x2000}))
+	require.NoError(t, newTestEngine(t, server).checkTimeline(), "the timeline has no epoch marker")
+}
+
 func TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing(t *testing.T) {
 	t.Parallel()
 	source := testserver.StartPostgres(t)
@@ -95,14 +107,26 @@ func TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing(t
 	}
 }
 
-func TestKnownBugASecondPrimaryThatIsRestartedAsAStandbyByHandIsNotRecognized(t *testing.T) {
+func TestASecondPrimaryThatIsRestartedAsAStandbyByHandYieldsToOtherReplicas(t *testing.T) {
 	t.Parallel()
 	source := testserver.StartPostgres(t)
+	isIncomplete := func(e *Engine) bool {
+		_, err := e.Freeze(t.Context())
+		require.NoError(t, errors.Join(err, e.defect))
+		return e.dataState.Incomplete
+	}
+	standby, _ := startRestoredBackup(t, source, engine.Lineage{}, "-R")
+	standby.recordStandby(0, 1)
+	require.False(t, isIncomplete(standby), "a start with an unchanged standby.signal")
+	require.Eventually(t, func() bool {
+		return os.Chmod(standby.GetStandbySignalPath(), 0o600) == nil && !standby.hasRunWithReplacedSignal() &&
+			standby.readSignalChangeTime() != standby.Management.Get().Lineage.SignalChangeTime
+	}, time.Minute, 10*time.Millisecond, "a change of standby.signal without a later start")
+
 	secondPrimary := source.StartCopy(t, func(directory string) { copyBaseBackup(t, source, directory) })
-	e, _ := startRestoredBackup(t, secondPrimary, engine.Lineage{StandbyTimeline: 1}, "-R")
-	position, err := e.Freeze(t.Context())
-	require.NoError(t, err)
-	knownbug.Expect(t, "L42", position != domain.Position{}, "a diverged log is promised in an election")
+	e, _ := startRestoredBackup(t, secondPrimary, standby.Management.Get().Lineage, "-R")
+	require.True(t, isIncomplete(e))
+	require.ErrorContains(t, e.startWithoutUpstream(), standbyFilesName)
 }
 
 func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 	catalogCheckTimeout     = time.Second
 	// relationFilesName is the entry of a pgdata.Tablespaces that is false after errRelationFileLost.
 	relationFilesName = "some relations"
+	// standbyFilesName is the entry that is false if hasRunWithReplacedSignal is true.
+	standbyFilesName = "the standby before its start by hand"
 )
 
 var errRelationFileLost = errors.New("a relation's file is lost")
@@ -49,11 +51,12 @@ func (e *Engine) getListingPath() string { return pgdata.GetNotePath(e.DataDirec
 
 func (e *Engine) getLossFlagPath() string { return pgdata.GetNotePath(e.DataDirectory, "lost") }
 
-// readTablespaces counts a lost file like a lost tablespace.
+// readTablespaces counts a lost file, and files that a second primary may have changed, like a lost tablespace.
 func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
 	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
 	if err == nil {
 		tablespaces[relationFilesName] = !files.IsPresent(e.getLossFlagPath())
+		tablespaces[standbyFilesName] = !e.hasRunWithReplacedSignal()
 	}
 	return tablespaces, err
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +49,37 @@ func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
 	_, err := e.Freeze(t.Context())
 	require.NoError(t, err)
 	require.True(t, e.dataState.Incomplete)
+}
+
+func TestADatabaseThatChangesDuringTheLookupOfItsFilesHasLostNone(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	runSQL("CREATE DATABASE moved OID 20000")
+	paths := []string{"base/20000/1259"}
+	readVersions := func() map[string]string {
+		var version string
+		require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT xmin::text FROM pg_database WHERE oid = 20000").Scan(&version))
+		return map[string]string{paths[0]: version}
+	}
+	versions := readVersions()
+	// Like a move, this transaction blocks logins and changes the database's row.
+	runSQL("BEGIN; ALTER DATABASE moved RENAME TO other; ALTER DATABASE other RENAME TO moved")
+	var used []string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		used, err = e.selectUsedFiles(t.Context(), "20000", paths, versions)
+		result <- err
+	}()
+	require.Eventually(t, func() bool {
+		return runSQL().QueryRow(t.Context(), "SELECT FROM pg_locks WHERE NOT granted").Scan() == nil
+	}, time.Minute, 10*time.Millisecond)
+	runSQL("COMMIT")
+	require.NoError(t, <-result)
+	require.Empty(t, used)
+
+	used, err := e.selectUsedFiles(t.Context(), "20000", paths, readVersions())
+	require.NoError(t, err)
+	require.Equal(t, paths, used)
 }
