@@ -3,14 +3,19 @@ package postgres
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/replication"
 )
 
-const postmasterWakeInterval = 250 * time.Millisecond
+const (
+	postmasterWakeInterval     = 250 * time.Millisecond
+	consumerTerminationTimeout = 5 * time.Second
+)
 
 // ServeDownstream implements engine.Engine.
 func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downstream *engine.Downstream) error {
@@ -18,7 +23,25 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 	if err != nil {
 		return err
 	}
-	return e.streams.Send(ctx, e.barrier.GetLoop(), connection, server.(*net.UnixConn), downstream)
+	err = e.streams.Send(ctx, e.barrier.GetLoop(), connection, server.(*net.UnixConn), downstream)
+	if errors.Is(err, replication.ErrNoFreeSender) && downstream.IsVoter() && !downstream.IsCopy {
+		return errors.Join(err, e.terminateNewestConsumer(ctx))
+	}
+	return err
+}
+
+// terminateNewestConsumer frees a WAL sender for a standby, since commits may wait for that one. The consumer's slot keeps its position.
+func (e *Engine) terminateNewestConsumer(ctx context.Context) error {
+	const query = `SELECT slot_name::text, pg_terminate_backend(pid) FROM (SELECT slot_name, pid FROM pg_replication_slots
+		JOIN pg_stat_replication ON pid = active_pid WHERE slot_type = 'logical' AND NOT temporary ORDER BY backend_start DESC LIMIT 1) AS newest`
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), consumerTerminationTimeout)
+	defer cancel()
+	var slotName string
+	err := e.Pool.QueryRow(ctx, query).Scan(&slotName, nil)
+	if err == nil {
+		slog.Warn("a standby needs the WAL sender of a change consumer; raise max_wal_senders", "resource", e.Resource.Name, "slot", slotName)
+	}
+	return err
 }
 
 // streamWAL relays the WAL receiver's next connection to the upstream. With isAwaited, it fails if the replay stalls

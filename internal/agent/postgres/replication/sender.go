@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,7 +24,12 @@ const (
 	walHeaderSize = 25
 	// feedbackSize is the part of a standby status update that ends with the replay position.
 	feedbackSize = 25
+	// tooManyConnections is an SQLSTATE.
+	tooManyConnections = "53300"
 )
+
+// ErrNoFreeSender ends a stream that the server has refused at max_wal_senders.
+var ErrNoFreeSender = errors.New("every WAL sender is in use")
 
 // outboundStream is one connection from a downstream replica to this server.
 type outboundStream struct {
@@ -146,6 +152,9 @@ func (s *outboundStream) forwardReplies(ctx context.Context, destination io.Writ
 		message, err := server.Receive()
 		if err == nil {
 			err = s.forwardReply(ctx, message, server.ReadBufferLen()+reader.Buffered() == 0)
+		}
+		if refusal, isRefusal := message.(*pgproto3.ErrorResponse); isRefusal && refusal.Code == tooManyConnections {
+			return ErrNoFreeSender
 		}
 		if err != nil {
 			return err
