@@ -87,6 +87,22 @@ func (e *Engine) watchDatabases(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// watchInheritedFileCopy runs a checkpoint on a promoted server if watchDatabases has missed such a record, as it does that of a
+// cancelled statement. The other replicas have missed it too, so none could win an election after a restart. It ends only with ctx.
+func (e *Engine) watchInheritedFileCopy(ctx context.Context) error {
+	for clock.Sleep(ctx, databaseCheckInterval) == nil {
+		timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
+		if err == nil {
+			err = e.checkRestartable(timeline)
+		}
+		if !errors.Is(err, pgdata.ErrUnrepeatable) || e.runRestartpoint(ctx) == nil {
+			break
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
 // listDatabases returns the databases with their tablespaces, as of replayedLSN or later.
 func (e *Engine) listDatabases(ctx context.Context) (replayedLSN domain.LSN, databases string, err error) {
 	err = e.queryWithoutWaiting(ctx, func(transaction pgx.Tx) error {

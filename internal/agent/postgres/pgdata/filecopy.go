@@ -14,7 +14,42 @@ const (
 	resourceManagerDatabase = 4
 	recordInfoFileCopy      = 0x00
 	fileCopyRecordSize      = recordHeaderSize + 2 + 4*4
+	// recordInfoDropDatabase marks XLOG_DBASE_DROP, which holds a database's OID, a count, and that many OIDs of tablespaces.
+	recordInfoDropDatabase = 0x20
 )
+
+// databaseDirectory holds the OIDs that name the directory of a database in a tablespace.
+type databaseDirectory struct{ database, tablespace uint32 }
+
+// readWords returns the main data of a record that has no other part, or nothing.
+func (r *Reader) readWords(record Record) (words []uint32) {
+	var data []byte
+	_, ok := r.readBytes(record.start, int(record.size), func(chunk []byte) { data = append(data, chunk...) })
+	if !ok || len(data) <= recordHeaderSize || mainDataHeaderSizes[data[recordHeaderSize]] == 0 {
+		return nil
+	}
+	for offset := recordHeaderSize + mainDataHeaderSizes[data[recordHeaderSize]]; offset+4 <= len(data); offset += 4 {
+		words = append(words, binary.NativeEndian.Uint32(data[offset:]))
+	}
+	return words
+}
+
+// readCopiedDirectory returns the target of a record with recordInfoFileCopy, or zero.
+func (r *Reader) readCopiedDirectory(record Record) databaseDirectory {
+	if words := r.readWords(record); len(words) >= 2 {
+		return databaseDirectory{words[0], words[1]}
+	}
+	return databaseDirectory{}
+}
+
+// readDroppedDirectories takes a record with recordInfoDropDatabase.
+func (r *Reader) readDroppedDirectories(record Record) (directories []databaseDirectory) {
+	words := r.readWords(record)
+	for _, tablespace := range words[min(2, len(words)):] {
+		directories = append(directories, databaseDirectory{words[0], tablespace})
+	}
+	return directories
+}
 
 // HasDatabaseFileCopy reports whether the log between start and end has a record of CREATE DATABASE with STRATEGY FILE_COPY, or of
 // ALTER DATABASE SET TABLESPACE. It tests every aligned position for the record's size and checksum, so neither a fork nor an

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -161,19 +162,30 @@ func (l Log) CheckReplayable(ctx context.Context, replayedLSN domain.LSN, end do
 }
 
 // CheckRepeatable returns ErrUnrepeatable unless the history of timeline can be replayed from start on data files that are as new as filesLSN.
+// The content of a copy does not matter if the replay drops it again.
 func (l Log) CheckRepeatable(timeline domain.Timeline, start, filesLSN domain.LSN) error {
 	reader, err := l.newHistoryReader(timeline)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	copies := map[databaseDirectory]domain.LSN{}
 	for record := range reader.readChain(start) {
 		if record.End >= filesLSN {
 			break
 		}
-		if record.resourceManager == resourceManagerDatabase && record.info == recordInfoFileCopy {
-			return fmt.Errorf("%w, at %s", ErrUnrepeatable, record.start)
+		switch {
+		case record.resourceManager != resourceManagerDatabase:
+		case record.info == recordInfoFileCopy:
+			copies[reader.readCopiedDirectory(record)] = record.start
+		case record.info == recordInfoDropDatabase:
+			for _, directory := range reader.readDroppedDirectories(record) {
+				delete(copies, directory)
+			}
 		}
+	}
+	if len(copies) > 0 {
+		return fmt.Errorf("%w, at %s", ErrUnrepeatable, slices.Min(slices.Collect(maps.Values(copies))))
 	}
 	return reader.err
 }

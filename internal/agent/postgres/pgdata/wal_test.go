@@ -77,3 +77,26 @@ func TestAFileCopyOfADatabaseIsRepeatableOnlyOnFilesThatPrecedeIt(t *testing.T) 
 	require.NoError(t, database.log.CheckRepeatable(1, start, beforeCopy))
 	require.ErrorIs(t, database.log.CheckRepeatable(1, start, database.readFlushLSN()), ErrUnrepeatable)
 }
+
+func TestAFileCopyIsRepeatableOnceItsDirectoryIsDropped(t *testing.T) {
+	database := startTestDatabase(t)
+	database.executeSQL("SET allow_in_place_tablespaces = on")
+	database.executeSQL("CREATE TABLESPACE archive LOCATION ''")
+	// The slot keeps the statements' checkpoints from removing the WAL.
+	database.executeSQL("SELECT pg_create_physical_replication_slot('retention', true)")
+	start := database.readFlushLSN()
+	for _, step := range []struct {
+		statement string
+		expected  error
+	}{
+		{"CREATE DATABASE original STRATEGY FILE_COPY", ErrUnrepeatable},
+		{"CREATE DATABASE copied TEMPLATE original STRATEGY FILE_COPY", ErrUnrepeatable},
+		{"DROP DATABASE original", ErrUnrepeatable},
+		{"ALTER DATABASE copied SET TABLESPACE archive", ErrUnrepeatable},
+		{"DROP DATABASE copied", nil},
+	} {
+		database.executeSQL(step.statement)
+		database.executeSQL("CHECKPOINT")
+		require.ErrorIs(t, database.log.CheckRepeatable(1, start, database.readFlushLSN()), step.expected, step.statement)
+	}
+}
