@@ -13,4 +13,6 @@ a log that holds all that preceded them. A shorter log never wins.
 
 **Cost.** The replica that is passed over needs a rewind.
 
-**Not covered.** A replica that cannot open and alone has the longest log blocks an election that needs all three, until its disk has space.
+**Still open.** A replica that cannot open and alone has the longest log blocks an election that needs all three, until its disk has space. The promises are the same
+if another disk is old and that log has the only copy of a saved write, so passing it over would lose that write (the second test).
+`TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica` is the expected failure.

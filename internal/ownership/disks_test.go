@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 type promotionFault int
@@ -110,6 +111,43 @@ func TestADefectiveDiskNeitherWinsNorBlocksAnElection(t *testing.T) {
 			require.NotEqual(t, defective.name, s.findWritable().name)
 		}
 	}
+}
+
+func TestTheOnlyCompleteReplicaWinsIfItHasTheLogOfAnIncompleteOne(t *testing.T) {
+	for _, isLagging := range []bool{false, true} {
+		s := newSimulation(1)
+		s.isCutFrom["north"] = true
+		primary, standby, complete := s.machines[0], s.machines[1], s.machines[2]
+		complete.isIsolated = isLagging
+		s.runFor(time.Second)
+		standby.isIsolated = !isLagging
+		s.runFor(time.Second)
+		primary.replaceDisk(primary.log, diskState{isIncomplete: true})
+		standby.replaceDisk(standby.log, diskState{isIncomplete: true})
+		standby.isIsolated, complete.isIsolated = false, false
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.violation)
+		if isLagging {
+			require.Contains(t, complete.node.GetBlocker(), "needs the data of")
+		} else {
+			require.Equal(t, complete, s.findWritable())
+		}
+	}
+}
+
+func TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica(t *testing.T) {
+	s := newSimulation(1)
+	s.isCutFrom["north"] = true
+	primary := s.machines[0]
+	primary.appendEntry()
+	primary.promotionFault = crashesBeforeTimeline
+	for _, m := range s.machines[:3] {
+		m.crashServer()
+	}
+	isWritable := s.runUntil(20*time.Second, func() bool { return s.stores["north"].record.Primary != primary.name && s.findWritable() != nil })
+	knownbug.Expect(t, "H7", !isWritable, "no replica opens while the one with the longest log cannot")
+	primary.promotionFault = 0
+	s.requireOwner(t, "north")
 }
 
 func TestAWinnerThatCannotOpenIsReplaced(t *testing.T) {

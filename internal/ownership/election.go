@@ -56,7 +56,7 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	voters = filterStatuses(voters, func(status Status) bool { return !status.Promise.Empty })
 	// One replica suffices while the others are being copied from it, or before it is first promoted.
 	isOnlyCopy := len(voters) == 1 && cmp.Or(n.record.LastPrimary, voters[0].Agent) == voters[0].Agent && len(promises) == n.getReplicaCount()
-	if len(voters) == 0 || len(voters)+len(underRepair) < n.getMajorityCount() && !isOnlyCopy {
+	if len(voters) == 0 || len(voters)+len(underRepair)+n.countCoveredIncompleteLogs(voters) < n.getMajorityCount() && !isOnlyCopy {
 		return winner, fmt.Sprintf("the election of epoch %d needs the data of %v", n.record.Epoch, n.listMissingAgents(voters))
 	}
 	// The sealed primary of a cache is the one replica that need not be emptied, so it is worth a wait. So is

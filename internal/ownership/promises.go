@@ -49,6 +49,17 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 	return promises
 }
 
+// countCoveredIncompleteLogs returns the number of replicas that lack files, and whose intact log is no longer than that of
+// any of voters. Such a replica cannot win, but it shows that no saved write is missing from the winner.
+func (n *Node) countCoveredIncompleteLogs(voters []Status) int {
+	return len(filterStatuses(n.listLocalStatuses(), func(status Status) bool {
+		promise := status.Promise
+		return promise.Given && promise.Epoch == n.record.Epoch && promise.Incomplete && !promise.Empty && !slices.ContainsFunc(voters, func(voter Status) bool {
+			return voter.Agent == status.Agent || voter.Promise.SystemID != promise.SystemID || voter.Promise.Position.Compare(promise.Position) < 0
+		})
+	}))
+}
+
 func (s Status) isUnderRepair() bool { return s.Promise.DiscardedPosition != domain.Position{} }
 
 // compareWithDiscardedLogs returns a blocker unless a log that ends at position holds what the replicas under repair held.
