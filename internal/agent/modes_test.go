@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -76,4 +78,17 @@ func TestAStandbyDoesNotCountAsStreamingWhileItsUpstreamCatchesUp(t *testing.T) 
 		s.applyOutput(ownership.Output{Tunnel: ownership.TunnelPolicy{IsUpstreamCatchingUp: isCatchingUp}})
 		require.Equal(t, !isCatchingUp, s.getReport().isStreaming)
 	}
+}
+
+func TestAFailedWriteOfTheFinalizationIsRepeated(t *testing.T) {
+	parent := filepath.Join(t.TempDir(), "parent")
+	management, err := engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: filepath.Join(parent, "data")})
+	require.NoError(t, errors.Join(err, os.WriteFile(parent, nil, 0o600)))
+	s := &supervisor{management: management, logger: slog.New(slog.DiscardHandler)}
+	output := ownership.Output{Tunnel: ownership.TunnelPolicy{IsFinalized: true}}
+	s.applyOutput(output)
+	require.False(t, management.Get().IsFinalized)
+	require.NoError(t, os.Remove(parent))
+	s.applyOutput(output)
+	require.True(t, management.Get().IsFinalized)
 }

@@ -44,6 +44,8 @@ type supervisor struct {
 	// sealedAt and cancelSealWatch belong to the run loop. sealedAt is set until the sealed server is reopened or demoted.
 	sealedAt        time.Time
 	cancelSealWatch context.CancelFunc
+	// isFinalizationPending belongs to applyOutput. It is set while the write of Management.IsFinalized fails.
+	isFinalizationPending bool
 	// goalChanged wakes the run loop, and trackingChanged the position poller.
 	goalChanged, trackingChanged chan struct{}
 
@@ -108,9 +110,11 @@ func (s *supervisor) getTunnelPolicy() ownership.TunnelPolicy {
 func (s *supervisor) applyOutput(output ownership.Output) {
 	// The file is synced without the mutex, which every reader of the report needs.
 	isNewlyFinalized := output.Tunnel.IsFinalized && !s.getTunnelPolicy().IsFinalized
-	if isNewlyFinalized {
-		if err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true }); err != nil {
-			s.logger.Warn("the finalization is not recorded on this host", "error", err)
+	if isNewlyFinalized || s.isFinalizationPending {
+		err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true })
+		s.isFinalizationPending = err != nil
+		if err != nil && isNewlyFinalized {
+			s.logger.Warn("the finalization is not recorded on this host yet", "error", err)
 		}
 	}
 	s.mutex.Lock()
