@@ -190,13 +190,17 @@ func (m *Model) applyNodeConstraints() error {
 	return nil
 }
 
-// matchablePattern matches the operations that an affinity rule can express.
-var matchablePattern = regexp.MustCompile(`^[A-Z]+ (/(\{\w+\}|[^/{}* ]*))+$`)
+var (
+	// templatePattern matches a method and a path whose segments are literals or parameters.
+	templatePattern = regexp.MustCompile(`^[A-Z]+ (/(\{\w+\}|[^/{}* ]*))+$`)
+	// routerSyntaxPattern matches what a router does not read literally: a regular expression, an optional part or a partial parameter.
+	routerSyntaxPattern = regexp.MustCompile(`[()\[\]<>^$?+|\\]|[/.-]:`)
+)
 
 func (m *Model) addRoutes(graph *callgraph.Graph) {
 	isMatchable := make([]bool, len(graph.Operations))
 	for index, name := range graph.Operations {
-		isMatchable[index] = matchablePattern.MatchString(name)
+		isMatchable[index] = templatePattern.MatchString(name) && !routerSyntaxPattern.MatchString(name)
 	}
 	var clientRequestCount float64
 	for _, traced := range graph.Routes {

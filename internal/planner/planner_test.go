@@ -395,3 +395,22 @@ func TestAPendingMemberThatMustMoveWithAKeptOneIsAConflict(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "conflict: b-db has not moved")
 }
+
+func TestARouteThatNoTemplateExpressesPinsItsWholeService(t *testing.T) {
+	for route, expectedOperation := range map[string]string{
+		"/orders/:id": "GET /orders/{id}", "/orders/<int:pk>/": "GET /orders/{id}/", "/v1/orders:batchGet": "GET /v1/orders:batchGet", "/search?q=1": "GET /search",
+		"/orders/:id(.:format)": "", "/checkout(.:format)": "", "^orders/(?P<pk>[^/.]+)/$": "", "^orders/$": "", "/orders/:id?": "",
+		"/files/:name.:type": "", "/files/report.:type": "", "/files/<path:name>": "", "/files/[...name]": "", "/files/:name+": "",
+	} {
+		builder := callgraph.NewBuilder(nil)
+		traces := bytes.ReplaceAll(tracetest.EncodeTraces("shop/route(orders-db*30)", "shop/price"), []byte("/route"), []byte(route))
+		require.NoError(t, builder.ReadSpans(bytes.NewReader(traces)))
+		graph, err := builder.Build(nil)
+		require.NoError(t, err)
+		model, err := NewModel(graph, &inventory.Inventory{}, 10*time.Millisecond)
+		require.NoError(t, err)
+		rules, err := model.ChooseAffinity(parsePlan("shop orders-db").Batches)
+		require.NoError(t, err)
+		assert.Equal(t, []domain.AffinityRule{{Service: "shop", Operation: expectedOperation, Store: "orders-db"}}, rules, route)
+	}
+}

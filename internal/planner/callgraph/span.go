@@ -266,10 +266,9 @@ func (s *span) getOperation() string {
 
 // formatDeclaredRoute keeps the literal segments of an http.route, which the server's router tells apart.
 func formatDeclaredRoute(method, route string) string {
-	route, _, _ = strings.Cut(route, "?")
-	segments := strings.Split(strings.TrimPrefix(route, "/"), "/")
+	segments := strings.Split(strings.TrimPrefix(queryPattern.ReplaceAllString(route, ""), "/"), "/")
 	for index, segment := range segments {
-		if parameterPattern.MatchString(segment) {
+		if parameterPattern.MatchString(segment) && !catchAllPattern.MatchString(segment) {
 			segments[index] = "{id}"
 		}
 	}
@@ -277,6 +276,10 @@ func formatDeclaredRoute(method, route string) string {
 }
 
 var (
+	// queryPattern matches a query string, but not the question mark of an optional parameter or a regular expression.
+	queryPattern = regexp.MustCompile(`\?[\w-]+(=.*|&.*)?$`)
+	// catchAllPattern matches a parameter that takes any number of segments.
+	catchAllPattern = regexp.MustCompile(`^(<path:|\[+\.\.\.)`)
 	// parameterPattern matches the parameter syntaxes of common routers, and a UUID or long hex string.
 	parameterPattern  = regexp.MustCompile(`^(:\w+|<.+>|\[.+\]|[[:xdigit:]-]{16,})$`)
 	httpMethodPattern = regexp.MustCompile(`(?i)^(GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS)$`)

@@ -54,11 +54,20 @@ func (p operationPattern) matchesMethod(method string) bool {
 }
 
 func (p operationPattern) matchesCall(method string, segments []string) bool {
+	return p.matchesCallFunc(method, segments, func(actual, expected string) bool { return actual == expected })
+}
+
+// matchesCall ignores the case of literal segments, as the routers of ASP.NET and Express do.
+func (r affinityRule) matchesCall(method string, segments []string) bool {
+	return r.matchesCallFunc(method, segments, strings.EqualFold)
+}
+
+func (p operationPattern) matchesCallFunc(method string, segments []string, isEqual func(actual, expected string) bool) bool {
 	if !p.matchesMethod(method) {
 		return false
 	}
 	return p.template == nil || slices.EqualFunc(p.template, segments, func(expected, actual string) bool {
-		return actual == expected || actual != "" && strings.HasPrefix(expected, "{") && strings.HasSuffix(expected, "}")
+		return isEqual(actual, expected) || actual != "" && strings.HasPrefix(expected, "{") && strings.HasSuffix(expected, "}")
 	})
 }
 

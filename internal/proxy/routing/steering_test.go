@@ -98,6 +98,7 @@ func TestAffinityMatchesMethodAndWholeSegments(t *testing.T) {
 	}{
 		{"POST", "/orders/7/pay/", true},
 		{"POST", "/orders/a%2Fb/p%61y", true},
+		{"POST", "/Orders/7/Pay", true},
 		{"GET", "/orders/7/pay", false},
 		{"POST", "/orders//pay", false},
 		{"POST", "/orders/7/payment", false},
