@@ -9,12 +9,12 @@ its waiting commit, PostgreSQL reported success with a warning, and the rewind d
 
 **Fix.** A watchdog outlives a paused or dead agent, polls the site store, and suspends or kills the primary once a later epoch is recorded.
 
-Stopping the server as soon as the lease ends was rejected on paper. The lease also ends when nobody can take over, as while the other two agents are down. A kill
-would then empty the unlogged tables, and a suspension would leave a frozen server behind an agent that was stopped on purpose.
+An agent that is cut off from its peers and the site store learns of no election. After 10 s without a lease it closes direct access, until it has one again. Doing so at once would
+disconnect clients at each restart of an agent on a loaded site, and would still race with the election.
 
-**Test.** `TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead`, which also holds the expected failure.
+**Test.** `TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead`, which also holds the expected failure; `TestServersThatWereStartedByHand/unleased`.
 
-**Cost.** Two idle processes for each agent with a PostgreSQL primary.
+**Cost.** Two idle processes for each agent with a PostgreSQL primary. While the site's other two agents are down, only the `allowed_direct_clients` can read the primary.
 
-**Open.** A commit that is cancelled before the election is still confirmed. The kill races with the successor's promotion, and does not happen
-while the host is cut off from the site store. Closing direct access removes all three cases.
+**Open.** A commit that is cancelled before the election is still confirmed, which nothing outside the server can prevent. The kill races with the successor's promotion. A host that is
+cut off answers for 10 s, and for longer if its agent is dead too or the client is allowed. Closing direct access removes these cases.

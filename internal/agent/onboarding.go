@@ -23,6 +23,9 @@ const (
 	clientSampleTimeout  = 2 * time.Second
 	maxNamedClientCount  = 5
 	maxAccessQueryDelay  = 10 * time.Second
+	// maxUnleasedSampleCount is the number of samples in a row without a lease after which a primary closes direct access. It
+	// may have been deposed, and cannot tell. A shorter outage of its peers disconnects no client.
+	maxUnleasedSampleCount = 20
 )
 
 // sampleClients lists the server's connections, and terminates the unexpected ones while access is closed.
@@ -71,13 +74,23 @@ func (r *replica) monitorClients(ctx context.Context) {
 	task.Go(func() { r.learnDirectAccess(ctx) })
 	var lastFailure string
 	for clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil {
-		if !r.getNodeStatus().Ready && r.management.Get().Adoption.Primary == "" {
+		status, isAdopting := r.getNodeStatus(), r.management.Get().Adoption.Primary != ""
+		r.observeLease(status, isAdopting)
+		if !status.Ready && !isAdopting {
 			continue
 		}
 		if err := r.enforceAccess(ctx); err != nil && err.Error() != lastFailure && ctx.Err() == nil {
 			lastFailure = err.Error()
 			r.logger.Info("cannot check the server's settings and clients", "error", err)
 		}
+	}
+}
+
+func (r *replica) observeLease(status ownership.Status, isAdopting bool) {
+	if record := status.Record; status.Leased || isAdopting || record.Detached || record.Role != ownership.RoleOwner || record.Primary != r.agent.config.Name {
+		r.unleasedSampleCount.Store(0)
+	} else if r.unleasedSampleCount.Add(1) == maxUnleasedSampleCount {
+		r.logger.Warn("direct access is closed until the primary has a lease again")
 	}
 }
 
@@ -138,7 +151,7 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 		return nil
 	}
 	s.sampleMutex.Lock()
-	isClosed := r.management.Get().DirectAccess == api.DirectAccessClosed
+	isClosed := r.management.Get().DirectAccess == api.DirectAccessClosed || r.unleasedSampleCount.Load() >= maxUnleasedSampleCount
 	s.directClients.SetClosed(isClosed)
 	err := s.engine.EnforceSettings(ctx, isClosed)
 	s.sampleMutex.Unlock()

@@ -41,6 +41,8 @@ type replica struct {
 	adoption   adoptionState
 	isLeaving  atomic.Bool
 	lastRoute  routeFile
+	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.
+	unleasedSampleCount atomic.Int64
 	// wake asks the run loop for a step.
 	wake chan struct{}
 

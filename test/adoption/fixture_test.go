@@ -104,6 +104,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			scenario.run(e)
 		})
 	}
+	t.Run("unleased", func(t *testing.T) { testAPrimaryWithoutALeaseClosesDirectAccess(t, l) })
 	t.Run("reattach", func(t *testing.T) { testARestartedAgentKeepsItsStandbys(t, l) })
 }
 
