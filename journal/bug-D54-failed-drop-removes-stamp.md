@@ -8,4 +8,7 @@
 
 **Why it is open.** Trusting a primary's tablespace without a stamp was rejected, since a disk from before the adoption has none either. A stamp that the statement cannot remove would make it fail.
 
-**Test.** An expected failure in `TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain`.
+The replay of a `DROP TABLESPACE` likewise removes the stamp of a later tablespace at the same location, on any replica that restarts before its next checkpoint. Delaying the
+first stamp until then would leave each new tablespace without protection for minutes.
+
+**Test.** Expected failures in `TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain` and `TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation`.

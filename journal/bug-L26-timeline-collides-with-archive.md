@@ -14,3 +14,6 @@ other election asks for its own timeline, and abandons the promotion if the arch
 
 **Cost.** The failover of a resource that archives waits up to 1 s for `restore_command`. Without that command nothing can read the archive, and the collision remains, as it does
 after PostgreSQL's own promotion.
+
+**Still open.** That case has no fix, since `archive_command` is the only access to the archive. It fails alike for an outage and for a collision, or overwrites the other file.
+`TestKnownBugAnArchivedTimelineIsNotFoundWithoutARestoreCommand` is the expected failure.

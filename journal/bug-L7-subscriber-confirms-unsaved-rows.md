@@ -14,8 +14,11 @@ A worker notices the postmaster's death by the end of a pipe, so beside each ser
 **Cost.** Each applied transaction waits for a standby, and `detach` leaves the option on. The processes of such a server outlive a killed postmaster until an agent kills them.
 
 **Still open.** A fault within 0.5 s of a `CREATE SUBSCRIPTION` without that option; `TestANewSubscriptionConfirmsNoUnsavedRow` expects it. The worker starts at the commit, and no
-setting changes its default. Three designs were rejected by reading:
+setting changes its default. Four designs were tried on PostgreSQL 15:
 
-- `wal_receiver_status_interval = 0` delays the first confirmation, but a busy subscriber of a publisher without `wal_sender_timeout` would then never confirm.
-- A suspended launcher starts no worker, but blocks `DROP DATABASE` and each shutdown, on every server.
-- An event trigger would have to be added to each user database.
+| Design | Result |
+|---|---|
+| `wal_receiver_status_interval = 0`, so that the agent's change precedes the first confirmation | The row was confirmed after 1.6 s, without any standby. A later change of the option does not cover a row that is already applied. |
+| Suspending the launcher, so that no worker starts | `DROP DATABASE` had not ended after 8 s, since it waits for every process. |
+| A standing lock on `pg_subscription`, with which the agent would change the option before a worker reads it | A plain `VACUUM` hung behind it. `CREATE SUBSCRIPTION` also releases its own lock before the commit, so the agent got the lock and saw no row. |
+| An event trigger that sets the option | It works, but only in a database that has it. The agent would have to add it to each of the user's databases, and it appears in every `pg_dump`. |

@@ -15,3 +15,4 @@ site's standbys have dropped their copies.
 
 **Still open.** For a direct client, whose reply no agent can hold, and if the standby that wins did not answer in that time.
 `TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover` expects that.
+No fix is possible for the direct client: if the host fails just after the reply, the survivors hold the same bytes as without the drop, and discarding every copy would lose the other slots.

@@ -8,6 +8,6 @@
 
 **Fix.** Read replicas are compared too.
 
-**Test.** `checkReadReplicaChanges` in `test/attached`.
+**Test.** `checkReadReplicaChanges` in `test/attached`, which fails on a build without the fix.
 
 **Cost.** `verify` fails while a reader blocks a read replica's replay for over a minute.

@@ -1,6 +1,6 @@
 # Leads on adoption and preflight that were no bug
 
-A model checked each by reading. The other leads have their own entries.
+A model checked each by reading, unless its row names a lab. The other leads have their own entries.
 
 | Lead | Outcome |
 |---|---|
@@ -9,6 +9,8 @@ A model checked each by reading. The other leads have their own entries.
 | Adopting a stopped server with `wal_level=minimal` loops | `adopt` declines it. |
 | The `.rebuilding` flag can be separated from its volume | An unfinished copy has its own marker inside the directory. The management file lies beside the flag, so a replica that loses both is no longer adopted, except under `auto_adopt`. |
 | A `cert` user needs a `trust` rule for the data host | It does, and `docs/reference/clients.md` says so. |
+| The archive's backlog grows across handoffs | After each of 16 handoffs in a lab, with an `archive_command` that rejects duplicates, no file awaited the archiver 2 s later. |
+| `evacuate` is declined while a third agent is down | It is meant to be. That replica could return and be elected unchecked, and the site would have no majority once the evacuated host stops. |
 | pgBackRest fails just after a cutover | It needs a checkpoint after any promotion; see `docs/operations/backups.md`. |
 
 ## One failure of a test

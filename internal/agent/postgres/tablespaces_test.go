@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/test/knownbug"
 )
 
@@ -72,4 +75,22 @@ func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *test
 	require.NoError(t, errors.Join(os.Rename(currentDisk, directory), server.GetAccount().GrantOwnership(directory)))
 	runSQL("DROP TABLE public.archived", "DROP TABLESPACE archive")
 	require.False(t, isIncomplete())
+}
+
+func TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "checkpoint_timeout=1d")
+	e := newTestEngine(t, server)
+	location := filepath.Join(server.Directory, "tablespace")
+	require.NoError(t, errors.Join(os.Mkdir(location, 0o700), server.GetAccount().GrantOwnership(location)))
+	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE first LOCATION '"+location+"'", "DROP TABLESPACE first", "CREATE TABLESPACE second LOCATION '"+location+"'")
+	require.NoError(t, pgdata.StampTablespaces(e.DataDirectory, false))
+	require.NoError(t, syscall.Kill(server.PID, syscall.SIGQUIT))
+	require.Eventually(t, func() bool { return !files.IsPresent(filepath.Join(e.DataDirectory, "postmaster.pid")) }, time.Minute, 10*time.Millisecond)
+	recovered := server.StartCopy(t, func(directory string) {
+		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", e.DataDirectory, directory).Run())
+	})
+	tablespaces, err := pgdata.ReadTablespaces(recovered.GetDataDirectory())
+	require.NoError(t, err)
+	knownbug.Expect(t, "D54", len(tablespaces.ListMissing()) == 1, "an intact tablespace counts as lost after a crash recovery")
 }
