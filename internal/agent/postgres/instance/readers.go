@@ -2,15 +2,18 @@ package instance
 
 import "context"
 
-// EndBlockingReaders ends the open transactions of a standby's direct clients while its replay waits
-// for one of them, which PostgreSQL allows for max_standby_streaming_delay. It spares the connections from sparedPorts.
+// EndBlockingReaders ends the transactions that a standby's replay may be waiting for, which PostgreSQL allows for max_standby_streaming_delay.
+// Only a lock names its holders, so any other conflict ends those that have lasted for 0.1 s. It spares the connections from sparedPorts.
 func (i *Instance) EndBlockingReaders(ctx context.Context, sparedPorts []int) error {
 	// Every standby of a batch runs this ten times a second. The parameter makes pgx prepare it, and the
 	// function avoids the joins of pg_stat_activity.
-	const query = `SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+	const query = `WITH conflict AS MATERIALIZED (SELECT pid, wait_event FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
+			AND (wait_event LIKE 'RecoveryConflict%' OR wait_event_type IN ('Lock', 'BufferPin')))
+		SELECT pg_terminate_backend(reader.pid) FROM conflict, pg_stat_get_activity(NULL) AS reader
 		WHERE backend_type = 'client backend' AND xact_start IS NOT NULL AND application_name <> $1 AND (client_port = ANY ($2)) IS NOT TRUE
-		AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
-			AND (wait_event LIKE 'RecoveryConflict%' OR wait_event_type IN ('Lock', 'BufferPin')))`
+		AND CASE WHEN conflict.wait_event = 'relation' THEN (conflict.pid, reader.pid) IN (SELECT waiter.pid, holder.pid
+				FROM pg_lock_status() AS waiter JOIN pg_lock_status() AS holder USING (locktype, database, relation) WHERE holder.granted AND NOT waiter.granted)
+			ELSE xact_start < now() - interval '0.1 s' AND (backend_xmin IS NOT NULL OR conflict.wait_event <> 'RecoveryConflictSnapshot') END`
 	_, err := i.Pool.Exec(ctx, query, ApplicationName, sparedPorts)
 	return err
 }
