@@ -16,4 +16,4 @@ The same lab then kept all 100 rows.
 **Test.** `TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing`, `TestASecondPrimaryThatIsRestartedAsAStandbyByHandYieldsToOtherReplicas`.
 
 **Cost.** A file copy of the primary's directory that is put on a standby's host counts as stray too, and must be emptied. A standby that is started by hand after a
-harmless `touch standby.signal`, or after a restore of its directory, is copied. The copy discards what the second primary has written.
+harmless `touch standby.signal`, or after a restore of its directory, is copied. A file copy of another agent's replica is accepted. The copy discards what the second primary has written.

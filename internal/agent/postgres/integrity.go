@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -139,9 +140,18 @@ func (e *Engine) readSignalChangeTime() int64 {
 // hasRunWithReplacedSignal reports whether standby.signal has changed since recordStandby, and a server has started after that. Such
 // a start erases from the control file that the standby has run as a second primary. Each start writes postmaster.opts.
 func (e *Engine) hasRunWithReplacedSignal() bool {
-	options, err := os.Stat(filepath.Join(e.DataDirectory, "postmaster.opts"))
+	optionsPath := filepath.Join(e.DataDirectory, "postmaster.opts")
 	recorded, actual := e.Management.Get().Lineage.SignalChangeTime, e.readSignalChangeTime()
-	return err == nil && recorded != 0 && actual != 0 && actual != recorded && options.ModTime().UnixNano() >= actual
+	isModifiedSince := func(path string, unixNanoseconds int64) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.ModTime().UnixNano() >= unixNanoseconds
+	}
+	if recorded == 0 || actual == 0 || actual == recorded || !isModifiedSince(optionsPath, actual) {
+		return false
+	}
+	// A file copy of another agent's replica can have new times in any order. It still has that agent's command line.
+	options, _ := files.ReadIfPresent(optionsPath)
+	return !isModifiedSince(filepath.Join(e.DataDirectory, "PG_VERSION"), recorded) || !strings.Contains(options, `"restart_after_crash=off"`)
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -127,6 +128,11 @@ func TestASecondPrimaryThatIsRestartedAsAStandbyByHandYieldsToOtherReplicas(t *t
 	e, _ := startRestoredBackup(t, secondPrimary, standby.Management.Get().Lineage, "-R")
 	require.True(t, isIncomplete(e))
 	require.ErrorContains(t, e.startWithoutUpstream(), standbyFilesName)
+
+	instancetest.WriteFile(t, fmt.Sprintf("%q", e.Configuration.BuildServerArguments()), e.DataDirectory, "postmaster.opts")
+	require.False(t, isIncomplete(e), "a file copy of another agent's replica")
+	require.NoError(t, os.Chtimes(filepath.Join(e.DataDirectory, "PG_VERSION"), time.Time{}, time.Unix(1, 0)))
+	require.True(t, isIncomplete(e), "pg_ctl restart repeats the agent's command line")
 }
 
 func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) {
