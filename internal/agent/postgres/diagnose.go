@@ -1,16 +1,32 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"siteshift.example/siteshift/internal/platform/durable"
 )
 
+// checkFreeSpace returns an error if the disk of the data, of the WAL or of a tablespace is full. A copy restores a missing WAL directory or tablespace.
+func (e *Engine) checkFreeSpace() error {
+	// The pattern is valid.
+	tablespaces, _ := fs.Glob(os.DirFS(e.DataDirectory), "pg_tblspc/*")
+	for _, name := range append(tablespaces, "pg_wal") {
+		if err := durable.CheckFreeSpace(filepath.Join(e.DataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return durable.CheckFreeSpace(e.DataDirectory)
+}
+
 // findStartBlocker returns a reason for failed starts that lies outside the data directory. Copying
 // the replica again would then destroy intact data and cure nothing.
 func (e *Engine) findStartBlocker(isLogDamaged bool) error {
-	if err := durable.CheckFreeSpace(e.DataDirectory); err != nil {
+	if err := e.checkFreeSpace(); err != nil {
 		return err
 	}
 	if err := e.CheckAddressIsFree(); err != nil {

@@ -28,7 +28,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/unlogged"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -192,7 +191,7 @@ func (e *Engine) startServer() error {
 	e.streams.ReplayLSN.Store(0)
 	e.streams.VerifiedLSN.Store(0)
 	e.failedStartCount.Add(1)
-	if durable.CheckFreeSpace(e.DataDirectory) != nil {
+	if e.checkFreeSpace() != nil {
 		// A start on a full disk says nothing about the data, even if space is freed a moment later.
 		e.failedStartCount.Store(0)
 	}
