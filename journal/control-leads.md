@@ -25,3 +25,10 @@ By reading, etcd reports a failed preallocation only when it next needs a log fi
 |---|---|
 | An early 401 becomes a broken pipe | Python's `http.client` got one while it sent 50 MB, and then read the 401, five times in five. With 1 MB it got none, and curl got the 401 at both sizes. A rejecting status ends the upload, as the manual says. Not changed. |
 | A paused HTTP/1.1 instance without `health_path` is not ejected | By reading, it cannot be told from a slow one without a request that the service has not offered. The manual now says so. |
+
+## One failure of the upgrade test
+
+On four cores at a load average of 187, a probe of `TestAClusterIsUpgradedFromTheReleasedVersionUnderLoad` waited 5.19 s, against a limit of 5 s. No answer was wrong.
+The last agent of release d60c6e8 was stopping. That release starts an election as soon as it has sealed, without waiting for a standby to receive its whole log. The stopping agent won that
+election, which it does only with the longest log, and stepped down again. The two promotions took 1.3 and 2.4 s. The current agent holds no election when it stops, and `evacuate` waits for the standby.
+The released code cannot be changed, and the test is unchanged. In three further runs, the slowest probe of that phase took 0.6 to 2.5 s.
