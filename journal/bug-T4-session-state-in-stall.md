@@ -1,4 +1,4 @@
-# Session state crossed the link in the stall
+# Session state crossed the link in the stall (partly open)
 
 - **Found by:** A model tester.
 - **Symptom:** At 100 Mbit/s, 200 sessions with 250 statements each waited for over 6 s, or were closed. With only differences sent in the hold, 78
@@ -9,4 +9,11 @@
 - **Test:** `TestAPreparationContinuesWhileItSendsMuchState`, `TestAPreparationThatHasSentLargeStatementsReportsProgress`, `TestAProxyWaitsForTheLateRedirectOfALiveGate`.
 - **Cost:** Such a handoff, a rollback included, prepares for up to 90 s. What is left then still crosses in the stall.
 
-**Not covered.** State that needs over 90 s of the link still crosses it in the stall.
+## A link that cannot carry the state
+
+At 4.5 Mbit/s, with 80 sessions of 1 MB, no session's state arrived within the first 10 s, so the preparation ended. The handoff exited with 0, and every write then hung
+until its client's timeout of 60 s. A cutover is now declined if its preparation ends at the 90 s, or with 4 MiB unanswered. The same run exited with 3, and its slowest write took 0.1 s.
+At 100 Mbit/s it still moves, with a slowest write of 0.5 s. The test is `TestAPreparationThatEndsWithMuchUnansweredStateReportsIt`.
+
+**Open.** A rollback is never declined, and neither is a cutover with less state unanswered. A lower limit would decline cutovers whose many small sessions only log in slowly,
+and the gate does not know the link's capacity. `TestKnownBugLessUnansweredStateCrossesTheLinkInTheStall` is the expected failure.

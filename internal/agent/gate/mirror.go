@@ -47,7 +47,10 @@ type Mirror struct {
 	// copies is indexed by session.ctx, so that it keeps no ended session in memory.
 	copies map[context.Context]*sessionCopy
 
-	sentSize         atomic.Int64
+	sentSize atomic.Int64
+	// abandonedSize is the state whose requests were still unanswered when their round was cancelled.
+	abandonedSize atomic.Int64
+
 	congestionChecks rate.Sometimes
 	isCongested      atomic.Bool
 }
@@ -104,6 +107,7 @@ func (m *Mirror) Synchronize(ctx context.Context) error {
 func (m *Mirror) LimitPreparation(ctx context.Context, timeout time.Duration, reportProgress func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDuration)
 	m.sentSize.Store(0)
+	m.abandonedSize.Store(0)
 	go func() {
 		defer cancel()
 		for clock.Sleep(ctx, timeout) == nil && m.sentSize.Swap(0) >= minProgressSize {
@@ -111,6 +115,11 @@ func (m *Mirror) LimitPreparation(ctx context.Context, timeout time.Duration, re
 		}
 	}()
 	return ctx, cancel
+}
+
+// HasUnsentState reports whether the context of LimitPreparation has ended a round that had much state left to send.
+func (m *Mirror) HasUnsentState(preparation context.Context) bool {
+	return errors.Is(preparation.Err(), context.DeadlineExceeded) || m.abandonedSize.Load() >= minProgressSize
 }
 
 // Update runs a further round of a handoff.
@@ -247,6 +256,9 @@ func (m *Mirror) updateCopy(ctx context.Context, s *session, backoff time.Durati
 	}
 	copied.id, copied.sentAt = result.id, time.Time{}
 	answer, err := m.sendRequest(ctx, api.SessionRequest{State: result.state})
+	if err != nil && ctx.Err() != nil {
+		m.abandonedSize.Add(int64(len(result.state)))
+	}
 	if err != nil || answer.HasFailed {
 		return err // A later round sends a failed session again.
 	}

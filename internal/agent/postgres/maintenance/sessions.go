@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -22,12 +23,15 @@ const (
 )
 
 // prepareSessions has the replica that a handoff would promote open the sessions' server connections, and keeps
-// those current until lifetime ends. It fails only if a session blocks the handoff: an unprepared one costs only time.
+// those current until lifetime ends. It fails if a session blocks the handoff, or if a cutover would send much state inside its stall.
 func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
 	mirror := h.getMirror()
 	ctx, cancel := mirror.LimitPreparation(ctx, sessionPreparationTimeout, func() { h.reportProgress("") })
 	defer cancel()
 	if err := mirror.Synchronize(ctx); err != nil {
+		if !h.order.IsReturn && ctx.Err() != nil && mirror.HasUnsentState(ctx) {
+			return errors.New("the sessions' state has not reached the other site in time; check the link and that site's primary, and repeat the command")
+		}
 		h.Logger.Info("some sessions have no connection at the other site yet", "error", err)
 	}
 	if err := mirror.AwaitUnblocked(ctx); err != nil {
