@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // fillOperations ends as many commands as the state keeps.
@@ -85,4 +86,18 @@ func TestFinalizedRecordsFinalizeAnOlderState(t *testing.T) {
 		}
 		require.True(t, site.machine.GetJobSignal(state, site.restoreID, c.inv.Jobs[0]).IsActive)
 	}
+}
+
+func TestKnownBugRestoreOfBothStoresRevivesARolledBackWeight(t *testing.T) {
+	c := startClusterAt(t, 20)
+	northBackup, ridgeBackup := c.sites[north].state, c.sites[ridge].state
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.restoreTargetStore(ridgeBackup)
+	c.sites[north].state, c.sites[north].restoreID = northBackup, "restored"
+	c.crashLeader(north)
+	c.runFor(3 * time.Second)
+	site := c.sites[north]
+	knownbug.Expect(t, "R21", site.state.IsVerified(site.restoreID) && site.state.GetWeights()["shop"] == 20, "the proxies get the weight of the backups")
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.requireShop(api.BatchPending, 0, north)
 }
