@@ -56,6 +56,7 @@ func (e *Engine) listChanges(ctx context.Context) (current, changes map[string]s
 		return nil, nil, fmt.Errorf("CONFIG GET has failed: %w; the default user needs the CONFIG command", err)
 	}
 	changes = e.buildSettings()
+	changes[backlogSizeName] = e.chooseBacklogSize(current)
 	// The agent has logged in with one of the default user's passwords, and CONFIG SET would remove the others.
 	hasPassword := func(line string) bool {
 		return strings.HasPrefix(line, "user default ") && !strings.Contains(line, " nopass")

@@ -38,7 +38,7 @@ func (e *Engine) isOwnProcess(pid int) bool {
 // buildSettings returns the settings that every server of the resource runs with.
 func (e *Engine) buildSettings() map[string]string {
 	host, port, _ := net.SplitHostPort(e.Replica.Address) // the inventory has validated it
-	settings := map[string]string{"repl-backlog-size": "16mb"}
+	settings := map[string]string{}
 	maps.Copy(settings, e.Resource.Settings)
 	maps.Copy(settings, e.getFileNames())
 	maps.Copy(settings, map[string]string{
@@ -122,6 +122,7 @@ func (e *Engine) launchProcess() error {
 	}
 	e.carried.isApplied.Store(false)
 	settings := e.buildSettings()
+	settings[backlogSizeName] = e.chooseBacklogSize(e.carried.get().Settings)
 	if !e.Resource.Cache && !e.hasAppendOnlyFile() {
 		settings["appendonly"] = "no" // until enablePersistence
 	}

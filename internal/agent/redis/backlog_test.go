@@ -1,0 +1,28 @@
+package redis
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func TestBacklogTakesLittleOfMaxMemoryOnEveryReplica(t *testing.T) {
+	for directive, expected := range map[string]int{
+		"": 16 << 20, "maxmemory 64mb": 1 << 20, "maxmemory 400mb": 4 << 20, "maxmemory 4gb": 16 << 20, "repl-backlog-size 32mb": 32 << 20,
+	} {
+		t.Run(directive, func(t *testing.T) {
+			ctx, host := t.Context(), testserver.StartRedis(t).Host
+			primary := startFromFile(t, host, directive)
+			defer primary.Process.Forget()
+			require.NoError(t, primary.AttachPrimary(ctx))
+			standby, _ := startStandby(t, primary, host+":20003")
+			require.Eventually(t, standby.carried.isApplied.Load, testTimeout, startPollDelay)
+			for _, e := range []*Engine{primary, standby} {
+				require.Equal(t, strconv.Itoa(expected), e.client.ConfigGet(ctx, "repl-backlog-size").Val()["repl-backlog-size"])
+			}
+		})
+	}
+}
