@@ -108,7 +108,8 @@ func (f redisFixture) dialSlowReader() net.Conn {
 func TestASlowReaderGetsItsReplyAfterTheFormerPrimaryHasGone(t *testing.T) {
 	f := startRedisFixture(t)
 	admin, client := f.connect(redis.Options{Addr: f.server.Address}), f.dialSlowReader()
-	value := strings.Repeat("x", 1000)
+	// A reply fits into one read of the gate, and about 250 of them fill the stream's window.
+	value := strings.Repeat("x", 8000)
 	require.NoError(t, admin.Set(t.Context(), "key", value, 0).Err())
 	// The last reply does not fit into the stream's window.
 	f.exchange(client, "GET nil\r\n", "$-1\r\n")
@@ -121,5 +122,5 @@ func TestASlowReaderGetsItsReplyAfterTheFormerPrimaryHasGone(t *testing.T) {
 	f.handOff()
 	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
 	require.Eventually(t, stream.HasInputEnded, testTimeout, time.Millisecond, "the proxy still needs the gate")
-	f.exchange(client, "PING\r\n", strings.Repeat("$1000\r\n"+value+"\r\n", replyCount)+"+PONG\r\n")
+	f.exchange(client, "PING\r\n", strings.Repeat("$8000\r\n"+value+"\r\n", replyCount)+"+PONG\r\n")
 }
