@@ -201,5 +201,6 @@ func (n *node) buildObservation(current *view.View) rollout.Observation {
 	return rollout.Observation{
 		Now: n.clock.readTime(), ClockID: n.clock.id, WallTime: time.Now().UTC(),
 		RestoreID: current.RestoreID, Records: current.Records, Reports: reports, Trust: n.credential.GetTrust(),
+		SavedRouting: n.reports.GetSavedRouting(),
 	}
 }

@@ -48,6 +48,8 @@ type follower struct {
 type receivedSnapshot struct {
 	snapshot       api.Snapshot
 	controlAddress string
+	// isUnverified is set if the control node has sent no weights, so that snapshot has the saved ones.
+	isUnverified bool
 }
 
 // newFollower returns a follower that has applied the saved snapshot, if there is a readable one.
@@ -130,7 +132,7 @@ func (f *follower) watchSnapshots(ctx context.Context) {
 	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
 		f.applySnapshot(current)
 		f.endStartup()
-		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress})
+		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress, isUnverified: current.RoutingVersion == 0})
 		select {
 		case f.latestChanged <- struct{}{}:
 		default:
@@ -170,6 +172,9 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 		if report := f.httpProxy.BuildReport(); report.RoutingVersion == latest.snapshot.RoutingVersion {
 			report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
 			report.InboundCalls, reported = f.table.Inbound.TakeCounts(), latest
+			if latest.isUnverified {
+				report.SavedWeights = latest.snapshot.Weights
+			}
 			sender.sendReport(ctx, latest.controlAddress, report)
 			f.httpProxy.SetSampledBatches(sender.sampledBatches)
 		}

@@ -133,6 +133,11 @@ func (c *change) setBatch(operation *Operation, batch Batch) {
 		delete(c.state.Trials, name)
 		c.logEvent(operation, "changed the weight of batch %s from %d to %d", name, previous, batch.Weight)
 	}
+	if previous := c.state.Batches[name]; batch.Weight > previous.Weight {
+		batch.RaisedRoutingVersion = c.getNextRoutingVersion()
+	} else if batch.Weight > 0 {
+		batch.RaisedRoutingVersion = previous.RaisedRoutingVersion
+	}
 	c.state.Batches[name] = batch
 	c.markRoutingChange(operation)
 }

@@ -74,6 +74,7 @@ type modelSite struct {
 	peerHeardAt             time.Time
 	// The proxy.
 	acknowledgedVersion uint64
+	savedRouting        SavedRouting
 	traffic             map[string]api.BatchTraffic
 	trial               api.TrialSample
 }
@@ -199,7 +200,7 @@ func (c *modelCluster) observeSite(name domain.Site) Observation {
 	observation := Observation{
 		Now: c.now.Add(site.clockOffset), ClockID: site.clockOffset.String(), WallTime: c.now.Add(site.wallOffset),
 		LeaderSince: site.leaderSince.Add(site.clockOffset), RestoreID: site.restoreID, Records: site.records, Calls: site.calls,
-		Reports: map[domain.Site]SiteReport{name: c.buildReport(site)},
+		Reports: map[domain.Site]SiteReport{name: c.buildReport(site)}, SavedRouting: site.savedRouting,
 	}
 	if c.now.Sub(site.peerHeardAt) < modelLinkTimeout {
 		observation.Peer, observation.Reports[c.inv.GetOtherSite(name)] = site.peer, site.peerReport
@@ -275,6 +276,9 @@ func (c *modelCluster) stepProxy(site *modelSite) {
 	}
 	if site.acknowledgedVersion != site.state.RoutingVersion {
 		site.acknowledgedVersion, site.traffic = site.state.RoutingVersion, map[string]api.BatchTraffic{}
+	}
+	if site.state.IsVerified(site.restoreID) {
+		site.savedRouting = SavedRouting{RoutingVersion: site.state.RoutingVersion, Weights: site.state.GetWeights()}
 	}
 	c.stepTrial(site)
 	for batch, weight := range site.state.GetWeights() {

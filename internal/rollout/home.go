@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -11,6 +12,9 @@ import (
 
 // maxLocalRollbackRepeats is the number of equal local rollbacks whose progress remains available.
 const maxLocalRollbackRepeats = 8
+
+// savedRoutingTimeout limits the wait of an unverified site's leader for the weights that its proxies have saved.
+const savedRoutingTimeout = 4 * time.Second
 
 // adoptPeerState takes the other site's migration state if that is newer. A home site that had lost
 // state continues in a new epoch, so that it never reuses a version.
@@ -26,9 +30,44 @@ func (c *change) adoptPeerState() {
 		c.keepRollbacksAfterForcedMove(peer)
 		c.base, *c.state = peer, peer.clone()
 	}
-	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	c.markVerified()
 	if hasLostState && c.isWriter() {
 		c.startEpoch(c.Site)
+	}
+}
+
+// isAwaitingSavedRouting reports whether a proxy that has not reported yet may know of a rollback that both sites lack.
+func (c *change) isAwaitingSavedRouting() bool {
+	return !c.site.IsVerified(c.RestoreID) && c.SavedRouting.IsIncomplete && c.Now.Sub(c.LeaderSince) < savedRoutingTimeout &&
+		(c.state.Plan != nil || c.Peer.Migration.Plan != nil) && !c.Peer.Migration.IsFinalized
+}
+
+// markVerified lets the site send its weights to the proxies.
+func (c *change) markVerified() {
+	wasVerified := c.site.IsVerified(c.RestoreID)
+	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	if !wasVerified {
+		c.recoverSavedRollbacks()
+	}
+}
+
+// recoverSavedRollbacks stores a local rollback for each batch that a proxy has seen lowered since its last known increase.
+func (c *change) recoverSavedRollbacks() {
+	saved, weights := c.SavedRouting, c.site.GetWeights()
+	isBackupOutdated := c.base.Version == c.previous.Migration.Version && saved.RoutingVersion > c.previous.RoutingVersion
+	for index, name := range slices.Sorted(maps.Keys(weights)) {
+		// A batch that a later plan lacks was at weight 0.
+		weight := saved.Weights[name]
+		// A rollback to the backup's weight may have preempted the backup's running advance.
+		hasOutdatedAdvance := isBackupOutdated && weight == weights[name] && weight < fullWeight &&
+			slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
+				return running.Command.Kind == api.CommandAdvance && running.Command.Batch == name && !running.Command.DryRun
+			})
+		if saved.RoutingVersion > c.state.Batches[name].RaisedRoutingVersion && (weight < weights[name] || hasOutdatedAdvance) {
+			command := buildSettlingCommand(name, weight)
+			command.ID = fmt.Sprintf("saved-routing-%d-%d-%d", saved.RoutingVersion, index, weight)
+			c.storeLocalRollback(command)
+		}
 	}
 }
 
@@ -98,7 +137,7 @@ func (c *change) takeStateByForce(command api.Command) {
 	if !c.site.IsVerified(c.RestoreID) {
 		c.revokeUnverifiedJobs()
 	}
-	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
+	c.markVerified()
 	operation := c.createOperation(command)
 	c.takeJobsByForce(operation)
 	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))

@@ -88,16 +88,74 @@ func TestFinalizedRecordsFinalizeAnOlderState(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestoreOfBothStoresRevivesARolledBackWeight(t *testing.T) {
-	c := startClusterAt(t, 20)
+// backUpStores returns a function that restores the current state of both sites.
+func (c *modelCluster) backUpStores() (restoreStores func()) {
 	northBackup, ridgeBackup := c.sites[north].state, c.sites[ridge].state
+	return func() {
+		c.restoreTargetStore(ridgeBackup)
+		c.sites[north].state, c.sites[north].restoreID = northBackup, "restored"
+		c.crashLeader(north)
+	}
+}
+
+func TestRestoreOfBothStoresKeepsALaterRollback(t *testing.T) {
+	c := startClusterAt(t, 100)
+	c.requireOutcome(api.CommandDone, buildAdvance("accounts", 20))
+	restoreStores := c.backUpStores()
 	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
-	c.restoreTargetStore(ridgeBackup)
-	c.sites[north].state, c.sites[north].restoreID = northBackup, "restored"
+	restoreStores()
+	for range 3 * time.Second / tickInterval {
+		c.runTick()
+		for _, site := range c.sites {
+			require.Zero(t, site.savedRouting.Weights["shop"])
+		}
+	}
+	c.requireShop(api.BatchPending, 0, north)
+	require.EqualValues(t, 20, c.getBatchStatus(north, 1).Weight)
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+}
+
+func TestRestoreOfBothStoresResumesNoPreemptedAdvance(t *testing.T) {
+	c := startCluster(t, 1)
+	c.submitCommand(north, buildAdvance("shop", 100))
+	restoreStores := c.backUpStores()
+	c.runUntil("the proxy has weight 5", func() bool { return c.sites[north].savedRouting.Weights["shop"] == 5 })
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	restoreStores()
+	c.runFor(10 * time.Second)
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestRestoreIgnoresAProxyThatMissedAnAdvance(t *testing.T) {
+	c := startClusterAt(t, 5)
+	backup, outdated := c.sites[north].state, c.sites[north].savedRouting
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.runFor(time.Second)
+	c.sites[north].state, c.sites[north].restoreID, c.sites[north].savedRouting = backup, "restored", outdated
 	c.crashLeader(north)
 	c.runFor(3 * time.Second)
-	site := c.sites[north]
-	knownbug.Expect(t, "R21", site.state.IsVerified(site.restoreID) && site.state.GetWeights()["shop"] == 20, "the proxies get the weight of the backups")
-	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
-	c.requireShop(api.BatchPending, 0, north)
+	c.requireShop(api.BatchMoved, 100, ridge)
+}
+
+func TestRestoredSiteWaitsForItsProxiesUntilATimeout(t *testing.T) {
+	c := startClusterAt(t, 20)
+	site := c.sites[ridge]
+	c.restoreTargetStore(site.state)
+	site.savedRouting = SavedRouting{IsIncomplete: true}
+	c.runFor(savedRoutingTimeout - time.Second)
+	require.False(t, site.state.IsVerified(site.restoreID))
+	c.runFor(2 * time.Second)
+	require.True(t, site.state.IsVerified(site.restoreID))
+	c.requireShop(api.BatchShifting, 20, north)
+}
+
+func TestKnownBugRestoreOfBothStoresForgetsALaterAdvance(t *testing.T) {
+	c := startClusterAt(t, 20)
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	restoreStores()
+	c.runFor(3 * time.Second)
+	knownbug.Expect(t, "R23", c.getBatchStatus(north, 0).Weight == 20, "the proxies get the lower weight of the backups")
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.requireShop(api.BatchMoved, 100, ridge)
 }

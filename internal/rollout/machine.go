@@ -37,7 +37,7 @@ type change struct {
 // after it has stored the state. Only the leader of a site calls Step.
 func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Order) {
 	c := m.beginChange(site, observation)
-	if c.Peer != nil {
+	if c.Peer != nil && !c.isAwaitingSavedRouting() {
 		c.adoptPeerState()
 	}
 	c.recoverFinalization()
@@ -81,13 +81,17 @@ func (c *change) finishChange() SiteState {
 	}
 	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) || c.site.IsSourceRefusing() != c.previous.IsSourceRefusing() ||
 		!reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) || !maps.Equal(c.site.GetWeights(), c.previous.GetWeights()) {
-		// The clock keeps the version from repeating after a restore from a backup.
-		c.site.RoutingVersion = max(c.site.RoutingVersion+1, uint64(c.WallTime.UnixMilli()))
+		c.site.RoutingVersion = c.getNextRoutingVersion()
 	}
 	if !reflect.DeepEqual(c.previous, c.site) {
 		c.site.FormatVersion = FormatVersion
 	}
 	return c.site
+}
+
+// getNextRoutingVersion uses the wall clock, which keeps a version from repeating after a restore from a backup.
+func (c *change) getNextRoutingVersion() uint64 {
+	return max(c.site.RoutingVersion+1, uint64(c.WallTime.UnixMilli()))
 }
 
 // evictOperations keeps the maxFinishedOperations whose results were completed last.

@@ -48,7 +48,17 @@ type Observation struct {
 	// HasFinalizedReplica is set if a detached replica of a restored record remembers a finalize.
 	HasFinalizedReplica bool
 	// Trust decides whether an approver has been revoked.
-	Trust identity.Trust
+	Trust        identity.Trust
+	SavedRouting SavedRouting
+}
+
+// SavedRouting is the newest routing that a proxy of this site has kept from before a restore or a loss of the store.
+type SavedRouting struct {
+	// RoutingVersion is 0 if no proxy has reported its weights.
+	RoutingVersion uint64
+	Weights        map[string]domain.Weight
+	// IsIncomplete is set while a proxy has reported no routing version.
+	IsIncomplete bool
 }
 
 // SiteRecords maps a site and a resource name to that site's record.

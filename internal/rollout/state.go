@@ -88,6 +88,8 @@ type State struct {
 // Batch is the stage of one batch.
 type Batch struct {
 	Weight domain.Weight `json:"weight"`
+	// RaisedRoutingVersion is the home site's SiteState.RoutingVersion at the last increase of Weight. It is 0 at weight 0, and in earlier releases.
+	RaisedRoutingVersion uint64 `json:"raised_routing_version,omitempty"`
 	// NeedsAnalysis is set while the analysis of Weight has neither passed nor been skipped.
 	NeedsAnalysis bool `json:"needs_analysis,omitempty"`
 	// IsReturning is set from the start of a rollback or an undo until the source site owns the batch's

@@ -47,6 +47,17 @@ func (t *Table) SummarizeSite(state rollout.SiteState) rollout.SiteReport {
 	return summary
 }
 
+// GetSavedRouting returns the newest weights that a proxy has reported to an unverified site.
+func (t *Table) GetSavedRouting() (saved rollout.SavedRouting) {
+	t.visitProxies(func(report *api.ProxyReport, _ bool) {
+		saved.IsIncomplete = saved.IsIncomplete || report.RoutingVersion == 0
+		if report.SavedWeights != nil && report.RoutingVersion > saved.RoutingVersion {
+			saved.RoutingVersion, saved.Weights = report.RoutingVersion, report.SavedWeights
+		}
+	})
+	return saved
+}
+
 func (t *Table) getTotals(state rollout.SiteState) rollout.SiteReport {
 	totals, analyzedBatches := &t.Totals, state.Migration.ListAnalyzedBatches()
 	totals.mutex.Lock()
