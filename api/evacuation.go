@@ -26,6 +26,8 @@ type EvacuatedPrimary struct {
 	// Successor is the agent of the new primary.
 	Successor string `json:"successor,omitempty"`
 	Problem   string `json:"problem,omitempty"`
+	// IsUnsettled is set with Problem if the switchover has begun and not ended, so that the primary may still move.
+	IsUnsettled bool `json:"is_unsettled,omitempty"`
 	// Sessions are those that do not simply follow the move.
 	Sessions []domain.SessionReport `json:"sessions,omitempty"`
 }

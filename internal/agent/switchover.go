@@ -20,6 +20,8 @@ const (
 	electionWaitTimeout = 30 * time.Second
 )
 
+var errSwitchoverUnsettled = errors.New("the election continues")
+
 // movePrimaries serves rpc.MovePrimaries. It moves one primary at a time, and stops at the first failure.
 func (a *agent) movePrimaries(ctx context.Context, request *api.EvacuateRequest) (*api.Evacuation, error) {
 	result := &api.Evacuation{Agent: a.config.Name, Primaries: []api.EvacuatedPrimary{}}
@@ -40,7 +42,7 @@ func (a *agent) movePrimaries(ctx context.Context, request *api.EvacuateRequest)
 			})
 		}
 		if err != nil {
-			primary.Problem = err.Error()
+			primary.Problem, primary.IsUnsettled = err.Error(), errors.Is(err, errSwitchoverUnsettled)
 		}
 		result.Primaries = append(result.Primaries, primary)
 	}
@@ -100,7 +102,7 @@ func (r *replica) runSwitchover(ctx context.Context, terminatesSessions bool) (s
 		return "", err
 	}
 	if err := r.awaitEndOfPhase(ctx, ownership.SwitchoverMoving); err != nil {
-		return "", err
+		return "", fmt.Errorf("%w: %w", errSwitchoverUnsettled, err)
 	}
 	if r.isOwnerPrimary() {
 		return "", errors.New("the primary has reopened, since a session did not drain, no standby caught up or the site store did not answer in time")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,16 +24,10 @@ func newEvacuateCommand(output *printer) *cobra.Command {
 			request.Agent = arguments[0]
 			output.setActivity("waiting for " + request.Agent)
 			result, err := client.CallWithoutTimeout(ctx, controls, rpc.Evacuate, &request)
-			switch {
-			case err != nil:
+			if err != nil {
 				return nil, err
-			case !result.HasProblem():
-			case result.Primaries[0].Successor == "":
-				err = withExitCode(exitDeclined, errors.New("no primary has moved"))
-			default:
-				err = withExitCode(exitIncomplete, fmt.Errorf("%s still has primaries; repeat the command once the problem is fixed", request.Agent))
 			}
-			return evacuationReport{result}, err
+			return evacuationReport{result}, evacuationReport{result}.findFailure()
 		}),
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check that each primary can move, and change nothing")
@@ -42,12 +37,28 @@ func newEvacuateCommand(output *printer) *cobra.Command {
 
 type evacuationReport struct{ *api.Evacuation }
 
+// findFailure selects exitDeclined only if nothing has changed. An agent stops at its first failure.
+func (r evacuationReport) findFailure() error {
+	switch {
+	case !r.HasProblem():
+		return nil
+	case slices.ContainsFunc(r.Primaries, func(primary api.EvacuatedPrimary) bool { return primary.IsUnsettled }):
+		return withExitCode(exitIncomplete, errors.New("an election has not ended; repeat the command once `siteshift status` shows a primary"))
+	case r.Primaries[0].Successor == "":
+		return withExitCode(exitDeclined, errors.New("no primary has moved"))
+	default:
+		return withExitCode(exitIncomplete, fmt.Errorf("%s still has primaries; repeat the command once the problem is fixed", r.Agent))
+	}
+}
+
 func (r evacuationReport) writeText(writer io.Writer) {
 	if len(r.Primaries) == 0 {
 		fmt.Fprintf(writer, "%s has no primary\n", r.Agent)
 	}
 	for _, primary := range r.Primaries {
 		switch {
+		case primary.IsUnsettled:
+			fmt.Fprintf(writer, "%s: %s\n", primary.Resource, primary.Problem)
 		case primary.Problem != "":
 			fmt.Fprintf(writer, "%s: cannot move: %s\n", primary.Resource, primary.Problem)
 		case primary.Successor != "":

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+
+	"siteshift.example/siteshift/internal/control/client"
 )
 
 // The exit codes of the command-line contract.
@@ -76,13 +78,20 @@ func (p *printer) finishCommand(err error, arguments []string) int {
 		return exitDone
 	}
 	p.printProgress("siteshift: %v", err)
+	if !p.started {
+		return getExitCode(err, exitUsage)
+	}
+	return getExitCode(err, exitError)
+}
+
+func getExitCode(err error, defaultCode int) int {
 	if coded, found := errors.AsType[exitCodeError](err); found {
 		return coded.code
 	}
-	if !p.started {
-		return exitUsage
+	if _, found := errors.AsType[client.SilenceError](err); found {
+		return exitIncomplete
 	}
-	return exitError
+	return defaultCode
 }
 
 func (p *printer) printJSON(commandError error) error {

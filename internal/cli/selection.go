@@ -128,10 +128,7 @@ func buildResourceResult(name string, result resourceReport, err error) resource
 	if err == nil {
 		return resourceResult{Resource: name, Outcome: outcomeNames[exitDone], Detail: result.summarizeResult(), Result: result}
 	}
-	code := exitError
-	if coded, found := errors.AsType[exitCodeError](err); found {
-		code = coded.code
-	}
+	code := getExitCode(err, exitError)
 	return resourceResult{Resource: name, Outcome: outcomeNames[code], Detail: strings.Join(strings.Fields(err.Error()), " "), Result: result}
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -19,7 +20,7 @@ func (n *node) evacuateAgent(ctx context.Context, request *api.EvacuateRequest) 
 	addresses := agent.API.GetAddresses(n.self.Site, agent.Site)
 	dryRun := *request
 	dryRun.DryRun = true
-	plan, err := rpc.MovePrimaries.CallNode(ctx, n.client, addresses, &dryRun)
+	plan, err := client.CallWhileAnswering(ctx, n.client, addresses, rpc.MovePrimaries, &dryRun)
 	if err != nil || request.DryRun || plan.HasProblem() {
 		return plan, err
 	}
@@ -28,5 +29,5 @@ func (n *node) evacuateAgent(ctx context.Context, request *api.EvacuateRequest) 
 			return nil, err
 		}
 	}
-	return rpc.MovePrimaries.CallNode(context.WithoutCancel(ctx), n.client, addresses, request)
+	return client.CallWhileAnswering(context.WithoutCancel(ctx), n.client, addresses, rpc.MovePrimaries, request)
 }

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -49,11 +50,13 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 	for _, stage := range listStages(plan) {
 		runConcurrently(len(stage), func(position int) {
 			index := stage[position]
-			if _, err := rpc.AdoptReplica.CallNode(ctx, c.Client, c.getAddresses(agents[index]), &order); err != nil {
+			if _, err := client.CallWhileAnswering(ctx, c.Client, c.getAddresses(agents[index]), rpc.AdoptReplica, &order); err != nil {
 				failures[index] = fmt.Errorf("%s: %w", agents[index].Name, err)
 			}
 		})
-		if err := errors.Join(failures...); err != nil {
+		if err := errors.Join(failures...); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+			return nil, connect.NewError(connect.CodeDeadlineExceeded, err)
+		} else if err != nil {
 			return nil, connect.NewError(connect.CodeAborted, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -40,7 +41,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 				callContext, cancel = context.WithTimeout(callContext, queryTimeout)
 				defer cancel()
 			}
-			switch answer, err := rpc.DetachReplica.CallNode(callContext, c.Client, c.getAddresses(agents[index]), &order); {
+			switch answer, err := client.CallWhileAnswering(callContext, c.Client, c.getAddresses(agents[index]), rpc.DetachReplica, &order); {
 			case err != nil:
 				replica.Error = err.Error()
 			case order.Preparation != "":

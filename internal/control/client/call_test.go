@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,43 +14,57 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestKnownBugAnActionNeverEndsIfItsControlNodeFallsSilent(t *testing.T) {
+// runSlowAction calls a control node that needs actionDuration, and that meanwhile delays every other answer by answerDelay.
+func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) error {
 	t.Parallel()
-	paused, pause := context.WithCancel(t.Context())
-	defer pause()
+	var hasStarted atomic.Bool
 	mux := http.NewServeMux()
-	rpc.GetStatus.Register(mux, func(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
-		if paused.Err() != nil {
-			<-ctx.Done()
-		}
-		return &api.Status{IsLinkUp: true}, ctx.Err()
+	rpc.GetStatus.Register(mux, func(context.Context, *api.GetStatusRequest) (*api.Status, error) {
+		return &api.Status{IsLinkUp: true}, nil
 	})
 	rpc.Evacuate.Register(mux, func(ctx context.Context, _ *api.EvacuateRequest) (*api.Evacuation, error) {
-		pause()
-		<-ctx.Done()
-		return nil, ctx.Err()
+		hasStarted.Store(true)
+		return &api.Evacuation{}, clock.Sleep(ctx, actionDuration)
+	})
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if hasStarted.Load() {
+			_ = clock.Sleep(t.Context(), answerDelay)
+		}
+		mux.ServeHTTP(writer, request)
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() {
-		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), mux)
+		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), handler)
 	}()
 	operator := New(map[domain.Site][]string{"north": {listener.Addr().String()}}, identitytest.NewUser(identity.RoleAdmin))
 	defer operator.Close()
-	results := make(chan error, 1)
+	_, err = CallWithoutTimeout(t.Context(), operator, rpc.Evacuate, &api.EvacuateRequest{})
+	return err
+}
+
+func TestAnActionEndsIfItsControlNodeFallsSilent(t *testing.T) {
+	require.ErrorAs(t, runSlowAction(t, 4*silenceTimeout, time.Hour), new(SilenceError))
+}
+
+func TestAnActionOutlastsTheSilenceTimeoutWhileItsControlNodeAnswersLate(t *testing.T) {
+	require.NoError(t, runSlowAction(t, silenceTimeout+2*time.Second, silenceTimeout/4))
+}
+
+func TestAnActionEndsIfItsAgentFallsSilent(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
 	go func() {
-		_, err := CallWithoutTimeout(t.Context(), operator, rpc.Evacuate, &api.EvacuateRequest{})
-		results <- err
+		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleAgent, "agent", "north"),
+			http.HandlerFunc(func(http.ResponseWriter, *http.Request) { _ = clock.Sleep(t.Context(), 4*silenceTimeout) }))
 	}()
-	select {
-	case <-paused.Done():
-	case err := <-results:
-		require.FailNow(t, "the action has not reached the control node", "%v", err)
-	}
-	time.Sleep(silenceTimeout + time.Second)
-	knownbug.Expect(t, "H96", len(results) == 0, "the call still waits after the silence timeout")
+	control := rpc.NewClient(identitytest.NewNode(identity.RoleControl, "control", "north"))
+	defer control.Close()
+	_, err = CallWhileAnswering(t.Context(), control, []string{listener.Addr().String()}, rpc.MovePrimaries, &api.EvacuateRequest{})
+	require.ErrorAs(t, err, new(SilenceError))
 }
