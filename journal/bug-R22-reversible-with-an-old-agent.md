@@ -1,11 +1,8 @@
-# R22: `status` shows a batch as reversible although an old agent cannot take its unlogged tables (open)
+# R22: `status` showed a batch as reversible although an old agent could not take its unlogged tables
 
-**Found by** a model tester.
-
-**How it shows.** The owner's agents are upgraded, the other site's run d60c6e8, and an unlogged table has rows. `status` says reversible, and the rollback exits with 5 and `404 Not Found`. Nothing is lost.
-
-**Cause.** `refreshFindings` counts the table as transferable, whatever the target's release is. With all agents upgraded, the rollback completes.
-
-**Why it is open.** It was found too late for a tested fix, and none was tried. A replica's profile could say whether it takes those pages.
-
-**Test.** None, since it needs an agent of that release. The tester's script showed it in 2 of 2 runs.
+- **Found by:** A model tester.
+- **Symptom:** The owner's agents were upgraded, the other site's ran d60c6e8, and an unlogged table had rows. `status` said reversible, and the rollback exited with 5 and `404 Not Found`. Nothing was lost.
+- **Cause:** `refreshFindings` counted the table as transferable, whatever the target's release was.
+- **Fix:** With such a table, it checks that the target has the procedure, and otherwise reports a blocking finding. A flag in the profile would also have blocked 6bbfd8f, which takes the pages.
+- **Test:** `TestAnUnloggedTableMakesABatchIrreversibleTowardReleasedAgents`.
+- **Cost:** One more call in each check of a database with unlogged rows.

@@ -165,3 +165,13 @@ func JoinBlocking(findings []domain.Finding) error {
 	}
 	return errors.Join(failures...)
 }
+
+// BuildOutdatedReceiverFindings returns the findings of the unlogged relations whose pages the release of agent cannot receive.
+func BuildOutdatedReceiverFindings(agent string, relations []string) []domain.Finding {
+	var findings findingList
+	for _, relation := range relations {
+		findings.addFinding(UnloggedRelationPrefix+relation, true, "upgrade the agents of that site, alter it with SET LOGGED, or waive this finding",
+			"agent %s runs a release that cannot receive the unlogged relation %s", agent, relation)
+	}
+	return findings
+}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/peers"
@@ -82,6 +84,9 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		if callError == nil {
 			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
 		}
+		if callError == nil && peer.Name == target {
+			differences = append(differences, m.checkPageReceiver(ctx, target, transfer.ListNames())...)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if callError != nil && peer.Name == target {
@@ -98,6 +103,18 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		m.findings.Store(&findings)
 	}
 	return findings, err
+}
+
+// checkPageReceiver returns a finding for each of relations if the release of agent lacks rpc.StageUnloggedPages.
+func (m *Maintainer) checkPageReceiver(ctx context.Context, agent string, relations []string) []domain.Finding {
+	if len(relations) == 0 {
+		return nil
+	}
+	// No profile tells the releases apart. One that has the procedure rejects this message, which names no resource.
+	if _, err := peers.Call(ctx, m.Peers, agent, rpc.StageUnloggedPages, &api.UnloggedPages{}); connect.CodeOf(err) != connect.CodeUnimplemented {
+		return nil
+	}
+	return preflight.BuildOutdatedReceiverFindings(agent, relations)
 }
 
 // checkProfile returns an error if the replica's server has not answered. The target's missing slot copies are findings
