@@ -69,7 +69,7 @@ type upstream struct {
 
 	isEjected atomic.Bool
 	isProbing atomic.Bool
-	// expectsHTTP2 is set during an instance's HTTP/2 handshake, and after one that has succeeded.
+	// expectsHTTP2 is set during an instance's HTTP/2 handshake, and after one that has succeeded or timed out.
 	expectsHTTP2 atomic.Bool
 	// hasAnswered is set if a call has succeeded since the last survey.
 	hasAnswered atomic.Bool
@@ -101,7 +101,7 @@ func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
 		u.expectsHTTP2.Store(true)
 		// gRPC servers close connections that ping often.
 		connection, err := h2c.NewClientConnection(socket, instanceHandshakeTimeout, h2c.Keepalive{})
-		u.expectsHTTP2.Store(err == nil)
+		u.expectsHTTP2.Store(err == nil || errors.Is(err, os.ErrDeadlineExceeded))
 		return connection, err
 	}
 	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{Interval: pingInterval, Timeout: pingTimeout})

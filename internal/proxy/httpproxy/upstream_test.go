@@ -67,3 +67,14 @@ func TestAnHTTP1InstanceAtTheAddressOfAGRPCInstancePassesItsProbe(t *testing.T) 
 	instance.expectsHTTP2.Store(true)
 	require.Eventually(t, func() bool { return instance.probeHealth() == nil }, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestAPausedGRPCInstanceFailsItsProbeAfterAHandshakeTimeout(t *testing.T) {
+	t.Parallel()
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer socket.Close()
+	instance := newUpstream(socket.Addr().String(), nil)
+	_, err = instance.connectHTTP2()
+	require.Error(t, err)
+	require.Error(t, instance.probeHealth())
+}
