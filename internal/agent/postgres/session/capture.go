@@ -96,7 +96,7 @@ func (s *Session) encodeState() (err error) {
 	}
 	process := &s.process
 	process.settings, process.modules = slices.Clone(s.state.Settings), s.state.Modules
-	process.channels, process.hasObjects = s.state.Channels, len(s.state.Objects) > 0
+	process.channels, process.objects = s.state.Channels, slices.Clone(s.state.Objects)
 	s.state.Notifications = slices.Clip(s.deferredReplies)
 	if s.NeedsReservation() || len(s.state.Objects) > 0 {
 		s.encodedState, err = gatewire.EncodeExtendedState(s.state)

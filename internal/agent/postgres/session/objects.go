@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,6 +64,10 @@ UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN p
 type objectCommand struct {
 	Text       string
 	Parameters []string
+}
+
+func (c objectCommand) isEqual(other objectCommand) bool {
+	return c.Text == other.Text && slices.Equal(c.Parameters, other.Parameters)
 }
 
 // newBlockingError describes objects that a handoff waits for, since clients usually drop them soon.
@@ -228,7 +233,7 @@ func formatColumnArray(rows [][][]byte, index int) string {
 // applyObjects creates the temporary tables and the held cursors. A standby refuses tables. Its commit need
 // not wait for a standby, since these objects do not outlive the server process.
 func (s *Session) applyObjects(server io.ReadWriter) error {
-	if s.process.hasObjects || len(s.state.Objects) == 0 {
+	if len(s.process.objects) > 0 || len(s.state.Objects) == 0 {
 		return nil
 	}
 	var requests batch
@@ -242,6 +247,6 @@ func (s *Session) applyObjects(server io.ReadWriter) error {
 		requests.addQuery(command.Text, command.Parameters...)
 	}
 	_, err := s.runTransaction(server, &requests)
-	s.process.hasObjects = true
+	s.process.objects = slices.Clone(s.state.Objects)
 	return err
 }

@@ -38,8 +38,8 @@ type serverProcess struct {
 	modules  []string
 	locks    []advisoryLock
 	channels []string
-	// hasObjects is set once the temporary tables and the held cursors exist.
-	hasObjects bool
+	// objects describes the temporary tables and the held cursors, once they exist.
+	objects []objectCommand
 }
 
 func (p *serverProcess) getPID() int {
@@ -102,6 +102,9 @@ func (s *Session) AdoptServer(placeholder driver.Preparer) error {
 	previous := placeholder.(*Session)
 	if !bytes.Equal(s.state.StartupPacket, previous.state.StartupPacket) || !reflect.DeepEqual(s.state.Credential, previous.state.Credential) {
 		return errors.New("the prepared connection belongs to another login")
+	}
+	if objects := previous.process.objects; len(objects) > 0 && !slices.EqualFunc(objects, s.state.Objects, objectCommand.isEqual) {
+		return errors.New("the prepared connection has outdated temporary tables or cursors")
 	}
 	s.process = previous.process
 	s.process.stage = driver.StageConnected

@@ -201,3 +201,17 @@ func FuzzLoginAcceptsNobodyWithoutAPassword(f *testing.F) {
 		}
 	})
 }
+
+func TestAServerWithOutdatedCursorsIsNotAdopted(t *testing.T) {
+	retained := startSession(t)
+	retained.state.Objects = []objectCommand{{"DECLARE", []string{"{1,2}"}}, {Text: "MOVE 1"}}
+	require.NoError(t, retained.encodeState())
+	for _, objects := range [][]objectCommand{nil, {{"DECLARE", []string{"{1,2}"}}, {Text: "MOVE 2"}}, {{"DECLARE", []string{"{3,4}"}}, {Text: "MOVE 1"}}} {
+		returning := startSession(t)
+		returning.state.Objects = objects
+		require.Error(t, returning.AdoptServer(retained))
+	}
+	unchanged := startSession(t)
+	unchanged.state.Objects = retained.state.Objects
+	require.NoError(t, unchanged.AdoptServer(retained))
+}
