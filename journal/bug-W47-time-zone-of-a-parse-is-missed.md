@@ -1,0 +1,7 @@
+# W47: the gate misses the time zone of some Parses
+
+- **Found by:** A model tester.
+- **Symptom:** A prepared `timestamptz` constant moved by 9 h at a handoff, in seven cases.
+- **Cause:** The server reports no setting that changes and returns within a round trip. The gate misses such a change by `COMMIT` or `ROLLBACK TO` before a repeated `SET LOCAL`, by a `SET LOCAL` with a computed name, by `EXECUTE` and by `UPDATE pg_settings`. It also takes a `PREPARE` in a `DO` block for an earlier one of that name.
+- **Open:** No fix was tried.
+- **Test:** `TestKnownBugATimeConstantChangesAtAHandoff` is expected to fail, for the `COMMIT` case.
