@@ -81,7 +81,7 @@ func (s *session) serveParked(current *status) error {
 		return err
 	}
 	canRefresh := s.isCaptureStale && current.mode == modeHolding && !current.isPromoting && s.server != nil && !s.server.isProvisional
-	if canRefresh || errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.gate.traits.CapturesWithoutServer) {
+	if canRefresh || errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.canFollowFailover()) {
 		return s.captureState(s.protocol.Capture)
 	}
 	if current.mode != modeHolding {
@@ -120,6 +120,12 @@ func (s *session) serveParked(current *status) error {
 	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
 		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
 	}
+}
+
+// canFollowFailover reports whether a parked session can move without a hold.
+func (s *session) canFollowFailover() bool {
+	loader, canLoad := s.protocol.(driver.ScriptLoader)
+	return s.gate.traits.CapturesWithoutServer && (!canLoad || !loader.HasLoadedScript())
 }
 
 // awaitHeldInput keeps a session with a reservation after its client has left, so that it is redirected and

@@ -182,3 +182,9 @@ type Terminator interface {
 	// IsTermination reports whether input is that message alone, sent between two transactions.
 	IsTermination(input []byte) bool
 }
+
+// ScriptLoader is a Session whose client can rely on a script that it has loaded for as long as its connection lasts.
+// Only a planned change of the primary carries the scripts.
+type ScriptLoader interface {
+	HasLoadedScript() bool
+}

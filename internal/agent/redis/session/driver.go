@@ -40,6 +40,7 @@ var _ interface {
 	driver.Expirer
 	driver.Unblocker
 	driver.ReplyRewriter
+	driver.ScriptLoader
 	driver.Subscriber
 	driver.KeyPeeker
 } = (*Session)(nil)

@@ -86,6 +86,9 @@ func (s *Session) observeScript(script []byte) {
 	s.addObserved(command{effect: effectScript, arguments: []string{text}, sequence: s.sentCount - 1}, copied)
 }
 
+// HasLoadedScript implements driver.ScriptLoader.
+func (s *Session) HasLoadedScript() bool { return s.state.HasLoadedScript }
+
 // scriptRefusals begin the errors that precede the caching of a script. Any other may come from the script itself.
 var scriptRefusals = []string{
 	"NOAUTH Authentication required", "NOPERM ", "ERR wrong number of arguments for '", "ERR unknown command", "ERR Error compiling script",

@@ -209,6 +209,8 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	if slices.Contains([]effect{effectExec, effectDiscard, effectReset}, command.effect) {
 		s.transactionEndCount = s.sentCount
 	}
+	s.state.HasLoadedScript = s.state.HasLoadedScript || command.effect == effectScript ||
+		strings.HasPrefix(command.name, "EVALSHA") || command.name == "SCRIPT EXISTS"
 	s.lastRead = nil
 	if command.name == commandStreamRead {
 		s.lastRead = &streamRead{sentAt: time.Now(), answered: make(chan struct{})}

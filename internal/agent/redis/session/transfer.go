@@ -23,6 +23,8 @@ type sessionState struct {
 	SubscriberID  string
 	// InterruptedRequest is an XREAD for whose reply the client still waits.
 	InterruptedRequest []byte
+	// HasLoadedScript is set once the client may assume that the server has a script.
+	HasLoadedScript bool
 }
 
 const (
