@@ -181,6 +181,7 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		closed := []*pgx.Conn{
 			pipelined.proxied, f.connect("SELECT set_zone(); PREPARE sql AS " + constants),
 			f.connect("DO $$ BEGIN PERFORM set_zone(); PREPARE sql AS " + constants + "; END $$"),
+			f.connect("DO $$ BEGIN EXECUTE format('SET LOCAL %I = %L', 'timezone', 'Asia/Tokyo'); END $$; PREPARE sql AS " + constants),
 			f.connect("SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); PREPARE sql AS " + constants),
 		}
 		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(closed))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
@@ -22,6 +23,8 @@ type ScriptCache struct {
 	isKnown   map[string]bool
 	scripts   []string
 	totalSize int
+	// isIncomplete is set once a script has been evicted, or has exceeded maxScriptSize.
+	isIncomplete atomic.Bool
 }
 
 // AddScript records script.
@@ -36,6 +39,7 @@ func (c *ScriptCache) AddScript(script string) {
 	}
 	c.isKnown[script], c.scripts, c.totalSize = true, append(c.scripts, script), c.totalSize+len(script)
 	for len(c.scripts) > maxScriptCount || c.totalSize > maxTotalScriptSize {
+		c.isIncomplete.Store(true)
 		delete(c.isKnown, c.scripts[0])
 		c.totalSize, c.scripts = c.totalSize-len(c.scripts[0]), c.scripts[1:]
 	}
@@ -57,6 +61,7 @@ func (c *ScriptCache) hasScript(script []byte) bool {
 // collectScript buffers a part of the bulk string that holds the current command's script.
 func (s *Session) collectScript(part []byte) {
 	if len(s.encodedScript)+len(part) > maxScriptSize {
+		s.driver.Scripts.isIncomplete.Store(true)
 		s.isInScript, s.encodedScript = false, nil
 		return
 	}

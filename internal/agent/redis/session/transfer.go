@@ -77,6 +77,9 @@ func (s *Session) getImmovableReason() string {
 	if len(s.state.Subscriptions) > 0 && !s.canMoveSubscriptions {
 		return "subscriptions, which its proxy is too old to move"
 	}
+	if s.state.HasLoadedScript && s.driver.Scripts.isIncomplete.Load() {
+		return "used scripts, of which the server has more than a handoff carries"
+	}
 	return s.immovableReason
 }
 

@@ -21,6 +21,11 @@ func (s *Scanner) scanSet(ahead lexer) {
 		s.summary.addParserSetting([]byte("timezone"))
 	}
 	if isLocal {
+		if bytes.IndexByte(name, computedByte) >= 0 && bytes.IndexByte(name, '.') < 0 {
+			for _, candidate := range reportedSettingNames {
+				s.summary.addParserSetting([]byte(candidate))
+			}
+		}
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)
 		return
