@@ -348,7 +348,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	defer sendSignal(r.adoption.changed)
 	r.logger.Info("adopting the replica", "found", inspection.DescribeServer(), "primary", request.Primary)
 	return r.management.Update(func(m *engine.Management) {
-		*m = engine.Management{IsAdopted: true, Adoption: adoption, Original: original, IsFinalized: request.IsFinalized}
+		*m = engine.Management{IsAdopted: true, Adoption: adoption, Original: original, IsFinalized: request.IsFinalized, PreviousForwardedEpoch: m.ForwardedEpoch}
 	})
 }
 

@@ -107,9 +107,15 @@ func (r *replica) releaseServer(ctx context.Context, order engine.ReleaseOrder) 
 	}
 	outcome = strings.Join(append([]string{outcome}, notes...), "; ")
 	r.logger.Info("detached the replica", "outcome", outcome)
-	return outcome, r.management.Update(func(m *engine.Management) {
-		m.IsAdopted, m.ForwardedEpoch, m.NeedsConfirmation = false, epoch, order.IsPrimary
-	})
+	return outcome, r.management.Update(func(m *engine.Management) { recordRelease(m, epoch, order.IsPrimary) })
+}
+
+// recordRelease ends the adoption in m. After an adoption that never had a record, the proxies still use the epoch of the previous detach.
+func recordRelease(m *engine.Management, epoch domain.Epoch, isPrimary bool) {
+	if isPrimary && epoch == 0 && m.Adoption.Primary != "" {
+		epoch = m.PreviousForwardedEpoch
+	}
+	m.IsAdopted, m.ForwardedEpoch, m.NeedsConfirmation = false, epoch, isPrimary
 }
 
 // confirmRelease succeeds once, so that a repeated detach does not change a server that has another manager by then.

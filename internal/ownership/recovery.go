@@ -177,6 +177,9 @@ func (n *Node) decideOwnership(survey Recovery, ownEpoch domain.Epoch) (isOwner 
 				return true, ""
 			}
 		case status.Recovery.Active || !remote.isVerified() || remote != n.remoteRecord || remote.Arm != Arm{}:
+		case remote.Detached && remote.Role == RoleFollower && (status.Adopting || n.adoption.Primary != ""):
+			// A detach has undone the adoption, and the primary at that site stays writable.
+			return false, "the detach is incomplete; run it again"
 		case remote.Role == RoleReleased:
 			return ownEpoch >= remote.Release.Epoch, ""
 		default:

@@ -87,6 +87,8 @@ type Management struct {
 	NeedsConfirmation bool `json:"needs_confirmation,omitempty"`
 	// ForwardedEpoch is the epoch whose sessions the gate still forwards to a detached primary.
 	ForwardedEpoch domain.Epoch `json:"forwarded_epoch,omitempty"`
+	// PreviousForwardedEpoch is the ForwardedEpoch before the last adoption. A detach that undoes that adoption restores it.
+	PreviousForwardedEpoch domain.Epoch `json:"previous_forwarded_epoch,omitempty"`
 	// Original is nil unless a server was running at the adoption.
 	Original *OriginalServer `json:"original,omitempty"`
 	Lineage  Lineage         `json:"lineage,omitzero"`
