@@ -24,6 +24,8 @@ type Lineage struct {
 	BackupStart *domain.Position `json:"backup_start,omitempty"`
 	// SignalChangeTime is the ctime of standby.signal, in Unix nanoseconds, when the agent last started or checked the standby.
 	SignalChangeTime int64 `json:"signal_change_time,omitempty"`
+	// ManualStartTime is the mtime, in Unix nanoseconds, of an accepted postmaster.opts without an agent's command line, or 0 if there was none.
+	ManualStartTime *int64 `json:"manual_start_time,omitempty"`
 }
 
 // GetHighestTimeline returns the highest timeline that any field names.

@@ -19,6 +19,9 @@ import (
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
+// agentArgument is in the postmaster.opts of every server that an agent has started.
+const agentArgument = `"restart_after_crash=off"`
+
 // errStrayTimeline reports a timeline whose number does not show that it holds the saved writes of the earlier ones.
 var errStrayTimeline = errors.New("the timeline belongs to no epoch")
 
@@ -151,7 +154,29 @@ func (e *Engine) hasRunWithReplacedSignal() bool {
 	}
 	// A file copy of another agent's replica can have new times in any order. It still has that agent's command line.
 	options, _ := files.ReadIfPresent(optionsPath)
-	return !isModifiedSince(filepath.Join(e.DataDirectory, "PG_VERSION"), recorded) || !strings.Contains(options, `"restart_after_crash=off"`)
+	return !isModifiedSince(filepath.Join(e.DataDirectory, "PG_VERSION"), recorded) || !strings.Contains(options, agentArgument)
+}
+
+// readManualStartTime returns the mtime of postmaster.opts in Unix nanoseconds, or 0 unless it holds a command line that no agent has built.
+func (e *Engine) readManualStartTime() int64 {
+	path := filepath.Join(e.DataDirectory, "postmaster.opts")
+	// The mtime is read first, since a server that the agent has just started may rewrite the file.
+	info, err := os.Stat(path)
+	// PostgreSQL does not sync the file, so a power loss or a full disk can truncate it.
+	if options, _ := files.ReadIfPresent(path); err != nil || !strings.HasSuffix(options, "\n") || strings.Contains(options, agentArgument) {
+		return 0
+	}
+	return info.ModTime().UnixNano()
+}
+
+// hasUnrecordedStart reports whether the server was started by hand since the agent last ran it, and may have been a primary then.
+func (e *Engine) hasUnrecordedStart() bool {
+	lineage := e.Management.Get().Lineage
+	if lineage.ManualStartTime == nil || lineage.SignalChangeTime != 0 && lineage.SignalChangeTime == e.readSignalChangeTime() {
+		return false
+	}
+	actual := e.readManualStartTime()
+	return actual != 0 && actual != *lineage.ManualStartTime
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
@@ -192,6 +217,7 @@ func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
 	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	err := e.Management.Update(func(m *engine.Management) {
 		m.Lineage.StandbyTimeline, m.Lineage.SignalChangeTime = timeline, e.readSignalChangeTime()
+		m.Lineage.ManualStartTime = new(e.readManualStartTime())
 		if control.IsPrimary() && m.Lineage.Promotion.Timeline < timeline {
 			// checkTimeline has accepted this former primary, which keeps that state until its recovery begins.
 			m.Lineage.Promotion = domain.Position{Timeline: timeline}
@@ -214,16 +240,29 @@ func (e *Engine) recordPromotion(promotion domain.Position) error {
 	return e.Management.Update(func(m *engine.Management) {
 		m.Lineage = engine.Lineage{
 			SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline},
-			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)),
+			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)), ManualStartTime: new(e.readManualStartTime()),
 		}
 	})
 }
 
 // recordRunningPrimary is recordPromotion for a primary that is attached, or that an earlier release has promoted. Its timeline may be below its epoch.
 func (e *Engine) recordRunningPrimary() error {
-	timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
-	if lineage := e.Management.Get().Lineage; err != nil || lineage.Promotion.Timeline == timeline && (lineage.Promotion.LSN != 0 || lineage.BackupStart != nil) {
+	timeline, ancestors, err := pgdata.ReadNewestHistory(e.WALDirectory)
+	lineage := e.Management.Get().Lineage
+	if err == nil && (lineage.Promotion.Timeline != timeline || lineage.Promotion.LSN == 0 && lineage.BackupStart == nil) {
+		err = e.recordPromotion(domain.Position{Timeline: timeline})
+	}
+	if err != nil {
 		return err
 	}
-	return e.recordPromotion(domain.Position{Timeline: timeline})
+	err = e.Management.Update(func(m *engine.Management) {
+		m.Lineage.ManualStartTime = new(e.readManualStartTime())
+		if m.Lineage.Promotion.LSN == 0 {
+			m.Lineage.ConfirmedStart = domain.Position{Timeline: timeline, LSN: ancestors.GetStart()}
+		}
+	})
+	if err != nil {
+		slog.Warn("the primary's fork and start time are not recorded", "resource", e.Resource.Name, "error", err)
+	}
+	return nil
 }

@@ -40,6 +40,8 @@ type unreachableUpstream struct{ engine.Upstream }
 
 func (unreachableUpstream) GetSealedPosition() domain.Position { return domain.Position{} }
 
+func (unreachableUpstream) IsRemote() bool { return false }
+
 func (unreachableUpstream) Dial(context.Context, bool) (net.Conn, engine.Description, error) {
 	return nil, engine.Description{}, net.ErrClosed
 }
@@ -143,4 +145,50 @@ func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) 
 	_, err := e.Freeze(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, e.dataState.DiscardedPosition)
+}
+
+func TestAChangeOfTheSignalsMetadataDoesNotHideAStartByHand(t *testing.T) {
+	t.Parallel()
+	source := testserver.StartPostgres(t)
+	standby, _ := startRestoredBackup(t, source, engine.Lineage{}, "-R")
+	standby.recordStandby(0, 1)
+	e, _ := startRestoredBackup(t, source, standby.Management.Get().Lineage, "-R")
+	options, err := os.Stat(filepath.Join(e.DataDirectory, "postmaster.opts"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return os.Chmod(e.GetStandbySignalPath(), 0o600) == nil && e.readSignalChangeTime() > options.ModTime().UnixNano()
+	}, time.Minute, 10*time.Millisecond)
+	tablespaces, err := e.readTablespaces()
+	require.NoError(t, err)
+	require.Equal(t, []string{standbyFilesName}, tablespaces.ListMissing())
+	earlierRelease := describeUpstream(unreachableUpstream{}, engine.Description{})
+	require.Equal(t, []string{standbyFilesName}, tablespaces.ListLost(earlierRelease.Tablespaces))
+}
+
+func TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	isIncomplete := func() bool {
+		_, err := e.Freeze(t.Context())
+		require.NoError(t, errors.Join(err, e.defect))
+		return e.dataState.Incomplete
+	}
+	require.False(t, isIncomplete(), "the management file of an earlier release")
+	require.NoError(t, e.recordRunningPrimary())
+	require.False(t, isIncomplete(), "the start before the adoption")
+	require.NoError(t, os.Chtimes(filepath.Join(e.DataDirectory, "postmaster.opts"), time.Time{}, time.Unix(1, 0)))
+	require.True(t, isIncomplete(), "another start, at any time of the clock")
+	instancetest.WriteFile(t, "", e.DataDirectory, "postmaster.opts")
+	require.False(t, isIncomplete(), "a power loss has emptied the file")
+	instancetest.WriteFile(t, fmt.Sprintf("%q\n", e.Configuration.BuildServerArguments()), e.DataDirectory, "postmaster.opts")
+	require.False(t, isIncomplete(), "a start by the agent")
+}
+
+func TestAnotherForkOfTheAdoptedTimelineIsStray(t *testing.T) {
+	t.Parallel()
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	instancetest.WriteFile(t, "1\t0/2000\n", pgdata.GetHistoryPath(e.WALDirectory, 2))
+	require.NoError(t, errors.Join(e.recordRunningPrimary(), e.checkTimeline()))
+	instancetest.WriteFile(t, "1\t0/1000\n", pgdata.GetHistoryPath(e.WALDirectory, 2))
+	require.ErrorIs(t, e.checkTimeline(), errStrayTimeline)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -108,9 +109,12 @@ func (e *Engine) hasReceivedDamage(ctx context.Context) bool {
 }
 
 func describeUpstream(upstream engine.Upstream, description engine.Description) repair.Upstream {
+	// An upstream of an earlier release does not report this entry.
+	tablespaces := pgdata.Tablespaces{standbyFilesName: true}
+	maps.Copy(tablespaces, description.Tablespaces)
 	return repair.Upstream{
 		SystemID: description.SystemID, Position: description.Position, History: description.History, IsRemote: upstream.IsRemote(),
-		Tablespaces: description.Tablespaces, IsOpening: description.IsOpening, MajorityLSN: description.MajorityLSN,
+		Tablespaces: tablespaces, IsOpening: description.IsOpening, MajorityLSN: description.MajorityLSN,
 	}
 }
 
