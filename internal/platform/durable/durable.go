@@ -29,15 +29,26 @@ func SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// CheckFreeSpace returns an error if the disk of directory is too full for a server to start on.
+// CheckFreeSpace returns an error if the disk of directory is read-only, or too full for a server to start on.
 func CheckFreeSpace(directory string) error {
-	const minFreeSpace = 256 << 20
 	var filesystem unix.Statfs_t
 	if err := unix.Statfs(directory, &filesystem); err != nil {
 		return fmt.Errorf("statfs %s: %w", directory, err)
 	}
+	return checkFilesystem(directory, filesystem)
+}
+
+func checkFilesystem(directory string, filesystem unix.Statfs_t) error {
+	const minFreeSpace, minFreeInodeCount = 256 << 20, 1000
 	if freeSpace := filesystem.Bavail * uint64(filesystem.Bsize); freeSpace < minFreeSpace {
 		return fmt.Errorf("the disk of %s has %d bytes free, expected at least %d", directory, freeSpace, minFreeSpace)
+	}
+	// A file system that allocates inodes on demand reports a total of 0.
+	if filesystem.Files > 0 && filesystem.Ffree < minFreeInodeCount {
+		return fmt.Errorf("the disk of %s has %d inodes free, expected at least %d", directory, filesystem.Ffree, minFreeInodeCount)
+	}
+	if filesystem.Flags&unix.ST_RDONLY != 0 {
+		return fmt.Errorf("the disk of %s is mounted read-only", directory)
 	}
 	return nil
 }
