@@ -90,7 +90,9 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	if err != nil {
 		return err
 	}
-	defer e.PreserveSegments(slices.DeleteFunc(segments, func(segment pgdata.Segment) bool { return !segment.EndsBefore(fork, segmentSize) }), segmentSize)()
+	segments = slices.DeleteFunc(segments, func(segment pgdata.Segment) bool { return !segment.EndsBefore(fork, segmentSize) })
+	defer e.Archive.PreserveReadyFiles(segments, segmentSize)()
+	defer e.PreserveSegments(segments, segmentSize)()
 	omitSegments := replication.OmitSegmentsOutside(fork, description.Position.LSN, segmentSize)
 	copyReplies := func(ctx context.Context, destination io.Writer, source io.Reader) error {
 		return omitSegments(ctx, destination, pacedReader{source, func(byteCount int) error { return e.Budget.WaitForBytes(ctx, byteCount) }})

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,4 +79,20 @@ func (t *Tracker) removeArchivedBacklogLocked() {
 	}
 	// This succeeds once the directory is empty.
 	_ = os.Remove(t.getBacklogPath(""))
+}
+
+// PreserveReadyFiles returns a function that undoes pg_rewind's removal of the status files of those segments that await the
+// archiver. With archive_mode=always no successor archives them. ReleaseBacklog handles the other modes afterwards.
+func (t *Tracker) PreserveReadyFiles(segments []pgdata.Segment, segmentSize domain.LSN) (restore func()) {
+	// Without a listing, the restartpoint that would remove a segment offers it again.
+	ready, _ := t.listReadyFiles()
+	return func() {
+		for _, segment := range segments {
+			if name := segment.FormatName(segmentSize); slices.Contains(ready, name) {
+				if err := errors.Join(files.RemoveIfPresent(t.getStatusPath(name+doneSuffix)), os.WriteFile(t.getStatusPath(name+readySuffix), nil, 0o600)); err != nil {
+					slog.Warn("a segment is not offered to the archiver after the rewind", "resource", t.Resource, "segment", name, "error", err)
+				}
+			}
+		}
+	}
 }
