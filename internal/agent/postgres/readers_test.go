@@ -42,3 +42,26 @@ func TestOnlyTheReaderThatBlocksTheReplayIsEnded(t *testing.T) {
 		require.NoError(t, unrelated.Ping(t.Context()), sql)
 	}
 }
+
+func TestAReaderThatBlocksTheReplayIsEndedAfterItHasReleasedItsSnapshot(t *testing.T) {
+	t.Parallel()
+	source := testserver.StartPostgres(t, "autovacuum=off")
+	runOnSource := instancetest.OpenSession(t, newTestEngine(t, source).Instance)
+	runOnSource("CREATE TABLE public.vacuumed AS SELECT 1 AS id")
+	standby := source.StartCopy(t, func(directory string) { copyBaseBackup(t, source, directory, "-R") }, "max_standby_streaming_delay=-1")
+	e := newTestEngine(t, standby)
+	instancetest.OpenSession(t, e.Instance)
+	reader, err := pgx.Connect(t.Context(), standby.URL)
+	require.NoError(t, err)
+	defer reader.Close(t.Context())
+	require.NoError(t, reader.PgConn().Exec(t.Context(), "BEGIN; DECLARE held CURSOR FOR SELECT").Close())
+	runOnSource("DELETE FROM public.vacuumed", "VACUUM (TRUNCATE false) public.vacuumed", "SELECT pg_logical_emit_message(true, 'test', '')")
+	require.Eventually(t, func() bool {
+		return e.Pool.QueryRow(t.Context(), "SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'").Scan() == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, reader.PgConn().Exec(t.Context(), "CLOSE held").Close())
+	require.Eventually(t, func() bool {
+		const query = "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)"
+		return e.EndBlockingReaders(t.Context(), nil) == nil && e.Pool.QueryRow(t.Context(), query, reader.PgConn().PID()).Scan() == nil
+	}, time.Minute, 10*time.Millisecond)
+}
