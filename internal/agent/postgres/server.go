@@ -58,6 +58,8 @@ type Engine struct {
 	isCopyUntested atomic.Bool
 	// stallCount counts the stalls of the replay since it last completed a promotion or asked for WAL.
 	stallCount atomic.Int32
+	// isFreeingSender is set while terminateNewestConsumer runs.
+	isFreeingSender atomic.Bool
 	// sealMethod holds a sealMethod.
 	sealMethod atomic.Int32
 	// preparedAt is the time of the last Preflight.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,4 +49,33 @@ func TestAStandbyGetsTheWALSenderOfTheNewestChangeConsumer(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	defer standby.Close(t.Context())
 	require.NotContains(t, listActiveSlots(), "newest")
+}
+
+func TestAChangeConsumerThatReconnectsBeforeTheStandbyIsTerminatedAgain(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "wal_level=logical", "wal_sender_timeout=0")
+	e := newTestEngine(t, server)
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	startConsumer := func(slotName string) (isTerminated func() bool) {
+		runSQL("SELECT pg_create_logical_replication_slot('" + slotName + "', 'test_decoding')")
+		consumer, err := pgconn.Connect(t.Context(), server.URL+"&replication=database")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = consumer.Close(t.Context()) })
+		consumer.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION SLOT " + slotName + " LOGICAL 0/0"})
+		require.NoError(t, consumer.Frontend().Flush())
+		// The first message may already report the termination.
+		_, _ = consumer.ReceiveMessage(t.Context())
+		return func() bool {
+			return e.Pool.QueryRow(t.Context(), "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)", consumer.PID()).Scan() == nil
+		}
+	}
+	isOldestTerminated, isNewestTerminated := startConsumer("oldest"), startConsumer("newest")
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	defer task.Wait()
+	defer cancel()
+	task.Go(func() { e.terminateNewestConsumer(ctx) })
+	require.Eventually(t, isNewestTerminated, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, startConsumer("reconnected"), time.Minute, 10*time.Millisecond)
+	require.False(t, isOldestTerminated())
 }
