@@ -252,3 +252,20 @@ func TestTheCopyOfADroppedSlotDoesNotCountForANewOneOfItsName(t *testing.T) {
 	c.runRound()
 	require.Empty(t, c.standby.ListCopies())
 }
+
+func TestAStandbyThatMissesADropHasTheNewSlotOfThatNameAfterItsNextRound(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	c.isUnreachable = true
+	c.primary.runSQL("INSERT INTO payments VALUES (1)", "SELECT pg_drop_replication_slot('decoder')", createSlotSQL)
+	c.runRound()
+	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, IsNew: !c.primary.IsReplicated("decoder")}}}
+	findings := preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies()}, "standby")
+	require.False(t, c.replicator.HasPendingDrop(), "an unreachable standby must not delay every reply")
+	knownbug.Expect(t, "W26", len(findings) == 0, "until its next round, the dropped slot's copy on a standby that has missed the drop counts for the new slot")
+	c.isUnreachable = false
+	c.runRound()
+	c.primary.runSQL("INSERT INTO payments VALUES (2)")
+	c.promoteStandby()
+	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:2"}, c.standby.consumeInserts())
+}
