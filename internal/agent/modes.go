@@ -177,9 +177,10 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 
 // pollStandby reports the replay position. The goal counts as reached while the standby answers.
 func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
-	var isDiskFull bool
+	var isDiskFull, wasDiskHung bool
 	var diskCheckedAt, advancedAt time.Time
 	var previous domain.Position
+	var diskWait diskWaitTimer
 	for ctx.Err() == nil {
 		progress, err := s.readStandbyProgress(ctx)
 		if errors.Is(err, errNotStandby) {
@@ -195,10 +196,15 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 		// The agent itself suspends a recovery for moments, to pace it.
 		monitor, canMonitor := s.engine.(engine.ReplayMonitor)
 		isSuspended := canMonitor && progress.IsStandby && time.Since(advancedAt) >= liveness.FrozenTimeout && monitor.IsReplaySuspended(progress.Position.LSN)
+		isDiskHung := canMonitor && progress.IsStandby && time.Since(advancedAt) >= liveness.FrozenTimeout && diskWait.observeActivity(monitor.SampleDiskWait())
 		interval := startingPollInterval
 		s.updateReport(goal, func(report *serverReport) {
 			report.ReachedGoalID, report.keyCount = 0, progress.KeyCount
 			report.DiskFull, report.SavedRank = progress.IsStandby && isDiskFull, progress.SavedRank
+			// Such a standby still answers, but another must take the stream from the other site.
+			if isDiskHung || wasDiskHung {
+				report.Disconnected = isDiskHung
+			}
 			if err != nil || !progress.IsStandby || report.needsOperator {
 				return
 			}
@@ -222,13 +228,31 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 			if isSuspended {
 				report.isStreaming, report.blocker = false, "its startup process is suspended"
 			}
+			if isDiskHung {
+				report.ReachedGoalID, report.isStreaming, report.blocker = 0, false, "its replication waits for a disk that does not answer"
+			}
 		})
+		wasDiskHung = isDiskHung
 		select {
 		case <-time.After(interval):
 		case <-s.trackingChanged:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// diskWaitTimer times a process that waits for the disk and does no work.
+type diskWaitTimer struct {
+	activity  liveness.Activity
+	startedAt time.Time
+}
+
+// observeActivity reports whether the wait has lasted for liveness.FlushTimeout.
+func (t *diskWaitTimer) observeActivity(activity liveness.Activity) (isHung bool) {
+	if activity != t.activity {
+		t.activity, t.startedAt = activity, time.Now()
+	}
+	return activity.IsWaitingForDisk && time.Since(t.startedAt) >= liveness.FlushTimeout
 }
 
 // readStandbyProgress returns errNotStandby for a server that answers as a primary although the engine has started

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -40,6 +42,46 @@ func TestAFollowerThatAnswersAsAPrimaryIsRestartedUnlessItAwaitsItsDemotion(t *t
 	s.pollStandby(ctx, goal)
 	require.NotEqual(t, goal.Incarnation, s.getReport().Incarnation)
 	require.Equal(t, errNotStandby.Error(), s.getReport().blocker)
+}
+
+// diskBoundEngine is a standby whose replay waits for the disk at a constant position.
+type diskBoundEngine struct {
+	engine.Engine
+	workCount, workPerSample uint64
+}
+
+func (*diskBoundEngine) ReadProgress(context.Context) (engine.Progress, error) {
+	return engine.Progress{IsStandby: true, Position: domain.Position{Timeline: 2, LSN: 1}}, nil
+}
+
+func (*diskBoundEngine) IsReplaySuspended(domain.LSN) bool { return false }
+
+func (e *diskBoundEngine) SampleDiskWait() liveness.Activity {
+	e.workCount += e.workPerSample
+	return liveness.Activity{IsWaitingForDisk: true, WorkCount: e.workCount}
+}
+
+func TestAStandbyIsNotReadyWhileItsDiskHangs(t *testing.T) {
+	directory := t.TempDir()
+	process := engine.NewProcess(directory, filepath.Join(directory, "server.log"), func() {})
+	process.SetOwned(true)
+	require.NoError(t, process.Start("sleep", []string{"600"}))
+	defer process.Kill()
+	synctest.Test(t, func(t *testing.T) {
+		server, goal := &diskBoundEngine{}, ownership.Goal{ID: 1, Mode: ownership.ModeFollow}
+		s := &supervisor{engine: server, process: process, onChange: func() {}}
+		isReadyAfter := func(duration time.Duration) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			s.pollStandby(ctx, goal)
+			return s.getReport().ReachedGoalID == goal.ID
+		}
+		require.True(t, isReadyAfter(liveness.FlushTimeout/2))
+		require.False(t, isReadyAfter(2*liveness.FlushTimeout))
+		require.True(t, s.getReport().Disconnected)
+		server.workPerSample = 1
+		require.True(t, isReadyAfter(2*liveness.FlushTimeout), "a slow disk")
+	})
 }
 
 // frozenEngine has a log that ends at position.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
@@ -19,14 +18,14 @@ func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
 	require.NotEqual(t, disconnected.name, s.stores["ridge"].record.Primary)
 }
 
-func TestKnownBugAFollowerKeepsAPrimaryThatAnswersAndDoesNotAdvance(t *testing.T) {
+func TestAFollowerReplacesAPrimaryWhoseDiskHangs(t *testing.T) {
 	s := newSimulation(1)
 	hung := s.findMachine(s.stores["ridge"].record.Primary)
-	// Its agent then reports what it does on a hung disk: a connected standby with a constant position.
-	hung.pausedReplayLength = len(hung.log)
+	// Its agent then reports what it does on a hung disk: a disconnected standby with a constant position.
+	hung.pausedReplayLength, hung.isDiskHung = len(hung.log), true
 	s.runFor(30 * time.Second)
 	require.Less(t, hung.state.Position.LSN, getPosition(s.savedLog).LSN)
-	knownbug.Expect(t, "H95", s.stores["ridge"].record.Primary == hung.name, "no other replica takes the stream from the owner")
+	require.NotEqual(t, hung.name, s.stores["ridge"].record.Primary)
 }
 
 func TestAFollowerKeepsItsPrimaryThroughACutOfTheWholeLink(t *testing.T) {

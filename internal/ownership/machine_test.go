@@ -74,6 +74,7 @@ type machine struct {
 	hangingTask  ownership.TaskKind
 	// pausedReplayLength, unless 0, is where the replay stands. The replica still flushes that timeline.
 	pausedReplayLength int
+	isDiskHung         bool
 
 	// goal is what the server has begun to pursue.
 	goal         ownership.Goal
@@ -303,7 +304,7 @@ func (m *machine) replicateLog() {
 		m.streamFrom(upstream)
 	}
 	m.downstreams.AdvanceTimeline(getPosition(m.log).Timeline)
-	m.state.Disconnected = !m.isStreaming && !m.needsOperator
+	m.state.Disconnected = !m.isStreaming && !m.needsOperator || m.isDiskHung
 	m.state.Position, m.state.MajorityLSN, m.state.ReachedGoalID = getPosition(m.log), domain.LSN(m.getMajorityLength()), 0
 	if m.isCache {
 		m.state.MajorityLSN = m.state.Position.LSN
@@ -314,7 +315,7 @@ func (m *machine) replicateLog() {
 	if m.pausedReplayLength > 0 {
 		m.state.Position = getPosition(m.log[:m.pausedReplayLength])
 	}
-	if len(m.log) > 0 && !m.needsOperator {
+	if len(m.log) > 0 && !m.needsOperator && !m.isDiskHung {
 		m.state.ReachedGoalID = m.goal.ID
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/budget"
+	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -154,6 +155,8 @@ type CommitWatcher interface {
 type ReplayMonitor interface {
 	// IsReplaySuspended reports whether the log after replayedLSN waits for a process that a signal has stopped.
 	IsReplaySuspended(replayedLSN domain.LSN) bool
+	// SampleDiskWait returns the activity of a process that receives or replays the log, if one is waiting for the disk.
+	SampleDiskWait() liveness.Activity
 }
 
 // RestartScheduler is an Upstream whose commits wait for its standbys.

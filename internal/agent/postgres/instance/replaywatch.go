@@ -3,13 +3,17 @@ package instance
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const replaySampleInterval = 250 * time.Millisecond
+
+var receiverTitlePattern = regexp.MustCompile(`^postgres: (.*: )?walreceiver `)
 
 // WatchReplay returns engine.ErrReplayStalled once the server's startup process has done no work for timeout, or
 // else the error of ctx. It counts samples, so a pause of the agent is not taken for one of the server.
@@ -48,4 +52,17 @@ func (i *Instance) IsStartupProcessStopped() bool {
 	}
 	defer func() { _ = startup.Release() }()
 	return engine.ReadActivity(startup.Pid).IsStopped
+}
+
+// SampleDiskWait implements a part of engine.ReplayMonitor.
+func (i *Instance) SampleDiskWait() liveness.Activity {
+	children, _ := engine.ListChildren(i.Process.GetPID())
+	for _, pid := range children {
+		if title := engine.ReadCommandLine(pid); startupTitlePattern.MatchString(title) || receiverTitlePattern.MatchString(title) {
+			if activity := engine.ReadActivity(pid); activity.IsWaitingForDisk {
+				return activity
+			}
+		}
+	}
+	return liveness.Activity{}
 }
