@@ -11,3 +11,6 @@
 **Test.** `TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas`.
 
 **Cost.** An intact former primary that was started by hand is copied too, and the election may need both other replicas.
+
+**Still open.** `pg_ctl restart` repeats the agent's command line, and `postgres --single` does not write the file. The same test expects the first case. Both also bypass the fix of L60 if a
+`chown` follows. Comparing a checksum of the last WAL records before a standby follows would cover every such start, and has not been tried.

@@ -16,3 +16,7 @@ site's standbys have dropped their copies.
 **Still open.** For a direct client, whose reply no agent can hold, and if the standby that wins did not answer in that time.
 `TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover` expects that.
 No fix is possible for the direct client: if the host fails just after the reply, the survivors hold the same bytes as without the drop, and discarding every copy would lose the other slots.
+
+If the slot is created again while a standby is unreachable, that standby's old copy counts for the new slot. Its next round advances the copy to the new slot's position.
+`TestAStandbyThatMissesADropHasTheNewSlotOfThatNameAfterItsNextRound` shows both. Waiting for every standby before a slot counts as replicated was rejected by reading: one stopped
+replica would block each handoff.
