@@ -3,5 +3,8 @@
 - **Found by:** A model tester.
 - **Symptom:** After `SET TIME ZONE`, and an `ANALYZE` or a new `search_path`, a prepared count was 33 before a handoff and 24 after it.
 - **Cause:** W9's fix restores a statement under the settings of its Parse. The server analyzes it again under the current ones after an invalidation, which the gate does not see.
-- **Open:** A trial closed each session whose time settings differ from those of such a Parse. It closed sessions that move correctly today, and still missed a setting that had returned to its first value, so it was undone. Marking the statements at each reported change is untried.
-- **Test:** `TestKnownBugATimeConstantChangesAtAHandoff` is expected to fail.
+- **Fix:** A reported change of `DateStyle`, `IntervalStyle` or `TimeZone` makes that setting ambiguous for every existing statement. A session with a time constant in one is named and closed.
+  Comparing the settings only at the capture was tried first, and missed one that had returned to its first value.
+- **Open:** The server does not report a change that ends within its round trip, and can analyze a statement under it.
+- **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`, which had expected such sessions to move. `TestKnownBugATimeConstantChangesAtAHandoff` is expected to fail.
+- **Cost:** Such sessions are closed even if the server has not analyzed the statement again, or if a string only looks like a time.

@@ -73,8 +73,8 @@ func TestKnownBugATimeConstantChangesAtAHandoff(t *testing.T) {
 		results, err := connection.PgConn().Exec(t.Context(), "EXECUTE sql").ReadAll()
 		return err == nil && string(results[0].Rows[0][0]) != expected
 	}
-	knownbug.Expect(t, "W46", changesAtHandoff(prepare, "SET TIME ZONE 'Asia/Tokyo'; SET search_path = pg_catalog", "EXECUTE sql", "RESET TIME ZONE"),
+	knownbug.Expect(t, "W46", changesAtHandoff(prepare, "BEGIN; "+setLocal+"; SET search_path = pg_catalog; EXECUTE sql; COMMIT"),
 		"a constant that the server has evaluated again returns to the value of its Parse")
-	knownbug.Expect(t, "W47", changesAtHandoff("BEGIN; "+setLocal, "COMMIT; "+prepare+"; BEGIN; "+setLocal, "COMMIT", "SET TIME ZONE 'Asia/Tokyo'"),
+	knownbug.Expect(t, "W47", changesAtHandoff("UPDATE pg_settings SET setting = 'Asia/Tokyo' WHERE name = 'TimeZone'; "+prepare+"; RESET TIME ZONE"),
 		"a constant is restored under a TimeZone that its Parse did not have")
 }

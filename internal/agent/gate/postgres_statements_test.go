@@ -105,12 +105,34 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		pair := f.connectPair()
 		pair.prepareStatement("protocol", constants)
 		pair.runQuery("PREPARE sql AS " + constants)
-		for _, setting := range []string{"DateStyle = 'ISO, DMY'", "TimeZone = 'Asia/Tokyo'", "standard_conforming_strings = off"} {
+		for _, setting := range []string{"standard_conforming_strings = off", "standard_conforming_strings = on"} {
 			prepare()
 			pair.runQuery("SET " + setting)
 			f.handOff()
 			pair.runStatement("protocol")
 			pair.runQuery("EXECUTE sql")
+		}
+	})
+
+	runWithAndWithoutPreparation(t, server, "constants that the server may have evaluated again", func(f postgresFixture, prepare func()) {
+		for _, change := range [][]string{{"SET DateStyle = 'ISO, DMY'"}, {"SET TIME ZONE 'Asia/Tokyo'"}, {"SET TIME ZONE 'Asia/Tokyo'", "RESET TIME ZONE"}} {
+			protocol, sql, later := f.connectPair(), f.connectPair(), f.connectPair()
+			protocol.prepareStatement("protocol", constants)
+			sql.runQuery("PREPARE sql AS " + constants)
+			later.prepareStatement("plain", "SELECT 'text'")
+			prepare()
+			for _, query := range change {
+				protocol.runQuery(query)
+				sql.runQuery(query)
+				later.runQuery(query)
+			}
+			later.prepareStatement("protocol", constants)
+			later.runQuery("PREPARE sql AS " + constants)
+			f.handOff()
+			requireClosedAtHandoff(f, protocol.proxied, "constants")
+			requireClosedAtHandoff(f, sql.proxied, "constants")
+			later.runStatement("protocol")
+			later.runQuery("EXECUTE sql")
 		}
 	})
 

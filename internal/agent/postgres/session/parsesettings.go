@@ -150,6 +150,8 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 		log.mayHaveRunStoredCode = true
 	case kind == pgwire.ReplyParameterStatus:
 		s.state.ReportedSettings, s.encodedState = current, nil
+		name, _, _ := strings.Cut(string(body), "\x00")
+		s.markStatementsBeforeChange(name)
 		for _, late := range log.lateStatements {
 			for _, changed := range late.ParseSettings.listDifferences(current) {
 				if !slices.Contains(late.assignedSettings, strings.ToLower(changed.Name)) {
@@ -168,6 +170,22 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 			log.prepareSettings = map[parseSettings]bool{}
 		}
 		log.prepareSettings[current] = true
+	}
+}
+
+// markStatementsBeforeChange follows a reported change of settingName. After an invalidation, which the gate does not see, the
+// server evaluates the time constants of a statement again, under the settings of that moment.
+func (s *Session) markStatementsBeforeChange(settingName string) {
+	if !slices.Contains(parseSettingNames[2:], settingName) {
+		return
+	}
+	for _, prepared := range s.process.statements {
+		if !slices.Contains(prepared.assignedSettings, strings.ToLower(settingName)) {
+			prepared.ParseSettings, s.hasExportedStatements = prepared.ParseSettings.markAmbiguous(settingName), false
+		}
+	}
+	for name, unknown := range s.process.parseLog.preparedNames {
+		s.process.parseLog.preparedNames[name] = mergeNames(unknown, []string{settingName})
 	}
 }
 
