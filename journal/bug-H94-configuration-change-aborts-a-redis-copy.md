@@ -2,5 +2,6 @@
 
 - **Found by:** A model tester.
 - **Symptom:** A full copy was aborted when the configuration changed.
-- **Open:** It has not been reproduced since, its cause is not established, and no fix was tried.
-- **Test:** None yet.
+- **Cause:** A change closes every replication connection, so that a replica has the change before any later write.
+- **Open:** No fix was tried. Sparing a copy must keep that order.
+- **Test:** `TestKnownBugAConfigurationChangeClosesACopy` is expected to fail.
