@@ -215,6 +215,7 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 					report.Restart = ""
 				}
 				report.CaughtUp, report.isStreaming, report.blocker = true, true, ""
+				report.CaughtUpLocally = !s.isCache && !upstream{supervisor: s, goal: goal}.IsRemote()
 			}
 			// Such a standby votes, but a handoff should go to one that can prepare the sessions.
 			if progress.RefusesConnections {

@@ -58,7 +58,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Disconnected: n.replica.Disconnected,
 		DiskFull:     n.replica.DiskFull,
 		Restart:      n.replica.Restart,
-		CatchingUp:   n.goal.Mode == ModeFollow && !n.replica.CaughtUp,
+		CatchingUp:   n.goal.Mode == ModeFollow && (!n.replica.CaughtUp || n.replica.CaughtUpLocally),
 	}
 }
 

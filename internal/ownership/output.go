@@ -123,7 +123,7 @@ type TunnelPolicy struct {
 	IsDryRun bool
 	// IsMarkerOverdue is set while the site takes no write because its new primary waits for a standby.
 	IsMarkerOverdue bool
-	// IsUpstreamCatchingUp is set at a follower whose primary has not reached the owner's position since it was restarted or copied.
+	// IsUpstreamCatchingUp is set at a follower whose primary has not reached the owner's position since it was appointed, restarted or copied.
 	IsUpstreamCatchingUp bool
 	// CanRestart answers RestartRequested.
 	CanRestart bool
@@ -145,6 +145,9 @@ type ReplicaState struct {
 	// CaughtUp is set once this incarnation has reached a position that its upstream sampled after
 	// the incarnation began, or has been promoted.
 	CaughtUp bool
+	// CaughtUpLocally is set if the last upstream that the standby has caught up with is at its own site. At a
+	// follower, that upstream can be any distance behind the owner.
+	CaughtUpLocally bool
 	// Disconnected is set in ModeFollow while the last attempt to connect to the upstream has failed.
 	Disconnected bool
 	// SavedRank is set in ModeFollow without Config.HasWAL. It is a position of ModeFreeze that the replica

@@ -43,7 +43,7 @@ type Announcement struct {
 	Disconnected bool         `json:"disconnected,omitempty"`
 	DiskFull     bool         `json:"disk_full,omitempty"`
 	Restart      RestartPhase `json:"restart,omitempty"`
-	// CatchingUp is set until a standby has ReplicaState.CaughtUp.
+	// CatchingUp is set until a standby has caught up with an upstream at the other site.
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.
 	Suspects bool `json:"suspects,omitempty"`
