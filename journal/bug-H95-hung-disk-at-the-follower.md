@@ -8,6 +8,8 @@
 
 **Fix.** A standby counts as disconnected and not ready once its WAL receiver or startup process has waited for the disk for 20 s without any work.
 
-**Test.** `TestAStandbyIsNotReadyWhileItsDiskHangs`, `TestAFollowerReplacesAPrimaryWhoseDiskHangs`.
+**Test.** `TestAStandbyIsNotReadyWhileItsDiskHangs`, `TestAFollowerReplacesAPrimaryWhoseDiskHangs`, `TestOnlyTheReceiverAndTheStartupProcessCountAsADiskWait`.
+
+**Still open.** A primary that stops advancing for another reason is kept: `TestKnownBugAFollowerKeepsAPrimaryThatAnswersAndDoesNotAdvance`.
 
 **Cost.** An idle standby's processes are read from `/proc` at each poll.

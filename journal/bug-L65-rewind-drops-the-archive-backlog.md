@@ -11,3 +11,4 @@
 **Test.** `TestASegmentBeforeTheForkStillAwaitsTheArchiverAfterARewind`.
 
 **Cost.** None. A full copy, which also follows a failed rewind, still discards a backlog in that mode.
+`TestKnownBugACopyDiscardsTheBacklogIfArchiveModeIsAlways` shows that nothing is retained, without running a copy.

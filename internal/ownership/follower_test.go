@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
@@ -16,6 +17,16 @@ func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
 	s.runFor(time.Second)
 	require.True(t, s.runUntil(10*time.Second, s.isHealthy))
 	require.NotEqual(t, disconnected.name, s.stores["ridge"].record.Primary)
+}
+
+func TestKnownBugAFollowerKeepsAPrimaryThatAnswersAndDoesNotAdvance(t *testing.T) {
+	s := newSimulation(1)
+	hung := s.findMachine(s.stores["ridge"].record.Primary)
+	// Its agent reports a connected standby with a constant position, since no process waits for the disk.
+	hung.pausedReplayLength = len(hung.log)
+	s.runFor(30 * time.Second)
+	require.Less(t, hung.state.Position.LSN, getPosition(s.savedLog).LSN)
+	knownbug.Expect(t, "H95", s.stores["ridge"].record.Primary == hung.name, "no other replica takes the stream from the owner")
 }
 
 func TestAFollowerReplacesAPrimaryWhoseDiskHangs(t *testing.T) {

@@ -98,9 +98,7 @@ func (c *modelCluster) backUpStores() (restoreStores func()) {
 	}
 }
 
-func TestRestoreOfBothStoresKeepsALaterRollback(t *testing.T) {
-	c := startClusterAt(t, 100)
-	c.requireOutcome(api.CommandDone, buildAdvance("accounts", 20))
+func requireRollbackSurvivesRestore(t *testing.T, c *modelCluster) {
 	restoreStores := c.backUpStores()
 	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
 	restoreStores()
@@ -111,6 +109,19 @@ func TestRestoreOfBothStoresKeepsALaterRollback(t *testing.T) {
 		}
 	}
 	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestRestoreOfBothStoresKeepsALaterRollbackOfAShiftingBatch(t *testing.T) {
+	c := startClusterAt(t, 20)
+	requireRollbackSurvivesRestore(t, c)
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestRestoreOfBothStoresKeepsALaterRollback(t *testing.T) {
+	c := startClusterAt(t, 100)
+	c.requireOutcome(api.CommandDone, buildAdvance("accounts", 20))
+	requireRollbackSurvivesRestore(t, c)
 	require.EqualValues(t, 20, c.getBatchStatus(north, 1).Weight)
 	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
 }

@@ -19,19 +19,19 @@ import (
 )
 
 // runSlowAction calls a control node that needs actionDuration, and that meanwhile delays every other answer by answerDelay.
-func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) error {
+func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) (elapsed time.Duration, err error) {
 	t.Parallel()
-	var hasStarted atomic.Bool
+	var startedAt atomic.Pointer[time.Time]
 	mux := http.NewServeMux()
 	rpc.GetStatus.Register(mux, func(context.Context, *api.GetStatusRequest) (*api.Status, error) {
 		return &api.Status{IsLinkUp: true}, nil
 	})
 	rpc.Evacuate.Register(mux, func(ctx context.Context, _ *api.EvacuateRequest) (*api.Evacuation, error) {
-		hasStarted.Store(true)
+		startedAt.Store(new(time.Now()))
 		return &api.Evacuation{}, clock.Sleep(ctx, actionDuration)
 	})
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if hasStarted.Load() {
+		if startedAt.Load() != nil {
 			_ = clock.Sleep(t.Context(), answerDelay)
 		}
 		mux.ServeHTTP(writer, request)
@@ -44,15 +44,19 @@ func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) erro
 	operator := New(map[domain.Site][]string{"north": {listener.Addr().String()}}, identitytest.NewUser(identity.RoleAdmin))
 	defer operator.Close()
 	_, err = CallWithoutTimeout(t.Context(), operator, rpc.Evacuate, &api.EvacuateRequest{})
-	return err
+	require.NotNil(t, startedAt.Load(), "the action has not reached the control node: %v", err)
+	return time.Since(*startedAt.Load()), err
 }
 
 func TestAnActionEndsIfItsControlNodeFallsSilent(t *testing.T) {
-	require.ErrorAs(t, runSlowAction(t, 4*silenceTimeout, time.Hour), new(SilenceError))
+	elapsed, err := runSlowAction(t, 4*silenceTimeout, time.Hour)
+	require.ErrorAs(t, err, new(SilenceError))
+	require.Less(t, elapsed, silenceTimeout+time.Second)
 }
 
 func TestAnActionOutlastsTheSilenceTimeoutWhileItsControlNodeAnswersLate(t *testing.T) {
-	require.NoError(t, runSlowAction(t, silenceTimeout+2*time.Second, silenceTimeout/4))
+	_, err := runSlowAction(t, silenceTimeout+2*time.Second, silenceTimeout/4)
+	require.NoError(t, err)
 }
 
 func TestAnActionEndsIfItsAgentFallsSilent(t *testing.T) {
