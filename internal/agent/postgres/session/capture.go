@@ -165,8 +165,9 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 	for _, row := range rows["channel"] {
 		s.state.Channels = append(s.state.Channels, row.name)
 	}
+	statementRows := slices.Concat(rows["sql"], rows["protocol"])
 	if len(rows["temporary"]) > 0 {
-		if err := s.captureTemporaryTables(server, code); err != nil {
+		if err := s.captureTemporaryTables(server, code, statementRows); err != nil {
 			return err
 		}
 	}
@@ -179,7 +180,7 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 	if err := s.captureModules(code); err != nil {
 		return err
 	}
-	return s.reconcileStatements(server, append(rows["sql"], rows["protocol"]...))
+	return s.reconcileStatements(server, statementRows)
 }
 
 // runCaptureQueries runs one transaction of capture queries, and groups their rows by kind.

@@ -120,6 +120,9 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 	effects := &s.state.Effects
 	effects.HiddenState = cmp.Or(effects.HiddenState, summary.HiddenState)
 	effects.CommitActions.AddAll(summary.CommitActions)
+	if len(summary.CommitActions) > 0 && s.hasOtherStatements("") {
+		s.process.lateTables.AddAll(summary.CommitActions)
+	}
 	s.usage.AddStatement(summary)
 	s.process.parseLog.observePrepare(summary.PreparedName)
 	if source != nil {

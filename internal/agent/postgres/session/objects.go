@@ -54,6 +54,8 @@ UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', reln
 		' DEFAULT ' || pg_get_expr(adbin, adrelid), CASE WHEN attnotnull THEN ' NOT NULL' END), ', ' ORDER BY attnum)
 	FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = tables.oid AND attnum > 0 AND NOT attisdropped)), ''
 	FROM tables
+UNION ALL SELECT 'hiding', relname, '', '' FROM tables
+	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't')
 UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %s', relname, conname, pg_get_constraintdef(pg_constraint.oid)), ''
 	FROM tables JOIN pg_constraint ON conrelid = tables.oid WHERE contype <> 'n'
 UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN pg_index ON indrelid = oid
@@ -96,7 +98,7 @@ func beginExactTransaction(requests *batch) {
 	requests.addQuery(exactTextQuery)
 }
 
-func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.Code) error {
+func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.Code, statementRows []captureRow) error {
 	definitions, err := s.runCaptureQueries(server, func(requests *batch) {
 		beginExactTransaction(requests)
 		requests.addQuery(temporaryTablesQuery, strconv.Itoa(maxTableFileSize))
@@ -106,6 +108,11 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 	}
 	if rows := definitions["immovable"]; len(rows) > 0 {
 		return newBlockingError("temporary objects %s", rows[0].name)
+	}
+	for _, table := range definitions["hiding"] {
+		if s.mayUseHiddenRelation(table.name, code, statementRows) {
+			return newBlockingError("temporary objects, of which table %q hides a relation that an earlier prepared statement may still use", table.name)
+		}
 	}
 	contents, err := s.runCaptureQueries(server, func(requests *batch) {
 		beginExactTransaction(requests)
@@ -118,16 +125,52 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 	if err != nil {
 		return err
 	}
-	actions := maps.Clone(code.CommitActions)
-	actions.AddAll(s.state.Effects.CommitActions)
+	actions := s.mergeCommitActions(code)
 	for index, table := range definitions["table"] {
-		action := actions.GetAction(table.name)
-		err = cmp.Or(err, s.state.addTable(table, contents["rows"][index].value, action))
+		rows, action := contents["rows"][index].value, actions.GetAction(table.name)
+		if rows != nil && s.usage.MayHaveReadRowIdentifiers {
+			return newBlockingError("temporary objects, of which table %q has rows whose ctid or xmin it may have read", table.name)
+		}
+		if rows == nil && action == sqlscan.DeletesRows {
+			// The next gate does not know which stored code the session has reached.
+			s.state.Effects.CommitActions.AddAll(sqlscan.CommitActions{sqlscan.HashName([]byte(table.name)): action})
+		}
+		err = cmp.Or(err, s.state.addTable(table, rows, action))
 	}
 	for _, index := range definitions["index"] {
 		err = cmp.Or(err, s.state.addObjectCommand(string(index.value)))
 	}
 	return err
+}
+
+// mergeCommitActions returns the clauses that the session's SQL or stored code may have given its tables.
+func (s *Session) mergeCommitActions(code *storedcode.Code) sqlscan.CommitActions {
+	actions := maps.Clone(code.CommitActions)
+	if !s.usage.ReachesDeleteRowsClause {
+		for table := range actions {
+			actions[table] &^= sqlscan.DeletesRows
+		}
+	}
+	actions.AddAll(s.state.Effects.CommitActions)
+	return actions
+}
+
+// mayUseHiddenRelation reports whether a statement that contains tableName can be older than that temporary table. The server
+// goes on using the relation that it found then, whereas a restored statement would use the temporary one.
+func (s *Session) mayUseHiddenRelation(tableName string, code *storedcode.Code, statementRows []captureRow) (isUsed bool) {
+	if s.process.lateTables.GetAction(tableName) == 0 && code.CommitActions.GetAction(tableName) == 0 {
+		return false
+	}
+	name := sqlscan.HashName([]byte(tableName))
+	if unnamed := s.process.statements[""]; unnamed != nil {
+		statementRows = append(slices.Clip(statementRows), captureRow{value: []byte(unnamed.Text)})
+	}
+	for _, row := range statementRows {
+		s.process.dialect.scanStatements(new(sqlscan.Scanner), row.value, func(summary *sqlscan.Summary) {
+			isUsed = isUsed || slices.Contains(summary.References, name)
+		})
+	}
+	return isUsed
 }
 
 // addTable takes nil rows for an empty table. Only such a table can have ON COMMIT DELETE ROWS.

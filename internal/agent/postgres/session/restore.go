@@ -13,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
 )
 
 // serverProcess is what the gate knows of the process behind a server connection.
@@ -24,6 +25,8 @@ type serverProcess struct {
 	parseSettings parseSettings
 	parseLog      parseLog
 	statements    map[string]*statement
+	// lateTables are the tables that the client's SQL may have created after a named statement.
+	lateTables sqlscan.CommitActions
 	// plannedCount is the number of statements that WarmCaches has planned.
 	plannedCount int
 	// settingCount is that of the last search of the memory, by layout, for custom settings.

@@ -36,6 +36,9 @@ func (s *Scanner) scanExecute(code *cursor) {
 // scanComputedName handles an identifier that a dynamic statement takes from a value.
 func (s *Scanner) scanComputedName(code *cursor) {
 	s.addReference(ComputedName)
+	if !code.previous.isKeyword("from", "join", "update", "truncate", "into", "table", "exists", "only", "copy", "references") {
+		s.addReference(ComputedColumnName)
+	}
 	if code.peekToken().isSymbol('(') && !code.previous.isKeyword("into", "table", "exists", "on", "only", "copy", "references") {
 		s.summary.HiddenState = unknownSQL // It may name any function.
 	}

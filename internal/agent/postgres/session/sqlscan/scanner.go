@@ -213,7 +213,7 @@ func (s *Scanner) scanKeyword(keyword []byte, code *cursor) {
 		}
 	case "temp", "temporary":
 		s.summary.Change = ChangeAny
-		s.isDefining = s.isDefining && !code.previous.isKeyword("create", "replace") // No other session can use the object.
+		s.isDefining = s.isDefining && !code.previous.isKeyword("create", "replace", "local", "global") // No other session can use the object.
 	case "atomic", "rule":
 		s.isCompound = s.isCompound || s.isDefining
 	case "others", "sqlstate", "object_not_in_prerequisite_state":

@@ -41,6 +41,8 @@ const (
 	ComputedName
 	// UserTypeName is for the types that a Parse message can select by OID.
 	UserTypeName
+	// ComputedColumnName is for the columns that a computed identifier can name.
+	ComputedColumnName
 )
 
 // HashName covers identifier up to its first character outside ASCII, whose bytes depend on the encoding.

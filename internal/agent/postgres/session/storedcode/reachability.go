@@ -27,6 +27,9 @@ const (
 	effectVisibleState
 	// effectParserSettings can change a constant of a statement that is parsed before its transaction ends.
 	effectParserSettings
+	// These matter only to a session with temporary tables.
+	effectRowIdentifierRead
+	effectDeletesRows
 )
 
 // codeEffect is what the code at an entryPoint may do to a session.
@@ -47,6 +50,11 @@ var sequenceReaders = &sqlscan.Summary{
 	Required:     sqlscan.ConditionHandler,
 }
 
+// rowIdentifiers are the system columns that identify a version of a row. A restored temporary table has other values in them.
+var rowIdentifiers = &sqlscan.Summary{
+	DefinedNames: []sqlscan.Name{sqlscan.HashName([]byte("ctid")), sqlscan.HashName([]byte("xmin")), sqlscan.ComputedColumnName},
+}
+
 // findEffects returns every entry point that leads to a definition with an effect on the session. No
 // path to hidden state passes through an object in statelessNames.
 func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[entryPoint]codeEffect {
@@ -65,6 +73,7 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		}
 	}
 	addEntries(sequenceReaders, 0, effectSequenceRead, codeEffect{hiddenState: "sequence values that it reads under an exception handler", objectName: "currval"})
+	addEntries(rowIdentifiers, 0, effectRowIdentifierRead, codeEffect{})
 	for _, definition := range definitions {
 		for _, name := range definition.References {
 			referrers[name] = append(referrers[name], definition)
@@ -77,6 +86,11 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		}
 		if len(definition.ParserSettings) > 0 {
 			addEntries(definition, 0, effectParserSettings, codeEffect{})
+		}
+		for _, action := range definition.CommitActions {
+			if action&sqlscan.DeletesRows != 0 {
+				addEntries(definition, 0, effectDeletesRows, codeEffect{})
+			}
 		}
 		if definition.Change == sqlscan.ChangeAny || definition.HiddenState != "" || slices.ContainsFunc(definition.SettingNames, IsBuiltinSetting) {
 			addEntries(definition, 0, effectVisibleState, codeEffect{})

@@ -23,6 +23,10 @@ type Period struct{ captureCount, readCount uint32 }
 type Usage struct {
 	// MayHaveAssignedParserSettings is set once that SQL reaches stored code with sqlscan.Summary.ParserSettings.
 	MayHaveAssignedParserSettings bool
+	// MayHaveReadRowIdentifiers is set once it names one of rowIdentifiers, or reaches stored code that does.
+	MayHaveReadRowIdentifiers bool
+	// ReachesDeleteRowsClause is set once it reaches stored code that creates a table with ON COMMIT DELETE ROWS.
+	ReachesDeleteRowsClause bool
 
 	catalog     *Catalog
 	connectedAt time.Time
@@ -85,7 +89,7 @@ func (u *Usage) AddParameterTypes(oids []uint32) {
 func (u *Usage) AddFunctionCall() { u.matchesAll, u.change = true, sqlscan.ChangeAny }
 
 // FindEffects returns what may have changed since MarkCaptured. hiddenState, unless empty, describes state
-// that stored code may have left and that cannot be captured. It updates MayHaveAssignedParserSettings.
+// that stored code may have left and that cannot be captured. It updates the exported fields.
 func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState string) {
 	if u.connectedAt.Before(code.knownSince) {
 		return u.change, "state from stored code that could not be read when it logged in"
@@ -105,6 +109,13 @@ func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState stri
 			case !mayHaveRun || !effect.hasExistedSince(u.connectedAt):
 			case entry.kind == effectParserSettings:
 				u.MayHaveAssignedParserSettings = true
+			case entry.kind == effectRowIdentifierRead:
+				if hasRunSQL := len(u.names) > 1; hasRunSQL && !u.MayHaveReadRowIdentifiers {
+					change = sqlscan.ChangeAny // An early capture may not have known that code.
+				}
+				u.MayHaveReadRowIdentifiers = true
+			case entry.kind == effectDeletesRows:
+				u.ReachesDeleteRowsClause = true
 			case entry.kind <= effectSequenceRead:
 				hiddenState = max(hiddenState, fmt.Sprintf("%s, if it has run the code of %s", effect.hiddenState, effect.objectName))
 			case used.captureCount != u.captureCount && code == u.capturedCode || !effect.hasExistedSince(u.capturedAt):
