@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // RedisVersionsRequest is the request of ReadRedisVersions.
 type RedisVersionsRequest struct {
 	Resource string `json:"resource"`
@@ -10,4 +12,6 @@ type RedisVersionsRequest struct {
 type RedisVersions struct {
 	Server     string `json:"server,omitempty"`
 	Executable string `json:"executable,omitempty"`
+	// Time is the wall clock by which the server expires keys. Earlier releases omit it.
+	Time time.Time `json:"time,omitzero"`
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -19,7 +20,8 @@ import (
 
 const targetVersionTimeout = 3 * time.Second
 
-// redisMaintenance is the engine.Maintainer of a Redis. It declines a handoff that could not be rolled back.
+// redisMaintenance is the engine.Maintainer of a Redis. It declines a handoff that could not be rolled back,
+// and a planned change of the primary that would move the expiry of keys.
 type redisMaintenance struct {
 	noMaintenance
 	supervisor *supervisor
@@ -39,7 +41,7 @@ func (m redisMaintenance) StartHandoff(_ context.Context, order ownership.Handof
 // checkTargetVersions needs the answer of the other site's primary, unless its agent is too old to give one.
 func (m redisMaintenance) checkTargetVersions(ctx context.Context) error {
 	a, replicas := m.supervisor.agent, m.server.GetCurrentResource().Replicas
-	failures := make([]error, len(replicas))
+	failures, requestedAt := make([]error, len(replicas)), m.server.ReadTime(ctx)
 	var calls sync.WaitGroup
 	for index, placement := range replicas {
 		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); peer.Site == a.config.Site {
@@ -52,9 +54,10 @@ func (m redisMaintenance) checkTargetVersions(ctx context.Context) error {
 			}
 			callContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			versions, err := callPeer(callContext, a, placement.Agent, rpc.ReadRedisVersions, &api.RedisVersionsRequest{Resource: m.supervisor.resource})
+			versions, err := m.readPeerVersions(callContext, placement.Agent)
 			if err == nil {
-				failures[index] = m.server.CheckPeerVersions(ctx, placement.Agent, *versions)
+				failures[index] = errors.Join(m.server.CheckPeerClock(ctx, placement.Agent, requestedAt, versions.Time),
+					m.server.CheckPeerVersions(ctx, placement.Agent, *versions))
 			} else if isTarget && connect.CodeOf(err) != connect.CodeUnimplemented {
 				failures[index] = fmt.Errorf("agent %s has not answered the preflight checks: %w", placement.Agent, err)
 			}
@@ -62,4 +65,25 @@ func (m redisMaintenance) checkTargetVersions(ctx context.Context) error {
 	}
 	calls.Wait()
 	return cmp.Or(failures...)
+}
+
+// CheckSuccessors implements engine.Maintainer. An agent that does not answer is no reason to keep the primary.
+func (m redisMaintenance) CheckSuccessors(ctx context.Context, agents []string) error {
+	for _, name := range agents {
+		requestedAt := m.server.ReadTime(ctx)
+		callContext, cancel := context.WithTimeout(ctx, peers.OptionalCallTimeout)
+		versions, err := m.readPeerVersions(callContext, name)
+		cancel()
+		if err != nil {
+			continue
+		}
+		if err := m.server.CheckPeerClock(ctx, name, requestedAt, versions.Time); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m redisMaintenance) readPeerVersions(ctx context.Context, agent string) (*api.RedisVersions, error) {
+	return callPeer(ctx, m.supervisor.agent, agent, rpc.ReadRedisVersions, &api.RedisVersionsRequest{Resource: m.supervisor.resource})
 }

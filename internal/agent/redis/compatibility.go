@@ -141,12 +141,13 @@ func (e *Engine) checkExecutable(ctx context.Context, primaryVersion string) err
 	return e.checkSameRelease(e.serverPath, version, primaryVersion)
 }
 
-// ReadVersions returns this replica's versions.
+// ReadVersions returns this replica's versions and time.
 func (e *Engine) ReadVersions(ctx context.Context) (versions api.RedisVersions) {
 	versions.Executable, _ = e.readExecutableVersion(ctx)
 	if e.Process.GetPID() != 0 {
 		versions.Server, _ = e.readServerVersion(ctx)
 	}
+	versions.Time = e.ReadTime(ctx)
 	return versions
 }
 

@@ -1,0 +1,42 @@
+package redis
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// maxClockOffset is the most by which a planned change of the primary may move the expiry of a key.
+	maxClockOffset    = 500 * time.Millisecond
+	clockOffsetWaiver = "redis_clock_offset"
+)
+
+// ReadTime returns the wall clock of the server, or that of its host if the server does not answer TIME.
+func (e *Engine) ReadTime(ctx context.Context) time.Time {
+	if e.Ping(ctx) == nil {
+		if now, err := e.client.Time(ctx).Result(); err == nil {
+			return now
+		}
+	}
+	return time.Now()
+}
+
+// CheckPeerClock returns an error if peerTime proves a clock offset over maxClockOffset. requestedAt is the ReadTime
+// from before the request to agent, so that no delay counts as an offset. Redis replicates absolute expiry times: a
+// clock that is ahead would expire keys early, and one that is behind would do so after the return.
+func (e *Engine) CheckPeerClock(ctx context.Context, agent string, requestedAt, peerTime time.Time) error {
+	if peerTime.IsZero() || slices.Contains(e.ListWaivers(), clockOffsetWaiver) {
+		return nil
+	}
+	offset, direction := peerTime.Sub(e.ReadTime(ctx)), "ahead of"
+	if peerTime.Before(requestedAt) {
+		offset, direction = requestedAt.Sub(peerTime), "behind"
+	}
+	if offset <= maxClockOffset {
+		return nil
+	}
+	return fmt.Errorf("the wall clock of the Redis on %s is %s %s the primary's, so keys would expire at the wrong time; "+
+		"synchronize the clocks to within %s, or add %s to waived_findings", agent, offset.Round(time.Millisecond), direction, maxClockOffset, clockOffsetWaiver)
+}
