@@ -19,6 +19,12 @@ const (
 	continuationTimeout = 100 * time.Millisecond
 	// minContinuedSize is the least size of a read after which more such input is expected.
 	minContinuedSize = 16 << 10
+	// minBacklogSize is the unread input from which a client's close may be unable to arrive. It exceeds a TLS record.
+	minBacklogSize = 32 << 10
+	// maxBacklogSize covers a stream's window and the default socket buffers of both ends, and is below maxReplaySize.
+	maxBacklogSize = 14 << 20
+	// readBacklog waits for input in steps, so that a pause of this process uses up only one.
+	backlogStepCount = 10
 )
 
 var errAbandoned = errors.New("the client closed its connection while its request was waiting")
@@ -33,16 +39,43 @@ func (s *session) getInputAge() (age time.Duration) {
 	return age
 }
 
+// hasBacklog reports whether a close may be waiting in the client's kernel, behind input that the socket has no room for.
+func hasBacklog(client *eventloop.Conn) bool {
+	var size int
+	_ = rawsocket.Control(client, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ) })
+	return size >= minBacklogSize
+}
+
+// readBacklog moves a backlog to s.unsent, so that a close behind it arrives. It waits for at most continuationTimeout.
+func (s *session) readBacklog() {
+	client := eventloop.Unwrap(s.client)
+	if !hasBacklog(client) {
+		return
+	}
+	for stepCount := 0; stepCount < backlogStepCount && s.unsent.Len() < maxBacklogSize && !client.HasInputEnded(); {
+		if !hasBacklog(client) {
+			time.Sleep(continuationTimeout / backlogStepCount)
+			stepCount++
+		} else if _, err := s.input.Peek(1); err != nil {
+			return
+		}
+		s.takeRequests()
+	}
+}
+
 // uploadMonitor finds a client that has left while a hold or an interruption kept its request in the proxy. The gate cannot, since
 // the close would follow the request, and heartbeats overtake both.
 type uploadMonitor struct {
 	client *eventloop.Conn
+	shared *sharedConnection
+	// silenceTimeout is the silence of the gate after which an upload with a backlog counts as abandoned.
+	silenceTimeout time.Duration
 	// delayedUntil is when further input no longer counts as the rest of a delayed request. It may be zero.
 	delayedUntil time.Time
 }
 
-func (s *session) newUploadMonitor() *uploadMonitor {
-	monitor := &uploadMonitor{client: eventloop.Unwrap(s.client)}
+func (s *session) newUploadMonitor(shared *sharedConnection) *uploadMonitor {
+	monitor := &uploadMonitor{client: eventloop.Unwrap(s.client), shared: shared, silenceTimeout: gatewire.SilenceTimeout + s.LatencyAllowance}
 	if s.unsent.Len() > 0 && time.Since(s.heldSince) > gatewire.AbandonAge {
 		monitor.expectContinuation()
 	}
@@ -81,6 +114,10 @@ func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
 			}
 			return err
 		case <-time.After(closePollInterval):
+		}
+		// The gate ends an upload that has started after the same time.
+		if time.Since(startedAt) > m.silenceTimeout && m.shared.isSilentFor(m.silenceTimeout) && hasBacklog(m.client) {
+			break
 		}
 	}
 	return errAbandoned

@@ -43,6 +43,8 @@ type session struct {
 	heldSince time.Time
 	// wasHeld is set once an attempt to deliver that request has ended.
 	wasHeld bool
+	// lastRoute is that of the last attempt that has opened a stream.
+	lastRoute domain.Route
 	// startupSize is the size of the startup packet until a gate answers it, and then zero.
 	startupSize int
 	clientName  string
@@ -223,6 +225,12 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
+	// Repeated attempts at one route would use up maxBacklogSize while the client still waits.
+	isDelayed := s.unsent.Len() > 0 && time.Since(s.heldSince) > gatewire.AbandonAge
+	if isDelayed && route != s.lastRoute && !s.isRefused && !s.Table.Refusal.IsActive() {
+		s.readBacklog()
+	}
+	s.lastRoute = route
 	if eventloop.Unwrap(s.client).HasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {
 		// The gate still has to hear of the close, in order to release the session's locks.
 		s.unsent.Discard(s.unsent.Len())
@@ -239,7 +247,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	var consumedCount atomic.Uint64
 	s.unsent.offset = 0
 	workers.Go(func() {
-		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(), &consumedCount) }); err != nil {
+		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared), &consumedCount) }); err != nil {
 			cancel()
 		}
 	})
