@@ -5,6 +5,7 @@
 - **Cause:** W9's fix restores a statement under the settings of its Parse. The server analyzes it again under the current ones after an invalidation, which the gate does not see.
 - **Fix:** A reported change of `DateStyle`, `IntervalStyle` or `TimeZone` makes that setting ambiguous for every existing statement. A session with a time constant in one is named and closed.
   Comparing the settings only at the capture was tried first, and missed one that had returned to its first value.
-- **Open:** The server does not report a change that ends within its round trip, and can analyze a statement under it.
-- **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`, which had expected such sessions to move. `TestKnownBugATimeConstantChangesAtAHandoff` is expected to fail.
+  The server does not report a change that ends within its round trip. So a setting also becomes ambiguous for a statement that is used after a possible assignment
+  in the same round trip, and for all statements if a transaction has changed it and assigned it again.
+- **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`, which had expected such sessions to move. `TestNoTimeConstantChangesAtAHandoff` has the unreported changes.
 - **Cost:** Such sessions are closed even if the server has not analyzed the statement again, or if a string only looks like a time.

@@ -75,9 +75,7 @@ func (s *Session) observeBind(bound *statement) error {
 			return err
 		}
 	}
-	err := s.observeStatementUse(bound)
-	s.observeParserSettings(bound.assignedSettings)
-	return err
+	return s.observeStatementUse(bound)
 }
 
 // observeStatementUse scans a prepared statement once in each storedcode.Period.
@@ -98,21 +96,32 @@ func (s *Session) observeSQL(text []byte, source *statement) (err error) {
 		s.startBackgroundScan(bytes.Clone(text))
 		return nil
 	}
-	var executed []string
-	s.process.dialect.scanStatements(&s.scanner, text, func(summary *sqlscan.Summary) {
+	scanner := &s.scanner
+	if s.isScanning {
+		scanner = new(sqlscan.Scanner)
+	} else {
+		s.isScanning = true
+		defer func() { s.isScanning = false }()
+	}
+	s.process.dialect.scanStatements(scanner, text, func(summary *sqlscan.Summary) {
 		s.observeSummary(summary, source)
 		s.catalogLookups = append(s.catalogLookups, s.catalog.LookUpCalls(summary.Calls)...)
-		executed = append(executed, summary.ExecutedStatements...)
 		if s.hasLeftSequenceValues && s.catalog.CatchesSequenceError(summary) {
 			err = errLostSequenceValue
 		}
-	})
-	for _, name := range executed {
-		if used := s.findStatement([]byte(name)); used != nil {
-			err = cmp.Or(err, s.observeStatementUse(used))
-			s.observeSummary(&sqlscan.Summary{NameParameters: used.nameParameters, ParserSettings: used.assignedSettings}, nil)
+		for _, name := range summary.ExecutedStatements {
+			if used := s.findStatement([]byte(name)); used != nil {
+				err = cmp.Or(err, s.observeStatementUse(used))
+				s.observeSummary(&sqlscan.Summary{NameParameters: used.nameParameters}, nil)
+				used.hasLateUse = true
+			}
+			if source != nil {
+				source.executedName = name
+			} else {
+				s.observeParserSettings(s.observeAnalysis([]byte(name)))
+			}
 		}
-	}
+	})
 	return err
 }
 
@@ -124,7 +133,7 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 		s.process.lateTables.AddAll(summary.CommitActions)
 	}
 	s.usage.AddStatement(summary)
-	s.process.parseLog.observePrepare(summary.PreparedName)
+	s.process.parseLog.observePrepare(summary.PreparedName, summary.ParserSettings)
 	if source != nil {
 		source.assignedSettings = append(source.assignedSettings, summary.ParserSettings...)
 	} else {

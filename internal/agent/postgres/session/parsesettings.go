@@ -18,6 +18,9 @@ import (
 // parseSettingNames decide the value of a constant in SQL text. The server reports each change of them.
 var parseSettingNames = [...]string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"}
 
+// timeSettingNames are those of parseSettingNames that also apply when the server analyzes a statement again.
+var timeSettingNames = []string{"datestyle", "intervalstyle", "timezone"}
+
 // unreportedSettingNames decide it too, but the server does not report them.
 var unreportedSettingNames = []string{"timezone_abbreviations", "array_nulls", "transform_null_equals"}
 
@@ -105,6 +108,15 @@ type parseLog struct {
 	assignedSettings []string
 	// preparedNames maps the name in each PREPARE since the last listing to the assignedSettings before it.
 	preparedNames map[string][]string
+	// preparedAssignments are the sqlscan.Summary.ParserSettings of those PREPARE statements.
+	preparedAssignments []string
+	// hasUsedUnlistedStatement is set by the use of a statement that PREPARE has created since the last listing.
+	hasUsedUnlistedStatement bool
+	// timeChanges is indexed like timeSettingNames, and covers the time since the session was last idle.
+	timeChanges [3]struct {
+		assignmentCount int
+		isReported      bool
+	}
 	// isReassigned has a key for each of unreportedSettingNames that was assigned in the open transaction, or in one that has
 	// prepared a statement. It is true if that has replaced an earlier assignment.
 	isReassigned map[string]bool
@@ -115,18 +127,19 @@ func (l *parseLog) endRoundTrip() { l.assignedSettings = nil }
 func (l *parseLog) endListing() {
 	clear(l.prepareSettings)
 	clear(l.preparedNames)
-	l.hasLatePrepare, l.hasChangedSettings = false, false
+	l.hasLatePrepare, l.hasChangedSettings, l.hasUsedUnlistedStatement, l.preparedAssignments = false, false, false, nil
 }
 
 func mergeNames(left, right []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
-// observePrepare ignores an empty name.
-func (l *parseLog) observePrepare(name string) {
+// observePrepare ignores an empty name. assignments are the settings that the statement assigns.
+func (l *parseLog) observePrepare(name string, assignments []string) {
 	if name == "" {
 		return
 	}
+	l.preparedAssignments = mergeNames(l.preparedAssignments, assignments)
 	if l.preparedNames == nil || len(l.preparedNames) >= maxPreparedNameCount {
 		l.preparedNames = map[string][]string{}
 	}
@@ -134,9 +147,52 @@ func (l *parseLog) observePrepare(name string) {
 	l.preparedNames[name] = mergeNames(l.preparedNames[name], l.assignedSettings)
 }
 
+// observeAnalysis precedes a Bind, Describe or EXECUTE of the statement with name. The server may then analyze it again, under
+// settings that it will not report. It returns the settings that an execution can assign.
+func (s *Session) observeAnalysis(name []byte) (assignments []string) {
+	const maxExecuteDepth = 8
+	log := &s.process.parseLog
+	var unknown []string
+	for _, assigned := range log.assignedSettings {
+		if slices.Contains(timeSettingNames, assigned) {
+			unknown = append(unknown, assigned)
+		}
+	}
+	for range maxExecuteDepth {
+		used := s.findStatement(name)
+		// SQL can also have replaced a known statement.
+		earlier, isUnlisted := log.preparedNames[string(truncateName(name))]
+		if isUnlisted {
+			log.preparedNames[string(truncateName(name))], log.hasUsedUnlistedStatement = mergeNames(earlier, unknown), true
+			assignments = append(assignments, log.preparedAssignments...)
+		}
+		if used == nil {
+			if !isUnlisted && log.hasChangedSettings {
+				assignments = append(assignments, timeSettingNames...) // A DO block may have prepared it.
+			}
+			break
+		}
+		for _, setting := range unknown {
+			if !slices.Contains(used.assignedSettings, setting) && !slices.Contains(used.unknownSettings, setting) {
+				used.unknownSettings = append(used.unknownSettings, setting)
+				used.ParseSettings, s.hasExportedStatements = used.ParseSettings.markAmbiguous(setting), false
+			}
+		}
+		assignments = append(assignments, used.assignedSettings...)
+		if used.executedName == "" {
+			break
+		}
+		name = []byte(used.executedName)
+	}
+	return assignments
+}
+
 // recordParseSettings follows the observation of a complete reply to request.
 func (s *Session) recordParseSettings(kind byte, body []byte, request pendingRequest) {
 	log, current := &s.process.parseLog, s.process.parseSettings
+	if log.mayHaveRunStoredCode && request.statement != nil {
+		request.statement.hasLateUse = true
+	}
 	switch {
 	case kind == pgwire.ReplyParseComplete && request.statement != nil:
 		request.statement.ParseSettings = current.markAmbiguous(request.statement.unknownSettings...)
@@ -151,7 +207,10 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 	case kind == pgwire.ReplyParameterStatus:
 		s.state.ReportedSettings, s.encodedState = current, nil
 		name, _, _ := strings.Cut(string(body), "\x00")
-		s.markStatementsBeforeChange(name)
+		if index := slices.Index(timeSettingNames, strings.ToLower(name)); index >= 0 {
+			log.timeChanges[index].isReported = true
+			s.markStatementsBeforeChange(timeSettingNames[index])
+		}
 		for _, late := range log.lateStatements {
 			for _, changed := range late.ParseSettings.listDifferences(current) {
 				if !slices.Contains(late.assignedSettings, strings.ToLower(changed.Name)) {
@@ -163,6 +222,13 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 		log.lateStatements, log.hasRunPrepare, log.mayHaveRunStoredCode = nil, false, false
 		if !s.pipeline.isBusy {
 			maps.DeleteFunc(log.isReassigned, func(name string, _ bool) bool { return !s.hasOtherStatements(name) })
+			for index, change := range log.timeChanges {
+				// A rollback and the next assignment can cancel out within one round trip.
+				if change.isReported && change.assignmentCount > 1 {
+					s.markStatementsBeforeChange(timeSettingNames[index])
+				}
+			}
+			clear(log.timeChanges[:])
 		}
 	}
 	if log.hasRunPrepare {
@@ -173,14 +239,11 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 	}
 }
 
-// markStatementsBeforeChange follows a reported change of settingName. After an invalidation, which the gate does not see, the
+// markStatementsBeforeChange follows a change of one of timeSettingNames. After an invalidation, which the gate does not see, the
 // server evaluates the time constants of a statement again, under the settings of that moment.
 func (s *Session) markStatementsBeforeChange(settingName string) {
-	if !slices.Contains(parseSettingNames[2:], settingName) {
-		return
-	}
 	for _, prepared := range s.process.statements {
-		if !slices.Contains(prepared.assignedSettings, strings.ToLower(settingName)) {
+		if !slices.Contains(prepared.assignedSettings, settingName) {
 			prepared.ParseSettings, s.hasExportedStatements = prepared.ParseSettings.markAmbiguous(settingName), false
 		}
 	}
@@ -203,7 +266,7 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 	if !isFromClient && l.hasChangedSettings {
 		unknown = parseSettingNames[1:] // A function has prepared it, before or after that change.
 	}
-	created.mayFollowStoredCode = l.hasLatePrepare || !isFromClient
+	created.mayFollowStoredCode, created.hasLateUse = l.hasLatePrepare || !isFromClient, l.hasUsedUnlistedStatement
 	created.ParseSettings = cmp.Or(created.ParseSettings, current).markAmbiguous(unknown...)
 	return nil
 }
@@ -215,6 +278,11 @@ func (s *Session) markStatementsAfterStoredCode() {
 		if prepared.mayFollowStoredCode && s.usage.MayHaveAssignedParserSettings {
 			prepared.ParseSettings, prepared.mayFollowStoredCode = prepared.ParseSettings.markAmbiguous(parseSettingNames[1:]...), false
 			s.hasExportedStatements = false
+		}
+		if prepared.hasLateUse && s.usage.MayHaveAssignedParserSettings {
+			marked := prepared.ParseSettings.markAmbiguous(timeSettingNames...)
+			s.hasExportedStatements = s.hasExportedStatements && marked == prepared.ParseSettings
+			prepared.ParseSettings, prepared.hasLateUse = marked, false
 		}
 	}
 }
@@ -258,6 +326,14 @@ func (s *Session) observeParserSettings(names []string) {
 	log := &s.process.parseLog
 	log.assignedSettings, log.hasChangedSettings = mergeNames(log.assignedSettings, names), true
 	resetsAll := slices.Contains(names, sqlscan.AllSettings)
+	if resetsAll {
+		log.assignedSettings = mergeNames(log.assignedSettings, timeSettingNames)
+	}
+	for index, name := range timeSettingNames {
+		if resetsAll || slices.Contains(names, name) {
+			log.timeChanges[index].assignmentCount++
+		}
+	}
 	for _, name := range unreportedSettingNames {
 		if !slices.Contains(names, name) && (!resetsAll || !s.state.Effects.Names[name]) {
 			continue

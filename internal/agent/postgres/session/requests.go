@@ -88,6 +88,9 @@ func (s *Session) startRequest(input []byte) (prefix []byte, isStarted bool, err
 	if err == nil && request.kind == pgwire.RequestBind {
 		s.bound, s.boundPortal = request.statement, string(names.portal)
 		err = s.observeBind(request.statement)
+		s.observeParserSettings(s.observeAnalysis(names.statement))
+	} else if err == nil && request.kind == pgwire.RequestDescribe && names.hasStatement {
+		s.observeAnalysis(names.statement)
 	}
 	if err != nil {
 		return prefix, false, err

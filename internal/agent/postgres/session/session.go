@@ -82,6 +82,8 @@ type Session struct {
 	usage           *storedcode.Usage
 	scanner         sqlscan.Scanner
 	backgroundScans []chan []*sqlscan.Summary
+	// isScanning is set while scanner is in use.
+	isScanning bool
 	// catalogLookups is the next result of TakeReplyDelays.
 	catalogLookups []<-chan struct{}
 	// pendingDefinitions are the DDL statements of the open transaction.

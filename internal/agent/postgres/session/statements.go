@@ -71,10 +71,14 @@ type statement struct {
 	nameParameters []int
 	// assignedSettings are the sqlscan.Summary.ParserSettings of Text.
 	assignedSettings []string
-	// unknownSettings may have had another value at the Parse than the server had reported.
+	// unknownSettings may have had another value at the Parse, or at a use, than the server had reported.
 	unknownSettings []string
 	// mayFollowStoredCode is set if stored code can have run between the server's last report of its settings and the Parse.
 	mayFollowStoredCode bool
+	// hasLateUse is mayFollowStoredCode for a later use, at which the server can analyze the statement again.
+	hasLateUse bool
+	// executedName is the statement that Text runs with EXECUTE.
+	executedName string
 	// identifierHash caches hashIdentifiers for Text.
 	identifierHash sqlscan.Name
 }

@@ -24,7 +24,9 @@ type Scanner struct {
 	// isDefining is set after CREATE or ALTER, isPreparing after PREPARE, and isCompound once a
 	// semicolon may no longer end the statement.
 	isDefining, isPreparing, isCompound bool
-	lookaheadSize                       int
+	// isView is set in the definition of a view.
+	isView        bool
+	lookaheadSize int
 }
 
 // cursor is a position in a statement, or in code that is nested in one at depth.
@@ -55,7 +57,7 @@ func (s *Scanner) ScanStatements(text []byte, observe func(*Summary)) {
 	s.lookaheadSize = -len(text)
 	for len(text) > 0 {
 		s.summary = Summary{References: s.summary.References[:0], Calls: s.summary.Calls[:0]}
-		s.isDefining, s.isPreparing, s.isCompound = false, false, false
+		s.isDefining, s.isPreparing, s.isCompound, s.isView = false, false, false, false
 		text = s.scanCode(text, 0, false)
 		observe(&s.summary)
 	}
@@ -108,7 +110,7 @@ func (s *Scanner) scanCode(text []byte, depth int, isBody bool) (rest []byte) {
 		case current.isSymbol(';') && depth == 0 && !s.isCompound:
 			return code.rest
 		case current.isSymbol(';'):
-			s.isDefining, isDoBlock = false, false
+			s.isDefining, s.isView, isDoBlock = false, false, false
 		}
 		code.previous = current
 	}
@@ -151,7 +153,15 @@ func (s *Scanner) scanName(current token, code *cursor) {
 		s.scanSetConfig(code.lexer, code.isBody)
 	case "current_setting":
 		s.scanCurrentSetting(code.lexer)
-	case "pg_settings", "pg_temp":
+	case "pg_settings":
+		s.summary.Change = ChangeAny
+		if code.previous.isKeyword("update", "only") || s.isView {
+			s.summary.AddComputedParserSetting()
+		}
+		if s.isView && !s.isDefining {
+			s.summary.HiddenState = unknownSQL // No read of the catalog finds a temporary view, whose UPDATE assigns a setting.
+		}
+	case "pg_temp":
 		s.summary.Change = ChangeAny
 	case "pg_input_is_valid", "pg_input_error_info", "domain_in", "array_in", "record_in":
 		s.addReference(UserTypeName)
@@ -207,6 +217,8 @@ func (s *Scanner) scanKeyword(keyword []byte, code *cursor) {
 		if code.previous.isKeyword("create", "temp", "temporary") {
 			s.scanTableDefinition(code.lexer)
 		}
+	case "view":
+		s.isView = s.summary.Met&ConditionDDL != 0
 	case "hold":
 		if code.previous.isKeyword("with") {
 			s.summary.Change = ChangeAny

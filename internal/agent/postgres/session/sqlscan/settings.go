@@ -22,9 +22,7 @@ func (s *Scanner) scanSet(ahead lexer) {
 	}
 	if isLocal {
 		if bytes.IndexByte(name, computedByte) >= 0 && bytes.IndexByte(name, '.') < 0 {
-			for _, candidate := range reportedSettingNames {
-				s.summary.addParserSetting([]byte(candidate))
-			}
+			s.summary.AddComputedParserSetting()
 		}
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)
@@ -85,9 +83,7 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 	isLocal := s.skipArguments(&ahead)
 	switch {
 	case isLocal && (!isConstant || bytes.IndexByte(name, computedByte) >= 0):
-		for _, candidate := range reportedSettingNames {
-			s.summary.addParserSetting([]byte(candidate))
-		}
+		s.summary.AddComputedParserSetting()
 	case isLocal:
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)

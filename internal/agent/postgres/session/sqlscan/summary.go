@@ -144,6 +144,13 @@ func (s *Summary) addMentionedSetting(name []byte) {
 	}
 }
 
+// AddComputedParserSetting records an assignment to a setting whose name is unknown.
+func (s *Summary) AddComputedParserSetting() {
+	for _, candidate := range reportedSettingNames {
+		s.addParserSetting([]byte(candidate))
+	}
+}
+
 func (s *Summary) addParserSetting(name []byte) {
 	for _, candidate := range parserSettingNames {
 		if strings.EqualFold(string(name), candidate) && !slices.Contains(s.ParserSettings, candidate) {
