@@ -8,6 +8,9 @@
 - **Test:** `TestAMovedSessionKeepsTheDefaultsOfItsLogin`.
 - **Cost:** Two reads of `pg_db_role_setting` around each login, which concurrent logins share.
 
-**Open.** A session that logged in at an agent of the first release has no record of its defaults, so a handoff gives it the current ones
-(`TestDefaultsOfASessionOfTheFirstRelease`, an expected failure). They cannot be reconstructed: the catalog keeps no earlier values, and that release's state does not tell a
-default from a `SET`, and lacks custom settings that no SQL has named. `upgrade-agent` closes such sessions, so this needs a handoff before their agent is upgraded.
+A session that logged in at an agent of the first release has no record of its defaults. Its captured settings include the built-in ones, so a later login
+undoes a default that they lack (`TestDefaultsOfASessionOfTheFirstRelease`).
+
+**Open.** Such a session still takes an added default of a custom or a privileged setting, and `RESET` gives it a changed one. That test has the expected failure. The catalog
+keeps no earlier values, and that release's state lacks custom settings that no SQL has named. Closing such sessions would close all of a database with an unchanged
+custom default, unannounced. `upgrade-agent` closes them, so this needs a handoff before their agent is upgraded.

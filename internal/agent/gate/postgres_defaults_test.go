@@ -170,6 +170,11 @@ func (d firstReleaseDriver) NewSession(ctx context.Context, endpoints gatedriver
 	var state struct {
 		StartupPacket, CancelKey []byte
 		Credential               struct{ ScramClientKey []byte }
+		Effects                  struct{ Names map[string]bool }
+		Settings                 []struct {
+			Name, Value string
+			IsImplicit  bool
+		}
 	}
 	err := gatewire.DecodeState(encodedState, &state)
 	if err == nil && state.CancelKey != nil {
@@ -187,8 +192,25 @@ func TestDefaultsOfASessionOfTheFirstRelease(t *testing.T) {
 	config := buildPostgresConfig(t, server)
 	config.Driver = firstReleaseDriver{config.Driver.(*session.Driver)}
 	f := postgresFixture{server: server, fixture: startFixture(t, config)}
-	pair := f.connectWithDefaults("RESET ALL", "SET lock_timeout = '9s'", "")
+	pairs := []sessionPair{
+		f.connectWithDefaults("RESET ALL", "SET lock_timeout = '9s'", ""),
+		f.connectWithDefaults("RESET ALL", "SET client_encoding = LATIN1", ""),
+		f.connectWithDefaults("SET lock_timeout = 1000", "RESET work_mem", ""),
+		f.connectWithDefaults("SET lock_timeout = '1s'", "SET lock_timeout = '2s'", ""),
+		f.connectWithDefaults("SET lock_timeout = '1s'", "RESET work_mem", "&options=-c%20lock_timeout%3D3s"),
+		f.connectWithDefaults("SET app.tenant = 'a'", "RESET work_mem", ""),
+	}
+	unnamed := f.connectWithDefaults("RESET ALL", "RESET ALL", "")
+	const readTenant = "SELECT coalesce(current_setting('app.tenant', true), '')"
+	for range 2 {
+		f.handOff()
+		for _, pair := range pairs {
+			pair.runQuery("SHOW lock_timeout; SHOW client_encoding; " + readTenant)
+		}
+	}
+	// Only a session that has moved has lost the record of its defaults.
+	f.connectDirectly("ALTER ROLE " + f.queryText(unnamed.proxied, "SELECT current_user::text") + " SET app.tenant = 'b'")
 	f.handOff()
-	require.Equal(t, "0", f.queryText(pair.direct, "SHOW lock_timeout"))
-	knownbug.Expect(t, "W2", f.queryText(pair.proxied, "SHOW lock_timeout") == "9s", "the session takes a default that was added after its login")
+	require.Empty(t, f.queryText(unnamed.direct, readTenant))
+	knownbug.Expect(t, "W2", f.queryText(unnamed.proxied, readTenant) == "b", "the session takes a custom default that was added after its login")
 }
