@@ -15,5 +15,9 @@ At 4.5 Mbit/s, with 80 sessions of 1 MB, no session's state arrived within the f
 until its client's timeout of 60 s. A cutover is now declined if its preparation ends at the 90 s, or with 4 MiB unanswered. The same run exited with 3, and its slowest write took 0.1 s.
 At 100 Mbit/s it still moves, with a slowest write of 0.5 s. The test is `TestAPreparationThatEndsWithMuchUnansweredStateReportsIt`.
 
+That limit first counted only the six sessions in flight, so with smaller ones 80 writers timed out and the command exited with 0. A session that the preparation has not
+reached now counts with the median size of the others (`TestAPreparationCountsTheStateOfSessionsThatItHasNotReached`). That also declines a cutover whose target logs
+that much state in too slowly. A repeated command reuses the connections.
+
 **Open.** A rollback is never declined, and neither is a cutover with less state unanswered. A lower limit would decline cutovers whose many small sessions only log in slowly,
 and the gate does not know the link's capacity. `TestKnownBugLessUnansweredStateCrossesTheLinkInTheStall` is the expected failure.

@@ -48,7 +48,7 @@ type Mirror struct {
 	copies map[context.Context]*sessionCopy
 
 	sentSize atomic.Int64
-	// abandonedSize is the state whose requests were still unanswered when their round was cancelled.
+	// abandonedSize estimates the state that was unanswered, or not yet sent, when its round was cancelled.
 	abandonedSize atomic.Int64
 
 	congestionChecks rate.Sometimes
@@ -59,6 +59,8 @@ type Mirror struct {
 type sessionCopy struct {
 	id            string
 	definitionKey uint64
+	// stateSize is that of the last request.
+	stateSize int
 	// consumedCount is that of the session before the capture at capturedAt.
 	consumedCount      uint64
 	capturedAt, sentAt time.Time
@@ -130,7 +132,31 @@ func (m *Mirror) Update(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return m.updateCopy(ctx, sessions[index], handoffBackoff) })
+	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return m.updateCopy(ctx, sessions[index], handoffBackoff) })
+	if ctx.Err() != nil {
+		m.abandonedSize.Add(m.estimateUnreachedSize(sessions))
+	}
+	return err
+}
+
+// estimateUnreachedSize gives each session that has no copy, and that a cancelled round has not captured, the median size of the others.
+func (m *Mirror) estimateUnreachedSize(sessions []*session) (size int64) {
+	var knownSizes []int
+	for _, copied := range m.copies {
+		if copied.stateSize > 0 {
+			knownSizes = append(knownSizes, copied.stateSize)
+		}
+	}
+	if len(knownSizes) == 0 {
+		return 0
+	}
+	slices.Sort(knownSizes)
+	for _, s := range sessions {
+		if copied := m.copies[s.ctx]; s.ctx.Err() == nil && copied.sentAt.IsZero() && (copied.capturedAt.IsZero() || !copied.isCaptured) {
+			size += int64(knownSizes[(len(knownSizes)-1)/2])
+		}
+	}
+	return size
 }
 
 // AwaitUnblocked runs rounds until no session's state blocks the handoff. It returns ErrBlocked if ctx ends first.
@@ -254,7 +280,7 @@ func (m *Mirror) updateCopy(ctx context.Context, s *session, backoff time.Durati
 	if result.state == nil || result.definitionKey == copied.definitionKey && time.Since(copied.sentAt) < renewalInterval {
 		return nil
 	}
-	copied.id, copied.sentAt = result.id, time.Time{}
+	copied.id, copied.sentAt, copied.stateSize = result.id, time.Time{}, len(result.state)
 	answer, err := m.sendRequest(ctx, api.SessionRequest{State: result.state})
 	if err != nil && ctx.Err() != nil {
 		m.abandonedSize.Add(int64(len(result.state)))
