@@ -174,6 +174,7 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 		a.keepsStandbys.Store(true)
 	}
 	unsubscribe()
+	a.releaseAllReaders(serveContext)
 	startLeaving()
 	a.mutex.Lock()
 	a.startReplica = nil

@@ -32,7 +32,7 @@ const (
 	silentServerTimeout = 5 * time.Second
 	// restartMargin exceeds the time from the end of that drain to the end of the server's process.
 	restartMargin = time.Second
-	// exitDrainTimeout is that time when the agent exits, which delays the return of its primaries.
+	// exitDrainTimeout is that time after the last step of a node, when it delays the return of the agent's primaries.
 	exitDrainTimeout = 200 * time.Millisecond
 	// The follower's primary serves a request that the other standbys have refused for lastResortDelay, and then returns its session.
 	lastResortDelay = 2 * time.Second
@@ -205,6 +205,25 @@ func (s *readOnlyServer) releaseReaders(ctx context.Context) {
 	defer cancel()
 	_ = s.returnSessions(ctx) // Without the restart, a failover would lose the slot.
 	s.restartEnd.Store(int64(clock.ReadBootTime() + restartMargin))
+}
+
+// releaseAllReaders precedes the exit of the agent. Its primaries still serve, so the wait stalls no write.
+func (a *agent) releaseAllReaders(ctx context.Context) {
+	var releases sync.WaitGroup
+	for _, r := range a.listAllReplicas() {
+		readerGate := r.readOnly.findGate()
+		if readerGate == nil || r.readOnly.getRole() != roleStandby {
+			continue
+		}
+		releases.Go(func() {
+			readerGate.AwaitCaptureReadiness(ctx)
+			r.readOnly.restartEnd.Store(math.MaxInt64)
+			ctx, cancel := context.WithTimeout(ctx, readerDrainTimeout)
+			defer cancel()
+			_ = r.readOnly.returnSessions(ctx) // The exit closes the rest.
+		})
+	}
+	releases.Wait()
 }
 
 // returnSessions needs checkAdmission to fail.

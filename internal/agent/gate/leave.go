@@ -21,6 +21,11 @@ func (g *Gate) ReturnAllSessions(ctx context.Context) error {
 	})
 }
 
+// AwaitCaptureReadiness does the work that would otherwise delay the first capture of a session. It delays no request.
+func (g *Gate) AwaitCaptureReadiness(ctx context.Context) {
+	g.prepareFirstCapture(ctx, g.listSessions())
+}
+
 // AwaitRestartGap is AwaitOpenTransactions and AwaitGap outside a handoff.
 func (g *Gate) AwaitRestartGap(ctx context.Context) error {
 	return g.nameBlockers(func() error {
