@@ -8,9 +8,12 @@
 
 **Fix.** A former primary whose `postmaster.opts` shows a start that no agent has made or recorded yields to any complete replica, and is copied. The same lab kept all 200 rows.
 
-**Test.** `TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas`.
+That missed `pg_ctl restart`, which repeats the agent's command line, and `postgres --single`, which does not write the file. The agent therefore also creates a start guard once its
+server has started: a directory `pg_replslot/*.tmp`, which PostgreSQL removes at every start, and a note in `base` that the directory is expected. It renames the note before its own starts.
+A primary's directory without the note counts as started by hand if the management file has recorded a guard. A checksum of the WAL tail was not used, since the agent
+cannot record one after a crash of its host.
 
-**Cost.** An intact former primary that was started by hand is copied too, and the election may need both other replicas.
+**Test.** `TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas`, `TestAFormerPrimaryYieldsAfterAStartWithoutANewCommandLine`, `TestAStartByTheAgentDoesNotTriggerTheStartGuard`.
 
-**Still open.** `pg_ctl restart` repeats the agent's command line, and `postgres --single` does not write the file. The same test expects the first case. Both also bypass the fix of L60 if a
-`chown` follows. Comparing a checksum of the last WAL records before a standby follows would cover every such start, and has not been tried.
+**Cost.** An intact former primary that was started or restarted by hand, or by a downgraded agent, is copied too, and the election may need both other replicas. From the agent's own start of a server
+until at most 0.5 s after that server is consistent, only `postmaster.opts` is checked, also in a snapshot from that interval.

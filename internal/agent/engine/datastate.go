@@ -26,6 +26,8 @@ type Lineage struct {
 	SignalChangeTime int64 `json:"signal_change_time,omitempty"`
 	// ManualStartTime is the mtime, in Unix nanoseconds, of an accepted postmaster.opts without an agent's command line, or 0 if there was none.
 	ManualStartTime *int64 `json:"manual_start_time,omitempty"`
+	// HasStartGuard is set once the agent has enabled the start guard of the data directory.
+	HasStartGuard bool `json:"has_start_guard,omitempty"`
 }
 
 // GetHighestTimeline returns the highest timeline that any field names.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -169,14 +170,48 @@ func (e *Engine) readManualStartTime() int64 {
 	return info.ModTime().UnixNano()
 }
 
-// hasUnrecordedStart reports whether the server was started by hand since the agent last ran it, and may have been a primary then.
+// hasUnrecordedStart reports whether postmaster.opts has a command line that no agent has built or accepted.
 func (e *Engine) hasUnrecordedStart() bool {
-	lineage := e.Management.Get().Lineage
-	if lineage.ManualStartTime == nil || lineage.SignalChangeTime != 0 && lineage.SignalChangeTime == e.readSignalChangeTime() {
+	recorded, actual := e.Management.Get().Lineage.ManualStartTime, e.readManualStartTime()
+	// tar truncates an mtime to seconds.
+	return recorded != nil && actual != 0 && actual != *recorded && actual != *recorded-*recorded%int64(time.Second)
+}
+
+// hasManualStart reports whether the server was started by hand since the agent last ran it, and may have been a primary then.
+func (e *Engine) hasManualStart() bool {
+	lineage, guard := e.Management.Get().Lineage, pgdata.ReadStartGuard(e.DataDirectory)
+	switch {
+	case guard == pgdata.StartGuardIntact || lineage.SignalChangeTime != 0 && lineage.SignalChangeTime == e.readSignalChangeTime():
 		return false
+	case !lineage.HasStartGuard || e.Process.GetPID() != 0:
+		// An agent of an earlier release may have started the server.
+	case guard == pgdata.StartGuardTriggered:
+		return true
+	case guard == pgdata.StartGuardAbsent:
+		// The directory is a copy from before the guard, so nothing shows where it last ran as a primary.
+		if control, _ := pgdata.ReadControlFile(e.DataDirectory); control.IsPrimary() && !pgdata.IsUnrecoveredBackup(e.DataDirectory) {
+			return true
+		}
 	}
-	actual := e.readManualStartTime()
-	return actual != 0 && actual != *lineage.ManualStartTime
+	return e.hasRunWithReplacedSignal() || e.hasUnrecordedStart()
+}
+
+// enableStartGuard accepts the start of the agent's running server. It leaves a failure, as on a full disk, to the next call.
+func (e *Engine) enableStartGuard() {
+	e.startGuardMutex.Lock()
+	defer e.startGuardMutex.Unlock()
+	if pidFile := pgdata.ReadPIDFile(e.DataDirectory); !pidFile.IsStarted || pidFile.PID != e.Process.GetPID() || !e.isManaged() {
+		return
+	}
+	if pgdata.EnableStartGuard(e.DataDirectory) == nil && !e.Management.Get().Lineage.HasStartGuard {
+		_ = e.Management.Update(func(m *engine.Management) { m.Lineage.HasStartGuard = true })
+	}
+}
+
+func (e *Engine) disableStartGuard() error {
+	e.startGuardMutex.Lock()
+	defer e.startGuardMutex.Unlock()
+	return pgdata.DisableStartGuard(e.DataDirectory)
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
@@ -241,6 +276,7 @@ func (e *Engine) recordPromotion(promotion domain.Position) error {
 		m.Lineage = engine.Lineage{
 			SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline},
 			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)), ManualStartTime: new(e.readManualStartTime()),
+			HasStartGuard: m.Lineage.HasStartGuard,
 		}
 	})
 }

@@ -182,8 +182,6 @@ func TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas(t *testing.T) {
 	require.False(t, isIncomplete(), "a power loss has emptied the file")
 	instancetest.WriteFile(t, fmt.Sprintf("%q\n", e.Configuration.BuildServerArguments()), e.DataDirectory, "postmaster.opts")
 	require.False(t, isIncomplete(), "a start by the agent")
-	require.NoError(t, errors.Join(e.recordRunningPrimary(), os.Chtimes(filepath.Join(e.DataDirectory, "postmaster.opts"), time.Time{}, time.Now().Add(time.Hour))))
-	knownbug.Expect(t, "L62", !isIncomplete(), "pg_ctl restart repeats the agent's command line, and is not detected on a former primary")
 }
 
 func TestAnotherForkOfTheAdoptedTimelineIsStray(t *testing.T) {

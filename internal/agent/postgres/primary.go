@@ -36,6 +36,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if err != nil {
 		return err
 	}
+	e.enableStartGuard()
 	// An attached primary writes a timeline below its epoch.
 	timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
 	e.primaryTimeline = timeline

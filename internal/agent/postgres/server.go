@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -64,6 +65,8 @@ type Engine struct {
 	sealMethod atomic.Int32
 	// preparedAt is the time of the last Preflight.
 	preparedAt atomic.Pointer[time.Time]
+	// startGuardMutex keeps a late enableStartGuard for one server from following the disableStartGuard for the next.
+	startGuardMutex sync.Mutex
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
@@ -187,6 +190,9 @@ func (e *Engine) listenForReceiver() (err error) {
 func (e *Engine) startServer() error {
 	e.barrier.Disconnect()
 	if err := errors.Join(e.listenForReceiver(), e.Configuration.InstallFiles(), e.Configuration.RemoveLockFiles(), e.CheckAddressIsFree()); err != nil {
+		return err
+	}
+	if err := e.disableStartGuard(); err != nil {
 		return err
 	}
 	e.Pool.Reset()

@@ -27,6 +27,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.demoteServer(); err != nil {
 		return err
 	}
+	e.enableStartGuard()
 	e.stampTablespaces(false)
 	needsCopy := e.IsEmpty() && !e.isRewound.Load()
 	if e.Process.GetPID() != 0 && errors.Is(e.checkTimeline(), errStrayTimeline) {
