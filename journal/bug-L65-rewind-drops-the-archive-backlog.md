@@ -6,9 +6,10 @@
 
 **Cause.** `pg_rewind` removes the `.ready` files. In that mode no successor takes over the backlog.
 
-**Fix.** The agent restores the `.ready` files of the segments before the fork.
+**Fix.** The agent restores the `.ready` files of the segments before the fork. A full copy, which also follows a failed rewind, erased the segments too. Before either, the agent now links the
+unarchived files into `pg_wal/siteshift_unarchived`. The next start offers those that belong to the repaired replica's history. The files of a timeline on which the server
+may have run as a second primary are not offered.
 
-**Test.** `TestASegmentBeforeTheForkStillAwaitsTheArchiverAfterARewind`.
+**Test.** `TestASegmentBeforeTheForkStillAwaitsTheArchiverAfterARewind`, `TestACopyKeepsTheBacklogIfArchiveModeIsAlwaysUnlessASecondPrimaryWroteIt`.
 
-**Cost.** None. A full copy, which also follows a failed rewind, still discards a backlog in that mode.
-`TestKnownBugACopyDiscardsTheBacklogIfArchiveModeIsAlways` shows that nothing is retained, without running a copy.
+**Cost.** The backlog occupies its disk space during the copy.

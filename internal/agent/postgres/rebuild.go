@@ -32,6 +32,12 @@ func (e *Engine) beginRebuild(ctx context.Context, upstream engine.Upstream) err
 	if err := e.Archive.RetainBacklog(); err != nil {
 		return err
 	}
+	// An interrupted rewind leaves partial segments with the upstream's status files. A complete one is followed by recordStandby.
+	if !e.IsEmpty() || e.Management.Get().Lineage.StandbyTimeline != 0 {
+		if err := e.Archive.RetainUntrackedBacklog(); err != nil {
+			return err
+		}
+	}
 	discarded, err := e.findDiscardedPosition()
 	if err != nil {
 		return err

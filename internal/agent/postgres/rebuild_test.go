@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"net"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,40 +13,74 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/platform/files"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 type rebuildUpstream struct{ engine.Upstream }
 
 func (rebuildUpstream) ReportRebuild() {}
 
-// beginRebuildWithBacklog returns the path at which an unarchived segment must be retained.
-func beginRebuildWithBacklog(t *testing.T, archiveMode string, archived domain.Position) string {
-	e := newTestEngine(t, testserver.StartPostgres(t, "archive_mode="+archiveMode, "archive_command=false"))
-	e.Archive.StatePath = filepath.Join(t.TempDir(), "state")
-	var name string
-	runSQL := instancetest.OpenSession(t, e.Instance)
-	require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_walfile_name(pg_logical_emit_message(false, 'test', ''))").Scan(&name))
-	runSQL("SELECT pg_switch_wal()", "CHECKPOINT")
-	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
-	_, err := e.Archive.MergePosition(archived)
-	require.NoError(t, errors.Join(controlErr, err))
-	e.upstreamSystemID = control.SystemID
+func (rebuildUpstream) IsRemote() bool { return true }
 
-	require.NoError(t, e.beginRebuild(t.Context(), rebuildUpstream{}))
-	return filepath.Join(e.WALDirectory, pgdata.BacklogDirectoryName, name)
+func (rebuildUpstream) DialCopy(context.Context, engine.CopyPart) (net.Conn, engine.Description, error) {
+	return nil, engine.Description{}, net.ErrClosed
+}
+
+// startEngineWithBacklog returns the engine of a server whose archiver fails, and a function that completes a segment and returns its name.
+func startEngineWithBacklog(t *testing.T, server *testserver.Postgres) (e *Engine, finishSegment func() string) {
+	e = newTestEngine(t, server)
+	e.Archive.StatePath = filepath.Join(t.TempDir(), "state")
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	control, err := pgdata.ReadControlFile(e.DataDirectory)
+	require.NoError(t, err)
+	e.upstreamSystemID = control.SystemID
+	return e, func() (name string) {
+		require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_walfile_name(pg_logical_emit_message(false, 'test', ''))").Scan(&name))
+		runSQL("SELECT pg_switch_wal()", "CHECKPOINT")
+		return name
+	}
 }
 
 func TestARewindOrACopyOfAFormerPrimaryRetainsItsUnarchivedSegments(t *testing.T) {
 	t.Parallel()
-	require.FileExists(t, beginRebuildWithBacklog(t, "on", domain.Position{Timeline: 1, LSN: 1}))
+	e, finishSegment := startEngineWithBacklog(t, testserver.StartPostgres(t, "archive_mode=on", "archive_command=false"))
+	name := finishSegment()
+	_, err := e.Archive.MergePosition(domain.Position{Timeline: 1, LSN: 1})
+	require.NoError(t, errors.Join(err, e.beginRebuild(t.Context(), rebuildUpstream{})))
+	require.FileExists(t, filepath.Join(e.WALDirectory, pgdata.BacklogDirectoryName, name))
 }
 
-func TestKnownBugACopyDiscardsTheBacklogIfArchiveModeIsAlways(t *testing.T) {
+func TestACopyKeepsTheBacklogIfArchiveModeIsAlwaysUnlessASecondPrimaryWroteIt(t *testing.T) {
 	t.Parallel()
-	// No primary tracks the archive's position in that mode.
-	knownbug.Expect(t, "L65", !files.IsPresent(beginRebuildWithBacklog(t, "always", domain.Position{})), "an unarchived segment is not retained before a copy")
+	for _, hasManualStart := range []bool{false, true} {
+		server := testserver.StartPostgres(t, "archive_mode=always", "archive_command=false")
+		e, finishSegment := startEngineWithBacklog(t, server)
+		saved, copyDirectory := finishSegment(), filepath.Join(server.Directory, "copy")
+		copyBaseBackup(t, server, copyDirectory)
+		finishSegment()
+		unsaved := finishSegment()
+		instancetest.AttachProcess(t, e.Instance)
+		e.Process.SetOwned(true)
+		e.missingWALCount = repair.MaxMissingWALCount
+		if hasManualStart {
+			require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Lineage.ManualStartTime = new(int64) }))
+		}
+
+		_, err := e.repairReplica(t.Context(), rebuildUpstream{}, engine.Description{SystemID: e.upstreamSystemID, Position: domain.Position{Timeline: 1}})
+		require.ErrorIs(t, err, net.ErrClosed)
+		require.NoError(t, errors.Join(e.ClearDataDirectory(e.upstreamSystemID), os.CopyFS(e.DataDirectory, os.DirFS(copyDirectory)), e.finishRebuild()))
+		require.NoFileExists(t, filepath.Join(e.WALDirectory, saved))
+		e.Process.SetOwned(false)
+		require.ErrorContains(t, e.startStandby(), "not adopted", "every step before the process is created has run")
+		require.NoError(t, e.streamListener.Close())
+
+		awaitsArchiver := func(name string) bool {
+			return files.IsPresent(filepath.Join(e.WALDirectory, name)) && files.IsPresent(filepath.Join(e.WALDirectory, "archive_status", name+".ready"))
+		}
+		require.Equal(t, !hasManualStart, awaitsArchiver(saved))
+		require.False(t, awaitsArchiver(unsaved))
+	}
 }

@@ -159,7 +159,14 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		return false, err
 	}
 	logEnd := replica.LogEnd
-	switch repair.ChooseAction(replica, source) {
+	action := repair.ChooseAction(replica, source)
+	if action >= repair.Rewind && (replica.IsStray || e.hasManualStart()) {
+		e.KillServer()
+		if err := e.Archive.DiscardUntrackedBacklog(logEnd.Timeline); err != nil {
+			return false, err
+		}
+	}
+	switch action {
 	case repair.KeepForeignData:
 		return false, instance.DescribeForeignData(e.DataDirectory, replica.SystemID, source.SystemID)
 	case repair.KeepStrayTimeline:

@@ -86,6 +86,13 @@ func ReadSegmentSystemID(path string) uint64 {
 	return binary.NativeEndian.Uint64(header[pageHeaderSize:])
 }
 
+// HasSegment reports whether the file of segment exists, and begins with that segment's first page.
+func (l Log) HasSegment(segment Segment) bool {
+	reader := l.NewReader(segment.Timeline)
+	defer reader.Close()
+	return reader.loadPage(segment.Start)
+}
+
 // ReadSegmentChunk returns the next bytes at offset of the segment called name, or none if the log does not have the complete segment.
 func (l Log) ReadSegmentChunk(name string, offset domain.LSN) ([]byte, error) {
 	segments, err := l.ListSegments()

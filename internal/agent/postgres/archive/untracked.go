@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
+)
+
+// With archive_mode=always no position is tracked, and no successor takes over a backlog. Each replica therefore keeps its
+// own through a rewind or a copy.
+
+func (t *Tracker) getUntrackedPath(name string) string {
+	return filepath.Join(t.WALDirectory, "siteshift_unarchived", name)
+}
+
+// listUntrackedBacklog returns the files that await the archiver, unless a position is tracked. An unreadable directory has none.
+func (t *Tracker) listUntrackedBacklog() (names []string) {
+	if archived, _ := t.MergePosition(domain.Position{}); archived == (domain.Position{}) {
+		names, _ = t.listReadyFiles()
+	}
+	return names
+}
+
+// DiscardUntrackedBacklog withdraws the files of minTimeline and later timelines, which a second primary may have written.
+func (t *Tracker) DiscardUntrackedBacklog(minTimeline domain.Timeline) (err error) {
+	for _, name := range t.listUntrackedBacklog() {
+		if name >= fmt.Sprintf("%08X", uint64(minTimeline)) {
+			err = errors.Join(err, files.RemoveIfPresent(t.getStatusPath(name+readySuffix)))
+		}
+	}
+	return err
+}
+
+// RetainUntrackedBacklog links a stopped server's unarchived files into a directory that a rewind or a copy preserves.
+func (t *Tracker) RetainUntrackedBacklog() error {
+	names := t.listUntrackedBacklog()
+	if len(names) == 0 {
+		return nil
+	}
+	if err := os.MkdirAll(t.getUntrackedPath(""), 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := os.Link(filepath.Join(t.WALDirectory, name), t.getUntrackedPath(name)); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(durable.SyncDirectory(t.getUntrackedPath("")), durable.SyncDirectory(t.WALDirectory))
+}
+
+// RestoreUntrackedBacklog offers the retained files that belong to the history of a stopped server whose log ends at end, and removes the others.
+func (t *Tracker) RestoreUntrackedBacklog(end domain.Position) error {
+	entries, listError := os.ReadDir(t.getUntrackedPath(""))
+	if errors.Is(listError, fs.ErrNotExist) {
+		return nil
+	}
+	retained, openError := t.OpenLog()
+	ancestors, err := pgdata.ReadHistory(t.WALDirectory, end.Timeline)
+	if err := errors.Join(listError, openError, err); err != nil {
+		return err
+	}
+	retained.Directory = t.getUntrackedPath("")
+	isInHistory := func(name string) bool {
+		segment, isSegment := pgdata.ParseSegmentName(name, retained.SegmentSize)
+		if !isSegment {
+			return filepath.Ext(name) == ".history" && name <= pgdata.GetHistoryPath("", end.Timeline)
+		}
+		// After a failure of this function, the server may have archived and recycled a linked segment.
+		return append(ancestors, end).ContainsPosition(domain.Position{Timeline: segment.Timeline, LSN: segment.Start + retained.SegmentSize}) && retained.HasSegment(segment)
+	}
+	for _, entry := range entries {
+		name := entry.Name()
+		if !isInHistory(name) {
+			continue
+		}
+		if err := os.Link(t.getUntrackedPath(name), filepath.Join(t.WALDirectory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if err := t.markReady(name); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(durable.SyncDirectory(t.WALDirectory), durable.SyncDirectory(t.getStatusPath(""))); err != nil {
+		return err
+	}
+	return os.RemoveAll(retained.Directory)
+}
