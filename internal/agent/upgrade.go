@@ -96,7 +96,7 @@ func findDatagramListener(address string) (pid int, err error) {
 			continue
 		}
 		for _, process := range processes {
-			targets, _ := process.FileDescriptorTargets() // It fails for another user's process.
+			targets, _ := process.FileDescriptorTargets() // It fails for a process of another user or primary group.
 			if !slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
 				continue
 			}
@@ -106,7 +106,8 @@ func findDatagramListener(address string) (pid int, err error) {
 		}
 	}
 	if oldest.PID == 0 {
-		return 0, errors.Join(fmt.Errorf("no process of user ID %d on this host listens on UDP address %s", os.Geteuid(), address), socketErr, err)
+		const format = "no process of user ID %d and primary group ID %d on this host listens on UDP address %s; run the command with those of the agent"
+		return 0, errors.Join(fmt.Errorf(format, os.Geteuid(), os.Getegid(), address), socketErr, err)
 	}
 	return oldest.PID, nil
 }
