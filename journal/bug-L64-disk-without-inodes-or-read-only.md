@@ -6,7 +6,7 @@
 
 **Cause.** The check of L59 counted only free blocks, so the failed starts counted as damage.
 
-**Fix.** A disk also counts as full if it is read-only or has fewer than 1,000 free inodes. Quotas that `statfs` does not report are not checked.
+**Fix.** A disk also counts as full if it is read-only or has fewer than 1,000 free inodes. For quotas, see L69.
 
 **Test.** `TestADiskWithFreeBlocksAlsoNeedsInodesAndAWritableMount`.
 

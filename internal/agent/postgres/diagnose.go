@@ -6,10 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"siteshift.example/siteshift/internal/platform/durable"
 )
+
+// writeFailurePattern matches the messages of EDQUOT and ENOSPC. statfs does not show every quota, and XFS reports a project's as ENOSPC.
+var writeFailurePattern = regexp.MustCompile(`(Disk q|Q)uota exceeded|No space left on device`)
 
 // checkFreeSpace returns an error if the disk of the data, of the WAL or of a tablespace is full. A copy restores a missing WAL directory or tablespace.
 func (e *Engine) checkFreeSpace() error {
@@ -38,9 +42,12 @@ func (e *Engine) findStartBlocker(isLogDamaged bool) error {
 	if isLogDamaged {
 		return nil
 	}
+	log, err := e.Process.ReadStartLog()
+	if cause := writeFailurePattern.FindString(log); cause != "" {
+		return fmt.Errorf("the server cannot write its files: %s; see %s", cause, e.Process.GetLogPath())
+	}
 	// Settings, pg_hba.conf, keys, libraries and shared memory all fail before recovery begins. A log in
 	// another language or file proves nothing, and so keeps the data too.
-	log, err := e.Process.ReadStartLog()
 	if err == nil && !strings.Contains(log, "database system was") && !strings.Contains(log, "control file") && !strings.Contains(log, "pg_control") {
 		return fmt.Errorf("the server fails before it reads its data; see %s", e.Process.GetLogPath())
 	}
