@@ -1,4 +1,4 @@
-# H52: an old management file kept a former primary from rejoining (partly open)
+# H52: an old management file kept a former primary from rejoining
 
 **Found by** a model tester, who attacked the fix of L5.
 
@@ -9,6 +9,8 @@
 **Fix.** The epoch marker, which every release writes after a promotion, shows it too. Accepting a timeline that the upstream has with the same fork was rejected:
 a standby that a script promotes during a failover gets the same number and fork as the winner, with other records.
 
-**Test.** `TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker`, whose last step is an expected failure.
+The marker is gone once the epoch has written more than `wal_keep_size`. The primary's agent therefore also notes the timeline and its fork in the data directory, within 0.5 s of the promotion.
 
-**Open.** The marker is gone once the epoch has written more than `wal_keep_size`. Such a replica must still be emptied by hand.
+**Test.** `TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker`.
+
+**Cost.** One synced file for each epoch, and two small reads every 0.5 s on a primary.

@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -225,11 +226,40 @@ func (e *Engine) checkUnrecordedTimeline(timeline domain.Timeline) error {
 			}
 			timeline = end.Timeline
 		}
+		if e.hasTimelineNote(timeline) {
+			return nil
+		}
 		if hasMarker, err := log.HasEpochMarker(timeline); hasMarker || err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: the server was promoted to timeline %d without its agent", errStrayTimeline, timeline)
 	})
+}
+
+func (e *Engine) getTimelineNotePath() string { return pgdata.GetNotePath(e.DataDirectory, "timeline") }
+
+// formatTimelineNote identifies timeline by its number and its fork.
+func (e *Engine) formatTimelineNote(timeline domain.Timeline) (string, error) {
+	ancestors, err := pgdata.ReadHistory(e.WALDirectory, timeline)
+	return fmt.Sprintf("%d %s\n", timeline, ancestors.GetStart()), err
+}
+
+func (e *Engine) hasTimelineNote(timeline domain.Timeline) bool {
+	expected, err := e.formatTimelineNote(timeline)
+	actual, _ := files.ReadIfPresent(e.getTimelineNotePath())
+	return err == nil && actual == expected
+}
+
+// noteTimeline records in the data directory that the agent has begun or adopted the primary's timeline. That outlasts the WAL
+// with the epoch marker. It leaves a failure to the next call.
+func (e *Engine) noteTimeline() {
+	timeline := e.Management.Get().Lineage.Promotion.Timeline
+	if timeline == 0 || !e.isManaged() || e.hasTimelineNote(timeline) {
+		return
+	}
+	if content, err := e.formatTimelineNote(timeline); err == nil {
+		_ = durable.WriteFile(e.getTimelineNotePath(), []byte(content))
+	}
 }
 
 // confirmTimeline notes that the upstream has supplied the standby's newest history file. After a failure, the epoch marker shows the same.

@@ -19,7 +19,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestATimelineIsStrayUnlessTheAgentBeganItAtThePromisedPosition(t *testing.T) {
@@ -77,8 +76,17 @@ func TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker(t *t
 	require.NoError(t, os.Remove(e.GetStandbySignalPath()))
 	require.NoError(t, e.checkTimeline(), "a former primary with an old management file")
 
+	oldFile := e.Management.Get()
+	require.NoError(t, errors.Join(e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }), e.recordRunningPrimary()))
+	require.NoError(t, runWatched(t.Context(), func(context.Context) error {
+		require.Eventually(t, func() bool { return e.hasTimelineNote(2) }, time.Minute, 10*time.Millisecond)
+		return nil
+	}, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }))
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { *m = oldFile }))
 	runSQL("SELECT pg_switch_wal()", "CHECKPOINT")
-	knownbug.Expect(t, "H52", errors.Is(e.checkTimeline(), errStrayTimeline), "a former primary does not rejoin once the WAL with its marker is removed")
+	require.NoError(t, e.checkTimeline(), "the WAL with the marker is removed")
+	require.NoError(t, os.Remove(e.getTimelineNotePath()))
+	require.ErrorIs(t, e.checkTimeline(), errStrayTimeline)
 }
 
 func TestARecordedPromotionIsNotStrayAfterARestartOfTheAgent(t *testing.T) {

@@ -35,6 +35,9 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	initial := listMissing()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
 		e.enableStartGuard()
+		if isPrimary {
+			e.noteTimeline()
+		}
 		e.stampTablespaces(isPrimary && len(initial) == 0)
 		if missing := listMissing(); len(missing) <= len(initial) {
 			failureCount = 0
