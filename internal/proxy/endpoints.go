@@ -11,10 +11,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"siteshift.example/siteshift/internal/proxy/httpproxy"
 )
 
 // stageDrainTimeout limits the drain of each stage.
 const stageDrainTimeout = 10 * time.Second
+
+// upgradeDrainTimeout leaves a WebSocket the rest of that time for its close frame.
+const upgradeDrainTimeout = stageDrainTimeout - time.Second
 
 // The drain stages, in order. A request from outside makes calls to services, and those make
 // transactions, so each stage stays open until the one before it has finished.
@@ -58,6 +63,7 @@ func newEndpointServer(ctx context.Context, listeners *listenerSet) *endpointSer
 // startEndpoint needs an open listener at the address of key.
 func (s *endpointServer) startEndpoint(key endpointKey, serve serveFunc) {
 	ctx, abort := context.WithCancel(context.WithoutCancel(s.serving))
+	ctx, closeUpgrades := httpproxy.WithUpgradeClose(ctx)
 	listener, drained := s.listeners.getListener(key.address), make(chan struct{})
 	s.servers.Go(func() error {
 		defer close(drained)
@@ -66,6 +72,7 @@ func (s *endpointServer) startEndpoint(key endpointKey, serve serveFunc) {
 	s.drainFunctions[key] = func() {
 		defer abort()
 		defer time.AfterFunc(stageDrainTimeout, abort).Stop()
+		defer time.AfterFunc(upgradeDrainTimeout, closeUpgrades).Stop()
 		_ = listener.Close()
 		<-drained
 	}

@@ -18,7 +18,7 @@ const (
 type requestBody struct {
 	buffered []byte
 	stream   *streamedBody
-	// abortCall, unless nil, ends a gRPC call that has no response headers yet.
+	// abortCall, unless nil, ends a gRPC call or an event stream that has no response headers yet.
 	abortCall func()
 }
 

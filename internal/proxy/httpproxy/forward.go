@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/proxy/http1"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
@@ -31,7 +33,7 @@ func (p *Proxy) forwardCall(c *call) {
 		// net/http would write it from the goroutine of the upload, concurrently with an interim response.
 		c.writer.WriteHeader(http.StatusContinue)
 	}
-	if isGRPCCall {
+	if isGRPCCall || acceptsOnlyEvents(c.request.Header) {
 		// A server sends its headers only with its first message, so until then a stream looks like any other call.
 		ctx, cancel := context.WithCancelCause(c.request.Context())
 		defer cancel(nil)
@@ -49,7 +51,8 @@ func (p *Proxy) forwardCall(c *call) {
 	c.response, c.headOutcome = response, classifyHead(response)
 	exchange := response.Body.(httpmessage.ResponseBody)
 	isBodyDue := response.ContentLength == 0 || exchange.IsReadable()
-	if body := newStreamBody(response); body != nil {
+	body := newStreamBody(response)
+	if body != nil {
 		response.Body = body
 		defer p.watchSourceStream(c, 0, body.startDrain)()
 		if c.origin != originPeer {
@@ -57,10 +60,21 @@ func (p *Proxy) forwardCall(c *call) {
 		}
 	}
 	if response.StatusCode == http.StatusSwitchingProtocols {
+		if closing, isFound := c.request.Context().Value(upgradeCloseKey{}).(context.Context); isFound {
+			defer context.AfterFunc(closing, body.startDrain)()
+		}
 		c.relayUpgradedConnection()
 	} else if err := c.writeResponse(isBodyDue); err != nil {
 		slog.Debug("response aborted", "service", c.service.Name, "error", err)
-		panic(http.ErrAbortHandler)
+		_, isReset := errors.AsType[http2.StreamError](err)
+		if isReset || !isGRPC(response.Header) || !body.isBetweenMessages() || c.request.Context().Err() != nil {
+			panic(http.ErrAbortHandler)
+		}
+		// A direct client reports a lost connection as UNAVAILABLE, and a reset stream as INTERNAL.
+		c.headOutcome = api.OutcomeReset
+		for name, values := range newUnavailableStatus(errConnectionLost) {
+			c.writer.Header()[http.TrailerPrefix+name] = values
+		}
 	}
 	// A gRPC status ends both directions.
 	if !isGRPCCall {
@@ -181,9 +195,15 @@ func (c *call) closeIfUploading() {
 
 func (c *call) writeDispatchError(err error) {
 	c.closeIfUploading()
-	if errors.Is(context.Cause(c.request.Context()), errServiceMoved) {
-		maps.Copy(c.writer.Header(), newMovedStatus())
+	switch hasMoved := errors.Is(context.Cause(c.request.Context()), errServiceMoved); {
+	case hasMoved && isGRPC(c.request.Header):
+		maps.Copy(c.writer.Header(), newUnavailableStatus(errServiceMoved))
 		c.writer.Header().Set("Content-Type", "application/grpc")
+		return
+	case hasMoved && c.request.Method == http.MethodGet:
+		// An EventSource reconnects after an empty stream, but not after an error status.
+		c.writer.Header().Set("Content-Type", eventStreamType)
+		c.writer.Header().Set("Cache-Control", "no-store")
 		return
 	}
 	// The error holds internal addresses, so it goes to the log and not to the client.

@@ -22,7 +22,12 @@ const messageTimeout = time.Second
 // webSocketCloseFrame carries status 1012, "service restart", which asks the client to reconnect.
 var webSocketCloseFrame = []byte{0x88, 2, 0x03, 0xf4}
 
-var errServiceMoved = errors.New("the service has moved to the other site")
+var (
+	errServiceMoved   = errors.New("the service has moved to the other site")
+	errConnectionLost = errors.New("the connection to the service was lost")
+)
+
+const eventStreamType = "text/event-stream"
 
 // headerParser returns the payload size that header announces, once header is complete.
 type headerParser func(header []byte) (payloadSize uint64, isComplete bool)
@@ -47,7 +52,7 @@ type streamBody struct {
 // newStreamBody returns nil unless response is an upgraded connection, a gRPC call or an event stream.
 func newStreamBody(response *http.Response) *streamBody {
 	isUpgraded := response.StatusCode == http.StatusSwitchingProtocols
-	if !isUpgraded && !isGRPC(response.Header) && !hasContentType(response.Header, "text/event-stream") {
+	if !isUpgraded && !isGRPC(response.Header) && !hasContentType(response.Header, eventStreamType) {
 		return nil
 	}
 	body := &streamBody{ReadCloser: response.Body, startEnding: func() []byte { return nil }}
@@ -56,21 +61,26 @@ func newStreamBody(response *http.Response) *streamBody {
 		body.parseHeader, body.startEnding = parseWebSocketHeader, func() []byte { return webSocketCloseFrame }
 	case isGRPC(response.Header):
 		body.parseHeader, body.startEnding = parseGRPCHeader, func() []byte {
-			response.Trailer = newMovedStatus()
+			response.Trailer = newUnavailableStatus(errServiceMoved)
 			return nil
 		}
 	}
 	return body
 }
 
-// newMovedStatus returns the fields that end a drained gRPC call.
-func newMovedStatus() http.Header {
-	return http.Header{"Grpc-Status": {strconv.Itoa(int(codes.Unavailable))}, "Grpc-Message": {"siteshift proxy: " + errServiceMoved.Error()}}
+// newUnavailableStatus returns the fields that end a gRPC call because of cause.
+func newUnavailableStatus(cause error) http.Header {
+	return http.Header{"Grpc-Status": {strconv.Itoa(int(codes.Unavailable))}, "Grpc-Message": {"siteshift proxy: " + cause.Error()}}
 }
 
 func hasContentType(header http.Header, prefix string) bool {
 	values := header["Content-Type"]
 	return len(values) > 0 && strings.HasPrefix(values[0], prefix)
+}
+
+func acceptsOnlyEvents(header http.Header) bool {
+	values := header["Accept"]
+	return len(values) == 1 && values[0] == eventStreamType
 }
 
 func isGRPC(header http.Header) bool {
@@ -111,6 +121,12 @@ func (b *streamBody) startDrain() {
 }
 
 func (b *streamBody) interruptRead() { _ = b.Close() }
+
+func (b *streamBody) isBetweenMessages() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.header) == 0 && b.remainingSize == 0
+}
 
 func (b *streamBody) isDrainedLocked() bool {
 	return b.isDraining && len(b.header) == 0 && b.remainingSize == 0

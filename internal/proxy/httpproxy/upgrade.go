@@ -1,6 +1,7 @@
 package httpproxy
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,14 @@ import (
 	"siteshift.example/siteshift/internal/platform/panics"
 	"siteshift.example/siteshift/internal/proxy/http1"
 )
+
+type upgradeCloseKey struct{}
+
+// WithUpgradeClose returns a context for Serve, and a function that ends its upgraded connections after their current message.
+func WithUpgradeClose(ctx context.Context) (_ context.Context, closeUpgrades func()) {
+	closing, closeUpgrades := context.WithCancel(context.Background())
+	return context.WithValue(ctx, upgradeCloseKey{}, closing), closeUpgrades
+}
 
 // relayUpgradedConnection passes on a 101 response, and then copies both directions until both have
 // ended or one fails.
