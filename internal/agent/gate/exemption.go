@@ -7,7 +7,9 @@ import "siteshift.example/siteshift/internal/agent/gate/driver"
 // tryExemptFromHold reports whether the parked session may start its next transaction, for which the drain then waits.
 func (s *session) tryExemptFromHold(current *status) bool {
 	holder, canHoldLocks := s.protocol.(driver.LockHolder)
-	if !canHoldLocks || s.server == nil || current.epoch != s.route.Epoch || !holder.MayUnblockOthers(s.input.Bytes()) {
+	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.
+	isBlocking := s.gate.report.Load().isBlockedBy(s.stateErr)
+	if !canHoldLocks || s.server == nil || current.epoch != s.route.Epoch || !isBlocking && !holder.MayUnblockOthers(s.input.Bytes()) {
 		return false
 	}
 	g := s.gate

@@ -138,6 +138,7 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	case change == sqlscan.ChangeNamedSettings && !s.mayHaveOverriddenDefault():
 		s.encodedState = nil
 		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, s.listSettingNames(code)))
+		isCurrent = isCurrent && !slices.ContainsFunc(s.state.Settings, s.mayBeRounded)
 	}
 	if err == nil && !isCurrent {
 		s.encodedState = nil
@@ -161,6 +162,9 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 		return err
 	}
 	s.replaceSettings(rows["setting"])
+	if err := s.replaceRoundedThresholds(); err != nil {
+		return err
+	}
 	s.state.Channels, s.state.Objects = nil, nil
 	for _, row := range rows["channel"] {
 		s.state.Channels = append(s.state.Channels, row.name)

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -56,6 +57,8 @@ type sqlEffects struct {
 	NameParameters map[string][]int
 	// CommitActions are those that the session has given its temporary tables.
 	CommitActions sqlscan.CommitActions
+	// Thresholds has the latest entries of sqlscan.Summary.Thresholds.
+	Thresholds map[string]string
 	// HiddenState, unless empty, describes state that the session may have and Capture cannot read.
 	HiddenState string
 	// ReadsSequenceValues is set once the session may have called currval or lastval, on any server.
@@ -145,6 +148,12 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 		if !slices.ContainsFunc(s.state.Settings, func(captured setting) bool { return captured.Name == name }) {
 			s.usage.AddChange(sqlscan.ChangeNamedSettings)
 		}
+	}
+	if len(summary.Thresholds) > 0 && effects.HiddenState == "" {
+		if effects.Thresholds == nil {
+			effects.Thresholds = map[string]string{}
+		}
+		maps.Copy(effects.Thresholds, summary.Thresholds)
 	}
 	switch {
 	case len(summary.NameParameters) == 0:

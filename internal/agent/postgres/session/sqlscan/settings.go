@@ -2,7 +2,9 @@ package sqlscan
 
 import (
 	"bytes"
+	"regexp"
 	"strconv"
+	"strings"
 )
 
 // scanSet handles the text after SET or RESET.
@@ -35,6 +37,31 @@ func (s *Scanner) scanSet(ahead lexer) {
 		s.summary.Change = ChangeAny
 	default:
 		s.summary.AddSetting(name)
+		s.scanThreshold(name, ahead)
+	}
+}
+
+// IsThreshold reports whether name is a floating-point setting that changes query results. The server shows only six digits of it.
+func IsThreshold(name string) bool {
+	return strings.HasPrefix(name, "pg_trgm.") && strings.HasSuffix(name, "_threshold")
+}
+
+// numberPattern matches a number, with or without quotes, that ends a statement or an argument.
+var numberPattern = regexp.MustCompile(`^'?([\d.eE+-]{1,64})'?\s*([;,\x00]|$)`)
+
+// scanThreshold handles the text after the name in an assignment, which starts with =, TO or a comma.
+func (s *Scanner) scanThreshold(name []byte, ahead lexer) {
+	if !IsThreshold(string(name)) {
+		return
+	}
+	if s.summary.Thresholds == nil {
+		s.summary.Thresholds = map[string]string{}
+	}
+	ahead.readToken()
+	ahead.skipSpace()
+	s.summary.Thresholds[string(name)] = ""
+	if match := numberPattern.FindSubmatch(ahead.rest); match != nil {
+		s.summary.Thresholds[string(name)] = string(match[1])
 	}
 }
 
@@ -80,6 +107,8 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 		return
 	}
 	name, isConstant := ahead.decodeString(argument)
+	afterName := ahead
+	afterName.readToken()
 	isLocal := s.skipArguments(&ahead)
 	switch {
 	case isLocal && (!isConstant || bytes.IndexByte(name, computedByte) >= 0):
@@ -89,6 +118,7 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 		s.summary.addMentionedSetting(name)
 	case isConstant:
 		s.summary.AddSetting(name)
+		s.scanThreshold(name, afterName)
 	case argument.isKeyword("name") && !hasVariables && ahead.isAtSettingsSource():
 		s.summary.Change = ChangeAny // The server lists each such name, and seed is not among them.
 	case argument.kind == tokenParameter && !s.isPreparing && len(s.summary.DefinedNames) == 0:

@@ -100,6 +100,8 @@ type Summary struct {
 	SettingNames []string
 	// ParserSettings are those of parserSettingNames that the code assigns, also for one transaction.
 	ParserSettings []string
+	// Thresholds maps each assigned setting for which IsThreshold holds to its literal, which is empty for a computed value.
+	Thresholds map[string]string
 	// PreparedName is the name in a PREPARE that is not nested in other code.
 	PreparedName string
 	// NameParameters are the indexes of the parameters that set_config calls take their name from.
