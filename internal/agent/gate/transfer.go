@@ -85,6 +85,9 @@ func (s *session) serveParked(current *status) error {
 		return s.captureState(s.protocol.Capture)
 	}
 	if current.mode != modeHolding {
+		if loader, canLoad := s.protocol.(driver.ScriptLoader); canLoad && s.stateErr == nil {
+			s.stateErr = loader.CheckScripts()
+		}
 		if current.mode == modeOpen && s.stateErr == nil {
 			s.retainServer()
 		}

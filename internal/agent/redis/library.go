@@ -2,7 +2,6 @@ package redis
 
 import (
 	"context"
-	"crypto/sha1"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -74,7 +73,7 @@ func (e *Engine) publishScripts(ctx context.Context) error {
 	var scripts, hashes []string
 	known := e.Driver.Scripts.ListScripts()
 	for _, script := range known {
-		hashes = append(hashes, fmt.Sprintf("%x", sha1.Sum([]byte(script))))
+		hashes = append(hashes, session.HashScript(script))
 	}
 	if len(known) == 0 || e.Driver.Renames.Load().GetCurrentName("SCRIPT") == "" {
 		return nil

@@ -24,3 +24,10 @@ func TestASealedPrimaryIsNotResumed(t *testing.T) {
 	defer cancel()
 	require.Error(t, e.ResumePrimary(ctx, id))
 }
+
+func TestANewServerProcessClearsTheScriptCache(t *testing.T) {
+	e := createObservedEngine(t, true, inventory.Replica{Address: testserver.StartRedis(t).Host + ":20002", DataDirectory: t.TempDir()}, func() {})
+	e.Driver.Scripts.AddScript("return 1")
+	restartServer(t, e)
+	require.Empty(t, e.Driver.Scripts.ListScripts())
+}

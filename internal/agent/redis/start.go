@@ -121,6 +121,7 @@ func (e *Engine) launchProcess() error {
 		return err
 	}
 	e.carried.isApplied.Store(false)
+	e.Driver.Scripts.ClearScripts()
 	settings := e.buildSettings()
 	settings[backlogSizeName] = e.chooseBacklogSize(e.carried.get().Settings)
 	if !e.Resource.Cache && !e.hasAppendOnlyFile() {

@@ -187,4 +187,6 @@ type Terminator interface {
 // Only a planned change of the primary carries the scripts.
 type ScriptLoader interface {
 	HasLoadedScript() bool
+	// CheckScripts returns an error if a script may have been evicted, which can happen after the capture too.
+	CheckScripts() error
 }

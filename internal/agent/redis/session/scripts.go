@@ -1,11 +1,15 @@
 package session
 
 import (
+	"context"
+	"crypto/sha1"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -21,6 +25,7 @@ const (
 type ScriptCache struct {
 	mutex     sync.RWMutex
 	isKnown   map[string]bool
+	digests   map[string]bool
 	scripts   []string
 	totalSize int
 	// isIncomplete is set once a script has been evicted, or has exceeded maxScriptSize.
@@ -35,14 +40,27 @@ func (c *ScriptCache) AddScript(script string) {
 		return
 	}
 	if c.isKnown == nil {
-		c.isKnown = map[string]bool{}
+		c.isKnown, c.digests = map[string]bool{}, map[string]bool{}
 	}
+	c.digests[HashScript(script)] = true
 	c.isKnown[script], c.scripts, c.totalSize = true, append(c.scripts, script), c.totalSize+len(script)
 	for len(c.scripts) > maxScriptCount || c.totalSize > maxTotalScriptSize {
 		c.isIncomplete.Store(true)
 		delete(c.isKnown, c.scripts[0])
+		delete(c.digests, HashScript(c.scripts[0]))
 		c.totalSize, c.scripts = c.totalSize-len(c.scripts[0]), c.scripts[1:]
 	}
+}
+
+// HashScript returns the digest by which EVALSHA names script.
+func HashScript(script string) string { return fmt.Sprintf("%x", sha1.Sum([]byte(script))) }
+
+// ClearScripts is for a new server process, which has no script.
+func (c *ScriptCache) ClearScripts() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isKnown, c.digests, c.scripts, c.totalSize = nil, nil, nil, 0
+	c.isIncomplete.Store(false)
 }
 
 // ListScripts returns the scripts, oldest first.
@@ -58,7 +76,13 @@ func (c *ScriptCache) hasScript(script []byte) bool {
 	return c.isKnown[string(script)]
 }
 
-// collectScript buffers a part of the bulk string that holds the current command's script.
+func (c *ScriptCache) hasDigest(digest string) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.digests[digest]
+}
+
+// collectScript buffers a part of the bulk string that holds the current command's script, or one of its digests.
 func (s *Session) collectScript(part []byte) {
 	if len(s.encodedScript)+len(part) > maxScriptSize {
 		s.driver.Scripts.isIncomplete.Store(true)
@@ -70,8 +94,13 @@ func (s *Session) collectScript(part []byte) {
 		return
 	}
 	script, _, _ := resp.ParseBulkString(s.encodedScript)
-	s.observeScript(script)
-	s.isInScript, s.encodedScript = false, s.encodedScript[:0]
+	if s.digestCount > 0 {
+		s.digestCount--
+		s.observeDigest(script)
+	} else {
+		s.observeScript(script)
+	}
+	s.isInScript, s.encodedScript = s.digestCount > 0, s.encodedScript[:0]
 	if cap(s.encodedScript) > resp.MaxInspectedSize {
 		s.encodedScript = nil
 	}
@@ -89,6 +118,55 @@ func (s *Session) observeScript(script []byte) {
 		s.observedScripts[text], copied = text, text
 	}
 	s.addObserved(command{effect: effectScript, arguments: []string{text}, sequence: s.sentCount - 1}, copied)
+}
+
+// countRequiredDigests returns how many leading arguments of command name a script that the client relies on. A client
+// recovers from NOSCRIPT for a single EVALSHA, but not within a transaction, nor after it has checked for the script.
+func (s *Session) countRequiredDigests(command command) int {
+	switch {
+	case command.name == "SCRIPT EXISTS":
+		return command.argumentCount - 1
+	case strings.HasPrefix(command.name, "EVALSHA") && s.transactionStartCount > s.transactionEndCount:
+		return min(command.argumentCount, 1)
+	}
+	return 0
+}
+
+func (s *Session) observeDigest(argument []byte) {
+	if len(argument) != 2*sha1.Size || len(s.unknownDigests) >= maxScriptCount {
+		return
+	}
+	if digest := strings.ToLower(string(argument)); !s.driver.Scripts.hasDigest(digest) {
+		s.unknownDigests[digest] = true
+	}
+}
+
+// needsUnknownScript reports whether the client relies on a script that the server has and the cache lacks. It asks
+// the server only about digests that the cache lacks, and reports true if that fails.
+func (s *Session) needsUnknownScript() bool {
+	var digests []string
+	for digest := range s.unknownDigests {
+		if !s.driver.Scripts.hasDigest(digest) {
+			digests = append(digests, digest)
+		}
+	}
+	if len(digests) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, unblockTimeout)
+	defer cancel()
+	isLoaded, err := s.driver.AdminClient.ScriptExists(ctx, digests...).Result()
+	return err != nil || slices.Contains(isLoaded, true) || len(s.unknownDigests) >= maxScriptCount
+}
+
+const excessScriptsReason = "used scripts, of which the server has more than a handoff carries"
+
+// CheckScripts implements driver.ScriptLoader.
+func (s *Session) CheckScripts() error {
+	if s.state.HasLoadedScript && s.driver.Scripts.isIncomplete.Load() {
+		return &gatewire.ImmovableError{Reason: excessScriptsReason}
+	}
+	return nil
 }
 
 // HasLoadedScript implements driver.ScriptLoader.

@@ -43,6 +43,8 @@ type Session struct {
 	sentCount, answeredCount uint64
 	// requiredCount is sentCount after the last command that may change or return data.
 	requiredCount uint64
+	// transactionStartCount is sentCount after the last MULTI.
+	transactionStartCount uint64
 	// transactionEndCount is sentCount after the last command that may end a MULTI.
 	transactionEndCount uint64
 	// observed holds the unanswered commands that have an effect, oldest first.
@@ -73,6 +75,10 @@ type Session struct {
 	// isInScript is set until the end of the current command's script, which encodedScript collects.
 	isInScript    bool
 	encodedScript []byte
+	// digestCount is the number of digests that encodedScript has yet to collect instead of a script.
+	digestCount int
+	// unknownDigests name the scripts that the client has relied on while the ScriptCache lacked them.
+	unknownDigests map[string]bool
 }
 
 // EncodeRequestError returns the error for a request that ScanRequest has rejected.
@@ -172,7 +178,8 @@ func (s *Session) scanCommand(input []byte) (int, []byte, error) {
 		leading, consumedCount = append(leading, argument), consumedCount+size
 		if command, isClassified := s.classifyCommand(leading, argumentCount); isClassified {
 			s.argumentCount = argumentCount - len(leading)
-			s.isInScript = command.effect == effectScript && s.argumentCount > 0
+			s.digestCount = s.countRequiredDigests(command)
+			s.isInScript = command.effect == effectScript && s.argumentCount > 0 || s.digestCount > 0
 			return consumedCount, s.observeCommand(command, leading, input[:consumedCount]), nil
 		}
 	}
@@ -193,8 +200,12 @@ func (s *Session) scanInlineCommand(input []byte) (int, []byte, error) {
 	}
 	command, _ := s.classifyCommand(arguments, len(arguments))
 	output := s.observeCommand(command, arguments, resp.EncodeCommand(arguments...))
-	if index := 1 + strings.Count(command.name, " "); command.effect == effectScript && index < len(arguments) {
+	index := 1 + strings.Count(command.name, " ")
+	if command.effect == effectScript && index < len(arguments) {
 		s.observeScript(arguments[index])
+	}
+	for offset := range min(s.countRequiredDigests(command), len(arguments)-index) {
+		s.observeDigest(arguments[index+offset])
 	}
 	return len(line) + 1, output, nil
 }
@@ -205,6 +216,9 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	s.sentCount++
 	if command.name != "PING" && command.effect != effectSubscription {
 		s.requiredCount = s.sentCount
+	}
+	if command.effect == effectMulti {
+		s.transactionStartCount = s.sentCount
 	}
 	if slices.Contains([]effect{effectExec, effectDiscard, effectReset}, command.effect) {
 		s.transactionEndCount = s.sentCount

@@ -77,8 +77,8 @@ func (s *Session) getImmovableReason() string {
 	if len(s.state.Subscriptions) > 0 && !s.canMoveSubscriptions {
 		return "subscriptions, which its proxy is too old to move"
 	}
-	if s.state.HasLoadedScript && s.driver.Scripts.isIncomplete.Load() {
-		return "used scripts, of which the server has more than a handoff carries"
+	if s.CheckScripts() != nil {
+		return excessScriptsReason
 	}
 	return s.immovableReason
 }
@@ -102,7 +102,7 @@ func (s *Session) Describe() driver.Description {
 	return description
 }
 
-// Capture encodes the state of the idle session for NewSession. It needs nothing from the server.
+// Capture encodes the state of the idle session for NewSession. It does not use the session's server connection.
 func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 	s.updateMembership()
 	if reason := s.getImmovableReason(); reason != "" {
@@ -110,6 +110,9 @@ func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 	}
 	if s.hasOutdatedLogin() {
 		return nil, &gatewire.ImmovableError{Reason: "a password that is no longer valid"}
+	}
+	if s.needsUnknownScript() {
+		return nil, &gatewire.ImmovableError{Reason: "relied on a script that was not loaded through a proxy"}
 	}
 	delete(s.state.Commands, commandWatch)
 	if s.transaction.isWatching || s.transaction.hasLostWatch {
