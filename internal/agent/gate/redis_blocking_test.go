@@ -10,6 +10,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/gate"
+	redissession "siteshift.example/siteshift/internal/agent/redis/session"
+	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
 const streamReply = "*1\r\n*2\r\n$1\r\ns\r\n*1\r\n*2\r\n$3\r\n%s\r\n*2\r\n$1\r\nf\r\n$1\r\nv\r\n"
@@ -132,4 +136,19 @@ func TestRedisWorkerDoesNotDelayASwitchover(t *testing.T) {
 	defer cancel()
 	require.NoError(t, f.getPrimary().AwaitRestartGap(ctx))
 	f.exchange(f.dial(f.getAddress()), "PING\r\n", "+PONG\r\n")
+}
+
+func TestRedisStreamReadIsNotTimedOutInPlaceOfAnEarlierCommand(t *testing.T) {
+	var sessions redissession.Driver
+	f := startConfiguredRedisFixture(t, gate.Config{Driver: &sessions})
+	// BLPOP ends after the gate has decided to unblock it.
+	sessions.AdminClient.Options().OnConnect = func(ctx context.Context, admin *redis.Conn) error { return admin.LPush(ctx, "q", "v").Err() }
+	admin, reader := f.connect(redis.Options{Addr: f.server.Address}), f.dial(f.getAddress())
+	f.exchange(reader, "BLPOP q 0\r\n"+string(resp.EncodeCommand("XREAD", "BLOCK", "0", "STREAMS", "s", "$")), "")
+	f.waitForBlockedClients(admin, 1)
+	f.handOff()
+	f.exchange(reader, "", "*2\r\n$1\r\nq\r\n$1\r\nv\r\n")
+	f.waitForBlockedClients(admin, 1)
+	require.NoError(t, admin.Do(t.Context(), "XADD", "s", "1-0", "f", "v").Err())
+	f.exchange(reader, "", fmt.Sprintf(streamReply, "1-0"))
 }

@@ -267,7 +267,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 		limit, s.refill.hasTicket = nil, false
 	}
 	s.resumeRequestLocked(current)
-	for consumedCount < len(input) && s.requestErr == nil && !s.queueRequestLocked() {
+	for consumedCount < len(input) && s.requestErr == nil && !s.queueRequestLocked(input[consumedCount:]) {
 		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest()) && s.exemptStatus != current
 		s.exemptStatus = nil
 		isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest() || s.defersTransactionLocked(input[consumedCount:])

@@ -89,9 +89,9 @@ func (s *session) resumeRequestLocked(current *status) {
 
 // queueRequestLocked reports whether the next request has to wait for the reply to an earlier one. The server learns that a
 // client has left only from the end of its input, so such a client's requests pass.
-func (s *session) queueRequestLocked() bool {
+func (s *session) queueRequestLocked(input []byte) bool {
 	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest()) && !eventloop.Unwrap(s.proxy).HasInputEnded()
+	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest(input)) && !eventloop.Unwrap(s.proxy).HasInputEnded()
 	s.awaitsReply = s.awaitsReply || s.isQueued
 	return s.isQueued
 }

@@ -18,16 +18,7 @@ func (s *Session) PeekKeys(input []byte) (access driver.Access, keys [][]byte) {
 	if s.isInRequest() {
 		return driver.AccessNone, nil
 	}
-	argumentCount, offset, err := resp.ParseLengthLine(input, '*')
-	var arguments [][]byte
-	for err == nil && len(arguments) < argumentCount {
-		var argument []byte
-		var size int
-		argument, size, err = resp.ParseBulkString(input[offset:])
-		if err == nil {
-			arguments, offset = append(arguments, argument), offset+size
-		}
-	}
+	arguments, _ := peekArguments(input)
 	if len(arguments) < 2 {
 		return driver.AccessNone, nil
 	}
@@ -48,4 +39,18 @@ func (s *Session) PeekKeys(input []byte) (access driver.Access, keys [][]byte) {
 		return access, keys
 	}
 	return access, arguments[1:2]
+}
+
+// peekArguments returns the whole arguments of the command that begins input, unless that is inline.
+func peekArguments(input []byte) (arguments [][]byte, isComplete bool) {
+	argumentCount, offset, err := resp.ParseLengthLine(input, '*')
+	for err == nil && len(arguments) < argumentCount {
+		var argument []byte
+		var size int
+		argument, size, err = resp.ParseBulkString(input[offset:])
+		if err == nil {
+			arguments, offset = append(arguments, argument), offset+size
+		}
+	}
+	return arguments, err == nil
 }

@@ -43,6 +43,8 @@ type Session struct {
 	sentCount, answeredCount uint64
 	// requiredCount is sentCount after the last command that may change or return data.
 	requiredCount uint64
+	// blockingEndCount is sentCount after the last command that may block.
+	blockingEndCount uint64
 	// transactionStartCount is sentCount after the last MULTI.
 	transactionStartCount uint64
 	// transactionEndCount is sentCount after the last command that may end a MULTI.
@@ -216,6 +218,9 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	s.sentCount++
 	if command.name != "PING" && command.effect != effectSubscription {
 		s.requiredCount = s.sentCount
+	}
+	if command.effect == effectBlock {
+		s.blockingEndCount = s.sentCount
 	}
 	if command.effect == effectMulti {
 		s.transactionStartCount = s.sentCount

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strconv"
@@ -67,7 +68,23 @@ func (s *Session) canResumeReads() bool {
 }
 
 // DelaysNextRequest implements driver.Unblocker. The server would run a pipelined command as soon as a hold interrupts the read.
-func (s *Session) DelaysNextRequest() bool { return s.awaitsRelativeRead() && s.canResumeReads() }
+// A read also waits for an earlier blocking command, whose CLIENT UNBLOCK could otherwise time it out.
+func (s *Session) DelaysNextRequest(input []byte) bool {
+	followsBlockingCommand := s.answeredCount < s.blockingEndCount && !s.isInRequest()
+	return (s.awaitsRelativeRead() || followsBlockingCommand && s.beginsRelativeRead(input)) && s.canResumeReads()
+}
+
+// beginsRelativeRead reports whether input begins with an XREAD that has a relative ID, or is incomplete.
+func (s *Session) beginsRelativeRead(input []byte) bool {
+	arguments, isComplete := peekArguments(input)
+	if input[0] != '*' {
+		var line []byte
+		line, _, isComplete = bytes.Cut(input, []byte("\n"))
+		arguments, _ = resp.SplitInline(line)
+	}
+	return len(arguments) > 0 && s.renames.GetOriginalName(string(arguments[0])) == commandStreamRead &&
+		(!isComplete || slices.ContainsFunc(arguments, func(argument []byte) bool { return isRelativeID(string(argument)) }))
+}
 
 // findResumableRead returns the awaited command if it is an XREAD that no other request can overtake.
 func (s *Session) findResumableRead() *streamRead {
