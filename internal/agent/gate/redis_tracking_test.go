@@ -5,17 +5,19 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestKnownBugAReceiverOfInvalidationsMovesWithAnotherID(t *testing.T) {
-	f := startRedisFixture(t)
-	receiver := f.connect(redis.Options{Protocol: 3})
-	id, err := receiver.ClientID(t.Context()).Result()
-	require.NoError(t, err)
-	require.NoError(t, f.connect(redis.Options{}).Do(t.Context(), "CLIENT", "TRACKING", "ON", "REDIRECT", id).Err())
-	f.handOff()
-	movedID, err := receiver.ClientID(t.Context()).Result()
-	knownbug.Expect(t, "D60", err == nil && movedID != id, "the receiver stays open, and its ID has changed")
+func TestAHandoffClosesAReceiverOfInvalidations(t *testing.T) {
+	ctx, f := t.Context(), startRedisFixture(t)
+	for _, readID := range []func(*redis.Conn) any{
+		func(client *redis.Conn) any { return client.ClientID(ctx).Val() },
+		func(client *redis.Conn) any { return client.Hello(ctx, 3, "", "", "").Val()["id"] },
+	} {
+		receiver, unrelated := f.connect(redis.Options{Protocol: 3}), f.connect(redis.Options{Protocol: 3})
+		require.NotZero(t, readID(unrelated))
+		require.NoError(t, f.connect(redis.Options{}).Do(ctx, "CLIENT", "TRACKING", "ON", "REDIRECT", readID(receiver)).Err())
+		f.handOff()
+		require.Error(t, receiver.ClientID(ctx).Err())
+		require.NoError(t, unrelated.Ping(ctx).Err())
+	}
 }

@@ -28,6 +28,8 @@ const (
 	effectScan
 	// effectAbortedExec is an EXEC that was replaced with DISCARD, since its WATCH was on another server.
 	effectAbortedExec
+	// effectClientID returns the ID of the server connection.
+	effectClientID
 	// The effects from here on need all of the command's arguments.
 
 	// effectConfigure sets connection state that repeating the command restores.
@@ -70,6 +72,7 @@ var commandEffects = indexCommands(map[effect]string{
 	effectScript:       "EVAL,EVAL_RO,SCRIPT LOAD",
 	effectSubscription: "SUBSCRIBE,PSUBSCRIBE,SSUBSCRIBE,UNSUBSCRIBE,PUNSUBSCRIBE,SUNSUBSCRIBE",
 	effectScan:         "SCAN,HSCAN,SSCAN,ZSCAN",
+	effectClientID:     "CLIENT ID",
 	effectUntrack:      "MONITOR",
 	effectReplyMode:    "CLIENT REPLY",
 	effectConfigure:    "AUTH,SELECT,CLIENT SETNAME,CLIENT SETINFO,CLIENT NO-EVICT,CLIENT NO-TOUCH",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type Driver struct {
 	Users atomic.Pointer[map[string]string]
 
 	unblocks unblockQueue
+	// sessionsByClientID has each *Session whose client has read its ID.
+	sessionsByClientID sync.Map
 }
 
 var _ interface {
@@ -57,6 +60,7 @@ func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, 
 	context.AfterFunc(ctx, func() {
 		d.Subscribers.setMember(s, "")
 		d.Slots.releaseSlot(s)
+		s.forgetClientID()
 	})
 	return s, s.state.decode(encodedState)
 }

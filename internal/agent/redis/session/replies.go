@@ -67,7 +67,7 @@ func (s *Session) needsWholeReply(marker byte) bool {
 		return true
 	}
 	switch s.getAwaitedCommand().effect {
-	case effectScan, effectAbortedExec, effectSubscription, effectReplyMode:
+	case effectScan, effectAbortedExec, effectSubscription, effectReplyMode, effectClientID, effectHello:
 		return true
 	case effectScript:
 		return resp.IsErrorMarker(marker) || s.isSubscribedInRESP2()
@@ -92,6 +92,8 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 		return whole
 	case hasFailed && s.transaction.isInMulti:
 		s.transaction.observeQueueError(whole.GetText())
+	case (command.effect == effectClientID || command.effect == effectHello) && !hasFailed && !s.transaction.isInMulti:
+		s.recordClientID(whole)
 	case command.effect == effectScan:
 		whole = s.tagCursor(whole)
 	case command.effect == effectExec && whole != nil:
@@ -147,6 +149,7 @@ func (s *Session) applyCommand(command command) {
 		s.stopTracking("used " + command.name)
 	case command.effect == effectTrack && len(command.arguments) > 2:
 		s.isCaching = !strings.EqualFold(command.arguments[2], "off")
+		s.driver.markReceiver(command.arguments)
 	case command.effect == effectHello:
 		s.state.recordHello(command.arguments[1:])
 	case command.effect == effectConfigure:

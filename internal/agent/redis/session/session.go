@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -67,6 +68,10 @@ type Session struct {
 	// stays in flight after a command that counts toward requiredCount.
 	isUntracked bool
 	isCaching   bool
+	// clientID is the last one that the client has read.
+	clientID atomic.Pointer[string]
+	// receivesInvalidations is set by the session that redirects its invalidations to clientID.
+	receivesInvalidations atomic.Bool
 
 	// argumentCount and skipCount are what remains of the current command and its current argument.
 	argumentCount, skipCount int

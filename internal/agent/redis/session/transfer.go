@@ -68,7 +68,7 @@ func (state *sessionState) recordHello(arguments []string) {
 
 // getImmovableReason names the state that cannot be transferred, if there is any.
 func (s *Session) getImmovableReason() string {
-	if s.isCaching || s.state.Subscriptions[subscription{"subscribe", invalidationChannel}] {
+	if s.isCaching || s.receivesInvalidations.Load() || s.state.Subscriptions[subscription{"subscribe", invalidationChannel}] {
 		return "client-side caching turned on"
 	}
 	if s.replyMode != replyModeOn {
