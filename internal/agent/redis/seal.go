@@ -19,6 +19,11 @@ func (e *Engine) getPingPeriod() string {
 
 // unsealServer undoes Seal, if the server is sealed.
 func (e *Engine) unsealServer(ctx context.Context) error {
+	// A slow server may not have read a seal that has timed out, and reads its connections in any order. It has
+	// read all of them before the command that follows this round trip.
+	if err := ignoreRefusal(e.client.Ping(ctx).Err()); err != nil {
+		return err
+	}
 	if err := e.client.ClientUnpause(ctx).Err(); err != nil {
 		return err
 	}
