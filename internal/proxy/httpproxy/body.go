@@ -75,13 +75,13 @@ type streamedBody struct {
 	// goroutines than the reader may use them once isFinished is set.
 	isCopied bool
 	copied   []byte
-	// replayable is set from the first attempt at a peer.
+	// replayable is set from the first attempt at a peer or a gRPC instance.
 	replayable *replayableBody
 }
 
 // openReader returns the body of the next attempt.
-func (b *streamedBody) openReader(isForPeer bool) io.Reader {
-	if isForPeer && b.replayable == nil {
+func (b *streamedBody) openReader(mayBeRefused bool) io.Reader {
+	if mayBeRefused && b.replayable == nil {
 		b.replayable = &replayableBody{source: b}
 	}
 	if b.replayable != nil {

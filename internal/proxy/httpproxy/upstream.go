@@ -140,7 +140,7 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 	request.Host = cmp.Or(request.Host, u.address)
 	sendAttempt := func() (*http.Response, error) {
 		if c.body.stream != nil {
-			request.StreamedBody = c.body.stream.openReader(u.isPeer)
+			request.StreamedBody = c.body.stream.openReader(u.isPeer || isGRPC(request.Header))
 		}
 		response, err := u.sendRequest(request)
 		if errors.Is(err, h2c.ErrRefused) {
