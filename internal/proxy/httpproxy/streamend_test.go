@@ -13,14 +13,18 @@ import (
 )
 
 func TestRollbackEndsEventStreamThatHasNoResponseHeaders(t *testing.T) {
-	var f *fixture
-	f = newFixtureWithHandler(t, func(_ http.ResponseWriter, request *http.Request) {
-		f.setWeight(0)
+	received, responses := make(chan struct{}, 1), make(chan result, 1)
+	f := newFixtureWithHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+		received <- struct{}{}
 		<-request.Context().Done()
 	}, drainStreams(""))
 	for operation, expectedStatus := range map[string]int{"GET /events": http.StatusOK, "POST /events": http.StatusBadGateway} {
 		f.setWeight(100)
-		response := f.callIngress(operation, "", "Accept", "text/event-stream")
+		go func() { responses <- f.callIngress(operation, "", "Accept", "text/event-stream") }()
+		require.Eventually(t, func() bool { return len(received) > 0 }, testTimeout, pollInterval)
+		<-received
+		f.setWeight(0)
+		response := <-responses
 		require.Equal(t, expectedStatus, response.status)
 		require.Equal(t, expectedStatus == http.StatusOK, response.header.Get("Content-Type") == "text/event-stream")
 	}
