@@ -1,6 +1,7 @@
 package gate_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -151,4 +152,22 @@ func TestRedisStreamReadIsNotTimedOutInPlaceOfAnEarlierCommand(t *testing.T) {
 	f.waitForBlockedClients(admin, 1)
 	require.NoError(t, admin.Do(t.Context(), "XADD", "s", "1-0", "f", "v").Err())
 	f.exchange(reader, "", fmt.Sprintf(streamReply, "1-0"))
+}
+
+func TestRedisSubscriberWithABlockingCommandDrains(t *testing.T) {
+	ctx, f := t.Context(), startRedisFixture(t)
+	admin, subscriber := f.connect(redis.Options{Addr: f.server.Address}), f.dial(f.getAddress())
+	f.exchange(subscriber, "HELLO 3\r\n", "")
+	_, err := resp.ReadValue(bufio.NewReader(subscriber))
+	require.NoError(t, err)
+	f.exchange(subscriber, "SUBSCRIBE a\r\nBLPOP jobs 0\r\n", ">3\r\n$9\r\nsubscribe\r\n$1\r\na\r\n:1\r\n")
+	f.waitForBlockedClients(admin, 1)
+	require.NoError(t, f.drain(testTimeout))
+	f.getPrimary().Open(f.epoch)
+	f.exchange(subscriber, "XREAD BLOCK 0 STREAMS s $\r\n", "_\r\n")
+	f.waitForBlockedClients(admin, 1)
+	require.NoError(t, f.drain(testTimeout))
+	require.NoError(t, admin.Do(ctx, "XADD", "s", "1-0", "f", "v").Err())
+	f.getPrimary().Open(f.epoch)
+	f.exchange(subscriber, "", "%1\r\n"+strings.TrimPrefix(fmt.Sprintf(streamReply, "1-0"), "*1\r\n*2\r\n"))
 }

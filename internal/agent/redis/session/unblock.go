@@ -87,7 +87,7 @@ func (d *Driver) unblockClient(request *unblockRequest) error {
 func (d *Driver) unblockClients(requests []*unblockRequest) error {
 	ctx, cancel := context.WithTimeout(context.Background(), unblockTimeout)
 	defer cancel()
-	clients, err := d.AdminClient.Do(ctx, commandClient, "LIST", "TYPE", "normal").Text()
+	clients, err := d.AdminClient.Do(ctx, commandClient, "LIST").Text()
 	if err != nil {
 		return err
 	}
