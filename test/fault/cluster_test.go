@@ -60,6 +60,8 @@ func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *clu
 	service := startService(t)
 	editInventory := func(inv *inventory.Inventory) {
 		inv.Services, inv.Ingress.Routes = []inventory.Service{service}, map[string]string{"/": serviceName}
+		// Live affinity attributes the recorder's database calls to the service, and after a minute pins the weighted route too.
+		inv.Routing.Affinity = inventory.AffinityPlan
 		inv.Resources[slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == cache })].Cache = !holdsData
 	}
 	// Go listens with Multipath TCP by default, whose sockets accept no packet filter. No client uses it.
