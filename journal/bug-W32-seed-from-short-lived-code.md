@@ -10,4 +10,5 @@
 - **Cost:** The first capture of a session that has used `random()` takes a million such steps.
 
 **Open.** The search ends after 1,048,576 draws, which is an expected failure in that test. It cannot be complete: nothing marks the start of an unseeded
-generator. [session-state.md](session-state.md) lists the rejected ways to see the code itself.
+generator. Closing the session whenever the search is inconclusive was tried, and also closed the unseeded one, as it would every caller of `random()`.
+[session-state.md](session-state.md) lists the rejected ways to see the code itself.
