@@ -81,6 +81,14 @@ type Inspection struct {
 	ForwardedSessionCount int `json:"forwarded_session_count,omitempty"`
 	// HighestEpoch is the last epoch that the site of a detached replica has used.
 	HighestEpoch domain.Epoch `json:"highest_epoch,omitempty"`
+	// DetachedPrimary is the agent that has kept the writable server, on a replica in ManagementDetached.
+	DetachedPrimary string `json:"detached_primary,omitempty"`
+	// IsRecordDetached is set if the record of the replica's site is detached.
+	IsRecordDetached bool `json:"record_detached,omitempty"`
+	// IsAtOwningSite is set if the replica is adopted, and that record is verified, not detached and not a follower's.
+	IsAtOwningSite bool `json:"at_owning_site,omitempty"`
+	// MinEpoch is that of the AdoptReplicaRequest that has adopted the replica.
+	MinEpoch domain.Epoch `json:"min_epoch,omitempty"`
 	// IsInRecovery is set on a stopped server that would start as a standby or continue a restore.
 	IsInRecovery bool `json:"in_recovery,omitempty"`
 	// LogTail identifies the last records of a PostgreSQL that is stopped or a standby.
@@ -235,6 +243,8 @@ type DetachedReplica struct {
 	Blocker string `json:"blocker,omitempty"`
 	// Error is set if the agent is unreachable or has failed.
 	Error string `json:"error,omitempty"`
+	// HasRefused is set if Error is the reply of an agent whose site is not closed.
+	HasRefused bool `json:"refused,omitempty"`
 }
 
 // DetachResult is the response of Detach. Nothing has changed if it has a Problem.

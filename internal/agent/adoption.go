@@ -197,6 +197,7 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 		}
 	}
 	inspection.Agent, inspection.Site, inspection.Management = r.agent.config.Name, r.agent.config.Site, management.GetState()
+	inspection.DetachedPrimary, inspection.MinEpoch = management.DetachedPrimary, management.Adoption.MinEpoch
 	r.adoption.lastInspection.Store(&inspection)
 	return inspection
 }
@@ -273,11 +274,14 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 	}
 	defer unlock()
 	inspection := r.inspectServer(ctx, request.Primary)
-	if inspection.Management == api.ManagementDetached {
-		record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
-		if err != nil {
-			inspection.Problems = append(inspection.Problems, err.Error())
-		}
+	record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
+	if err != nil && !inspection.Management.IsAdopted() {
+		inspection.Problems = append(inspection.Problems, err.Error())
+	}
+	inspection.IsRecordDetached = record.Detached
+	inspection.IsAtOwningSite = inspection.Management.IsAdopted() &&
+		record.Initialized && !record.Unverified && !record.Detached && record.Role != ownership.RoleFollower
+	if inspection.Management == api.ManagementDetached || record.Detached {
 		inspection.HighestEpoch = max(record.Epoch, record.HighestUsedEpoch)
 	}
 	if request.Primary != nil {

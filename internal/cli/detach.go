@@ -60,12 +60,7 @@ func (p *printer) detachResource(ctx context.Context, controls *client.Client, r
 	if result.Problem != "" {
 		return detachReport{result}, withExitCode(exitDeclined, errors.New("nothing has changed: "+result.Problem))
 	}
-	// The other site may be switched off for good. Its replicas can never become writable.
-	primary := detachReport{result}.getPrimary()
-	if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Error != "" && replica.Site == primary.Site }) {
-		err = withExitCode(exitIncomplete, fmt.Errorf("an agent of site %s has failed; repeat the command once it works", primary.Site))
-	}
-	return detachReport{result}, err
+	return detachReport{result}, detachReport{result}.checkCompletion()
 }
 
 type detachReport struct{ *api.DetachResult }
@@ -74,9 +69,23 @@ func (r detachReport) getPrimary() api.DetachedReplica {
 	return r.Replicas[slices.IndexFunc(r.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })]
 }
 
-func (r detachReport) summarizeResult() string {
-	primary := r.getPrimary()
-	return fmt.Sprintf("%s: the server at %s %s", primary.Agent, primary.Address, primary.Outcome)
+func (r detachReport) checkCompletion() error {
+	for _, replica := range r.Replicas {
+		// The other site may be switched off for good. Its replicas can never become writable.
+		if replica.HasRefused || replica.Error != "" && replica.Site == r.getPrimary().Site {
+			return withExitCode(exitIncomplete, fmt.Errorf("an agent of site %s has failed; repeat the command once it works", replica.Site))
+		}
+	}
+	return nil
+}
+
+func (r detachReport) summarizeResult() string { return describeDetachOutcome(r.getPrimary()) }
+
+func describeDetachOutcome(replica api.DetachedReplica) string {
+	if replica.Address == "" {
+		return fmt.Sprintf("%s: the server %s", replica.Agent, replica.Outcome)
+	}
+	return fmt.Sprintf("%s: the server at %s %s", replica.Agent, replica.Address, replica.Outcome)
 }
 
 func (r detachReport) writeText(writer io.Writer) {
@@ -88,7 +97,7 @@ func (r detachReport) writeText(writer io.Writer) {
 		case replica.Error != "":
 			fmt.Fprintf(writer, "%s: not detached: %s\n", replica.Agent, replica.Error)
 		case replica.Outcome != "":
-			fmt.Fprintf(writer, "%s: the server at %s %s\n", replica.Agent, replica.Address, replica.Outcome)
+			fmt.Fprintln(writer, describeDetachOutcome(replica))
 		}
 	}
 }

@@ -234,10 +234,18 @@ func (c *changeCheck) isUnadopted(resource string) bool {
 func (c *changeCheck) checkReplacements() {
 	fences := c.current.State.ListFences()
 	for _, r := range inventory.ListReplacements(c.applied, c.next) {
+		removed := r.Removed[0].Agent
+		if record := c.current.Records[r.Site][r.Resource]; record.Detached && !record.Unverified && record.GetRoute(r.Site).Agent == removed {
+			// A dead host must stay replaceable, since an adoption needs every agent.
+			if c.nodes.versions[removed].IsRunning {
+				c.addProblem("%s holds the detached primary of %q, whose latest writes the other replicas may lack; "+
+					"adopt the resource and evacuate that agent, or stop it if another server has become the primary", removed, r.Resource)
+			}
+			continue
+		}
 		if !c.isManaged(r.Resource) {
 			continue
 		}
-		removed := r.Removed[0].Agent
 		if _, isMoving := fences[r.Resource]; isMoving {
 			c.addProblem("resource %q is being handed over; replace its replica on %s afterwards", r.Resource, removed)
 		}

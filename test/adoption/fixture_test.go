@@ -65,6 +65,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "drills", Kind: domain.KindPostgres}, testArchivingContinuesAfterRestoresIntoTheSameArchive},
 		{inventory.Resource{Name: "pgbackrest", Kind: domain.KindPostgres}, testPgBackRestRestores},
 		{inventory.Resource{Name: "barman", Kind: domain.KindPostgres}, testBarmanRestores},
+		{inventory.Resource{Name: "missed", Kind: domain.KindRedis, Settings: map[string]string{"requirepass": password}}, testAMissedDetachElectsNoOutdatedRedis},
 		{inventory.Resource{
 			Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"},
 		}, testRedisKeepsItsContents},
@@ -95,7 +96,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
 			// These stop or kill agents, which all resources share.
-			if !slices.Contains([]string{"automatic", "debian", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
+			if !slices.Contains([]string{"automatic", "debian", "missed", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
 				t.Parallel()
 			}
 			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}

@@ -67,3 +67,34 @@ func testRedisKeepsItsContents(e *estate) {
 	direct = e.connectRedis(e.resource.Replicas[primary].Address)
 	require.EqualValues(e, len("two books, a pen"), direct.Append(ctx, "cart", ", a pen").Val())
 }
+
+func testAMissedDetachElectsNoOutdatedRedis(e *estate) {
+	const start = `mkdir -p data0; $REDIS_SERVER --dir data0 --bind $HOST0 --port $PORT0 --pidfile pid --daemonize yes --requirepass $PGPASSWORD --appendonly yes`
+	e.runScript(start)
+	ctx, direct, agent := e.Context(), e.connectRedis(e.resource.Replicas[0].Address), e.resource.Replicas[2].Agent
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	require.NoError(e, e.lab.StopProcess(ctx, agent))
+	e.runCommand(exitIncomplete, "detach")
+	require.NoError(e, direct.Set(ctx, "cart", "two books", 0).Err())
+	e.runScript("kill $(cat data0/pid); while test -e data0/pid; do sleep 0.1; done")
+	require.NoError(e, e.lab.StartProcess(ctx, agent))
+	labtest.WaitUntil(e, func() error {
+		if count := len(e.getStatus().Replicas); count < len(e.resource.Replicas) {
+			return fmt.Errorf("only %d agents answer", count)
+		}
+		return nil
+	})
+	require.Contains(e, e.runCommand(exitDeclined, "adopt", "--dry-run"), agent+" still manage replicas that may be outdated")
+	e.runCommand(0, "detach")
+	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "no replica has a running primary")
+	e.runScript(start)
+	e.connectRedis(e.resource.Replicas[0].Address)
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	require.Equal(e, "two books", e.connectRedis(e.getProxyAddress()).Get(ctx, "cart").Val())
+
+	// An agent of the other site cannot store its state.
+	e.runScript("chmod a-w data5")
+	require.Contains(e, e.runCommand(exitIncomplete, "detach"), "an agent of site ridge has failed")
+	e.runScript("chmod u+w data5")
+	e.runCommand(0, "detach")
+}

@@ -129,3 +129,33 @@ func waitForSuccessor(t *testing.T, l *labtest.Lab, agent string) {
 		})
 	})
 }
+
+func TestNoStandbyIsElectedAfterTheDetachedPrimaryIsReplaced(t *testing.T) {
+	t.Parallel()
+	l := startEditedLab(t, lab.SizeMinimal)
+	primary := l.WaitForPrimary(t, database)
+	require.NoError(t, l.StopProcess(t.Context(), "ridge-agent-3"))
+	l.MustRunCommand(t, "detach", database)
+	require.NoError(t, l.StartProcess(t.Context(), "ridge-agent-3"))
+	l.waitUntilNoNodeIsSilent(t)
+	addedAgent := l.ReplaceAgent(primary.Agent)
+	require.Contains(t, l.applyInventory(t, exitDeclined).Stderr, "holds the detached primary")
+
+	require.NoError(t, l.StopProcess(t.Context(), primary.Agent))
+	labtest.WaitUntil(t, func() error {
+		if result := l.RunCommand(t, "inventory", "apply", l.writeInventory(t), "--dry-run"); result.ExitCode != exitDone {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	l.applyInventory(t, exitDone)
+	l.startNode(t, addedAgent, addedAgent)
+	waitForStatus(t, l.Lab, func(status api.Status) bool {
+		return slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool {
+			return resource.Name == database && len(resource.Replicas) == 6
+		})
+	})
+	require.Contains(t, l.RunCommand(t, "adopt", database).RequireExitCode(t, exitDeclined).Stderr, addedAgent+", ridge-agent-3 still manage replicas")
+	require.Contains(t, l.MustRunCommand(t, "detach", database).Stdout, primary.Agent+": the server is no longer in the inventory")
+	require.Contains(t, l.RunCommand(t, "adopt", database).RequireExitCode(t, exitDeclined).Stderr, "no replica has a running primary")
+}

@@ -54,13 +54,23 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 				failures[index] = fmt.Errorf("%s: %w", agents[index].Name, err)
 			}
 		})
-		if err := errors.Join(failures...); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-			return nil, connect.NewError(connect.CodeDeadlineExceeded, err)
-		} else if err != nil {
-			return nil, connect.NewError(connect.CodeAborted, err)
+		if err := joinFailures(failures); err != nil {
+			return nil, err
 		}
 	}
 	return &plan, nil
+}
+
+// joinFailures returns connect.CodeDeadlineExceeded if the outcome at any agent is unknown.
+func joinFailures(failures []error) error {
+	err := errors.Join(failures...)
+	if err == nil {
+		return nil
+	}
+	if slices.ContainsFunc(failures, func(failure error) bool { return connect.CodeOf(failure) == connect.CodeDeadlineExceeded }) {
+		return connect.NewError(connect.CodeDeadlineExceeded, err)
+	}
+	return connect.NewError(connect.CodeAborted, err)
 }
 
 // buildComparison returns the request that checks each replica against the primary or, during an election, against any adopted replica.
@@ -123,6 +133,40 @@ func (c Coordinator) inspectReplicas(ctx context.Context, agents []inventory.Age
 	return replicas
 }
 
+// detachState is what the inspections show of the last detach.
+type detachState struct {
+	// isInEffect is set until another adoption has attached to a running primary or made a site the owner.
+	isInEffect, isPrimaryStopped bool
+	primary                      string
+	// pendingAgents have missed the detach, or have joined since. Their replicas lack the writes that followed it.
+	pendingAgents []string
+}
+
+// findDetach returns the zero value unless a detach is in effect.
+func findDetach(resource inventory.Resource, replicas []api.Inspection) (state detachState) {
+	voters := slices.DeleteFunc(slices.Clone(replicas), func(replica api.Inspection) bool { return resource.HasReadReplica(replica.Agent) })
+	var highestEpoch domain.Epoch
+	for _, replica := range voters {
+		if replica.IsAtOwningSite || !replica.IsRecordDetached && (replica.IsManagedPrimary || replica.AdoptedPrimary == replica.Agent) {
+			return detachState{}
+		}
+		state.isInEffect = state.isInEffect || replica.Management == api.ManagementDetached || replica.IsRecordDetached
+		state.primary, highestEpoch = cmp.Or(state.primary, replica.DetachedPrimary), max(highestEpoch, replica.HighestEpoch)
+	}
+	if !state.isInEffect {
+		return detachState{}
+	}
+	for _, replica := range voters {
+		// A higher MinEpoch is that of an interrupted adoption, which has passed these checks.
+		isReadopted := replica.Management == api.ManagementManaged && !replica.IsRecordDetached && replica.MinEpoch > highestEpoch
+		if replica.Management.IsAdopted() && !isReadopted {
+			state.pendingAgents = append(state.pendingAgents, replica.Agent)
+		}
+		state.isPrimaryStopped = state.isPrimaryStopped || replica.Agent == state.primary && replica.Server == api.ServerStopped
+	}
+	return state
+}
+
 // buildPlan selects the primary to attach to, and finds the problems that no single agent can see.
 func buildPlan(resource inventory.Resource, replicas []api.Inspection, allowsRestart bool) api.AdoptionPlan {
 	plan := api.AdoptionPlan{Resource: resource.Name, Replicas: replicas}
@@ -163,18 +207,26 @@ func buildPlan(resource inventory.Resource, replicas []api.Inspection, allowsRes
 	primaries = slices.Compact(slices.Sorted(slices.Values(primaries)))
 	hasNewPrimary := slices.ContainsFunc(replicas, func(replica api.Inspection) bool { return replica.Server == api.ServerPrimary })
 	hasStandby := slices.ContainsFunc(replicas, func(replica api.Inspection) bool { return replica.Server == api.ServerStandby || replica.IsInRecovery })
+	detach := findDetach(resource, replicas)
 	switch {
+	case len(detach.pendingAgents) > 0:
+		addProblem("the resource is detached, but %s still manage replicas that may be outdated; run `siteshift detach %s` again, and make sure that the primary runs",
+			strings.Join(detach.pendingAgents, ", "), resource.Name)
 	case len(primaries) > 1:
 		addProblem("%s each have a running primary, expected one", strings.Join(primaries, " and "))
 	case len(managed) > 0 && hasNewPrimary:
 		addProblem("%s has a running primary, but %s still manage the resource; complete its detach, or stop that server", primaries[0], strings.Join(managed, ", "))
-	case len(managed) > 0:
+	case len(managed) > 0 && !detach.isInEffect:
+	case hasNewPrimary && resource.Kind == domain.KindRedis && !resource.Cache && detach.isPrimaryStopped:
+		// Any copy of a Redis starts as a primary, and no log shows which is newer.
+		addProblem("the detached primary on %s is stopped, and may have writes that the running primary lacks; "+
+			"start it instead, or as a standby if it is outdated", detach.primary)
 	case len(primaries) == 1:
 		plan.Primary = primaries[0]
 	case len(plan.Problems) > 0:
 	case hasStandby || len(holders) > 1 || resource.Kind == domain.KindRedis && len(holders) > 0:
 		addProblem("no replica has a running primary, and %s hold data; start the primary, or add its host to the replicas", strings.Join(holders, ", "))
-	case len(holders) == 0 && resource.Kind == domain.KindPostgres:
+	case len(holders)+len(managed) == 0 && resource.Kind == domain.KindPostgres:
 		addProblem("no replica holds data; correct data_directory, or run initdb in one")
 	}
 	return plan

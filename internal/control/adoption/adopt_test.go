@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
@@ -63,4 +64,10 @@ func TestASynchronousPrimaryNeedsAStandbyAtItsOwnSite(t *testing.T) {
 		}
 		require.Equal(t, test.isDeclined, len(buildPlan(inventory.Resource{Kind: domain.KindPostgres}, replicas, false).Problems) > 0, test)
 	}
+}
+
+func TestASilentAgentMakesTheOutcomeUnknownBesideAnUnreachableOne(t *testing.T) {
+	unreachable, silent := connect.NewError(connect.CodeUnavailable, nil), connect.NewError(connect.CodeDeadlineExceeded, nil)
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(joinFailures([]error{unreachable, nil, silent})))
+	require.Equal(t, connect.CodeAborted, connect.CodeOf(joinFailures([]error{unreachable, nil})))
 }

@@ -3,11 +3,15 @@ package adoption
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -43,7 +47,9 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 			}
 			switch answer, err := client.CallWhileAnswering(callContext, c.Client, c.getAddresses(agents[index]), rpc.DetachReplica, &order); {
 			case err != nil:
-				replica.Error = err.Error()
+				// CallNode returns the reply of an agent as a plain error.
+				_, isUnreachable := errors.AsType[*connect.Error](err)
+				replica.Error, replica.HasRefused = err.Error(), !isUnreachable && !c.IsClosed(replica.Site)
 			case order.Preparation != "":
 				replica.Blocker = cmp.Or(answer.Blocker, replica.Blocker)
 			case step != api.DetachConfirm:
@@ -57,7 +63,25 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	runStep(api.DetachPlan, selectsAll)
 	primaryIndex := slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })
 	if primaryIndex < 0 {
-		result.Problem = "no agent that has answered is the primary; the resource must be adopted, with no election or handoff running"
+		if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool {
+			return replica.Primary != "" && !resource.HasServer(replica.Primary)
+		}) {
+			order.Primary = c.findReplacedPrimary(ctx, resource, agents)
+		}
+		if order.Primary == "" {
+			result.Problem = "no agent that has answered is the primary; the resource must be adopted, with no election or handoff running"
+			return result, nil
+		}
+		step := api.DetachPlan
+		if !request.DryRun {
+			if err := c.RecordAction(ctx, resource.Name, fmt.Sprintf("complete the detach with primary %q", order.Primary)); err != nil {
+				return nil, err
+			}
+			step = api.DetachRelease
+		}
+		runStep(step, selectsAll)
+		// The command line expects an entry for the primary.
+		result.Replicas = append(result.Replicas, api.DetachedReplica{Agent: order.Primary, Primary: order.Primary, Outcome: "is no longer in the inventory"})
 		return result, nil
 	}
 	order.Primary = agents[primaryIndex].Name
@@ -99,6 +123,17 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	runStep(api.DetachRelease, isStandby)
 	runStep(api.DetachConfirm, isPrimary)
 	return result, nil
+}
+
+// findReplacedPrimary returns the agent that has kept the primary of a detached resource, if the inventory has replaced it since.
+func (c Coordinator) findReplacedPrimary(ctx context.Context, resource inventory.Resource, agents []inventory.Agent) string {
+	replicas := c.inspectReplicas(ctx, c.removeClosedAgents(slices.Clone(agents)), api.InspectReplicaRequest{Resource: resource.Name})
+	primary := findDetach(resource, replicas).primary
+	// An agent that does not answer may belong to a later adoption.
+	if resource.HasServer(primary) || slices.ContainsFunc(replicas, func(replica api.Inspection) bool { return replica.Management == "" }) {
+		return ""
+	}
+	return primary
 }
 
 func markUnchanged(result *api.DetachResult) {
