@@ -14,7 +14,7 @@ A worker notices the postmaster's death by the end of a pipe, so beside each ser
 **Cost.** Each applied transaction waits for a standby, and `detach` leaves the option on. The processes of such a server outlive a killed postmaster until an agent kills them.
 
 **Still open.** A fault within 0.5 s of a `CREATE SUBSCRIPTION` without that option; `TestANewSubscriptionConfirmsNoUnsavedRow` expects it. The worker starts at the commit, and no
-setting changes its default. Four designs were tried on PostgreSQL 15:
+setting changes its default. Five designs were tried on PostgreSQL 15:
 
 | Design | Result |
 |---|---|
@@ -22,3 +22,4 @@ setting changes its default. Four designs were tried on PostgreSQL 15:
 | Suspending the launcher, so that no worker starts | `DROP DATABASE` had not ended after 8 s, since it waits for every process. |
 | A standing lock on `pg_subscription`, with which the agent would change the option before a worker reads it | A plain `VACUUM` hung behind it. `CREATE SUBSCRIPTION` also releases its own lock before the commit, so the agent got the lock and saw no row. |
 | An event trigger that sets the option | It works, but only in a database that has it. The agent would have to add it to each of the user's databases, and it appears in every `pg_dump`. |
+| `post_auth_delay = 1`, so that the agent's change precedes the worker's start | The first confirmation came after 2 s. But the delay applies to every background worker: a parallel query took 2.05 s, and 0.21 s without workers. It also needs a running agent. |
