@@ -29,7 +29,7 @@ func (rebuildUpstream) DialCopy(context.Context, engine.CopyPart) (net.Conn, eng
 	return nil, engine.Description{}, net.ErrClosed
 }
 
-// startEngineWithBacklog returns the engine of a server whose archiver fails, and a function that completes a segment and returns its name.
+// startEngineWithBacklog returns the engine of server, and a function that completes a segment and returns its name.
 func startEngineWithBacklog(t *testing.T, server *testserver.Postgres) (e *Engine, finishSegment func() string) {
 	e = newTestEngine(t, server)
 	e.Archive.StatePath = filepath.Join(t.TempDir(), "state")

@@ -166,6 +166,14 @@ func (t *Tracker) ResetState(adoptedTimeline domain.Timeline) error {
 	return err
 }
 
+// NeedsSegment reports whether segment may be unarchived.
+func (t *Tracker) NeedsSegment(segment pgdata.Segment, segmentSize domain.LSN) bool {
+	name := segment.FormatName(segmentSize)
+	state, err := t.MergeState(api.ArchivedPosition{})
+	return err != nil || files.IsPresent(t.getStatusPath(name+readySuffix)) || slices.Contains(state.UnconfirmedFiles, name) ||
+		state.Position != (domain.Position{}) && !segment.EndsBefore(state.Position, segmentSize)
+}
+
 // ReadBacklog returns what a primary has not archived yet.
 func (t *Tracker) ReadBacklog(ctx context.Context) (preflight.Archive, error) {
 	state, err := t.readArchiver(ctx)

@@ -87,11 +87,7 @@ func ReadSegmentSystemID(path string) uint64 {
 }
 
 // HasSegment reports whether the file of segment exists, and begins with that segment's first page.
-func (l Log) HasSegment(segment Segment) bool {
-	reader := l.NewReader(segment.Timeline)
-	defer reader.Close()
-	return reader.loadPage(segment.Start)
-}
+func (l Log) HasSegment(segment Segment) bool { return l.isInUse(segment) }
 
 // ReadSegmentChunk returns the next bytes at offset of the segment called name, or none if the log does not have the complete segment.
 func (l Log) ReadSegmentChunk(name string, offset domain.LSN) ([]byte, error) {

@@ -59,6 +59,22 @@ func (s *Server) readState(name string) (state []byte, restartLSN domain.LSN, er
 	return state, restartLSN, err
 }
 
+// ReadMinRestartLSN returns the lowest LSN that a slot needs after a restart of the server, or pgdata.NoLimit.
+func (s *Server) ReadMinRestartLSN() (domain.LSN, error) {
+	minLSN := pgdata.NoLimit
+	entries, err := os.ReadDir(s.getSlotPath())
+	for _, entry := range entries {
+		if !namePattern.MatchString(entry.Name()) {
+			continue
+		}
+		_, restartLSN, stateErr := s.readState(entry.Name())
+		if err = errors.Join(err, stateErr); restartLSN != 0 {
+			minLSN = min(minLSN, restartLSN)
+		}
+	}
+	return minLSN, err
+}
+
 func (s *Server) readFiles(name string) (api.SlotFiles, error) {
 	state, restartLSN, err := s.readState(name)
 	if err != nil {
