@@ -87,7 +87,7 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 	return migration, errors.Join(failures...)
 }
 
-// checkEarlierBatches fails if a batch before batchName in the plan has been rolled back automatically since it moved.
+// checkEarlierBatches fails if a batch before batchName in the plan has been rolled back since it moved.
 func checkEarlierBatches(ctx context.Context, getStatus func(context.Context) (*api.Status, error), batchName string) error {
 	status, err := getStatus(ctx)
 	if err != nil {
@@ -100,6 +100,9 @@ func checkEarlierBatches(ctx context.Context, getStatus func(context.Context) (*
 		if batch.RollbackCause != "" {
 			reason := fmt.Sprintf("it has moved, but batch %s was rolled back automatically: %s", batch.Name, batch.RollbackCause)
 			return withExitCode(exitAborted, errors.New(reason))
+		}
+		if batch.Weight < 100 {
+			return withExitCode(exitAborted, fmt.Errorf("it has moved, but batch %s was rolled back to weight %d", batch.Name, batch.Weight))
 		}
 	}
 	return nil

@@ -20,7 +20,8 @@ const (
 )
 
 // waitForSeeding returns once no resource of the batch is receiving its first copies at the other site.
-// It waits for nothing else that a resource may lack, which the advance reports.
+// It waits for nothing else that a resource may lack, which the advance reports. It fails once the weight has fallen,
+// from batch.Weight or from a later one.
 func (p *printer) waitForSeeding(ctx context.Context, getStatus func(context.Context) (*api.Status, error), batch api.BatchStatus) error {
 	status, err := getStatus(ctx)
 	if err != nil || findStopReason(status, batch.Name) != "" {
@@ -29,6 +30,12 @@ func (p *printer) waitForSeeding(ctx context.Context, getStatus func(context.Con
 	// A resource stays in wasCopied while its new replica replays the WAL, when no copy runs.
 	wasCopied := map[string]bool{}
 	for {
+		// findStopReason has found the batch.
+		weight := status.Batches[slices.IndexFunc(status.Batches, func(other api.BatchStatus) bool { return other.Name == batch.Name })].Weight
+		if weight < batch.Weight {
+			return withExitCode(exitAborted, fmt.Errorf("it was rolled back from weight %d to %d", batch.Weight, weight))
+		}
+		batch.Weight = weight
 		seeding := listSeedingResources(status, batch, wasCopied)
 		if len(seeding) == 0 {
 			return nil

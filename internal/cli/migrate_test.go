@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestMigrationStopsAfterTheAutomaticRollbackOfAnEarlierBatch(t *testing.T) {
 	getStatus := func(context.Context) (*api.Status, error) {
-		return &api.Status{Batches: []api.BatchStatus{{Name: "first"}, {Name: "second", RollbackCause: "errors"}, {Name: "third"}}}, nil
+		return &api.Status{Batches: []api.BatchStatus{{Name: "first", Weight: 100}, {Name: "second", RollbackCause: "errors"}, {Name: "third"}}}, nil
 	}
 	require.NoError(t, checkEarlierBatches(t.Context(), getStatus, "first"))
 	err := checkEarlierBatches(t.Context(), getStatus, "third")
@@ -70,4 +72,41 @@ func TestMigrationIsDeclinedOnlyIfNoBatchHasMoved(t *testing.T) {
 		err := migrateReport{batches}.classifyFailure(withExitCode(exitDeclined, io.EOF))
 		require.Equal(t, expected, (&printer{stderr: io.Discard}).finishCommand(err, nil))
 	}
+}
+
+func TestMigrationStopsAfterAnOperatorsRollbackOfAnEarlierBatch(t *testing.T) {
+	err := checkEarlierBatches(t.Context(), func(context.Context) (*api.Status, error) {
+		return &api.Status{Batches: []api.BatchStatus{{Name: "first", Weight: 20}, {Name: "second", Weight: 100}}}, nil
+	}, "second")
+	require.ErrorContains(t, err, "batch first was rolled back to weight 20")
+	require.Equal(t, exitAborted, (&printer{stderr: io.Discard}).finishCommand(err, nil))
+}
+
+// runSeedingWait gives a batch of initialWeight each of weights in turn. Its copy ends with the last.
+func runSeedingWait(t *testing.T, mode api.Mode, initialWeight domain.Weight, weights ...domain.Weight) (callCount int, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		err = new(printer).waitForSeeding(t.Context(), func(context.Context) (*api.Status, error) {
+			status := &api.Status{Mode: mode, Batches: []api.BatchStatus{{Name: "next", Weight: weights[callCount]}}}
+			if callCount++; callCount < len(weights) {
+				status.Resources = []api.ResourceStatus{{Name: "orders", Replicas: []api.ReplicaStatus{{Copies: make([]api.CopyStatus, 1)}}}}
+			}
+			return status, nil
+		}, api.BatchStatus{Name: "next", Weight: initialWeight, Resources: []string{"orders"}})
+	})
+	return callCount, err
+}
+
+func TestMigrationDoesNotAdvanceABatchThatWasRolledBackMeanwhile(t *testing.T) {
+	for _, weights := range [][]domain.Weight{{20, 0}, {20, 20, 0, 0}, {0, 0, 20, 0}} {
+		_, err := runSeedingWait(t, "", weights[0], weights[1:]...)
+		require.ErrorContains(t, err, "rolled back from weight 20 to 0", weights)
+	}
+	_, err := runSeedingWait(t, "", 5, 5, 20, 20)
+	require.NoError(t, err)
+}
+
+func TestKnownBugFirstMigrationAfterAnAbortDoesNotWaitForSeeding(t *testing.T) {
+	callCount, err := runSeedingWait(t, api.ModeAborted, 0, 0, 0)
+	require.NoError(t, err)
+	knownbug.Expect(t, "D68", callCount == 1, "the wait ends while the copy runs")
 }
