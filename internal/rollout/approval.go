@@ -75,6 +75,11 @@ func (c *change) dropUsedApprovals() {
 	})
 }
 
+// dropUnusedApprovals follows a restore or a loss of the store, in whose lost changes they may have been used.
+func (c *change) dropUnusedApprovals() {
+	c.state.Approvals = slices.DeleteFunc(slices.Clone(c.state.Approvals), func(approval Approval) bool { return approval.OperationID == "" })
+}
+
 func computeDigest(value any) string {
 	encoded, _ := json.Marshal(value) // Every value was decoded from JSON.
 	digest := sha256.Sum256(encoded)

@@ -111,3 +111,16 @@ func TestConfirmedAdvanceIsDeclinedIfItsBatchHasChanged(t *testing.T) {
 	advance.BatchDigest = c.getBatchStatus(north, 0).Digest
 	c.requireOutcome(api.CommandDone, advance)
 }
+
+func TestRestoreOfBothStoresRevivesNoUsedApproval(t *testing.T) {
+	c := startClusterWithApproval(t)
+	advance := attributeTo("alice", buildAdvance("shop", 5))
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", advance))
+	c.runFor(time.Second)
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, advance)
+	c.requireOutcome(api.CommandDone, attributeTo("alice", buildRollback("shop", 0)))
+	restoreStores()
+	c.runFor(3 * time.Second)
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, advance).Reason, "needs the approval")
+}

@@ -48,6 +48,9 @@ func (c *change) markVerified() {
 	c.site.HasHeardPeer, c.site.RestoreID = true, c.RestoreID
 	if !wasVerified {
 		c.recoverSavedRollbacks()
+		if c.isWriter() {
+			c.dropUnusedApprovals()
+		}
 	}
 }
 
@@ -63,12 +66,30 @@ func (c *change) recoverSavedRollbacks() {
 			slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
 				return running.Command.Kind == api.CommandAdvance && running.Command.Batch == name && !running.Command.DryRun
 			})
-		if saved.RoutingVersion > c.state.Batches[name].RaisedRoutingVersion && (weight < weights[name] || hasOutdatedAdvance) {
+		if saved.RoutingVersion > c.getRaisedRoutingVersion(name) && (weight < weights[name] || hasOutdatedAdvance) {
 			command := buildSettlingCommand(name, weight)
 			command.ID = fmt.Sprintf("saved-routing-%d-%d-%d", saved.RoutingVersion, index, weight)
 			c.storeLocalRollback(command)
 		}
 	}
+}
+
+// getRaisedRoutingVersion returns Batch.RaisedRoutingVersion or, after an increase by an earlier release, an upper bound from the operations.
+func (c *change) getRaisedRoutingVersion(name string) uint64 {
+	if batch := c.state.Batches[name]; batch.RaisedRoutingVersion > 0 || batch.Weight == 0 {
+		return batch.RaisedRoutingVersion
+	}
+	var lastAdvance, firstFinish int64
+	for _, operation := range c.state.Operations {
+		if operation.Command.Kind == api.CommandAdvance && operation.Command.Batch == name {
+			lastAdvance = max(lastAdvance, operation.RoutedWallTime.UnixMilli())
+		}
+		// An evicted advance has finished before every operation that remains.
+		if finish := operation.PhaseWallTime.UnixMilli(); operation.Phase == PhaseFinished && (firstFinish == 0 || finish < firstFinish) {
+			firstFinish = finish
+		}
+	}
+	return uint64(max(lastAdvance, firstFinish))
 }
 
 // ListSharedRollbacks returns the local rollbacks that the home site may execute. It omits those from a

@@ -148,6 +148,34 @@ func TestRestoreIgnoresAProxyThatMissedAnAdvance(t *testing.T) {
 	c.requireShop(api.BatchMoved, 100, ridge)
 }
 
+func TestRestoreIgnoresAProxyThatMissedAnAdvanceOfAnEarlierRelease(t *testing.T) {
+	for _, laterCommandCount := range []int{0, maxFinishedOperations} {
+		c := startClusterAt(t, 5)
+		outdated := c.sites[north].savedRouting
+		c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+		for range laterCommandCount {
+			c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandResume})
+		}
+		c.runFor(time.Second)
+		for _, site := range c.sites {
+			site.state.Migration.Batches["shop"] = Batch{Weight: 100}
+		}
+		c.sites[north].restoreID, c.sites[north].savedRouting = "restored", outdated
+		c.crashLeader(north)
+		c.runFor(3 * time.Second)
+		c.requireShop(api.BatchMoved, 100, ridge)
+	}
+}
+
+func TestRestoreOfBothStoresKeepsTheRollbackOfAnAdvanceOfAnEarlierRelease(t *testing.T) {
+	c := startClusterAt(t, 100)
+	c.runFor(time.Second)
+	for _, site := range c.sites {
+		site.state.Migration.Batches["shop"] = Batch{Weight: 100}
+	}
+	requireRollbackSurvivesRestore(t, c)
+}
+
 func TestRestoredSiteWaitsForItsProxiesUntilATimeout(t *testing.T) {
 	c := startClusterAt(t, 20)
 	site := c.sites[ridge]
