@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,4 +84,21 @@ func TestACopyKeepsTheBacklogIfArchiveModeIsAlwaysUnlessASecondPrimaryWroteIt(t 
 		require.Equal(t, !hasManualStart, awaitsArchiver(saved))
 		require.False(t, awaitsArchiver(unsaved))
 	}
+}
+
+func TestAManualStartDiscardsOnlyTheBacklogThatTheAgentHasNotSeen(t *testing.T) {
+	t.Parallel()
+	e, finishSegment := startEngineWithBacklog(t, testserver.StartPostgres(t, "archive_mode=always", "archive_command=false"))
+	instancetest.AttachProcess(t, e.Instance)
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }))
+	seen := finishSegment()
+	require.NoError(t, runWatched(t.Context(), func(context.Context) error {
+		require.Eventually(t, func() bool { return files.IsPresent(pgdata.GetNotePath(e.DataDirectory, "backlog")) }, time.Minute, 10*time.Millisecond)
+		return nil
+	}, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }))
+	unseen := finishSegment()
+
+	require.NoError(t, e.Archive.DiscardUntrackedBacklog(1))
+	require.FileExists(t, filepath.Join(e.WALDirectory, "archive_status", seen+".ready"))
+	require.NoFileExists(t, filepath.Join(e.WALDirectory, "archive_status", unseen+".ready"))
 }

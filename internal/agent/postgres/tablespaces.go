@@ -35,6 +35,9 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	initial := listMissing()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
 		e.enableStartGuard()
+		if e.Process.GetPID() != 0 && e.isManaged() {
+			e.Archive.NoteUntrackedBacklog()
+		}
 		if isPrimary {
 			e.noteTimeline()
 		}

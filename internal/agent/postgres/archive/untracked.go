@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
@@ -28,10 +30,29 @@ func (t *Tracker) listUntrackedBacklog() (names []string) {
 	return names
 }
 
-// DiscardUntrackedBacklog withdraws the files of minTimeline and later timelines, which a second primary may have written.
+func (t *Tracker) getBacklogNotePath() string {
+	return pgdata.GetNotePath(filepath.Dir(t.WALDirectory), "backlog")
+}
+
+// NoteUntrackedBacklog records the last unarchived segment that the agent's own server has completed. No later start rewrites it.
+// An older note only retains less, so the file is overwritten in place without a sync, and a failure is left to the next call.
+func (t *Tracker) NoteUntrackedBacklog() {
+	names := slices.DeleteFunc(t.listUntrackedBacklog(), func(name string) bool { return filepath.Ext(name) != "" })
+	if len(names) == 0 {
+		return
+	}
+	if file, err := os.OpenFile(t.getBacklogNotePath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = file.WriteString(slices.Max(names))
+		_ = file.Close()
+	}
+}
+
+// DiscardUntrackedBacklog withdraws the files that a second primary of minTimeline may have written since NoteUntrackedBacklog.
 func (t *Tracker) DiscardUntrackedBacklog(minTimeline domain.Timeline) (err error) {
+	lastNotedName, _ := files.ReadIfPresent(t.getBacklogNotePath())
 	for _, name := range t.listUntrackedBacklog() {
-		if name >= fmt.Sprintf("%08X", uint64(minTimeline)) {
+		if name >= fmt.Sprintf("%08X", uint64(minTimeline)) && name > lastNotedName {
+			slog.Error(gapMessage, "resource", t.Resource, "file", name)
 			err = errors.Join(err, files.RemoveIfPresent(t.getStatusPath(name+readySuffix)))
 		}
 	}
