@@ -8,6 +8,7 @@
   Replacing the cut-off primary was rejected, since a failover empties caches and unlogged tables.
 - **Test:** `TestLeaderWithoutAPathToTheOtherSiteRollsBackThroughASibling`, `TestSiteWithoutAPathToAnAgentRollsBackThroughTheOtherSite`,
   `TestAPeerRelaysTheStoreCallsOfOnlyTheReplicasOfItsSite` and `TestBatchIsNotReversibleWhileAPrimaryCannotReachItsStore`.
+  In `storeoutage_test.go`, `TestAPrimaryDeclinesARollbackWhileItsStoreIsDown` now requires a declined rollback: its whole store is down, so no relay can record a release.
 - **Cost:** Ownership returns up to 10 s later, and `status` calls the batch not reversible although the relay works. A leader first tries each direct path to the other site, for up to 1 s each.
   Its polls of the agents are not relayed, so an analysis may stay undecided. A peer of an earlier release does not relay.
 

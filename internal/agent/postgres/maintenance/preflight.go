@@ -85,7 +85,9 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
 		}
 		if callError == nil && peer.Name == target {
-			differences = append(differences, m.checkPageReceiver(ctx, target, transfer.ListNames())...)
+			var receiverFindings []domain.Finding
+			receiverFindings, callError = checkPageReceiver(ctx, m.Peers, target, transfer.ListNames())
+			differences = append(differences, receiverFindings...)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -106,15 +108,21 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 }
 
 // checkPageReceiver returns a finding for each of relations if the release of agent lacks rpc.StageUnloggedPages.
-func (m *Maintainer) checkPageReceiver(ctx context.Context, agent string, relations []string) []domain.Finding {
+// It returns an error if agent has not answered.
+func checkPageReceiver(ctx context.Context, client peers.Client, agent string, relations []string) ([]domain.Finding, error) {
 	if len(relations) == 0 {
-		return nil
+		return nil, nil
 	}
 	// No profile tells the releases apart. One that has the procedure rejects this message, which names no resource.
-	if _, err := peers.Call(ctx, m.Peers, agent, rpc.StageUnloggedPages, &api.UnloggedPages{}); connect.CodeOf(err) != connect.CodeUnimplemented {
-		return nil
+	_, err := peers.Call(ctx, client, agent, rpc.StageUnloggedPages, &api.UnloggedPages{})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return preflight.BuildOutdatedReceiverFindings(agent, relations), nil
 	}
-	return preflight.BuildOutdatedReceiverFindings(agent, relations)
+	// peers.Call returns that rejection as a plain error.
+	if _, isUnanswered := errors.AsType[*connect.Error](err); isUnanswered {
+		return nil, err
+	}
+	return nil, nil
 }
 
 // checkProfile returns an error if the replica's server has not answered. The target's missing slot copies are findings
