@@ -70,6 +70,17 @@ func (c *change) chargeFailover(operation *Operation, transfer *Transfer) {
 	transfer.FailingSince, transfer.FailingEpoch = time.Time{}, 0
 }
 
+// chargeLostRelease ends the forward attempts once an order without a result has led to a refused release. Its budget
+// did not bound the wait for that verdict. Nothing has moved, so the undo needs no budget.
+func (c *change) chargeLostRelease(operation *Operation, transfer *Transfer) {
+	origin, holds := c.getOriginRecord(transfer), &transfer.Holds
+	isRefused := origin.Role == ownership.RoleOwner && origin.SealedIncarnation != 0 && transfer.OrderedEpoch > 0 && origin.Epoch > transfer.OrderedEpoch
+	if isRefused && operation.Phase == PhaseCutover && !transfer.isPending() && holds.LostBudget > 0 && c.Now.Sub(holds.LostSince) > holds.LostBudget {
+		holds.Reported = max(holds.Reported, ownership.StallLimit/2)
+		transfer.LastFailure = "the wait for the verdict on a refused release may have used the stall budget; repeat the command"
+	}
+}
+
 // computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
 // later attempt or an undo has some too. Reported forward attempts share the first half, and the last
 // attempt to return may take the rest.

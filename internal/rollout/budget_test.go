@@ -61,3 +61,22 @@ func TestKnownBugARollbackIsNotChargedAFailoverOfItsOrigin(t *testing.T) {
 	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
 	c.requireShop(api.BatchPending, 0, north)
 }
+
+func TestNoAttemptFollowsALongRefusedReleaseWhoseResultWasLost(t *testing.T) {
+	c := startClusterAt(t, 20)
+	record := c.getRecord(north, "orders")
+	record.Incarnation = 1
+	c.sites[north].records[north]["orders"] = record
+	commandID := c.submitCommand(north, buildAdvance("shop", 100))
+	c.runUntil("orders is released", func() bool { return c.getRecord(north, "orders").Role == ownership.RoleReleased })
+	for _, handoff := range c.handoffs {
+		if handoff.order.ID.Resource == "orders" {
+			handoff.deliverAt = c.now.Add(ownership.StallLimit)
+			require.True(t, c.applyTransition(ridge, "orders", ownership.Transition{Kind: ownership.RefuseRelease, Epoch: handoff.release.Epoch}))
+		}
+	}
+	c.runFor(ownership.StallLimit - time.Second)
+	c.crashLeader(north)
+	require.Equal(t, api.CommandAborted, c.waitForResult(commandID).Outcome)
+	c.requireShop(api.BatchShifting, 20, north)
+}

@@ -224,6 +224,8 @@ type Transfer struct {
 	// FailingSince is when the attempts began to fail in FailingEpoch of the origin.
 	FailingSince time.Time    `json:"failing_since,omitzero"`
 	FailingEpoch domain.Epoch `json:"failing_epoch,omitempty"`
+	// OrderedEpoch is the origin's epoch at the last order.
+	OrderedEpoch domain.Epoch `json:"ordered_epoch,omitempty"`
 	// HasLongTransaction is that of the last result.
 	HasLongTransaction bool `json:"has_long_transaction,omitempty"`
 	// ArrivedAt is when the resource was seen at Destination, or when its dry run succeeded.

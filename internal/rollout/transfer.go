@@ -81,6 +81,7 @@ func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isCom
 			c.resolvePendingOrder(operation, transfer)
 		}
 		c.chargeFailover(operation, transfer)
+		c.chargeLostRelease(operation, transfer)
 		if c.getOriginRecord(transfer).IsElecting() {
 			transfer.DeclinedSince = time.Time{}
 		}
@@ -232,6 +233,7 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 		return
 	}
 	transfer.AttemptCount++
+	transfer.OrderedEpoch = c.getOriginRecord(transfer).Epoch
 	transfer.Pending = Order{
 		ID:        OrderID{Resource: transfer.Resource, Generation: operation.Generation, Attempt: transfer.AttemptCount},
 		Agent:     c.getOriginRecord(transfer).Primary,
