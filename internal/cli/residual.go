@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -52,7 +53,13 @@ func addMeasurementFlag(command *cobra.Command, duration *time.Duration, default
 	}
 }
 
-func readClosing(ctx context.Context, controls *client.Client) (*api.Closing, error) {
+// residualClient is the part of client.Client that a measurement uses.
+type residualClient interface {
+	QueryStatus(ctx context.Context, request api.GetStatusRequest) (*api.Status, error)
+	MeasureResidualTraffic(ctx context.Context, closing *api.Closing, markStarted func()) (client.ResidualTraffic, error)
+}
+
+func readClosing(ctx context.Context, controls residualClient) (*api.Closing, error) {
 	status, err := controls.QueryStatus(ctx, api.GetStatusRequest{IncludeClosing: true})
 	if err != nil {
 		return nil, err
@@ -60,7 +67,7 @@ func readClosing(ctx context.Context, controls *client.Client) (*api.Closing, er
 	return status.Closing, nil
 }
 
-func (p *printer) measureResidual(ctx context.Context, controls *client.Client, duration time.Duration) (residual residualReport, err error) {
+func (p *printer) measureResidual(ctx context.Context, controls residualClient, duration time.Duration) (residual residualReport, err error) {
 	if residual.Closing, err = readClosing(ctx, controls); err != nil {
 		return residual, err
 	}
@@ -69,7 +76,31 @@ func (p *printer) measureResidual(ctx context.Context, controls *client.Client, 
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	residual.Traffic, err = controls.MeasureResidualTraffic(ctx, residual.Closing, func() {})
+	if err == nil {
+		// The count ends with ctx, also after an interrupt. QueryStatus has its own timeout.
+		residual.addClosingChanges(context.WithoutCancel(ctx), controls)
+	}
 	return residual, err
+}
+
+// addClosingChanges adds the blockers and the proxies that have appeared during the count. A failed
+// query is a blocker, so that the counted calls are still reported.
+func (r *residualReport) addClosingChanges(ctx context.Context, controls residualClient) {
+	closing, err := readClosing(ctx, controls)
+	if err != nil {
+		r.Blockers = append(r.Blockers, "cannot read the blockers after the count: "+err.Error())
+		return
+	}
+	for _, blocker := range closing.Blockers {
+		if !slices.Contains(r.Blockers, blocker) {
+			r.Blockers = append(r.Blockers, blocker)
+		}
+	}
+	for _, proxy := range closing.Proxies {
+		if !slices.Contains(r.Proxies, proxy) {
+			r.Traffic.UnmeasuredProxies = append(r.Traffic.UnmeasuredProxies, proxy)
+		}
+	}
 }
 
 type residualReport struct {
