@@ -75,7 +75,7 @@ func (c *change) dropUsedApprovals() {
 	})
 }
 
-// dropUnusedApprovals follows a restore or a loss of the store, in whose lost changes they may have been used.
+// dropUnusedApprovals follows the abort of a paused migration, and a restore or a loss of the store, in whose lost changes they may have been used.
 func (c *change) dropUnusedApprovals() {
 	c.state.Approvals = slices.DeleteFunc(slices.Clone(c.state.Approvals), func(approval Approval) bool { return approval.OperationID == "" })
 }

@@ -124,3 +124,15 @@ func TestRestoreOfBothStoresRevivesNoUsedApproval(t *testing.T) {
 	c.runFor(3 * time.Second)
 	require.Contains(t, c.requireOutcome(api.CommandDeclined, advance).Reason, "needs the approval")
 }
+
+func TestAbortOfAPausedMigrationEndsTheUnusedApprovals(t *testing.T) {
+	c := startClusterWithApproval(t)
+	advance := attributeTo("alice", buildAdvance("shop", 5))
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", advance))
+	c.requireOutcome(api.CommandDone, attributeTo("bob", api.Command{Kind: api.CommandPause}))
+	c.requireOutcome(api.CommandDeclined, attributeTo("alice", api.Command{Kind: api.CommandResume}))
+	c.requireOutcome(api.CommandDone, attributeTo("alice", api.Command{Kind: api.CommandAbort}))
+	c.requireOutcome(api.CommandDeclined, advance)
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", advance))
+	c.requireOutcome(api.CommandDone, advance)
+}

@@ -23,6 +23,8 @@ func (c *change) submitMode(command api.Command) {
 			for name := range c.state.Batches {
 				c.cancelRepeat(name)
 			}
+			// Unlike a resume, an abort needs no approval.
+			c.dropUnusedApprovals()
 		}
 		c.state.Mode = api.ModeAborted
 		if rollback := c.state.resolveAbort(command); rollback.Kind == api.CommandRollback {
