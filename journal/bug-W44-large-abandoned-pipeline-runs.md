@@ -3,7 +3,7 @@
 - **Found by:** A model tester.
 - **Symptom:** A pipeline of 5 MB or more, whose client had timed out and closed, ran when the link returned. It did so after an election too.
 - **Cause:** Once all buffers are full, the close waits in the client's kernel behind the unsent bytes, so the checks of W39 and W43 cannot see it.
-- **Fix:** Both parts apply only to a client with unread input. The proxy closes it once its upload has stalled at a silent gate for 2 s, as the gate does
+- **Fix:** Both parts apply only to a client with unread input. The proxy closes it once its upload has stalled and the gate has been silent for 2 s, as the gate does
   with an upload that has started. Before it offers a delayed request to a new primary, it reads ahead up to 14 MiB, so that a close arrives.
 - **Test:** `TestALargeAbandonedPipelineDoesNotStartAfterACut`, `TestALargeAbandonedPipelineDoesNotStartAfterAnElection`.
 - **Cost:** A cut of 2 s closes such a client even if it still waits. After an election it waits up to 100 ms longer.

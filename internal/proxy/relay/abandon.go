@@ -107,6 +107,7 @@ func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
 	result, startedAt := make(chan error, 1), time.Now()
 	go func() { result <- gate.Flush() }()
 	for isDelayed := m.isDelayed(); !isDelayed || !m.client.HasInputEnded(); isDelayed = isDelayed || time.Since(startedAt) > maxFlushDuration {
+		heardAt := *m.shared.heardAt.Load() // A heartbeat that ends the silence must not hide it from a late poll.
 		select {
 		case err := <-result:
 			if isDelayed {
@@ -115,8 +116,8 @@ func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
 			return err
 		case <-time.After(closePollInterval):
 		}
-		// The gate ends an upload that has started after the same time.
-		if time.Since(startedAt) > m.silenceTimeout && m.shared.isSilentFor(m.silenceTimeout) && hasBacklog(m.client) {
+		// By the same limits the gate ends an upload that it has started.
+		if time.Since(startedAt) > gatewire.HeartbeatInterval && time.Since(heardAt) > m.silenceTimeout && hasBacklog(m.client) {
 			break
 		}
 	}
