@@ -41,6 +41,8 @@ type session struct {
 	baseState *gatewire.BaseState
 	// heldSince is when the first request in unsent began to wait.
 	heldSince time.Time
+	// unconsumedSince is heldSince as of the last progress. Each redirect moves heldSince by its time in transit.
+	unconsumedSince time.Time
 	// wasHeld is set once an attempt to deliver that request has ended.
 	wasHeld bool
 	// lastRoute is that of the last attempt that has opened a stream.
@@ -78,6 +80,7 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		clientName: moved.ClientName, wasHeld: moved.HeldFor > 0,
 	}
 	s.readCount = r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, strings.TrimSuffix(r.Resource, inventory.ReadOnlySuffix))
+	s.unconsumedSince = s.heldSince
 	s.connectedAt = time.Now().Add(-moved.Age)
 	s.stripeIndex = r.stripes.addSession()
 	defer r.stripes.removeSession(s.stripeIndex)
@@ -149,7 +152,7 @@ func (s *session) awaitRequest(ctx context.Context) error {
 	})
 	_, err := s.input.Peek(1)
 	s.takeRequests()
-	s.heldSince, s.wasHeld = time.Now(), false
+	s.heldSince, s.unconsumedSince, s.wasHeld = time.Now(), time.Now(), false
 	if stopWatching() {
 		return err
 	}
@@ -226,7 +229,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
 	// Repeated attempts at one route would use up maxBacklogSize while the client still waits.
-	isDelayed := s.unsent.Len() > 0 && time.Since(s.heldSince) > gatewire.AbandonAge
+	isDelayed := s.unsent.Len() > 0 && time.Since(s.unconsumedSince) > gatewire.AbandonAge
 	if isDelayed && route != s.lastRoute && !s.isRefused && !s.Table.Refusal.IsActive() {
 		s.readBacklog()
 	}
@@ -272,6 +275,9 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	s.pace = redirect.Pace
 	s.state, s.heldSince = redirect.State, time.Now().Add(-redirect.HeldFor)
 	s.reconnectsAtOnce, s.reconnectAfter = redirect.ReconnectsAtOnce, redirect.ReconnectAfter
+	if consumedCount.Load() > 0 || !hasRequest {
+		s.unconsumedSince = s.heldSince
+	}
 	if consumedCount.Load() > 0 {
 		s.startupSize = 0
 	}
