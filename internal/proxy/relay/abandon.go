@@ -40,10 +40,11 @@ func (s *session) getInputAge() (age time.Duration) {
 }
 
 // hasBacklog reports whether a close may be waiting in the client's kernel, behind input that the socket has no room for.
-func hasBacklog(client *eventloop.Conn) bool {
-	var size int
+func hasBacklog(client *eventloop.Conn) bool { return getUnreadSize(client) >= minBacklogSize }
+
+func getUnreadSize(client *eventloop.Conn) (size int) {
 	_ = rawsocket.Control(client, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ) })
-	return size >= minBacklogSize
+	return size
 }
 
 // readBacklog moves a backlog to s.unsent, so that a close behind it arrives. It waits for at most continuationTimeout.
@@ -56,10 +57,16 @@ func (s *session) readBacklog() {
 		if !hasBacklog(client) {
 			time.Sleep(continuationTimeout / backlogStepCount)
 			stepCount++
-		} else if _, err := s.input.Peek(1); err != nil {
-			return
 		}
-		s.takeRequests()
+		// Even a small rest can keep the window closed. The deadline is for an incomplete TLS record.
+		if getUnreadSize(client) > 0 {
+			_ = s.client.SetReadDeadline(time.Now().Add(continuationTimeout / backlogStepCount))
+			if _, err := s.input.Peek(1); err != nil {
+				stepCount++
+			}
+			_ = s.client.SetReadDeadline(time.Time{})
+			s.takeRequests()
+		}
 	}
 }
 
