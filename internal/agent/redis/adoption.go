@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 // defaultSaveRule is that of Redis.
 const defaultSaveRule = "3600 1 300 100 60 10000"
 
+const propagationErrorName = "propagation-error-behavior"
+
 var (
 	// hostSettingNames stay as an attached server has them.
 	hostSettingNames   = []string{"bind", "port", "dir", "pidfile", "daemonize", "save"}
@@ -39,8 +42,8 @@ func (e *Engine) DescribeOriginal(ctx context.Context, _ []string) (*engine.Orig
 	}
 	current, changes, err := e.listChanges(ctx)
 	original := &engine.OriginalServer{Process: id, Replaced: map[string]string{}, Locations: map[string]string{"replicaof": current["replicaof"]}}
-	// The agent replaces save and appendonly in any server that it starts later.
-	for _, name := range append(slices.Collect(maps.Keys(changes)), "save", "appendonly") {
+	// The agent replaces the named settings in any server that it starts later.
+	for _, name := range append(slices.Collect(maps.Keys(changes)), "save", "appendonly", propagationErrorName) {
 		original.Replaced[name] = current[name]
 	}
 	return original, err
@@ -137,13 +140,14 @@ func (e *Engine) EnforceSettings(ctx context.Context, _ bool) error {
 
 // restoreSettings gives a released server its original settings. original is empty for a process that the agent has started.
 func (e *Engine) restoreSettings(ctx context.Context, original *engine.OriginalServer) error {
+	// An adoption by release d60c6e8 has not recorded this setting.
+	settings := map[string]string{propagationErrorName: cmp.Or(e.Resource.Settings[propagationErrorName], "ignore")}
 	if original.Process != (engine.ProcessID{}) {
 		// An empty requirepass does not show that the default user had no password, and the clients now send one.
-		settings := maps.Clone(original.Replaced)
+		maps.Copy(settings, original.Replaced)
 		maps.DeleteFunc(settings, func(name, value string) bool { return value == "" && slices.Contains(secretSettingNames, name) })
 		return e.setConfiguration(ctx, settings)
 	}
-	settings := map[string]string{}
 	if !e.Resource.Cache {
 		settings["save"] = defaultSaveRule
 	}

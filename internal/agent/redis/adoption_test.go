@@ -154,3 +154,16 @@ func TestDetachLeavesAPrimaryWithoutReplicasWritable(t *testing.T) {
 	releasePrimary(t, p.primary)
 	require.NoError(t, p.primary.client.Set(t.Context(), "key", 1, 0).Err())
 }
+
+func TestDetachRestoresASettingThatTheFirstReleaseDidNotReplace(t *testing.T) {
+	const name = "propagation-error-behavior"
+	ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, "")
+	defer e.Process.Forget()
+	adoptPrimary(t, e)
+	require.NoError(t, e.client.ConfigSet(ctx, name, "ignore").Err())
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { delete(m.Original.Replaced, name) }))
+	require.NoError(t, e.AttachPrimary(ctx))
+	require.Equal(t, "panic", e.client.ConfigGet(ctx, name).Val()[name])
+	releasePrimary(t, e)
+	require.Equal(t, "ignore", e.client.ConfigGet(ctx, name).Val()[name])
+}
