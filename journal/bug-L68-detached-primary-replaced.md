@@ -5,6 +5,8 @@
   205 and 85 confirmed rows were missing in two runs. The former primary kept running.
 - **Cause:** `checkReplacements` skipped a detached resource. The new replica counted as managed, by `auto_adopt` or as a former member, which led to L67.
 - **Fix:** The replacement is declined while the detached primary's agent runs. A dead host stays replaceable, since `adopt` needs every agent. The fix of L67 then declines `adopt`
-  until the operator has promoted a server. A repeated `detach` releases the remaining replicas without the replaced agent. `auto_adopt` is unchanged: a detached record admits no election.
+  until the operator has promoted a server. A repeated `detach` releases the remaining replicas without the replaced agent.
+  A model tester then found that `adopt` and `detach` still declined each other if that agent had kept its name and lost its disk. That now counts as a replacement.
+  `auto_adopt` is unchanged: a detached record admits no election.
 - **Test:** `TestNoStandbyIsElectedAfterTheDetachedPrimaryIsReplaced`, and those of L67.
 - **Cost:** None beyond that of L67.

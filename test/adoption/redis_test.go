@@ -76,14 +76,18 @@ func testAMissedDetachElectsNoOutdatedRedis(e *estate) {
 	require.NoError(e, e.lab.StopProcess(ctx, agent))
 	e.runCommand(exitIncomplete, "detach")
 	require.NoError(e, direct.Set(ctx, "cart", "two books", 0).Err())
-	e.runScript("kill $(cat data0/pid); while test -e data0/pid; do sleep 0.1; done")
-	require.NoError(e, e.lab.StartProcess(ctx, agent))
-	labtest.WaitUntil(e, func() error {
-		if count := len(e.getStatus().Replicas); count < len(e.resource.Replicas) {
-			return fmt.Errorf("only %d agents answer", count)
-		}
-		return nil
-	})
+	const stop = "kill $(cat data0/pid); while test -e data0/pid; do sleep 0.1; done"
+	e.runScript(stop)
+	startAgent := func() {
+		require.NoError(e, e.lab.StartProcess(ctx, agent))
+		labtest.WaitUntil(e, func() error {
+			if count := len(e.getStatus().Replicas); count < len(e.resource.Replicas) {
+				return fmt.Errorf("only %d agents answer", count)
+			}
+			return nil
+		})
+	}
+	startAgent()
 	require.Contains(e, e.runCommand(exitDeclined, "adopt", "--dry-run"), agent+" still manage replicas that may be outdated")
 	e.runCommand(0, "detach")
 	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "no replica has a running primary")
@@ -95,6 +99,12 @@ func testAMissedDetachElectsNoOutdatedRedis(e *estate) {
 	// An agent of the other site cannot store its state.
 	e.runScript("chmod a-w data5")
 	require.Contains(e, e.runCommand(exitIncomplete, "detach"), "an agent of site ridge has failed")
-	e.runScript("chmod u+w data5")
-	e.runCommand(0, "detach")
+
+	// The repeat follows the loss of the detached primary's disk.
+	e.runScript("chmod u+w data5; " + stop)
+	agent = e.resource.Replicas[0].Agent
+	require.NoError(e, e.lab.StopProcess(ctx, agent))
+	e.runScript("rm -r data0")
+	startAgent()
+	require.Regexp(e, `ridge-agent-3: .* is stopped`, e.runCommand(0, "detach"))
 }

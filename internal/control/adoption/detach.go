@@ -64,7 +64,8 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	primaryIndex := slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })
 	if primaryIndex < 0 {
 		if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool {
-			return replica.Primary != "" && !resource.HasServer(replica.Primary)
+			hasFailed := func(other api.DetachedReplica) bool { return other.Agent == replica.Primary && other.Error != "" }
+			return replica.Primary != "" && !slices.ContainsFunc(result.Replicas, hasFailed)
 		}) {
 			order.Primary = c.findReplacedPrimary(ctx, resource, agents)
 		}
@@ -80,8 +81,10 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 			step = api.DetachRelease
 		}
 		runStep(step, selectsAll)
-		// The command line expects an entry for the primary.
-		result.Replicas = append(result.Replicas, api.DetachedReplica{Agent: order.Primary, Primary: order.Primary, Outcome: "is no longer in the inventory"})
+		if !resource.HasServer(order.Primary) {
+			// The command line expects an entry for the primary.
+			result.Replicas = append(result.Replicas, api.DetachedReplica{Agent: order.Primary, Primary: order.Primary, Outcome: "is no longer in the inventory"})
+		}
 		return result, nil
 	}
 	order.Primary = agents[primaryIndex].Name
@@ -125,13 +128,15 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	return result, nil
 }
 
-// findReplacedPrimary returns the agent that has kept the primary of a detached resource, if the inventory has replaced it since.
+// findReplacedPrimary returns the agent that has kept the primary of a detached resource, if the inventory has replaced it since, or it has lost its disk.
 func (c Coordinator) findReplacedPrimary(ctx context.Context, resource inventory.Resource, agents []inventory.Agent) string {
 	replicas := c.inspectReplicas(ctx, c.removeClosedAgents(slices.Clone(agents)), api.InspectReplicaRequest{Resource: resource.Name})
 	primary := findDetach(resource, replicas).primary
-	// An agent that does not answer may belong to a later adoption.
-	if resource.HasServer(primary) || slices.ContainsFunc(replicas, func(replica api.Inspection) bool { return replica.Management == "" }) {
-		return ""
+	for _, replica := range replicas {
+		// An agent that does not answer may belong to a later adoption.
+		if replica.Management == "" || replica.Agent == primary && replica.Management != api.ManagementObserved {
+			return ""
+		}
 	}
 	return primary
 }
