@@ -17,6 +17,7 @@ func TestAHandoffRenumbersNoTemporaryRowsWhoseIdentifiersTheSessionMayKnow(t *te
 		"CREATE FUNCTION count_rows(name text, OUT value int) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT count(*) FROM %I', name) INTO value; END $$")
 	for query, readsIdentifier := range map[string]bool{
 		"SELECT ctid FROM numbers WHERE id = 2": true, "SELECT numbers.xmin FROM numbers": true, "SELECT find_row()": true, "SELECT read_column('ctid')": true,
+		"DO $$ BEGIN EXECUTE format('ANALYZE %I', 'numbers'); END $$": false,
 		"ANALYZE numbers": false, "SELECT count_rows('numbers')": false, "SELECT ctid FROM numbers; TRUNCATE numbers": false,
 	} {
 		t.Run(query, func(t *testing.T) {

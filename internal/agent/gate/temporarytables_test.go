@@ -73,3 +73,12 @@ func TestAStatementKeepsTheTableThatALaterTemporaryOneHides(t *testing.T) {
 		})
 	}
 }
+
+func TestATemporaryTableWithTheNameOfAStandardViewMoves(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	pair := f.connectPair()
+	pair.runQuery("PREPARE earlier AS SELECT; CREATE TEMP TABLE parameters (id int); PREPARE later AS TABLE parameters")
+	f.handOff()
+	pair.runQuery("EXECUTE later")
+}

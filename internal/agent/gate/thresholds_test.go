@@ -20,6 +20,9 @@ func TestASimilarityThresholdKeepsItsDigitsOrClosesTheSession(t *testing.T) {
 		"SET pg_trgm.similarity_threshold = 0.6666666666666666", "SET pg_trgm.similarity_threshold TO '0.5000001'", "SET pg_trgm.similarity_threshold = 0.666667",
 		"SELECT set_config('pg_trgm.similarity_threshold', '0.6666666666666666', false)", "SELECT set_limit(0.25)",
 		"SET pg_trgm.similarity_threshold = 0.3000001; RESET ALL",
+		"SET pg_trgm.similarity_threshold = 0.5000001; SELECT set_limit(0.5)",
+		"BEGIN; SET pg_trgm.similarity_threshold = 0.5; COMMIT; BEGIN; SET pg_trgm.similarity_threshold = 0.5000001; ROLLBACK",
+		"RESET pg_trgm.similarity_threshold; SET pg_trgm.similarity_threshold = 0.6666666666666666 /* shop */",
 	} {
 		pair := f.connectPair()
 		pair.runQuery(assignment + "; " + compare)

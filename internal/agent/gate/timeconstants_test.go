@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
@@ -23,7 +24,8 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 		invalidate = "SET search_path = pg_catalog"
 	)
 	startPostgresFixture(t, server).connectDirectly("CREATE VIEW settings AS TABLE pg_settings", "CREATE FUNCTION set_zone() RETURNS text RETURN ("+setConfig+")",
-		"CREATE FUNCTION get_day() RETURNS date SET TimeZone = 'Asia/Tokyo' RETURN current_date")
+		"CREATE FUNCTION get_day() RETURNS date SET TimeZone = 'Asia/Tokyo' RETURN current_date",
+		"CREATE FUNCTION set_local(name text, value text) RETURNS text RETURN set_config(name, value, true)")
 	requireMoveOrClose := func(f postgresFixture, pair sessionPair, isClosed bool) {
 		pair.runStatement("sql")
 		announced := f.getPrimary().InspectSessions(f.Context(), false)
@@ -49,6 +51,7 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 		{"UPDATE of a temporary view", []string{"CREATE TEMP VIEW own AS TABLE pg_settings", "UPDATE own" + assignment + prepare + "; RESET TIME ZONE; DROP VIEW own"}, true},
 		{"EXECUTE of an assignment", []string{"PREPARE zone AS " + setConfig, "EXECUTE zone; " + prepare}, true},
 		{"a use before an assignment", []string{prepare, "BEGIN; EXECUTE sql; " + setLocal + "; COMMIT"}, false},
+		{"a use after a read of a view", []string{prepare, "SELECT FROM settings LIMIT 0", "EXECUTE sql"}, false},
 		{"the reset of a pool", []string{"SET DateStyle = ISO", prepare, "EXECUTE sql; EXECUTE sql", "RESET ALL; SET DateStyle = ISO"}, false},
 		{"a use after a function with a SET clause", []string{prepare, "SELECT get_day() IS NULL; EXECUTE sql"}, false},
 	} {
@@ -66,7 +69,10 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 			})
 		}
 	}
-	for command, isClosed := range map[string]bool{setConfig: true, "SELECT set_zone()": true, "SELECT get_day() IS NULL": false} {
+	for command, isClosed := range map[string]bool{
+		setConfig: true, "SELECT set_zone()": true, "SELECT get_day() IS NULL": false,
+		"SELECT set_config('app.' || 'tenant', '1', true)": false, "SELECT set_local('app.tenant', '1')": false,
+	} {
 		t.Run("a Bind after "+command, func(t *testing.T) {
 			f := startPostgresFixture(t, server)
 			pair := f.connectPair()
@@ -76,4 +82,11 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 			requireMoveOrClose(f, pair, isClosed)
 		})
 	}
+	t.Run("an analysis under a setting with a computed name", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect(prepare, "SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); "+invalidate+"; EXECUTE sql")
+		expected := f.queryText(connection, "EXECUTE sql")
+		f.handOff()
+		knownbug.Expect(t, "W46", f.queryText(connection, "EXECUTE sql") != expected, "a constant that the server has evaluated again returns to the value of its Parse")
+	})
 }

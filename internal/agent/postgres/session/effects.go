@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -57,7 +56,8 @@ type sqlEffects struct {
 	NameParameters map[string][]int
 	// CommitActions are those that the session has given its temporary tables.
 	CommitActions sqlscan.CommitActions
-	// Thresholds has the latest entries of sqlscan.Summary.Thresholds.
+	// Thresholds maps name=shown to the only literal that the server shows so, or to the empty string if there are several.
+	// A name alone marks a threshold that has had a computed value.
 	Thresholds map[string]string
 	// HiddenState, unless empty, describes state that the session may have and Capture cannot read.
 	HiddenState string
@@ -149,11 +149,8 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 			s.usage.AddChange(sqlscan.ChangeNamedSettings)
 		}
 	}
-	if len(summary.Thresholds) > 0 && effects.HiddenState == "" {
-		if effects.Thresholds == nil {
-			effects.Thresholds = map[string]string{}
-		}
-		maps.Copy(effects.Thresholds, summary.Thresholds)
+	for name, literal := range summary.Thresholds {
+		effects.addThreshold(name, literal)
 	}
 	switch {
 	case len(summary.NameParameters) == 0:

@@ -27,6 +27,8 @@ const (
 )
 
 const (
+	deleteRowsClause = " ON COMMIT DELETE ROWS"
+
 	// exactTextQuery makes every value survive its conversion to text and back.
 	exactTextQuery = `SELECT WHERE set_config('DateStyle', 'ISO', true) || set_config('IntervalStyle', 'postgres', true)
 	|| set_config('extra_float_digits', '3', true) || set_config('array_nulls', 'on', true) || set_config('xmloption', 'content', true) IS NULL`
@@ -55,7 +57,8 @@ UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', reln
 	FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = tables.oid AND attnum > 0 AND NOT attisdropped)), ''
 	FROM tables
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
-	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't')
+	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
+		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
 UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %s', relname, conname, pg_get_constraintdef(pg_constraint.oid)), ''
 	FROM tables JOIN pg_constraint ON conrelid = tables.oid WHERE contype <> 'n'
 UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN pg_index ON indrelid = oid
@@ -146,7 +149,9 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 // mergeCommitActions returns the clauses that the session's SQL or stored code may have given its tables.
 func (s *Session) mergeCommitActions(code *storedcode.Code) sqlscan.CommitActions {
 	actions := maps.Clone(code.CommitActions)
-	if !s.usage.ReachesDeleteRowsClause {
+	// An earlier version has recorded the clause only in the table's definition.
+	hasClause := func(command objectCommand) bool { return strings.HasSuffix(command.Text, deleteRowsClause) }
+	if !s.usage.ReachesDeleteRowsClause && !slices.ContainsFunc(s.process.objects, hasClause) {
 		for table := range actions {
 			actions[table] &^= sqlscan.DeletesRows
 		}
@@ -181,7 +186,7 @@ func (state *sessionState) addTable(table captureRow, rows []byte, action sqlsca
 		insert := fmt.Sprintf("INSERT INTO %s SELECT * FROM unnest($1::%[1]s[])", name)
 		return cmp.Or(state.addObjectCommand(definition), state.addObjectCommand(insert, string(rows)))
 	case action == sqlscan.DeletesRows:
-		definition += " ON COMMIT DELETE ROWS"
+		definition += deleteRowsClause
 	case action&sqlscan.DeletesRows != 0:
 		return newBlockingError("temporary objects, of which table %q may or may not have ON COMMIT DELETE ROWS", table.name)
 	}

@@ -154,7 +154,7 @@ func (s *Session) observeAnalysis(name []byte) (assignments []string) {
 	log := &s.process.parseLog
 	var unknown []string
 	for _, assigned := range log.assignedSettings {
-		if slices.Contains(timeSettingNames, assigned) {
+		if slices.Contains(timeSettingNames, assigned) && slices.Contains(log.assignedSettings, sqlscan.LiteralSetting) {
 			unknown = append(unknown, assigned)
 		}
 	}
@@ -279,7 +279,7 @@ func (s *Session) markStatementsAfterStoredCode() {
 			prepared.ParseSettings, prepared.mayFollowStoredCode = prepared.ParseSettings.markAmbiguous(parseSettingNames[1:]...), false
 			s.hasExportedStatements = false
 		}
-		if prepared.hasLateUse && s.usage.MayHaveAssignedParserSettings {
+		if prepared.hasLateUse && s.usage.MayHaveAssignedLiteralSetting {
 			marked := prepared.ParseSettings.markAmbiguous(timeSettingNames...)
 			s.hasExportedStatements = s.hasExportedStatements && marked == prepared.ParseSettings
 			prepared.ParseSettings, prepared.hasLateUse = marked, false
@@ -330,7 +330,7 @@ func (s *Session) observeParserSettings(names []string) {
 		log.assignedSettings = mergeNames(log.assignedSettings, timeSettingNames)
 	}
 	for index, name := range timeSettingNames {
-		if resetsAll || slices.Contains(names, name) {
+		if resetsAll || slices.Contains(names, name) && slices.Contains(names, sqlscan.LiteralSetting) {
 			log.timeChanges[index].assignmentCount++
 		}
 	}

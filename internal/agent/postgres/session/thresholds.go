@@ -13,11 +13,27 @@ const shownDigitCount = 6
 
 // findThresholdLiteral returns the number in the session's SQL that the server shows as captured.Value, or the empty string.
 func (s *Session) findThresholdLiteral(captured setting) string {
-	literal := s.state.Effects.Thresholds[captured.Name]
-	if number, err := strconv.ParseFloat(literal, 64); err != nil || strconv.FormatFloat(number, 'g', shownDigitCount, 64) != captured.Value {
+	literals := s.state.Effects.Thresholds
+	if _, isComputed := literals[captured.Name]; isComputed || len(literals) >= maxSettingCount {
 		return ""
 	}
-	return literal
+	return literals[captured.Name+"="+captured.Value]
+}
+
+// addThreshold keeps the earlier literals, since a rollback can return to any of them.
+func (e *sqlEffects) addThreshold(name, literal string) {
+	number, err := strconv.ParseFloat(literal, 64)
+	if err == nil {
+		name += "=" + strconv.FormatFloat(number, 'g', shownDigitCount, 64)
+	}
+	if earlier, isAssigned := e.Thresholds[name]; isAssigned && earlier != literal {
+		literal = ""
+	} else if e.Thresholds == nil {
+		e.Thresholds = map[string]string{}
+	}
+	if len(e.Thresholds) < maxSettingCount {
+		e.Thresholds[name] = literal
+	}
 }
 
 func (s *Session) mayBeRounded(captured setting) bool {

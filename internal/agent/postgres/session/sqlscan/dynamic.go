@@ -36,7 +36,8 @@ func (s *Scanner) scanExecute(code *cursor) {
 // scanComputedName handles an identifier that a dynamic statement takes from a value.
 func (s *Scanner) scanComputedName(code *cursor) {
 	s.addReference(ComputedName)
-	if !code.previous.isKeyword("from", "join", "update", "truncate", "into", "table", "exists", "only", "copy", "references") {
+	if !code.peekToken().isSymbol('(') && !code.previous.isKeyword("from", "join", "update", "truncate", "into", "table", "exists", "only", "copy", "references",
+		"analyze", "analyse", "lock", "index", "view", "sequence", "constraint", "schema", "role", "to", "of", "like", "listen", "notify") {
 		s.addReference(ComputedColumnName)
 	}
 	if code.peekToken().isSymbol('(') && !code.previous.isKeyword("into", "table", "exists", "on", "only", "copy", "references") {

@@ -158,6 +158,9 @@ func (s *Scanner) scanName(current token, code *cursor) {
 		if code.previous.isKeyword("update", "only") || s.isView {
 			s.summary.AddComputedParserSetting()
 		}
+		if code.previous.isKeyword("update") {
+			s.summary.appendParserSettings(LiteralSetting)
+		}
 		if s.isView && !s.isDefining {
 			s.summary.HiddenState = unknownSQL // No read of the catalog finds a temporary view, whose UPDATE assigns a setting.
 		}
@@ -165,6 +168,8 @@ func (s *Scanner) scanName(current token, code *cursor) {
 		s.summary.Change = ChangeAny
 	case "pg_input_is_valid", "pg_input_error_info", "domain_in", "array_in", "record_in":
 		s.addReference(UserTypeName)
+	case "set_limit":
+		s.summary.setThreshold("pg_trgm.similarity_threshold", "")
 	case "setseed":
 		s.summary.HiddenState = SeededRandom
 	case "pg_backup_start":

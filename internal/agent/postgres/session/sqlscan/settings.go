@@ -47,22 +47,31 @@ func IsThreshold(name string) bool {
 }
 
 // numberPattern matches a number, with or without quotes, that ends a statement or an argument.
-var numberPattern = regexp.MustCompile(`^'?([\d.eE+-]{1,64})'?\s*([;,\x00]|$)`)
+var numberPattern = regexp.MustCompile(`^'?([\d.eE+-]{1,64})'?\s*(/\*[^*]*\*/\s*|--.*\s*)*([;,\x00]|$)`)
 
 // scanThreshold handles the text after the name in an assignment, which starts with =, TO or a comma.
 func (s *Scanner) scanThreshold(name []byte, ahead lexer) {
 	if !IsThreshold(string(name)) {
 		return
 	}
-	if s.summary.Thresholds == nil {
-		s.summary.Thresholds = map[string]string{}
+	if separator := ahead.readToken(); separator.kind == tokenEnd || separator.isSymbol(';') || ahead.peekToken().isKeyword("default") {
+		return // It resets the setting.
 	}
-	ahead.readToken()
 	ahead.skipSpace()
-	s.summary.Thresholds[string(name)] = ""
+	literal := ""
 	if match := numberPattern.FindSubmatch(ahead.rest); match != nil {
-		s.summary.Thresholds[string(name)] = string(match[1])
+		literal = string(match[1])
 	}
+	s.summary.setThreshold(string(name), literal)
+}
+
+func (s *Summary) setThreshold(name, literal string) {
+	if earlier, isAssigned := s.Thresholds[name]; isAssigned && earlier != literal {
+		literal = ""
+	} else if s.Thresholds == nil {
+		s.Thresholds = map[string]string{}
+	}
+	s.Thresholds[name] = literal
 }
 
 // readFirstArgument consumes the start of an argument list. argument is zero unless the first argument is

@@ -24,6 +24,9 @@ const (
 // AllSettings stands for RESET ALL in Summary.ParserSettings.
 const AllSettings = "all"
 
+// LiteralSetting is among Summary.ParserSettings unless all their names are computed. A computed name is usually that of a custom setting.
+const LiteralSetting = "literal"
+
 // parserSettingNames change the meaning of SQL text.
 var parserSettingNames = append([]string{"timezone_abbreviations", "array_nulls", "transform_null_equals", AllSettings}, reportedSettingNames...)
 
@@ -147,16 +150,20 @@ func (s *Summary) addMentionedSetting(name []byte) {
 }
 
 // AddComputedParserSetting records an assignment to a setting whose name is unknown.
-func (s *Summary) AddComputedParserSetting() {
-	for _, candidate := range reportedSettingNames {
-		s.addParserSetting([]byte(candidate))
-	}
-}
+func (s *Summary) AddComputedParserSetting() { s.appendParserSettings(reportedSettingNames...) }
 
 func (s *Summary) addParserSetting(name []byte) {
 	for _, candidate := range parserSettingNames {
-		if strings.EqualFold(string(name), candidate) && !slices.Contains(s.ParserSettings, candidate) {
-			s.ParserSettings = append(s.ParserSettings, candidate)
+		if strings.EqualFold(string(name), candidate) {
+			s.appendParserSettings(candidate, LiteralSetting)
+		}
+	}
+}
+
+func (s *Summary) appendParserSettings(names ...string) {
+	for _, name := range names {
+		if !slices.Contains(s.ParserSettings, name) {
+			s.ParserSettings = append(s.ParserSettings, name)
 		}
 	}
 }

@@ -27,6 +27,8 @@ const (
 	effectVisibleState
 	// effectParserSettings can change a constant of a statement that is parsed before its transaction ends.
 	effectParserSettings
+	// effectLiteralSetting is effectParserSettings with sqlscan.LiteralSetting.
+	effectLiteralSetting
 	// These matter only to a session with temporary tables.
 	effectRowIdentifierRead
 	effectDeletesRows
@@ -86,6 +88,9 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		}
 		if len(definition.ParserSettings) > 0 {
 			addEntries(definition, 0, effectParserSettings, codeEffect{})
+		}
+		if slices.Contains(definition.ParserSettings, sqlscan.LiteralSetting) {
+			addEntries(definition, 0, effectLiteralSetting, codeEffect{})
 		}
 		for _, action := range definition.CommitActions {
 			if action&sqlscan.DeletesRows != 0 {

@@ -23,6 +23,8 @@ type Period struct{ captureCount, readCount uint32 }
 type Usage struct {
 	// MayHaveAssignedParserSettings is set once that SQL reaches stored code with sqlscan.Summary.ParserSettings.
 	MayHaveAssignedParserSettings bool
+	// MayHaveAssignedLiteralSetting is set if those include sqlscan.LiteralSetting.
+	MayHaveAssignedLiteralSetting bool
 	// MayHaveReadRowIdentifiers is set once it names one of rowIdentifiers, or reaches stored code that does.
 	MayHaveReadRowIdentifiers bool
 	// ReachesDeleteRowsClause is set once it reaches stored code that creates a table with ON COMMIT DELETE ROWS.
@@ -109,6 +111,8 @@ func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState stri
 			case !mayHaveRun || !effect.hasExistedSince(u.connectedAt):
 			case entry.kind == effectParserSettings:
 				u.MayHaveAssignedParserSettings = true
+			case entry.kind == effectLiteralSetting:
+				u.MayHaveAssignedLiteralSetting = true
 			case entry.kind == effectRowIdentifierRead:
 				if hasRunSQL := len(u.names) > 1; hasRunSQL && !u.MayHaveReadRowIdentifiers {
 					change = sqlscan.ChangeAny // An early capture may not have known that code.
