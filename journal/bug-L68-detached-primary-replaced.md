@@ -7,6 +7,7 @@
 - **Fix:** The replacement is declined while the detached primary's agent runs. A dead host stays replaceable, since `adopt` needs every agent. The fix of L67 then declines `adopt`
   until the operator has promoted a server. A repeated `detach` releases the remaining replicas without the replaced agent.
   A model tester then found that `adopt` and `detach` still declined each other if that agent had kept its name and lost its disk. That now counts as a replacement.
+  So does a primary that has joined again, which shows in being managed beside a detached standby. Asking its engine whether it is empty did not recognize a Redis.
   `auto_adopt` is unchanged: a detached record admits no election.
 - **Test:** `TestNoStandbyIsElectedAfterTheDetachedPrimaryIsReplaced`, and those of L67.
 - **Cost:** None beyond that of L67.

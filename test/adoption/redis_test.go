@@ -107,4 +107,17 @@ func testAMissedDetachElectsNoOutdatedRedis(e *estate) {
 	e.runScript("rm -r data0")
 	startAgent()
 	require.Regexp(e, `ridge-agent-3: .* is stopped`, e.runCommand(0, "detach"))
+
+	// The empty replica has joined again, as under auto_adopt.
+	require.NoError(e, e.lab.StopProcess(ctx, agent))
+	e.runScript(`mkdir -p data0; echo '{"format_version": 1, "adopted": true}' > data0/siteshift.json`)
+	startAgent()
+	labtest.WaitUntil(e, func() error {
+		if e.getStatus().Replicas[0].PID == 0 {
+			return errors.New("the empty server has not started")
+		}
+		return nil
+	})
+	e.connectRedis(e.resource.Replicas[0].Address)
+	require.Regexp(e, agent+`: .* is stopped`, e.runCommand(0, "detach"))
 }

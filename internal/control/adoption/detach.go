@@ -60,19 +60,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 		})
 	}
 	selectsAll := func(int) bool { return true }
-	runStep(api.DetachPlan, selectsAll)
-	primaryIndex := slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })
-	if primaryIndex < 0 {
-		if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool {
-			hasFailed := func(other api.DetachedReplica) bool { return other.Agent == replica.Primary && other.Error != "" }
-			return replica.Primary != "" && !slices.ContainsFunc(result.Replicas, hasFailed)
-		}) {
-			order.Primary = c.findReplacedPrimary(ctx, resource, agents)
-		}
-		if order.Primary == "" {
-			result.Problem = "no agent that has answered is the primary; the resource must be adopted, with no election or handoff running"
-			return result, nil
-		}
+	completeWithoutPrimary := func() (*api.DetachResult, error) {
 		step := api.DetachPlan
 		if !request.DryRun {
 			if err := c.RecordAction(ctx, resource.Name, fmt.Sprintf("complete the detach with primary %q", order.Primary)); err != nil {
@@ -87,9 +75,30 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 		}
 		return result, nil
 	}
+	runStep(api.DetachPlan, selectsAll)
+	primaryIndex := slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })
+	if primaryIndex < 0 {
+		if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool {
+			hasFailed := func(other api.DetachedReplica) bool { return other.Agent == replica.Primary && other.Error != "" }
+			return replica.Primary != "" && !slices.ContainsFunc(result.Replicas, hasFailed)
+		}) {
+			order.Primary = c.findReplacedPrimary(ctx, resource, agents)
+		}
+		if order.Primary == "" {
+			result.Problem = "no agent that has answered is the primary; the resource must be adopted, with no election or handoff running"
+			return result, nil
+		}
+		return completeWithoutPrimary()
+	}
 	order.Primary = agents[primaryIndex].Name
 	primary, isPrimary := &result.Replicas[primaryIndex], func(index int) bool { return index == primaryIndex }
 	runStep(api.DetachPlan, selectsAll)
+	if c.hasRejoined(ctx, resource, agents, result.Replicas, primaryIndex) {
+		// Under a name that no agent has, each replica is released as a standby.
+		order.Primary += " (former disk)"
+		primary.Error, primary.HasRefused = "", false
+		return completeWithoutPrimary()
+	}
 	if primary.Error != "" {
 		result.Problem = primary.Agent + ": " + primary.Error
 	}
@@ -139,6 +148,19 @@ func (c Coordinator) findReplacedPrimary(ctx context.Context, resource inventory
 		}
 	}
 	return primary
+}
+
+// hasRejoined reports whether the detached primary has lost its state, and has joined again with an empty or old disk.
+// It would otherwise be detached before any standby of its site. planned holds the replies to api.DetachPlan.
+func (c Coordinator) hasRejoined(ctx context.Context, resource inventory.Resource, agents []inventory.Agent, planned []api.DetachedReplica, primaryIndex int) bool {
+	primary := agents[primaryIndex]
+	if !slices.ContainsFunc(planned, func(replica api.DetachedReplica) bool {
+		return replica.Site == primary.Site && resource.HasMember(replica.Agent) && replica.Outcome == "is detached already"
+	}) {
+		return false
+	}
+	inspection := c.inspectReplicas(ctx, []inventory.Agent{primary}, api.InspectReplicaRequest{Resource: resource.Name})[0]
+	return inspection.Management == api.ManagementManaged && inspection.IsRecordDetached
 }
 
 func markUnchanged(result *api.DetachResult) {
