@@ -18,6 +18,6 @@ was on a full tmpfs. The site was writable after 4.3 s, and without the removal 
 **Cost.** The replica that is passed over needs a rewind. One that is over 128 MiB behind the last checkpoint of a winner with a full disk may need a copy.
 
 **Still open.** A replica that cannot open and alone has the longest log blocks an election that needs all three, until its disk has space,
-if it has no such WAL, or the full disk is not that of its WAL. The promises are the same
+if it has no such WAL, has WAL summaries, is an unrecovered backup, or the full disk is not that of its WAL. The promises are the same
 if another disk is old and that log has the only copy of a saved write, so passing it over would lose that write (the second test).
 `TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica` is the expected failure.

@@ -10,6 +10,7 @@
 
 That missed `pg_ctl restart`, which repeats the agent's command line, and `postgres --single`, which does not write the file. The agent therefore also creates a start guard once its
 server has started: a directory `pg_replslot/*.tmp`, which PostgreSQL removes at every start, and a note in `base` that the directory is expected. It renames the note before its own starts.
+The note holds the command line, which shows a clone that has run with another one and is copied over the directory without a deletion.
 A primary's directory without the note counts as started by hand if the management file has recorded a guard. A checksum of the WAL tail was not used, since the agent
 cannot record one after a crash of its host.
 

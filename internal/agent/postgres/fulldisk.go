@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -37,6 +38,10 @@ func (e *Engine) removeOldestSegments(freeSize, retainedSize domain.LSN) error {
 	log, err := e.OpenLog()
 	if err != nil || freeSize >= promotionSegmentCount*log.SegmentSize {
 		return err
+	}
+	// A base backup's recovery starts before its control file's checkpoint, and the WAL summarizer may lag behind that.
+	if summaries, _ := os.ReadDir(filepath.Join(log.Directory, "summaries")); len(summaries) > 0 || pgdata.IsUnrecoveredBackup(e.DataDirectory) {
+		return nil
 	}
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	slotLSN, slotErr := e.Slots.ReadMinRestartLSN()

@@ -33,9 +33,11 @@ func TestAFullDiskLosesOnlyWALThatNoRecoverySlotOrArchiveNeeds(t *testing.T) {
 	runSQL("SELECT pg_drop_replication_slot('reserved')")
 	require.Equal(t, 2, countRemaining(promotionSegmentCount*segmentSize, 0), "enough space")
 	require.Equal(t, 2, countRemaining(0, minRetainedSize), "a lagging standby")
-	readyPath := instancetest.WriteFile(t, "", e.WALDirectory, "archive_status", names[0]+".ready")
-	require.Equal(t, 2, countRemaining(0, 0), "the replica's own archiver")
-	require.NoError(t, files.RemoveIfPresent(readyPath))
+	for _, name := range []string{"pg_wal/archive_status/" + names[0] + ".ready", "backup_label", "pg_wal/summaries/first.summary"} {
+		path := instancetest.WriteFile(t, "", e.DataDirectory, name)
+		require.Equal(t, 2, countRemaining(0, 0), name)
+		require.NoError(t, files.RemoveIfPresent(path))
+	}
 	for index, archivedLSN := range []domain.LSN{2 * segmentSize, 9 * segmentSize} {
 		_, err := e.Archive.MergePosition(domain.Position{Timeline: 1, LSN: archivedLSN})
 		require.NoError(t, err)

@@ -107,5 +107,9 @@ func TestAReplicaThatIsMovedWithoutItsTimestampsStaysComplete(t *testing.T) {
 		command.Dir = server.Directory
 		require.NoError(t, command.Run())
 		require.False(t, isIncompleteInElection(t, server))
+		instancetest.WriteFile(t, "", server.GetDataDirectory(), "postmaster.opts")
+		require.False(t, isIncompleteInElection(t, server), "a power loss has emptied the file")
+		instancetest.WriteFile(t, "postgres -D clone\n", server.GetDataDirectory(), "postmaster.opts")
+		require.True(t, isIncompleteInElection(t, server), "a clone that has run was copied over the directory")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -16,6 +17,7 @@ const (
 	startSentinelPath = "pg_replslot/siteshift_start-guard.tmp"
 	enabledNoteName   = "guard-enabled"
 	disabledNoteName  = "guard-disabled"
+	optionsFileName   = "postmaster.opts"
 )
 
 // StartGuardState is the result of ReadStartGuard.
@@ -38,7 +40,7 @@ func ReadStartGuard(dataDirectory string) StartGuardState {
 	// The sentinel is read first, since DisableStartGuard precedes the start that removes it.
 	hasSentinel := files.IsPresent(filepath.Join(dataDirectory, startSentinelPath))
 	switch isEnabled := files.IsPresent(GetNotePath(dataDirectory, enabledNoteName)); {
-	case isEnabled && hasSentinel:
+	case isEnabled && hasSentinel && !hasChangedOptions(dataDirectory):
 		return StartGuardIntact
 	case isEnabled:
 		return StartGuardTriggered
@@ -47,6 +49,20 @@ func ReadStartGuard(dataDirectory string) StartGuardState {
 	default:
 		return StartGuardAbsent
 	}
+}
+
+// readCompleteLine returns "" for an unreadable file, and for one that a power loss or a full disk has truncated.
+func readCompleteLine(path string) string {
+	if content, _ := files.ReadIfPresent(path); strings.HasSuffix(content, "\n") {
+		return content
+	}
+	return ""
+}
+
+// hasChangedOptions detects a clone that was started elsewhere and copied over dataDirectory, which leaves the sentinel in place.
+func hasChangedOptions(dataDirectory string) bool {
+	expected, actual := readCompleteLine(GetNotePath(dataDirectory, enabledNoteName)), readCompleteLine(filepath.Join(dataDirectory, optionsFileName))
+	return expected != "" && actual != "" && actual != expected
 }
 
 // EnableStartGuard accepts every start so far. The running server must have reached PIDFile.IsStarted.
@@ -62,7 +78,7 @@ func EnableStartGuard(dataDirectory string) error {
 		return err
 	}
 	notePath := GetNotePath(dataDirectory, enabledNoteName)
-	if err := os.WriteFile(notePath, nil, 0o600); err != nil {
+	if err := os.WriteFile(notePath, []byte(readCompleteLine(filepath.Join(dataDirectory, optionsFileName))), 0o600); err != nil {
 		return err
 	}
 	return errors.Join(files.RemoveIfPresent(GetNotePath(dataDirectory, disabledNoteName)), durable.SyncDirectory(filepath.Dir(notePath)))
