@@ -74,6 +74,11 @@ func TestAFormerPrimaryYieldsAfterAStartWithoutANewCommandLine(t *testing.T) {
 				require.NoError(t, err, "%s", output)
 			}
 			require.True(t, isIncompleteInElection(t, server))
+			management := newTestEngine(t, server).Management
+			lineage := management.Get().Lineage
+			require.NoError(t, management.Update(func(m *engine.Management) { m.Lineage.HasStartGuard, m.Lineage.ManualStartTime = false, nil }))
+			require.False(t, isIncompleteInElection(t, server), "the remedy in docs/operations/incidents.md")
+			require.NoError(t, management.Update(func(m *engine.Management) { m.Lineage = lineage }))
 			require.NoError(t, pgdata.RemoveStamps(server.GetDataDirectory()))
 			require.True(t, isIncompleteInElection(t, server), "a copy from before the start guard")
 		})
