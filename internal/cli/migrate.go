@@ -56,7 +56,7 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 		}
 		p.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
 		if isMoving {
-			if err := p.waitForSeeding(ctx, controls.GetStatus, batch); err != nil {
+			if err := p.waitForSeeding(ctx, ignoreAbort(status.AbortID, controls.GetStatus), batch); err != nil {
 				return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
 			}
 		}

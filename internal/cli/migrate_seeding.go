@@ -51,6 +51,18 @@ func (p *printer) waitForSeeding(ctx context.Context, getStatus func(context.Con
 	}
 }
 
+// ignoreAbort wraps getStatus to omit the mode of abortID, which lasts until the next advance. An empty
+// abortID cannot be distinguished from that of a later abort, and is not ignored.
+func ignoreAbort(abortID string, getStatus func(context.Context) (*api.Status, error)) func(context.Context) (*api.Status, error) {
+	return func(ctx context.Context) (*api.Status, error) {
+		status, err := getStatus(ctx)
+		if err == nil && status.Mode == api.ModeAborted && abortID != "" && status.AbortID == abortID {
+			status.Mode = ""
+		}
+		return status, err
+	}
+}
+
 // pollStatus returns the status after seedingPollInterval, and retries for up to statusRetryTimeout.
 func pollStatus(ctx context.Context, getStatus func(context.Context) (*api.Status, error)) (status *api.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)

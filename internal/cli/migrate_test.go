@@ -11,7 +11,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestMigrationStopsAfterTheAutomaticRollbackOfAnEarlierBatch(t *testing.T) {
@@ -83,10 +82,10 @@ func TestMigrationStopsAfterAnOperatorsRollbackOfAnEarlierBatch(t *testing.T) {
 }
 
 // runSeedingWait gives a batch of initialWeight each of weights in turn. Its copy ends with the last.
-func runSeedingWait(t *testing.T, mode api.Mode, initialWeight domain.Weight, weights ...domain.Weight) (callCount int, err error) {
+func runSeedingWait(t *testing.T, initialWeight domain.Weight, weights ...domain.Weight) (callCount int, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		err = new(printer).waitForSeeding(t.Context(), func(context.Context) (*api.Status, error) {
-			status := &api.Status{Mode: mode, Batches: []api.BatchStatus{{Name: "next", Weight: weights[callCount]}}}
+			status := &api.Status{Batches: []api.BatchStatus{{Name: "next", Weight: weights[callCount]}}}
 			if callCount++; callCount < len(weights) {
 				status.Resources = []api.ResourceStatus{{Name: "orders", Replicas: []api.ReplicaStatus{{Copies: make([]api.CopyStatus, 1)}}}}
 			}
@@ -98,15 +97,32 @@ func runSeedingWait(t *testing.T, mode api.Mode, initialWeight domain.Weight, we
 
 func TestMigrationDoesNotAdvanceABatchThatWasRolledBackMeanwhile(t *testing.T) {
 	for _, weights := range [][]domain.Weight{{20, 0}, {20, 20, 0, 0}, {0, 0, 20, 0}} {
-		_, err := runSeedingWait(t, "", weights[0], weights[1:]...)
+		_, err := runSeedingWait(t, weights[0], weights[1:]...)
 		require.ErrorContains(t, err, "rolled back from weight 20 to 0", weights)
 	}
-	_, err := runSeedingWait(t, "", 5, 5, 20, 20)
+	_, err := runSeedingWait(t, 5, 5, 20, 20)
 	require.NoError(t, err)
 }
 
-func TestKnownBugFirstMigrationAfterAnAbortDoesNotWaitForSeeding(t *testing.T) {
-	callCount, err := runSeedingWait(t, api.ModeAborted, 0, 0, 0)
-	require.NoError(t, err)
-	knownbug.Expect(t, "D68", callCount == 1, "the wait ends while the copy runs")
+func TestFirstMigrationAfterAnAbortWaitsForSeedingUntilAnotherAbort(t *testing.T) {
+	for _, laterAbortID := range []string{"earlier", "later", ""} {
+		synctest.Test(t, func(t *testing.T) {
+			batch := api.BatchStatus{Name: "next", Resources: []string{"orders"}}
+			copying := []api.ResourceStatus{{Name: "orders", Replicas: []api.ReplicaStatus{{Copies: make([]api.CopyStatus, 1)}}}}
+			statuses, callCount := []*api.Status{
+				{Mode: api.ModeAborted, AbortID: "earlier", Batches: []api.BatchStatus{batch}, Resources: copying},
+				{Mode: api.ModeAborted, AbortID: laterAbortID, Batches: []api.BatchStatus{batch}},
+			}, 0
+			err := new(printer).waitForSeeding(t.Context(), ignoreAbort("earlier", func(context.Context) (*api.Status, error) {
+				callCount++
+				return statuses[callCount-1], nil
+			}), batch)
+			require.Equal(t, 2, callCount)
+			if laterAbortID == "earlier" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "the migration was aborted")
+			}
+		})
+	}
 }

@@ -201,6 +201,14 @@ func TestAbortBetweenBatchesEndsOnlyThatMigration(t *testing.T) {
 	require.Equal(t, domain.Weight(5), *c.requireOutcome(api.CommandDone, buildAdvance("accounts", 5)).Weight)
 }
 
+func TestStatusIdentifiesEachAbort(t *testing.T) {
+	c := startCluster(t, 1)
+	for range 2 {
+		commandID := c.submitCommand(north, api.Command{Kind: api.CommandAbort})
+		require.Equal(t, commandID, c.sites[north].machine.GetStatus(c.sites[north].state, c.observeSite(north)).AbortID)
+	}
+}
+
 func TestStatusExplainsTheEffectiveWeight(t *testing.T) {
 	c := startCluster(t, 1)
 	c.trafficPerTick = api.BatchTraffic{Source: api.CohortTraffic{RequestCount: 98}, Target: api.CohortTraffic{RequestCount: 2}, PinnedCount: 3}

@@ -26,7 +26,7 @@ func (c *change) submitMode(command api.Command) {
 			// Unlike a resume, an abort needs no approval.
 			c.dropUnusedApprovals()
 		}
-		c.state.Mode = api.ModeAborted
+		c.state.Mode, c.state.AbortID = api.ModeAborted, command.ID
 		if rollback := c.state.resolveAbort(command); rollback.Kind == api.CommandRollback {
 			c.logEvent(nil, "aborting the migration")
 			c.submitRollback(rollback)

@@ -64,6 +64,8 @@ type State struct {
 	Batches    map[string]Batch  `json:"batches,omitempty"`
 	Generation domain.Generation `json:"generation"`
 	Mode       api.Mode          `json:"mode,omitempty"`
+	// AbortID is the command id of the last abort. Release d60c6e8 omits it.
+	AbortID string `json:"abort_id,omitempty"`
 	// IsFinalized is never cleared.
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// Hooks has an entry for each batch with an applied hook. HookSequence counts the hook calls.

@@ -21,7 +21,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	status := api.Status{
 		Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp(), Mode: c.state.Mode,
 	}
-	status.IsSourceRefusing, status.IsFinalized = site.IsSourceRefusing(), c.state.IsFinalized
+	status.IsSourceRefusing, status.IsFinalized, status.AbortID = site.IsSourceRefusing(), c.state.IsFinalized, c.state.AbortID
 	for _, job := range m.Inventory.Jobs {
 		status.Jobs = append(status.Jobs, m.describeJob(*c.state, job.Name))
 	}
