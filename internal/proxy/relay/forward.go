@@ -7,9 +7,13 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/processors"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
@@ -20,6 +24,14 @@ const maxAgentNameSize = 1 << 10
 
 // maxReadAheadSize covers all that a gate can still have for a parked session: a stream's window and one more read.
 const maxReadAheadSize = 4 << 20
+
+// streamCountInterval is the minimum time between two counts of a session that only receives messages.
+const streamCountInterval = time.Second
+
+// countOpenStream adds a session that has sent no request to the residual traffic.
+func (s *session) countOpenStream() {
+	s.Table.Inbound.GetEdgeCounter(api.CallerOpenStream, strings.TrimSuffix(s.Resource, inventory.ReadOnlySuffix)).Add(1)
+}
 
 // takeRequests moves the client's buffered input to s.unsent.
 func (s *session) takeRequests() {
@@ -83,6 +95,14 @@ func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, c
 	// frame.PayloadSize counts down while a reply is forwarded.
 	frame := gatewire.Frame{Kind: gatewire.FrameReply}
 	var writeErr error
+	// A reply that does not raise answeredCount follows no new request, like a subscriber's message.
+	var answeredCount uint64
+	var countedAt time.Time
+	defer func() {
+		if s.Table.Refusal.IsActive() {
+			s.countOpenStream()
+		}
+	}()
 	forwardInput := func() eventloop.Action {
 		s.hasReceivedInput.Store(true)
 		for frame.Kind == gatewire.FrameReply {
@@ -103,6 +123,14 @@ func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, c
 			if frame.Kind != gatewire.FrameNextGate && frame.Kind != gatewire.FrameBaseState {
 				consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
 				hasAnswered.Store(true)
+			}
+			if frame.Kind == gatewire.FrameReply && frame.PayloadSize > 0 {
+				if now := time.Now(); frame.ConsumedCount > answeredCount {
+					answeredCount, countedAt = frame.ConsumedCount, now
+				} else if now.Sub(countedAt) >= streamCountInterval {
+					countedAt = now
+					s.countOpenStream()
+				}
 			}
 			reader.Discard(gatewire.FrameHeaderSize)
 		}
