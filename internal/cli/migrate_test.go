@@ -82,7 +82,8 @@ func TestMigrationStopsAfterAnOperatorsRollbackOfAnEarlierBatch(t *testing.T) {
 }
 
 // runSeedingWait gives a batch of initialWeight each of weights in turn. Its copy ends with the last.
-func runSeedingWait(t *testing.T, initialWeight domain.Weight, weights ...domain.Weight) (callCount int, err error) {
+func runSeedingWait(t *testing.T, initialWeight domain.Weight, weights ...domain.Weight) (err error) {
+	callCount := 0
 	synctest.Test(t, func(t *testing.T) {
 		err = new(printer).waitForSeeding(t.Context(), func(context.Context) (*api.Status, error) {
 			status := &api.Status{Batches: []api.BatchStatus{{Name: "next", Weight: weights[callCount]}}}
@@ -92,15 +93,15 @@ func runSeedingWait(t *testing.T, initialWeight domain.Weight, weights ...domain
 			return status, nil
 		}, api.BatchStatus{Name: "next", Weight: initialWeight, Resources: []string{"orders"}})
 	})
-	return callCount, err
+	return err
 }
 
 func TestMigrationDoesNotAdvanceABatchThatWasRolledBackMeanwhile(t *testing.T) {
 	for _, weights := range [][]domain.Weight{{20, 0}, {20, 20, 0, 0}, {0, 0, 20, 0}} {
-		_, err := runSeedingWait(t, weights[0], weights[1:]...)
+		err := runSeedingWait(t, weights[0], weights[1:]...)
 		require.ErrorContains(t, err, "rolled back from weight 20 to 0", weights)
 	}
-	_, err := runSeedingWait(t, 5, 5, 20, 20)
+	err := runSeedingWait(t, 5, 5, 20, 20)
 	require.NoError(t, err)
 }
 
