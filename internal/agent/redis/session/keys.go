@@ -18,7 +18,7 @@ func (s *Session) PeekKeys(input []byte) (access driver.Access, keys [][]byte) {
 	if s.isInRequest() {
 		return driver.AccessNone, nil
 	}
-	arguments, _ := peekArguments(input)
+	arguments := peekArguments(input)
 	if len(arguments) < 2 {
 		return driver.AccessNone, nil
 	}
@@ -42,7 +42,7 @@ func (s *Session) PeekKeys(input []byte) (access driver.Access, keys [][]byte) {
 }
 
 // peekArguments returns the whole arguments of the command that begins input, unless that is inline.
-func peekArguments(input []byte) (arguments [][]byte, isComplete bool) {
+func peekArguments(input []byte) (arguments [][]byte) {
 	argumentCount, offset, err := resp.ParseLengthLine(input, '*')
 	for err == nil && len(arguments) < argumentCount {
 		var argument []byte
@@ -52,5 +52,5 @@ func peekArguments(input []byte) (arguments [][]byte, isComplete bool) {
 			arguments, offset = append(arguments, argument), offset+size
 		}
 	}
-	return arguments, err == nil
+	return arguments
 }

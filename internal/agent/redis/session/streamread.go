@@ -74,16 +74,17 @@ func (s *Session) DelaysNextRequest(input []byte) bool {
 	return (s.awaitsRelativeRead() || followsBlockingCommand && s.beginsRelativeRead(input)) && s.canResumeReads()
 }
 
-// beginsRelativeRead reports whether input begins with an XREAD that has a relative ID, or is incomplete.
+// beginsRelativeRead reports whether input begins with an XREAD BLOCK that has a relative ID. Delaying any other
+// would stall a client that writes its whole pipeline before it reads.
 func (s *Session) beginsRelativeRead(input []byte) bool {
-	arguments, isComplete := peekArguments(input)
+	arguments := peekArguments(input)
 	if input[0] != '*' {
-		var line []byte
-		line, _, isComplete = bytes.Cut(input, []byte("\n"))
+		line, _, _ := bytes.Cut(input, []byte("\n"))
 		arguments, _ = resp.SplitInline(line)
 	}
 	return len(arguments) > 0 && s.renames.GetOriginalName(string(arguments[0])) == commandStreamRead &&
-		(!isComplete || slices.ContainsFunc(arguments, func(argument []byte) bool { return isRelativeID(string(argument)) }))
+		slices.ContainsFunc(arguments, func(argument []byte) bool { return strings.EqualFold(string(argument), "BLOCK") }) &&
+		slices.ContainsFunc(arguments, func(argument []byte) bool { return isRelativeID(string(argument)) })
 }
 
 // findResumableRead returns the awaited command if it is an XREAD that no other request can overtake.

@@ -51,7 +51,8 @@ func (s *Session) PrepareInterruption(clientAddress string) func() error {
 		return nil
 	}
 	request := &unblockRequest{clientAddress: clientAddress, read: s.findResumableRead()}
-	request.hasRelativeID = s.sentCount == s.answeredCount+1 && s.awaitsRelativeRead()
+	// A read that has arrived in parts can be behind the awaited command in spite of DelaysNextRequest.
+	request.hasRelativeID = (s.sentCount == s.answeredCount+1 || s.canResumeReads()) && s.awaitsRelativeRead()
 	return func() error {
 		err := s.driver.unblockClient(request)
 		if request.read != nil {
