@@ -5,4 +5,4 @@
 - **Cause:** The test. Proxies attribute the recorder's database calls to the only service, so after a minute the control leader pinned that whole service,
   as its log shows. The "weighted" requests then followed ownership, as pinned ones should.
 - **Fix:** The fault labs use `routing.affinity: plan`, so each route keeps its kind. No limit changed. These tests no longer run live corrections.
-- **Test:** Any rollback scenario on a lab that is over a minute old.
+- **Test:** All nine `rollback/*/cut_link` scenarios pass in sequence on one lab, in four minutes. `random/14` was rerun once, and still fails with T28.

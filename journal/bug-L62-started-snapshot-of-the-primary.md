@@ -1,4 +1,4 @@
-# L62: an old disk snapshot of the primary that was started once won the election
+# L62: an old disk snapshot of the primary that was started once won the election (partly fixed)
 
 **Found by** a model tester.
 
@@ -16,5 +16,7 @@ cannot record one after a crash of its host.
 
 **Test.** `TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas`, `TestAFormerPrimaryYieldsAfterAStartWithoutANewCommandLine`, `TestAStartByTheAgentDoesNotTriggerTheStartGuard`.
 
-**Cost.** An intact former primary that was started or restarted by hand, or by a downgraded agent, is copied too, and the election may need both other replicas. From the agent's own start of a server
-until at most 0.5 s after that server is consistent, only `postmaster.opts` is checked, also in a snapshot from that interval.
+**Cost.** An intact former primary that was started or restarted by hand, or by a downgraded agent, is copied too, and the election may need both other replicas.
+
+**Open.** From the agent's own start of a server until at most 0.5 s after that server is consistent, only `postmaster.opts` is checked, also in a snapshot from that interval
+(`TestKnownBugASingleUserStartIsUndetectedWhileTheStartGuardIsDisabled`). The same holds for a clone that is copied back without a deletion.
