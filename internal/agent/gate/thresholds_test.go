@@ -42,5 +42,7 @@ func TestASimilarityThresholdKeepsItsDigitsOrClosesTheSession(t *testing.T) {
 	hidden.runQuery("SELECT set_limit(0.5000001)")
 	f.handOff()
 	expected, actual := exchangeQuery(hidden.direct, compare), exchangeQuery(hidden.proxied, compare)
-	knownbug.Expect(t, "W53", !slices.Equal(expected, actual) && !slices.Contains(actual, "57P03"), "a computed threshold that rounds to fewer than six digits is rounded")
+	rounded := exchangeQuery(f.connectDirectly("SELECT set_limit(0.5)"), compare)
+	require.NotEqual(t, expected, rounded)
+	knownbug.Expect(t, "W53", slices.Equal(rounded, actual), "a computed threshold that rounds to fewer than six digits is rounded")
 }

@@ -19,6 +19,9 @@ import (
 // messageTimeout is the time that a draining stream has to finish its current message.
 const messageTimeout = time.Second
 
+// closeFrameTimeout is how long a drained connection discards its upload.
+const closeFrameTimeout = 5 * time.Second
+
 // webSocketCloseFrame carries status 1012, "service restart", which asks the client to reconnect.
 var webSocketCloseFrame = []byte{0x88, 2, 0x03, 0xf4}
 
@@ -42,8 +45,9 @@ type streamBody struct {
 	startEnding func() []byte
 	ending      io.Reader
 
-	mutex      sync.Mutex
-	isDraining bool
+	mutex          sync.Mutex
+	isDraining     bool
+	drainStartedAt time.Time
 	// header holds the start of the current message's header, and remainingSize counts its unread payload.
 	header        []byte
 	remainingSize uint64
@@ -112,7 +116,9 @@ func parseWebSocketHeader(header []byte) (payloadSize uint64, isComplete bool) {
 func (b *streamBody) startDrain() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isDraining = true
+	if !b.isDraining {
+		b.isDraining, b.drainStartedAt = true, time.Now()
+	}
 	if b.isDrainedLocked() {
 		go b.interruptRead()
 	} else {
@@ -166,8 +172,20 @@ func (b *streamBody) scanMessagesLocked(data []byte) (size int) {
 	return size
 }
 
-// Write sends the client's bytes on an upgraded connection.
-func (b *streamBody) Write(data []byte) (int, error) { return b.ReadCloser.(io.Writer).Write(data) }
+// Write sends the client's bytes on an upgraded connection. At the start of a drain it ignores a failure, which would
+// close the client's connection before the close frame is sent.
+func (b *streamBody) Write(data []byte) (int, error) {
+	size, err := b.ReadCloser.(io.Writer).Write(data)
+	if err == nil {
+		return size, nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isDraining && time.Since(b.drainStartedAt) < closeFrameTimeout {
+		return len(data), nil
+	}
+	return size, err
+}
 
 // CloseWrite passes on the client's half-close of an upgraded connection.
 func (b *streamBody) CloseWrite() error { return http1.CloseWrite(b.ReadCloser) }
