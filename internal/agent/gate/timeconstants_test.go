@@ -87,6 +87,8 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 		connection := f.connect(prepare, "SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); "+invalidate+"; EXECUTE sql")
 		expected := f.queryText(connection, "EXECUTE sql")
 		f.handOff()
-		knownbug.Expect(t, "W46", f.queryText(connection, "EXECUTE sql") != expected, "a constant that the server has evaluated again returns to the value of its Parse")
+		original := f.queryText(f.connectDirectly(), query)
+		require.NotEqual(t, expected, original)
+		knownbug.Expect(t, "W46", f.queryText(connection, "EXECUTE sql") == original, "a constant that the server has evaluated again returns to the value of its Parse")
 	})
 }
