@@ -34,7 +34,7 @@ type Driver struct {
 	Users atomic.Pointer[map[string]string]
 
 	unblocks unblockQueue
-	// sessionsByClientID has each *Session whose client has read its ID.
+	// sessionsByClientID has each *Session whose ID is known.
 	sessionsByClientID sync.Map
 }
 

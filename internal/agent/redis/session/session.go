@@ -68,7 +68,7 @@ type Session struct {
 	// stays in flight after a command that counts toward requiredCount.
 	isUntracked bool
 	isCaching   bool
-	// clientID is the last one that the client has read.
+	// clientID is the last one that the server has returned.
 	clientID atomic.Pointer[string]
 	// receivesInvalidations is set by the session that redirects its invalidations to clientID.
 	receivesInvalidations atomic.Bool

@@ -148,7 +148,7 @@ func (s *Session) Restore(dial driver.Dialer) error {
 	for each := range s.state.Subscriptions {
 		commands = append(commands, s.encodeCommand(each.Kind, each.Name))
 	}
-	if _, err := runCommands(server, commands); err != nil || !s.IsSubscribed() {
+	if _, err := s.runCommands(server, commands); err != nil || !s.IsSubscribed() {
 		return err
 	}
 	s.updateMembership()
@@ -160,7 +160,7 @@ func (s *Session) TakeDeferredReplies() []byte { return nil }
 
 // runCommands sends the gate's own commands in one write, and returns the last reply or the first error
 // reply. The server must send nothing but the replies.
-func runCommands(server io.ReadWriter, commands [][]byte) (lastReply resp.Value, err error) {
+func (s *Session) runCommands(server io.ReadWriter, commands [][]byte) (lastReply resp.Value, err error) {
 	if len(commands) == 0 {
 		return nil, nil
 	}
@@ -175,6 +175,9 @@ func runCommands(server io.ReadWriter, commands [][]byte) (lastReply resp.Value,
 		}
 		if resp.IsErrorMarker(lastReply[0]) {
 			return nil, resp.ServerError(lastReply.GetText())
+		}
+		if lastReply[0] == '%' { // HELLO 3
+			s.recordClientID(lastReply)
 		}
 	}
 	if reader.Buffered() > 0 {
