@@ -6,8 +6,8 @@
 - **Fix:** Both parts apply only to a client with unread input. The proxy closes it once its upload has stalled and the gate has been silent for 2 s, as the gate does
   with an upload that has started. Before it offers a delayed request to a new primary, it reads ahead up to 14 MiB, so that a close arrives.
 - **Test:** `TestALargeAbandonedPipelineDoesNotStartAfterACut`, `TestALargeAbandonedPipelineDoesNotStartAfterAnElection`.
-  `TestALargePipelineOfAWaitingClientRunsAfterAnElection` checks that reading ahead loses nothing. It has a latency allowance, since without one its connection was reset
-  in 2 of 480 runs with 16 processes under the race detector on 4 cores. Those runs took 12 s; which timeout closed them was not determined.
+  `TestALargePipelineOfAWaitingClientRunsAfterAnElection` checks that reading ahead loses nothing.
+  With 16 processes under the race detector on 4 cores, its connection was reset in 2 of 480 runs, which took 12 s, and the test with a cut failed once. The causes were not determined.
 - **Cost:** A cut of 2 s closes such a client even if it still waits. After an election it waits up to 100 ms longer.
 
 **Still open.** The pipeline runs if the gate that has its first 2 MiB opens after a hold, or returns within 2 s

@@ -8,10 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/agent/gate"
-	redissession "siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
 	"siteshift.example/siteshift/test/knownbug"
@@ -63,8 +60,7 @@ func TestALargeAbandonedPipelineDoesNotStartAfterAnElection(t *testing.T) {
 
 func TestALargePipelineOfAWaitingClientRunsAfterAnElection(t *testing.T) {
 	const commandCount = 400
-	t.Parallel()
-	f := redisFixture{fixture: startLatencyTolerantFixture(t, gate.Config{BackendAddress: testserver.StartRedis(t).Address, Driver: new(redissession.Driver)})}
+	f := startRedisFixture(t)
 	waiting := f.dial(f.getAddress())
 	f.exchange(waiting, "PING\r\n", "+PONG\r\n")
 	f.startElection()
