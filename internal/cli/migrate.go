@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,8 @@ func newMigrateCommand(output *printer) *cobra.Command {
 // runMigration submits order for each batch that has not moved. A dry run continues after a declined
 // batch, so that it finds every blocker.
 func (p *printer) runMigration(ctx context.Context, controls *client.Client, order api.Command) (report, error) {
-	status, err := controls.GetStatus(ctx)
+	monitor := &migrationMonitor{readStatus: controls.GetStatus}
+	status, err := monitor.getStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +58,8 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 		}
 		p.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
 		if isMoving {
-			if err := p.waitForSeeding(ctx, ignoreAbort(status.AbortID, controls.GetStatus), batch); err != nil {
+			err := p.waitForSeeding(ctx, ignoreAbort(status.AbortID, monitor.getStatus), batch)
+			if err = cmp.Or(err, monitor.stopError); err != nil {
 				return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
 			}
 		}
@@ -66,7 +69,8 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 			migration.Batches, orders = append(migration.Batches, result), append(orders, order)
 		}
 		if err == nil && isMoving {
-			err = checkEarlierBatches(ctx, controls.GetStatus, batch.Name)
+			err = checkEarlierBatches(ctx, monitor.getStatus, batch.Name)
+			err = cmp.Or(err, monitor.stopError)
 		}
 		if err == nil {
 			continue

@@ -141,6 +141,16 @@ func (c *change) endRehearsal(operation *Operation) {
 	c.enterPhase(operation, PhaseRouting)
 }
 
+// endRestoredRehearsal follows a restore or a loss of the store, in whose lost changes the rehearsal may have been stopped.
+func (c *change) endRestoredRehearsal() {
+	for _, running := range c.state.listRunning() {
+		if running.Phase == PhaseRehearsal {
+			addWarning(running, fmt.Sprintf("the rehearsal ended early, because the store of site %s was restored or lost", c.Site))
+			c.endRehearsal(running)
+		}
+	}
+}
+
 // submitRehearsalEnd ends the running rehearsal, and shares its result.
 func (c *change) submitRehearsalEnd(command api.Command) {
 	for _, running := range c.state.listRunning() {

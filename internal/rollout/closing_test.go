@@ -194,3 +194,15 @@ func TestFinalizedBatchNeverLeavesFullWeight(t *testing.T) {
 	require.Equal(t, Batch{Weight: fullWeight}, repaired.Migration.Batches["shop"])
 	require.Empty(t, repaired.Migration.listRunning())
 }
+
+func TestRestoreOfBothStoresRestartsNoStoppedRehearsal(t *testing.T) {
+	c := startCluster(t, 1).moveAllBatches()
+	c.submitCommand(north, api.Command{Kind: api.CommandRehearse, Duration: time.Hour})
+	c.runFor(3 * time.Second)
+	require.True(t, c.sites[north].state.IsSourceRefusing())
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandEndRehearsal})
+	restoreStores()
+	c.runFor(3 * time.Second)
+	require.False(t, c.sites[north].state.IsSourceRefusing())
+}

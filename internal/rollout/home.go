@@ -50,6 +50,7 @@ func (c *change) markVerified() {
 		c.recoverSavedRollbacks()
 		if c.isWriter() {
 			c.dropUnusedApprovals()
+			c.endRestoredRehearsal()
 		}
 	}
 }
