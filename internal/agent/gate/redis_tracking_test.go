@@ -17,13 +17,17 @@ func TestAHandoffClosesAReceiverOfInvalidations(t *testing.T) {
 			return strings.TrimPrefix(strings.Fields(client.Do(ctx, "CLIENT", "INFO").Val().(string))[0], "id=")
 		},
 	} {
-		receiver, unrelated := f.connect(redis.Options{Protocol: 3}), f.connect(redis.Options{Protocol: 3})
-		require.NoError(t, receiver.Ping(ctx).Err())
-		f.handOff()
-		require.NotZero(t, readID(unrelated))
-		require.NoError(t, f.connect(redis.Options{}).Do(ctx, "CLIENT", "TRACKING", "ON", "REDIRECT", readID(receiver)).Err())
-		f.handOff()
-		require.Error(t, receiver.ClientID(ctx).Err())
-		require.NoError(t, unrelated.Ping(ctx).Err())
+		for _, hasMoved := range []bool{false, true} {
+			receiver, unrelated := f.connect(redis.Options{Protocol: 3}), f.connect(redis.Options{Protocol: 3})
+			require.NoError(t, receiver.Ping(ctx).Err())
+			if hasMoved {
+				f.handOff()
+			}
+			require.NotZero(t, readID(unrelated))
+			require.NoError(t, f.connect(redis.Options{}).Do(ctx, "CLIENT", "TRACKING", "ON", "REDIRECT", readID(receiver)).Err())
+			f.handOff()
+			require.Error(t, receiver.ClientID(ctx).Err())
+			require.NoError(t, unrelated.Ping(ctx).Err())
+		}
 	}
 }
