@@ -1,0 +1,8 @@
+# C12: `make test` fails on two cores (open)
+
+- **Found by:** A run of `make test` in a fresh clone, on two cores and without root.
+- **Symptom:** Every package under `internal` passed. `TestTinyEstateMigratesWithoutViolation` in `bench/scale` then reported stalls of up to 21 s, and one of 7.7 s on an otherwise idle host.
+  The packages under `test` come after it, and did not run.
+- **Cause:** The estate's six hosts saturate two cores, and nothing aborts a handoff for a backlog (T3).
+- **Attempts:** A quarter of the write probes failed in one run, and `GOMAXPROCS=1` in all three runs that finished. Neither change was kept.
+- **Test:** That test under `taskset` with two cores. T3's expected failure in `test/e2e/slowtarget_test.go` shows the cause.
