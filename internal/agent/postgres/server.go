@@ -111,7 +111,7 @@ func New(config engine.Config) (*Engine, error) {
 		},
 	}
 	e.Slots = e.createSlotServer()
-	e.Unlogged = &unlogged.Server{DataDirectory: e.DataDirectory, ConnectDatabase: e.ConnectDatabase, ListWaivers: e.ListWaivers}
+	e.Unlogged = &unlogged.Server{DataDirectory: e.DataDirectory, ConnectDatabase: e.ConnectDatabase, ListWaivers: e.ListWaivers, WriteMarker: e.barrier.WriteMarker}
 	e.Unlogged.ScheduleDiscard()
 	e.Archive = &archive.Tracker{
 		Resource: e.Resource.Name, StatePath: filepath.Join(e.Agent.StateDirectory, e.Resource.Name+".archived"), WALDirectory: e.WALDirectory,

@@ -95,6 +95,12 @@ func (t *Transfer) SendChanges(ctx context.Context, send Sender, isFinal bool) e
 			return fmt.Errorf("transfer the unlogged relations of database %q: %w", database.name, err)
 		}
 	}
+	if isFinal && len(t.relations) > 0 {
+		// A rollback flushes nothing, nor does a seal within a segment. The target would issue that transaction's ID again, and commit its rows.
+		if _, err := t.server.WriteMarker(ctx); err != nil {
+			return fmt.Errorf("flush the WAL after the transfer of the unlogged relations: %w", err)
+		}
+	}
 	return t.sendNextLocked(ctx, send)
 }
 

@@ -4,7 +4,7 @@
 //
 //  1. The source reads pages through the buffer manager, and keeps a hash of each that it has sent. It repeats that with writes flowing.
 //  2. After the drain it locks out every writer and vacuum, and sends the pages whose hashes differ. The locks outlast the seal.
-//  3. Every transaction that has written to those pages has then logged its end before the seal, so the target knows its status.
+//  3. Every transaction that has written to those pages has then logged its end. The source flushes those records before the seal, so the target knows each status.
 //  4. Every voting replica of both sites stages the pages. It installs them only in a promotion whose log ends at the sealed position,
 //     by its recovery_end_command. That runs after PostgreSQL has emptied the unlogged relations, and before any process may read one.
 //  5. A primary, whether promoted or reopened after an abort, answers no client until a new marker is on a majority. No later election
@@ -24,6 +24,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
 )
 
@@ -41,6 +42,8 @@ type Server struct {
 	DataDirectory   string
 	ConnectDatabase func(ctx context.Context, database string) (*pgx.Conn, error)
 	ListWaivers     func() []string
+	// WriteMarker commits a transaction, and so flushes all earlier WAL.
+	WriteMarker func(context.Context) (domain.Position, error)
 
 	mutex  sync.Mutex
 	staged stagedTransfer

@@ -43,6 +43,7 @@ func newTestServer(t *testing.T, postgres *testserver.Postgres) testServer {
 			return pgx.Connect(ctx, postgres.SocketURL+"&default_query_exec_mode=simple_protocol&enable_seqscan=off&jit=off")
 		},
 		ListWaivers: func() []string { return []string{"unlogged_relation:postgres.public.waived"} },
+		WriteMarker: func(context.Context) (domain.Position, error) { return domain.Position{}, nil },
 	}
 	admin, err := server.ConnectDatabase(t.Context(), "postgres")
 	require.NoError(t, err)
