@@ -14,4 +14,6 @@ panicked. A standby that gets so far is now refused and restarted, so it cannot 
 
 **Test.** "segment boundary" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`.
 
+The reproduction with a full WAL volume later failed now and then for another cause, H107.
+
 **Cost.** One segment is written in that case.

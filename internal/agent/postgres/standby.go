@@ -76,17 +76,46 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		e.KillServer()
 	}
 	e.isReplayStalled = errors.Is(err, engine.ErrReplayStalled)
+	e.handleStreamEnd(ctx, err)
+	return err
+}
+
+// handleStreamEnd updates missingWALCount for a stream that has ended with err, and stops a server that cannot replace damaged WAL.
+func (e *Engine) handleStreamEnd(ctx context.Context, err error) {
 	replayedLSN := e.streams.ReplayLSN.Load()
-	switch {
-	case replayedLSN == e.lastReplayedLSN && e.hasReceivedDamage(ctx):
-		e.missingWALCount = repair.MaxMissingWALCount
-	case errors.Is(err, replication.ErrMissingWAL):
-		e.missingWALCount++
-	default:
+	isStalled := replayedLSN == e.lastReplayedLSN
+	if replayedLSN > e.lastReplayedLSN {
 		e.missingWALCount = 0
 	}
 	e.lastReplayedLSN = replayedLSN
-	return err
+	isMissing := errors.Is(err, replication.ErrMissingWAL)
+	if isMissing {
+		e.missingWALCount++
+	}
+	switch {
+	case isStalled && e.hasReceivedDamage(ctx):
+		e.missingWALCount = repair.MaxMissingWALCount
+	case isStalled && (errors.Is(err, pgdata.ErrDamaged) || e.hasDamagedTail(ctx)):
+		slog.Warn("restarting the standby, so that it fetches the damaged end of its WAL again", "resource", e.Resource.Name)
+		e.KillServer()
+	case !isMissing:
+		e.missingWALCount = 0
+	}
+}
+
+// hasDamagedTail reports whether the server has received invalid bytes after its last record. Until a restart, its
+// replay reads those again at once, and terminates each new WAL receiver before that can replace them.
+func (e *Engine) hasDamagedTail(ctx context.Context) bool {
+	const queryTimeout = 500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var receivedLSN domain.LSN
+	if ctx.Err() != nil || e.Process.GetPID() == 0 || e.Pool.QueryRow(ctx, "SELECT (pg_last_wal_receive_lsn() - '0/0')::int8").Scan(&receivedLSN) != nil {
+		return false
+	}
+	end, err := e.FindLogEnd()
+	received := domain.Position{Timeline: end.Timeline, LSN: receivedLSN}
+	return err == nil && errors.Is(e.withLog(func(log pgdata.Log) error { return log.CheckFlushed(received, end) }), pgdata.ErrDamaged)
 }
 
 // startWithoutUpstream leaves a replica stopped that lacks a tablespace. Its replay would create the directory again, and so hide the loss.
