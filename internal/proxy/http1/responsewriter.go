@@ -28,7 +28,7 @@ type responseWriter struct {
 func (w *responseWriter) startResponse(request *http.Request, isBodyBuffered bool) {
 	clear(w.header)
 	w.requestMethod, w.isBodyBuffered, w.isClosing = request.Method, isBodyBuffered, request.Close
-	w.hasHead, w.remainingSize = false, 0
+	w.hasHead, w.remainingSize, w.connection.isUploadRejected = false, 0, false
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
@@ -46,6 +46,7 @@ func (w *responseWriter) WriteHeader(status int) {
 		return
 	}
 	w.hasHead, w.hasBody = true, httpmessage.AllowsBody(w.requestMethod, status)
+	w.connection.isUploadRejected = httpmessage.IsUploadRejected(status)
 	isUploading := !w.isBodyBuffered && w.connection.body.remainingSize.Load() > 0
 	w.isClosing = w.isClosing || isUploading && status >= http.StatusBadRequest || hasCloseOption(w.header) || w.connection.server.isDraining.Load()
 	if w.isClosing {

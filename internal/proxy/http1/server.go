@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -55,6 +56,7 @@ func NewServer(standard *http.Server, serveHTTP2 func(net.Conn), maxConnectionCo
 		case state == http.StateHijacked:
 			connection.head.isSplittingLines.Store(false)
 		case state == http.StateIdle && connection.hasUnreadBody:
+			connection.discardsOnClose.Store(false)
 			connection.delayReset()
 			connection.abort()
 		case state == http.StateIdle || state == http.StateNew:
@@ -187,11 +189,13 @@ func (s *Server) runStandardHandler(connection *serverConnection, writer http.Re
 	if isDelimitedByClose {
 		connection.setResetOnClose(true)
 	}
-	s.handler.ServeHTTP(drainingWriter{ResponseWriter: writer, isDraining: &s.isDraining}, request)
+	connection.isUploadRejected = false
+	s.handler.ServeHTTP(drainingWriter{ResponseWriter: writer, connection: connection}, request)
 	if isDelimitedByClose {
 		connection.setResetOnClose(false)
 	}
 	connection.hasUnreadBody = request.ContentLength != 0 && !body.hasEnded.Load()
+	connection.discardsOnClose.Store(connection.hasUnreadBody && connection.isUploadRejected)
 }
 
 // cancellingBody cancels a request whose client has aborted the upload.
@@ -232,11 +236,14 @@ func (l *singleListener) Addr() net.Addr { return l.connection.LocalAddr() }
 // drainingWriter ends the connection after each response that starts during a drain.
 type drainingWriter struct {
 	http.ResponseWriter
-	isDraining *atomic.Bool
+	connection *serverConnection
 }
 
 func (w drainingWriter) WriteHeader(status int) {
-	if status >= http.StatusOK && w.isDraining.Load() {
+	if status >= http.StatusOK {
+		w.connection.isUploadRejected = httpmessage.IsUploadRejected(status)
+	}
+	if status >= http.StatusOK && w.connection.server.isDraining.Load() {
 		w.Header().Set("Connection", "close")
 	}
 	w.ResponseWriter.WriteHeader(status)

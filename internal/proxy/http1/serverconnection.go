@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/platform/panics"
@@ -16,6 +17,13 @@ import (
 
 // resetDelay lets a client read its response before closing a socket with unread input resets it.
 const resetDelay = 500 * time.Millisecond
+
+// Many clients read a response only after their whole upload. The rest of a rejected one is discarded for at most discardTimeout, and
+// until the client has sent nothing for discardIdleTimeout.
+const (
+	discardTimeout     = 30 * time.Second
+	discardIdleTimeout = 5 * time.Second
+)
 
 type connectionState int
 
@@ -40,6 +48,10 @@ type serverConnection struct {
 	head   headScanner
 	// hasUnreadBody is set once a handler of the standard server has returned before the end of its request.
 	hasUnreadBody bool
+	// isUploadRejected describes the status of the current response.
+	isUploadRejected bool
+	// discardsOnClose makes the next Close, which is that of the standard server, call delayReset first.
+	discardsOnClose atomic.Bool
 
 	// mutex guards the following fields against the sweep.
 	mutex sync.Mutex
@@ -67,6 +79,13 @@ func (c *serverConnection) Write(data []byte) (int, error) {
 
 func (c *serverConnection) Close() error {
 	c.cancel()
+	if c.discardsOnClose.Swap(false) {
+		go func() {
+			c.delayReset()
+			c.abort()
+		}()
+		return nil
+	}
 	c.server.mutex.Lock()
 	delete(c.server.connections, c)
 	c.server.mutex.Unlock()
@@ -75,10 +94,26 @@ func (c *serverConnection) Close() error {
 
 func (c *serverConnection) abort() { _ = c.Close() }
 
-// delayReset precedes the close of a connection that has unread input.
+// delayReset precedes the close of a connection that has unread input. Unless the response has rejected the upload,
+// only the reset tells the client that it was truncated.
 func (c *serverConnection) delayReset() {
-	if c.CloseWrite() == nil {
+	if c.CloseWrite() != nil {
+		return
+	}
+	if !c.isUploadRejected {
 		time.Sleep(resetDelay)
+		return
+	}
+	socket := c.Conn
+	if raw, isRaw := socket.(*link.RawSocket); isRaw && raw.TCPConn != nil {
+		socket = raw.TCPConn // The abandoned upload may still be in a Read of raw.
+	}
+	buffer := make([]byte, copyBufferSize)
+	for deadline := time.Now().Add(discardTimeout); ; {
+		_ = socket.SetReadDeadline(time.Now().Add(min(discardIdleTimeout, time.Until(deadline))))
+		if _, err := socket.Read(buffer); err != nil {
+			return
+		}
 	}
 }
 

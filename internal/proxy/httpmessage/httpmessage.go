@@ -116,3 +116,8 @@ func GrowStack() {
 	var frame [5 << 10]byte
 	runtime.KeepAlive(&frame)
 }
+
+// IsUploadRejected reports whether a response with status tells the client that its request body has not been used.
+func IsUploadRejected(status int) bool {
+	return status >= http.StatusMultipleChoices && status != http.StatusFound && status != http.StatusSeeOther
+}

@@ -16,11 +16,10 @@ const uploadIdleTimeout = 10 * time.Second
 // finishUpload follows a complete response, which an instance may send before it reads the body. Clients stop
 // sending at a status that rejects the request.
 func (c *call) finishUpload(exchange httpmessage.ResponseBody) {
-	status, stream := c.response.StatusCode, c.body.stream
-	if status >= http.StatusMultipleChoices && status != http.StatusFound && status != http.StatusSeeOther {
+	if httpmessage.IsUploadRejected(c.response.StatusCode) {
 		return
 	}
-	if stream != nil && !stream.isFinished.Load() {
+	if stream := c.body.stream; stream != nil && !stream.isFinished.Load() {
 		_ = http.NewResponseController(c.writer).Flush() // A client that has left ends the upload too.
 		ctx, cancel := context.WithCancel(c.request.Context())
 		defer cancel()

@@ -170,7 +170,7 @@ func (c *call) writeResponse(isBodyDue bool) error {
 			header[name] = nil
 		}
 	}
-	if c.response.StatusCode >= http.StatusBadRequest || c.response.Close {
+	if httpmessage.IsUploadRejected(c.response.StatusCode) || c.response.Close {
 		c.closeIfUploading()
 	}
 	c.writer.WriteHeader(c.response.StatusCode)

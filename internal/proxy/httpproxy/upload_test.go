@@ -167,3 +167,53 @@ func TestStreamedBodySpillsOverAfterAPeerRefusesIt(t *testing.T) {
 		require.True(t, received.body == body.String(), "%d lines", lineCount)
 	}
 }
+
+func TestAClientThatReadsOnlyAfterItsUploadGetsAnEarlyRejection(t *testing.T) {
+	const partCount, partSize = 60, 64 << 10
+	listener := openListener(t)
+	go link.ServeConnections(t.Context(), listener, func(_ context.Context, connection net.Conn) {
+		if request, err := http.ReadRequest(bufio.NewReader(connection)); err == nil {
+			fmt.Fprintf(connection, "HTTP/1.1 %s Rejected\r\nContent-Length: 2\r\n\r\nno", request.URL.Path[1:])
+			_, _ = io.Copy(io.Discard, request.Body)
+		}
+	})
+	instances := []string{listener.Addr().String()}
+	f := newFixture(t, instances, instances)
+	f.runAtBothSites(t, func(t *testing.T) {
+		for _, status := range []int{http.StatusTemporaryRedirect, http.StatusRequestEntityTooLarge} {
+			for framing, ending := range map[string]string{"Content-Length: %d\r\n\r\n": "", "Transfer-Encoding: chunked\r\n\r\n%x\r\n": "\r\n0\r\n\r\n"} {
+				t.Run(fmt.Sprint(status, " chunked ", ending != ""), func(t *testing.T) {
+					t.Parallel()
+					connection, reader := f.dialIngress(t)
+					fmt.Fprintf(connection, "POST /%d HTTP/1.1\r\nHost: orders\r\n"+framing, status, partCount*partSize)
+					_, err := reader.Peek(1)
+					require.NoError(t, err)
+					for range partCount {
+						time.Sleep(20 * time.Millisecond) // The client is slow.
+						_, err := connection.Write(make([]byte, partSize))
+						require.NoError(t, err)
+					}
+					fmt.Fprint(connection, ending)
+					response, err := http.ReadResponse(reader, nil)
+					require.NoError(t, err)
+					defer response.Body.Close()
+					require.Equal(t, status, response.StatusCode)
+					require.True(t, response.Close)
+				})
+			}
+		}
+	})
+}
+
+func TestAnAcceptedUploadThatItsInstanceAbandonsFails(t *testing.T) {
+	const size = 256 << 20
+	instances := startEarlyResponder(t, func(*http.Request) bool { return false })
+	f := newFixture(t, instances, instances)
+	for _, framing := range []string{"Content-Length: %d\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n%x\r\n"} {
+		connection, reader := f.dialIngress(t)
+		fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: orders\r\n"+framing, size)
+		require.Equal(t, http.StatusAccepted, readResult(t, reader, http.MethodPost).status)
+		_, err := connection.Write(make([]byte, size))
+		require.Error(t, err, framing)
+	}
+}
