@@ -127,16 +127,31 @@ func (s *Session) runBatch(server io.ReadWriter, requests *batch) ([]transaction
 	return results[:requests.syncCount], nil
 }
 
+// disableDeferrable starts a transaction of the gate. Under the defaults SERIALIZABLE, READ ONLY and DEFERRABLE, its snapshot
+// would wait for the serializable transactions of other sessions. The server reports only the second of those defaults.
+func (s *Session) disableDeferrable(requests *batch) {
+	if s.process.isReadOnlyByDefault {
+		requests.closeInternalStatement()
+		requests.addQuery("SET transaction_deferrable = off")
+	}
+}
+
 // runTransaction sends requests as one transaction, unless there are none. It returns a failure of that
 // transaction as a *pgconn.PgError.
 func (s *Session) runTransaction(server io.ReadWriter, requests *batch) (transactionResult, error) {
 	if len(requests.encoded) == 0 {
 		return transactionResult{}, nil
 	}
+	var prefix batch
+	s.disableDeferrable(&prefix)
+	requests.encoded = slices.Insert(requests.encoded, 0, prefix.encoded...)
 	requests.endTransaction()
 	results, err := s.runBatch(server, requests)
 	if err != nil {
 		return transactionResult{}, err
+	}
+	if len(prefix.encoded) > 0 && len(results[0].tags) > 0 {
+		results[0].tags = results[0].tags[1:]
 	}
 	if results[0].err != nil {
 		return results[0], results[0].err

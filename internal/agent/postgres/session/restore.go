@@ -25,6 +25,8 @@ type serverProcess struct {
 	parseSettings parseSettings
 	parseLog      parseLog
 	statements    map[string]*statement
+	// isReadOnlyByDefault is the reported default_transaction_read_only.
+	isReadOnlyByDefault bool
 	// lateTables are the tables that the client's SQL may have created after a named statement.
 	lateTables sqlscan.CommitActions
 	// plannedCount is the number of statements that WarmCaches has planned.
@@ -61,6 +63,8 @@ func (p *serverProcess) observeParameterStatus(body []byte) {
 	switch status.Name {
 	case "application_name":
 		p.application = status.Value
+	case "default_transaction_read_only":
+		p.isReadOnlyByDefault = status.Value == "on"
 	case "standard_conforming_strings":
 		p.dialect.hasLegacyStrings = status.Value == "off"
 	case "client_encoding":

@@ -103,7 +103,14 @@ func (s *Session) replaceSettings(rows []captureRow) {
 func (s *Session) updateNamedSettings(server io.ReadWriter, names []string) (isCurrent bool, err error) {
 	var requests batch
 	for _, name := range names {
-		requests.addFunctionCall(currentSettingOID, name, "true")
+		if !s.process.isReadOnlyByDefault {
+			requests.addFunctionCall(currentSettingOID, name, "true")
+			continue
+		}
+		// A function call takes its snapshot under the session's defaults.
+		s.disableDeferrable(&requests)
+		requests.addQuery("SELECT pg_catalog.current_setting($1, true)", name)
+		requests.endTransaction()
 	}
 	results, err := s.runBatch(server, &requests)
 	for nameIndex, result := range results {

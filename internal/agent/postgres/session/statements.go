@@ -159,6 +159,7 @@ func (s *Session) checkStatementsResolve(server io.ReadWriter, names []string) e
 		return nil
 	}
 	var requests batch
+	s.disableDeferrable(&requests)
 	requests.addQuery(limitLockWaitQuery)
 	for _, name := range names {
 		requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: name})
