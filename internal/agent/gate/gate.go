@@ -155,7 +155,8 @@ func (g *Gate) Open(epoch domain.Epoch) {
 		defer g.prepared.observeOpening()
 	}
 	defer g.abortSessions(func(s *session) bool { return s.route.Epoch != epoch })
-	if previous.mode == modeOpen || (len(sessions) == 0 || !previous.isDetached) && len(g.prepared.listReservedEntries()) == 0 {
+	hasReservations := g.reservations.isReserving.Load() || len(g.prepared.listReservedEntries()) > 0
+	if previous.mode == modeOpen || (len(sessions) == 0 || !previous.isDetached) && !hasReservations {
 		g.updateStatus(func(next *status) { next.mode, next.epoch, next.holdID = modeOpen, epoch, 0 })
 		return
 	}

@@ -151,6 +151,11 @@ func (g *Gate) prepareServer(sent api.ReservedSession, stage driver.Stage) (err 
 		return errors.New(g.config.Driver.RedactError(err))
 	}
 	entry.isReserved.Store(stage == driver.StageReserved)
+	// Open activates only the entries that are reserved when it changes the status. A later one could miss a notification or another holder.
+	if current := g.status.Load(); entry.isReserved.Load() && (current.mode == modeOpen || current.openingID != 0) {
+		g.prepared.removeLocked(entry).stop(errNotReserved)
+		return errors.New("the gate has opened before the reservation was complete")
+	}
 	entry.closeTimer.Reset(entry.getLifetime(preparedLifetime))
 	return nil
 }

@@ -33,6 +33,8 @@ type reservationState struct {
 	mutex    sync.Mutex
 	epoch    domain.Epoch
 	sequence int64
+	// isReserving is set while ReserveServers runs.
+	isReserving atomic.Bool
 	// digests holds the received api.Reservations.StateDigests.
 	digests atomic.Pointer[[][]byte]
 }
@@ -188,6 +190,8 @@ func (g *Gate) ReserveServers(reservations api.Reservations) error {
 	r := &g.reservations
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isReserving.Store(true)
+	defer r.isReserving.Store(false)
 	if g.status.Load().mode != modeRedirecting {
 		return fmt.Errorf("the server of resource %q is not a standby", g.config.Resource)
 	}
