@@ -10,3 +10,4 @@
 
 A statement that its client never described still returned the new type. The gate now sends a Describe of its own after each Parse, which costs
 the server one more message. The tester's script gives no verdict, because the cutover now waits for its `ALTER`.
+Changed to commit during that wait, it passes: the statement failed with `0A000` after each of three handoffs.
