@@ -133,6 +133,9 @@ func (g *Gate) awaitTransactions(ctx context.Context, listBlockers func() []*ses
 	isIdle := func(s *session) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if s.hasExpiredEmptyTransactionLocked() {
+			s.wakeUp()
+		}
 		return !s.isInFlightLocked()
 	}
 	for {

@@ -194,6 +194,8 @@ func (s *session) forwardRequests() error {
 		}
 		s.awaitAdmission()
 		return nil
+	case s.endEmptyTransaction():
+		return nil
 	}
 	if s.input.Buffered() == 0 && s.isSteady() {
 		err = s.ignoreWakeUp(s.input.Consume(s.forwardSteadily))
@@ -309,6 +311,10 @@ func (s *session) awaitInputOrExpiry() error {
 		if !s.isReplying {
 			idleTime = expirer.GetIdleTime()
 		}
+		s.mutex.Unlock()
+	} else if !s.isSteady() {
+		s.mutex.Lock()
+		idleTime = s.getEmptyTransactionDeadlineLocked()
 		s.mutex.Unlock()
 	}
 	if !idleTime.IsZero() {

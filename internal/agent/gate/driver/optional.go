@@ -159,6 +159,14 @@ type Expirer interface {
 	GetIdleTime() time.Time
 }
 
+// EmptyTransactionEnder is a Session whose client can leave a transaction open that has run nothing.
+type EmptyTransactionEnder interface {
+	// HasEmptyTransaction reports whether only such a transaction keeps the session from being idle.
+	HasEmptyTransaction() bool
+	// EndEmptyTransaction returns the request that ends it. The client gets no reply to that request.
+	EndEmptyTransaction() []byte
+}
+
 // KeyPeeker is a Session of a cache.
 type KeyPeeker interface {
 	// PeekKeys returns those keys of the next command that are complete in input, and consumes nothing.

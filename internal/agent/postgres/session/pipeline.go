@@ -29,6 +29,8 @@ type pipeline struct {
 	copySyncCount int
 	// isCopyRunning is set from the server's CopyInResponse until its result.
 	isCopyRunning bool
+	// hasOnlyPrepared is set while the open transaction consists of Parse, Describe and Close messages.
+	hasOnlyPrepared bool
 }
 
 func isAnsweredByReady(kind byte) bool {
@@ -58,6 +60,7 @@ func (p *pipeline) observeRequest(request pendingRequest) {
 	case p.isSkipping && kind != pgwire.RequestSync:
 	case isCopyEnd(kind) && len(p.pending) == 0:
 	default:
+		p.hasOnlyPrepared = (p.hasOnlyPrepared || !p.isBusy) && (kind == pgwire.RequestParse || kind == pgwire.RequestDescribe || kind == pgwire.RequestClose)
 		p.isBusy, p.isSkipping = true, false
 		p.pending = append(p.pending, request)
 	}

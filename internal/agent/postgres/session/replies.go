@@ -67,6 +67,8 @@ func (r pendingRequest) consumesReply(kind byte) bool {
 	switch kind {
 	case pgwire.ReplyParseComplete, pgwire.ReplyCloseComplete, pgwire.ReplyParameterDescription, pgwire.ReplyRowDescription, pgwire.ReplyNoData:
 		return r.injection != notInjected
+	case pgwire.ReplyReadyForQuery:
+		return r.injection != notInjected && r.kind == pgwire.RequestSync
 	}
 	return kind == pgwire.ReplyError && r.injection == injectedFailure
 }
