@@ -21,6 +21,9 @@ const (
 	// localReservationTimeout keeps a dead standby from delaying a restart or a switchover.
 	localReservationTimeout = 300 * time.Millisecond
 	reservationRetryDelay   = 20 * time.Millisecond
+	// A switchover needs a standby to log each reserving session in. Its timeout leaves a second for the seal.
+	reservationTimeoutPerSession = 20 * time.Millisecond
+	maxLocalReservationTimeout   = 1500 * time.Millisecond
 )
 
 // storedReservations is what an agent that leaves its primary running passes to its next run.
@@ -40,9 +43,18 @@ func (r *replica) sendReservations(ctx context.Context, handoffTarget string) er
 	})
 }
 
+// computeReservationTimeout adds nothing for an agent that exits, since its next run takes the reservations from a file.
+func computeReservationTimeout(sessionCount int, isExiting bool) time.Duration {
+	if isExiting {
+		return localReservationTimeout
+	}
+	return min(localReservationTimeout+time.Duration(sessionCount)*reservationTimeoutPerSession, maxLocalReservationTimeout)
+}
+
 // reserveLocally succeeds if any of the possible next primaries has the reservations.
 func (r *replica) reserveLocally(ctx context.Context, reservations api.Reservations) error {
-	ctx, cancel := context.WithTimeout(ctx, localReservationTimeout)
+	isExiting := r.getNodeStatus().Leaving && !r.isLeaving.Load()
+	ctx, cancel := context.WithTimeout(ctx, computeReservationTimeout(len(reservations.Sessions), isExiting))
 	defer cancel()
 	var calls sync.WaitGroup
 	peers := r.listLocalPeers()
@@ -51,7 +63,7 @@ func (r *replica) reserveLocally(ctx context.Context, reservations api.Reservati
 		calls.Go(func() { _, results[index] = callPeer(ctx, r.agent, peer, rpc.ReserveSessions, &reservations) })
 	}
 	calls.Wait()
-	if isExiting := r.getNodeStatus().Leaving && !r.isLeaving.Load(); isExiting {
+	if isExiting {
 		content, err := json.Marshal(storedReservations{reservationsFormatVersion, reservations})
 		results = append(results, errors.Join(err, os.WriteFile(r.getReservationsPath(), content, 0o600)))
 	}
