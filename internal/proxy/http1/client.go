@@ -30,13 +30,11 @@ type ClientConnection struct {
 	closeSocket func()
 	// exchanger is nil unless the socket is a plain one.
 	exchanger *link.Exchanger
-	// header is that of each plain response.
-	header http.Header
 }
 
 // NewClientConnection returns a client that calls release each time that it can take another request.
 func NewClientConnection(socket net.Conn, release func()) *ClientConnection {
-	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release, header: http.Header{}}
+	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release}
 	c.output.socket, c.closeSocket = c.Conn, func() { _ = c.Close() }
 	if raw, isRaw := c.Conn.(*link.RawSocket); isRaw {
 		c.exchanger = link.NewExchanger(raw, func() bool { return c.output.FlushError() == nil })
@@ -60,7 +58,7 @@ type exchange struct {
 	readError        error
 }
 
-// SendRequest returns the final response to request. Its Header is valid until the end of its body.
+// SendRequest returns the final response to request.
 // The connection is closed by any other error than ErrStale, by the end of the request's context, and by
 // closing a body before its end. The body of a 101 response is the connection.
 func (c *ClientConnection) SendRequest(request httpmessage.Outbound) (*http.Response, error) {
@@ -151,8 +149,7 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 	if err != nil {
 		return err
 	}
-	clear(c.header)
-	e.plain.Header = c.header
+	e.plain.Header = http.Header{}
 	if parseResponse(head, request.Method, &e.plain) {
 		_, _ = c.reader.Discard(len(head))
 		e.sized.remainingSize.Store(e.plain.ContentLength)
