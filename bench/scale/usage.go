@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/singleflight"
 
 	"siteshift.example/siteshift/bench/internal/fleet"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -94,9 +95,20 @@ func (s *usageSampler) takeSample() (usageSample, error) {
 			}
 		}
 	}
-	sockets, err := exec.Command("ss", "--tcp", "--info", "--numeric", "--no-header", "--oneline", "state", "established", "src", s.host.Address.String()).Output()
-	s.addSentBytes(&sample, string(sockets))
+	sockets, err := listSockets()
+	s.addSentBytes(&sample, sockets)
 	return sample, err
+}
+
+var socketListings singleflight.Group
+
+// listSockets returns a line for each established IPv4 connection of the machine. Each run of ss scans the
+// kernel's whole connection table, whatever its filter, so the hosts of one process share a run.
+func listSockets() (string, error) {
+	output, err, _ := socketListings.Do("", func() (any, error) {
+		return exec.Command("ss", "--tcp", "--ipv4", "--info", "--numeric", "--no-header", "--oneline", "state", "established").Output()
+	})
+	return string(output.([]byte)), err
 }
 
 // addSentBytes misses what a connection sent between the last sample and its end.
@@ -111,7 +123,7 @@ func (s *usageSampler) addSentBytes(sample *usageSample, sockets string) {
 		}
 		local, _ := netip.ParseAddrPort(fields[2])
 		remote, _ := netip.ParseAddrPort(fields[3])
-		if !s.remoteHosts[remote.Addr()] {
+		if local.Addr() != s.host.Address || !s.remoteHosts[remote.Addr()] {
 			continue
 		}
 		key := fields[2] + " " + fields[3]
