@@ -6,5 +6,5 @@
 - **Fix:** `migrate` exits with 4 if the next batch's weight has fallen since the command began, or an earlier batch is below 100 after an advance.
   A second tester got past that with the rollback of a later batch, and with an abort that another command followed. `migrationMonitor` now compares every status with the previous one.
   A rollback of a batch at weight 0 changes nothing, and does not end the wait.
-- **Test:** `TestMigrationMonitorKeepsAnAbortOrARollbackThatALaterCommandHides`, `TestMigrationDoesNotAdvanceABatchThatWasRolledBackMeanwhile` and `TestMigrationStopsAfterAnOperatorsRollbackOfAnEarlierBatch`.
+- **Test:** `TestMigrateCommandStopsAtARollbackAnAbortOrANewPlan`, `TestMigrationMonitorKeepsAnAbortOrARollbackThatALaterCommandHides`, `TestMigrationDoesNotAdvanceABatchThatWasRolledBackMeanwhile` and `TestMigrationStopsAfterAnOperatorsRollbackOfAnEarlierBatch`.
 - **Cost:** None.

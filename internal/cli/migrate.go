@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,7 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 		p.printProgress("batch %d of %d: %s", index+1, len(status.Batches), batch.Name)
 		if isMoving {
 			err := p.waitForSeeding(ctx, ignoreAbort(status.AbortID, monitor.getStatus), batch)
-			if err = cmp.Or(err, monitor.stopError); err != nil {
+			if err = monitor.selectError(err); err != nil {
 				return migration, fmt.Errorf("batch %s: %w", batch.Name, err)
 			}
 		}
@@ -70,7 +69,7 @@ func (p *printer) runMigration(ctx context.Context, controls *client.Client, ord
 		}
 		if err == nil && isMoving {
 			err = checkEarlierBatches(ctx, monitor.getStatus, batch.Name)
-			err = cmp.Or(err, monitor.stopError)
+			err = monitor.selectError(err)
 		}
 		if err == nil {
 			continue

@@ -1,22 +1,27 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 )
 
+var errPlanChanged = withExitCode(exitIncomplete, errors.New("a new plan has changed the list of batches; repeat the command to follow it"))
+
 // migrationMonitor compares the statuses that one migration reads, since a later command can hide an abort or a rollback.
 type migrationMonitor struct {
 	readStatus func(context.Context) (*api.Status, error)
-	// abortID and weights are those of the previous status. weights is nil before the first.
+	// abortID and batches are those of the previous status. batches is nil before the first.
 	abortID string
-	weights map[string]domain.Weight
+	batches []api.BatchStatus
 	// stopError is set from the first abort or decrease of a weight.
-	stopError error
+	stopError      error
+	hasPlanChanged bool
 }
 
 func (m *migrationMonitor) getStatus(ctx context.Context) (*api.Status, error) {
@@ -27,13 +32,29 @@ func (m *migrationMonitor) getStatus(ctx context.Context) (*api.Status, error) {
 	weights := map[string]domain.Weight{}
 	for _, batch := range status.Batches {
 		weights[batch.Name] = batch.Weight
-		if previous := m.weights[batch.Name]; batch.Weight < previous {
-			m.stopError = withExitCode(exitAborted, fmt.Errorf("batch %s was rolled back from weight %d to %d", batch.Name, previous, batch.Weight))
+	}
+	// A batch that a new plan has removed was at weight 0.
+	for _, previous := range m.batches {
+		if weight := weights[previous.Name]; weight < previous.Weight {
+			m.stopError = withExitCode(exitAborted, fmt.Errorf("batch %s was rolled back from weight %d to %d", previous.Name, previous.Weight, weight))
 		}
 	}
-	if m.weights != nil && status.AbortID != "" && status.AbortID != m.abortID {
+	if m.batches != nil && status.AbortID != "" && status.AbortID != m.abortID {
 		status.Mode, m.stopError = api.ModeAborted, withExitCode(exitAborted, errors.New("the migration was aborted"))
 	}
-	m.abortID, m.weights = status.AbortID, weights
+	m.hasPlanChanged = m.hasPlanChanged || m.batches != nil && !hasEqualBatchNames(m.batches, status.Batches)
+	m.abortID, m.batches = status.AbortID, status.Batches
 	return status, nil
+}
+
+// selectError returns the error that ends the migration after a check, or nil. checkError assumes the initial plan.
+func (m *migrationMonitor) selectError(checkError error) error {
+	if m.hasPlanChanged {
+		return cmp.Or(m.stopError, errPlanChanged)
+	}
+	return cmp.Or(checkError, m.stopError)
+}
+
+func hasEqualBatchNames(first, second []api.BatchStatus) bool {
+	return slices.EqualFunc(first, second, func(a, b api.BatchStatus) bool { return a.Name == b.Name })
 }

@@ -41,9 +41,13 @@ func (p *printer) waitForSeeding(ctx context.Context, getStatus func(context.Con
 			return nil
 		}
 		p.setActivity(fmt.Sprintf("waiting for %d resources to be seeded; %s: %s", len(seeding), seeding[0].Name, describeAdoption(seeding[0])))
+		previousBatches := status.Batches
 		status, err = pollStatus(ctx, getStatus)
 		if err != nil {
 			return withExitCode(exitIncomplete, fmt.Errorf("the seeding continues; repeat the command: %w", err))
+		}
+		if !hasEqualBatchNames(previousBatches, status.Batches) {
+			return errPlanChanged
 		}
 		if reason := findStopReason(status, batch.Name); reason != "" {
 			return withExitCode(exitAborted, errors.New(reason))
