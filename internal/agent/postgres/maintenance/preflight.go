@@ -146,13 +146,25 @@ func (m *Maintainer) estimateBurstSize() uint64 {
 
 func (m *Maintainer) checkPeriodically(ctx context.Context) {
 	defer m.findings.Store(nil)
-	for delay := firstCheckDelay; clock.Sleep(ctx, delay) == nil; delay = checkInterval {
+	repeatCheck(ctx, func() error {
 		for m.Gate.HasBacklog() && clock.Sleep(ctx, readinessPollInterval) == nil {
 			continue
 		}
 		_, err := m.refreshFindings(ctx, false)
 		if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil && ctx.Err() == nil {
 			m.Logger.Info("the preflight checks are incomplete", "error", err)
+		}
+		return err
+	})
+}
+
+// repeatCheck runs check every checkInterval. A failed check may have omitted findings, so it is retried with a backoff.
+func repeatCheck(ctx context.Context, check func() error) {
+	for delay, retryDelay := firstCheckDelay, firstCheckDelay; clock.Sleep(ctx, delay) == nil; {
+		if check() == nil {
+			delay, retryDelay = checkInterval, firstCheckDelay
+		} else {
+			delay, retryDelay = retryDelay, min(2*retryDelay, checkInterval)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +50,21 @@ func TestOnlyAnAnswerShowsThatTheTargetReceivesUnloggedPages(t *testing.T) {
 	require.Empty(t, findings)
 	_, err = checkPageReceiver(ctx, client, target.Name, []string{"scratch"})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestAnIncompleteCheckIsRetriedWithABackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 130*time.Second)
+		defer cancel()
+		var checkSeconds []float64
+		startedAt := time.Now()
+		repeatCheck(ctx, func() error {
+			checkSeconds = append(checkSeconds, time.Since(startedAt).Seconds())
+			if checkCount := len(checkSeconds); checkCount <= 5 || checkCount == 7 {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		require.Equal(t, []float64{2, 4, 8, 16, 32, 62, 92, 94, 124}, checkSeconds)
+	})
 }
