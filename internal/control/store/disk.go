@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -113,14 +114,10 @@ func (d disk) readLogPosition() (logPosition, error) {
 	case !wal.Exist(walDirectory):
 		return logPosition{}, nil
 	}
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDirectory)
+	snapshot, err := readLastSnapshot(walDirectory)
 	if err != nil {
-		return logPosition{}, fmt.Errorf("read %s: %w", walDirectory, err)
+		return logPosition{}, err
 	}
-	if len(snapshots) == 0 {
-		return logPosition{}, fmt.Errorf("%s has no snapshot record", walDirectory)
-	}
-	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), walDirectory, snapshot)
 	if err != nil {
 		return logPosition{}, fmt.Errorf("open %s: %w", walDirectory, err)
@@ -137,4 +134,37 @@ func (d disk) readLogPosition() (logPosition, error) {
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
 	return position, nil
+}
+
+func readLastSnapshot(walDirectory string) (*walpb.Snapshot, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", walDirectory, err)
+	}
+	if len(snapshots) == 0 {
+		return nil, fmt.Errorf("%s has no snapshot record", walDirectory)
+	}
+	return snapshots[len(snapshots)-1], nil
+}
+
+// commitWholeLog raises the commit index of a stopped member to its last entry. etcd stores that index only with
+// a later entry, so the entries above it can include acknowledged writes.
+func (d disk) commitWholeLog() (err error) {
+	walDirectory := datadir.ToWALDir(d.getMemberDirectory())
+	snapshot, err := readLastSnapshot(walDirectory)
+	if err != nil {
+		return err
+	}
+	wal.Repair(zap.NewNop(), walDirectory) // This truncates a torn last record. ReadAll reports other damage.
+	log, err := wal.Open(zap.NewNop(), walDirectory, snapshot)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	_, state, entries, err := log.ReadAll()
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	state.Commit = new(max(state.GetCommit(), entries[len(entries)-1].GetIndex()))
+	return log.Save(state, nil)
 }

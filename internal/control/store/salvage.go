@@ -96,8 +96,12 @@ func (s *Store) executeSalvageOrder(ctx context.Context, order startOrder) (err 
 	return errors.Join(errSalvaging, err)
 }
 
-// exportOwnDisk runs the member alone until it has applied the entries that it knows to be committed.
+// exportOwnDisk runs the member alone until it has applied its whole log. That log is the most advanced one,
+// so an election would commit all of it too.
 func (s *Store) exportOwnDisk(ctx context.Context) (*api.StoreBackup, error) {
+	if err := s.disk.commitWholeLog(); err != nil {
+		return nil, fmt.Errorf("commit the log in %s: %w", s.disk.getMemberDirectory(), err)
+	}
 	alone, err := s.startMember(memberOrigin{})
 	if err != nil {
 		return nil, err

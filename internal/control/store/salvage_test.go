@@ -38,3 +38,20 @@ func TestSiteRestoresItselfAfterLosingADiskDuringARejoin(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageKeepsAWriteAboveTheStoredCommitIndex(t *testing.T) {
+	for wiped := range 2 {
+		t.Run(fmt.Sprintf("node %d is wiped", wiped), func(t *testing.T) {
+			site := startTestSite(t, 3)
+			site.killNodes(2)
+			rejoining := disk{stateDirectory: site.inv.Controls[2].StateDirectory}
+			require.NoError(t, rejoining.markRejoining())
+			require.NoError(t, rejoining.discardMember())
+			site.writeGeneration(wiped)
+			site.killNodes(0, 1)
+			site.wipeDisk(wiped)
+			site.startNodes(site.listNodes()...)
+			site.waitForFullSite()
+		})
+	}
+}
