@@ -4,4 +4,4 @@
 - **Symptom:** The `spec` package failed without SPIN, which only CI installed.
 - **Cause:** The test assumed the tool.
 - **Fix:** `make test` installs SPIN where it has root. Elsewhere the model check is skipped with the command to run; in CI a missing tool fails it.
-- **Test:** `labtest.RequireTool` in `spec`.
+- **Test:** `TestModel` in `spec`, through `labtest.RequireTool`.

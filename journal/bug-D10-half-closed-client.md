@@ -4,4 +4,4 @@
 - **Symptom:** Its call was cancelled.
 - **Cause:** The end of the input was taken for a disconnection.
 - **Fix:** The proxy sends the first byte of the response in advance, which only a closed socket answers with a reset.
-- **Test:** `internal/proxy/httpproxy/transparency_test.go`.
+- **Test:** `TestHalfClosedClientGetsItsResponse`.

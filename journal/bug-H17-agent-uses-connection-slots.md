@@ -8,6 +8,6 @@
 
 **Fix.** It keeps few, and uses WAL sender slots near a limit.
 
-**Test.** The tests of the package `adminpool`.
+**Test.** `TestClientsGetEveryConnectionOfTheirLimit` and `TestAgentDoesNotCountAgainstTheLimitOfADatabase`.
 
 **Cost.** Those connections show in `pg_stat_replication`.

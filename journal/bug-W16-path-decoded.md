@@ -4,4 +4,4 @@
 - **Symptom:** A path with `%2F` and a character such as `|` reached the instance with `/`.
 - **Cause:** `URL.RequestURI` encodes the decoded path again.
 - **Fix:** `httpmessage.GetTarget` forwards the target as it was received.
-- **Test:** `internal/proxy/httpproxy/transparency_test.go`.
+- **Test:** `TestRequestTargetArrivesUnchanged`.
