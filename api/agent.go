@@ -23,6 +23,8 @@ type ReplicaStatus struct {
 	Agent      string          `json:"agent"`
 	Site       domain.Site     `json:"site"`
 	Management ManagementState `json:"management"`
+	// UnmanagedPrimary is the agent of the writable server, on a replica in ManagementAdopting or ManagementDetached.
+	UnmanagedPrimary string `json:"unmanaged_primary,omitempty"`
 	// IsStoreUnreachable is set while the agent hears no control node of its site, and so can take no part in a handoff.
 	IsStoreUnreachable bool `json:"store_unreachable,omitempty"`
 	// HasBlockingClient is set while a DirectClient blocks a handoff from this replica.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -67,6 +68,8 @@ func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, err
 	for _, replica := range a.listAllReplicas() {
 		status := replica.getReplicaStatus()
 		status.Findings = replica.supervisor.maintenance.GetFindings()
+		management := replica.management.Get()
+		status.UnmanagedPrimary = cmp.Or(management.DetachedPrimary, management.Adoption.Primary)
 		list.Replicas = append(list.Replicas, status)
 	}
 	return list, nil

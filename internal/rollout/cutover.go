@@ -144,7 +144,7 @@ func (c *change) stepReturn(operation *Operation) {
 	isWaiting := false
 	for index := range operation.Transfers {
 		switch transfer := &operation.Transfers[index]; {
-		case c.isDetachedAtOrigin(transfer):
+		case c.isDetachedAtOrigin(operation, transfer):
 			detached = append(detached, transfer.Resource)
 		case c.isOrderable(operation, transfer) && c.computeStallBudget(operation, transfer) < minStallBudget:
 			exhausted = append(exhausted, c.describeTransferBlocker(operation, transfer))

@@ -98,6 +98,41 @@ func TestRollbackEndsWithAnUnmanagedResource(t *testing.T) {
 	}
 }
 
+func TestRollbackFindsThePrimaryOfAnUnfinishedAdoption(t *testing.T) {
+	for _, management := range []api.ManagementState{api.ManagementAdopting, api.ManagementDetached} {
+		for _, primarySite := range bothSites {
+			t.Run(string(management)+" at "+string(primarySite), func(t *testing.T) {
+				c := startClusterAt(t, map[domain.Site]domain.Weight{north: 5, ridge: 100}[primarySite])
+				c.editObservation = func(observation *Observation) {
+					records := SiteRecords{}
+					for _, site := range bothSites {
+						record := ownership.NewRecord(site == north)
+						if management == api.ManagementDetached {
+							record, _ = record.Apply(record.BuildDetachedVerification())
+						}
+						records[site] = map[string]ownership.Record{"carts": record, "orders": observation.Records[site]["orders"]}
+					}
+					observation.Records = records
+					for index := range observation.Health.Replicas["carts"] {
+						replica := &observation.Health.Replicas["carts"][index]
+						replica.Management, replica.UnmanagedPrimary = management, c.getRecord(primarySite, "carts").Primary
+					}
+				}
+				commandID, expected := c.submitCommand(north, buildRollback("shop", 0)), api.CommandDone
+				if primarySite == ridge && management == api.ManagementDetached {
+					expected = api.CommandIncomplete
+				}
+				if primarySite == ridge && management == api.ManagementAdopting {
+					c.runFor(10 * time.Second)
+					c.editObservation = nil
+				}
+				require.Equal(t, expected, c.waitForResult(commandID).Outcome)
+				require.Equal(t, expected == api.CommandDone, c.getOwner("carts") == north)
+			})
+		}
+	}
+}
+
 func TestRollbackAtTheTargetSiteEndsInACutIfNothingHasMoved(t *testing.T) {
 	c := startClusterAt(t, 20)
 	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: ridge})

@@ -110,9 +110,13 @@ func (c *change) hasNothingToReturn(operation *Operation, transfer *Transfer) bo
 		isManaged := func(replica api.ReplicaStatus) bool {
 			return cmp.Or(replica.Management, api.ManagementManaged) == api.ManagementManaged
 		}
-		return c.hasCurrentHealth(operation) && slices.ContainsFunc(replicas, isAtDestination) && !slices.ContainsFunc(replicas, isManaged)
-	case destination.Detached || !destination.Initialized:
+		return c.hasCurrentHealth(operation) && slices.ContainsFunc(replicas, isAtDestination) && !slices.ContainsFunc(replicas, isManaged) &&
+			!c.hasUnmanagedPrimaryAtOrigin(transfer)
+	case destination.Detached && destination.Role == ownership.RoleOwner:
 		return true
+	case destination.Detached || !destination.Initialized:
+		// The records of an unfinished or undone adoption name no primary.
+		return c.hasCurrentHealth(operation) && !c.hasUnmanagedPrimaryAtOrigin(transfer)
 	default:
 		// The destination's fence is not visible in a cut, but there is no order for it to stop.
 		return transfer.hasNoOrder() && c.isLinkDown() && c.Site != transfer.Destination &&
@@ -121,9 +125,17 @@ func (c *change) hasNothingToReturn(operation *Operation, transfer *Transfer) bo
 }
 
 // isDetachedAtOrigin reports whether no handoff can return the resource of transfer.
-func (c *change) isDetachedAtOrigin(transfer *Transfer) bool {
+func (c *change) isDetachedAtOrigin(operation *Operation, transfer *Transfer) bool {
 	origin := c.getOriginRecord(transfer)
-	return origin.Detached && origin.Role == ownership.RoleOwner && transfer.ArrivedAt.IsZero()
+	return origin.Detached && transfer.ArrivedAt.IsZero() &&
+		(origin.Role == ownership.RoleOwner || c.hasCurrentHealth(operation) && c.hasUnmanagedPrimaryAtOrigin(transfer))
+}
+
+func (c *change) hasUnmanagedPrimaryAtOrigin(transfer *Transfer) bool {
+	return slices.ContainsFunc(c.Health.Replicas[transfer.Resource], func(replica api.ReplicaStatus) bool {
+		primary, found := c.Inventory.FindAgent(replica.UnmanagedPrimary)
+		return found && primary.Site != transfer.Destination
+	})
 }
 
 // resolvePendingOrder applies the result of the pending order, or stops waiting for it.
