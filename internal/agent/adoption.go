@@ -282,7 +282,7 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 	inspection.IsAtOwningSite = inspection.Management.IsAdopted() &&
 		record.Initialized && !record.Unverified && !record.Detached && record.Role != ownership.RoleFollower
 	if inspection.Management == api.ManagementDetached || record.Detached {
-		inspection.HighestEpoch = max(record.Epoch, record.HighestUsedEpoch)
+		inspection.HighestEpoch = max(record.Epoch, record.HighestUsedEpoch, r.readDetachedEpoch())
 	}
 	if request.Primary != nil {
 		if err := a.checkReplicationPath(ctx, request.Primary.Agent); err != nil && !inspection.Management.IsAdopted() {
@@ -293,6 +293,17 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 		}
 	}
 	return &inspection, nil
+}
+
+// readDetachedEpoch returns the last epoch that a detached replica has seen, which a restored record may lack, or else 0.
+func (r *replica) readDetachedEpoch() domain.Epoch {
+	management := r.management.Get()
+	if management.GetState() != api.ManagementDetached {
+		return 0
+	}
+	// The other agents have copies of an unreadable route.
+	route, _ := readRoute(r.getRoutePath())
+	return max(management.ForwardedEpoch, route.Epoch)
 }
 
 // checkReplicationPath matters most for a synchronous standby: it leaves its direct stream at the

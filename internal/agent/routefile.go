@@ -35,9 +35,13 @@ type routeFile struct {
 	pending chan domain.Route
 }
 
+func (r *replica) getRoutePath() string {
+	return filepath.Join(r.agent.config.StateDirectory, r.resource+".route.json")
+}
+
 // openRouteFile passes the stored route to the node, and stores its successors until ctx ends.
 func (r *replica) openRouteFile(ctx context.Context, tasks *sync.WaitGroup) {
-	path := filepath.Join(r.agent.config.StateDirectory, r.resource+".route.json")
+	path := r.getRoutePath()
 	route, err := readRoute(path)
 	if err != nil {
 		r.logger.Warn("cannot read the last route; a recovery of the site store uses the other agents' copies", "error", err)
