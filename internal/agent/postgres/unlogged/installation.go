@@ -66,7 +66,12 @@ func (s *Server) completeTransferLocked(sealed domain.Position) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(s.DataDirectory, manifestPath), content, 0o600)
+	// Every staged file may be in another tablespace.
+	path := filepath.Join(s.DataDirectory, manifestPath)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
 }
 
 // findManifest returns the transfer that has ended at logEnd, if its files are unchanged.

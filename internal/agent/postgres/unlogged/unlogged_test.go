@@ -164,3 +164,12 @@ func TestARestartedAgentInstallsOnlyIntactFilesAtTheSealedPosition(t *testing.T)
 		})
 	}
 }
+
+func TestATransferNeedsNoFileInTheDefaultTablespace(t *testing.T) {
+	const tablespace = "pg_tblspc/16384/PG_15_202209061"
+	server, sealed := &Server{DataDirectory: t.TempDir()}, domain.Position{Timeline: 1, LSN: 2}
+	require.NoError(t, os.MkdirAll(filepath.Join(server.DataDirectory, tablespace), 0o700))
+	require.NoError(t, server.StagePages(&api.UnloggedPages{Files: []api.UnloggedFile{{Path: tablespace + "/5/16385", BlockCount: 1}}, SealedPosition: sealed}, 1))
+	require.NoError(t, server.PrepareInstallation(sealed, 3))
+	require.Equal(t, sealed, server.GetInstalledPosition(3))
+}
