@@ -41,6 +41,7 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 		if isPrimary {
 			e.noteTimeline()
 		}
+		e.finishTablespaceDrops(ctx)
 		e.stampTablespaces(isPrimary && len(initial) == 0)
 		if missing := listMissing(); len(missing) <= len(initial) {
 			failureCount = 0
@@ -49,6 +50,15 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// finishTablespaceDrops leaves a failure to the next call.
+func (e *Engine) finishTablespaceDrops(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tablespaceCheckInterval)
+	defer cancel()
+	_ = e.Unlogged.FinishTablespaceDrops(func(oid string) (isDropped bool) {
+		return e.Pool.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_tablespace WHERE oid = $1::text::oid)", oid).Scan(&isDropped) == nil && isDropped
+	})
 }
 
 func (e *Engine) isManaged() bool {

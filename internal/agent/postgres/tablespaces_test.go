@@ -10,12 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/test/knownbug"
 )
@@ -75,6 +78,41 @@ func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *test
 	require.NoError(t, errors.Join(os.Rename(currentDisk, directory), server.GetAccount().GrantOwnership(directory)))
 	runSQL("DROP TABLE public.archived", "DROP TABLESPACE archive")
 	require.False(t, isIncomplete())
+}
+
+func TestStagedPagesDoNotKeepADroppedTablespaceOnAStandby(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "allow_in_place_tablespaces=on", "wal_keep_size=1GB")
+	runSQL := instancetest.OpenSession(t, newTestEngine(t, server).Instance)
+	standby := newTestEngine(t, server.StartCopy(t, func(directory string) { copyBaseBackup(t, server, directory, "-R") }, "allow_in_place_tablespaces=on"))
+	instancetest.OpenSession(t, standby.Instance)
+	var message api.UnloggedPages
+	for _, name := range []string{"dropped", "kept"} {
+		var path string
+		runSQL("CREATE TABLESPACE "+name+" LOCATION ''", "CREATE UNLOGGED TABLE public."+name+" (id int) TABLESPACE "+name)
+		require.Eventually(t, func() bool {
+			return standby.Pool.QueryRow(t.Context(), "SELECT pg_relation_filepath('public."+name+"')").Scan(&path) == nil
+		}, time.Minute, 10*time.Millisecond)
+		message.Files = append(message.Files, api.UnloggedFile{Path: path, Pages: s2.Encode(nil, nil)})
+	}
+	require.NoError(t, standby.Unlogged.StagePages(&message, 1))
+	unreplayed := &api.UnloggedPages{Index: 1, Files: []api.UnloggedFile{{Path: "pg_tblspc/1/PG_15_202209061/5/16384"}}}
+	require.ErrorContains(t, standby.Unlogged.StagePages(unreplayed, 1), "this standby has no pg_tblspc/1/")
+	require.NoError(t, errors.Join(pgdata.StampTablespaces(standby.DataDirectory, false), server.GetAccount().GrantOwnership(filepath.Join(standby.DataDirectory, "pg_tblspc"))))
+	runSQL("DROP TABLE public.dropped, public.kept", "DROP TABLESPACE dropped")
+
+	getPath := func(index int, suffix string) string {
+		return filepath.Join(standby.DataDirectory, message.Files[index].Path, suffix)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	clock.RunUntil(ctx, func() bool { return !files.IsPresent(getPath(0, "../../..")) }, func(ctx context.Context) {
+		for ctx.Err() == nil {
+			t.Log(standby.watchTablespaces(ctx, false))
+		}
+	})
+	require.NoDirExists(t, getPath(0, "../../.."))
+	require.DirExists(t, getPath(1, "../../pgsql_tmp_siteshift"))
 }
 
 func TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 const (
@@ -80,6 +81,10 @@ func (s *Server) stageFileLocked(update api.UnloggedFile, isLast bool) (err erro
 		return fmt.Errorf("%d blocks have %d bytes, expected at most %d whole pages", len(update.Blocks), size, blocksPerMessage)
 	case slices.ContainsFunc(update.Blocks, isOutOfRange) || update.BlockCount > maxBlockCount:
 		return fmt.Errorf("a block number is not between 0 and %d", maxBlockCount-1)
+	}
+	// A directory in place of the link would fail the replay of CREATE TABLESPACE.
+	if tablespace := pathPattern.FindStringSubmatch(update.Path)[1]; tablespace != "base" && !files.IsPresent(filepath.Join(s.DataDirectory, tablespace)) {
+		return fmt.Errorf("this standby has no %s; repeat the command", tablespace)
 	}
 	flags := os.O_WRONLY
 	// A file that was removed during the transfer would be recreated with holes.
