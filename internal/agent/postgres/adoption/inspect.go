@@ -177,10 +177,12 @@ func (a *Adopter) inspectServer(ctx context.Context, inspection *api.Inspection)
 		inspection.Problems = append(inspection.Problems,
 			fmt.Sprintf("the agent needs a replication connection over the Unix socket; "+accessRemedy+": %[2]v", a.Resource.AdminUser, err))
 	}
+	slotProblems, slotError := a.findFailoverSlots(ctx, settings)
+	inspection.Problems = append(inspection.Problems, slotProblems...)
 	settingChanges, settingError := a.listChanges(ctx, settings)
 	subscriptionChanges, err := a.listSubscriptionChanges(ctx)
 	inspection.Changes = slices.Concat(settingChanges, subscriptionChanges)
-	return errors.Join(settingError, err)
+	return errors.Join(slotError, settingError, err)
 }
 
 const codeTooManyConnections = "53300"

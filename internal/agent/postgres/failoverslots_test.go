@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func TestInspectionDeclinesTheFailoverSlotsOfPostgreSQL(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "wal_level=logical")
+	primary := newTestEngine(t, server)
+	runSQL := instancetest.OpenSession(t, primary.Instance)
+	listProblems := func(e *Engine) string { return strings.Join(e.Inspect(t.Context(), nil).Problems, "\n") }
+	runSQL("SELECT pg_create_logical_replication_slot('plain', 'test_decoding')")
+	require.NotContains(t, listProblems(primary), "synchronized")
+	if hasFailoverSlots := primary.Inspect(t.Context(), nil).Version >= "17"; !hasFailoverSlots {
+		return
+	}
+	standby := newTestEngine(t, server.StartCopy(t, func(directory string) {
+		copyBaseBackup(t, server, directory, "-R", "--create-slot", "--slot=standby")
+	}, "wal_level=logical", "hot_standby_feedback=on", "primary_conninfo="+server.URL))
+	reader := instancetest.OpenSession(t, standby.Instance)()
+	require.NotContains(t, listProblems(standby), "synchronized")
+	runSQL("SELECT pg_create_logical_replication_slot('ledger', 'test_decoding', failover => true)")
+	for deadline, isSynced := time.Now().Add(time.Minute), false; !isSynced; time.Sleep(10 * time.Millisecond) {
+		_, err := reader.Exec(t.Context(), "SELECT pg_sync_replication_slots()")
+		require.True(t, time.Now().Before(deadline), "the slot is not synchronized: %v", err)
+		require.NoError(t, reader.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_replication_slots)").Scan(&isSynced))
+	}
+	require.Contains(t, listProblems(standby), "PostgreSQL has synchronized the slot ledger")
+
+	const expected = `synchronized_standby_slots is "standby"`
+	runSQL("ALTER SYSTEM SET synchronized_standby_slots = standby", "SELECT pg_reload_conf()")
+	require.Eventually(t, func() bool { return strings.Contains(listProblems(primary), expected) }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, primary.StopGracefully(t.Context()))
+	require.Contains(t, listProblems(primary), expected)
+}
