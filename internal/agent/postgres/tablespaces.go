@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -52,13 +54,21 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	return ctx.Err()
 }
 
-// finishTablespaceDrops leaves a failure to the next call.
+// finishTablespaceDrops removes the links of dropped tablespaces, which would count as lost files. It leaves a failure to the next call.
 func (e *Engine) finishTablespaceDrops(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, tablespaceCheckInterval)
 	defer cancel()
-	_ = e.Unlogged.FinishTablespaceDrops(func(oid string) (isDropped bool) {
-		return e.Pool.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_tablespace WHERE oid = $1::text::oid)", oid).Scan(&isDropped) == nil && isDropped
-	})
+	isDropped := func(oid string) (isAbsent bool) {
+		return e.Pool.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_tablespace WHERE oid = $1::text::oid)", oid).Scan(&isAbsent) == nil && isAbsent
+	}
+	_ = e.Unlogged.FinishTablespaceDrops(isDropped)
+	// A copy keeps every link of the replica that it replaces.
+	tablespaces, _ := pgdata.ReadTablespaces(e.DataDirectory)
+	for _, name := range tablespaces.ListMissing() {
+		if isDropped(filepath.Base(name)) {
+			_ = os.Remove(filepath.Join(e.DataDirectory, name))
+		}
+	}
 }
 
 func (e *Engine) isManaged() bool {

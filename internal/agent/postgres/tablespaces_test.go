@@ -115,6 +115,23 @@ func TestStagedPagesDoNotKeepADroppedTablespaceOnAStandby(t *testing.T) {
 	require.DirExists(t, getPath(1, "../../pgsql_tmp_siteshift"))
 }
 
+func TestAnEmptyLinkIsRemovedOnlyIfItsTablespaceWasDropped(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	e := newTestEngine(t, server)
+	location := filepath.Join(server.Directory, "tablespace")
+	require.NoError(t, errors.Join(os.Mkdir(location, 0o700), server.GetAccount().GrantOwnership(location)))
+	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE lost LOCATION '" + location + "'")
+	require.NoError(t, errors.Join(os.RemoveAll(location), os.Symlink(t.TempDir(), filepath.Join(e.DataDirectory, "pg_tblspc", "20000"))))
+	require.Eventually(t, func() bool {
+		e.finishTablespaceDrops(t.Context())
+		return !files.IsPresent(filepath.Join(e.DataDirectory, "pg_tblspc", "20000"))
+	}, time.Minute, 10*time.Millisecond)
+	tablespaces, err := e.readTablespaces()
+	require.NoError(t, err)
+	require.Equal(t, []string{"pg_tblspc/16384"}, tablespaces.ListMissing())
+}
+
 func TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t, "checkpoint_timeout=1d")
