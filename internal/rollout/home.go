@@ -16,6 +16,9 @@ const maxLocalRollbackRepeats = 8
 // savedRoutingTimeout limits the wait of an unverified site's leader for the weights that its proxies have saved.
 const savedRoutingTimeout = 4 * time.Second
 
+// savedRollbackPrefix starts the ID of a rollback that was recovered from a proxy.
+const savedRollbackPrefix = "saved-routing-"
+
 // adoptPeerState takes the other site's migration state if that is newer. A home site that had lost
 // state continues in a new epoch, so that it never reuses a version.
 func (c *change) adoptPeerState() {
@@ -33,6 +36,7 @@ func (c *change) adoptPeerState() {
 	c.markVerified()
 	if hasLostState && c.isWriter() {
 		c.startEpoch(c.Site)
+		c.revokeOutdatedJobs()
 	}
 }
 
@@ -69,7 +73,7 @@ func (c *change) recoverSavedRollbacks() {
 			})
 		if saved.RoutingVersion > c.getRaisedRoutingVersion(name) && (weight < weights[name] || hasOutdatedAdvance) {
 			command := buildSettlingCommand(name, weight)
-			command.ID = fmt.Sprintf("saved-routing-%d-%d-%d", saved.RoutingVersion, index, weight)
+			command.ID = fmt.Sprintf("%s%d-%d-%d", savedRollbackPrefix, saved.RoutingVersion, index, weight)
 			c.storeLocalRollback(command)
 		}
 	}

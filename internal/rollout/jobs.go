@@ -2,6 +2,8 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -11,6 +13,9 @@ import (
 
 // leaseSafetyFactor covers clocks that run at different rates, and the time to kill a process.
 const leaseSafetyFactor = 1.25
+
+// lostEpochCount exceeds the number of moves of a job that a backup is expected to lack.
+const lostEpochCount = 1000
 
 // JobState is the right of one site to run a job. It moves in three writes: the home site revokes
 // it and names the destination; it notes that the store of the site that is not the destination has the
@@ -57,12 +62,20 @@ func (m Machine) describeJob(state State, name string) api.JobStatus {
 func (m Machine) GetJobSignal(site SiteState, restoreID string, job inventory.Job) api.JobSignal {
 	signal := api.JobSignal{JobStatus: m.describeJob(site.Migration, job.Name), Site: m.Site}
 	switch {
-	case !site.IsVerified(restoreID):
+	case !site.IsVerified(restoreID), m.hasSavedRollback(site, job):
 		signal.ActiveSite = ""
 	case signal.ActiveSite == m.Site:
 		signal.IsActive, signal.LeaseSeconds = true, job.GetLease().Seconds()
 	}
 	return signal
+}
+
+// hasSavedRollback reports whether a restored site has recovered a rollback of job's batch that the migration state
+// still lacks. That rollback may have moved the job.
+func (m Machine) hasSavedRollback(site SiteState, job inventory.Job) bool {
+	return !site.Migration.IsFinalized && slices.ContainsFunc(site.LocalRollbacks, func(command api.Command) bool {
+		return strings.HasPrefix(command.ID, savedRollbackPrefix) && command.Batch == m.beginChange(site, Observation{}).findBatchOf(job.GetMember())
+	})
 }
 
 // getJobDestination returns the site at which job belongs.
@@ -115,6 +128,23 @@ func (c *change) revokeUnverifiedJobs() {
 	for _, definition := range c.Inventory.Jobs {
 		if c.describeJob(*c.state, definition.Name).ActiveSite != c.getOtherSite() {
 			c.storeJobState(definition.Name, c.buildRevocation(definition))
+		}
+	}
+}
+
+// revokeOutdatedJobs revokes each job that may have moved after the backups, if this change verifies the site
+// and a proxy has saved later weights.
+func (c *change) revokeOutdatedJobs() {
+	if c.previous.IsVerified(c.RestoreID) || c.state.IsFinalized || c.SavedRouting.RoutingVersion <= c.previous.RoutingVersion {
+		return
+	}
+	isOwnBackup := c.base.Version == c.previous.Migration.Version
+	for _, definition := range c.Inventory.Jobs {
+		name := c.findBatchOf(definition.GetMember())
+		if isOwnBackup || (c.SavedRouting.Weights[name] == fullWeight) != (c.state.Batches[name].Weight == fullWeight) {
+			job := c.buildRevocation(definition)
+			job.Epoch += lostEpochCount
+			c.storeJobState(definition.Name, job)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func buildForcedMove(site domain.Site) api.Command {
@@ -69,4 +70,52 @@ func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
 		}
 		c.runUntil("the job runs at the home site", func() bool { return c.isJobRunning(north) })
 	}
+}
+
+// renewJobLease fails this test at an overlap or a lower epoch.
+func TestRestoreOfBothStoresRunsAJobAtOneSiteInAHigherEpoch(t *testing.T) {
+	advance, rollback := buildAdvance("shop", 100), buildRollback("shop", 0)
+	for name, test := range map[string]struct {
+		backupWeight  domain.Weight
+		laterCommands []api.Command
+		expectedSite  domain.Site
+	}{
+		"advance":              {20, []api.Command{advance}, north},
+		"rollback":             {100, []api.Command{rollback}, north},
+		"advance and rollback": {20, []api.Command{advance, rollback}, north},
+		"current backups":      {100, nil, ridge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1).addHooksAndJob()
+			c.inv.Hooks = nil
+			c.requireOutcome(api.CommandDone, buildAdvance("shop", test.backupWeight))
+			restoreStores := c.backUpStores()
+			for _, command := range test.laterCommands {
+				c.requireOutcome(api.CommandDone, command)
+			}
+			c.runFor(time.Second)
+			previousEpoch := c.effects.lastRun.Epoch
+			restoreStores()
+			c.runFor(10 * time.Second)
+			require.True(t, c.isJobRunning(test.expectedSite))
+			require.Equal(t, test.laterCommands != nil, c.effects.lastRun.Epoch > previousEpoch)
+		})
+	}
+}
+
+func TestKnownBugRestoreOfBothStoresWithoutProxiesLowersAJobsEpoch(t *testing.T) {
+	c := startClusterAt(t, 20).addHooksAndJob()
+	c.inv.Hooks = nil
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	restoreStores()
+	previousEpoch := c.effects.lastRun.Epoch
+	for _, site := range c.sites {
+		site.savedRouting = SavedRouting{}
+	}
+	// renewJobLease would otherwise fail the test.
+	c.effects.lastRun = api.JobStatus{}
+	clear(c.effects.leaseEnds)
+	c.runUntil("the job runs", func() bool { return c.isJobRunning(north) })
+	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the job starts in the epoch of the backups")
 }
