@@ -1,7 +1,6 @@
 package gate_test
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -42,8 +41,15 @@ func (f redisFixture) startElection() {
 
 func TestALargeAbandonedPipelineDoesNotStartAfterACut(t *testing.T) {
 	f := startRedisFixture(t)
-	f.abandonPipeline(f.requestCut.Lock, func() {
-		time.Sleep(detectedCutDuration)
+	// The gate's silence begins once the proxy has read the heartbeat in flight. A pause of this process uses up only one step of that wait.
+	const stepCount, stepDuration = 10, 10 * time.Millisecond
+	f.abandonPipeline(func() {
+		f.requestCut.Lock()
+		for range stepCount {
+			time.Sleep(stepDuration)
+		}
+	}, func() {
+		time.Sleep(detectedCutDuration - stepCount*stepDuration)
 		f.requestCut.Unlock()
 	})
 	require.Zero(t, f.countKeys())
@@ -64,8 +70,11 @@ func TestALargePipelineOfAWaitingClientRunsAfterAnElection(t *testing.T) {
 	waiting := f.dial(f.getAddress())
 	f.exchange(waiting, "PING\r\n", "+PONG\r\n")
 	f.startElection()
-	written := runAsync(func() error {
-		_, err := waiting.Write(bytes.Repeat(largeCommand, commandCount))
+	written := runAsync(func() (err error) {
+		// Under the race detector, one buffer of this size stalls the process, and is not ready before the election ends.
+		for index := 0; index < commandCount && err == nil; index++ {
+			_, err = waiting.Write(largeCommand)
+		}
 		return err
 	})
 	time.Sleep(2 * gatewire.AbandonAge)

@@ -23,8 +23,10 @@ const (
 	minBacklogSize = 32 << 10
 	// maxBacklogSize covers a stream's window and the default socket buffers of both ends, and is below maxReplaySize.
 	maxBacklogSize = 14 << 20
-	// readBacklog waits for input in steps, so that a pause of this process uses up only one.
-	backlogStepCount = 10
+	// backlogPollInterval separates the checks of readBacklog for more input.
+	backlogPollInterval = time.Millisecond
+	// maxBacklogStep is the most that one wait takes from continuationTimeout, so that a pause of this process does not use it up.
+	maxBacklogStep = continuationTimeout / 10
 )
 
 var errAbandoned = errors.New("the client closed its connection while its request was waiting")
@@ -48,21 +50,33 @@ func getUnreadSize(client *eventloop.Conn) (size int) {
 }
 
 // readBacklog moves a backlog to s.unsent, so that a close behind it arrives. It waits for at most continuationTimeout.
-func (s *session) readBacklog() {
+func (s *session) readBacklog() { s.pollBacklog(time.Sleep) }
+
+// pollBacklog implements readBacklog. The input arrives one receive window at a time, so a wait that ends with a
+// backlog is charged only backlogPollInterval, however late this process was scheduled.
+func (s *session) pollBacklog(sleep func(time.Duration)) {
 	client := eventloop.Unwrap(s.client)
 	if !hasBacklog(client) {
 		return
 	}
-	for stepCount := 0; stepCount < backlogStepCount && s.unsent.Len() < maxBacklogSize && !client.HasInputEnded(); {
+	remaining := continuationTimeout
+	chargeWait := func(duration time.Duration) {
+		if hasBacklog(client) {
+			duration = backlogPollInterval
+		}
+		remaining -= min(duration, maxBacklogStep)
+	}
+	for remaining > 0 && s.unsent.Len() < maxBacklogSize && !client.HasInputEnded() {
 		if !hasBacklog(client) {
-			time.Sleep(continuationTimeout / backlogStepCount)
-			stepCount++
+			startedAt := time.Now()
+			sleep(backlogPollInterval)
+			chargeWait(time.Since(startedAt))
 		}
 		// Even a small rest can keep the window closed. The deadline is for an incomplete TLS record.
 		if getUnreadSize(client) > 0 {
-			_ = s.client.SetReadDeadline(time.Now().Add(continuationTimeout / backlogStepCount))
+			_ = s.client.SetReadDeadline(time.Now().Add(maxBacklogStep))
 			if _, err := s.input.Peek(1); err != nil {
-				stepCount++
+				chargeWait(maxBacklogStep)
 			}
 			_ = s.client.SetReadDeadline(time.Time{})
 			s.takeRequests()
@@ -113,18 +127,28 @@ func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
 	}
 	result, startedAt := make(chan error, 1), time.Now()
 	go func() { result <- gate.Flush() }()
+	heardAt := *m.shared.heardAt.Load()
+	// By the same limits the gate ends an upload that it has started.
+	hasTimedOut := func() bool {
+		// A heartbeat that ends the silence must not hide it from a late check.
+		previousHeardAt := heardAt
+		heardAt = *m.shared.heardAt.Load()
+		return time.Since(startedAt) > gatewire.HeartbeatInterval && time.Since(previousHeardAt) > m.silenceTimeout && hasBacklog(m.client)
+	}
 	for isDelayed := m.isDelayed(); !isDelayed || !m.client.HasInputEnded(); isDelayed = isDelayed || time.Since(startedAt) > maxFlushDuration {
-		heardAt := *m.shared.heardAt.Load() // A heartbeat that ends the silence must not hide it from a late poll.
 		select {
 		case err := <-result:
+			// After a pause of this process, the result can precede the poll.
+			if err == nil && hasTimedOut() {
+				return errAbandoned
+			}
 			if isDelayed {
 				m.expectContinuation()
 			}
 			return err
 		case <-time.After(closePollInterval):
 		}
-		// By the same limits the gate ends an upload that it has started.
-		if time.Since(startedAt) > gatewire.HeartbeatInterval && time.Since(heardAt) > m.silenceTimeout && hasBacklog(m.client) {
+		if hasTimedOut() {
 			break
 		}
 	}

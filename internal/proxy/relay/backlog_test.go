@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/internal/transport/rawsocket"
+)
+
+// createConnectionPair returns the proxy's end of a TCP connection, and its peer.
+func createConnectionPair(t *testing.T) (*eventloop.Conn, net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	peer, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = peer.Close() })
+	accepted, err := eventloop.SelectLoop().AttachListener(listener).Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
+	return eventloop.Unwrap(accepted), peer
+}
+
+func sendBacklog(t *testing.T, client *eventloop.Conn, sender net.Conn) {
+	_, err := sender.Write(make([]byte, minBacklogSize))
+	assert.NoError(t, err)
+	assert.Eventually(t, func() bool { return hasBacklog(client) }, time.Minute, time.Millisecond)
+}
+
+func TestACloseBehindManyReceiveWindowsArrives(t *testing.T) {
+	const windowCount = 40
+	client, sender := createConnectionPair(t)
+	sentCount := 0
+	// Like the kernel of a client that has closed, the sender continues only once the proxy has read the last window.
+	sendWindow := func(time.Duration) {
+		if sentCount++; sentCount <= windowCount {
+			sendBacklog(t, client, sender)
+			return
+		}
+		require.NoError(t, sender.Close())
+		require.Eventually(t, client.HasInputEnded, time.Minute, time.Millisecond)
+	}
+	sendWindow(0)
+	(&session{client: client, input: eventloop.NewReader(client), readCount: new(atomic.Int64)}).pollBacklog(sendWindow)
+	require.True(t, client.HasInputEnded(), "the proxy has stopped reading after %d windows", sentCount)
+}
+
+func TestAnUploadThatResumesBetweenTwoPollsIsCheckedForSilence(t *testing.T) {
+	client, sender := createConnectionPair(t)
+	gate, receiver := createConnectionPair(t)
+	monitor := &uploadMonitor{client: client, shared: new(sharedConnection), silenceTimeout: gatewire.SilenceTimeout}
+	monitor.shared.heardAt.Store(new(time.Now().Add(-gatewire.SilenceTimeout)))
+	// With fixed buffers a small upload stalls, and takes less than closePollInterval once it resumes.
+	const bufferSize = 128 << 10
+	require.NoError(t, receiver.(*net.TCPConn).SetReadBuffer(bufferSize))
+	require.NoError(t, rawsocket.Control(gate, func(descriptor int) {
+		assert.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferSize))
+	}))
+	_, err := gate.Write(make([]byte, 8*bufferSize))
+	require.NoError(t, err)
+	time.AfterFunc(4*gatewire.HeartbeatInterval+closePollInterval/4, func() {
+		sendBacklog(t, client, sender)
+		_, _ = io.Copy(io.Discard, receiver)
+	})
+	require.ErrorIs(t, monitor.flushRequests(gate), errAbandoned)
+}
