@@ -5,7 +5,7 @@
 - **Cause:** Redis replicates absolute expiry times, and nothing compared the servers' clocks.
 - **Fix:** A handoff to the target site and `evacuate` compare each possible successor's `TIME` with the primary's before and after the call,
   and are declined if that proves an offset over 500 ms in either direction. Both were seen to be declined with real servers 120 s ahead.
-- **Test:** `TestAPeerWithAClockOffsetFailsThePreflight`. It covers the comparison, but not its two callers in the agent.
+- **Test:** `TestAPeerWithAClockOffsetFailsThePreflight`, `TestARedisClockOffsetDeclinesACutoverAndAnEvacuationButNoRollback`.
 - **Cost:** Such hosts need synchronized clocks or the waiver `redis_clock_offset`. An agent of release d60c6e8 sends no time, and passes.
 
 **Still open.** A failover and a rollback cannot be declined (`TestKnownBugAPromotionIgnoresAClockOffset`, which shifts only the reply to `TIME`).
