@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestSubscriberIsResidualTrafficWhenItReceivesAMessageOrARehearsalClosesIt(t *testing.T) {
@@ -25,4 +26,32 @@ func TestSubscriberIsResidualTrafficWhenItReceivesAMessageOrARehearsalClosesIt(t
 
 	f.table.Refusal.SetActive(true)
 	require.Eventually(t, func() bool { return streamCount.Load() > 0 }, testTimeout, time.Millisecond)
+}
+
+func TestBlockedWorkerIsResidualTrafficUntilItsReply(t *testing.T) {
+	f := startRedisFixture(t)
+	worker, streamCount := f.dial(f.getAddress()), f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)
+	// The first request opens the connection to the gate, and the second uses it.
+	for range 2 {
+		f.exchange(worker, "BLPOP jobs 0\r\n", "")
+		streamCount.Store(0)
+		require.Eventually(t, func() bool { return streamCount.Load() > 1 }, testTimeout, time.Millisecond)
+		require.NoError(t, f.connect(redis.Options{Addr: f.server.Address}).RPush(t.Context(), "jobs", "a").Err())
+		f.exchange(worker, "", "*2\r\n$4\r\njobs\r\n$1\r\na\r\n")
+	}
+	require.Eventually(t, func() bool {
+		streamCount.Store(0)
+		time.Sleep(2 * time.Second)
+		return streamCount.Load() == 0
+	}, testTimeout, time.Millisecond, "an idle connection is counted")
+}
+
+func TestKnownBugABlockedWorkerBehindAnAnsweredCommandIsNoResidualTraffic(t *testing.T) {
+	f := startRedisFixture(t)
+	streamCount := f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)
+	f.exchange(f.dial(f.getAddress()), "PING\r\nBLPOP jobs 0\r\n", "+PONG\r\n")
+	streamCount.Store(0)
+	time.Sleep(4 * time.Second)
+	// On a slow host, one count can stem from the wait for PONG.
+	knownbug.Expect(t, "R30", streamCount.Load() <= 1, "a blocked command that ends a pipeline is not counted")
 }

@@ -46,6 +46,9 @@ func (s *session) takeRequests() {
 // a redirect may still be waiting to be read.
 func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor, consumedCount *atomic.Uint64) error {
 	output := eventloop.Unwrap(gate)
+	if s.unsent.Len() > 0 {
+		s.unanswered.markSent()
+	}
 	writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes())
 	forwardInput := func() eventloop.Action {
 		if s.input.Buffered() == 0 {
@@ -63,6 +66,7 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *u
 			return eventloop.Stop
 		}
 		s.unsent.discardUpTo(consumedCount.Load())
+		s.unanswered.markSent()
 		_, writeErr = gate.Write(s.input.Bytes())
 		s.takeRequests()
 		if writeErr != nil || output.IsCongested() {
@@ -125,6 +129,7 @@ func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, c
 				hasAnswered.Store(true)
 			}
 			if frame.Kind == gatewire.FrameReply && frame.PayloadSize > 0 {
+				s.unanswered.markFinished()
 				if now := time.Now(); frame.ConsumedCount > answeredCount {
 					answeredCount, countedAt = frame.ConsumedCount, now
 				} else if now.Sub(countedAt) >= streamCountInterval {

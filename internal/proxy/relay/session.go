@@ -52,6 +52,7 @@ type session struct {
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
 	readCount   *atomic.Int64
+	unanswered  unansweredRequest
 	stripeIndex int
 	// isRefused is set once a request has been discarded.
 	isRefused bool
@@ -80,6 +81,8 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		clientName: moved.ClientName, wasHeld: moved.HeldFor > 0,
 	}
 	s.readCount = r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, strings.TrimSuffix(r.Resource, inventory.ReadOnlySuffix))
+	s.unanswered.countCall = s.countOpenStream
+	defer s.unanswered.markFinished()
 	s.unconsumedSince = s.heldSince
 	s.connectedAt = time.Now().Add(-moved.Age)
 	s.stripeIndex = r.stripes.addSession()
