@@ -138,7 +138,7 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	case change == sqlscan.ChangeNamedSettings && !s.mayHaveOverriddenDefault():
 		s.encodedState = nil
 		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, s.listSettingNames(code)))
-		isCurrent = isCurrent && !slices.ContainsFunc(s.state.Settings, s.mayBeRounded)
+		isCurrent = isCurrent && !slices.ContainsFunc(s.state.Settings, s.mayBeRounded) && !slices.ContainsFunc(s.state.Settings, s.isComputedSimilarityThreshold)
 	}
 	if err == nil && !isCurrent {
 		s.encodedState = nil
@@ -162,6 +162,9 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 		return err
 	}
 	s.replaceSettings(rows["setting"])
+	if err := s.checkSimilarityThreshold(server); err != nil {
+		return err
+	}
 	if err := s.replaceRoundedThresholds(); err != nil {
 		return err
 	}
