@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/rollout"
 )
@@ -99,4 +100,12 @@ func TestSiblingKeepsAChangedCountThatALaterReportOmits(t *testing.T) {
 		require.NoError(t, receiver.StoreReports(sent, nil))
 		require.Equal(t, counts, receiver.proxies["0"].report.Instances)
 	}
+}
+
+func TestSavedRoutingIsIncompleteUntilEveryProxyHasReportedItsWeights(t *testing.T) {
+	table, weights := newTestReportTable(), map[string]domain.Weight{"shop": 0}
+	storeFromProxies(t, table, testProxyCount, api.ProxyReport{RoutingVersion: 7})
+	require.Equal(t, rollout.SavedRouting{IsIncomplete: true}, table.GetSavedRouting())
+	storeFromProxies(t, table, testProxyCount, api.ProxyReport{RoutingVersion: 7, SavedWeights: weights})
+	require.Equal(t, rollout.SavedRouting{RoutingVersion: 7, Weights: weights}, table.GetSavedRouting())
 }

@@ -50,7 +50,8 @@ func (t *Table) SummarizeSite(state rollout.SiteState) rollout.SiteReport {
 // GetSavedRouting returns the newest weights that a proxy has reported to an unverified site.
 func (t *Table) GetSavedRouting() (saved rollout.SavedRouting) {
 	t.visitProxies(func(report *api.ProxyReport, _ bool) {
-		saved.IsIncomplete = saved.IsIncomplete || report.RoutingVersion == 0
+		// A proxy reports without its weights until its snapshot stream has reconnected.
+		saved.IsIncomplete = saved.IsIncomplete || report.RoutingVersion == 0 || report.SavedWeights == nil
 		if report.SavedWeights != nil && report.RoutingVersion > saved.RoutingVersion {
 			saved.RoutingVersion, saved.Weights = report.RoutingVersion, report.SavedWeights
 		}
