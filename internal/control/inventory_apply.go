@@ -209,16 +209,24 @@ func (c *changeCheck) checkResources() {
 		}
 	}
 	for _, resource := range c.applied.Resources {
-		if !isKept[resource.Name] && c.isManaged(resource.Name) {
+		if !isKept[resource.Name] && c.isManaged(resource.Name) && !c.isDetachedEverywhere(resource) {
 			c.addProblem("resource %q is adopted; run `siteshift detach %[1]s` before you remove it", resource.Name)
 		}
 	}
 }
 
+// isDetachedEverywhere asks the agents, since no detached replica verifies a restored record.
+func (c *changeCheck) isDetachedEverywhere(resource inventory.Resource) bool {
+	replicas := c.pollHealth()[resource.Name]
+	return len(replicas) == len(resource.Replicas) &&
+		!slices.ContainsFunc(replicas, func(replica api.ReplicaStatus) bool { return replica.Management != api.ManagementDetached })
+}
+
 // isManaged is also true during an adoption, which has no record yet.
 func (c *changeCheck) isManaged(resource string) bool {
+	machine := rollout.Machine{Inventory: c.applied}
 	for site, records := range c.current.Records {
-		if record := records[resource]; (record.Initialized || record.Unverified) && !record.Detached && !c.isClosed(site) {
+		if record := records[resource]; (record.Initialized || record.Unverified) && !record.Detached && !machine.IsClosed(c.current.State.Migration, site) {
 			return true
 		}
 	}

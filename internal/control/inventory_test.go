@@ -102,3 +102,20 @@ func TestRemovedProxyReturnsOnlyWithTheAppliedVersionOrANewCredential(t *testing
 		require.Len(t, runAllChecks(check, rollout.State{}), test.problemCount, name)
 	}
 }
+
+func TestResourceWithARestoredRecordIsRemovedOnlyIfEveryReplicaIsDetached(t *testing.T) {
+	detached, managed := api.ReplicaStatus{Management: api.ManagementDetached}, api.ReplicaStatus{Management: api.ManagementManaged}
+	for _, test := range []struct {
+		replicas     []api.ReplicaStatus
+		problemCount int
+	}{{[]api.ReplicaStatus{detached, detached}, 0}, {[]api.ReplicaStatus{detached, managed}, 1}, {[]api.ReplicaStatus{detached}, 1}} {
+		check := changeCheck{
+			node: &node{process: &process{}}, next: &inventory.Inventory{},
+			applied:    &inventory.Inventory{Resources: []inventory.Resource{{Name: "orders", Replicas: make([]inventory.Replica, 2)}}},
+			current:    &view.View{Records: rollout.SiteRecords{"north": {"orders": {Initialized: true, Unverified: true}}}},
+			pollHealth: func() map[string][]api.ReplicaStatus { return map[string][]api.ReplicaStatus{"orders": test.replicas} },
+		}
+		check.checkResources()
+		require.Len(t, check.problems, test.problemCount, test)
+	}
+}
