@@ -72,7 +72,12 @@ func (r *Recheck) FindBlocker(ctx context.Context, stage CheckStage) error {
 	relations, relationError := r.unlogged.listUsedRelations(ctx, stage)
 	relations = r.Transfer.RemoveCovered(relations)
 	slots, slotError := r.listNewSlots()
-	findings := preflight.CheckUsage(preflight.Usage{UnloggedRelations: relations, Slots: slots})
+	findings := preflight.CheckUsage(preflight.Usage{UnloggedRelations: relations})
+	for index, relation := range relations {
+		findings[index].Message = fmt.Sprintf("the unlogged relation %s has come into use after the handoff planned its transfer", relation)
+		findings[index].Remedy = "repeat the command while it has contents, or alter it with SET LOGGED"
+	}
+	findings = append(findings, preflight.CheckUsage(preflight.Usage{Slots: slots})...)
 	findings = append(findings, preflight.CheckDroppedSlots(r.listDroppedSlots())...)
 	blocker := preflight.JoinBlocking(preflight.ApplyWaivers(findings, r.checker.ListWaivers()))
 	return errors.Join(blocker, relationError, slotError, r.findNewSequence(), r.findSettingChange())
