@@ -5,4 +5,4 @@
 - **Cause:** `synchronized_standby_slots` named the physical slot that the adoption drops. PostgreSQL lets nobody else advance or drop a synchronized slot.
 - **Fix:** `adopt` and its dry run decline both before any change, and name the remedy. Overriding the setting was rejected: a new argument would restart every standby at an upgrade.
 - **Test:** `TestInspectionDeclinesTheFailoverSlotsOfPostgreSQL`, on PostgreSQL 17 or later.
-- **Cost:** The operator reloads the primary and restarts such a standby first. A standby that is adopted while stopped is not checked.
+- **Cost:** The operator reloads the primary and restarts such a standby first.

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
 )
 
@@ -29,11 +32,25 @@ func TestInspectionDeclinesTheFailoverSlotsOfPostgreSQL(t *testing.T) {
 	require.NotContains(t, listProblems(standby), "synchronized")
 	runSQL("SELECT pg_create_logical_replication_slot('ledger', 'test_decoding', failover => true)")
 	for deadline, isSynced := time.Now().Add(time.Minute), false; !isSynced; time.Sleep(10 * time.Millisecond) {
+		// The copy stays temporary until the original has passed the standby's horizon.
+		runSQL("SELECT pg_log_standby_snapshot()", "SELECT pg_logical_emit_message(false, '', '', true)", "SELECT pg_replication_slot_advance('ledger', pg_current_wal_lsn())")
+		var lsn string
+		require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_current_wal_flush_lsn()::text").Scan(&lsn))
+		require.Eventually(t, func() bool {
+			return standby.Pool.QueryRow(t.Context(), "SELECT WHERE pg_last_wal_replay_lsn() >= $1::text::pg_lsn", lsn).Scan() == nil
+		}, time.Minute, 10*time.Millisecond)
 		_, err := reader.Exec(t.Context(), "SELECT pg_sync_replication_slots()")
 		require.True(t, time.Now().Before(deadline), "the slot is not synchronized: %v", err)
-		require.NoError(t, reader.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_replication_slots)").Scan(&isSynced))
+		require.NoError(t, reader.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE NOT temporary)").Scan(&isSynced))
 	}
 	require.Contains(t, listProblems(standby), "PostgreSQL has synchronized the slot ledger")
+	require.NoError(t, standby.StopGracefully(t.Context()))
+	require.Contains(t, listProblems(standby), "PostgreSQL has synchronized the slot ledger")
+	for _, name := range []string{"plain", "ledger"} {
+		state, err := os.ReadFile(filepath.Join(primary.DataDirectory, "pg_replslot", name, "state"))
+		require.NoError(t, err)
+		require.False(t, pgdata.IsSlotSynced(state), name)
+	}
 
 	const expected = `synchronized_standby_slots is "standby"`
 	runSQL("ALTER SYSTEM SET synchronized_standby_slots = standby", "SELECT pg_reload_conf()")

@@ -1,41 +1,38 @@
 package adoption
 
 import (
-	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 
-	"github.com/jackc/pgx/v5"
-
-	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 )
 
 // standbySlotsSettingName exists from PostgreSQL 17 on.
 const standbySlotsSettingName = "synchronized_standby_slots"
 
-// describeFailoverSlots returns the problems of PostgreSQL's own failover of logical slots, which needs standbys with physical slots.
-func describeFailoverSlots(dataDirectory, standbySlots string, syncedNames []string) (problems []string) {
-	if standbySlots != "" {
-		problems = append(problems, fmt.Sprintf("%s is %q, but the agents' standbys use no slots, so the consumers of failover slots would wait for ever; "+
-			"set it to '' and reload the server, since the agents replicate the logical slots", standbySlotsSettingName, standbySlots))
+// checkStandbySlots returns the problem of a server whose standbySlotsSettingName is value, unless the inventory overrides that.
+func (a *Adopter) checkStandbySlots(value string) (problems []string) {
+	if override, isOverridden := a.Configuration.GetInventorySettings()[standbySlotsSettingName]; isOverridden {
+		value = override
 	}
-	for _, name := range syncedNames {
-		problems = append(problems, fmt.Sprintf("PostgreSQL has synchronized the slot %s, so the agent can neither advance nor replace it; "+
-			"stop this standby, set sync_replication_slots = off, remove %s, and start it again", name, filepath.Join(dataDirectory, "pg_replslot", name)))
+	if value == "" {
+		return nil
 	}
-	return problems
+	return []string{fmt.Sprintf("%s is %q, but the agents' standbys use no slots, so the consumers of failover slots would wait for ever; "+
+		"set it to '' and reload the server, since the agents replicate the logical slots", standbySlotsSettingName, value)}
 }
 
-// findFailoverSlots returns describeFailoverSlots of the running server.
-func (a *Adopter) findFailoverSlots(ctx context.Context, settings map[string]serverSetting) (problems []string, err error) {
-	const query = `SELECT array(SELECT slot_name::text FROM pg_replication_slots AS slot WHERE pg_is_in_recovery() AND to_jsonb(slot) ->> 'synced' = 'true')`
-	var syncedNames []string
-	err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, query).Scan(&syncedNames)
-	})
-	standbySlots, isOverridden := a.Configuration.GetInventorySettings()[standbySlotsSettingName]
-	if !isOverridden {
-		standbySlots = settings[standbySlotsSettingName].Value
+// findSyncedSlots returns a problem for each slot of a running or stopped standby that PostgreSQL has synchronized.
+func (a *Adopter) findSyncedSlots() (problems []string) {
+	// The server reports an unreadable slot itself.
+	entries, _ := os.ReadDir(filepath.Join(a.DataDirectory, "pg_replslot"))
+	for _, entry := range entries {
+		directory := filepath.Join(a.DataDirectory, "pg_replslot", entry.Name())
+		if state, _ := os.ReadFile(filepath.Join(directory, "state")); pgdata.IsSlotSynced(state) {
+			problems = append(problems, fmt.Sprintf("PostgreSQL has synchronized the slot %s, so the agent can neither advance nor replace it; "+
+				"stop this standby, set sync_replication_slots = off, and remove %s", entry.Name(), directory))
+		}
 	}
-	return describeFailoverSlots(a.DataDirectory, standbySlots, syncedNames), err
+	return problems
 }

@@ -79,6 +79,9 @@ func (a *Adopter) Inspect(ctx context.Context, primary *api.Inspection) api.Insp
 	if inspection.Server == api.ServerStopped {
 		a.inspectStoppedServer(ctx, &inspection)
 	}
+	if inspection.IsInRecovery || inspection.Server == api.ServerStandby {
+		inspection.Problems = append(inspection.Problems, a.findSyncedSlots()...)
+	}
 	if inspection.Server == api.ServerStopped || inspection.Server == api.ServerStandby {
 		inspection.LogTail = a.ReadLogTail()
 	}
@@ -177,12 +180,11 @@ func (a *Adopter) inspectServer(ctx context.Context, inspection *api.Inspection)
 		inspection.Problems = append(inspection.Problems,
 			fmt.Sprintf("the agent needs a replication connection over the Unix socket; "+accessRemedy+": %[2]v", a.Resource.AdminUser, err))
 	}
-	slotProblems, slotError := a.findFailoverSlots(ctx, settings)
-	inspection.Problems = append(inspection.Problems, slotProblems...)
+	inspection.Problems = append(inspection.Problems, a.checkStandbySlots(settings[standbySlotsSettingName].Value)...)
 	settingChanges, settingError := a.listChanges(ctx, settings)
 	subscriptionChanges, err := a.listSubscriptionChanges(ctx)
 	inspection.Changes = slices.Concat(settingChanges, subscriptionChanges)
-	return errors.Join(slotError, settingError, err)
+	return errors.Join(settingError, err)
 }
 
 const codeTooManyConnections = "53300"

@@ -35,7 +35,7 @@ func (a *Adopter) inspectStoppedServer(ctx context.Context, inspection *api.Insp
 		}
 	}
 	inspection.Problems = append(inspection.Problems, a.findLinkedFiles(settings)...)
-	inspection.Problems = append(inspection.Problems, describeFailoverSlots(a.DataDirectory, readSetting(standbySlotsSettingName), nil)...)
+	inspection.Problems = append(inspection.Problems, a.checkStandbySlots(readSetting(standbySlotsSettingName))...)
 	if readSetting("wal_level") == "minimal" {
 		inspection.Problems = append(inspection.Problems, "wal_level is minimal, so the data cannot start as a standby"+remedy)
 	}

@@ -25,3 +25,9 @@ func ParseSlotRestartLSN(state []byte) (domain.LSN, error) {
 	}
 	return domain.LSN(binary.NativeEndian.Uint64(state[restartLSNOffset:])), nil
 }
+
+// IsSlotSynced reports whether state is the file of a slot that PostgreSQL 17 or later has copied from its primary.
+func IsSlotSynced(state []byte) bool {
+	const versionOffset, minVersion, syncedOffset = 8, 5, 193
+	return len(state) > syncedOffset && binary.NativeEndian.Uint32(state[versionOffset:]) >= minVersion && state[syncedOffset] != 0
+}
