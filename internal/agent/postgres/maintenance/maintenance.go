@@ -147,8 +147,10 @@ func (m *Maintainer) Run(ctx context.Context) {
 	for clock.Sleep(ctx, clock.UntilTick(readerCheckInterval)) == nil {
 		state := m.GetState()
 		goal, isReached, policy := state.Goal, state.ReachedGoalID == state.Goal.ID, state.Tunnel
-		if state.IsTracking && !policy.IsDryRun || policy.IsMarkerOverdue || policy.DialEpoch != lastEpoch {
-			lastEpoch = policy.DialEpoch
+		// The first epoch that the agent sees is usually not new. If it is, and its primary waits, the marker becomes overdue.
+		isNewEpoch := lastEpoch != 0 && policy.DialEpoch != lastEpoch
+		lastEpoch = policy.DialEpoch
+		if state.IsTracking && !policy.IsDryRun || policy.IsMarkerOverdue || isNewEpoch {
 			m.expectTakeover()
 		}
 		if goal.ID != taskGoal.ID {

@@ -4,19 +4,35 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
-	"siteshift.example/siteshift/test/knownbug"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
-func TestKnownBugTheStartOfAnAgentCountsAsANewEpoch(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	m := &Maintainer{Config: Config{Server: &postgres.Engine{Instance: &instance.Instance{}}, GetState: func() (state State) {
+func TestTheStartOfAnAgentDoesNotCountAsANewEpoch(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		policies   []ownership.TunnelPolicy
+		isTakeover bool
+	}{
+		"first epoch":    {[]ownership.TunnelPolicy{{DialEpoch: 1}}, false},
+		"late record":    {[]ownership.TunnelPolicy{{}, {DialEpoch: 1}}, false},
+		"new epoch":      {[]ownership.TunnelPolicy{{DialEpoch: 1}, {DialEpoch: 2}}, true},
+		"overdue marker": {[]ownership.TunnelPolicy{{DialEpoch: 2, IsMarkerOverdue: true}}, true},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		policies := testCase.policies
+		m := &Maintainer{Config: Config{Server: &postgres.Engine{Instance: &instance.Instance{}}, GetState: func() (state State) {
+			if state.Tunnel = policies[0]; len(policies) > 1 {
+				policies = policies[1:]
+			} else {
+				cancel()
+			}
+			return state
+		}}}
+		m.Run(ctx)
 		cancel()
-		state.Tunnel.DialEpoch = 1
-		return state
-	}}}
-	m.Run(ctx)
-	knownbug.Expect(t, "D71", m.takeoverEnd.Load() != 0, "a restarted agent ends conflicting readers although the epoch has not changed")
+		assert.Equal(t, testCase.isTakeover, m.takeoverEnd.Load() != 0, name)
+	}
 }
