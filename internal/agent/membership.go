@@ -100,8 +100,10 @@ func (r *replica) hasOutdatedStandbyNames(inv *inventory.Inventory, resource inv
 	isUnknown := func(name string) bool {
 		return !slices.ContainsFunc(r.config.Replicas, func(replica inventory.Replica) bool { return replica.GetStandbyName() == name })
 	}
+	// After two replacements, a host can have the name of one earlier replica and the standby name of another.
+	isRenamed := !slices.Equal(listStandbyNames(r.config, []string{self}), listStandbyNames(resource, []string{self}))
 	return r.management.Get().GetState().IsAdopted() && !r.nodeConfig.IsReadReplica &&
-		slices.ContainsFunc(listStandbyNames(resource, append(inv.ListSitePeers(resource, self), self)), isUnknown)
+		(isRenamed || slices.ContainsFunc(listStandbyNames(resource, inv.ListSitePeers(resource, self)), isUnknown))
 }
 
 // removeReplica stops the server, if the agent manages it, and leaves its data.

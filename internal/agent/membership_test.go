@@ -44,6 +44,9 @@ func TestOnlyAReplicaThatWasCreatedWithoutInheritedStandbyNamesIsOutdated(t *tes
 	management, err := engine.OpenManagementFile(domain.KindRedis, inventory.Replica{DataDirectory: t.TempDir()})
 	require.NoError(t, err)
 	require.NoError(t, management.Update(func(m *engine.Management) { m.IsAdopted = true }))
+	exchanged := &replica{agent: &agent{config: inv.Agents[1]}, management: management}
+	exchanged.config.Replicas = []inventory.Replica{{Agent: "kept"}, {Agent: "added"}, {Agent: "removed"}}
+	require.True(t, exchanged.hasOutdatedStandbyNames(inv, applied), "its own standby name is that of a former peer")
 	for peerAtStart, expected := range map[string]bool{"removed": false, "added": true} {
 		r := &replica{agent: &agent{config: inv.Agents[0]}, management: management}
 		r.config.Replicas = []inventory.Replica{{Agent: "kept"}, {Agent: peerAtStart}}
