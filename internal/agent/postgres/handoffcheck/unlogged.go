@@ -234,18 +234,31 @@ func (u *unloggedInspector) queryContents(ctx context.Context, file string, stag
 
 var errRowFound = errors.New("the table has a row")
 
-// rowDetector ends a COPY at its first row.
-type rowDetector struct{}
+// rowDetector ends a COPY once its output exceeds maxByteCount.
+type rowDetector struct{ byteCount, maxByteCount int }
 
-func (rowDetector) Write([]byte) (int, error) { return 0, errRowFound }
-
-// hasRow closes connection if the table has a row. To plan a SELECT, the server would run the functions of its indexes as the superuser.
-func hasRow(ctx context.Context, connection *pgx.Conn, table *unloggedRelation) (bool, error) {
-	_, err := connection.PgConn().CopyTo(ctx, rowDetector{}, "COPY "+table.identifier+" TO STDOUT (ENCODING 'SQL_ASCII')")
-	if errors.Is(err, errRowFound) {
-		return true, nil
+func (d *rowDetector) Write(row []byte) (int, error) {
+	if d.byteCount += len(row); d.byteCount > d.maxByteCount {
+		return 0, errRowFound
 	}
-	return false, err
+	return len(row), nil
+}
+
+// hasRow closes connection if it has read only some of the rows. To plan a SELECT, the server would run the functions of the table's indexes as the superuser.
+func hasRow(ctx context.Context, connection *pgx.Conn, table *unloggedRelation) (bool, error) {
+	var detector rowDetector
+	if isBeforeHold := connection.PgConn().TxStatus() == 'I'; isBeforeHold {
+		// Reading this much costs less than a new login.
+		detector.maxByteCount = 256 << 10
+	}
+	_, err := connection.PgConn().CopyTo(ctx, &detector, "COPY "+table.identifier+" TO STDOUT (ENCODING 'SQL_ASCII')")
+	if detector.byteCount == 0 {
+		return false, err
+	}
+	if err != nil {
+		_ = connection.Close(ctx)
+	}
+	return true, nil
 }
 
 func hasAdvanced(ctx context.Context, connection *pgx.Conn, sequence *unloggedRelation) (isUsed bool, err error) {
