@@ -18,6 +18,9 @@ import (
 const (
 	// scriptPath is in the directory that PostgreSQL empties at its start.
 	scriptPath = "base/pgsql_tmp/pgsql_tmp_siteshift"
+	// statusPath has the epoch and the sealed position of an installation. It outlasts a restart of the agent, but not of the server.
+	statusPath   = scriptPath + ".status"
+	statusFormat = "%d %d %d\n"
 	// InstallCommand is the recovery_end_command of every server.
 	InstallCommand = "test ! -e " + scriptPath + " || . " + scriptPath
 
@@ -114,6 +117,9 @@ func (s *Server) PrepareInstallation(logEnd domain.Position, epoch domain.Epoch)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	// Only a warning depends on this file.
+	status := fmt.Appendf(nil, statusFormat, epoch, logEnd.Timeline, logEnd.LSN)
+	_ = os.WriteFile(filepath.Join(s.DataDirectory, statusPath), status, 0o600)
 	return os.WriteFile(path, script, 0o600)
 }
 
@@ -125,7 +131,7 @@ func (s *Server) FinishInstallation() (failures error) {
 	for _, file := range s.getInstallation().Files {
 		if files.IsPresent(filepath.Join(s.DataDirectory, file.StagingPath)) {
 			s.installation.Store(nil)
-			return errors.New("recovery_end_command has not run, so they are empty")
+			return errors.Join(errors.New("recovery_end_command has not run, so they are empty"), files.RemoveIfPresent(filepath.Join(s.DataDirectory, statusPath)))
 		}
 		if installed, err := os.Open(filepath.Join(s.DataDirectory, file.Path)); err == nil {
 			failures = errors.Join(failures, installed.Sync(), installed.Close())
@@ -143,5 +149,11 @@ func (s *Server) GetInstalledPosition(epoch domain.Epoch) domain.Position {
 	if last := s.getInstallation(); last.epoch == epoch {
 		return last.SealedPosition
 	}
-	return domain.Position{}
+	var installedEpoch domain.Epoch
+	var sealed domain.Position
+	status, _ := os.ReadFile(filepath.Join(s.DataDirectory, statusPath))
+	if _, err := fmt.Sscanf(string(status), statusFormat, &installedEpoch, &sealed.Timeline, &sealed.LSN); err != nil || installedEpoch != epoch {
+		return domain.Position{}
+	}
+	return sealed
 }

@@ -160,6 +160,9 @@ func TestARestartedAgentInstallsOnlyIntactFilesAtTheSealedPosition(t *testing.T)
 			_, err := os.Stat(filepath.Join(server.DataDirectory, scriptPath))
 			require.Equal(t, testCase.expected == sealed, err == nil)
 			server.DiscardStaged()
+			restarted := &Server{DataDirectory: server.DataDirectory}
+			require.Equal(t, testCase.expected, restarted.GetInstalledPosition(3))
+			require.Zero(t, restarted.GetInstalledPosition(4))
 			require.NoDirExists(t, filepath.Join(server.DataDirectory, "base", stagingDirectory))
 		})
 	}
