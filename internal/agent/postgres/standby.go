@@ -187,6 +187,16 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	if err != nil {
 		return false, err
 	}
+	if !replica.IsRunning {
+		// describeReplica has handled an unreadable directory.
+		lostNames, _ := pgdata.ListLostStamps(e.DataDirectory)
+		for _, name := range lostNames {
+			// An upstream that has dropped the tablespace lacks nothing, and the replay may move a database out of the old files.
+			if _, isListed := source.Tablespaces[name]; !isListed {
+				source.Tablespaces[name] = true
+			}
+		}
+	}
 	logEnd := replica.LogEnd
 	action := repair.ChooseAction(replica, source)
 	if action >= repair.Rewind && (replica.IsStray || e.hasManualStart()) {

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -130,6 +131,26 @@ func TestAnEmptyLinkIsRemovedOnlyIfItsTablespaceWasDropped(t *testing.T) {
 	tablespaces, err := e.readTablespaces()
 	require.NoError(t, err)
 	require.Equal(t, []string{"pg_tblspc/16384"}, tablespaces.ListMissing())
+}
+
+func TestAnOldTablespaceDiskIsCopiedAlthoughTheUpstreamHasDroppedIt(t *testing.T) {
+	t.Parallel()
+	e := newManagedEngine(t, testserver.StartPostgres(t, "allow_in_place_tablespaces=on", "restart_after_crash=off"))
+	description, err := e.Describe(t.Context())
+	require.NoError(t, err)
+	e.upstreamSystemID = description.SystemID
+	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE retired LOCATION ''")
+	e.KillServer()
+	require.NoError(t, errors.Join(pgdata.StampTablespaces(e.DataDirectory, false), os.Symlink(t.TempDir(), filepath.Join(e.DataDirectory, "pg_tblspc", "20000"))))
+	isRepaired, err := e.repairReplica(t.Context(), rebuildUpstream{}, description)
+	require.NoError(t, err)
+	require.False(t, isRepaired, "an intact tablespace, and a link that a copy has left behind")
+
+	stamps, err := filepath.Glob(filepath.Join(e.DataDirectory, "pg_tblspc/*/*/pgsql_tmp.*"))
+	require.NoError(t, errors.Join(err, os.Remove(stamps[0])))
+	_, err = e.repairReplica(t.Context(), rebuildUpstream{}, description)
+	require.ErrorIs(t, err, net.ErrClosed, "the error of DialCopy")
+	require.Equal(t, "the files of [pg_tblspc/16384] are missing", e.copyReason)
 }
 
 func TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation(t *testing.T) {

@@ -87,6 +87,17 @@ func ReadTablespaces(dataDirectory string) (Tablespaces, error) {
 	return tablespaces, nil
 }
 
+// ListLostStamps returns the missing tablespaces that have been stamped, which a link that a copy has left behind has not.
+func ListLostStamps(dataDirectory string) (names []string, err error) {
+	list, err := listTablespaces(dataDirectory)
+	for _, t := range list {
+		if t.expectedStamp != "" && !t.isCurrent() {
+			names = append(names, t.getLinkName())
+		}
+	}
+	return names, err
+}
+
 // StampTablespaces records that each current tablespace holds the last checkpoint. The replay repairs a disk that is only as old as that.
 // restoresStamps is for a running primary, on which a DROP TABLESPACE that fails removes a stamp, and nothing recreates a lost directory.
 func StampTablespaces(dataDirectory string, restoresStamps bool) error {
