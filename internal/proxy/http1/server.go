@@ -196,6 +196,10 @@ func (s *Server) runStandardHandler(connection *serverConnection, writer http.Re
 	}
 	connection.hasUnreadBody = request.ContentLength != 0 && !body.hasEnded.Load()
 	connection.discardsOnClose.Store(connection.hasUnreadBody && connection.isUploadRejected)
+	if connection.hasUnreadBody && !connection.isUploadRejected {
+		// net/http goes on to read up to 256 KiB of the body, and may first clear a deadline that is set now.
+		time.AfterFunc(resetDelay, func() { _ = connection.SetReadDeadline(time.Unix(1, 0)) })
+	}
 }
 
 // cancellingBody cancels a request whose client has aborted the upload.
