@@ -84,7 +84,8 @@ func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, 
 	for isSubmitted, startedAt := false, time.Now(); ; {
 		next := poll{groupIndex: groupIndex}
 		if isSubmitted {
-			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.GetProgress, &request)
+			// A hedged call may still encode its request after another has been answered.
+			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.GetProgress, new(request))
 		} else {
 			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.SubmitCommand, &api.SubmitCommandRequest{Command: command})
 		}
