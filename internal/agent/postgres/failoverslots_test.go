@@ -46,6 +46,13 @@ func TestInspectionDeclinesTheFailoverSlotsOfPostgreSQL(t *testing.T) {
 	require.Contains(t, listProblems(standby), "PostgreSQL has synchronized the slot ledger")
 	require.NoError(t, standby.StopGracefully(t.Context()))
 	require.Contains(t, listProblems(standby), "PostgreSQL has synchronized the slot ledger")
+	promoted := newTestEngine(t, server.StartCopy(t, func(directory string) { require.NoError(t, os.Rename(standby.DataDirectory, directory)) }, "wal_level=logical"))
+	runAtPromoted := instancetest.OpenSession(t, promoted.Instance)
+	runAtPromoted("SELECT pg_promote()")
+	require.Contains(t, listProblems(promoted), "pg_copy_logical_replication_slot")
+	runAtPromoted("SELECT pg_copy_logical_replication_slot('ledger', 'other')", "SELECT pg_drop_replication_slot('ledger')",
+		"SELECT pg_copy_logical_replication_slot('other', 'ledger')", "SELECT pg_drop_replication_slot('other')")
+	require.NotContains(t, listProblems(promoted), "synchronized")
 	for _, name := range []string{"plain", "ledger"} {
 		state, err := os.ReadFile(filepath.Join(primary.DataDirectory, "pg_replslot", name, "state"))
 		require.NoError(t, err)

@@ -23,15 +23,18 @@ func (a *Adopter) checkStandbySlots(value string) (problems []string) {
 		"set it to '' and reload the server, since the agents replicate the logical slots", standbySlotsSettingName, value)}
 }
 
-// findSyncedSlots returns a problem for each slot of a running or stopped standby that PostgreSQL has synchronized.
-func (a *Adopter) findSyncedSlots() (problems []string) {
+// findSyncedSlots returns a problem for each slot of a running or stopped server that PostgreSQL has synchronized. A promotion keeps that flag.
+func (a *Adopter) findSyncedSlots(isStandby bool) (problems []string) {
 	// The server reports an unreadable slot itself.
 	entries, _ := os.ReadDir(filepath.Join(a.DataDirectory, "pg_replslot"))
 	for _, entry := range entries {
 		directory := filepath.Join(a.DataDirectory, "pg_replslot", entry.Name())
 		if state, _ := os.ReadFile(filepath.Join(directory, "state")); pgdata.IsSlotSynced(state) {
-			problems = append(problems, fmt.Sprintf("PostgreSQL has synchronized the slot %s, so the agent can neither advance nor replace it; "+
-				"stop this standby, set sync_replication_slots = off, and remove %s", entry.Name(), directory))
+			remedy := "stop its consumer, copy it to another name with pg_copy_logical_replication_slot, drop it, copy it back, and drop the first copy"
+			if isStandby {
+				remedy = "stop this standby, set sync_replication_slots = off, and remove " + directory
+			}
+			problems = append(problems, fmt.Sprintf("PostgreSQL has synchronized the slot %s, so no agent could advance it on a standby; %s", entry.Name(), remedy))
 		}
 	}
 	return problems

@@ -79,9 +79,7 @@ func (a *Adopter) Inspect(ctx context.Context, primary *api.Inspection) api.Insp
 	if inspection.Server == api.ServerStopped {
 		a.inspectStoppedServer(ctx, &inspection)
 	}
-	if inspection.IsInRecovery || inspection.Server == api.ServerStandby {
-		inspection.Problems = append(inspection.Problems, a.findSyncedSlots()...)
-	}
+	inspection.Problems = append(inspection.Problems, a.findSyncedSlots(inspection.IsInRecovery || inspection.Server == api.ServerStandby)...)
 	if inspection.Server == api.ServerStopped || inspection.Server == api.ServerStandby {
 		inspection.LogTail = a.ReadLogTail()
 	}
