@@ -119,3 +119,33 @@ func TestKnownBugRestoreOfBothStoresWithoutProxiesLowersAJobsEpoch(t *testing.T)
 	c.runUntil("the job runs", func() bool { return c.isJobRunning(north) })
 	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the job starts in the epoch of the backups")
 }
+
+func TestKnownBugNewerBackupOfTheOtherSiteLowersAJobsEpoch(t *testing.T) {
+	c := startClusterAt(t, 5).addHooksAndJob()
+	c.inv.Hooks = nil
+	olderBackup := c.sites[north].state
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 20))
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	restoreStores()
+	previousEpoch := c.effects.lastRun.Epoch
+	c.sites[north].state, c.effects.lastRun = olderBackup, api.JobStatus{}
+	c.runUntil("the job runs", func() bool { return c.effects.lastRun.Epoch > 0 })
+	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the job starts in the epoch of the newer backup")
+}
+
+func TestKnownBugRestoredSiteStartsAJobBeforeTheHomeSiteRevokesIt(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob()
+	c.inv.Hooks = nil
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.runFor(time.Second)
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	restoreStores()
+	previousEpoch := c.effects.lastRun.Epoch
+	c.sites[north].savedRouting.IsIncomplete, c.effects.lastRun = true, api.JobStatus{}
+	c.runUntil("the job runs", func() bool { return c.effects.lastRun.Epoch > 0 })
+	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the other site starts the job in the epoch of the backups")
+}
