@@ -90,6 +90,8 @@ func (s *session) serveParked(current *status) error {
 		}
 		if current.mode == modeOpen && s.stateErr == nil {
 			s.retainServer()
+		} else if releaser, canRelease := s.protocol.(driver.LockReleaser); canRelease && s.hasMovableServer() {
+			s.sendFinalRequest(releaser.EncodeLockRelease())
 		}
 		return s.redirect(current.getRoute(s.route))
 	}
@@ -122,6 +124,14 @@ func (s *session) serveParked(current *status) error {
 		return nil
 	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
 		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
+	}
+}
+
+// sendFinalRequest precedes the close of the server connection. It awaits no reply, since the server may be suspended.
+func (s *session) sendFinalRequest(request []byte) {
+	if request != nil {
+		_, _ = timedExchanges{s.server}.Write(request)
+		_ = eventloop.Unwrap(s.server.Conn).Flush() // The close has the same effect, later.
 	}
 }
 

@@ -167,6 +167,12 @@ type EmptyTransactionEnder interface {
 	EndEmptyTransaction() []byte
 }
 
+// LockReleaser is a Session whose locks can outlast the close of its server connection.
+type LockReleaser interface {
+	// EncodeLockRelease returns the request that should precede that close, or nil.
+	EncodeLockRelease() []byte
+}
+
 // KeyPeeker is a Session of a cache.
 type KeyPeeker interface {
 	// PeekKeys returns those keys of the next command that are complete in input, and consumes nothing.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -84,6 +85,18 @@ func (s *Session) applyLocks(server io.ReadWriter, stage driver.Stage) error {
 	}
 	s.process.locks = expected
 	return err
+}
+
+var _ driver.LockReleaser = (*Session)(nil)
+
+// EncodeLockRelease implements driver.LockReleaser. An exiting server process keeps its advisory locks until a standby has
+// confirmed the drop of its temporary tables, and no standby can while the agent restarts.
+func (s *Session) EncodeLockRelease() []byte {
+	// The tables come first.
+	if len(s.state.Locks) == 0 || len(s.state.Objects) == 0 || !strings.HasPrefix(s.state.Objects[0].Text, "CREATE") {
+		return nil
+	}
+	return pgwire.AppendMessage(nil, pgwire.RequestQuery, []byte("SELECT pg_catalog.pg_advisory_unlock_all()\x00"))
 }
 
 // applyChannels makes the server process listen. A standby refuses that.
