@@ -118,6 +118,7 @@ func GrowStack() {
 }
 
 // IsUploadRejected reports whether a response with status tells the client that its request body has not been used.
+// A server error can follow the use of any part of it.
 func IsUploadRejected(status int) bool {
-	return status >= http.StatusMultipleChoices && status != http.StatusFound && status != http.StatusSeeOther
+	return status >= http.StatusMultipleChoices && status < http.StatusInternalServerError && status != http.StatusFound && status != http.StatusSeeOther
 }

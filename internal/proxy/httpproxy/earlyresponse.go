@@ -16,7 +16,7 @@ const uploadIdleTimeout = 10 * time.Second
 // finishUpload follows a complete response, which an instance may send before it reads the body. Clients stop
 // sending at a status that rejects the request.
 func (c *call) finishUpload(exchange httpmessage.ResponseBody) {
-	if httpmessage.IsUploadRejected(c.response.StatusCode) {
+	if endsUpload(c.response.StatusCode) {
 		return
 	}
 	if stream := c.body.stream; stream != nil && !stream.isFinished.Load() {
@@ -32,4 +32,8 @@ func (c *call) finishUpload(exchange httpmessage.ResponseBody) {
 		}()
 	}
 	exchange.AwaitUpload()
+}
+
+func endsUpload(status int) bool {
+	return httpmessage.IsUploadRejected(status) || status >= http.StatusInternalServerError
 }

@@ -170,7 +170,7 @@ func (c *call) writeResponse(isBodyDue bool) error {
 			header[name] = nil
 		}
 	}
-	if httpmessage.IsUploadRejected(c.response.StatusCode) || c.response.Close {
+	if endsUpload(c.response.StatusCode) || c.response.Close {
 		c.closeIfUploading()
 	}
 	c.writer.WriteHeader(c.response.StatusCode)

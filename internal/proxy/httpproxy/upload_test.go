@@ -217,3 +217,17 @@ func TestAnAcceptedUploadThatItsInstanceAbandonsFails(t *testing.T) {
 		require.Error(t, err, framing)
 	}
 }
+
+func TestAStreamedUploadFailsOnceItsInstanceHasLeftWithoutAResponse(t *testing.T) {
+	const size = 256 << 20
+	listener := openListener(t)
+	go link.ServeConnections(t.Context(), listener, func(_ context.Context, connection net.Conn) {
+		_, _ = http.ReadRequest(bufio.NewReader(connection))
+	})
+	instances := []string{listener.Addr().String()}
+	connection, reader := newFixture(t, instances, instances).dialIngress(t)
+	fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: orders\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n", size)
+	require.Equal(t, http.StatusBadGateway, readResult(t, reader, http.MethodPost).status)
+	_, err := connection.Write(make([]byte, size))
+	require.Error(t, err)
+}
