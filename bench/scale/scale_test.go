@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -18,6 +19,8 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/fault/history"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -62,17 +65,33 @@ func TestTinyEstateMigratesWithoutViolation(t *testing.T) {
 	require.NoError(t, runCommand(ctx, "check"))
 	reportError := runCommand(ctx, "report", "--state-duration", "500ms")
 	t.Log(report.String())
-	require.NoError(t, reportError)
 
 	d, err := openDeployment(directory)
 	require.NoError(t, err)
 	r, err := readResults(d, outputDirectory)
 	require.NoError(t, err)
+	if reportError != nil && runtime.NumCPU() <= saturatedCoreCount && hasOnlyStallViolations(reportError, r) {
+		knownbug.Expect(t, "C12", true, reportError.Error())
+	} else {
+		require.NoError(t, reportError)
+	}
 	require.Zero(t, r.verdict.ErrorCount)
 	require.Greater(t, r.verdict.AcknowledgedWriteCount, 100)
 	require.Equal(t, api.CommandMoveControl, r.commands[len(r.commands)-1].record.Command.Kind)
 	require.Regexp(t, `database proxy, without a fault: median [1-9]\d* ms.* of [4-9]\n`, report.String())
 	require.Regexp(t, `Rollback at .* of 2 `, report.String())
+}
+
+// saturatedCoreCount is the number of cores that the estate saturates, so that writes can stall for over 5 s (C12).
+const saturatedCoreCount = 2
+
+// hasOnlyStallViolations reports whether every cause of reportError is a write stall.
+func hasOnlyStallViolations(reportError error, r *results) bool {
+	otherCounts := history.Check(r.histories...).ViolationCounts
+	delete(otherCounts, history.RuleStall)
+	delete(otherCounts, history.RuleSessionStall)
+	pattern := regexp.MustCompile(`^(the checker found \d+ violations: \d+ stall_exceeded)?\n?(the recorders' history violates a promise)?$`)
+	return len(otherCounts) == 0 && pattern.MatchString(reportError.Error())
 }
 
 // writeTinySpecification describes three hosts a site on loopback addresses, and returns those.
