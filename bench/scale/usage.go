@@ -96,7 +96,7 @@ func (s *usageSampler) takeSample() (usageSample, error) {
 		}
 	}
 	sockets, err := listSockets()
-	s.addSentBytes(&sample, sockets)
+	s.addSentBytes(&sample, filterSockets(sockets, s.host.Address))
 	return sample, err
 }
 
@@ -111,6 +111,17 @@ func listSockets() (string, error) {
 	return string(output.([]byte)), err
 }
 
+// filterSockets returns the lines of sockets whose local address is localAddress.
+func filterSockets(sockets string, localAddress netip.Addr) string {
+	var lines strings.Builder
+	for line := range strings.Lines(sockets) {
+		if fields := strings.Fields(line); len(fields) > 2 && strings.HasPrefix(fields[2], localAddress.String()+":") {
+			lines.WriteString(line)
+		}
+	}
+	return lines.String()
+}
+
 // addSentBytes misses what a connection sent between the last sample and its end.
 func (s *usageSampler) addSentBytes(sample *usageSample, sockets string) {
 	sentBytes := map[string]int64{}
@@ -123,7 +134,7 @@ func (s *usageSampler) addSentBytes(sample *usageSample, sockets string) {
 		}
 		local, _ := netip.ParseAddrPort(fields[2])
 		remote, _ := netip.ParseAddrPort(fields[3])
-		if local.Addr() != s.host.Address || !s.remoteHosts[remote.Addr()] {
+		if !s.remoteHosts[remote.Addr()] {
 			continue
 		}
 		key := fields[2] + " " + fields[3]
