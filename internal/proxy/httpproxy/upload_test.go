@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -215,6 +216,7 @@ func TestAnAcceptedUploadThatItsInstanceAbandonsFails(t *testing.T) {
 		require.Equal(t, http.StatusAccepted, readResult(t, reader, http.MethodPost).status)
 		_, err := connection.Write(make([]byte, size))
 		require.Error(t, err, framing)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, framing)
 	}
 }
 
@@ -230,4 +232,5 @@ func TestAStreamedUploadFailsOnceItsInstanceHasLeftWithoutAResponse(t *testing.T
 	require.Equal(t, http.StatusBadGateway, readResult(t, reader, http.MethodPost).status)
 	_, err := connection.Write(make([]byte, size))
 	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -67,8 +67,11 @@ func TestAnUploadThatResumesBetweenTwoPollsIsCheckedForSilence(t *testing.T) {
 	}))
 	_, err := gate.Write(make([]byte, 8*bufferSize))
 	require.NoError(t, err)
+	backlogSent := make(chan struct{})
+	defer func() { <-backlogSent }()
 	time.AfterFunc(4*gatewire.HeartbeatInterval+closePollInterval/4, func() {
 		sendBacklog(t, client, sender)
+		close(backlogSent)
 		_, _ = io.Copy(io.Discard, receiver)
 	})
 	require.ErrorIs(t, monitor.flushRequests(gate), errAbandoned)
