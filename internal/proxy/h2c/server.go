@@ -43,16 +43,22 @@ type serverConnection struct {
 	connection
 	handler       http.Handler
 	remoteAddress string
+	// baseContext never ends.
+	baseContext context.Context
 	// pending are the requests of the last read. Their handlers start once its frames are applied.
 	pending      []*serverStream
 	handlerCount int
 	isGoingAway  bool
 }
 
-// ServeConnection serves socket, whose input starts with the client preface, until it has ended.
+// ServeConnection serves socket, whose input starts with the client preface, until it has ended. If socket has a
+// method Context, requests inherit its values.
 func (s *Server) ServeConnection(socket net.Conn) {
 	c := &serverConnection{handler: s.Handler, remoteAddress: socket.RemoteAddr().String()}
-	c.role, c.socket = c, socket
+	c.role, c.socket, c.baseContext = c, socket, context.Background()
+	if source, found := socket.(interface{ Context() context.Context }); found {
+		c.baseContext = context.WithoutCancel(source.Context())
+	}
 	c.windowSizes = windowSizes{initial: serverStreamWindowSize, largest: serverMaxWindowSize}
 	c.idleTimeout, c.closeDelay, c.lingerTimeout = s.IdleTimeout, serverCloseDelay, serverLingerTimeout
 	_ = socket.SetReadDeadline(time.Now().Add(s.HandshakeTimeout))
@@ -102,7 +108,7 @@ func (c *serverConnection) receiveHeadLocked(frame *http2.MetaHeadersFrame, _ *s
 	}
 	s := &serverStream{server: c, handler: c.handler}
 	s.openLocked(&c.connection, frame.StreamID)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(c.baseContext)
 	s.request, s.onFailure = new(http.Request).WithContext(ctx), cancel
 	if frame.Truncated {
 		s.request.ContentLength, s.handler = -1, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

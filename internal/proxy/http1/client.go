@@ -25,6 +25,8 @@ var ErrStale = fmt.Errorf("%w: the idle connection has ended", httpmessage.ErrNo
 // ClientConnection sends one request at a time. It does not read while it is idle.
 type ClientConnection struct {
 	*bufferedSocket
+	// OnClose, unless nil, is called when an exchange closes the connection.
+	OnClose     func()
 	output      messageWriter
 	release     func()
 	closeSocket func()
@@ -35,7 +37,12 @@ type ClientConnection struct {
 // NewClientConnection returns a client that calls release each time that it can take another request.
 func NewClientConnection(socket net.Conn, release func()) *ClientConnection {
 	c := &ClientConnection{bufferedSocket: newBufferedSocket(socket), release: release}
-	c.output.socket, c.closeSocket = c.Conn, func() { _ = c.Close() }
+	c.output.socket, c.closeSocket = c.Conn, func() {
+		_ = c.Close()
+		if c.OnClose != nil {
+			c.OnClose()
+		}
+	}
 	if raw, isRaw := c.Conn.(*link.RawSocket); isRaw {
 		c.exchanger = link.NewExchanger(raw, func() bool { return c.output.FlushError() == nil })
 	}

@@ -29,6 +29,7 @@ type Server struct {
 	standard           *http.Server
 	handler            http.Handler
 	serveHTTP2         func(net.Conn)
+	extendContext      func(context.Context, net.Conn) context.Context
 	maxConnectionCount int
 	isDraining         atomic.Bool
 	isShuttingDown     atomic.Bool
@@ -39,13 +40,13 @@ type Server struct {
 	connections map[*serverConnection]struct{}
 }
 
-// NewServer returns a server with the Handler, ReadHeaderTimeout and IdleTimeout of standard, which it
+// NewServer returns a server with the Handler, ConnContext, ReadHeaderTimeout and IdleTimeout of standard, which it
 // modifies. It passes each HTTP/2 connection to serveHTTP2, and closes those beyond maxConnectionCount.
 func NewServer(standard *http.Server, serveHTTP2 func(net.Conn), maxConnectionCount int) *Server {
 	s := &Server{
 		standard: standard, handler: standard.Handler, serveHTTP2: serveHTTP2, maxConnectionCount: maxConnectionCount, connections: map[*serverConnection]struct{}{},
 	}
-	s.sweepRequests = make(chan struct{}, 1)
+	s.sweepRequests, s.extendContext = make(chan struct{}, 1), standard.ConnContext
 	// The built-in handler of "OPTIONS *" would skip the check of the framing.
 	standard.Handler, standard.DisableGeneralOptionsHandler = http.HandlerFunc(s.serveStandardRequest), true
 	standard.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
@@ -78,6 +79,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			return
 		}
 		connection := newServerConnection(ctx, s, socket)
+		if s.extendContext != nil {
+			connection.ctx = s.extendContext(connection.ctx, socket)
+		}
 		s.connections[connection] = struct{}{}
 		s.requestSweep()
 		go connection.serveProtocol()

@@ -70,6 +70,9 @@ func newServerConnection(ctx context.Context, server *Server, socket net.Conn) *
 	return c
 }
 
+// Context gives the HTTP/2 server the values of the connection.
+func (c *serverConnection) Context() context.Context { return c.ctx }
+
 // Write carries the output of the other servers.
 func (c *serverConnection) Write(data []byte) (int, error) {
 	unsent := c.probe.trimOutput(data)

@@ -46,6 +46,14 @@ type call struct {
 	// isStream is set if the call is in the proxy's streamTable.
 	isStream bool
 
+	// credentials is the result of getConnectionCredentials.
+	credentials string
+	privatePool *privatePool
+	// privateConnection, unless nil, carries the next attempt.
+	privateConnection *privateConnection
+	// dependsOnLogin is set if the call may rely on earlier requests on its upstream connection.
+	dependsOnLogin bool
+
 	// servingSite is the site that received the call, or decision.Site if none did.
 	servingSite domain.Site
 	response    *http.Response

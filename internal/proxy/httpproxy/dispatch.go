@@ -23,6 +23,7 @@ var errRetryBudget = fmt.Errorf("%w: the retry budget is exhausted", errNotSent)
 func (p *Proxy) dispatchRequest(c *call) (*http.Response, error) {
 	c.service.openCount.Add(1)
 	defer c.finishDispatch()
+	c.credentials, c.privatePool = getConnectionCredentials(c.request.Header), &getClientConnection(c.request.Context()).privatePool
 	site, otherSite := c.decision.Site, p.inv.GetOtherSite(c.decision.Site)
 	canSpill := c.decision.AllowsSpillover && p.getUpstreamGroup(c.service, otherSite).hasUsableUpstream()
 
@@ -77,9 +78,13 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 	if c.body.abortCall != nil && c.origin != originPeer {
 		p.addStream(c, site, c.body.abortCall)
 	}
-	lastError := errNotSent
-	for upstream := range p.getUpstreamGroup(c.service, site).iterateUpstreams(options.isLastResort) {
-		if c.hasFailedAttempt && !c.isRetry {
+	lastError, group := errNotSent, p.getUpstreamGroup(c.service, site)
+	var preferred *upstream
+	if c.privateConnection = c.privatePool.takeConnection(c, group); c.privateConnection != nil {
+		preferred = c.privateConnection.upstream
+	}
+	for upstream := range group.iterateFrom(preferred, options.isLastResort) {
+		if c.hasFailedAttempt && !c.isRetry && c.privateConnection == nil {
 			c.isRetry = c.service.reserveRetry()
 			if !c.isRetry {
 				return nil, errRetryBudget
@@ -89,6 +94,10 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 		response, err := upstream.sendCall(c)
 		upstream.openCallCount.Add(-1)
 		c.hasFailedAttempt = true
+		if c.privateConnection != nil {
+			c.privateConnection.closeConnection()
+			c.privateConnection = nil
+		}
 		if err == nil && isRemote && response.Header.Get(notSentHeader) != "" {
 			// The peer is healthy and has no instance. Other peers know the same instances.
 			_ = response.Body.Close()

@@ -44,6 +44,19 @@ func (g upstreamGroup) iterateUpstreams(isLastResort bool) iter.Seq[*upstream] {
 	}
 }
 
+// iterateFrom yields first, unless that is nil, and then as iterateUpstreams does.
+func (g upstreamGroup) iterateFrom(first *upstream, isLastResort bool) iter.Seq[*upstream] {
+	return func(yield func(*upstream) bool) {
+		if first == nil || yield(first) {
+			g.iterateUpstreams(isLastResort)(yield)
+		}
+	}
+}
+
+func (g upstreamGroup) hasUpstream(member *upstream) bool {
+	return slices.ContainsFunc(g, func(tier []*upstream) bool { return slices.Contains(tier, member) })
+}
+
 func (g upstreamGroup) startProbes() {
 	for _, upstream := range slices.Concat(g...) {
 		upstream.startProbe()

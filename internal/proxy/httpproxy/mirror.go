@@ -25,7 +25,7 @@ const (
 // background, and counts its outcome. The client never waits for it and never sees its response.
 func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 	body, isComplete := c.body.copyBody()
-	if !isComplete || c.response.StatusCode == http.StatusSwitchingProtocols {
+	if !isComplete || c.dependsOnLogin || c.response.StatusCode == http.StatusSwitchingProtocols {
 		return
 	}
 	if c.service.mirrorCount.Add(1) > maxMirrorCount {

@@ -97,6 +97,13 @@ func (p *connectionPool) takeIdleConnection() *pooledConnection {
 	return connection
 }
 
+// isFresh reports whether connection has been idle for no longer than one that p would reuse.
+func (p *connectionPool) isFresh(connection *pooledConnection) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(connection.idleSince) <= p.getIdleLimitLocked(time.Now())
+}
+
 func (p *connectionPool) getIdleLimitLocked(now time.Time) time.Duration {
 	if now.Before(p.observationExpiry) {
 		return max(p.observedTimeout/2, minIdleTime)

@@ -29,6 +29,21 @@ const (
 	drainPollInterval = 5 * time.Millisecond
 )
 
+// clientConnection is the state that the requests of one connection share.
+type clientConnection struct {
+	privatePool privatePool
+}
+
+type clientConnectionKey struct{}
+
+// getClientConnection returns a state of its own for a request that Serve has not received.
+func getClientConnection(ctx context.Context) *clientConnection {
+	if client, found := ctx.Value(clientConnectionKey{}).(*clientConnection); found {
+		return client
+	}
+	return &clientConnection{privatePool: privatePool{ctx: ctx}}
+}
+
 // Serve serves HTTP/1.1 and cleartext HTTP/2 on listener. Closing the listener starts a drain: Serve
 // finishes the open requests and upgraded connections, and returns. The end of ctx aborts them.
 func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc) error {
@@ -42,6 +57,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc)
 			}
 			handler(writer, request)
 		}),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, clientConnectionKey{}, &clientConnection{privatePool: privatePool{ctx: ctx}})
+		},
 		MaxHeaderBytes:    maxRequestHeaderSize - 4<<10, // net/http adds the size of its buffer.
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,

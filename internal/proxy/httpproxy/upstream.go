@@ -142,6 +142,10 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 		if c.body.stream != nil {
 			request.StreamedBody = c.body.stream.openReader(u.isPeer || isGRPC(request.Header))
 		}
+		// No scheme authenticates an HTTP/2 connection.
+		if c.privateConnection != nil || c.credentials != "" && (!isGRPC(request.Header) || request.Header["Upgrade"] != nil) {
+			return u.sendPrivateRequest(c, request)
+		}
 		response, err := u.sendRequest(request)
 		if errors.Is(err, h2c.ErrRefused) {
 			c.body.markStarted()
