@@ -6,6 +6,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/transport/link"
 )
@@ -44,29 +47,32 @@ func (b *sizedBody) Close() error { return nil }
 // CopyBody copies source to destination, and calls flush before it waits for more. A large body with a
 // Content-Length passes between two sockets of this package without a copy. A source that wraps such a
 // body allows this with a method `Unwrap() io.Reader`, and still reads its first and its last byte.
-func CopyBody(destination io.Writer, source io.Reader, flush func() error) error {
+// waitTime is the time spent waiting for source, which excludes any delay by destination.
+func CopyBody(destination io.Writer, source io.Reader, flush func() error) (waitTime time.Duration, _ error) {
 	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
 	defer copyBuffers.Put(buffer)
 	for {
+		startTime := time.Now()
 		size, readError := source.Read(buffer[:])
+		waitTime += time.Since(startTime)
 		if size > 0 {
 			if _, err := destination.Write(buffer[:size]); err != nil {
-				return err
+				return waitTime, err
 			}
 		}
 		if readError == io.EOF {
-			return nil
+			return waitTime, nil
 		}
 		if err := errors.Join(readError, flush()); err != nil {
-			return err
+			return waitTime, err
 		}
 		if err := spliceBody(destination, source); err != nil {
-			return err
+			return waitTime, err
 		}
 	}
 }
 
-// spliceBody moves all but the last byte of source, or nothing if it cannot do so without a copy.
+// spliceBody moves the bytes of source that have arrived, except the last one, or nothing if it cannot do so without a copy.
 func spliceBody(destination io.Writer, source io.Reader) error {
 	switch body := source.(type) {
 	case interface{ Unwrap() io.Reader }:
@@ -76,11 +82,26 @@ func spliceBody(destination io.Writer, source io.Reader) error {
 			spliceFrom(source *net.TCPConn, size int64) (int64, error)
 		})
 		socket, isTCP := body.socket.Conn.(*link.RawSocket)
-		if size := body.remainingSize.Load(); canSplice && isTCP && size >= minSpliceSize && !body.socket.hasBufferedInput() {
-			movedSize, err := splicer.spliceFrom(socket.TCPConn, size-1)
+		for canSplice && isTCP && body.remainingSize.Load() >= minSpliceSize && !body.socket.hasBufferedInput() {
+			size := min(body.remainingSize.Load()-1, countUnreadBytes(socket.TCPConn))
+			if size == 0 {
+				break
+			}
+			movedSize, err := splicer.spliceFrom(socket.TCPConn, size)
 			body.remainingSize.Add(-movedSize)
-			return err
+			if movedSize == 0 || err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// countUnreadBytes returns 0 after an error, which the next read reports.
+func countUnreadBytes(socket *net.TCPConn) int64 {
+	var size int
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { size, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	}
+	return int64(size)
 }

@@ -122,7 +122,7 @@ func (e *exchange) uploadBody(body io.Reader, trailer http.Header) {
 	defer close(e.uploadEnded)
 	defer panics.Recover(func(error) { e.connection.closeSocket() })
 	output := &e.connection.output
-	err := CopyBody(output, body, output.FlushError)
+	_, err := CopyBody(output, body, output.FlushError)
 	if err == nil {
 		err = output.finishMessage(trailer)
 	}

@@ -65,10 +65,24 @@ func (b requestBody) copyBody() (body requestBody, isComplete bool) {
 	return requestBody{buffered: b.stream.copied}, true
 }
 
+// excludeUpload limits the time for which a response body was awaited to that since the end of the upload, whose pace the client sets.
+func (b requestBody) excludeUpload(waitTime time.Duration) time.Duration {
+	switch {
+	case b.stream == nil:
+		return waitTime
+	case b.stream.isFinished.Load():
+		return min(waitTime, time.Since(b.stream.finishTime))
+	default:
+		return 0
+	}
+}
+
 // streamedBody records how far a request body has been read.
 type streamedBody struct {
 	source                io.Reader
 	isStarted, isFinished atomic.Bool
+	// finishTime is valid once isFinished is set.
+	finishTime time.Time
 	// readEventCount counts the starts and ends of reads, so it is odd during one.
 	readEventCount atomic.Int64
 	// isCopied keeps the first bytes in copied, until they exceed maxBufferedBodySize. Other
@@ -98,7 +112,8 @@ func (b *streamedBody) Read(buffer []byte) (int, error) {
 	if b.isCopied && len(b.copied) <= maxBufferedBodySize && count > 0 {
 		b.copied = append(b.copied, buffer[:count]...)
 	}
-	if err == io.EOF {
+	if err == io.EOF && !b.isFinished.Load() {
+		b.finishTime = time.Now()
 		b.isFinished.Store(true)
 	}
 	return count, err

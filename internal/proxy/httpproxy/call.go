@@ -59,8 +59,10 @@ type call struct {
 	response    *http.Response
 	// headOutcome is what the head of response shows.
 	headOutcome api.Outcome
-	// responseTime is when the response headers arrived or the call failed.
+	// responseTime is when the response headers arrived or the call failed. The end of the call adds the body's latency.
 	responseTime time.Time
+	// bodyWaitTime is the time for which the proxy has waited for the upstream to send the response body.
+	bodyWaitTime time.Duration
 }
 
 // Nothing may use a call from callPool once its serveCall has returned.
@@ -116,6 +118,7 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 			if !isComplete && !c.isStream && outcome == api.OutcomeSuccess {
 				outcome = api.OutcomeAbandoned
 			}
+			c.responseTime = c.responseTime.Add(p.getBodyLatency(c, outcome))
 			p.finishCall(c, state, outcome, c.responseTime.Sub(startTime))
 		}()
 	}

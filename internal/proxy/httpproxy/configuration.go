@@ -53,6 +53,7 @@ func (s *service) applyDefinition(definition inventory.Service) *service {
 		addresses = append(addresses, instance.address)
 	}
 	successor := newService(definition, addresses)
+	successor.bodyProfiles = s.bodyProfiles
 	if definition.HealthPath == s.HealthPath {
 		successor.instances.Store(s.instances.Load())
 	}

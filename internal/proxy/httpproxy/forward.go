@@ -177,7 +177,9 @@ func (c *call) writeResponse(isBodyDue bool) error {
 	if !isBodyDue {
 		_ = flush() // The next write repeats the error.
 	}
-	if err := http1.CopyBody(c.writer, c.response.Body, flush); err != nil {
+	waitTime, err := http1.CopyBody(c.writer, c.response.Body, flush)
+	c.bodyWaitTime = c.body.excludeUpload(waitTime)
+	if err != nil {
 		return err
 	}
 	for name, values := range c.response.Trailer {

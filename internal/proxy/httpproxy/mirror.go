@@ -33,7 +33,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.lifetime, mirrorTimeout)
-	mirror := &call{service: c.service, baggage: c.baggage, body: body, decision: routing.Decision{Site: p.inv.TargetSite}}
+	mirror := &call{service: c.service, baggage: c.baggage, body: body, steered: c.steered, decision: routing.Decision{Site: p.inv.TargetSite}}
 	request := c.request.Clone(ctx)
 	mirror.request = request
 	mirror.baggage.isMirror, mirror.baggage.resource, mirror.baggage.trialRank = true, "", 0
@@ -53,6 +53,8 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 			return
 		} else if err == nil {
 			outcome = readMirrorOutcome(response)
+			mirror.response, mirror.bodyWaitTime = response, time.Since(startTime)-latency
+			latency += p.getBodyLatency(mirror, outcome)
 		}
 		counters.recordTargetCall(&counters.traffic.Mirror, outcome, mirror.service.getJudgedLatency(latency))
 	}()

@@ -24,10 +24,11 @@ type service struct {
 	// These count the calls that await their response headers: all of them, and those that are a
 	// retry, a spill-over or a mirror.
 	openCount, retryCount, spilloverCount, mirrorCount atomic.Int32
+	bodyProfiles                                       *bodyProfileTable
 }
 
 func newService(definition inventory.Service, addresses []string) *service {
-	s := &service{Service: definition}
+	s := &service{Service: definition, bodyProfiles: &bodyProfileTable{profiles: map[string]*bodyProfile{}}}
 	s.instances.Store(new([]*upstream))
 	s.setInstances(addresses)
 	return s

@@ -42,7 +42,7 @@ func (c *call) relayUpgradedConnection() {
 	instance, successes := c.response.Body.(io.ReadWriter), make(chan bool, 2)
 	copyDirection := func(destination io.Writer, source io.Reader) {
 		defer panics.Recover(func(error) { successes <- false })
-		err := http1.CopyBody(destination, source, func() error { return nil })
+		_, err := http1.CopyBody(destination, source, func() error { return nil })
 		successes <- err == nil && http1.CloseWrite(destination) == nil
 	}
 	// The buffer holds what the client sent directly after its request.

@@ -1,0 +1,18 @@
+# R33: latency ended at the response head
+
+**Problem.** The analysis passed a target whose heads were prompt and whose bodies were 800 ms late.
+
+**Rule.** Latency is the time to the head plus the time that the proxy waits for the upstream's body (`httpproxy/bodylatency.go`). Mirrors count alike.
+
+| Option | Result |
+|---|---|
+| Elapsed time to the last byte | Rejected: one client's calls are all in one cohort, so a slow reader or uploader would fail the target. Only waits for the upstream, after the upload, count. |
+| Stop splicing, which hides which socket is slow | Rejected: it copies every download. The proxy now splices only bytes that have arrived, and waits in a timed read. |
+| Count only bodies with a `Content-Length` | Rejected: compressed, rendered and gRPC responses have none. |
+| Treat every body that lasts over 5 s as a stream | Rejected: the slowest targets would pass. |
+| Let the source site decide for each operation | Chosen. A body of unknown length counts if at most 5% of that operation's bodies took 5 s at the source. Both sites are measured by the same rule. |
+
+**Limits.** A proxy that has never seen an operation at the source, as after a restart at weight 100, times its bodies of unknown length to the head.
+A long poll that delays its head counts as before, at both sites.
+
+**Cost.** Two clock readings for each read, one `ioctl` for each splice, and up to 256 profiles for each called service.
