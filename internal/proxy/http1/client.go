@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -158,6 +159,7 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 	}
 	e.plain.Header = http.Header{}
 	if parseResponse(head, request.Method, &e.plain) {
+		recordSpellings(e.plain.Header, head)
 		_, _ = c.reader.Discard(len(head))
 		e.sized.remainingSize.Store(e.plain.ContentLength)
 		e.sized.socket, e.body, e.plain.Body, e.response = c.bufferedSocket, &e.sized, e, &e.plain
@@ -166,7 +168,7 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 	c.readLimit = httpmessage.MaxResponseHeaderSize
 	defer func() { c.readLimit = noReadLimit }()
 	for {
-		response, err := http.ReadResponse(c.reader, request.Request) //nolint:bodyclose // Its Close would read the body to the end.
+		response, err := c.readStandardResponse(request.Request) //nolint:bodyclose // Its Close would read the body to the end.
 		if err != nil {
 			return err
 		}
@@ -184,6 +186,21 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 			request.Interim.WriteInterim(response.StatusCode, response.Header)
 		}
 	}
+}
+
+// readStandardResponse lets net/http parse one response head.
+func (c *ClientConnection) readStandardResponse(request *http.Request) (*http.Response, error) {
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	input, hasReadFailed := slices.Clone(buffered), false
+	c.observeRead = func(data []byte, err error) { input, hasReadFailed = append(input, data...), err != nil }
+	defer func() { c.observeRead = nil }()
+	response, err := http.ReadResponse(c.reader, request)
+	if err == nil {
+		recordSpellings(response.Header, string(input))
+	} else if !hasReadFailed {
+		err = httpmessage.InvalidResponseError{Cause: err}
+	}
+	return response, err
 }
 
 // Read releases the connection at the end of the body.

@@ -134,8 +134,10 @@ func appendField(buffer []byte, name, value string) []byte {
 
 // appendFields appends the fields of header, except those that frame a body, and the empty line.
 func appendFields(buffer []byte, header http.Header) []byte {
+	spellings := header[httpmessage.NameCaseHeader]
 	for name, values := range header {
-		if name != "Content-Length" && name != "Transfer-Encoding" {
+		if name != "Content-Length" && name != "Transfer-Encoding" && name != httpmessage.NameCaseHeader {
+			name = cmp.Or(findSpelling(spellings, name), name)
 			for _, value := range values {
 				buffer = appendField(buffer, name, value)
 			}

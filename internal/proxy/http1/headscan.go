@@ -11,7 +11,7 @@ const (
 	encodingFieldPrefix = "transfer-encoding:"
 )
 
-// headScanner finds the framing fields of a request that net/http parses, which deletes those that it ignores.
+// headScanner finds the framing fields of a request that net/http parses, which deletes those that it ignores, and the spellings of its names.
 type headScanner struct {
 	// isSplittingLines makes each read end with a line, so that net/http buffers no field of the next request.
 	isSplittingLines atomic.Bool
@@ -21,10 +21,11 @@ type headScanner struct {
 	isScanning             atomic.Bool
 	lineStart              []byte
 	hasLength, hasEncoding bool
+	spellings              []string
 }
 
 func (s *headScanner) startHead() {
-	s.lineStart, s.hasLength, s.hasEncoding = s.lineStart[:0], false, false
+	s.lineStart, s.hasLength, s.hasEncoding, s.spellings = s.lineStart[:0], false, false, nil
 	s.unsplitSize.Store(0)
 	s.isSplittingLines.Store(true)
 	s.isScanning.Store(true)
@@ -33,18 +34,19 @@ func (s *headScanner) startHead() {
 // finishHead reports whether an intermediary could have framed request differently.
 func (s *headScanner) finishHead(request *http.Request) (isAmbiguous bool) {
 	s.isScanning.Store(false)
+	setSpellings(request.Header, s.spellings)
 	s.unsplitSize.Store(request.ContentLength)
 	return s.hasEncoding && (s.hasLength || !request.ProtoAtLeast(1, 1))
 }
 
 // scanLinePart takes bytes of one line.
 func (s *headScanner) scanLinePart(part []byte) {
-	s.lineStart = append(s.lineStart, part[:min(len(part), len(encodingFieldPrefix)-len(s.lineStart))]...)
+	s.lineStart = append(s.lineStart, part[:min(len(part), maxSpellingSize+len(":")-len(s.lineStart))]...)
 	if bytes.HasSuffix(part, []byte("\n")) {
 		line := bytes.ToLower(s.lineStart)
 		s.hasLength = s.hasLength || bytes.HasPrefix(line, []byte(lengthFieldPrefix))
 		s.hasEncoding = s.hasEncoding || bytes.HasPrefix(line, []byte(encodingFieldPrefix))
-		s.lineStart = s.lineStart[:0]
+		s.spellings, s.lineStart = appendSpelling(s.spellings, string(s.lineStart)), s.lineStart[:0]
 	}
 }
 

@@ -254,6 +254,7 @@ func (w drainingWriter) WriteHeader(status int) {
 	if status >= http.StatusOK && w.connection.server.isDraining.Load() {
 		w.Header().Set("Connection", "close")
 	}
+	RestoreSpellings(w.Header())
 	w.ResponseWriter.WriteHeader(status)
 }
 

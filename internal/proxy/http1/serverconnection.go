@@ -158,6 +158,7 @@ func (c *serverConnection) serveRequests(first *http.Request) {
 			c.server.passToStandardServer(c)
 			return
 		}
+		recordSpellings(request.Header, head)
 		_, _ = c.reader.Discard(len(head))
 	}
 	_ = c.Close()

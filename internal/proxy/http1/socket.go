@@ -25,6 +25,8 @@ type bufferedSocket struct {
 	unread []byte
 	// readLimit is the number of further bytes that may be read from Conn.
 	readLimit int64
+	// observeRead, unless nil, receives the result of each read from Conn.
+	observeRead func(data []byte, err error)
 }
 
 const noReadLimit = math.MaxInt64
@@ -47,6 +49,9 @@ func (s *bufferedSocket) readInput(buffer []byte) (int, error) {
 	}
 	size, err := s.Conn.Read(buffer)
 	s.readLimit -= int64(size)
+	if s.observeRead != nil {
+		s.observeRead(buffer[:size], err)
+	}
 	return size, err
 }
 

@@ -16,6 +16,15 @@ import (
 // MaxResponseHeaderSize limits the header fields of a response.
 const MaxResponseHeaderSize = 1 << 20
 
+// NameCaseHeader lists the field names of an HTTP/1.1 message as they were spelled, where that is not canonical. It passes only between
+// proxies, and an HTTP/1.1 writer applies it instead of sending it.
+const NameCaseHeader = "Siteshift-Name-Case"
+
+// InvalidResponseError means that a response head arrived and could not be parsed. It holds no address.
+type InvalidResponseError struct{ Cause error }
+
+func (e InvalidResponseError) Error() string { return "invalid response: " + e.Cause.Error() }
+
 // ErrNotSent marks a failure that provably came before the server processed the request.
 var ErrNotSent = errors.New("the request was not sent")
 

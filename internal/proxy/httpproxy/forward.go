@@ -136,6 +136,9 @@ func (c *call) rewriteRequest() {
 	if upgrade != "" && !httpguts.HeaderValuesContainsToken([]string{upgrade}, "h2c") {
 		header["Connection"], header["Upgrade"] = []string{"Upgrade"}, []string{upgrade}
 	}
+	if isGRPC(header) {
+		delete(header, httpmessage.NameCaseHeader)
+	}
 	if c.origin == originIngress {
 		header["X-Forwarded-For"] = []string{strings.Join(append(header["X-Forwarded-For"], stripPort(c.request.RemoteAddr)), ", ")}
 	}
@@ -149,9 +152,16 @@ func (c *call) WriteInterim(status int, header http.Header) {
 	if c.writer != nil && c.request.ProtoAtLeast(1, 1) {
 		deleteHopByHopFields(header)
 		maps.Copy(c.writer.Header(), header)
-		c.writer.WriteHeader(status)
+		c.writeHead(status)
 		clear(c.writer.Header())
 	}
+}
+
+func (c *call) writeHead(status int) {
+	if c.request.ProtoMajor != 1 && c.origin != originPeer {
+		delete(c.writer.Header(), httpmessage.NameCaseHeader)
+	}
+	c.writer.WriteHeader(status)
 }
 
 // writeResponse sends the head together with the start of the body if isBodyDue, and otherwise at once.
@@ -173,7 +183,7 @@ func (c *call) writeResponse(isBodyDue bool) error {
 	if endsUpload(c.response.StatusCode) || c.response.Close {
 		c.closeIfUploading()
 	}
-	c.writer.WriteHeader(c.response.StatusCode)
+	c.writeHead(c.response.StatusCode)
 	if !isBodyDue {
 		_ = flush() // The next write repeats the error.
 	}
@@ -210,6 +220,10 @@ func (c *call) writeDispatchError(err error) {
 	}
 	// The error holds internal addresses, so it goes to the log and not to the client.
 	slog.Debug("call failed", "service", c.service.Name, "error", err)
+	if invalid, found := errors.AsType[httpmessage.InvalidResponseError](err); found {
+		writeError(c.writer, http.StatusBadGateway, "service %q may have processed the request, and sent an %.200s", c.service.Name, invalid)
+		return
+	}
 	if !errors.Is(err, errNotSent) {
 		writeError(c.writer, http.StatusBadGateway, "service %q sent no response; it may have processed the request", c.service.Name)
 		return

@@ -35,6 +35,7 @@ func (c *call) relayUpgradedConnection() {
 	defer client.Close()
 	head := *c.response
 	delete(head.Header, notSentHeader)
+	http1.RestoreSpellings(head.Header)
 	head.Body, head.Close = nil, false
 	if head.Write(buffers) != nil || buffers.Flush() != nil {
 		return
