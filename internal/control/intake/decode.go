@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
@@ -107,10 +108,14 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 	w.mutex.Unlock()
 	err := visitNested(request, []protowire.Number{requestResourceSpansField}, func(resourceSpans []byte) error {
 		var service string
+		// resourceFields holds the other attributes that identify the service, as attributes of a span.
+		var resourceFields []byte
 		err := visitNested(resourceSpans, []protowire.Number{resourceField, resourceAttributesField}, func(content []byte) error {
 			var pair commonpb.KeyValue
 			if len(content) <= maxFieldSize && proto.Unmarshal(content, &pair) == nil && pair.GetKey() == serviceNameKey {
 				service = pair.GetValue().GetStringValue()
+			} else if callgraph.UsesResourceAttribute(pair.GetKey()) && len(resourceFields)+len(content) <= maxFieldSize {
+				resourceFields = protowire.AppendBytes(protowire.AppendTag(resourceFields, spanAttributesField, protowire.BytesType), content)
 			}
 			return nil
 		})
@@ -127,7 +132,7 @@ func (w *Window) addRequest(request []byte) (*collectorpb.ExportTraceServiceResp
 			var span tracepb.Span
 			data, err := trimSpan(content)
 			if err == nil && proto.Unmarshal(data, &span) == nil && len(traceID) == 16 && len(span.GetSpanId()) == 8 {
-				w.addSpan(storedSpan{EncodedSpan: api.EncodedSpan{Service: service, Data: bytes.Clone(data)}, level: level})
+				w.addSpan(storedSpan{EncodedSpan: api.EncodedSpan{Service: service, Data: slices.Concat(data, resourceFields)}, level: level})
 			} else {
 				rejectedCount++
 			}

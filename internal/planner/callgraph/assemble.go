@@ -133,6 +133,7 @@ func (a *assembler) assembleTrace() {
 		}
 	}
 	for _, root := range roots {
+		a.normalizeSpans(root)
 		a.assembleTree(root, originClient)
 	}
 	for index := range a.spans {
@@ -267,8 +268,9 @@ func (a *assembler) findPseudoService(index int) int32 {
 	if a.firstChild[index] >= 0 || peer.host != "" || cmp.Or(peer.name, service) != service || peer.kind == "" || peer.kind == KindQueue {
 		return 0
 	}
-	peer.name = service
+	peer.name, peer.scope = service, ""
 	if peer.kind == KindService {
+		peer = endpoint{name: service}
 		peer.system, _, _ = strings.Cut(strings.ToLower(peer.name), "-")
 		peer.kind = knownStores[peer.system].kind
 		if peer.kind == "" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"siteshift.example/siteshift/internal/inventory"
 )
@@ -39,6 +40,7 @@ type record struct {
 	ByteCount                int32
 	AdjustedCount            float32
 	Kind                     spanKind
+	Proxy                    proxyRole
 	FollowsFrom, IsFailed    bool
 }
 
@@ -87,8 +89,10 @@ type Builder struct {
 	operations interner[string]
 	// services holds the endpoints that reported a span as a service.
 	services map[int32]bool
-	edges    map[[2]int32]*Edge
-	sampler  sampler
+	// applications maps the endpoint of a sidecar to those of the applications beside which it was seen.
+	applications map[int32]map[int32]bool
+	edges        map[[2]int32]*Edge
+	sampler      sampler
 	// listedEdges holds the rows of edge lists.
 	listedEdges []listedEdge
 
@@ -105,7 +109,7 @@ type Builder struct {
 func NewBuilder(spill SpillFile) *Builder {
 	return &Builder{
 		spill: spill, pendingLimit: maxPendingSpanCount, sampler: newSampler(),
-		services: map[int32]bool{}, edges: map[[2]int32]*Edge{}, anomalies: map[string]int64{},
+		services: map[int32]bool{}, applications: map[int32]map[int32]bool{}, edges: map[[2]int32]*Edge{}, anomalies: map[string]int64{},
 	}
 }
 
@@ -113,7 +117,7 @@ func (b *Builder) internEndpoint(value endpoint) int32 {
 	if value == (endpoint{}) {
 		return 0
 	}
-	if length := max(len(value.name), len(value.system), len(value.host), len(value.port), len(value.namespace)); length > maxNameLength {
+	if length := max(len(value.name), len(value.system), len(value.host), len(value.port), len(value.namespace), len(value.scope)); length > maxNameLength {
 		b.err = cmp.Or(b.err, fmt.Errorf("a service or store has a name of %d bytes, the limit is %d", length, maxNameLength))
 		return 0
 	}
@@ -134,9 +138,6 @@ func (b *Builder) addSpan(s *span) {
 		b.anomalies["spans without a trace id or span id (skipped)"]++
 		return
 	}
-	if s.service == "" {
-		b.anomalies["spans without a service name (named "+unknownService+")"]++
-	}
 	if s.start <= 0 {
 		b.anomalies["spans without a timestamp (treated as sequential)"]++
 	} else {
@@ -149,10 +150,18 @@ func (b *Builder) addSpan(s *span) {
 			b.anomalies["spans of an unknown kind (treated as internal)"]++
 		}
 	}
-	peer := s.getPeer()
+	s.normalizeMessagingKind()
+	role := s.getProxyRole()
+	if role == proxyInbound { // Linkerd also records a client span, for the hop to the application.
+		s.kind = spanServer
+	}
+	service, peer := s.getService(role), s.getPeer()
+	if strings.HasPrefix(service.name, unknownService) && len(service.name) <= maxNameLength {
+		b.anomalies["spans without a service name (named "+service.name+")"]++
+	}
 	added := record{
 		TraceID: s.traceID, ID: s.id, ParentID: s.parentID, Start: max(0, s.start), End: max(0, s.start, s.end),
-		Service: b.internEndpoint(endpoint{kind: KindService, name: cmp.Or(s.service, unknownService)}), Peer: b.internEndpoint(peer),
+		Service: b.internEndpoint(service), Peer: b.internEndpoint(peer), Proxy: role,
 		ByteCount: s.getByteCount(), AdjustedCount: s.getAdjustedCount(), Kind: s.kind, FollowsFrom: s.followsFrom, IsFailed: s.isFailed(),
 	}
 	if s.kind != spanClient || s.parentID == 0 {

@@ -168,24 +168,19 @@ func (r *jsonReader) readAttributes(setAttribute func(key, value string)) {
 	})
 }
 
-// readServiceName reads an OTLP resource, a Jaeger process or a Zipkin endpoint.
-func (r *jsonReader) readServiceName() (name string) {
+func (r *jsonReader) readProcess() (decoded process) {
 	r.readFields(func(key string) bool {
 		switch key {
 		case "serviceName":
-			name = r.readScalar()
-		case "attributes":
-			r.readAttributes(func(key, value string) {
-				if key == serviceNameKey {
-					name = value
-				}
-			})
+			decoded.service = r.readScalar()
+		case "attributes", "tags":
+			r.readAttributes(decoded.setAttribute)
 		default:
 			return false
 		}
 		return true
 	})
-	return name
+	return decoded
 }
 
 // spanFields collects the fields of a span. The three formats use distinct keys or the same key
@@ -221,7 +216,7 @@ func (r *jsonReader) readSpanField(s *spanFields, key string) bool {
 	case "attributes", "tags":
 		r.readAttributes(s.setAttribute)
 	case "process", "localEndpoint":
-		s.service = r.readServiceName()
+		s.setProcess(r.readProcess())
 	case "remoteEndpoint":
 		r.readRemoteEndpoint(s.setAttribute)
 	case "status":
@@ -283,9 +278,9 @@ func (r *jsonReader) addSpan(s *spanFields) {
 
 // spanGroup is an OTLP ResourceSpans or a Jaeger trace: spans and the names of their services.
 type spanGroup struct {
-	// services maps a Jaeger process id, or "" in OTLP, to a service name.
-	services map[string]string
-	deferred []spanFields
+	// processes is keyed by Jaeger's process id, or by "" in OTLP.
+	processes map[string]process
+	deferred  []spanFields
 }
 
 func (r *jsonReader) readGroupSpans(group *spanGroup) {
@@ -294,8 +289,8 @@ func (r *jsonReader) readGroupSpans(group *spanGroup) {
 	r.readElements(func() {
 		s = spanFields{}
 		r.readFields(func(key string) bool { return r.readSpanField(&s, key) })
-		if service, found := group.services[s.processID]; found || s.service != "" {
-			s.service = cmp.Or(s.service, service)
+		if known, found := group.processes[s.processID]; found || s.service != "" {
+			s.setProcess(known)
 			r.addSpan(&s)
 			return
 		}
@@ -323,7 +318,7 @@ func (r *jsonReader) readContainer() {
 		r.Skip()
 		return
 	}
-	group := spanGroup{services: map[string]string{}}
+	group := spanGroup{processes: map[string]process{}}
 	var zipkin spanFields
 	var hasZipkinID, hasZipkinTraceID bool
 	r.readFields(func(key string) bool {
@@ -336,10 +331,10 @@ func (r *jsonReader) readContainer() {
 			r.builder.anomalies["documents of logs or metrics (skipped)"]++
 			return false
 		case "resource":
-			group.services[""] = r.readServiceName()
+			group.processes[""] = r.readProcess()
 		case "processes":
 			r.readFields(func(processID string) bool {
-				group.services[processID] = r.readServiceName()
+				group.processes[processID] = r.readProcess()
 				return true
 			})
 		case "scopeSpans", "scope_spans", "instrumentationLibrarySpans", "instrumentation_library_spans":
@@ -365,7 +360,7 @@ func (r *jsonReader) readContainer() {
 		return
 	}
 	for index := range group.deferred {
-		group.deferred[index].service = group.services[group.deferred[index].processID]
+		group.deferred[index].setProcess(group.processes[group.deferred[index].processID])
 		r.addSpan(&group.deferred[index])
 	}
 	if hasZipkinID && hasZipkinTraceID {

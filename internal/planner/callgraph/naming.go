@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 
 	"siteshift.example/siteshift/internal/inventory"
 )
@@ -42,9 +41,7 @@ func (e endpoint) getShortName() string {
 	return e.getQualifiedName()
 }
 
-// completeStores returns the endpoints in use. A store that some spans describe only in part is
-// replaced by its fullest description, if only one fits.
-func (b *Builder) completeStores() map[int32]endpoint {
+func (b *Builder) listUsedEndpoints() map[int32]endpoint {
 	used := map[int32]endpoint{}
 	for index := range b.services {
 		used[index] = b.endpoints.values[index]
@@ -52,6 +49,11 @@ func (b *Builder) completeStores() map[int32]endpoint {
 	for pair := range b.edges {
 		used[pair[0]], used[pair[1]] = b.endpoints.values[pair[0]], b.endpoints.values[pair[1]]
 	}
+	return used
+}
+
+// completeStores replaces a store that some spans describe only in part by its fullest description, if only one fits.
+func completeStores(used map[int32]endpoint) {
 	completions := map[endpoint]map[endpoint]bool{}
 	for index, value := range used {
 		if value.kind != KindService && value.host != "" {
@@ -68,7 +70,6 @@ func (b *Builder) completeStores() map[int32]endpoint {
 			used[index] = complete[0]
 		}
 	}
-	return used
 }
 
 // listPartialForms returns the endpoints of the spans that omit some of a store's system, location
@@ -93,44 +94,45 @@ func addToSet[K, V comparable](sets map[K]map[V]bool, key K, value V) {
 }
 
 // nameEndpoints returns the node of each endpoint in use. The node of an unknown host has no name.
-func (b *Builder) nameEndpoints(inv *inventory.Inventory) map[int32]Node {
-	used, nodes := b.completeStores(), map[int32]Node{}
-	// claims maps a short name to the qualified names that have it, and to "" if a service has it.
-	claims, services := map[string]map[string]bool{}, map[string]string{}
-	addService := func(name string) {
-		addToSet(claims, name, "")
-		services[strings.ToLower(name)] = max(name, services[strings.ToLower(name)])
-	}
-	for _, service := range inv.Services {
-		addService(service.Name)
-	}
-	addresses := newResolver(inv, used)
+func (b *Builder) nameEndpoints(inv *inventory.Inventory, anomalies map[string]int64) map[int32]Node {
+	used, nodes := b.listUsedEndpoints(), map[int32]Node{}
+	addresses := newResolver(inv)
+	unifyStores(used, addresses, anomalies)
+	completeStores(used)
+	addresses.addDatabases(used)
 	for index, value := range used {
 		if node, found := addresses.findStoreNode(value); found {
 			nodes[index] = node
 			delete(used, index)
-		} else if value.kind != KindService {
-			addToSet(claims, value.getShortName(), value.getQualifiedName())
-		} else if value.name != "" {
-			addService(value.name)
 		}
+	}
+	// claims maps a short name to the qualified names that have it, and to "" if a service has it.
+	claims := map[string]map[string]bool{}
+	for _, service := range inv.Services {
+		addToSet(claims, service.Name, "")
+	}
+	for index, name := range b.nameServices(used, inv, addresses, anomalies) {
+		nodes[index] = Node{Kind: KindService, Name: name}
+		addToSet(claims, name, "")
+		delete(used, index)
+	}
+	for _, value := range used {
+		addToSet(claims, value.getShortName(), value.getQualifiedName())
 	}
 	for index, value := range used {
 		node := Node{Kind: value.kind, Name: value.getShortName()}
-		if value.kind == KindService {
-			label, _, _ := strings.Cut(value.host, ".")
-			node.Name = cmp.Or(value.name, addresses.findService(value), services[value.host], services[label])
-		} else if len(claims[node.Name]) > 1 {
+		if len(claims[node.Name]) > 1 {
 			node.Name = value.getQualifiedName()
 			if claims[node.Name][""] {
 				node.Name = string(value.kind) + ":" + node.Name
 			}
 		}
-		if value.kind != KindService && value.host != "" {
+		if value.host != "" {
 			node.Instance = endpoint{kind: value.kind, system: value.system, host: value.host, port: value.port}.getQualifiedName()
 		}
 		nodes[index] = node
 	}
+	b.reportAmbiguousStores(used, nodes, inv, anomalies)
 	return nodes
 }
 
@@ -139,7 +141,7 @@ func (b *Builder) buildGraph(inv *inventory.Inventory) *Graph {
 		SpanCount: b.spanCount, TraceCount: b.traceCount, Edges: []Edge{}, Anomalies: maps.Clone(b.anomalies),
 		Operations: append([]string{""}, b.operations.values[min(1, len(b.operations.values)):]...), DurationSeconds: float64(b.lastEnd-b.firstStart) / 1e9,
 	}
-	nodes := b.nameEndpoints(inv)
+	nodes := b.nameEndpoints(inv, graph.Anomalies)
 	graph.Nodes = slices.SortedFunc(maps.Values(nodes), func(x, y Node) int {
 		return cmp.Or(cmp.Compare(x.Name, y.Name), cmp.Compare(x.Kind, y.Kind), cmp.Compare(y.Instance, x.Instance))
 	})
@@ -165,15 +167,15 @@ func (b *Builder) buildGraph(inv *inventory.Inventory) *Graph {
 	}
 	graph.Edges = slices.AppendSeq(graph.Edges, maps.Values(edges))
 	slices.SortFunc(graph.Edges, func(x, y Edge) int { return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To)) })
-	keys := slices.Collect(maps.Keys(b.sampler.routes))
-	slices.SortFunc(keys, func(x, y routeKey) int {
-		return cmp.Or(cmp.Compare(nodeIndexes[x.service], nodeIndexes[y.service]),
+	routes := b.sampler.mergeRoutes(nodeIndexes)
+	keys := slices.SortedFunc(maps.Keys(routes), func(x, y routeKey) int {
+		return cmp.Or(cmp.Compare(x.service, y.service),
 			cmp.Compare(graph.Operations[x.operation], graph.Operations[y.operation]), cmp.Compare(x.origin, y.origin))
 	})
 	for _, key := range keys {
-		sample := b.sampler.routes[key]
+		sample := routes[key]
 		graph.Routes = append(graph.Routes, Route{
-			Service: nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.origin == originBackground,
+			Service: graph.Nodes[key.service].Name, Operation: graph.Operations[key.operation], Background: key.origin == originBackground,
 			RequestCount: sample.requestCount, TraceCount: sample.traceCount,
 			Trees: mergeTrees(sample.trees, nodeIndexes), SampleCount: len(sample.trees), Durations: sample.listDurations(),
 		})

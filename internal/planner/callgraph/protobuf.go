@@ -70,11 +70,9 @@ func (b *Builder) readProtobufFrame(reader io.Reader, length uint32) error {
 
 // AddResourceSpans adds the spans of one OTLP message, such as a part of an export request.
 func (b *Builder) AddResourceSpans(message *tracepb.ResourceSpans) error {
-	var service string
+	var resource process
 	for _, pair := range message.GetResource().GetAttributes() {
-		if pair.GetKey() == serviceNameKey {
-			service = formatValue(pair.GetValue())
-		}
+		resource.setAttribute(pair.GetKey(), formatValue(pair.GetValue()))
 	}
 	for _, scope := range message.GetScopeSpans() {
 		for _, source := range scope.GetSpans() {
@@ -83,7 +81,7 @@ func (b *Builder) AddResourceSpans(message *tracepb.ResourceSpans) error {
 				id:       hashID(hex.EncodeToString(source.GetSpanId())),
 				parentID: hashID(hex.EncodeToString(source.GetParentSpanId())),
 				start:    int64(source.GetStartTimeUnixNano()), end: int64(source.GetEndTimeUnixNano()),
-				service: service, name: source.GetName(), traceState: source.GetTraceState(), kind: spanKind(source.GetKind()),
+				name: source.GetName(), traceState: source.GetTraceState(), kind: spanKind(source.GetKind()),
 			}
 			for _, pair := range source.GetAttributes() {
 				decoded.setAttribute(pair.GetKey(), formatValue(pair.GetValue()))
@@ -91,6 +89,7 @@ func (b *Builder) AddResourceSpans(message *tracepb.ResourceSpans) error {
 			if source.GetStatus().GetCode() == tracepb.Status_STATUS_CODE_ERROR {
 				decoded.setAttribute(errorKey, "true")
 			}
+			decoded.setProcess(resource)
 			b.addSpan(&decoded)
 		}
 	}

@@ -19,7 +19,7 @@ type resolver struct {
 	resourcesAt, servicesAt, resourcesOfNamespace map[string]map[string]bool
 }
 
-func newResolver(inv *inventory.Inventory, used map[int32]endpoint) *resolver {
+func newResolver(inv *inventory.Inventory) *resolver {
 	r := &resolver{map[string]inventory.Resource{}, map[string]map[string]bool{}, map[string]map[string]bool{}, map[string]map[string]bool{}}
 	addAddress := func(names map[string]map[string]bool, address, name string) {
 		if host, port, err := net.SplitHostPort(address); err == nil {
@@ -49,12 +49,16 @@ func newResolver(inv *inventory.Inventory, used map[int32]endpoint) *resolver {
 			}
 		}
 	}
+	return r
+}
+
+// addDatabases records the resources at whose addresses each database name was seen.
+func (r *resolver) addDatabases(used map[int32]endpoint) {
 	for _, store := range used {
 		if store.kind == KindDatabase && store.host != "" && store.namespace != "" {
 			addToSet(r.resourcesOfNamespace, store.namespace, r.findResource(store))
 		}
 	}
-	return r
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
@@ -86,7 +90,7 @@ func (r *resolver) findService(callee endpoint) string {
 
 func (r *resolver) findResource(store endpoint) string {
 	switch {
-	case store.kind == KindQueue:
+	case store.kind == KindQueue || store.kind == KindService && store.host == "":
 		return ""
 	case store.host == "":
 		return getOnlyName(r.resourcesOfNamespace[store.namespace])

@@ -90,6 +90,19 @@ func (s *sampler) addTree(key routeKey, tree sampledTree) {
 	}
 }
 
+// mergeRoutes returns the routes by the indexes of their nodes, since several endpoints can be one node.
+func (s *sampler) mergeRoutes(nodeIndexes []int32) map[routeKey]routeSample {
+	routes := map[routeKey]routeSample{}
+	for key, route := range s.routes {
+		key.service = nodeIndexes[key.service]
+		other := routes[key]
+		trees := slices.Concat(other.trees, route.trees)
+		slices.SortStableFunc(trees, func(x, y sampledTree) int { return cmp.Compare(x.priority, y.priority) })
+		routes[key] = routeSample{other.requestCount + route.requestCount, other.traceCount + route.traceCount, trees[:min(len(trees), s.sampleSize)]}
+	}
+	return routes
+}
+
 func (s *sampler) truncateSample(route *routeSample) {
 	if len(route.trees) > s.sampleSize {
 		for _, tree := range route.trees[s.sampleSize:] {

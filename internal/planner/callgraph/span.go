@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"math"
-	"net"
 	"net/url"
 	"regexp"
 	"slices"
@@ -74,6 +73,18 @@ const (
 	attributeSamplerParameter
 	attributeError
 	attributeStatusCode
+	attributePeerNamespace
+	attributeRPCSystem
+	attributeSQLServerInstance
+	attributeMessagingOperation
+	attributeComponent
+	attributeProxyNode
+	attributeUpstreamCluster
+	attributeDirection
+	// The attributes from here on describe the process. OTLP has them on the resource, and Zipkin on each span.
+	attributeServiceNamespace
+	attributeKubernetesNamespace
+	attributeWorkload
 	attributeCount
 )
 
@@ -87,20 +98,32 @@ var attributeKeys = [attributeCount][]string{
 	attributePort:             {"server.port", "net.peer.port", "peer.port", "network.peer.port", remotePortKey},
 	attributePeerService:      {"service.peer.name", "peer.service"},
 	attributeMessagingSystem:  {"messaging.system"},
-	attributeDestination:      {"messaging.destination.name", "messaging.destination", "message_bus.destination", "kafka.topic"},
-	attributeMethod:           {"http.request.method", "http.method"},
+	attributeDestination:      {"messaging.destination.template", "messaging.destination.name", "messaging.destination", "message_bus.destination", "kafka.topic"},
+	attributeMethod:           {"http.request.method_original", "http.request.method", "http.method"},
 	attributeRoute:            {"http.route"},
 	attributePath:             {"url.path", "http.path", "http.target"},
 	attributeURL:              {"url.full", "http.url"},
 	attributeRPCService:       {"rpc.service"},
-	attributeRPCMethod:        {"rpc.method"},
-	attributeRequestSize:      {"http.request.body.size", "http.request_content_length", "messaging.message.body.size"},
-	attributeResponseSize:     {"http.response.body.size", "http.response_content_length"},
+	attributeRPCMethod:        {"rpc.method_original", "rpc.method"},
+	attributeRequestSize:      {"http.request.body.size", "http.request_content_length", "messaging.message.body.size", "request_size"},
+	attributeResponseSize:     {"http.response.body.size", "http.response_content_length", "response_size"},
 	attributeKind:             {spanKindKey},
 	attributeSamplerType:      {"sampler.type"},
 	attributeSamplerParameter: {"sampler.param"},
 	attributeError:            {errorKey, "error.type"},
 	attributeStatusCode:       {"http.response.status_code", "http.status_code"},
+
+	attributePeerNamespace:       {"service.peer.namespace"},
+	attributeRPCSystem:           {"rpc.system.name", "rpc.system"},
+	attributeSQLServerInstance:   {"db.mssql.instance_name"},
+	attributeMessagingOperation:  {"messaging.operation.type", "messaging.operation"},
+	attributeComponent:           {"component"},
+	attributeProxyNode:           {"node_id"},
+	attributeUpstreamCluster:     {"upstream_cluster"},
+	attributeDirection:           {"direction"},
+	attributeServiceNamespace:    {"service.namespace"},
+	attributeKubernetesNamespace: {"istio.namespace", "k8s.namespace.name", "linkerd.io/workload-ns"},
+	attributeWorkload:            {"k8s.deployment.name", "k8s.statefulset.name", "k8s.daemonset.name", "k8s.cronjob.name", "linkerd.io/proxy-deployment", "istio.canonical_service"},
 }
 
 type attributeKey struct {
@@ -120,6 +143,33 @@ var attributesByKey = func() map[string]attributeKey {
 
 // UsesAttribute reports whether the import reads the span attribute called key.
 func UsesAttribute(key string) bool { return attributesByKey[key].attribute != attributeNone }
+
+// UsesResourceAttribute reports whether the import reads the resource attribute called key, apart from service.name.
+// It has the same effect as an attribute of each span.
+func UsesResourceAttribute(key string) bool {
+	return attributesByKey[key].attribute >= attributeServiceNamespace
+}
+
+// process is an OTLP resource, a Jaeger process or a Zipkin endpoint.
+type process struct {
+	service    string
+	attributes [][2]string
+}
+
+func (p *process) setAttribute(key, value string) {
+	if key == serviceNameKey {
+		p.service = cmp.Or(p.service, value)
+	} else if UsesResourceAttribute(key) && len(p.attributes) < len(attributesByKey) {
+		p.attributes = append(p.attributes, [2]string{key, value})
+	}
+}
+
+func (s *span) setProcess(p process) {
+	s.service = cmp.Or(s.service, p.service)
+	for _, pair := range p.attributes {
+		s.setAttribute(pair[0], pair[1])
+	}
+}
 
 // span is a decoded span of any format. Times are Unix nanoseconds, and 0 where missing.
 type span struct {
@@ -155,89 +205,11 @@ func hashID(text string) uint64 {
 	return xxhash.Sum64String(strings.ToLower(text))
 }
 
-// endpoint identifies a node before names are assigned. A service has a name or, if only its
-// callers are traced, a host.
-type endpoint struct {
-	kind                          NodeKind
-	name                          string
-	system, host, port, namespace string
-	// isInferred marks a store that is known only from the names of spans.
-	isInferred bool
-}
-
-// knownStores maps the names of storage systems to their kinds and default ports.
-var knownStores = map[string]struct {
-	kind NodeKind
-	port string
-}{
-	"redis": {KindCache, "6379"}, "valkey": {KindCache, "6379"}, "memcached": {KindCache, "11211"}, "memcache": {KindCache, "11211"},
-	"postgresql": {KindDatabase, "5432"}, "postgres": {KindDatabase, "5432"}, "mysql": {KindDatabase, "3306"},
-	"mariadb": {KindDatabase, "3306"}, "mongodb": {KindDatabase, "27017"}, "cassandra": {KindDatabase, "9042"},
-}
-
-// getPeer returns the store, queue or service that the span says it talks to, if any.
-func (s *span) getPeer() endpoint {
-	peerService := s.values[attributePeerService]
-	if s.kind == spanProducer || s.kind == spanConsumer {
-		system := cmp.Or(s.values[attributeMessagingSystem], peerService)
-		if name := cmp.Or(s.values[attributeDestination], system); name != "" {
-			return endpoint{kind: KindQueue, namespace: name}
-		}
-	}
-	if s.kind == spanServer || s.kind == spanProducer || s.kind == spanConsumer {
-		return endpoint{}
-	}
-	host, port := s.getPeerAddress()
-	system, namespace := strings.ToLower(s.values[attributeSystem]), s.values[attributeNamespace]
-	switch _, isStore := knownStores[strings.ToLower(peerService)]; {
-	case system != "":
-	case s.values[attributeCassandra] != "":
-		system = "cassandra"
-	case isStore:
-		system = strings.ToLower(peerService)
-	}
-	if system == "postgres" {
-		system = "postgresql"
-	}
-	if system == "" && namespace == "" && s.values[attributeStatement] == "" {
-		switch {
-		case peerService != "":
-			return endpoint{kind: KindService, name: peerService}
-		case host != "" && s.kind != spanInternal:
-			return endpoint{kind: KindService, host: host, port: port}
-		}
-		if store := s.inferStore(); store.isInferred || s.kind != spanClient {
-			return store
-		}
-		return endpoint{kind: KindService}
-	}
-	// OpenTracing's db.type for every relational database says nothing about the system.
-	if system == "sql" {
-		system = ""
-	}
-	if port == knownStores[system].port {
-		port = ""
-	}
-	return endpoint{kind: cmp.Or(knownStores[system].kind, KindDatabase), name: peerService, system: system, host: host, port: port, namespace: namespace}
-}
-
-func (s *span) getPeerAddress() (host, port string) {
-	host, port = s.values[attributeHost], s.values[attributePort]
-	if host == "" && s.values[attributeURL] != "" {
-		if parsed, err := url.Parse(s.values[attributeURL]); err == nil {
-			host = parsed.Host
-		}
-	}
-	if strings.Contains(host, ":") {
-		if hostPart, portPart, err := net.SplitHostPort(host); err == nil {
-			host, port = hostPart, portPart
-		}
-	}
-	return strings.ToLower(host), port
-}
-
 // getOperation returns "METHOD /template" for HTTP and gRPC, and the span's name otherwise.
 func (s *span) getOperation() string {
+	if path := s.getRPCPath(); path != "" {
+		return "POST /" + path
+	}
 	method, route := strings.ToUpper(s.values[attributeMethod]), s.values[attributeRoute]
 	if prefix, rest, found := strings.Cut(cmp.Or(route, s.name), " /"); found && httpMethodPattern.MatchString(prefix) {
 		method, route = strings.ToUpper(prefix), "/"+rest
@@ -247,9 +219,6 @@ func (s *span) getOperation() string {
 			method = strings.ToUpper(prefix)
 		}
 		return formatDeclaredRoute(method, route)
-	}
-	if route == "" && s.values[attributeRPCService] != "" && s.values[attributeRPCMethod] != "" {
-		return "POST /" + s.values[attributeRPCService] + "/" + s.values[attributeRPCMethod]
 	}
 	route = cmp.Or(route, s.values[attributePath])
 	if route == "" && s.values[attributeURL] != "" {
@@ -264,6 +233,23 @@ func (s *span) getOperation() string {
 	return method + " " + replaceIDs(route)
 }
 
+// getRPCPath returns "package.Service/Method" for the RPC systems that use it as their HTTP path, and otherwise "".
+func (s *span) getRPCPath() string {
+	system, method := s.values[attributeRPCSystem], strings.TrimPrefix(s.values[attributeRPCMethod], "/")
+	switch {
+	case system != "" && system != "grpc" && system != "connectrpc" && system != "connect_rpc":
+	case strings.Contains(method, "/"):
+		return method
+	case method != "" && s.values[attributeRPCService] != "":
+		return s.values[attributeRPCService] + "/" + method
+	case s.values[attributeMethod] == "" && (system != "" || s.kind == spanServer):
+		if match := grpcNamePattern.FindStringSubmatch(s.name); match != nil {
+			return match[1] + match[2] + "/" + match[3]
+		}
+	}
+	return ""
+}
+
 // formatDeclaredRoute keeps the literal segments of an http.route, which the server's router tells apart.
 func formatDeclaredRoute(method, route string) string {
 	segments := strings.Split(strings.TrimPrefix(queryPattern.ReplaceAllString(route, ""), "/"), "/")
@@ -276,6 +262,8 @@ func formatDeclaredRoute(method, route string) string {
 }
 
 var (
+	// grpcNamePattern matches "Recv.package.Service.Method", as gRPC's own tracing names a span, and "package.Service/Method".
+	grpcNamePattern = regexp.MustCompile(`^(?:Recv\.([\w.]+)\.|/?((?:\w+\.)+[A-Z]\w*)/)(\w+)$`)
 	// queryPattern matches a query string, but not the question mark of an optional parameter or a regular expression.
 	queryPattern = regexp.MustCompile(`\?[\w-]+(=.*|&.*)?$`)
 	// catchAllPattern matches a parameter that takes any number of segments.
