@@ -1,4 +1,4 @@
-package clienttls
+package tlsserver
 
 import (
 	"crypto/x509"

@@ -1,4 +1,4 @@
-package clienttls
+package tlsserver
 
 import (
 	"crypto/ed25519"
@@ -64,7 +64,7 @@ func acceptCertificate(t *testing.T, root, client *tls.Certificate, lists []byte
 	key, err := x509.MarshalPKCS8PrivateKey(root.PrivateKey)
 	require.NoError(t, err)
 	rootFile := writeFile(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Leaf.Raw}))
-	server, err := NewServer(&inventory.ClientTLS{
+	config, err := LoadConfig(inventory.ClientTLS{
 		CertificateFile: rootFile, KeyFile: writeFile(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), ClientCAFile: rootFile, CRLFile: writeFile(lists),
 	})
 	require.NoError(t, err)
@@ -80,7 +80,7 @@ func acceptCertificate(t *testing.T, root, client *tls.Certificate, lists []byte
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	defer socket.Close()
-	accepted, err := server.Accept(socket, func(*tls.Config) {})
+	accepted, err := Accept(socket, config)
 	if err != nil {
 		return err.Error()
 	}
