@@ -76,7 +76,7 @@ type Snapshot struct {
 type ProxyReport struct {
 	Proxy          string `json:"proxy"`
 	RoutingVersion uint64 `json:"routing_version"`
-	// SavedWeights holds the weights of RoutingVersion while the site's state is unverified, and is nil otherwise.
+	// SavedWeights holds the weights of RoutingVersion while the site sends no plan, and is nil otherwise.
 	SavedWeights map[string]domain.Weight `json:"saved_weights,omitempty"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`

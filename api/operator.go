@@ -19,6 +19,7 @@ const (
 	CommandRollback     CommandKind = "rollback"
 	CommandHandoff      CommandKind = "handoff"
 	CommandMoveControl  CommandKind = "move_control"
+	CommandConfirm      CommandKind = "confirm"
 	CommandPause        CommandKind = "pause"
 	CommandResume       CommandKind = "resume"
 	CommandAbort        CommandKind = "abort"
@@ -46,6 +47,8 @@ type Command struct {
 	Resource string       `json:"resource,omitempty"`
 	// Weight is the final weight. If nil, it is the next stage for an advance and 0 for a rollback.
 	Weight *domain.Weight `json:"weight,omitempty"`
+	// Weights maps each batch of a confirmation to its weight.
+	Weights map[string]domain.Weight `json:"weights,omitempty"`
 	// Site is the destination of a resource or of the migration state.
 	Site         domain.Site `json:"site,omitempty"`
 	DryRun       bool        `json:"dry_run,omitempty"`
@@ -216,6 +219,8 @@ type Status struct {
 	IsFinalized      bool        `json:"finalized,omitempty"`
 	Jobs             []JobStatus `json:"jobs,omitempty"`
 	Closing          *Closing    `json:"closing,omitempty"`
+	// ConfirmationAction is set while the weights are unconfirmed, after the loss of both stores. It says how to confirm them.
+	ConfirmationAction string `json:"confirmation_action,omitempty"`
 	// Blocker says why no site can write the migration state.
 	Blocker  string       `json:"blocker,omitempty"`
 	AuditLog []Event      `json:"audit_log,omitempty"`

@@ -25,7 +25,7 @@ var actingCommands = []string{"adopt", "onboard", "detach"}
 // submittingCommands are the commands that call runOperatorCommand.
 var submittingCommands = []string{
 	"apply", "batch advance", "batch rollback", "resource handoff", "migrate", "migrate pause",
-	"migrate resume", "migrate abort", "control move", "rehearse", "rehearse stop", "finalize",
+	"migrate resume", "migrate abort", "control move", "control confirm", "rehearse", "rehearse stop", "finalize",
 }
 
 // addAttributionFlags adds --reason to both kinds, and --approve-for to submittingCommands.

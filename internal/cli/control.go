@@ -14,6 +14,7 @@ func newControlCommand(output *printer) *cobra.Command {
 		newControlMoveCommand(output),
 		newControlBackupCommand(output),
 		newControlRestoreCommand(output),
+		newControlConfirmCommand(output),
 	)
 }
 

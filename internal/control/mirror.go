@@ -45,6 +45,9 @@ type siteDelta struct {
 	// events, and a nil plan is unchanged.
 	Migration *rollout.State `json:"migration,omitempty"`
 	IsPartial bool           `json:"is_partial,omitempty"`
+	// IsUnverified and IsRestored are those of rollout.PeerState.
+	IsUnverified bool `json:"is_unverified,omitempty"`
+	IsRestored   bool `json:"is_restored,omitempty"`
 	// Records holds the changed records.
 	Records        map[string]ownership.Record `json:"records,omitempty"`
 	LocalRollbacks []api.Command               `json:"local_rollbacks,omitempty"`
@@ -68,12 +71,14 @@ func (n *node) streamSite(ctx context.Context, _ *watchSiteRequest, send func(*s
 		changes, report := []<-chan struct{}{acknowledged, current.Superseded}, n.reports.SummarizeSite(current.State)
 		delta := siteDelta{
 			FormatVersion:  rollout.FormatVersion,
+			IsUnverified:   !current.State.IsVerified(current.RestoreID),
+			IsRestored:     current.RestoreID != "",
 			Records:        selectChangedRecords(sentRecords, current.Records[n.self.Site]),
 			LocalRollbacks: current.State.ListSharedRollbacks(current.RestoreID),
 			Report:         reports.BuildPeerReport(report, sentInstances),
 		}
 		switch migration := &current.State.Migration; {
-		case sentMigration == nil || sentMigration.Version.Epoch != migration.Version.Epoch:
+		case sentMigration == nil || sent.IsUnverified != delta.IsUnverified || sentMigration.Version.Epoch != migration.Version.Epoch:
 			delta.Migration, sentMigration = migration, migration
 		case sentMigration.Version != migration.Version && n.getMachine().GetHomeSite(*migration) == n.self.Site:
 			delta.Migration, delta.IsPartial, sentMigration = new(rollout.DiffState(*sentMigration, *migration)), true, migration
@@ -135,7 +140,7 @@ func (l *leader) readPeerStream(ctx context.Context, path peerPath) (isConnected
 }
 
 func (p peerSite) applyDelta(delta *siteDelta) peerSite {
-	p.state.LocalRollbacks = delta.LocalRollbacks
+	p.state.LocalRollbacks, p.state.IsUnverified, p.state.IsRestored = delta.LocalRollbacks, delta.IsUnverified, delta.IsRestored
 	switch {
 	case delta.IsPartial:
 		p.state.Migration = rollout.MergeState(p.state.Migration, *delta.Migration)

@@ -97,11 +97,15 @@ func (n *node) streamChanges(
 	return connect.NewError(connect.CodeUnavailable, errQuorumLost)
 }
 
-// buildProxySnapshot omits the plan and weights of an unverified state, which may be older than
+// buildProxySnapshot omits the plan and weights of an unverified or unconfirmed state, which may be older than
 // those that the proxy has.
 func (n *node) buildProxySnapshot(current *view.View) api.Snapshot {
-	if !current.State.IsVerified(current.RestoreID) {
-		return api.Snapshot{Routes: current.Routes, Instances: current.Instances.GetAddresses()}
+	if isVerified := current.State.IsVerified(current.RestoreID); !isVerified || current.State.Migration.IsUnconfirmed {
+		partial := api.Snapshot{Routes: current.Routes, Instances: current.Instances.GetAddresses()}
+		if weights := current.State.GetConfirmedWeights(); isVerified && len(weights) > 0 {
+			partial.RoutingVersion, partial.Weights, partial.Pinning = current.State.RoutingVersion, weights, current.State.BuildPinningPolicy()
+		}
+		return partial
 	}
 	return api.Snapshot{
 		RoutingVersion:  current.State.RoutingVersion,

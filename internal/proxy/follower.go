@@ -48,7 +48,7 @@ type follower struct {
 type receivedSnapshot struct {
 	snapshot       api.Snapshot
 	controlAddress string
-	// isUnverified is set if the control node has sent no weights, so that snapshot has the saved ones.
+	// isUnverified is set if the control node has sent no plan, so that snapshot has the saved plan and weights.
 	isUnverified bool
 }
 
@@ -86,8 +86,8 @@ func (f *follower) setInventory(inv *inventory.Inventory) {
 func (f *follower) applySnapshot(current api.Snapshot) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if current.RoutingVersion == 0 {
-		// The site does not know the plan and weights, as after the loss of its store.
+	if current.Plan == nil {
+		// The site does not know the plan and every weight, as after the loss of its store.
 		current = snapshot.Merge(f.applied, current)
 	}
 	// The table and the router keep the instances that an update does not list.
@@ -132,7 +132,7 @@ func (f *follower) watchSnapshots(ctx context.Context) {
 	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
 		f.applySnapshot(current)
 		f.endStartup()
-		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress, isUnverified: current.RoutingVersion == 0})
+		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress, isUnverified: current.Plan == nil})
 		select {
 		case f.latestChanged <- struct{}{}:
 		default:

@@ -202,6 +202,8 @@ func (c *change) stepRouting(operation *Operation) {
 	switch {
 	case isAdvance:
 		c.startNextStage(operation)
+	case operation.Command.Kind == api.CommandConfirm:
+		c.finishOperation(operation, api.CommandDone, "the weights are confirmed")
 	case operation.Command.Kind == api.CommandRehearse:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("the rehearsal has ended, and site %s serves again", c.Inventory.SourceSite))
 	default:

@@ -122,6 +122,10 @@ func TestRestoreOfBothStoresRevivesNoUsedApproval(t *testing.T) {
 	c.requireOutcome(api.CommandDone, attributeTo("alice", buildRollback("shop", 0)))
 	restoreStores()
 	c.runFor(3 * time.Second)
+	confirmation := attributeTo("alice", buildConfirmation(0, 0))
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, confirmation).Reason, "needs the approval")
+	c.requireOutcome(api.CommandDone, buildApprovalForAlice("bob", confirmation))
+	c.requireOutcome(api.CommandDone, confirmation)
 	require.Contains(t, c.requireOutcome(api.CommandDeclined, advance).Reason, "needs the approval")
 }
 

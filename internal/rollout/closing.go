@@ -259,9 +259,10 @@ func (c *change) recoverFinalization() {
 	for _, batch := range c.state.Plan.Batches {
 		c.state.Batches[batch.Name] = Batch{Weight: fullWeight}
 	}
+	c.state.IsUnconfirmed, c.state.ConfirmedBatches, c.state.MinJobEpoch = false, nil, c.computeMinJobEpoch()
 	jobs := map[string]JobState{}
 	for _, job := range c.Inventory.Jobs {
-		jobs[job.Name] = JobState{Site: c.Site, Epoch: c.getJobState(*c.state, job.Name).Epoch + 1}
+		jobs[job.Name] = JobState{Site: c.Site, Epoch: max(c.getJobState(*c.state, job.Name).Epoch+1, c.state.MinJobEpoch)}
 	}
 	c.state.IsFinalized, c.state.Jobs, c.site.LocalRollbacks = true, jobs, nil
 }

@@ -160,6 +160,9 @@ func (c *modelCluster) buildReport(s *modelSite) SiteReport {
 		return SiteReport{Version: s.state.Migration.Version, PendingProxies: []string{"proxy"}}
 	}
 	report := SiteReport{Version: s.state.Migration.Version, Traffic: maps.Clone(s.traffic), Strata: map[string]api.Strata{}}
+	if s.state.Migration.Plan == nil || s.state.Migration.IsUnconfirmed {
+		report.SavedWeights = s.savedRouting.Weights
+	}
 	report.Routing.Operations = []api.OperationTraffic{{Service: testCorrection.Service, Operation: testCorrection.Operation, Trial: s.trial}}
 	report.Instances = map[string]api.InstanceCount{"checkout": {Total: 10, Healthy: c.instanceCounts[s.machine.Site]}}
 	for _, batch := range s.state.Migration.ListAnalyzedBatches() {
@@ -239,7 +242,10 @@ func (c *modelCluster) mirrorPeer(name domain.Site) {
 		migration = MergeState(site.peer.Migration, DiffState(site.peer.Migration, migration))
 		require.Len(c.t, migration.AuditLog, len(other.state.Migration.AuditLog))
 	}
-	site.peer = &PeerState{Migration: migration, LocalRollbacks: other.state.ListSharedRollbacks(other.restoreID)}
+	site.peer = &PeerState{
+		Migration: migration, LocalRollbacks: other.state.ListSharedRollbacks(other.restoreID),
+		IsUnverified: !other.state.IsVerified(other.restoreID), IsRestored: other.restoreID != "",
+	}
 	site.peerReport, site.peerHeardAt = c.buildReport(other), c.now
 	if !c.drawFault() {
 		site.records[other.machine.Site] = maps.Clone(other.records[other.machine.Site])
@@ -277,8 +283,13 @@ func (c *modelCluster) stepProxy(site *modelSite) {
 	if site.acknowledgedVersion != site.state.RoutingVersion {
 		site.acknowledgedVersion, site.traffic = site.state.RoutingVersion, map[string]api.BatchTraffic{}
 	}
-	if site.state.IsVerified(site.restoreID) {
-		site.savedRouting = SavedRouting{RoutingVersion: site.state.RoutingVersion, Weights: site.state.GetWeights()}
+	if weights := site.state.GetConfirmedWeights(); site.state.IsVerified(site.restoreID) && len(weights) > 0 {
+		for name, saved := range site.savedRouting.Weights {
+			if _, isSent := weights[name]; !isSent && site.state.Migration.IsUnconfirmed {
+				weights[name] = saved
+			}
+		}
+		site.savedRouting = SavedRouting{RoutingVersion: site.state.RoutingVersion, Weights: weights}
 	}
 	c.stepTrial(site)
 	for batch, weight := range site.state.GetWeights() {

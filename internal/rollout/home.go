@@ -20,24 +20,36 @@ const savedRoutingTimeout = 4 * time.Second
 const savedRollbackPrefix = "saved-routing-"
 
 // adoptPeerState takes the other site's migration state if that is newer. A home site that had lost
-// state continues in a new epoch, so that it never reuses a version.
+// state continues in a new epoch, so that it never reuses a version. An unverified site verifies no other: if
+// both are, the home of the newer state continues with it as unconfirmed, and the other site adopts that.
 func (c *change) adoptPeerState() {
-	hasLostState := !c.site.IsVerified(c.RestoreID)
-	if hasLostState && c.Peer.Migration.ConfirmedVersion.Compare(c.state.Version) > 0 {
+	peer, hasLostState := c.Peer.Migration, !c.site.IsVerified(c.RestoreID)
+	// A finalized state outranks one that a site took by force without knowing of it.
+	isPeerNewer := peer.IsFinalized && !c.state.IsFinalized || peer.IsFinalized == c.state.IsFinalized && peer.Version.Compare(c.state.Version) > 0
+	newer := *c.state
+	if isPeerNewer {
+		newer = peer
+	}
+	haveBothLostState := hasLostState && c.Peer.IsUnverified
+	if haveBothLostState && c.GetHomeSite(newer) != c.Site {
+		return
+	}
+	if haveBothLostState || hasLostState && peer.ConfirmedVersion.Compare(c.state.Version) > 0 {
 		c.site.LocalRollbacks = c.site.ListSharedRollbacks(c.RestoreID)
 	}
 	c.site.UnverifiedRollbackIDs = nil
-	// A finalized state outranks one that a site took by force without knowing of it.
-	if peer := c.Peer.Migration; peer.IsFinalized && !c.state.IsFinalized || peer.IsFinalized == c.state.IsFinalized && peer.Version.Compare(c.state.Version) > 0 {
+	if isPeerNewer {
 		hasLostState = hasLostState || c.GetHomeSite(*c.state) == c.Site
 		c.keepRollbacksAfterForcedMove(peer)
 		c.base, *c.state = peer, peer.clone()
 	}
-	c.markVerified()
-	if hasLostState && c.isWriter() {
+	if hasLostState && c.GetHomeSite(*c.state) == c.Site {
 		c.startEpoch(c.Site)
-		c.revokeOutdatedJobs()
 	}
+	if haveBothLostState && (c.RestoreID != "" || c.Peer.IsRestored) {
+		c.markUnconfirmed()
+	}
+	c.markVerified()
 }
 
 // isAwaitingSavedRouting reports whether a proxy that has not reported yet may know of a rollback that both sites lack.
@@ -71,7 +83,7 @@ func (c *change) recoverSavedRollbacks() {
 			slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
 				return running.Command.Kind == api.CommandAdvance && running.Command.Batch == name && !running.Command.DryRun
 			})
-		if saved.RoutingVersion > c.getRaisedRoutingVersion(name) && (weight < weights[name] || hasOutdatedAdvance) {
+		if c.state.isConfirmed(name) && saved.RoutingVersion > c.getRaisedRoutingVersion(name) && (weight < weights[name] || hasOutdatedAdvance) {
 			command := buildSettlingCommand(name, weight)
 			command.ID = fmt.Sprintf("%s%d-%d-%d", savedRollbackPrefix, saved.RoutingVersion, index, weight)
 			c.storeLocalRollback(command)
@@ -161,7 +173,7 @@ func (c *change) acceptState(operation *Operation) {
 func (c *change) takeStateByForce(command api.Command) {
 	c.startEpoch(c.Site)
 	if !c.site.IsVerified(c.RestoreID) {
-		c.revokeUnverifiedJobs()
+		c.revokeAllJobs()
 	}
 	c.markVerified()
 	operation := c.createOperation(command)

@@ -8,7 +8,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // fillOperations ends as many commands as the state keeps.
@@ -93,7 +92,7 @@ func (c *modelCluster) backUpStores() (restoreStores func()) {
 	northBackup, ridgeBackup := c.sites[north].state, c.sites[ridge].state
 	return func() {
 		c.restoreTargetStore(ridgeBackup)
-		c.sites[north].state, c.sites[north].restoreID = northBackup, "restored"
+		c.sites[north].state, c.sites[north].restoreID = northBackup, c.sites[north].restoreID+"x"
 		c.crashLeader(north)
 	}
 }
@@ -108,6 +107,8 @@ func requireRollbackSurvivesRestore(t *testing.T, c *modelCluster) {
 			require.Zero(t, site.savedRouting.Weights["shop"])
 		}
 	}
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.confirmShownWeights()
 	c.requireShop(api.BatchPending, 0, north)
 }
 
@@ -186,15 +187,4 @@ func TestRestoredSiteWaitsForItsProxiesUntilATimeout(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.True(t, site.state.IsVerified(site.restoreID))
 	c.requireShop(api.BatchShifting, 20, north)
-}
-
-func TestKnownBugRestoreOfBothStoresForgetsALaterAdvance(t *testing.T) {
-	c := startClusterAt(t, 20)
-	restoreStores := c.backUpStores()
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	restoreStores()
-	c.runFor(3 * time.Second)
-	knownbug.Expect(t, "R23", c.getBatchStatus(north, 0).Weight == 20, "the proxies get the lower weight of the backups")
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	c.requireShop(api.BatchMoved, 100, ridge)
 }

@@ -195,7 +195,7 @@ func (c *change) startHookCalls() {
 	}
 	for _, name := range names {
 		hooks := c.state.Hooks[name]
-		if hooks.Call.Hook != "" {
+		if hooks.Call.Hook != "" || !c.state.isConfirmed(name) {
 			continue
 		}
 		hooks.Applied = slices.Clone(hooks.Applied)

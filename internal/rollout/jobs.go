@@ -2,8 +2,6 @@ package rollout
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -14,8 +12,8 @@ import (
 // leaseSafetyFactor covers clocks that run at different rates, and the time to kill a process.
 const leaseSafetyFactor = 1.25
 
-// lostEpochCount exceeds the number of moves of a job that a backup is expected to lack.
-const lostEpochCount = 1000
+// jobEpochOrigin is the time from which computeMinJobEpoch counts. Its result fits a 32-bit column until 2068.
+var jobEpochOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // JobState is the right of one site to run a job. It moves in three writes: the home site revokes
 // it and names the destination; it notes that the store of the site that is not the destination has the
@@ -44,15 +42,15 @@ func (m Machine) getJobState(state State, name string) JobState {
 	case found:
 		return job
 	case state.IsFinalized:
-		return JobState{Site: m.Inventory.TargetSite, Epoch: 1}
+		return JobState{Site: m.Inventory.TargetSite, Epoch: max(1, state.MinJobEpoch)}
 	default:
-		return JobState{Site: m.Inventory.SourceSite, Epoch: 1}
+		return JobState{Site: m.Inventory.SourceSite, Epoch: max(1, state.MinJobEpoch)}
 	}
 }
 
 func (m Machine) describeJob(state State, name string) api.JobStatus {
 	job := m.getJobState(state, name)
-	if job.isRevoked() {
+	if _, isKnown := state.Jobs[name]; job.isRevoked() || state.IsUnconfirmed && !isKnown {
 		return api.JobStatus{Name: name, Epoch: job.Epoch}
 	}
 	return api.JobStatus{Name: name, ActiveSite: job.Site, Epoch: job.Epoch}
@@ -62,20 +60,12 @@ func (m Machine) describeJob(state State, name string) api.JobStatus {
 func (m Machine) GetJobSignal(site SiteState, restoreID string, job inventory.Job) api.JobSignal {
 	signal := api.JobSignal{JobStatus: m.describeJob(site.Migration, job.Name), Site: m.Site}
 	switch {
-	case !site.IsVerified(restoreID), m.hasSavedRollback(site, job):
+	case !site.IsVerified(restoreID):
 		signal.ActiveSite = ""
 	case signal.ActiveSite == m.Site:
 		signal.IsActive, signal.LeaseSeconds = true, job.GetLease().Seconds()
 	}
 	return signal
-}
-
-// hasSavedRollback reports whether a restored site has recovered a rollback of job's batch that the migration state
-// still lacks. That rollback may have moved the job.
-func (m Machine) hasSavedRollback(site SiteState, job inventory.Job) bool {
-	return !site.Migration.IsFinalized && slices.ContainsFunc(site.LocalRollbacks, func(command api.Command) bool {
-		return strings.HasPrefix(command.ID, savedRollbackPrefix) && command.Batch == m.beginChange(site, Observation{}).findBatchOf(job.GetMember())
-	})
 }
 
 // getJobDestination returns the site at which job belongs.
@@ -89,7 +79,12 @@ func (c *change) getJobDestination(job inventory.Job) domain.Site {
 func (c *change) stepJobs() {
 	for _, definition := range c.Inventory.Jobs {
 		job, destination := c.getJobState(*c.state, definition.Name), c.getJobDestination(definition)
+		isConfirmed := c.state.isConfirmed(c.findBatchOf(definition.GetMember()))
 		switch isWaiting := !job.LeaseEnd.IsZero(); {
+		case !isConfirmed && job.isRevoked():
+			continue
+		case !isConfirmed:
+			job = c.buildRevocation(definition)
 		case !isWaiting && definition.GetLease() > job.LongestLease:
 			job.LongestLease = definition.GetLease()
 		case !job.isRevoked() && job.Site != destination, job.isRevoked() && job.Destination != destination:
@@ -97,7 +92,7 @@ func (c *change) stepJobs() {
 		case isWaiting && job.TermID != c.TermID, job.isRevoked() && !isWaiting && c.isRevocationEffective(job):
 			job.TermID, job.LeaseEnd = c.TermID, c.Now.Add(time.Duration(leaseSafetyFactor*float64(max(job.LongestLease, definition.GetLease()))))
 		case isWaiting && !c.Now.Before(job.LeaseEnd):
-			job = JobState{Site: destination, Epoch: job.Epoch + 1, LongestLease: definition.GetLease()}
+			job = JobState{Site: destination, Epoch: max(job.Epoch+1, c.state.MinJobEpoch), LongestLease: definition.GetLease()}
 			c.logEvent(c.state.findBatchOperation(c.findBatchOf(definition.GetMember())), "site %s runs job %s from epoch %d", job.Site, definition.Name, job.Epoch)
 		default:
 			continue
@@ -123,30 +118,17 @@ func (c *change) isRevocationEffective(job JobState) bool {
 	return job.IsOtherSiteStopped || c.Reports[c.Inventory.GetOtherSite(job.Destination)].Version.Compare(job.RevokedVersion) >= 0
 }
 
-// revokeUnverifiedJobs revokes each job that a new or restored state would run at this site, since the other site may run it.
-func (c *change) revokeUnverifiedJobs() {
+// revokeAllJobs follows the loss of changes in which any job may have moved any number of times.
+func (c *change) revokeAllJobs() {
+	c.state.MinJobEpoch = c.computeMinJobEpoch()
 	for _, definition := range c.Inventory.Jobs {
-		if c.describeJob(*c.state, definition.Name).ActiveSite != c.getOtherSite() {
-			c.storeJobState(definition.Name, c.buildRevocation(definition))
-		}
+		c.storeJobState(definition.Name, c.buildRevocation(definition))
 	}
 }
 
-// revokeOutdatedJobs revokes each job that may have moved after the backups, if this change verifies the site
-// and a proxy has saved later weights.
-func (c *change) revokeOutdatedJobs() {
-	if c.previous.IsVerified(c.RestoreID) || c.state.IsFinalized || c.SavedRouting.RoutingVersion <= c.previous.RoutingVersion {
-		return
-	}
-	isOwnBackup := c.base.Version == c.previous.Migration.Version
-	for _, definition := range c.Inventory.Jobs {
-		name := c.findBatchOf(definition.GetMember())
-		if isOwnBackup || (c.SavedRouting.Weights[name] == fullWeight) != (c.state.Batches[name].Weight == fullWeight) {
-			job := c.buildRevocation(definition)
-			job.Epoch += lostEpochCount
-			c.storeJobState(definition.Name, job)
-		}
-	}
+// computeMinJobEpoch returns an epoch above all that have been granted, since a move takes over a second.
+func (c *change) computeMinJobEpoch() domain.Epoch {
+	return domain.Epoch(max(0, c.WallTime.Sub(jobEpochOrigin)/time.Second))
 }
 
 // takeJobsByForce starts the jobs that wait for the other site if operation says so, and otherwise names them in a warning.

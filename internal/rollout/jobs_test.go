@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func buildForcedMove(site domain.Site) api.Command {
@@ -60,8 +60,6 @@ func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
 		require.Len(t, result.Warnings, 1)
 		require.Contains(t, result.Warnings[0], "--start-jobs")
 
-		// The backup does not know the epochs that followed it.
-		c.effects.lastRun = api.JobStatus{}
 		c.isCut = isOtherSiteGone
 		if isOtherSiteGone {
 			c.restoreTargetStore(SiteState{})
@@ -76,76 +74,51 @@ func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
 func TestRestoreOfBothStoresRunsAJobAtOneSiteInAHigherEpoch(t *testing.T) {
 	advance, rollback := buildAdvance("shop", 100), buildRollback("shop", 0)
 	for name, test := range map[string]struct {
-		backupWeight  domain.Weight
-		laterCommands []api.Command
-		expectedSite  domain.Site
+		backupWeight, finalWeight domain.Weight
+		laterCommands             []api.Command
+		expectedSite              domain.Site
 	}{
-		"advance":              {20, []api.Command{advance}, north},
-		"rollback":             {100, []api.Command{rollback}, north},
-		"advance and rollback": {20, []api.Command{advance, rollback}, north},
-		"current backups":      {100, nil, ridge},
+		"advance":              {20, 100, []api.Command{advance}, ridge},
+		"rollback":             {100, 0, []api.Command{rollback}, north},
+		"advance and rollback": {20, 0, []api.Command{advance, rollback}, north},
+		"rollback and advance": {100, 100, []api.Command{rollback, advance}, ridge},
+		"current backups":      {100, 100, nil, ridge},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1).addHooksAndJob()
-			c.inv.Hooks = nil
-			c.requireOutcome(api.CommandDone, buildAdvance("shop", test.backupWeight))
-			restoreStores := c.backUpStores()
-			for _, command := range test.laterCommands {
-				c.requireOutcome(api.CommandDone, command)
-			}
-			c.runFor(time.Second)
-			previousEpoch := c.effects.lastRun.Epoch
-			restoreStores()
-			c.runFor(10 * time.Second)
-			require.True(t, c.isJobRunning(test.expectedSite))
-			require.Equal(t, test.laterCommands != nil, c.effects.lastRun.Epoch > previousEpoch)
-		})
+		for _, variant := range []string{"plain", "wiped proxies", "late proxies at the home site", "older backup of the home site", "empty home store"} {
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				c := startClusterAt(t, 5).addHooksAndJob()
+				c.inv.Hooks = nil
+				olderBackup := c.sites[north].state
+				c.requireOutcome(api.CommandDone, buildAdvance("shop", test.backupWeight))
+				c.runFor(time.Second)
+				restoreStores := c.backUpStores()
+				for _, command := range test.laterCommands {
+					c.requireOutcome(api.CommandDone, command)
+				}
+				// The second restore uses the same backups.
+				for range 2 {
+					c.runFor(time.Second)
+					previousRun := c.effects.lastRun
+					restoreStores()
+					switch variant {
+					case "wiped proxies":
+						c.sites[north].savedRouting, c.sites[ridge].savedRouting = SavedRouting{}, SavedRouting{}
+					case "late proxies at the home site":
+						c.sites[north].savedRouting.IsIncomplete = true
+					case "older backup of the home site":
+						c.sites[north].state = olderBackup
+					case "empty home store":
+						c.sites[north].state, c.sites[north].restoreID = SiteState{}, ""
+					}
+					c.runFor(20 * time.Second)
+					require.False(t, c.isJobRunning(north) || c.isJobRunning(ridge))
+					c.requireOutcome(api.CommandDone, buildConfirmation(test.finalWeight, 0))
+					c.runFor(10 * time.Second)
+					require.True(t, c.isJobRunning(test.expectedSite))
+					require.Greater(t, c.effects.lastRun.Epoch, previousRun.Epoch)
+					require.Less(t, c.effects.lastRun.Epoch, domain.Epoch(math.MaxInt32))
+				}
+			})
+		}
 	}
-}
-
-func TestKnownBugRestoreOfBothStoresWithoutProxiesLowersAJobsEpoch(t *testing.T) {
-	c := startClusterAt(t, 20).addHooksAndJob()
-	c.inv.Hooks = nil
-	restoreStores := c.backUpStores()
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	restoreStores()
-	previousEpoch := c.effects.lastRun.Epoch
-	for _, site := range c.sites {
-		site.savedRouting = SavedRouting{}
-	}
-	// renewJobLease would otherwise fail the test.
-	c.effects.lastRun = api.JobStatus{}
-	clear(c.effects.leaseEnds)
-	c.runUntil("the job runs", func() bool { return c.isJobRunning(north) })
-	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the job starts in the epoch of the backups")
-}
-
-func TestKnownBugNewerBackupOfTheOtherSiteLowersAJobsEpoch(t *testing.T) {
-	c := startClusterAt(t, 5).addHooksAndJob()
-	c.inv.Hooks = nil
-	olderBackup := c.sites[north].state
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 20))
-	restoreStores := c.backUpStores()
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
-	restoreStores()
-	previousEpoch := c.effects.lastRun.Epoch
-	c.sites[north].state, c.effects.lastRun = olderBackup, api.JobStatus{}
-	c.runUntil("the job runs", func() bool { return c.effects.lastRun.Epoch > 0 })
-	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the job starts in the epoch of the newer backup")
-}
-
-func TestKnownBugRestoredSiteStartsAJobBeforeTheHomeSiteRevokesIt(t *testing.T) {
-	c := startCluster(t, 1).addHooksAndJob()
-	c.inv.Hooks = nil
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	c.runFor(time.Second)
-	restoreStores := c.backUpStores()
-	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
-	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
-	restoreStores()
-	previousEpoch := c.effects.lastRun.Epoch
-	c.sites[north].savedRouting.IsIncomplete, c.effects.lastRun = true, api.JobStatus{}
-	c.runUntil("the job runs", func() bool { return c.effects.lastRun.Epoch > 0 })
-	knownbug.Expect(t, "W56", c.effects.lastRun.Epoch < previousEpoch, "the other site starts the job in the epoch of the backups")
 }

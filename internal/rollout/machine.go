@@ -45,6 +45,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.settleFinalizedBatches()
 	}
 	if c.isWriter() {
+		c.detectLostPlan()
 		c.submitLocalRollbacks()
 		c.rollBackSustainedFallbacks()
 		c.startDueRepeats()
@@ -80,7 +81,8 @@ func (c *change) finishChange() SiteState {
 		c.state.Version.Counter++
 	}
 	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) || c.site.IsSourceRefusing() != c.previous.IsSourceRefusing() ||
-		!reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) || !maps.Equal(c.site.GetWeights(), c.previous.GetWeights()) {
+		c.state.IsUnconfirmed != c.previous.Migration.IsUnconfirmed || !reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) ||
+		!maps.Equal(c.site.GetConfirmedWeights(), c.previous.GetConfirmedWeights()) {
 		c.site.RoutingVersion = c.getNextRoutingVersion()
 	}
 	if !reflect.DeepEqual(c.previous, c.site) {

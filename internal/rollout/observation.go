@@ -68,6 +68,10 @@ type SiteRecords map[domain.Site]map[string]ownership.Record
 type PeerState struct {
 	Migration      State
 	LocalRollbacks []api.Command
+	// IsUnverified is set while Migration may be empty or a backup.
+	IsUnverified bool
+	// IsRestored is set if the store has ever been restored from a backup.
+	IsRestored bool
 }
 
 // SiteReport summarizes the proxies of one site.
@@ -80,8 +84,10 @@ type SiteReport struct {
 	DownProxies   []string `json:"down_proxies,omitempty"`
 	SilentProxies []string `json:"silent_proxies,omitempty"`
 	ProxyCount    int      `json:"proxy_count,omitempty"`
-	// Weights holds the site's positive weights. It is nil in a report of release d60c6e8.
+	// Weights holds the site's positive weights.
 	Weights map[string]domain.Weight `json:"weights"`
+	// SavedWeights is SavedRouting.Weights.
+	SavedWeights map[string]domain.Weight `json:"saved_weights,omitempty"`
 	// RecentTraffic maps a batch name to its calls of the last seconds.
 	RecentTraffic map[string]api.RecentTraffic `json:"recent_traffic,omitempty"`
 	// Strata has an entry for each batch of State.ListAnalyzedBatches.

@@ -143,6 +143,7 @@ func (c *change) checkBegunBatches(plan domain.Plan) error {
 	}
 	for _, batch := range c.state.Plan.Batches {
 		switch weight, hooks := c.state.Batches[batch.Name].Weight, c.state.Hooks[batch.Name].Applied; {
+		case !c.state.isConfirmed(batch.Name):
 		case slices.Equal(slices.Sorted(slices.Values(batch.Members)), slices.Sorted(slices.Values(listMembers(&plan, batch.Name)))):
 		case weight > 0:
 			return fmt.Errorf("the plan changes or removes batch %q, which is at weight %d; roll that batch back first", batch.Name, weight)

@@ -66,6 +66,12 @@ type State struct {
 	Mode       api.Mode          `json:"mode,omitempty"`
 	// AbortID is the command id of the last abort. Release d60c6e8 omits it.
 	AbortID string `json:"abort_id,omitempty"`
+	// IsUnconfirmed is set from the loss of both stores until an operator has stated the weight of every batch.
+	// ConfirmedBatches are those that have been rolled back meanwhile. The slice is immutable.
+	IsUnconfirmed    bool     `json:"is_unconfirmed,omitempty"`
+	ConfirmedBatches []string `json:"confirmed_batches,omitempty"`
+	// MinJobEpoch exceeds every epoch of a job that a restored state may lack.
+	MinJobEpoch domain.Epoch `json:"min_job_epoch,omitempty"`
 	// IsFinalized is never cleared.
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// Hooks has an entry for each batch with an applied hook. HookSequence counts the hook calls.

@@ -28,6 +28,9 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()
 	}
+	if c.state.IsUnconfirmed {
+		status.ConfirmationAction = c.describeConfirmation()
+	}
 	isRejoining, weights := c.findRejoiningResources(), site.GetWeights()
 	status.Sites = c.describeSites(weights)
 	if c.state.Plan != nil {
@@ -93,6 +96,10 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		if batch.NeedsAnalysis {
 			status.State = api.BatchCuttingOver
 		}
+	}
+	if !c.state.isConfirmed(name) {
+		status.Blocker, status.NextAction = c.describeWeightEvidence(name, status.Resources), "state it with `siteshift control confirm`"
+		return status
 	}
 	away := c.listResourcesAwayFrom(expectedOwner, status.Resources)
 	for _, operation := range c.state.listRunning() {

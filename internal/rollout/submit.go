@@ -3,6 +3,7 @@ package rollout
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -39,7 +40,7 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	isForced := command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp()
 	switch {
 	case c.state.findOperation(command.ID) != nil:
-	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineOnChangedBatch(command)):
+	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineWhileUnconfirmed(command) || c.declineOnChangedBatch(command)):
 	case isForced && command.StartsJobs && !m.IsClosed(*c.state, m.Site):
 		c.takeStateByForce(command)
 	case c.isWriter():
@@ -95,7 +96,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 		if command.Plan == nil {
 			return errors.New("apply needs a plan")
 		}
-	case api.CommandPause, api.CommandResume, api.CommandAbort, api.CommandEndRehearsal, api.CommandFinalize:
+	case api.CommandPause, api.CommandResume, api.CommandAbort, api.CommandEndRehearsal, api.CommandFinalize, api.CommandConfirm:
 	case api.CommandRehearse:
 		if command.Duration <= 0 || command.Duration > MaxRehearsalDuration {
 			return fmt.Errorf("the rehearsal's duration is %s, expected at most %s", command.Duration, MaxRehearsalDuration)
@@ -125,6 +126,8 @@ func (c *change) submitToWriter(command api.Command) error {
 	switch command.Kind {
 	case api.CommandApply:
 		return c.submitApply(command)
+	case api.CommandConfirm:
+		return c.submitConfirmation(command)
 	case api.CommandHandoff:
 		c.submitHandoff(command)
 	case api.CommandMoveControl:
@@ -185,13 +188,20 @@ func (c *change) submitApply(command api.Command) error {
 	}
 	batches := map[string]Batch{}
 	for _, batch := range plan.Batches {
-		kept := c.state.Batches[batch.Name]
+		kept, isKnown := c.state.Batches[batch.Name]
+		if c.state.IsUnconfirmed && !isKnown {
+			kept.Weight = c.SavedRouting.Weights[batch.Name]
+		}
 		if kept.Repeat.Number > 0 && !slices.Equal(batch.Members, listMembers(c.state.Plan, batch.Name)) {
 			kept.Repeat = Repeat{}
 		}
 		batches[batch.Name] = kept
 	}
 	c.state.Plan, c.state.Batches, c.state.Affinity = &plan, batches, nil
+	if c.state.IsUnconfirmed {
+		c.finishOperation(operation, api.CommandDone, "the plan takes effect once its weights are confirmed: "+c.describeConfirmation())
+		return nil
+	}
 	c.markRoutingChange(operation)
 	c.enterPhase(operation, PhaseRouting)
 	return nil
@@ -265,6 +275,7 @@ func (c *change) submitRollback(command api.Command) {
 	for _, transfer := range preempted {
 		operation.Transfers = append(operation.Transfers, Transfer{Resource: transfer.Resource, Pending: transfer.Pending, HasNoEarlierOrder: transfer.hasNoOrder()})
 	}
+	c.confirmBatch(command.Batch)
 	c.startRollback(operation, *command.Weight)
 }
 
@@ -359,6 +370,11 @@ func describeCommand(command api.Command) string {
 		line = fmt.Sprintf("resource handoff %s --to %s", command.Resource, command.Site)
 	case api.CommandMoveControl:
 		line = fmt.Sprintf("control move --to %s", command.Site)
+	case api.CommandConfirm:
+		line = "control confirm"
+		for _, name := range slices.Sorted(maps.Keys(command.Weights)) {
+			line += " " + quoteShellWord(fmt.Sprintf("%s=%d", name, command.Weights[name]))
+		}
 	case api.CommandPause, api.CommandResume, api.CommandAbort:
 		line = "migrate " + string(command.Kind)
 	case api.CommandRehearse:

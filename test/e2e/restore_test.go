@@ -45,4 +45,8 @@ func TestRestoreOfBothStoresKeepsALaterRollback(t *testing.T) {
 		return nil
 	})
 	waitForStatus(t, l, func(status api.Status) bool { return len(status.Batches) == 1 && status.Batches[0].Weight == 5 })
+	declined := l.RunCommand(t, "batch", "advance", "orders", "--skip-analysis").RequireExitCode(t, exitDeclined)
+	require.Contains(t, declined.Stderr, "siteshift control confirm orders=5")
+	require.NotContains(t, l.RunCommand(t, "control", "confirm", "orders=5").RequireExitCode(t, exitDone).Stderr, "not acknowledged")
+	l.MustRunCommand(t, "batch", "advance", "orders", "--skip-analysis")
 }

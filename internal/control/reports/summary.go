@@ -41,13 +41,16 @@ func (t *Table) SummarizeSite(state rollout.SiteState) rollout.SiteReport {
 			summary.SilentProxies = append(summary.SilentProxies, report.Proxy)
 		}
 	})
+	if state.Migration.Plan == nil || state.Migration.IsUnconfirmed {
+		summary.SavedWeights = t.GetSavedRouting().Weights
+	}
 	slices.Sort(summary.PendingProxies)
 	slices.Sort(summary.SilentProxies)
 	slices.Sort(summary.DownProxies)
 	return summary
 }
 
-// GetSavedRouting returns the newest weights that a proxy has reported to an unverified site.
+// GetSavedRouting returns the newest weights that a proxy has reported to a site that sends no plan.
 func (t *Table) GetSavedRouting() (saved rollout.SavedRouting) {
 	t.visitProxies(func(report *api.ProxyReport, _ bool) {
 		// A proxy reports without its weights until its snapshot stream has reconnected.

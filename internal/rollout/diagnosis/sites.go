@@ -66,6 +66,12 @@ func (d diagnoser) diagnoseServices(site api.SiteStatus) {
 
 // diagnoseLink gives the advice of the runbook: roll back the batches whose data is still at the source site, and no other.
 func (d diagnoser) diagnoseLink() {
+	if d.ConfirmationAction != "" {
+		d.addProblem(api.Problem{
+			Kind: api.ProblemStateUnverified, Title: "the weights are unconfirmed, and jobs wait",
+			Detail: "the stores of both sites were restored or lost; the proxies keep their weights", NextAction: d.ConfirmationAction,
+		})
+	}
 	if !d.isLinkDown() {
 		if d.Blocker != "" && !d.IsFinalized {
 			d.addProblem(api.Problem{
