@@ -46,6 +46,7 @@ func newJobCommand(output *printer) *cobra.Command {
 	}
 	run.Flags().StringVar(&runner.ProxyAddress, "proxy", "", "egress address of a proxy at this site")
 	run.Flags().BoolVar(&shouldWait, "wait", false, "start the command each time that this site becomes active, until it exits by itself")
+	run.Flags().BoolVar(&runner.IsUntraced, "untraced", false, "allow set-user-ID programs and debuggers; a descendant can then outlive the lease")
 	return newCommandGroup("job", "Run cron jobs and queue consumers at one site only", run)
 }
 

@@ -47,6 +47,9 @@ type Runner struct {
 	ProxyAddress string
 	// BuildCommand returns a new command that has not been started.
 	BuildCommand func() *exec.Cmd
+	// IsUntraced lets the command use ptrace and set-user-ID programs. It is off by default, because a descendant
+	// can then outlive the lease (journal entry W19).
+	IsUntraced bool
 	// ReportProgress receives a line each time that the command starts or is stopped.
 	ReportProgress func(format string, values ...any)
 }
@@ -124,7 +127,11 @@ func (r Runner) RunWhileActive(ctx context.Context) error {
 func (r Runner) runCommand(ctx context.Context, current lease) error {
 	command := r.BuildCommand()
 	command.Env = append(os.Environ(), "SITESHIFT_JOB="+r.Job, "SITESHIFT_SITE="+string(current.Site), fmt.Sprint("SITESHIFT_EPOCH=", current.Epoch))
-	group, err := processgroup.Start(command, current.getExpiry())
+	startGroup := processgroup.StartTraced
+	if r.IsUntraced {
+		startGroup = processgroup.Start
+	}
+	group, err := startGroup(command, current.getExpiry())
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return errNoSignal
 	}

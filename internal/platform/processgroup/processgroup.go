@@ -53,6 +53,17 @@ func (e ExitError) Error() string {
 // Start starts command, and has it killed at deadline. The caller must call Kill or Release once, and must not
 // use command again. Start replaces its ExtraFiles and SysProcAttr.
 func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
+	return startGroup(command, deadline, false)
+}
+
+// StartTraced is Start for a command of which no descendant may remain, so the caller must call Kill. The supervisor
+// traces them, which makes the kernel kill them when it ends, even by SIGKILL. Unless the caller is root, set-user-ID
+// programs then gain no privileges, so no descendant can evade a signal.
+func StartTraced(command *exec.Cmd, deadline time.Time) (*Group, error) {
+	return startGroup(command, deadline, true)
+}
+
+func startGroup(command *exec.Cmd, deadline time.Time, isTraced bool) (*Group, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
@@ -64,7 +75,7 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 	g.leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err = g.leader.Start(); err == nil {
 		g.id = g.leader.Process.Pid
-		err = g.startSupervisor(command)
+		err = g.startSupervisor(command, isTraced)
 	}
 	if err != nil {
 		g.freeResources()
@@ -86,7 +97,7 @@ func Start(command *exec.Cmd, deadline time.Time) (*Group, error) {
 }
 
 // startSupervisor runs this executable in place of command, with the same streams, directory and environment.
-func (g *Group) startSupervisor(command *exec.Cmd) error {
+func (g *Group) startSupervisor(command *exec.Cmd, isTraced bool) error {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("socketpair", err)
@@ -96,7 +107,9 @@ func (g *Group) startSupervisor(command *exec.Cmd) error {
 	files := slices.Concat(inherited, []*os.File{os.NewFile(uintptr(sockets[1]), "socket")})
 	defer closeFiles(files...)
 	command.ExtraFiles = slices.Concat(files, []*os.File{g.timer})
-	command.Args = append([]string{supervisorName, strconv.Itoa(firstExtraDescriptor + len(inherited)), strconv.Itoa(g.id), command.Path}, command.Args...)
+	command.Args = append([]string{
+		supervisorName, strconv.Itoa(firstExtraDescriptor + len(inherited)), strconv.Itoa(g.id), strconv.FormatBool(isTraced), command.Path,
+	}, command.Args...)
 	command.Path = "/proc/self/exe"
 	// A signal to the caller's process group must not reach the supervisor.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
