@@ -80,6 +80,8 @@ type RouteLatency struct {
 	BudgetMilliseconds float64        `json:"budget_ms"`
 	// StandardErrorMilliseconds is the standard error of the measured mean.
 	StandardErrorMilliseconds float64 `json:"standard_error_ms"`
+	// Baseline is the route in the last measurement of BaselineState before this one, if there was any.
+	Baseline *RouteLatency `json:"baseline,omitempty"`
 }
 
 // LatencySummary summarizes a distribution.

@@ -58,7 +58,11 @@ func (l *leader) recordLatency(ctx context.Context, state rollout.SiteState, max
 		return nil
 	}
 	roundTripTime := cmp.Or(cmp.Or(plan.Basis, &domain.PlanBasis{}).RoundTripTime, assumedRoundTripTime)
-	measured, err := sample.CompareLatencies(l.getInventory(), plan, state.GetWeights(), roundTripTime)
+	advanceOrder := map[string]uint64{}
+	for name, batch := range state.Migration.Batches {
+		advanceOrder[name] = batch.RaisedRoutingVersion
+	}
+	measured, err := sample.CompareLatencies(l.getInventory(), plan, state.GetWeights(), advanceOrder, roundTripTime)
 	if err != nil {
 		return err
 	}
@@ -94,5 +98,6 @@ func (n *node) getLatencyHistory(ctx context.Context, _ *api.Empty) (*api.Latenc
 	if history.FormatVersion != latencyFormatVersion {
 		history = api.LatencyHistory{FormatVersion: latencyFormatVersion}
 	}
+	intake.AttachBaselines(history.States)
 	return &history, nil
 }

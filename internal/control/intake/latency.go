@@ -26,13 +26,14 @@ const (
 
 // CompareLatencies returns the measured and the predicted latency of the client routes, for a sample
 // that was taken under weights. Critical routes come first, then those that the link costs most.
+// advanceOrder maps each batch to a number that is higher if it has advanced later.
 func (s *Sample) CompareLatencies(
-	inv *inventory.Inventory, plan domain.Plan, weights map[string]domain.Weight, roundTripTime time.Duration,
+	inv *inventory.Inventory, plan domain.Plan, weights map[string]domain.Weight, advanceOrder map[string]uint64, roundTripTime time.Duration,
 ) (api.StateLatency, error) {
 	// A root span does not include the hop from the ingress, so the prediction must not either.
 	withoutIngress := *inv
 	withoutIngress.Ingress = inventory.Ingress{}
-	state := nameState(plan, weights)
+	state := nameState(plan, weights, advanceOrder)
 	graph, model, err := s.buildModel(&withoutIngress, roundTripTime)
 	if err != nil {
 		return state, err
@@ -74,9 +75,10 @@ func rankRoute(route api.RouteLatency) []float64 {
 }
 
 // nameState names weights by their shifting batches, or else by the last moved one.
-func nameState(plan domain.Plan, weights map[string]domain.Weight) api.StateLatency {
+func nameState(plan domain.Plan, weights map[string]domain.Weight, advanceOrder map[string]uint64) api.StateLatency {
 	var begun, shifting []string
 	var lastMoved string
+	var lastOrder uint64
 	for _, batch := range plan.Batches {
 		weight := weights[batch.Name]
 		if weight == 0 {
@@ -86,8 +88,8 @@ func nameState(plan domain.Plan, weights map[string]domain.Weight) api.StateLate
 		begun = append(begun, stage)
 		if weight < 100 {
 			shifting = append(shifting, stage)
-		} else {
-			lastMoved = stage
+		} else if advanceOrder[batch.Name] >= lastOrder {
+			lastMoved, lastOrder = stage, advanceOrder[batch.Name]
 		}
 	}
 	return api.StateLatency{
@@ -116,10 +118,27 @@ func summarizeDurations(durations []time.Duration) (_ api.LatencySummary, standa
 // AddStateLatency appends measured in place of an earlier measurement of its state. Past the limit it
 // drops the oldest state other than the baseline.
 func AddStateLatency(states []api.StateLatency, measured api.StateLatency) []api.StateLatency {
+	AttachBaselines(states)
 	states = append(slices.DeleteFunc(states, func(state api.StateLatency) bool { return state.ID == measured.ID }), measured)
 	if len(states) > maxLatencyStateCount {
 		oldest := slices.IndexFunc(states, func(state api.StateLatency) bool { return state.Name != api.BaselineState })
 		states = slices.Delete(states, oldest, oldest+1)
 	}
 	return states
+}
+
+// AttachBaselines gives each route of the states after the baseline its Baseline. That must precede any replacement of
+// the baseline, so that a past state keeps its figures.
+func AttachBaselines(states []api.StateLatency) {
+	var baseline []api.RouteLatency
+	for _, state := range states {
+		for index, route := range state.Routes {
+			if match := slices.IndexFunc(baseline, func(before api.RouteLatency) bool { return before.Route == route.Route }); match >= 0 {
+				state.Routes[index].Baseline = &baseline[match]
+			}
+		}
+		if state.Name == api.BaselineState {
+			baseline = state.Routes
+		}
+	}
 }

@@ -28,7 +28,7 @@ func TestLatenciesAreComparedWithoutTheIngressHopAndWithoutRareRoutes(t *testing
 		"shop@100":        {map[string]domain.Weight{"shop": 100}, "shop GET /buy", 20},
 		"rest@20":         {map[string]domain.Weight{"shop": 100, "rest": 20}, "shop GET /buy", 16},
 	} {
-		state, err := sample.CompareLatencies(inv, plan, test.weights, 10*time.Millisecond)
+		state, err := sample.CompareLatencies(inv, plan, test.weights, nil, 10*time.Millisecond)
 		require.NoError(t, err)
 		require.Equal(t, name, state.Name)
 		require.Len(t, state.Routes, 2)
@@ -75,4 +75,21 @@ func TestMaxAgeSelectsTheNewestSpansAcrossBuckets(t *testing.T) {
 			}))
 		require.Equal(t, []byte{20, 21, 22, 23, 24, 25, 26, 27, 28, 29}, minutes)
 	})
+}
+
+func TestPastStateKeepsTheBaselineThatPrecededIt(t *testing.T) {
+	var states []api.StateLatency
+	for mean, name := range []string{"first@5", api.BaselineState, "shop@100", api.BaselineState, "rest@5", api.BaselineState} {
+		route := api.RouteLatency{Route: "checkout", Measured: api.LatencySummary{MeanMilliseconds: float64(mean)}}
+		states = AddStateLatency(states, api.StateLatency{ID: name, Name: name, Routes: []api.RouteLatency{route}})
+	}
+	AttachBaselines(states)
+	require.Nil(t, states[0].Routes[0].Baseline)
+	require.Equal(t, []float64{1, 3}, []float64{states[1].Routes[0].Baseline.Measured.MeanMilliseconds, states[2].Routes[0].Baseline.Measured.MeanMilliseconds})
+}
+
+func TestStateIsNamedAfterTheBatchThatMovedLast(t *testing.T) {
+	plan := domain.Plan{Batches: []domain.Batch{{Name: "shop"}, {Name: "rest"}}}
+	state := nameState(plan, map[string]domain.Weight{"shop": 100, "rest": 100}, map[string]uint64{"shop": 9, "rest": 4})
+	require.Equal(t, "shop@100", state.Name)
 }

@@ -12,10 +12,9 @@ const listStates = (latency) => latency.value?.states ?? [];
 const formatAdded = (milliseconds) => `${milliseconds > -0.05 ? '+' : ''}${formatNumber(milliseconds)} ms`;
 
 /** Returns a row for each route of state. measured is undefined if the route has no baseline. margin is its 95% sampling error. */
-function compareRoutes(states, state, statistic) {
-  const baseline = states.find(({ name }) => name === baselineName);
+function compareRoutes(state, statistic) {
   return state.routes.map((route) => {
-    const before = baseline?.routes.find((candidate) => candidate.route === route.route);
+    const before = state.name === baselineName ? route : route.baseline;
     return {
       state, route,
       predicted: route.predicted_added[statistic] - (before?.predicted_added[statistic] ?? 0),
@@ -37,7 +36,7 @@ function buildComparisonColumn(heading, rows) {
 export function renderLatestLatency({ latency }, rowCount) {
   const states = listStates(latency);
   const latest = states.at(-1);
-  const rows = latest ? compareRoutes(states, latest, 'mean_ms').slice(0, rowCount) : [];
+  const rows = latest ? compareRoutes(latest, 'mean_ms').slice(0, rowCount) : [];
   return renderCard('Latency', latest && [h('span', `measured ${formatAge(latest.measured_at)} ago in state ${latest.name}`), renderLink({ view: 'latency' }, 'All states')],
     renderFeedNotice(latency, 'The latency'),
     rows.length === 0 ? renderEmpty(emptyText) : renderTable([
@@ -50,10 +49,10 @@ export function renderLatestLatency({ latency }, rowCount) {
 export function renderLatency({ latency, route }) {
   const [statistic, label] = route.statistic === 'p99' ? ['p99_ms', 'p99'] : ['mean_ms', 'Mean'];
   const states = listStates(latency);
-  const allRows = states.toReversed().flatMap((state) => compareRoutes(states, state, statistic)).filter((row) => matchesQuery(route.query, [row.route.route, row.state.name]));
+  const allRows = states.toReversed().flatMap((state) => compareRoutes(state, statistic)).filter((row) => matchesQuery(route.query, [row.route.route, row.state.name]));
   const groups = [...Map.groupBy(allRows, (row) => row.route.route)];
   return [
-    h('div.title', h('h1', 'Latency'), h('span.muted', 'Relative to the state with every weight at 0. A measured change includes any change of load since then.'),
+    h('div.title', h('h1', 'Latency'), h('span.muted', 'Relative to the last earlier measurement with every weight at 0. A measured change includes any change of load since then.'),
       renderChoices(route, 'statistic', [['mean', 'mean'], ['p99', 'p99']])),
     renderFeedNotice(latency, 'The latency'),
     groups.length === 0 && h('section.card', renderEmpty(states.length === 0 ? emptyText : 'Nothing matches the search.')),
