@@ -25,6 +25,8 @@ type Closing struct {
 	SourceSite domain.Site `json:"source_site"`
 	// Blockers lists what still depends on the source site.
 	Blockers []string `json:"blockers,omitempty"`
+	// UnmanagedMembers are the plan's members and the pinned nodes that siteshift does not move.
+	UnmanagedMembers []string `json:"unmanaged_members,omitempty"`
 	// Proxies are the source site's proxies.
 	Proxies []string `json:"proxies"`
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -67,11 +68,22 @@ type Command struct {
 	StartsJobs bool `json:"starts_jobs,omitempty"`
 	// AcceptsOutage lets a rollback run although it would make working calls fail.
 	AcceptsOutage bool `json:"accepts_outage,omitempty"`
+	// IsAcceptedElsewhere is set by the client once one site has accepted a rollback, which shows that the source site is alive.
+	IsAcceptedElsewhere bool `json:"is_accepted_elsewhere,omitempty"`
+	// ConfirmedResources, unless nil, lists the only resources that a rollback may hand over.
+	ConfirmedResources []string `json:"confirmed_resources,omitzero"`
+	// MovedMembers states, for a finalize, which of Closing.UnmanagedMembers no longer need the source site.
+	MovedMembers []string `json:"moved_members,omitempty"`
 	// BatchDigest, if set, declines an advance unless it is the current BatchStatus.Digest.
 	BatchDigest string `json:"batch_digest,omitempty"`
 	// ApprovedActor turns the command into the approval that this operator runs it.
 	ApprovedActor string `json:"approved_actor,omitempty"`
 	Attribution
+}
+
+// AllowsReturnOf reports whether the command may hand resource back.
+func (c Command) AllowsReturnOf(resource string) bool {
+	return c.Kind != CommandRollback || c.ConfirmedResources == nil || slices.Contains(c.ConfirmedResources, resource)
 }
 
 // SubmitCommandRequest is the request of SubmitCommand.

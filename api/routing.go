@@ -71,6 +71,8 @@ type RoutingReport struct {
 	RemainingStreams map[string]int `json:"remaining_streams,omitempty"`
 	// SustainedFallbacks are the pinned operations that have kept failing at the target site and working at the source site.
 	SustainedFallbacks []domain.OperationKey `json:"sustained_fallbacks,omitempty"`
+	// IsOtherSiteUnreachable is set if no probed proxy of the other site answers.
+	IsOtherSiteUnreachable bool `json:"is_other_site_unreachable,omitempty"`
 }
 
 // OperationTraffic counts the calls that one affinity rule matched since its batch left weight 0.

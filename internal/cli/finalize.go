@@ -11,6 +11,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 func newFinalizeCommand(output *printer) *cobra.Command {
@@ -22,7 +23,7 @@ func newFinalizeCommand(output *printer) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, _ []string) (report, error) {
 			if !isConfirmed && !order.DryRun {
-				if err := output.confirmFinalize(ctx, controls); err != nil {
+				if err := output.confirmFinalize(ctx, controls, order.MovedMembers); err != nil {
 					return nil, err
 				}
 			}
@@ -31,11 +32,12 @@ func newFinalizeCommand(output *printer) *cobra.Command {
 	}
 	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks, and change nothing")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	command.Flags().StringArrayVar(&order.MovedMembers, "moved", nil, "confirm that this member, which siteshift does not manage, no longer needs the source site; repeatable")
 	return command
 }
 
 // confirmFinalize shows the residual traffic, and requires the source site's name on standard input.
-func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client) error {
+func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client, movedMembers []string) error {
 	residual, err := p.measureResidual(ctx, controls, 2*minMeasurementDuration)
 	if err != nil {
 		return err
@@ -43,6 +45,9 @@ func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client) 
 	if len(residual.Blockers) > 0 {
 		return withExitCode(exitDeclined, fmt.Errorf("finalize declined: %s; next action: move these with `siteshift migrate`, and check with `siteshift residual`",
 			strings.Join(residual.Blockers, "; ")))
+	}
+	if reason, nextAction := rollout.DescribeUnconfirmedMembers(residual.UnmanagedMembers, movedMembers); reason != "" {
+		return withExitCode(exitDeclined, fmt.Errorf("finalize declined: %s; next action: %s", reason, nextAction))
 	}
 	p.setActivity("")
 	residual.writeText(p.stderr)

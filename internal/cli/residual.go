@@ -112,6 +112,9 @@ func (r residualReport) writeText(writer io.Writer) {
 	for _, blocker := range r.Blockers {
 		fmt.Fprintln(writer, blocker)
 	}
+	if names := r.UnmanagedMembers; len(names) > 0 {
+		fmt.Fprintln(writer, "members that siteshift neither moves nor measures, and that `finalize` needs --moved for: "+strings.Join(names, ", "))
+	}
 	if proxies := r.Traffic.UnmeasuredProxies; len(proxies) > 0 {
 		fmt.Fprintln(writer, "proxies that did not report all the time: "+strings.Join(proxies, ", "))
 	}

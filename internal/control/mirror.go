@@ -31,12 +31,7 @@ const (
 
 // watchSiteProcedure streams a site's state to the leader of the other site: everything in the
 // first message, then the changes.
-var watchSiteProcedure = rpc.NewStream[watchSiteRequest, siteDelta]("/siteshift.v1.Control/WatchSite", rpc.Control)
-
-type watchSiteRequest struct {
-	// AcceptsOmittedInstances keeps release d60c6e8 from repeating unchanged instances in each message.
-	AcceptsOmittedInstances bool `json:"accepts_omitted_instances,omitempty"`
-}
+var watchSiteProcedure = rpc.NewStream[api.Empty, siteDelta]("/siteshift.v1.Control/WatchSite", rpc.Control)
 
 // siteDelta is one message of watchSiteProcedure.
 type siteDelta struct {
@@ -61,7 +56,7 @@ type peerSite struct {
 }
 
 // streamSite serves watchSiteProcedure.
-func (n *node) streamSite(ctx context.Context, _ *watchSiteRequest, send func(*siteDelta) error) error {
+func (n *node) streamSite(ctx context.Context, _ *api.Empty, send func(*siteDelta) error) error {
 	var sentMigration *rollout.State
 	var sentRecords map[string]ownership.Record
 	var sent siteDelta

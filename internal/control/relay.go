@@ -72,7 +72,7 @@ func (n *node) watchSite(ctx context.Context, path *peerPath, receive func(*site
 		return fmt.Errorf("the inventory has no control node of site %s", n.otherSite)
 	}
 	address := addresses[path.AddressIndex%uint(len(addresses))]
-	if err := watchSiteProcedure.Call(ctx, n.client, address, &watchSiteRequest{AcceptsOmittedInstances: true}, receive); err != nil {
+	if err := watchSiteProcedure.Call(ctx, n.client, address, &api.Empty{}, receive); err != nil {
 		return fmt.Errorf("%s: %w", address, err)
 	}
 	return nil

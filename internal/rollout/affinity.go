@@ -45,8 +45,9 @@ func (m Machine) CorrectAffinity(site SiteState, basis State, corrections []doma
 // MergeRoutingReports returns the sum of reports.
 func MergeRoutingReports(reports []api.RoutingReport) api.RoutingReport {
 	operations, dropped := map[domain.OperationKey]api.OperationTraffic{}, map[api.DroppedBaggage]uint64{}
-	merged := api.RoutingReport{RemainingStreams: map[string]int{}}
+	merged := api.RoutingReport{RemainingStreams: map[string]int{}, IsOtherSiteUnreachable: len(reports) > 0}
 	for _, report := range reports {
+		merged.IsOtherSiteUnreachable = merged.IsOtherSiteUnreachable && report.IsOtherSiteUnreachable
 		for _, added := range report.Operations {
 			sum := operations[added.GetKey()]
 			added.Source, added.Target, added.Mirror = added.Source.Add(sum.Source), added.Target.Add(sum.Target), added.Mirror.Add(sum.Mirror)

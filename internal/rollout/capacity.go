@@ -29,7 +29,7 @@ func (c *change) findCapacityProblems(batchName string, site domain.Site, percen
 func (c *change) listStoppedServices(batchName string) []string {
 	return slices.DeleteFunc(c.listRoutedServices(c.state.Plan, batchName), func(service string) bool {
 		source, isProbed := c.Reports[c.Inventory.SourceSite].Instances[service]
-		return !isProbed || source.Healthy > 0 || c.Reports[c.Inventory.TargetSite].Instances[service].Healthy == 0
+		return !isProbed || source.Healthy > 0 || c.isLinkUp() && c.Reports[c.Inventory.TargetSite].Instances[service].Healthy == 0
 	})
 }
 

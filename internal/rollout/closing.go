@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -78,12 +79,59 @@ func (c *change) listClosingBlockers() (blockers []string) {
 // GetClosing describes what depends on the source site.
 func (m Machine) GetClosing(site SiteState, observation Observation) *api.Closing {
 	closing := &api.Closing{SourceSite: m.Inventory.SourceSite, Blockers: m.beginChange(site, observation).listClosingBlockers()}
+	closing.UnmanagedMembers = m.listUnmanagedMembers(site.Migration)
 	for _, proxy := range m.Inventory.Proxies {
 		if proxy.Site == closing.SourceSite {
 			closing.Proxies = append(closing.Proxies, proxy.Name)
 		}
 	}
 	return closing
+}
+
+// listUnmanagedMembers returns the sorted names of which only an operator can know whether they have left the source site.
+func (m Machine) listUnmanagedMembers(state State) []string {
+	if state.IsFinalized {
+		return nil
+	}
+	names := map[string]bool{}
+	for _, name := range m.Inventory.Planning.Pinned {
+		names[name] = true
+	}
+	for _, batch := range cmp.Or(state.Plan, &domain.Plan{}).Batches {
+		for _, name := range batch.Members {
+			names[name] = true
+		}
+	}
+	for _, service := range m.Inventory.Services {
+		delete(names, service.Name)
+	}
+	for _, job := range m.Inventory.Jobs {
+		delete(names, job.Name)
+	}
+	for _, resource := range m.Inventory.Resources {
+		for _, name := range slices.Concat([]string{resource.Name}, resource.GraphNodes) {
+			delete(names, name)
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}
+
+// declineOnUnmanagedMembers declines a finalize whose MovedMembers lack an unmanaged member.
+func (c *change) declineOnUnmanagedMembers(operation *Operation) {
+	if reason, nextAction := DescribeUnconfirmedMembers(c.listUnmanagedMembers(*c.state), operation.Command.MovedMembers); reason != "" {
+		operation.Result.NextAction = nextAction
+		c.finishOperation(operation, api.CommandDeclined, reason)
+	}
+}
+
+// DescribeUnconfirmedMembers says which of unmanaged are not among moved, and returns "" if all are.
+func DescribeUnconfirmedMembers(unmanaged, moved []string) (reason, nextAction string) {
+	missing := slices.DeleteFunc(slices.Clone(unmanaged), func(name string) bool { return slices.Contains(moved, name) })
+	if len(missing) == 0 {
+		return "", ""
+	}
+	return "members that siteshift does not manage, and has not moved: " + joinNames(missing),
+		fmt.Sprintf("move or retire each, and confirm that with `--moved NAME`, such as `--moved %s`; `siteshift residual` lists all", quoteShellWord(missing[0]))
 }
 
 func (m Machine) listAllResources() (names []string) {
@@ -104,8 +152,8 @@ func (c *change) submitClosing(command api.Command) {
 		c.finishOperation(operation, api.CommandDone, "the migration is already finalized")
 		return
 	}
-	if !c.declineOnConflict(operation) {
-		c.declineOnClosingBlockers(operation)
+	if !c.declineOnConflict(operation) && !c.declineOnClosingBlockers(operation) && command.Kind == api.CommandFinalize {
+		c.declineOnUnmanagedMembers(operation)
 	}
 }
 

@@ -206,3 +206,18 @@ func TestRestoreOfBothStoresRestartsNoStoppedRehearsal(t *testing.T) {
 	c.runFor(3 * time.Second)
 	require.False(t, c.sites[north].state.IsSourceRefusing())
 }
+
+func TestFinalizeNeedsTheNameOfEachUnmanagedMember(t *testing.T) {
+	c, plan := startCluster(t, 1), buildPlan()
+	plan.Batches[0].Members = append(plan.Batches[0].Members, "billing-mysql", "queue")
+	c.inv.Planning.Pinned = []string{"mainframe"}
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandApply, Plan: plan})
+	c.moveAllBatches()
+	c.requireOutcome(api.CommandDone, rehearseCommand)
+	command := finalizeCommand
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, command).Reason, ": billing-mysql, mainframe, queue")
+	command.MovedMembers = []string{"queue", "mainframe", "billing"}
+	require.Regexp(t, ": billing-mysql$", c.requireOutcome(api.CommandDeclined, command).Reason)
+	command.MovedMembers[2] = "billing-mysql"
+	c.requireOutcome(api.CommandDone, command)
+}

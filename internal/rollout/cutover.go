@@ -140,12 +140,14 @@ func (c *change) stepReturn(operation *Operation) {
 	if isComplete && len(operation.Transfers) > 0 {
 		c.setReturning(operation.Command.Batch, false)
 	}
-	var exhausted, detached []string
+	var exhausted, detached, unconfirmed []string
 	isWaiting := false
 	for index := range operation.Transfers {
 		switch transfer := &operation.Transfers[index]; {
 		case c.isDetachedAtOrigin(operation, transfer):
 			detached = append(detached, transfer.Resource)
+		case c.isOrderable(operation, transfer) && !operation.Command.AllowsReturnOf(transfer.Resource):
+			unconfirmed = append(unconfirmed, transfer.Resource)
 		case c.isOrderable(operation, transfer) && c.computeStallBudget(operation, transfer) < minStallBudget:
 			exhausted = append(exhausted, c.describeTransferBlocker(operation, transfer))
 		case transfer.ArrivedAt.IsZero():
@@ -169,6 +171,10 @@ func (c *change) stepReturn(operation *Operation) {
 	case len(detached) > 0:
 		operation.Result.NextAction = "adopt them again, then run " + describeCommand(c.buildReturnCommand(operation))
 		c.finishOperation(operation, api.CommandIncomplete, "detached resources cannot return: "+joinNames(detached))
+	case len(unconfirmed) > 0:
+		operation.Result.NextAction = "to return them too, run " + describeCommand(c.buildReturnCommand(operation))
+		c.finishOperation(operation, api.CommandIncomplete,
+			fmt.Sprintf("resources that the rollback was not confirmed for stay at site %s: %s", c.Inventory.TargetSite, joinNames(unconfirmed)))
 	case !isComplete || c.waitForSideEffects(operation):
 	case operation.Command.Kind == api.CommandRollback:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d, and site %s owns its resources",

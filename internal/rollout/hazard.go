@@ -26,7 +26,7 @@ func (m Machine) CheckRollback(site SiteState, command api.Command, observation 
 	}
 	result = api.CommandResult{Kind: kind, Batch: command.Batch, DryRun: command.DryRun, Outcome: api.CommandDeclined, Weight: &weight}
 	resources := c.listBatchResources(command.Batch)
-	hazard, remedy := c.findRollbackHazard(command.Batch, resources)
+	hazard, remedy := c.findRollbackHazard(command.Batch, resources, command.IsAcceptedElsewhere)
 	if kind == api.CommandAbort {
 		remedy += ", or run `siteshift migrate pause`"
 	}
@@ -44,21 +44,26 @@ func (m Machine) CheckRollback(site SiteState, command api.Command, observation 
 	return result, true
 }
 
-// findRollbackHazard says why lowering a batch's weight would make working calls fail, or returns "".
-func (c *change) findRollbackHazard(batchName string, resources []string) (hazard, remedy string) {
+// findRollbackHazard says why lowering a batch's weight would make working calls fail, or returns "". The target site
+// cannot tell a cut link from a dead source site, unless that has accepted the rollback.
+func (c *change) findRollbackHazard(batchName string, resources []string, isAcceptedElsewhere bool) (hazard, remedy string) {
 	source := c.Inventory.SourceSite
-	if c.isLinkUp() {
-		if stopped := c.listStoppedServices(batchName); len(stopped) > 0 {
-			return fmt.Sprintf("calls would return to site %s, which has no healthy instance of %s", source, joinNames(stopped)), "start the instances first"
-		}
+	if stopped := c.listStoppedServices(batchName); len(stopped) > 0 {
+		return fmt.Sprintf("calls would return to site %s, which has no healthy instance of %s", source, joinNames(stopped)), "start the instances first"
+	}
+	if c.isLinkUp() || !c.hasRoutedServices(batchName) && !c.hasPinnedStores(batchName) {
 		return "", ""
 	}
 	// As in a cutover, the calls belong with the majority of their resources.
-	away := c.listResourcesAwayFrom(source, resources)
-	if 2*len(away) <= len(resources) || !c.hasRoutedServices(batchName) && !c.hasPinnedStores(batchName) {
-		return "", ""
+	if away := c.listResourcesAwayFrom(source, resources); 2*len(away) > len(resources) {
+		return fmt.Sprintf("calls would return to site %s without their data: %s", source, c.describeUnreachableResources(away)), "restore the link first"
 	}
-	return fmt.Sprintf("calls would return to site %s without their data: %s", source, c.describeUnreachableResources(away)), "restore the link first"
+	report := c.Reports[c.Inventory.TargetSite]
+	recent := report.RecentTraffic[batchName]
+	if !isAcceptedElsewhere && (report.Routing.IsOtherSiteUnreachable || recent.SpilloverCount > 0 && recent.Source.RequestCount == 0) {
+		return fmt.Sprintf("calls would return to site %s, which serves no call from site %s", source, c.Site), fmt.Sprintf("restore the link or site %s first", source)
+	}
+	return "", ""
 }
 
 func (c *change) hasPinnedStores(batchName string) bool {

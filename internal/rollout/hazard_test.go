@@ -101,3 +101,61 @@ func TestBatchIsNotReversibleWhileItsOwnerHasADirectClient(t *testing.T) {
 		require.Equal(t, !isAtOwner, c.getBatchStatus(north, 0).IsReversible)
 	}
 }
+
+func TestRollbackToASourceSiteThatMayBeDeadNeedsConfirmation(t *testing.T) {
+	for name, editReport := range map[string]func(*SiteReport){
+		"its proxies do not answer": func(report *SiteReport) { report.Routing.IsOtherSiteUnreachable = true },
+		"every call to it spills over": func(report *SiteReport) {
+			report.RecentTraffic = map[string]api.RecentTraffic{"shop": {SpilloverCount: 8}}
+		},
+	} {
+		c := startClusterAt(t, 20)
+		c.isCut = true
+		c.runFor(3 * time.Second)
+		observation, site, command := c.observeSite(ridge), c.sites[ridge], buildRollback("shop", 0)
+		report := observation.Reports[ridge]
+		editReport(&report)
+		observation.Reports[ridge], command.ID = report, "checked"
+		result, _ := site.machine.CheckRollback(site.state, command, observation)
+		require.True(t, result.IsHarmful, name)
+		require.Equal(t, result.Reason, site.machine.GetStatus(site.state, observation).Batches[0].RollbackHazard, name)
+		command.IsAcceptedElsewhere = true
+		_, isDecided := site.machine.CheckRollback(site.state, command, observation)
+		require.False(t, isDecided, name)
+	}
+}
+
+func TestSourceSiteChecksItsInstancesDuringALinkCut(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.isCut, c.instanceCounts[north] = true, 0
+	c.runFor(3 * time.Second)
+	require.Contains(t, c.getBatchStatus(north, 0).RollbackHazard, "no healthy instance")
+}
+
+func TestRollbackHandsOverOnlyItsConfirmedResources(t *testing.T) {
+	c := startClusterAt(t, 100)
+	command := buildRollback("shop", 0)
+	command.ConfirmedResources = []string{}
+	commandID := c.submitCommand(north, command)
+	c.crashLeader(north)
+	result := c.waitForResult(commandID)
+	require.Equal(t, api.CommandIncomplete, result.Outcome)
+	require.Contains(t, result.Reason, "orders, carts")
+	c.runFor(3 * time.Minute)
+	c.requireShop(api.BatchSplit, 0, ridge)
+
+	command.ConfirmedResources = []string{"carts", "orders"}
+	c.requireOutcome(api.CommandDone, command)
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestRollbackWithConfirmedResourcesLimitsNoOtherRollback(t *testing.T) {
+	limited := buildRollback("shop", 0)
+	limited.ConfirmedResources = []string{}
+	for _, commands := range [][2]api.Command{{buildRollback("shop", 5), limited}, {buildRollback("shop", 0), limited}, {limited, buildRollback("shop", 0)}} {
+		c := startClusterAt(t, 100)
+		c.submitCommand(north, commands[0])
+		c.requireOutcome(api.CommandDone, commands[1])
+		c.requireShop(api.BatchPending, 0, north)
+	}
+}

@@ -34,7 +34,8 @@ func (r Repeat) getDelay() time.Duration {
 func (c *change) scheduleRepeat(operation *Operation) {
 	batch := c.state.Batches[operation.Command.Batch]
 	isKept := func(resource string) bool {
-		return !slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.Resource == resource })
+		return !operation.Command.AllowsReturnOf(resource) ||
+			!slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.Resource == resource })
 	}
 	if !batch.IsReturning || slices.ContainsFunc(c.listResourcesAwayFrom(c.Inventory.SourceSite, operation.Resources), isKept) {
 		return

@@ -82,7 +82,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	}
 	status.RollbackCause = batch.RollbackCause
 	if weight > 0 {
-		status.RollbackHazard, _ = c.findRollbackHazard(name, status.Resources)
+		status.RollbackHazard, _ = c.findRollbackHazard(name, status.Resources, false)
 	}
 	if c.isLinkUp() {
 		status.EffectiveWeight, status.EffectiveWeightReason = describeEffectiveWeight(c.sumTraffic(name))

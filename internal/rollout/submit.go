@@ -249,8 +249,12 @@ func (c *change) submitRollback(command api.Command) {
 			fmt.Sprintf("batch %s is at weight %d, below %d; a rollback never raises a weight", command.Batch, batch.Weight, *command.Weight))
 		return
 	}
+	// A return that is under way needs no second confirmation.
+	if running := c.state.findBatchOperation(command.Batch); running != nil && running.Phase == PhaseReturn && running.Command.ConfirmedResources == nil {
+		command.ConfirmedResources = nil
+	}
 	if c.attachCommand(command, func(running api.Command) bool {
-		return running.Batch == command.Batch && *running.Weight == *command.Weight
+		return running.Batch == command.Batch && *running.Weight == *command.Weight && reflect.DeepEqual(running.ConfirmedResources, command.ConfirmedResources)
 	}) {
 		return
 	}
@@ -383,6 +387,9 @@ func describeCommand(command api.Command) string {
 		line = "rehearse stop"
 	case api.CommandFinalize:
 		line = "finalize"
+		for _, name := range command.MovedMembers {
+			line += " --moved " + quoteShellWord(name)
+		}
 	case api.CommandApply:
 	}
 	if command.DryRun {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/intake"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/lab"
@@ -49,6 +50,7 @@ func generateBackend(nameSuffix string) *generatedBackend {
 		b.addBatch(index, name)
 	}
 	b.addProblems()
+	intake.AttachBaselines(b.latencies.States)
 	return b
 }
 
@@ -198,8 +200,9 @@ func (*generatedBackend) PredictCommands(context.Context, []api.Command) (*api.P
 	return &api.Predictions{}, nil
 }
 
-// FollowCommand echoes the batch's name, and its digest as the next action.
+// FollowCommand echoes the batch's name, its digest as the next action, and its confirmed resources as a warning.
 func (*generatedBackend) FollowCommand(_ context.Context, command api.Command, onEvent func(api.Event), _ func(string)) (api.CommandResult, error) {
 	onEvent(api.Event{Time: time.Now(), Message: command.Batch})
-	return api.CommandResult{Outcome: api.CommandDone, Reason: command.Batch, NextAction: command.BatchDigest}, nil
+	warnings := []string{fmt.Sprintf("confirmed %#v", command.ConfirmedResources)}
+	return api.CommandResult{Outcome: api.CommandDone, Reason: command.Batch, NextAction: command.BatchDigest, Warnings: warnings}, nil
 }

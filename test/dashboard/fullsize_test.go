@@ -184,3 +184,19 @@ func TestConfirmationCarriesTheDigestFromWhenItsDialogOpened(t *testing.T) {
 	p.waitForText("dialog [aria-live]", "^The dry run is out of date")
 	p.confirmDialog("shown-digest")
 }
+
+func TestRollbackDialogConfirmsNoResourceThatMovedAfterItOpened(t *testing.T) {
+	backend := generateBackend("")
+	p := openGeneratedPage(t, backend)
+	p.openDialog("rollback", "checkout", 0, "")
+	backend.silence.Lock()
+	backend.status.Resources[movedBatchCount*resourcesPerBatch].Owner = "ridge"
+	backend.silence.Unlock()
+	p.waitForText("dialog", "(?s)No resource changes its owner.*ridge has taken over")
+	p.clickElement("dialog button[name=dry_run]")
+	p.waitForText("dialog [aria-live]", regexp.QuoteMeta("confirmed []string{}"))
+	p.clickElement("dialog input[name=returns_all]")
+	p.waitForText("dialog", "will move to north")
+	p.confirmDialog("^done")
+	p.waitForText("dialog [aria-live]", regexp.QuoteMeta("confirmed []string(nil)"))
+}

@@ -47,7 +47,7 @@ func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent
 	command.ID = cmp.Or(command.ID, rand.Text())
 	groups := []*AddressGroup{c.allNodes}
 	switch {
-	case command.Kind == api.CommandRollback && !command.DryRun:
+	case command.Kind == api.CommandRollback:
 		groups = slices.Collect(maps.Values(c.siteNodes))
 	case command.Force && c.siteNodes[command.Site] != nil:
 		groups = []*AddressGroup{c.siteNodes[command.Site]}
@@ -56,9 +56,10 @@ func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent
 	defer pollers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	polls := make(chan poll)
+	polls, accepted := make(chan poll), make(chan struct{})
+	markAccepted := sync.OnceFunc(func() { close(accepted) })
 	for index, group := range groups {
-		pollers.Go(func() { pollCommand(ctx, command, group, index, polls) })
+		pollers.Go(func() { pollCommand(ctx, command, group, index, polls, accepted) })
 	}
 	tracker := newCommandTracker(len(groups), onEvent)
 	for {
@@ -72,14 +73,15 @@ func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent
 				return result, err
 			}
 			if next.err == nil && !next.isHarmful() {
+				markAccepted()
 				onBlocker(tracker.combineProgress().Blocker)
 			}
 		}
 	}
 }
 
-// pollCommand submits command to group until that succeeds, then polls it until ctx ends.
-func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, groupIndex int, polls chan<- poll) {
+// pollCommand submits command to group until that succeeds, then polls it until ctx ends. accepted is closed once any group has accepted it.
+func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, groupIndex int, polls chan<- poll, accepted <-chan struct{}) {
 	request := api.GetProgressRequest{CommandID: command.ID}
 	for isSubmitted, startedAt := false, time.Now(); ; {
 		next := poll{groupIndex: groupIndex}
@@ -101,6 +103,14 @@ func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, 
 		case <-ctx.Done():
 		}
 		// A site does not store a rollback that it has declined as harmful.
+		if next.isHarmful() && !command.IsAcceptedElsewhere {
+			select {
+			case <-accepted:
+				command.IsAcceptedElsewhere, isSubmitted = true, false
+				continue
+			case <-ctx.Done():
+			}
+		}
 		if next.isHarmful() || clock.Sleep(ctx, delay) != nil {
 			return
 		}

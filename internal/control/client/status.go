@@ -80,6 +80,10 @@ func mergeStatuses(home, other *api.Status) *api.Status {
 	}
 	for index, batch := range home.Batches {
 		for _, local := range other.Batches {
+			// The source site is alive, which the target site cannot know.
+			if local.Name == batch.Name && len(other.Sites) > 0 && other.Sites[0].Name == other.Site && local.Weight >= batch.Weight {
+				home.Batches[index].RollbackHazard = local.RollbackHazard
+			}
 			switch {
 			case local.Name != batch.Name:
 			case local.Weight < batch.Weight && (local.State == api.BatchRollingBack || local.State == api.BatchSplit):

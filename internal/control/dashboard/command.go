@@ -32,6 +32,8 @@ type commandRequest struct {
 	ApprovedActor string         `json:"approved_actor"`
 	// BatchDigest is that of the batch when its dialog was opened.
 	BatchDigest string `json:"batch_digest"`
+	// ConfirmedResources are those that the dialog of a rollback has shown as moving.
+	ConfirmedResources []string `json:"confirmed_resources"`
 }
 
 // commandLine is one line of the response of /api/command. The last one has Result or Error.
@@ -70,7 +72,7 @@ func (h *handler) buildCommand(ctx context.Context, request *commandRequest) (ap
 	return api.Command{
 		Kind: request.Kind, Batch: request.Batch, Weight: request.Weight, DryRun: request.DryRun, SkipAnalysis: request.SkipAnalysis,
 		AcceptsOutage: request.AcceptsOutage, ApprovedActor: request.ApprovedActor, BatchDigest: request.BatchDigest,
-		Attribution: api.Attribution{Reason: request.Reason},
+		ConfirmedResources: request.ConfirmedResources, Attribution: api.Attribution{Reason: request.Reason},
 	}, nil
 }
 

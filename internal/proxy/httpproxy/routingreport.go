@@ -53,6 +53,8 @@ func (t *droppedBaggageTable) listRecentEdges() (edges []api.DroppedBaggage) {
 func (p *Proxy) BuildRoutingReport() api.RoutingReport {
 	report := api.RoutingReport{DroppedBaggage: p.droppedBaggage.listRecentEdges(), RemainingStreams: p.streams.countRemainingStreams()}
 	report.SustainedFallbacks = p.exchange.detector.ListSustained(time.Now())
+	peers := p.configuration.Load().peers
+	report.IsOtherSiteUnreachable = len(peers) > 1 && !peers[:len(peers)-1].hasUsableUpstream()
 	for _, counters := range p.state.Load().operations {
 		if traffic := counters.copyTraffic(); traffic.Source.RequestCount+traffic.Target.RequestCount > 0 {
 			report.Operations = append(report.Operations, traffic)

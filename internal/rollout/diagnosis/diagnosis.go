@@ -56,7 +56,6 @@ func DiagnoseStatus(status *api.Status) {
 		d.diagnoseNodes(site)
 		d.diagnoseServices(site)
 	}
-	d.diagnoseReleasedControls()
 	d.diagnoseLink()
 	d.diagnoseResources()
 	d.diagnoseBatches()

@@ -148,13 +148,6 @@ func TestEachStateHasItsProblemsAndNextActions(t *testing.T) {
 	}
 }
 
-func TestStatusWithoutSitesNamesItsUnavailableControlNodes(t *testing.T) {
-	status := buildHealthyStatus()
-	status.Sites, status.UnavailableControls = nil, []string{"a"}
-	DiagnoseStatus(status)
-	require.Regexp(t, `^NodeDown: control node a is down .* -> start a$`, formatProblems(status.Problems))
-}
-
 func TestRandomStatesGiveAClientTheDiagnosisOfTheControlNode(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1000 {

@@ -29,14 +29,6 @@ func (d diagnoser) diagnoseNodes(site api.SiteStatus) {
 	addDownNodes("control node", site.DownControls)
 }
 
-// diagnoseReleasedControls covers the status of release d60c6e8, which has no Sites.
-func (d diagnoser) diagnoseReleasedControls() {
-	if names := d.UnavailableControls; len(d.Sites) == 0 && len(names) > 0 {
-		title := formatSubject("control node", names) + " down or unreachable"
-		d.addProblem(api.Problem{Kind: api.ProblemNodeDown, Nodes: names, Title: title, NextAction: "start " + joinNames(names)})
-	}
-}
-
 func (d diagnoser) diagnoseServices(site api.SiteStatus) {
 	for _, kind := range []api.ProblemKind{api.ProblemServiceDown, api.ProblemServiceDegraded} {
 		problem, label := api.Problem{Kind: kind, Site: site.Name}, "degraded"

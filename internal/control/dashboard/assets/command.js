@@ -39,6 +39,8 @@ export class CommandDialog {
   #weights;
   /** The digest of the batch when the dialog was opened. The control nodes decline an advance if it has changed. */
   #batchDigest;
+  /** The resources that a rollback would have returned when the dialog was opened. It returns no other without a further confirmation. */
+  #shownResources;
   /** The latest submission, or undefined. */
   #run;
   /** Why the control nodes have declined the rollback as harmful, which a stale page cannot know otherwise. */
@@ -64,7 +66,7 @@ export class CommandDialog {
     this.#batch = this.#status.value.batches.find(({ name }) => name === batchName);
     // The choices are fixed while the dialog is open, so that an update cannot change what is confirmed.
     [this.#kind, this.#weights, this.#run] = [kind, listTargetWeights(kind, this.#batch, this.#status.isStale), undefined];
-    [this.#declinedHazard, this.#batchDigest] = [undefined, this.#batch.digest];
+    [this.#declinedHazard, this.#batchDigest, this.#shownResources] = [undefined, this.#batch.digest, this.#listResourcesAwayFrom(0)];
     this.#element.replaceChildren(this.#renderForm());
     this.#element.showModal();
   }
@@ -85,6 +87,10 @@ export class CommandDialog {
     return JSON.stringify([weight, state, resources.map(({ epoch }) => epoch), problems.map(({ kind }) => kind), this.#status.isStale]);
   }
 
+  #listResourcesAwayFrom(siteIndex) {
+    return this.#batch.resources.filter(({ owner }) => owner !== this.#status.value.sites[siteIndex]).map(({ name }) => name);
+  }
+
   #getHazard(command) {
     return this.#declinedHazard ?? (command.kind === 'rollback' && command.weight < this.#batch.weight ? this.#batch.rollback_hazard : undefined);
   }
@@ -95,6 +101,7 @@ export class CommandDialog {
       kind: this.#kind, batch: this.#batch.name, weight: Number(fields.get('weight') ?? this.#weights[0]),
       reason: fields.get('reason')?.trim(), skip_analysis: fields.has('skip_analysis'), approved_actor: fields.get('approved_actor')?.trim(),
       accepts_outage: fields.has('accepts_outage'), batch_digest: this.#batchDigest,
+      confirmed_resources: this.#kind === 'rollback' && !fields.has('returns_all') ? this.#shownResources : undefined,
     };
   }
 
@@ -168,13 +175,18 @@ export class CommandDialog {
     const batch = this.#batch;
     const isRollback = command.kind === 'rollback';
     const destination = sites[command.weight === 100 ? 1 : 0];
-    const moving = isRollback || command.weight === 100 ? batch.resources.filter((resource) => resource.owner !== destination).map(({ name }) => name) : [];
+    const away = isRollback || command.weight === 100 ? this.#listResourcesAwayFrom(isRollback ? 0 : 1) : [];
+    const moving = away.filter((name) => command.confirmed_resources?.includes(name) ?? true);
+    const movedSinceOpening = isRollback ? away.filter((name) => !this.#shownResources.includes(name)) : [];
     const untested = command.weight === 100 ? (batch.pinned_operations ?? []).filter((pinned) => pinned.untested) : [];
     return [
       h('p', `${formatCount(batch.services.length, 'service')} will serve ${command.weight === 0 ? `all sessions at ${sites[0]}` : `${command.weight}% of sessions at ${sites[1]}`}. `,
         moving.length === 0 ? 'No resource changes its owner.' : [
           h('strong', `${formatNames(moving)} will move to ${destination}`), status.link_up ? ', with writes held for at most 5 s.' : ' only once the link is restored.',
         ]),
+      movedSinceOpening.length > 0 && h('div.notice.warning', { 'data-key': 'moved' },
+        h('p', `Since this dialog was opened, ${sites[1]} has taken over ${formatNames(movedSinceOpening)}.`),
+        h('label.inline', h('input', { type: 'checkbox', name: 'returns_all' }), `Return every resource to ${sites[0]}`)),
       this.#status.isStale && h('p.notice.warning', 'This page has stale data. The batch may be in another state now.'),
       hazard !== undefined && h('div.notice.critical', { 'data-key': 'hazard' },
         h('p', h('strong', 'This rollback would cause an outage: '), `${hazard}.`),
