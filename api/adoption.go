@@ -104,17 +104,16 @@ type Inspection struct {
 }
 
 // LogTail is a checksum of the WAL records that precede End.
-type LogTail struct {
-	End      domain.Position `json:"end"`
-	Checksum uint32          `json:"checksum"`
-}
+type LogTail = domain.LogTail
 
 // IncompleteDetachBlocker is the ReplicaStatus.Blocker of a replica on which a step of the detach has not succeeded.
 const IncompleteDetachBlocker = "its detach is incomplete; run it again"
 
 // LogComparison is the request and the reply of CompareLogs.
 type LogComparison struct {
-	Resource string `json:"resource"`
+	// IsUnmatched is set by a standby whose own log no upstream has confirmed since it started.
+	IsUnmatched bool   `json:"is_unmatched,omitempty"`
+	Resource    string `json:"resource"`
 	// Tail is that of the sender, and zero if it has no log.
 	Tail LogTail `json:"tail,omitzero"`
 	// HasDiverged is set in a reply if the caller's log has records that the other lacks.

@@ -60,7 +60,7 @@ func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previo
 		s.engine.Reset()
 		return nil
 	case ownership.ModeFreeze:
-		return s.reportMeasurement(ctx, goal, s.engine.Freeze)
+		return s.freezeReplica(ctx, goal)
 	case ownership.ModeSeal:
 		s.sealedAt = time.Now()
 		s.startSealWatch(ctx)

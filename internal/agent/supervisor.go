@@ -46,14 +46,15 @@ type supervisor struct {
 	cancelSealWatch context.CancelFunc
 	// isFinalizationPending belongs to applyOutput. It is set while the write of Management.IsFinalized fails.
 	isFinalizationPending bool
-	// goalChanged wakes the run loop, and trackingChanged the position poller.
-	goalChanged, trackingChanged chan struct{}
+	// goalChanged wakes the run loop, trackingChanged the position poller, and peerTailsChanged freezeReplica.
+	goalChanged, trackingChanged, peerTailsChanged chan struct{}
 
 	mutex         sync.Mutex
 	goal          ownership.Goal
 	cancelGoal    context.CancelFunc
 	tunnelPolicy  ownership.TunnelPolicy
 	trackPosition bool
+	peerTails     ownership.PeerTails
 	report        serverReport
 }
 
@@ -74,6 +75,7 @@ func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange
 	s = &supervisor{
 		agent: a, resource: config.Resource.Name, isCache: config.Resource.Cache, logger: logger, onChange: onChange,
 		goalChanged: make(chan struct{}, 1), trackingChanged: make(chan struct{}, 1), cancelGoal: func() {}, cancelSealWatch: func() {},
+		peerTailsChanged: make(chan struct{}, 1),
 	}
 	s.report.Incarnation = ownership.Incarnation(rand.Uint64())
 	logPath := filepath.Join(a.config.StateDirectory, s.resource+".log")
@@ -125,6 +127,10 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 	}
 	if output.TrackPosition && !s.trackPosition {
 		sendSignal(s.trackingChanged)
+	}
+	if output.PeerTails != s.peerTails {
+		s.peerTails = output.PeerTails
+		sendSignal(s.peerTailsChanged)
 	}
 	if isNewlyFinalized {
 		s.downstreams.CloseRemote()

@@ -26,6 +26,11 @@ const (
 type diskState struct {
 	// isDamaged stands for each defect that the engine finds: a gap in the log, no log, or a stray timeline.
 	isDamaged, isForeign, isIncomplete bool
+	// isForked is set if a primary without an agent has written the entries after restartLength, which is 0 if the log does not show it.
+	isForked      bool
+	restartLength int
+	// removedLength is the number of entries that can no longer be compared.
+	removedLength int
 	// hasDiskFault is set from any of those, or an old or empty disk, until the replica has caught up.
 	hasDiskFault   bool
 	promotionFault promotionFault
@@ -36,7 +41,7 @@ type diskState struct {
 func (d diskState) hasDefect() bool { return d.isDamaged || d.isForeign || d.isIncomplete }
 
 func (m *machine) inspectDisk() {
-	m.state.DataState = ownership.DataState{SystemID: 1, Incomplete: m.isIncomplete}
+	m.state.DataState = ownership.DataState{SystemID: 1, Incomplete: m.isIncomplete, TailChecksum: computeTailChecksum(m.log)}
 	switch {
 	case m.isForeign:
 		m.state.SystemID = 2

@@ -47,7 +47,7 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	needsAllReplicas := len(voters) < n.getMajorityCount() || !hasMinPosition
 	if needsAllReplicas {
 		if len(promises) < n.getReplicaCount() {
-			return winner, fmt.Sprintf("the election of epoch %d needs a promise from %v", n.record.Epoch, n.listMissingAgents(promises))
+			return winner, n.describeMissingPromises(fmt.Sprintf("the election of epoch %d", n.record.Epoch), n.record.Epoch)
 		}
 		voters = promises
 	}

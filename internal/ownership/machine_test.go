@@ -120,6 +120,7 @@ func (m *machine) runTicks() {
 		// A client may be served between the end of a pause and the agent's next step.
 		m.serveClient()
 		m.replicateLog()
+		m.compareLog()
 		if m.state != m.observedState || m.now-m.steppedAt >= m.output.StepInterval-ownership.TickInterval/2 {
 			m.runStep()
 		}
@@ -335,8 +336,8 @@ func (m *machine) admitsDownstream(downstream *machine) bool {
 }
 
 func (m *machine) streamFrom(upstream *machine) {
-	if m.hasDefect() {
-		m.log, m.isDamaged, m.isIncomplete = nil, false, false
+	if m.hasDefect() || m.isForked {
+		m.log, m.isDamaged, m.isIncomplete, m.isForked, m.restartLength = nil, false, false, false, 0
 	}
 	available := upstream.log
 	if upstream.site != m.site {

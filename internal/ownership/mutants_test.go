@@ -39,6 +39,9 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 		"a replica with missing files does not win": {
 			"DefectiveDisk", "promises.go", "promise.Incomplete && hasCompleteReplica", "false && hasCompleteReplica",
 		},
+		"a forked log does not win": {
+			"ForkedLogOfAnyLength", "promises.go", "given, _ := n.matchLogs(n.listGivenPromises(epoch))", "given := n.listGivenPromises(epoch)",
+		},
 		"a failed winner yields only to a log as long": {
 			"ByAShorterLog", "promotion.go", "position.Compare(promise.UnopenedStart) >= 0", "true",
 		},

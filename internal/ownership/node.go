@@ -229,6 +229,7 @@ func (n *Node) Step(now time.Duration) Output {
 		Goal:          n.goal,
 		Tunnel:        n.chooseTunnelPolicy(),
 		TrackPosition: n.needsCurrentPosition() || n.isPrimaryLeaving(),
+		PeerTails:     n.choosePeerTails(),
 		Result:        n.result,
 		CanExit:       n.canExit(),
 		CanResume:     n.canResume(),

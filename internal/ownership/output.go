@@ -18,7 +18,9 @@ type Output struct {
 	Tunnel   TunnelPolicy
 	// TrackPosition asks for ReplicaState.Position to be refreshed as often as possible.
 	TrackPosition bool
-	Messages      []Message
+	// PeerTails asks a frozen replica for DataState.Comparison.
+	PeerTails PeerTails
+	Messages  []Message
 	// Transition is to be submitted to the site store and answered through ObserveTransition.
 	Transition *Transition
 	// StepInterval is the longest time until the next Step.
@@ -170,6 +172,9 @@ type DataState struct {
 	DiscardedPosition domain.Position `json:"discarded_position,omitzero"`
 	// Incomplete is set if the log is intact, but a part of the other files is missing.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// TailChecksum is that of the domain.LogTail at the position. It is 0 if that is unknown, as in release cc449ca.
+	TailChecksum uint32        `json:"tail_checksum,omitempty"`
+	Comparison   LogComparison `json:"comparison,omitzero"`
 	// ConfigurationVersion orders the replicas of a cache, whose winner passes its users and settings to all.
 	ConfigurationVersion uint64 `json:"configuration_version,omitempty"`
 }

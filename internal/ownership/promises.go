@@ -7,12 +7,19 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// listPromises returns the statuses with a promise for epoch. Data that is not this resource's, or that lacks
+func (n *Node) listGivenPromises(epoch domain.Epoch) []Status {
+	return filterStatuses(n.listLocalStatuses(), func(status Status) bool { return status.Promise.Given && status.Promise.Epoch == epoch })
+}
+
+// discardData returns p as the promise of an empty disk.
+func (p Promise) discardData() Promise {
+	return Promise{Given: true, Epoch: p.Epoch, Empty: true, RemoteLog: p.RemoteLog}
+}
+
+// listPromises returns the statuses with a promise for epoch. Data that is not this resource's, has a forked log, or lacks
 // files which another replica has, counts as an empty disk. A promise is left out while that is undecided.
 func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
-	given := filterStatuses(n.listLocalStatuses(), func(status Status) bool {
-		return status.Promise.Given && status.Promise.Epoch == epoch
-	})
+	given, _ := n.matchLogs(n.listGivenPromises(epoch))
 	systemCounts := map[uint64]int{}
 	var majoritySystemID uint64
 	for _, status := range given {
@@ -42,7 +49,7 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 			continue
 		}
 		if isDisputed(promise) || isStray(promise) || promise.Incomplete && hasCompleteReplica {
-			status.Promise = Promise{Given: true, Epoch: epoch, Empty: true, RemoteLog: promise.RemoteLog}
+			status.Promise = promise.discardData()
 		}
 		promises = append(promises, status)
 	}
@@ -52,9 +59,10 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 // countCoveredIncompleteLogs returns the number of replicas that lack files, and whose intact log is no longer than that of
 // any of voters. Such a replica cannot win, but it shows that no saved write is missing from the winner.
 func (n *Node) countCoveredIncompleteLogs(voters []Status) int {
-	return len(filterStatuses(n.listLocalStatuses(), func(status Status) bool {
+	given, _ := n.matchLogs(n.listGivenPromises(n.record.Epoch))
+	return len(filterStatuses(given, func(status Status) bool {
 		promise := status.Promise
-		return promise.Given && promise.Epoch == n.record.Epoch && promise.Incomplete && !promise.Empty && !slices.ContainsFunc(voters, func(voter Status) bool {
+		return promise.Incomplete && !promise.Empty && !slices.ContainsFunc(voters, func(voter Status) bool {
 			return voter.Agent == status.Agent || voter.Promise.SystemID != promise.SystemID || voter.Promise.Position.Compare(promise.Position) < 0
 		})
 	}))

@@ -116,7 +116,7 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	}
 	survey := n.buildRecovery()
 	if !survey.Surveyed {
-		return record, fmt.Sprintf("the site store's record is new or restored, and needs a promise from %v", n.listMissingAgents(n.listPromises(0)))
+		return record, n.describeMissingPromises("the site store's record is new or restored, and", 0)
 	}
 	known := slices.MaxFunc(recovering, func(a, b Status) int { return cmp.Compare(a.Record.Version, b.Record.Version) }).Record
 	record = Record{

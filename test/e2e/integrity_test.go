@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -205,6 +207,20 @@ func loseATablespace(t *testing.T, s ownerSite) {
 }
 
 // restartWithoutARelationFile removes a file from the replica with the longest log, whose recovery then creates it again.
+func restartOnASnapshotThatHasRun(t *testing.T, s ownerSite) {
+	binDirectory, err := toolchain.FindPostgres()
+	require.NoError(t, err)
+	runScript := func(script string) {
+		require.NoError(t, s.RunAsMember(exec.Command("sh", "-ec", script, s.primary.DataDirectory, binDirectory)))
+	}
+	// A file of the running server may disappear during the copy.
+	runScript(`cp -a "$0" "$0.snapshot" || true`)
+	s.saveRow()
+	s.restartHosts(t, func() {
+		runScript(`rm -r "$0"; mv "$0.snapshot" "$0"; rm "$0/postmaster.pid"; echo 'SELECT pg_switch_wal()' | "$1/postgres" --single -F -D "$0" postgres`)
+	})
+}
+
 func restartWithoutARelationFile(t *testing.T, s ownerSite) {
 	executeSQL(t, s.direct, "CREATE TABLE numbers AS SELECT generate_series(1, 1000) AS id; GRANT SELECT ON numbers TO PUBLIC")
 	executeSQL(t, s.direct, "CHECKPOINT")
@@ -282,6 +298,7 @@ func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) 
 		{"damaged backlog", sendADamagedSector},
 		{"damaged stream", sendADamagedSectorInARunningStream},
 		{"empty WAL disk", restartWithAnEmptyWALDisk},
+		{"forked log", restartOnASnapshotThatHasRun},
 		{"lost tablespace", loseATablespace},
 		{"lost relation file", restartWithoutARelationFile},
 		{"crash after a file copy", crashAStandbyAfterAFileCopy},

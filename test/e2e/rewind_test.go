@@ -98,13 +98,13 @@ func TestReplicaThatDivergedAtAHandoffIsRewoundFromAStandby(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
 	diverged, earlierLog := divergeReplicaAtHandoff(t, l)
-	// Without the record of its promotion, or with a start guard, the server would be a standby that was started as a primary by hand.
+	// Without the record of its promotion, or with a confirmed timeline, the server would be a standby that was started as a primary by hand.
 	var err error
 	l.GetAccount().RunWithFileAccess(func() {
 		var management *engine.ManagementFile
 		if management, err = engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: diverged.DataDirectory}); err == nil {
 			err = management.Update(func(m *engine.Management) {
-				m.Lineage.Promotion.Timeline, m.Lineage.HasStartGuard = m.Lineage.GetHighestTimeline(), false
+				m.Lineage.Promotion.Timeline, m.Lineage.ConfirmedStart = m.Lineage.GetHighestTimeline(), domain.Position{}
 			})
 		}
 	})

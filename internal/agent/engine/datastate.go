@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"context"
+
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -9,6 +12,17 @@ import (
 type Inspector interface {
 	// GetDataState returns what the last Freeze has found. With a defect, the replica promises as an empty one.
 	GetDataState() (state ownership.DataState, defect error)
+}
+
+// LogMatcher is an engine whose log can fork if its server runs without the agent.
+type LogMatcher interface {
+	// CompareLog follows a Freeze that has found an ownership.DataState.TailChecksum.
+	CompareLog(ctx context.Context, tails ownership.PeerTails) (ownership.LogComparison, error)
+}
+
+// LogSource is an Upstream that can tell whether its log contains tail.
+type LogSource interface {
+	CompareLogs(ctx context.Context, tail domain.LogTail) (*api.LogComparison, error)
 }
 
 // Lineage tells a PostgreSQL data directory that the agent has produced from any other. A zero field is unknown.
@@ -22,12 +36,6 @@ type Lineage struct {
 	ConfirmedStart domain.Position `json:"confirmed_start,omitzero"`
 	// BackupStart is where the backup began that the directory had last been recovered from at Promotion, or zero if there was none.
 	BackupStart *domain.Position `json:"backup_start,omitempty"`
-	// SignalChangeTime is the ctime of standby.signal, in Unix nanoseconds, when the agent last started or checked the standby.
-	SignalChangeTime int64 `json:"signal_change_time,omitempty"`
-	// ManualStartTime is the mtime, in Unix nanoseconds, of an accepted postmaster.opts without an agent's command line, or 0 if there was none.
-	ManualStartTime *int64 `json:"manual_start_time,omitempty"`
-	// HasStartGuard is set once the agent has enabled the start guard of the data directory.
-	HasStartGuard bool `json:"has_start_guard,omitempty"`
 }
 
 // GetHighestTimeline returns the highest timeline that any field names.

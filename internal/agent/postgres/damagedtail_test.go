@@ -86,7 +86,7 @@ func restartTestStandby(t *testing.T, e *Engine, server *testserver.Postgres) {
 	e.Pool.Reset()
 	e.streams.ReplayLSN.Store(0)
 	e.streams.VerifiedLSN.Store(0)
-	require.NoError(t, errors.Join(e.listenForReceiver(), e.disableStartGuard(), e.Configuration.RemoveLockFiles(), server.GetAccount().GrantOwnership(server.Directory)))
+	require.NoError(t, errors.Join(e.listenForReceiver(), e.Configuration.RemoveLockFiles(), server.GetAccount().GrantOwnership(server.Directory)))
 	// The PID in the socket's lock file may still belong to a zombie.
 	require.NoError(t, files.RemoveIfPresent(fmt.Sprintf("%s/.s.PGSQL.%d.lock", server.Directory, server.Port)))
 	logPath := filepath.Join(server.Directory, "restart.log")

@@ -5,12 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -20,9 +14,6 @@ import (
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 )
-
-// agentArgument is in the postmaster.opts of every server that an agent has started.
-const agentArgument = `"restart_after_crash=off"`
 
 // errStrayTimeline reports a timeline whose number does not show that it holds the saved writes of the earlier ones.
 var errStrayTimeline = errors.New("the timeline belongs to no epoch")
@@ -77,11 +68,14 @@ func isDefect(err error) bool {
 // inspectData returns an error unless a promotion would continue the resource's history from end.
 func (e *Engine) inspectData(ctx context.Context, end domain.Position) (ownership.DataState, error) {
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
+	log, openErr := e.OpenLog()
 	tablespaces, err := e.readTablespaces()
-	if err := errors.Join(controlErr, err, e.checkLineage()); err != nil {
+	if err := errors.Join(controlErr, openErr, err, e.checkLineage()); err != nil {
 		return ownership.DataState{}, err
 	}
-	return ownership.DataState{SystemID: control.SystemID, Incomplete: len(tablespaces.ListMissing()) > 0}, e.checkReplayable(ctx, end)
+	state := ownership.DataState{SystemID: control.SystemID, Incomplete: len(tablespaces.ListMissing()) > 0}
+	state.TailChecksum, _ = log.ComputeTailChecksum(end.Timeline, end.LSN)
+	return state, e.checkReplayable(ctx, end)
 }
 
 func (e *Engine) checkReplayable(ctx context.Context, end domain.Position) error {
@@ -131,88 +125,6 @@ func (e *Engine) isRestoredBackup(lineage engine.Lineage) bool {
 	start := pgdata.ReadRecoveredBackupStart(e.DataDirectory)
 	isUnexpected := lineage.Promotion.LSN != 0 || lineage.BackupStart != nil && *lineage.BackupStart != start
 	return isUnexpected && start.Timeline == lineage.Promotion.Timeline
-}
-
-// readSignalChangeTime returns the ctime of standby.signal in Unix nanoseconds, or 0. A rename changes it too.
-func (e *Engine) readSignalChangeTime() int64 {
-	var status unix.Stat_t
-	if unix.Stat(e.GetStandbySignalPath(), &status) != nil {
-		return 0
-	}
-	return status.Ctim.Nano()
-}
-
-// hasRunWithReplacedSignal reports whether standby.signal has changed since recordStandby, and a server has started after that. Such
-// a start erases from the control file that the standby has run as a second primary. Each start writes postmaster.opts.
-func (e *Engine) hasRunWithReplacedSignal() bool {
-	optionsPath := filepath.Join(e.DataDirectory, "postmaster.opts")
-	recorded, actual := e.Management.Get().Lineage.SignalChangeTime, e.readSignalChangeTime()
-	isModifiedSince := func(path string, unixNanoseconds int64) bool {
-		info, err := os.Stat(path)
-		return err == nil && info.ModTime().UnixNano() >= unixNanoseconds
-	}
-	if recorded == 0 || actual == 0 || actual == recorded || !isModifiedSince(optionsPath, actual) {
-		return false
-	}
-	// A file copy of another agent's replica can have new times in any order. It still has that agent's command line.
-	options, _ := files.ReadIfPresent(optionsPath)
-	return !isModifiedSince(filepath.Join(e.DataDirectory, "PG_VERSION"), recorded) || !strings.Contains(options, agentArgument)
-}
-
-// readManualStartTime returns the mtime of postmaster.opts in Unix nanoseconds, or 0 unless it holds a command line that no agent has built.
-func (e *Engine) readManualStartTime() int64 {
-	path := filepath.Join(e.DataDirectory, "postmaster.opts")
-	// The mtime is read first, since a server that the agent has just started may rewrite the file.
-	info, err := os.Stat(path)
-	// PostgreSQL does not sync the file, so a power loss or a full disk can truncate it.
-	if options, _ := files.ReadIfPresent(path); err != nil || !strings.HasSuffix(options, "\n") || strings.Contains(options, agentArgument) {
-		return 0
-	}
-	return info.ModTime().UnixNano()
-}
-
-// hasUnrecordedStart reports whether postmaster.opts has a command line that no agent has built or accepted.
-func (e *Engine) hasUnrecordedStart() bool {
-	recorded, actual := e.Management.Get().Lineage.ManualStartTime, e.readManualStartTime()
-	// tar truncates an mtime to seconds.
-	return recorded != nil && actual != 0 && actual != *recorded && actual != *recorded-*recorded%int64(time.Second)
-}
-
-// hasManualStart reports whether the server was started by hand since the agent last ran it, and may have been a primary then.
-func (e *Engine) hasManualStart() bool {
-	lineage, guard := e.Management.Get().Lineage, pgdata.ReadStartGuard(e.DataDirectory)
-	switch {
-	case guard == pgdata.StartGuardIntact || lineage.SignalChangeTime != 0 && lineage.SignalChangeTime == e.readSignalChangeTime():
-		return false
-	case !lineage.HasStartGuard || e.Process.GetPID() != 0:
-		// An agent of an earlier release may have started the server.
-	case guard == pgdata.StartGuardTriggered:
-		return true
-	case guard == pgdata.StartGuardAbsent:
-		// The directory is a copy from before the guard, so nothing shows where it last ran as a primary.
-		if control, _ := pgdata.ReadControlFile(e.DataDirectory); control.IsPrimary() && !pgdata.IsUnrecoveredBackup(e.DataDirectory) {
-			return true
-		}
-	}
-	return e.hasRunWithReplacedSignal() || e.hasUnrecordedStart()
-}
-
-// enableStartGuard accepts the start of the agent's running server. It leaves a failure, as on a full disk, to the next call.
-func (e *Engine) enableStartGuard() {
-	e.startGuardMutex.Lock()
-	defer e.startGuardMutex.Unlock()
-	if pidFile := pgdata.ReadPIDFile(e.DataDirectory); !pidFile.IsStarted || pidFile.PID != e.Process.GetPID() || !e.isManaged() {
-		return
-	}
-	if pgdata.EnableStartGuard(e.DataDirectory) == nil && !e.Management.Get().Lineage.HasStartGuard {
-		_ = e.Management.Update(func(m *engine.Management) { m.Lineage.HasStartGuard = true })
-	}
-}
-
-func (e *Engine) disableStartGuard() error {
-	e.startGuardMutex.Lock()
-	defer e.startGuardMutex.Unlock()
-	return pgdata.DisableStartGuard(e.DataDirectory)
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
@@ -281,8 +193,7 @@ func (e *Engine) confirmTimeline() {
 func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
 	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	err := e.Management.Update(func(m *engine.Management) {
-		m.Lineage.StandbyTimeline, m.Lineage.SignalChangeTime = timeline, e.readSignalChangeTime()
-		m.Lineage.ManualStartTime = new(e.readManualStartTime())
+		m.Lineage.StandbyTimeline = timeline
 		if control.IsPrimary() && m.Lineage.Promotion.Timeline < timeline {
 			// checkTimeline has accepted this former primary, which keeps that state until its recovery begins.
 			m.Lineage.Promotion = domain.Position{Timeline: timeline}
@@ -305,8 +216,7 @@ func (e *Engine) recordPromotion(promotion domain.Position) error {
 	return e.Management.Update(func(m *engine.Management) {
 		m.Lineage = engine.Lineage{
 			SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline},
-			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)), ManualStartTime: new(e.readManualStartTime()),
-			HasStartGuard: m.Lineage.HasStartGuard,
+			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)),
 		}
 	})
 }
@@ -322,13 +232,12 @@ func (e *Engine) recordRunningPrimary() error {
 		return err
 	}
 	err = e.Management.Update(func(m *engine.Management) {
-		m.Lineage.ManualStartTime = new(e.readManualStartTime())
 		if m.Lineage.Promotion.LSN == 0 {
 			m.Lineage.ConfirmedStart = domain.Position{Timeline: timeline, LSN: ancestors.GetStart()}
 		}
 	})
 	if err != nil {
-		slog.Warn("the primary's fork and start time are not recorded", "resource", e.Resource.Name, "error", err)
+		slog.Warn("the primary's fork is not recorded", "resource", e.Resource.Name, "error", err)
 	}
 	return nil
 }

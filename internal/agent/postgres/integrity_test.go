@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -118,33 +117,6 @@ func TestAStandbyOrABackupThatHasContinuedItsTimelineAsAPrimaryPromisesNothing(t
 	}
 }
 
-func TestASecondPrimaryThatIsRestartedAsAStandbyByHandYieldsToOtherReplicas(t *testing.T) {
-	t.Parallel()
-	source := testserver.StartPostgres(t)
-	isIncomplete := func(e *Engine) bool {
-		_, err := e.Freeze(t.Context())
-		require.NoError(t, errors.Join(err, e.defect))
-		return e.dataState.Incomplete
-	}
-	standby, _ := startRestoredBackup(t, source, engine.Lineage{}, "-R")
-	standby.recordStandby(0, 1)
-	require.False(t, isIncomplete(standby), "a start with an unchanged standby.signal")
-	require.Eventually(t, func() bool {
-		return os.Chmod(standby.GetStandbySignalPath(), 0o600) == nil && !standby.hasRunWithReplacedSignal() &&
-			standby.readSignalChangeTime() != standby.Management.Get().Lineage.SignalChangeTime
-	}, time.Minute, 10*time.Millisecond, "a change of standby.signal without a later start")
-
-	secondPrimary := source.StartCopy(t, func(directory string) { copyBaseBackup(t, source, directory) })
-	e, _ := startRestoredBackup(t, secondPrimary, standby.Management.Get().Lineage, "-R")
-	require.True(t, isIncomplete(e))
-	require.ErrorContains(t, e.startWithoutUpstream(), standbyFilesName)
-
-	instancetest.WriteFile(t, fmt.Sprintf("%q", e.Configuration.BuildServerArguments()), e.DataDirectory, "postmaster.opts")
-	require.False(t, isIncomplete(e), "a file copy of another agent's replica")
-	require.NoError(t, os.Chtimes(filepath.Join(e.DataDirectory, "PG_VERSION"), time.Time{}, time.Unix(1, 0)))
-	require.True(t, isIncomplete(e), "pg_ctl restart repeats the agent's command line")
-}
-
 func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) {
 	t.Parallel()
 	e, runSQL := startRestoredBackup(t, testserver.StartPostgres(t), engine.Lineage{StandbyTimeline: 1}, "-R")
@@ -153,43 +125,6 @@ func TestAStrayLogDemandsNoPositionIfTheAgentFailsAsItsCopyBegins(t *testing.T) 
 	_, err := e.Freeze(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, e.dataState.DiscardedPosition)
-}
-
-func TestAChangeOfTheSignalsMetadataDoesNotHideAStartByHand(t *testing.T) {
-	t.Parallel()
-	source := testserver.StartPostgres(t)
-	standby, _ := startRestoredBackup(t, source, engine.Lineage{}, "-R")
-	standby.recordStandby(0, 1)
-	e, _ := startRestoredBackup(t, source, standby.Management.Get().Lineage, "-R")
-	options, err := os.Stat(filepath.Join(e.DataDirectory, "postmaster.opts"))
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		return os.Chmod(e.GetStandbySignalPath(), 0o600) == nil && e.readSignalChangeTime() > options.ModTime().UnixNano()
-	}, time.Minute, 10*time.Millisecond)
-	tablespaces, err := e.readTablespaces()
-	require.NoError(t, err)
-	require.Equal(t, []string{standbyFilesName}, tablespaces.ListMissing())
-	earlierRelease := describeUpstream(unreachableUpstream{}, engine.Description{})
-	require.Equal(t, []string{standbyFilesName}, tablespaces.ListLost(earlierRelease.Tablespaces))
-}
-
-func TestAFormerPrimaryThatWasStartedByHandYieldsToOtherReplicas(t *testing.T) {
-	t.Parallel()
-	e := newTestEngine(t, testserver.StartPostgres(t))
-	isIncomplete := func() bool {
-		_, err := e.Freeze(t.Context())
-		require.NoError(t, errors.Join(err, e.defect))
-		return e.dataState.Incomplete
-	}
-	require.False(t, isIncomplete(), "the management file of an earlier release")
-	require.NoError(t, e.recordRunningPrimary())
-	require.False(t, isIncomplete(), "the start before the adoption")
-	require.NoError(t, os.Chtimes(filepath.Join(e.DataDirectory, "postmaster.opts"), time.Time{}, time.Unix(1, 0)))
-	require.True(t, isIncomplete(), "another start, at any time of the clock")
-	instancetest.WriteFile(t, "", e.DataDirectory, "postmaster.opts")
-	require.False(t, isIncomplete(), "a power loss has emptied the file")
-	instancetest.WriteFile(t, fmt.Sprintf("%q\n", e.Configuration.BuildServerArguments()), e.DataDirectory, "postmaster.opts")
-	require.False(t, isIncomplete(), "a start by the agent")
 }
 
 func TestAnotherForkOfTheAdoptedTimelineIsStray(t *testing.T) {

@@ -36,7 +36,8 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if err != nil {
 		return err
 	}
-	e.enableStartGuard()
+	e.isLogMatched.Store(true)
+	e.isForked.Store(false)
 	// An attached primary writes a timeline below its epoch.
 	timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
 	e.primaryTimeline = timeline

@@ -66,9 +66,7 @@ func TestACopyKeepsTheBacklogIfArchiveModeIsAlwaysUnlessASecondPrimaryWroteIt(t 
 		instancetest.AttachProcess(t, e.Instance)
 		e.Process.SetOwned(true)
 		e.missingWALCount = repair.MaxMissingWALCount
-		if hasManualStart {
-			require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Lineage.ManualStartTime = new(int64) }))
-		}
+		e.isForked.Store(hasManualStart)
 
 		_, err := e.repairReplica(t.Context(), rebuildUpstream{}, engine.Description{SystemID: e.upstreamSystemID, Position: domain.Position{Timeline: 1}})
 		require.ErrorIs(t, err, net.ErrClosed)

@@ -31,7 +31,7 @@ const (
 	catalogCheckTimeout     = time.Second
 	// relationFilesName is the entry of a pgdata.Tablespaces that is false after errRelationFileLost.
 	relationFilesName = "some relations"
-	// standbyFilesName is the entry that is false if hasManualStart is true.
+	// standbyFilesName is the entry that is false if isForked is set. Release cc449ca reads it.
 	standbyFilesName = "the standby before its start by hand"
 )
 
@@ -56,7 +56,7 @@ func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
 	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
 	if err == nil {
 		tablespaces[relationFilesName] = !files.IsPresent(e.getLossFlagPath())
-		tablespaces[standbyFilesName] = !e.hasManualStart()
+		tablespaces[standbyFilesName] = !e.isForked.Load()
 	}
 	return tablespaces, err
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -65,8 +64,8 @@ type Engine struct {
 	sealMethod atomic.Int32
 	// preparedAt is the time of the last Preflight.
 	preparedAt atomic.Pointer[time.Time]
-	// startGuardMutex keeps a late enableStartGuard for one server from following the disableStartGuard for the next.
-	startGuardMutex sync.Mutex
+	// isLogMatched and isForked are the results of matchUpstreamLog. A promotion sets the first too.
+	isLogMatched, isForked atomic.Bool
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
@@ -195,9 +194,6 @@ func (e *Engine) startServer() error {
 	if err := errors.Join(e.listenForReceiver(), e.Configuration.InstallFiles(), e.Configuration.RemoveLockFiles(), e.CheckAddressIsFree()); err != nil {
 		return err
 	}
-	if err := e.disableStartGuard(); err != nil {
-		return err
-	}
 	e.Pool.Reset()
 	e.streams.ReplayLSN.Store(0)
 	e.streams.VerifiedLSN.Store(0)
@@ -248,6 +244,7 @@ func (e *Engine) Reset() {
 func (e *Engine) Close() {
 	if e.getSealMethod() != sealedByPause {
 		e.Process.Stop(syscall.SIGINT, cleanStopTimeout)
+		e.noteSupervisedPosition()
 	}
 	e.Reset()
 	e.Pool.Close()

@@ -27,7 +27,6 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.demoteServer(); err != nil {
 		return err
 	}
-	e.enableStartGuard()
 	e.stampTablespaces(false)
 	needsCopy := e.IsEmpty() && !e.isRewound.Load()
 	if e.Process.GetPID() != 0 && errors.Is(e.checkTimeline(), errStrayTimeline) {
@@ -52,6 +51,9 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	e.upstreamSystemID = description.SystemID
 	if needsCopy {
 		return e.copyFromUpstream(ctx, upstream, "the replica is empty")
+	}
+	if err := e.matchUpstreamLog(ctx, upstream, description); err != nil {
+		return err
 	}
 	if repaired, err := e.repairReplica(ctx, upstream, description); repaired || err != nil {
 		return err
@@ -199,7 +201,7 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	}
 	logEnd := replica.LogEnd
 	action := repair.ChooseAction(replica, source)
-	if action >= repair.Rewind && (replica.IsStray || e.hasManualStart()) {
+	if action >= repair.Rewind && (replica.IsStray || e.isForked.Load()) {
 		e.KillServer()
 		if err := e.Archive.DiscardUntrackedBacklog(logEnd.Timeline); err != nil {
 			return false, err

@@ -36,7 +36,7 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	}
 	initial := listMissing()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
-		e.enableStartGuard()
+		e.noteSupervisedPosition()
 		if e.Process.GetPID() != 0 && e.isManaged() {
 			e.Archive.NoteUntrackedBacklog()
 		}

@@ -17,7 +17,7 @@ func (a *Adopter) ReadLogTail() api.LogTail {
 		return api.LogTail{}
 	}
 	end, err := log.FindEnd()
-	if checksum, isKnown := log.ComputeTailChecksum(end); err == nil && isKnown {
+	if checksum, isKnown := log.ComputeTailChecksum(end.Timeline, end.LSN); err == nil && isKnown {
 		return api.LogTail{End: end, Checksum: checksum}
 	}
 	return api.LogTail{}
@@ -53,6 +53,6 @@ func (a *Adopter) HasDivergedFrom(tail api.LogTail, allowsRewind bool) (bool, er
 		return tail.End.Timeline >= end.Timeline || !allowsRewind, nil
 	}
 	// A replica whose WAL the primary has removed is copied again.
-	checksum, isKnown := log.ComputeTailChecksum(tail.End)
+	checksum, isKnown := log.ComputeTailChecksum(end.Timeline, tail.End.LSN)
 	return isKnown && checksum != tail.Checksum, nil
 }

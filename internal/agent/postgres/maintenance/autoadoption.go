@@ -64,7 +64,7 @@ func (s Service) compareLogs(ctx context.Context, request *api.LogComparison) (*
 	if m.Server.IsEmpty() {
 		return reply, nil
 	}
-	reply.Tail = m.Server.ReadLogTail()
+	reply.Tail, reply.IsUnmatched = m.Server.ReadLogTail(), mode != ownership.ModeAttach && !m.Server.IsLogMatched()
 	// Only the longer log can tell, and no log may be longer than the primary's.
 	if reply.Tail != request.Tail && (request.Tail.End.Compare(reply.Tail.End) <= 0 || mode == ownership.ModeLead) {
 		reply.HasDiverged, err = m.Server.HasDivergedFrom(request.Tail, reply.HasPrimary)

@@ -135,7 +135,7 @@ func replaceStamp(directory, previous, next string) (err error) {
 	return errors.Join(err, durable.SyncDirectory(directory))
 }
 
-// RemoveStamps undoes StampTablespaces and EnableStartGuard, and removes each file of GetNotePath.
+// RemoveStamps undoes StampTablespaces, and removes each file of GetNotePath.
 func RemoveStamps(dataDirectory string) (err error) {
 	for _, parent := range []string{"base", tablespaceLinksName + "/*/*"} {
 		// The pattern is valid.
@@ -144,7 +144,7 @@ func RemoveStamps(dataDirectory string) (err error) {
 			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(dataDirectory, name)))
 		}
 	}
-	return errors.Join(err, files.RemoveIfPresent(filepath.Join(dataDirectory, startSentinelPath)))
+	return err
 }
 
 // IsTransient reports whether err shows a lack of the process's resources, and so says nothing about a file.
