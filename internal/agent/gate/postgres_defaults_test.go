@@ -17,7 +17,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // connectWithDefaults logs in as a new role after ALTER ROLE with atLogin, and then runs it with afterLogin.
@@ -186,31 +185,13 @@ func (d firstReleaseDriver) NewSession(ctx context.Context, endpoints gatedriver
 	return d.Driver.NewSession(ctx, endpoints, encodedState)
 }
 
-func TestDefaultsOfASessionOfTheFirstRelease(t *testing.T) {
+func TestASessionWithoutARecordOfItsLoginDefaultsIsNotRestored(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
 	config := buildPostgresConfig(t, server)
 	config.Driver = firstReleaseDriver{config.Driver.(*session.Driver)}
 	f := postgresFixture{server: server, fixture: startFixture(t, config)}
-	pairs := []sessionPair{
-		f.connectWithDefaults("RESET ALL", "SET lock_timeout = '9s'", ""),
-		f.connectWithDefaults("RESET ALL", "SET client_encoding = LATIN1", ""),
-		f.connectWithDefaults("SET lock_timeout = 1000", "RESET work_mem", ""),
-		f.connectWithDefaults("SET lock_timeout = '1s'", "SET lock_timeout = '2s'", ""),
-		f.connectWithDefaults("SET lock_timeout = '1s'", "RESET work_mem", "&options=-c%20lock_timeout%3D3s"),
-		f.connectWithDefaults("SET app.tenant = 'a'", "RESET work_mem", ""),
-	}
-	unnamed := f.connectWithDefaults("RESET ALL", "RESET ALL", "")
-	const readTenant = "SELECT coalesce(current_setting('app.tenant', true), '')"
-	for range 2 {
-		f.handOff()
-		for _, pair := range pairs {
-			pair.runQuery("SHOW lock_timeout; SHOW client_encoding; " + readTenant)
-		}
-	}
-	// Only a session that has moved has lost the record of its defaults.
-	f.connectDirectly("ALTER ROLE " + f.queryText(unnamed.proxied, "SELECT current_user::text") + " SET app.tenant = 'b'")
+	pair := f.connectWithDefaults("SET lock_timeout = '1s'", "SET lock_timeout = '2s'", "")
 	f.handOff()
-	require.Empty(t, f.queryText(unnamed.direct, readTenant))
-	knownbug.Expect(t, "W2", f.queryText(unnamed.proxied, readTenant) == "b", "the session takes a custom default that was added after its login")
+	requireClosedAtHandoff(t, pair.proxied, "no record of the defaults")
 }

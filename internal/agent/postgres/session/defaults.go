@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
-	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
@@ -114,20 +113,14 @@ func (s *Session) findServerSetting(settings []serverSetting, name string) serve
 	return serverSetting{}
 }
 
-// mayBeAddedDefault is for a session of the first release, whose captured settings include the built-in defaults of its login.
-func (s *Session) mayBeAddedDefault(candidate setting) bool {
-	return s.IsLoggedIn() && storedcode.IsBuiltinSetting(candidate.Name) && !slices.Contains(transactionSettings, candidate.Name) &&
-		findSetting(s.state.Settings, candidate.Name) < 0
-}
-
 // formatDefaultOptions returns the startup options that give a login with the current defaults those of the session's
 // first login. It returns a *gatewire.ImmovableError if there are no such options.
 func (s *Session) formatDefaultOptions(current []setting) (options string, err error) {
 	original := s.state.LoginDefaults
-	if !s.state.HasLoginDefaults {
-		original = slices.DeleteFunc(slices.Clone(current), s.mayBeAddedDefault)
+	if s.IsLoggedIn() && !s.state.HasLoginDefaults {
+		return "", &gatewire.ImmovableError{Reason: "no record of the defaults of its login"}
 	}
-	if slices.Equal(original, current) {
+	if !s.IsLoggedIn() || slices.Equal(original, current) {
 		return "", nil
 	}
 	server, err := s.driver.settingReads.Run(s.ctx, func() ([]serverSetting, error) { return queryRows[serverSetting](s.driver, serverSettingsQuery) })
@@ -142,8 +135,6 @@ func (s *Session) formatDefaultOptions(current []setting) (options string, err e
 		base := s.findServerSetting(server, changed.Name)
 		isPermitted := base.PermittedRoles == nil || slices.Contains(base.PermittedRoles, s.state.Credential.User)
 		switch {
-		case !s.state.HasLoginDefaults && (base.Value == nil || base.PermittedRoles != nil):
-			continue // A capture can omit such a default.
 		case !isPermitted && !slices.Contains(privilegedResultSettings, base.Name):
 			continue
 		case !isPermitted, isAdded && base.Value == nil && findSetting(s.state.Settings, changed.Name) < 0:

@@ -51,9 +51,6 @@ type sqlEffects struct {
 	// Names are those of settings, such as app.tenant. A surplus name is harmless: Capture asks the
 	// server for each value.
 	Names map[string]bool
-	// NameParameters maps a prepared statement to the indexes of its parameters that name a setting. Only a
-	// gate of the first release reads it.
-	NameParameters map[string][]int
 	// CommitActions are those that the session has given its temporary tables.
 	CommitActions sqlscan.CommitActions
 	// Thresholds maps name=shown to the only literal that the server shows so, or to the empty string if there are several.

@@ -33,7 +33,7 @@ type sessionState struct {
 	Effects   sqlEffects
 	Settings  []setting
 	Unnamed   *unnamedStatement
-	// LoginDefaults are those of the role and the database at the first login. The first release did not record them.
+	// LoginDefaults are those of the role and the database at the first login.
 	LoginDefaults    []setting
 	HasLoginDefaults bool
 	// ReportedSettings are the values that the client has been sent.
@@ -41,7 +41,6 @@ type sessionState struct {
 	// Modules are the libraries to LOAD.
 	Modules []string
 
-	// The first release would ignore these four fields.
 	Locks    []advisoryLock
 	Channels []string
 	// Notifications are encoded messages that the client has not received.

@@ -192,11 +192,8 @@ func (s *Session) exportStatements() error {
 	for index, exported := range previous {
 		ranks[exported.Name] = index + 1
 	}
-	s.state.Statements, s.state.Effects.NameParameters = nil, map[string][]int{}
+	s.state.Statements = nil
 	for name, current := range s.process.statements {
-		if len(current.nameParameters) > 0 {
-			s.state.Effects.NameParameters[name] = current.nameParameters
-		}
 		// A protocol-level statement may be an EXECUTE of one from SQL, which is therefore restored earlier.
 		if current.IsSQL {
 			ranks[name] -= len(previous) + 1
