@@ -21,6 +21,7 @@ func TestAStateFromAProxyProvesNoLogin(t *testing.T) {
 		StartupPacket, CancelKey []byte
 		Database                 string
 		Credential               credential
+		HasLoginDefaults         bool
 	}
 	query, _ := (&pgproto3.Query{String: "SELECT 1 AS admitted"}).Encode(nil)
 	for _, test := range []struct{ startupUser, claimedUser, expected string }{
@@ -28,7 +29,7 @@ func TestAStateFromAProxyProvesNoLogin(t *testing.T) {
 	} {
 		parameters := map[string]string{"user": test.startupUser, "database": "postgres"}
 		startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters}).Encode(nil)
-		encoded, err := gatewire.EncodeState(state{startup, []byte("12345678"), "postgres", credential{test.claimedUser}})
+		encoded, err := gatewire.EncodeState(state{startup, []byte("12345678"), "postgres", credential{test.claimedUser}, true})
 		require.NoError(t, err)
 		proxy := redisFixture{fixture: f.fixture}.dialGate(1, proxyCredential)
 		require.NoError(t, gatewire.WriteHello(proxy, gatewire.Hello{

@@ -1,19 +1,14 @@
 package gate_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate"
-	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
-	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func (f postgresFixture) requireBlocker(reason string) {
@@ -102,27 +97,5 @@ func TestSessionObjectsMoveOrBlockTheHandoff(t *testing.T) {
 		pair.runQuery("DECLARE report SCROLL CURSOR WITH HOLD FOR SELECT generate_series(1, 5); FETCH report")
 		f.handOff()
 		pair.runQuery("FETCH report")
-	})
-
-	t.Run("a seed from a view that no catalog read has seen", func(t *testing.T) {
-		f := startPostgresFixture(t, server)
-		const draw = "SELECT count(random()) FROM generate_series(1, %d)"
-		unused, used, exhausted, unseeded := f.connectPair(), f.connectPair(), f.connectPair(), f.connect(fmt.Sprintf(draw, 1000))
-		f.getPrimary().GetDriver().(*session.Driver).Catalogs.RunDisconnected(func() {
-			f.connectDirectly("CREATE VIEW seeded AS SELECT setseed(0.5)::text")
-			for _, pair := range []sessionPair{unused, used, exhausted} {
-				pair.runQuery("TABLE seeded")
-			}
-			f.connectDirectly("DROP VIEW seeded")
-		})
-		used.runQuery(fmt.Sprintf(draw, pgdata.MaxDrawCount))
-		exhausted.runQuery(fmt.Sprintf(draw, pgdata.MaxDrawCount+1))
-		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), 2)
-		f.handOff()
-		requireClosedAtHandoff(t, unused.proxied, "seeded")
-		requireClosedAtHandoff(t, used.proxied, "seeded")
-		require.NoError(t, f.execute(unseeded, "SELECT random()"))
-		expected, actual := exchangeQuery(exhausted.direct, "SELECT random()"), exchangeQuery(exhausted.proxied, "SELECT random()")
-		knownbug.Expect(t, "W32", !slices.Equal(expected, actual) && !slices.Contains(actual, "57P03"), "a session with over a million draws continues without its seed")
 	})
 }

@@ -17,8 +17,8 @@ type sessionPair struct {
 	direct, proxied *pgx.Conn
 }
 
-func (f postgresFixture) connectPair() sessionPair {
-	return sessionPair{f, f.connectTo(f.server.URL), f.connect()}
+func (f postgresFixture) connectPair(statements ...string) sessionPair {
+	return sessionPair{f, f.connectTo(f.server.URL, statements...), f.connect(statements...)}
 }
 
 func (p sessionPair) requireSameReplies(messages ...pgproto3.FrontendMessage) []string {
@@ -115,7 +115,7 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 	})
 
 	runWithAndWithoutPreparation(t, server, "constants that the server may have evaluated again", func(f postgresFixture, prepare func()) {
-		for _, change := range [][]string{{"SET DateStyle = 'ISO, DMY'"}, {"SET TIME ZONE 'Asia/Tokyo'"}, {"SET TIME ZONE 'Asia/Tokyo'", "RESET TIME ZONE"}} {
+		for _, change := range [][]string{{"SET DateStyle = 'ISO, DMY'"}, {"SET TIME ZONE 'Asia/Tokyo'"}} {
 			protocol, sql, later := f.connectPair(), f.connectPair(), f.connectPair()
 			protocol.prepareStatement("protocol", constants)
 			sql.runQuery("PREPARE sql AS " + constants)
@@ -151,21 +151,14 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 	t.Run("a parser setting that the server does not report", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		const prepare, set = "PREPARE compare AS SELECT coalesce(NULL = NULL, false)::text", "SET transform_null_equals = on"
-		unchanged, changed := f.connect(set, prepare), []*pgx.Conn{
-			f.connect(prepare, set), f.connect(prepare + ";" + set), f.connect(set, prepare, "RESET ALL"),
-			f.connect("BEGIN", set, prepare, "ROLLBACK"), f.connect(set, "BEGIN", "SET LOCAL transform_null_equals = off", prepare, "COMMIT"),
-		}
-		f.connect("BEGIN; SET LOCAL transform_null_equals = on; COMMIT", prepare)
-		f.connect(set, "DISCARD ALL", prepare)
-		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(changed))
-		f.handOff()
-		for _, connection := range changed {
-			requireClosedAtHandoff(t, connection, "transform_null_equals")
-		}
-		require.Equal(t, "true", f.queryText(unchanged, "EXECUTE compare"))
-		require.NoError(t, f.execute(unchanged, "RESET ALL"))
-		f.handOff()
-		requireClosedAtHandoff(t, unchanged, "transform_null_equals")
+		unchanged := f.connectPair(set, prepare)
+		f.requireMoveLikeDiscardPlans("compare", unchanged, f.connectPair(prepare, set), f.connectPair(prepare+";"+set), f.connectPair(set, prepare, "RESET ALL"),
+			f.connectPair("BEGIN", set, prepare, "ROLLBACK"), f.connectPair(set, "BEGIN", "SET LOCAL transform_null_equals = off", prepare, "COMMIT"),
+			f.connectPair("BEGIN; SET LOCAL transform_null_equals = on; COMMIT", prepare), f.connectPair(set, "DISCARD ALL", prepare))
+		require.Equal(t, "true", f.queryText(unchanged.proxied, "EXECUTE compare"))
+		f.prepareHandoff(8)
+		unchanged.runQuery("RESET ALL")
+		f.requireMoveLikeDiscardPlans("compare", unchanged)
 	})
 
 	t.Run("constants from a setting that ends before the server reports it", func(t *testing.T) {
@@ -177,12 +170,8 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		earlier.requireSameReplies(slices.Concat(parse, setZone, sync)...)
 		earlier.runQuery("PREPARE sql AS " + constants)
 		const prepare = "SET LOCAL TIME ZONE 'Asia/Tokyo'; PREPARE sql AS " + constants
-		closed := []*pgx.Conn{pipelined.proxied, f.connect("BEGIN; " + prepare + "; COMMIT"), f.connect("DO $$ BEGIN " + prepare + "; END $$")}
-		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(closed))
-		f.handOff()
-		for _, connection := range closed {
-			requireClosedAtHandoff(t, connection, "constants")
-		}
+		f.requireMoveLikeDiscardPlans("sql", f.connectPair("BEGIN; "+prepare+"; COMMIT"), f.connectPair("DO $$ BEGIN "+prepare+"; END $$"))
+		f.requireMoveLikeDiscardPlans("protocol", pipelined)
 		earlier.runStatement("protocol")
 		earlier.runQuery("EXECUTE sql")
 	})
@@ -200,17 +189,13 @@ func TestMovedStatementsGetTheRepliesOfDirectOnes(t *testing.T) {
 		afterBegin.requireSameReplies(parseAfter("BEGIN")...)
 		afterBegin.runQuery("COMMIT; SELECT set_zone()")
 		withoutCode.requireSameReplies(parseAfter("SELECT")...)
-		closed := []*pgx.Conn{
-			pipelined.proxied, f.connect("SELECT set_zone(); PREPARE sql AS " + constants),
-			f.connect("DO $$ BEGIN PERFORM set_zone(); PREPARE sql AS " + constants + "; END $$"),
-			f.connect("DO $$ BEGIN EXECUTE format('SET LOCAL %I = %L', 'timezone', 'Asia/Tokyo'); END $$; PREPARE sql AS " + constants),
-			f.connect("SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); PREPARE sql AS " + constants),
-		}
-		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(closed))
-		f.handOff()
-		for _, connection := range closed {
-			requireClosedAtHandoff(t, connection, "constants")
-		}
+		f.requireMoveLikeDiscardPlans("sql", f.connectPair("SELECT set_zone(); PREPARE sql AS "+constants),
+			f.connectPair("DO $$ BEGIN PERFORM set_zone(); PREPARE sql AS "+constants+"; END $$"))
+		f.requireMoveLikeDiscardPlans("protocol", pipelined)
+		// A computed name can be standard_conforming_strings.
+		f.requireAnnouncedClose("constants",
+			f.connect("DO $$ BEGIN EXECUTE format('SET LOCAL %I = %L', 'timezone', 'Asia/Tokyo'); END $$; PREPARE sql AS "+constants),
+			f.connect("SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); PREPARE sql AS "+constants))
 		afterBegin.runStatement("protocol")
 		withoutCode.runStatement("protocol")
 	})

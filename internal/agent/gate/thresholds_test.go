@@ -1,55 +1,66 @@
 package gate_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestASimilarityThresholdKeepsItsDigitsOrClosesTheSession(t *testing.T) {
+func TestAFloatingPointSettingKeepsItsDigitsOrClosesTheSession(t *testing.T) {
 	t.Parallel()
-	f := startPostgresFixture(t, testserver.StartPostgres(t))
-	f.connectDirectly("CREATE EXTENSION pg_trgm")
-	const compare = "SELECT 'red bus' % 'red bus fan', show_limit()"
-	var pairs []sessionPair
-	for _, assignment := range []string{
+	server := testserver.StartPostgres(t)
+	const compare = `SELECT 'red bus' % 'red bus fan', 'abc' % 'abc xyz', 'abc xyz' <% 'abc', 'abc xyz' <<% 'abc', show_limit()`
+	literals := []string{
 		"SET pg_trgm.similarity_threshold = 0.6666666666666666", "SET pg_trgm.similarity_threshold TO '0.5000001'", "SET pg_trgm.similarity_threshold = 0.666667",
 		"SELECT set_config('pg_trgm.similarity_threshold', '0.6666666666666666', false)", "SELECT set_limit(0.25)",
-		"SET pg_trgm.similarity_threshold = 0.3000001; RESET ALL", "SELECT set_limit(0.4)", "SELECT set_config('pg_trgm.similarity_threshold', (0.1 + 0.6)::text, false)",
-		"SET pg_trgm.similarity_threshold = 0.5000001; SELECT set_limit(0.5)",
-		"BEGIN; SET pg_trgm.similarity_threshold = 0.5; COMMIT; BEGIN; SET pg_trgm.similarity_threshold = 0.5000001; ROLLBACK",
+		"SET pg_trgm.similarity_threshold = 0.3000001; RESET ALL", "SELECT set_limit(0.4)", "SET random_page_cost = 1.1",
 		"RESET pg_trgm.similarity_threshold; SET pg_trgm.similarity_threshold = 0.6666666666666666 /* shop */",
-	} {
-		pair := f.connectPair()
-		pair.runQuery(assignment + "; " + compare)
-		pairs = append(pairs, pair)
+		"SET default_transaction_read_only = on; SET pg_trgm.word_similarity_threshold = 0.500000001",
+		"SET vacuum_cost_delay = '2.5ms'; SET log_statement_sample_rate = 0.5; SET ROLE pg_read_all_data",
 	}
-	computed := []*pgx.Conn{
-		f.connect("SELECT set_limit(2 / 3.0)"), f.connect("SELECT set_limit(0.5000001)"),
-		f.connect("SET extra_float_digits = 0", "SELECT set_config('pg_trgm.similarity_threshold', (0.5 + 1e-7)::text, false)", compare),
+	computations := []string{
+		"SELECT set_config('pg_trgm.similarity_threshold', (0.1 + 0.6)::text, false)", "SET pg_trgm.similarity_threshold = 0.5000001; SELECT set_limit(0.5)",
+		"BEGIN; SET pg_trgm.similarity_threshold = 0.5; COMMIT; BEGIN; SET pg_trgm.similarity_threshold = 0.5000001; ROLLBACK",
+		"SELECT set_limit(2 / 3.0)", "SELECT set_limit(0.5000001)",
+		"SET extra_float_digits = 0; SELECT set_config('pg_trgm.similarity_threshold', (0.5 + 1e-7)::text, false)",
+		"SELECT set_config('pg_trgm.similarity_threshold', (0.5 + 1e-9)::text, false)",
+		"SELECT set_config('pg_trgm.strict_word_similarity_threshold', (0.5 + 1e-9)::text, false)",
+		"SET pg_trgm.similarity_threshold = 0.5; SELECT raise_threshold()",
 	}
-	for handoffCount := range 3 {
-		require.Len(t, f.getPrimary().InspectSessions(t.Context(), false), len(computed)*(1-min(1, handoffCount)))
-		f.handOff()
-		for _, pair := range pairs {
-			pair.runQuery(compare)
+	startPostgresFixture(t, server).connectDirectly("CREATE EXTENSION pg_trgm",
+		"CREATE FUNCTION raise_threshold() RETURNS text RETURN set_config('pg_trgm.similarity_threshold', (0.5 + 1e-9)::text, false)")
+	runWithAndWithoutMemory(t, server, func(f postgresFixture, isReadable bool) {
+		var pairs []sessionPair
+		var closed []*pgx.Conn
+		for _, assignment := range literals {
+			pairs = append(pairs, f.connectPair(assignment, compare))
 		}
-	}
-	for _, connection := range computed {
-		requireClosedAtHandoff(t, connection, "pg_trgm.similarity_threshold")
-	}
+		for _, assignment := range computations {
+			if isReadable {
+				pairs = append(pairs, f.connectPair(assignment, compare))
+			} else {
+				closed = append(closed, f.connect(assignment, compare))
+			}
+		}
+		for range 3 {
+			f.requireAnnouncedClose("similarity_threshold", closed...)
+			closed = nil
+			for _, pair := range pairs {
+				pair.runQuery(compare + "; SHOW vacuum_cost_delay; SHOW random_page_cost")
+			}
+		}
+	})
 
-	hidden := f.connectPair()
-	hidden.runQuery("SELECT set_config('pg_trgm.similarity_threshold', (0.5 + 1e-9)::text, false); " + compare)
-	f.handOff()
-	const compareHalf = "SELECT 'abc' % 'abc xyz'"
-	expected, actual := exchangeQuery(hidden.direct, compareHalf), exchangeQuery(hidden.proxied, compareHalf)
-	rounded := exchangeQuery(f.connectDirectly("SELECT set_limit(0.5)"), compareHalf)
-	require.NotEqual(t, expected, rounded)
-	knownbug.Expect(t, "W53", slices.Equal(rounded, actual), "a computed threshold that rounds to fewer than six digits is rounded")
+	t.Run("a change below the shown digits after the preparation", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		pair := f.connectPair("SET cpu_tuple_cost = 1000", "SET pg_trgm.similarity_threshold = 0.5", compare)
+		for _, assignment := range []string{"SET cpu_tuple_cost = 1000.0001", "SET cpu_operator_cost = 0.002500001", "SELECT raise_threshold()"} {
+			f.prepareHandoff(1)
+			pair.runQuery(assignment)
+			f.handOff()
+			pair.runQuery(compare + "; EXPLAIN SELECT generate_series(1, 1000000000)")
+		}
+	})
 }

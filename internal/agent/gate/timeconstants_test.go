@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
+// Any invalidation, such as another session's ANALYZE, has the effect of DISCARD PLANS on a direct connection too.
+func TestATimeConstantMovesWithItsValueAfterDiscardPlans(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
 	const (
@@ -26,34 +26,27 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 	startPostgresFixture(t, server).connectDirectly("CREATE VIEW settings AS TABLE pg_settings", "CREATE FUNCTION set_zone() RETURNS text RETURN ("+setConfig+")",
 		"CREATE FUNCTION get_day() RETURNS date SET TimeZone = 'Asia/Tokyo' RETURN current_date",
 		"CREATE FUNCTION set_local(name text, value text) RETURNS text RETURN set_config(name, value, true)")
-	requireMoveOrClose := func(f postgresFixture, pair sessionPair, isClosed bool) {
+	requireMove := func(f postgresFixture, pair sessionPair) {
 		pair.runStatement("sql")
-		announced := f.getPrimary().InspectSessions(f.Context(), false)
-		f.handOff()
-		if len(announced) > 0 {
-			requireClosedAtHandoff(f, pair.proxied, announced[0].Reason)
-		} else {
-			pair.runStatement("sql")
-		}
-		require.Equal(f, isClosed, len(announced) > 0)
+		f.requireMoveLikeDiscardPlans("sql", pair)
 	}
 	for _, test := range []struct {
-		name     string
-		queries  []string
-		isClosed bool
+		name    string
+		queries []string
 	}{
-		{"an analysis under SET LOCAL", []string{prepare, "BEGIN; " + setLocal + "; " + invalidate + "; EXECUTE sql; COMMIT"}, true},
-		{"an analysis after stored code", []string{prepare, "SELECT set_zone(); " + invalidate + "; EXECUTE sql"}, true},
-		{"an analysis between a rollback and a repeated SET", []string{"BEGIN; " + set, prepare, "ROLLBACK; " + invalidate + "; EXECUTE sql; " + set}, true},
-		{"PREPARE between RESET ALL and a repeated SET", []string{set, "RESET ALL; " + prepare + "; " + set}, true},
-		{"UPDATE pg_settings", []string{"UPDATE pg_settings" + assignment + prepare + "; RESET TIME ZONE"}, true},
-		{"UPDATE of a view", []string{"UPDATE settings" + assignment + prepare + "; RESET TIME ZONE"}, true},
-		{"UPDATE of a temporary view", []string{"CREATE TEMP VIEW own AS TABLE pg_settings", "UPDATE own" + assignment + prepare + "; RESET TIME ZONE; DROP VIEW own"}, true},
-		{"EXECUTE of an assignment", []string{"PREPARE zone AS " + setConfig, "EXECUTE zone; " + prepare}, true},
-		{"a use before an assignment", []string{prepare, "BEGIN; EXECUTE sql; " + setLocal + "; COMMIT"}, false},
-		{"a use after a read of a view", []string{prepare, "SELECT FROM settings LIMIT 0", "EXECUTE sql"}, false},
-		{"the reset of a pool", []string{"SET DateStyle = ISO", prepare, "EXECUTE sql; EXECUTE sql", "RESET ALL; SET DateStyle = ISO"}, false},
-		{"a use after a function with a SET clause", []string{prepare, "SELECT get_day() IS NULL; EXECUTE sql"}, false},
+		{"an analysis under SET LOCAL", []string{prepare, "BEGIN; " + setLocal + "; " + invalidate + "; EXECUTE sql; COMMIT"}},
+		{"an analysis after stored code", []string{prepare, "SELECT set_zone(); " + invalidate + "; EXECUTE sql"}},
+		{"an analysis between a rollback and a repeated SET", []string{"BEGIN; " + set, prepare, "ROLLBACK; " + invalidate + "; EXECUTE sql; " + set}},
+		{"PREPARE between RESET ALL and a repeated SET", []string{set, "RESET ALL; " + prepare + "; " + set}},
+		{"UPDATE pg_settings", []string{"UPDATE pg_settings" + assignment + prepare + "; RESET TIME ZONE"}},
+		{"UPDATE of a view", []string{"UPDATE settings" + assignment + prepare + "; RESET TIME ZONE"}},
+		{"an analysis under a computed name", []string{prepare, "SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); " + invalidate + "; EXECUTE sql"}},
+		{"an analysis before a RESET", []string{prepare, set, invalidate, "EXECUTE sql", "RESET TIME ZONE"}},
+		{"EXECUTE of an assignment", []string{"PREPARE zone AS " + setConfig, "EXECUTE zone; " + prepare}},
+		{"a use before an assignment", []string{prepare, "BEGIN; EXECUTE sql; " + setLocal + "; COMMIT"}},
+		{"a use after a read of a view", []string{prepare, "SELECT FROM settings LIMIT 0", "EXECUTE sql"}},
+		{"the reset of a pool", []string{"SET DateStyle = ISO", prepare, "EXECUTE sql; EXECUTE sql", "RESET ALL; SET DateStyle = ISO"}},
+		{"a use after a function with a SET clause", []string{prepare, "SELECT get_day() IS NULL; EXECUTE sql"}},
 	} {
 		for _, isInspected := range []bool{false, true} {
 			t.Run(test.name, func(t *testing.T) {
@@ -65,13 +58,12 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 						f.getPrimary().InspectSessions(t.Context(), false)
 					}
 				}
-				requireMoveOrClose(f, pair, test.isClosed)
+				requireMove(f, pair)
 			})
 		}
 	}
-	for command, isClosed := range map[string]bool{
-		setConfig: true, "SELECT set_zone()": true, "SELECT get_day() IS NULL": false,
-		"SELECT set_config('app.' || 'tenant', '1', true)": false, "SELECT set_local('app.tenant', '1')": false,
+	for _, command := range []string{
+		setConfig, "SELECT set_zone()", "SELECT get_day() IS NULL", "SELECT set_config('app.' || 'tenant', '1', true)", "SELECT set_local('app.tenant', '1')",
 	} {
 		t.Run("a Bind after "+command, func(t *testing.T) {
 			f := startPostgresFixture(t, server)
@@ -79,16 +71,57 @@ func TestNoTimeConstantChangesAtAHandoff(t *testing.T) {
 			pair.prepareStatement("sql", query)
 			use := requests{&pgproto3.Bind{PreparedStatement: "sql"}, &pgproto3.Execute{}, &pgproto3.Sync{}}
 			pair.requireSameReplies(slices.Concat(buildExecution(command), buildExecution(invalidate), use)...)
-			requireMoveOrClose(f, pair, isClosed)
+			requireMove(f, pair)
 		})
 	}
-	t.Run("an analysis under a setting with a computed name", func(t *testing.T) {
+	for reason, queries := range map[string][]string{
+		"computed at run time": {"CREATE TEMP VIEW own AS TABLE pg_settings", "UPDATE own" + assignment + prepare + "; RESET TIME ZONE; DROP VIEW own"},
+		"SQLSTATE 22008":       {"BEGIN; SET LOCAL DateStyle = DMY; PREPARE sql AS SELECT date '31/01/2027'; COMMIT"},
+		"value of TimeZone":    {prepare, set, invalidate, "EXECUTE sql"},
+	} {
+		t.Run("an announced close for "+reason, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			f.requireAnnouncedClose(reason, f.connect(queries...))
+		})
+	}
+	t.Run("statements that assign an offset", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
-		connection := f.connect(prepare, "SELECT set_config('Time' || 'Zone', 'Asia/Tokyo', true); "+invalidate+"; EXECUTE sql")
-		expected := f.queryText(connection, "EXECUTE sql")
-		f.handOff()
-		original := f.queryText(f.connectDirectly(), query)
-		require.NotEqual(t, expected, original)
-		knownbug.Expect(t, "W46", f.queryText(connection, "EXECUTE sql") == original, "a constant that the server has evaluated again returns to the value of its Parse")
+		pair := f.connectPair()
+		pair.prepareStatement("command", "SET TIME ZONE '+02:00'")
+		pair.prepareStatement("call", "SELECT set_config('TimeZone', '+03:00', false)")
+		pair.runStatement("command")
+		f.requireMoveLikeDiscardPlans("call", pair)
 	})
+}
+
+func TestAnUnreportedStringSyntaxAtAParseClosesTheSession(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	const assignment = "SELECT set_config('standard_conforming_strings', 'off', true)"
+	f.connectDirectly("CREATE FUNCTION set_syntax() RETURNS text RETURN (" + assignment + ")")
+	parse := requests{&pgproto3.Parse{Name: "path", Query: `SELECT 'C:\new'`}, &pgproto3.Sync{}}
+	for _, command := range []string{
+		assignment, "SELECT set_syntax()", "EXECUTE syntax", "SELECT set_config('standard_' || 'conforming_strings', 'off', true)",
+	} {
+		pair := f.connectPair()
+		if command == "EXECUTE syntax" {
+			pair.runQuery("PREPARE syntax AS " + assignment)
+		}
+		pair.requireSameReplies(slices.Concat(buildExecution(command), parse)...)
+		f.requireAnnouncedClose("value of standard_conforming_strings", pair.proxied)
+	}
+	pair := f.connectPair()
+	pair.runQuery("SET standard_conforming_strings = on")
+	pair.requireSameReplies(slices.Concat(buildExecution("SELECT"), parse)...)
+	f.requireMoveLikeDiscardPlans("path", pair)
+}
+
+func (f postgresFixture) requireMoveLikeDiscardPlans(statementName string, pairs ...sessionPair) {
+	f.Helper()
+	require.Empty(f, f.getPrimary().InspectSessions(f.Context(), false))
+	f.handOff()
+	for _, pair := range pairs {
+		require.NoError(f, f.execute(pair.direct, "DISCARD PLANS"))
+		pair.runStatement(statementName)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -29,6 +30,9 @@ var customSettingName = regexp.MustCompile(`^[\w$[:^ascii:]]+(\.[\w$[:^ascii:]]+
 // SessionLayout locates session state that no query lists, in the private memory of a server process. All
 // children of one postmaster have the same layout, since they are forked.
 type SessionLayout struct {
+	// BuiltinAddresses maps the name of a built-in setting to the address of its variable, once a caller has found that.
+	BuiltinAddresses sync.Map
+
 	// The addresses of the number of settings, of the variable seqhashtab, and of placeholderDescription.
 	settingCountAddress, sequenceTableAddress, descriptionAddress uintptr
 	// generatorAddress is that of the GeneratorState, or zero.

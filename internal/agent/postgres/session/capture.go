@@ -121,8 +121,8 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	if reason := cmp.Or(s.state.Effects.HiddenState, hiddenState); reason != "" {
 		return &gatewire.ImmovableError{Reason: reason}
 	}
-	if s.process.isSeeded {
-		return &gatewire.ImmovableError{Reason: sqlscan.SeededRandom}
+	if err := s.checkGenerator(server, !allowsStaleCode); err != nil {
+		return err
 	}
 	if !s.state.Effects.ReadsSequenceValues && s.usage.ReadsSequenceValues(code) {
 		s.state.Effects.ReadsSequenceValues, s.encodedState = true, nil
@@ -135,10 +135,9 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	switch {
 	case change == sqlscan.ChangeNone:
 		isCurrent, err = s.updateNamedSettings(server, reloadableSettings)
-	case change == sqlscan.ChangeNamedSettings && !s.mayHaveOverriddenDefault():
+	case change == sqlscan.ChangeNamedSettings && s.process.realAddresses != nil && !s.mayHaveOverriddenDefault():
 		s.encodedState = nil
 		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, s.listSettingNames(code)))
-		isCurrent = isCurrent && !slices.ContainsFunc(s.state.Settings, s.mayBeRounded) && !slices.ContainsFunc(s.state.Settings, s.isComputedSimilarityThreshold)
 	}
 	if err == nil && !isCurrent {
 		s.encodedState = nil
@@ -161,14 +160,10 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 	if err != nil {
 		return err
 	}
-	s.replaceSettings(rows["setting"])
-	if err := s.checkSimilarityThreshold(server); err != nil {
+	if err := s.replaceSettings(server, slices.Concat(rows["real"], rows["setting"])); err != nil {
 		return err
 	}
-	if err := s.replaceRoundedThresholds(); err != nil {
-		return err
-	}
-	s.state.Channels, s.state.Objects = nil, nil
+	s.state.Channels, s.state.Objects, s.mayRenumberRows = nil, nil, false
 	for _, row := range rows["channel"] {
 		s.state.Channels = append(s.state.Channels, row.name)
 	}
@@ -179,6 +174,7 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 		}
 	}
 	s.hasTemporaryTables = len(s.state.Objects) > 0
+	s.state.Effects.HasRenumberedRows = s.state.Effects.HasRenumberedRows && s.hasTemporaryTables
 	for _, row := range rows["cursor"] {
 		if err := s.captureCursor(server, row); err != nil {
 			return err

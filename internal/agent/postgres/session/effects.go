@@ -60,8 +60,10 @@ type sqlEffects struct {
 	HiddenState string
 	// ReadsSequenceValues is set once the session may have called currval or lastval, on any server.
 	ReadsSequenceValues bool
-	// HasNoSequenceValues is set until a capture finds that the session has used a sequence. The first release never sets it.
+	// HasNoSequenceValues is set until a capture finds that the session has used a sequence.
 	HasNoSequenceValues bool
+	// HasRenumberedRows is set once a restore has given a row of a temporary table another ctid.
+	HasRenumberedRows bool
 }
 
 // observeBind records the effects of running bound, which is nil if SQL has created it since the last capture.
@@ -84,13 +86,13 @@ func (s *Session) observeStatementUse(used *statement) error {
 	if used.scannedIn == period {
 		return nil
 	}
-	used.scannedIn, used.nameParameters, used.assignedSettings = period, nil, nil
+	used.scannedIn, used.nameParameters = period, nil
 	s.usage.AddParameterTypes(used.ParameterOIDs)
 	return s.observeSQL([]byte(used.Text), used)
 }
 
 // observeSQL records the effects of text, which is that of source or else of a Query message. It fails if
-// the text may catch the error that would reveal the loss of currval in an earlier handoff.
+// the text may depend on a ctid or a currval that an earlier handoff has lost, without an error that would reveal it.
 func (s *Session) observeSQL(text []byte, source *statement) (err error) {
 	if len(text) > maxInlineScanSize {
 		s.startBackgroundScan(bytes.Clone(text))
@@ -109,17 +111,15 @@ func (s *Session) observeSQL(text []byte, source *statement) (err error) {
 		if s.hasLeftSequenceValues && s.catalog.CatchesSequenceError(summary) {
 			err = errLostSequenceValue
 		}
+		if s.state.Effects.HasRenumberedRows && s.catalog.ReadsRowIdentifiers(summary) {
+			err = errRenumberedRows
+		}
 		for _, name := range summary.ExecutedStatements {
 			if used := s.findStatement([]byte(name)); used != nil {
 				err = cmp.Or(err, s.observeStatementUse(used))
 				s.observeSummary(&sqlscan.Summary{NameParameters: used.nameParameters}, nil)
-				used.hasLateUse = true
 			}
-			if source != nil {
-				source.executedName = name
-			} else {
-				s.observeParserSettings(s.observeAnalysis([]byte(name)))
-			}
+			s.observeSyntaxAssignment(source, s.mayAssignSyntax([]byte(name)))
 		}
 	})
 	return err
@@ -129,16 +129,12 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 	effects := &s.state.Effects
 	effects.HiddenState = cmp.Or(effects.HiddenState, summary.HiddenState)
 	effects.CommitActions.AddAll(summary.CommitActions)
-	if len(summary.CommitActions) > 0 && s.hasOtherStatements("") {
+	if len(summary.CommitActions) > 0 && s.hasNamedStatements() {
 		s.process.lateTables.AddAll(summary.CommitActions)
 	}
 	s.usage.AddStatement(summary)
-	s.process.parseLog.observePrepare(summary.PreparedName, summary.ParserSettings)
-	if source != nil {
-		source.assignedSettings = append(source.assignedSettings, summary.ParserSettings...)
-	} else {
-		s.observeParserSettings(summary.ParserSettings)
-	}
+	s.process.parseLog.observePrepare(summary)
+	s.observeSyntaxAssignment(source, summary.AssignsStringSyntax)
 	for _, name := range summary.SettingNames {
 		effects.addName(name)
 		// Setting a custom name for one transaction defines it for the session.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
@@ -32,9 +33,30 @@ func (s *Session) captureModules(code *storedcode.Code) error {
 		case isEncodingConversion || s.driver.Catalogs.IsStatelessModule(name):
 		case code.HasFunctionsIn(name):
 			return &gatewire.ImmovableError{Reason: fmt.Sprintf("loaded module %q, which is not in stateless_modules", name)}
-		case !slices.Contains(preloaded, path) && isServerModule(path):
+		case !slices.Contains(preloaded, path):
+			if err := s.captureLibrary(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// captureLibrary tells a module from the libraries that it depends on. A package update can have deleted either, and no server
+// can then load the module.
+func (s *Session) captureLibrary(path string) error {
+	if isModule, err := isServerModule(path); err == nil {
+		if isModule {
 			s.state.Modules = append(s.state.Modules, path)
 		}
+		return nil
+	}
+	isModule, err := pgdata.HasSymbol(s.process.getPID(), path, moduleSymbol)
+	if err != nil {
+		isModule = strings.HasSuffix(path, ".so") // The name of a dependency usually ends with its version.
+	}
+	if isModule {
+		return &gatewire.ImmovableError{Reason: fmt.Sprintf("loaded module %q, whose file is missing or unreadable", path)}
 	}
 	return nil
 }
@@ -106,19 +128,28 @@ func listLibraries(pid int) (paths []string, err error) {
 	return slices.Compact(paths), err
 }
 
+// moduleSymbol is exported by every PostgreSQL module.
+const moduleSymbol = "Pg_magic_func"
+
 // isModuleByPath memoizes isServerModule.
 var isModuleByPath sync.Map
 
-// isServerModule tells a PostgreSQL module from the libraries that it depends on.
-func isServerModule(path string) bool {
-	check, _ := isModuleByPath.LoadOrStore(path, sync.OnceValue(func() bool {
-		file, err := elf.Open(path)
-		if err != nil {
-			return true
+// isServerModule fails if path is not a readable library.
+func isServerModule(path string) (bool, error) {
+	if isModule, isKnown := isModuleByPath.Load(path); isKnown {
+		if !isModule.(bool) {
+			return false, nil
 		}
-		defer file.Close()
-		symbols, _ := file.DynamicSymbols()
-		return slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "Pg_magic_func" })
-	}))
-	return check.(func() bool)()
+		_, err := os.Stat(path)
+		return true, err
+	}
+	file, err := elf.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	symbols, _ := file.DynamicSymbols()
+	isModule := slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == moduleSymbol })
+	isModuleByPath.Store(path, isModule)
+	return isModule, nil
 }

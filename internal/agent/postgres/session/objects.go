@@ -53,9 +53,11 @@ UNION ALL SELECT 'immovable', 'whose creation would fire event trigger ' || evtn
 		AND coalesce(evttags && '{CREATE TABLE,ALTER TABLE,CREATE INDEX}', true)
 UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', relname, (
 	SELECT string_agg(concat(quote_ident(attname), ' ', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation,
-		' DEFAULT ' || pg_get_expr(adbin, adrelid), CASE WHEN attnotnull THEN ' NOT NULL' END), ', ' ORDER BY attnum)
-	FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = tables.oid AND attnum > 0 AND NOT attisdropped)), ''
-	FROM tables
+		' DEFAULT ' || pg_get_expr(adbin, adrelid)), ', ' ORDER BY attnum)
+	FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = tables.oid AND attnum > 0 AND NOT attisdropped)),
+	(SELECT has_language_privilege(oid, 'USAGE')::text FROM pg_language WHERE lanname = 'plpgsql') FROM tables
+UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ', relname) || string_agg(format('ALTER %I SET NOT NULL', attname), ', ' ORDER BY attnum), ''
+	FROM tables JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND attnotnull GROUP BY relname
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
 	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
 		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
@@ -121,14 +123,14 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 		beginExactTransaction(requests)
 		for _, table := range definitions["table"] {
 			// A truncated text exceeds the limit of addObjectCommand.
-			requests.addQuery(fmt.Sprintf("SELECT 'rows', '', left(array_agg(whole.*)::text, %d), '' FROM %s AS whole",
-				maxObjectsSize+1, pgx.Identifier{"pg_temp", table.name}.Sanitize()))
+			requests.addQuery(fmt.Sprintf(tableRowsQuery, pgx.Identifier{"pg_temp", table.name}.Sanitize(), maxObjectsSize+1))
 		}
 	})
 	if err != nil {
 		return err
 	}
 	actions := s.mergeCommitActions(code)
+	s.mayRenumberRows = len(contents["pruned"]) > 0
 	for index, table := range definitions["table"] {
 		rows, action := contents["rows"][index].value, actions.GetAction(table.name)
 		if rows != nil && s.usage.MayHaveReadRowIdentifiers {
@@ -138,7 +140,8 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 			// The next gate does not know which stored code the session has reached.
 			s.state.Effects.CommitActions.AddAll(sqlscan.CommitActions{sqlscan.HashName([]byte(table.name)): action})
 		}
-		err = cmp.Or(err, s.state.addTable(table, rows, action))
+		s.mayRenumberRows = s.mayRenumberRows || rows != nil && table.detail != "true"
+		err = cmp.Or(err, s.state.addTable(table, contents["rows"][index], action))
 	}
 	for _, index := range definitions["index"] {
 		err = cmp.Or(err, s.state.addObjectCommand(string(index.value)))
@@ -178,13 +181,12 @@ func (s *Session) mayUseHiddenRelation(tableName string, code *storedcode.Code, 
 	return isUsed
 }
 
-// addTable takes nil rows for an empty table. Only such a table can have ON COMMIT DELETE ROWS.
-func (state *sessionState) addTable(table captureRow, rows []byte, action sqlscan.CommitAction) error {
+// addTable takes a row of tableRowsQuery as content. Only an empty table can have ON COMMIT DELETE ROWS.
+func (state *sessionState) addTable(table, content captureRow, action sqlscan.CommitAction) error {
 	definition, name := string(table.value), pgx.Identifier{"pg_temp", table.name}.Sanitize()
 	switch {
-	case rows != nil:
-		insert := fmt.Sprintf("INSERT INTO %s SELECT * FROM unnest($1::%[1]s[])", name)
-		return cmp.Or(state.addObjectCommand(definition), state.addObjectCommand(insert, string(rows)))
+	case content.value != nil:
+		return cmp.Or(state.addObjectCommand(definition), state.addRows(name, string(content.value), content.detail, table.detail == "true"))
 	case action == sqlscan.DeletesRows:
 		definition += deleteRowsClause
 	case action&sqlscan.DeletesRows != 0:
@@ -290,11 +292,14 @@ func (s *Session) applyObjects(server io.ReadWriter) error {
 		requests.addQuery("SET transaction_read_only = off")
 	}
 	beginExactTransaction(&requests)
-	requests.addQuery("SELECT set_config('synchronous_commit', 'off', true)")
+	requests.addQuery("SELECT set_config('synchronous_commit', 'off', true), set_config('jit', 'off', true)")
 	for _, command := range s.state.Objects {
 		requests.addQuery(command.Text, command.Parameters...)
 	}
-	_, err := s.runTransaction(server, &requests)
+	result, err := s.runTransaction(server, &requests)
+	if slices.ContainsFunc(result.rows, func(row [][]byte) bool { return string(row[0]) == renumberedMarker }) {
+		s.state.Effects.HasRenumberedRows = true
+	}
 	s.process.objects = slices.Clone(s.state.Objects)
 	return err
 }

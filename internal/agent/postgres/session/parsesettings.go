@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -18,13 +17,12 @@ import (
 // parseSettingNames decide the value of a constant in SQL text. The server reports each change of them.
 var parseSettingNames = [...]string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"}
 
-// timeSettingNames are those of parseSettingNames that also apply when the server analyzes a statement again.
-var timeSettingNames = []string{"datestyle", "intervalstyle", "timezone"}
+// timeSettingNames are those of parseSettingNames that also apply when the server analyzes a statement again, as it does after any
+// invalidation. A handoff is one more such analysis, so a value that lasted for only a part of a round trip does not matter.
+var timeSettingNames = parseSettingNames[2:]
 
-// unreportedSettingNames decide it too, but the server does not report them.
-var unreportedSettingNames = []string{"timezone_abbreviations", "array_nulls", "transform_null_equals"}
-
-const unreportedChangePrefix = "statements that it prepared before it changed "
+// stringSyntaxSetting applies only at the Parse, so the restore needs even a value that the server has not reported.
+const stringSyntaxSetting = "standard_conforming_strings"
 
 // ambiguousValue stands for one of several possible values. The server rejects it for each of parseSettingNames.
 const ambiguousValue = "?"
@@ -51,9 +49,9 @@ func (p parseSettings) replaceValue(name, value string) parseSettings {
 	return parseSettings(strings.Join(values[:], "\x00"))
 }
 
-func (p parseSettings) markAmbiguous(names ...string) parseSettings {
-	for _, name := range names {
-		p = p.replaceValue(name, ambiguousValue)
+func (p parseSettings) markSyntaxAmbiguous(isAmbiguous bool) parseSettings {
+	if isAmbiguous {
+		return p.replaceValue(stringSyntaxSetting, ambiguousValue)
 	}
 	return p
 }
@@ -104,98 +102,58 @@ type parseLog struct {
 	hasLatePrepare, hasChangedSettings bool
 	// prepareSettings are those under which a PREPARE may have run since the statements were last listed.
 	prepareSettings map[parseSettings]bool
-	// assignedSettings are the sqlscan.Summary.ParserSettings of the requests since the last Sync or Query.
-	assignedSettings []string
-	// preparedNames maps the name in each PREPARE since the last listing to the assignedSettings before it.
-	preparedNames map[string][]string
-	// preparedAssignments are the sqlscan.Summary.ParserSettings of those PREPARE statements.
-	preparedAssignments []string
-	// hasUsedUnlistedStatement is set by the use of a statement that PREPARE has created since the last listing.
-	hasUsedUnlistedStatement bool
-	// timeChanges is indexed like timeSettingNames, and covers the time since the session was last idle.
-	timeChanges [3]struct {
-		assignmentCount int
-		isReported      bool
-	}
-	// isReassigned has a key for each of unreportedSettingNames that was assigned in the open transaction, or in one that has
-	// prepared a statement. It is true if that has replaced an earlier assignment.
-	isReassigned map[string]bool
+	// hasAssignment is set if a request since the last Sync or Query may have assigned stringSyntaxSetting.
+	hasAssignment bool
+	// preparedNames maps the name in each PREPARE since the last listing to hasAssignment before it.
+	preparedNames map[string]bool
+	// hasPreparedAssignment is set once PREPARE has created a statement that may assign stringSyntaxSetting.
+	hasPreparedAssignment bool
 }
 
-func (l *parseLog) endRoundTrip() { l.assignedSettings = nil }
+func (l *parseLog) endRoundTrip() { l.hasAssignment = false }
 
 func (l *parseLog) endListing() {
 	clear(l.prepareSettings)
 	clear(l.preparedNames)
-	l.hasLatePrepare, l.hasChangedSettings, l.hasUsedUnlistedStatement, l.preparedAssignments = false, false, false, nil
+	l.hasLatePrepare, l.hasChangedSettings = false, false
 }
 
-func mergeNames(left, right []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
-}
-
-// observePrepare ignores an empty name. assignments are the settings that the statement assigns.
-func (l *parseLog) observePrepare(name string, assignments []string) {
-	if name == "" {
+func (l *parseLog) observePrepare(summary *sqlscan.Summary) {
+	if summary.PreparedName == "" {
 		return
 	}
-	l.preparedAssignments = mergeNames(l.preparedAssignments, assignments)
+	l.hasPreparedAssignment = l.hasPreparedAssignment || summary.AssignsStringSyntax
 	if l.preparedNames == nil || len(l.preparedNames) >= maxPreparedNameCount {
-		l.preparedNames = map[string][]string{}
+		l.preparedNames = map[string]bool{}
 	}
-	name = string(truncateName([]byte(name)))
-	l.preparedNames[name] = mergeNames(l.preparedNames[name], l.assignedSettings)
+	name := string(truncateName([]byte(summary.PreparedName)))
+	l.preparedNames[name] = l.preparedNames[name] || l.hasAssignment
 }
 
-// observeAnalysis precedes a Bind, Describe or EXECUTE of the statement with name. The server may then analyze it again, under
-// settings that it will not report. It returns the settings that an execution can assign.
-func (s *Session) observeAnalysis(name []byte) (assignments []string) {
-	const maxExecuteDepth = 8
-	log := &s.process.parseLog
-	var unknown []string
-	for _, assigned := range log.assignedSettings {
-		if slices.Contains(timeSettingNames, assigned) && slices.Contains(log.assignedSettings, sqlscan.LiteralSetting) {
-			unknown = append(unknown, assigned)
-		}
+// mayAssignSyntax reports whether the execution of the statement with name may assign stringSyntaxSetting.
+func (s *Session) mayAssignSyntax(name []byte) bool {
+	log, used := &s.process.parseLog, s.findStatement(name)
+	// SQL can have replaced a known statement, and a DO block can have prepared an unknown one.
+	return log.hasPreparedAssignment || used == nil && log.hasChangedSettings || used != nil && used.assignsStringSyntax
+}
+
+// observeSyntaxAssignment records a possible assignment in the text of source, or in the current request if source is nil.
+func (s *Session) observeSyntaxAssignment(source *statement, mayAssign bool) {
+	switch {
+	case !mayAssign:
+	case source != nil:
+		source.assignsStringSyntax = true
+	default:
+		s.process.parseLog.hasAssignment, s.process.parseLog.hasChangedSettings = true, true
 	}
-	for range maxExecuteDepth {
-		used := s.findStatement(name)
-		// SQL can also have replaced a known statement.
-		earlier, isUnlisted := log.preparedNames[string(truncateName(name))]
-		if isUnlisted {
-			log.preparedNames[string(truncateName(name))], log.hasUsedUnlistedStatement = mergeNames(earlier, unknown), true
-			assignments = append(assignments, log.preparedAssignments...)
-		}
-		if used == nil {
-			if !isUnlisted && log.hasChangedSettings {
-				assignments = append(assignments, timeSettingNames...) // A DO block may have prepared it.
-			}
-			break
-		}
-		for _, setting := range unknown {
-			if !slices.Contains(used.assignedSettings, setting) && !slices.Contains(used.unknownSettings, setting) {
-				used.unknownSettings = append(used.unknownSettings, setting)
-				used.ParseSettings, s.hasExportedStatements = used.ParseSettings.markAmbiguous(setting), false
-			}
-		}
-		assignments = append(assignments, used.assignedSettings...)
-		if used.executedName == "" {
-			break
-		}
-		name = []byte(used.executedName)
-	}
-	return assignments
 }
 
 // recordParseSettings follows the observation of a complete reply to request.
 func (s *Session) recordParseSettings(kind byte, body []byte, request pendingRequest) {
 	log, current := &s.process.parseLog, s.process.parseSettings
-	if log.mayHaveRunStoredCode && request.statement != nil {
-		request.statement.hasLateUse = true
-	}
 	switch {
 	case kind == pgwire.ReplyParseComplete && request.statement != nil:
-		request.statement.ParseSettings = current.markAmbiguous(request.statement.unknownSettings...)
+		request.statement.ParseSettings = current.markSyntaxAmbiguous(request.statement.followsAssignment)
 		request.statement.mayFollowStoredCode = log.mayHaveRunStoredCode
 		if s.hasCompletedCommand {
 			log.lateStatements = append(slices.DeleteFunc(log.lateStatements, func(late *statement) bool { return s.process.statements[late.Name] != late }), request.statement)
@@ -206,49 +164,19 @@ func (s *Session) recordParseSettings(kind byte, body []byte, request pendingReq
 		log.mayHaveRunStoredCode = true
 	case kind == pgwire.ReplyParameterStatus:
 		s.state.ReportedSettings, s.encodedState = current, nil
-		name, _, _ := strings.Cut(string(body), "\x00")
-		if index := slices.Index(timeSettingNames, strings.ToLower(name)); index >= 0 {
-			log.timeChanges[index].isReported = true
-			s.markStatementsBeforeChange(timeSettingNames[index])
-		}
 		for _, late := range log.lateStatements {
 			for _, changed := range late.ParseSettings.listDifferences(current) {
-				if !slices.Contains(late.assignedSettings, strings.ToLower(changed.Name)) {
-					late.ParseSettings = late.ParseSettings.markAmbiguous(changed.Name)
-				}
+				late.ParseSettings = late.ParseSettings.replaceValue(changed.Name, ambiguousValue)
 			}
 		}
 	case kind == pgwire.ReplyReadyForQuery:
 		log.lateStatements, log.hasRunPrepare, log.mayHaveRunStoredCode = nil, false, false
-		if !s.pipeline.isBusy {
-			maps.DeleteFunc(log.isReassigned, func(name string, _ bool) bool { return !s.hasOtherStatements(name) })
-			for index, change := range log.timeChanges {
-				// A rollback and the next assignment can cancel out within one round trip.
-				if change.isReported && change.assignmentCount > 1 {
-					s.markStatementsBeforeChange(timeSettingNames[index])
-				}
-			}
-			clear(log.timeChanges[:])
-		}
 	}
 	if log.hasRunPrepare {
 		if log.prepareSettings == nil {
 			log.prepareSettings = map[parseSettings]bool{}
 		}
 		log.prepareSettings[current] = true
-	}
-}
-
-// markStatementsBeforeChange follows a change of one of timeSettingNames. After an invalidation, which the gate does not see, the
-// server evaluates the time constants of a statement again, under the settings of that moment.
-func (s *Session) markStatementsBeforeChange(settingName string) {
-	for _, prepared := range s.process.statements {
-		if !slices.Contains(prepared.assignedSettings, settingName) {
-			prepared.ParseSettings, s.hasExportedStatements = prepared.ParseSettings.markAmbiguous(settingName), false
-		}
-	}
-	for name, unknown := range s.process.parseLog.preparedNames {
-		s.process.parseLog.preparedNames[name] = mergeNames(unknown, []string{settingName})
 	}
 }
 
@@ -262,12 +190,15 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 		}
 		created.ParseSettings = candidate
 	}
-	unknown, isFromClient := l.preparedNames[created.Name]
+	followsAssignment, isFromClient := l.preparedNames[created.Name]
+	created.mayFollowStoredCode = l.hasLatePrepare || !isFromClient
+	created.ParseSettings = cmp.Or(created.ParseSettings, current).markSyntaxAmbiguous(followsAssignment)
 	if !isFromClient && l.hasChangedSettings {
-		unknown = parseSettingNames[1:] // A function has prepared it, before or after that change.
+		// A function has prepared it, before or after that change.
+		for _, name := range parseSettingNames[1:] {
+			created.ParseSettings = created.ParseSettings.replaceValue(name, ambiguousValue)
+		}
 	}
-	created.mayFollowStoredCode, created.hasLateUse = l.hasLatePrepare || !isFromClient, l.hasUsedUnlistedStatement
-	created.ParseSettings = cmp.Or(created.ParseSettings, current).markAmbiguous(unknown...)
 	return nil
 }
 
@@ -275,31 +206,19 @@ func (l *parseLog) attributeSettings(created *statement, current parseSettings) 
 // assigns for a transaction which ends in the same round trip.
 func (s *Session) markStatementsAfterStoredCode() {
 	for _, prepared := range s.process.statements {
-		if prepared.mayFollowStoredCode && s.usage.MayHaveAssignedParserSettings {
-			prepared.ParseSettings, prepared.mayFollowStoredCode = prepared.ParseSettings.markAmbiguous(parseSettingNames[1:]...), false
+		if prepared.mayFollowStoredCode && s.usage.MayHaveAssignedStringSyntax {
+			prepared.ParseSettings, prepared.mayFollowStoredCode = prepared.ParseSettings.markSyntaxAmbiguous(true), false
 			s.hasExportedStatements = false
-		}
-		if prepared.hasLateUse && s.usage.MayHaveAssignedLiteralSetting {
-			marked := prepared.ParseSettings.markAmbiguous(timeSettingNames...)
-			s.hasExportedStatements = s.hasExportedStatements && marked == prepared.ParseSettings
-			prepared.ParseSettings, prepared.hasLateUse = marked, false
 		}
 	}
 }
 
-// checkParseSettings fails if the constants of a named statement depend on an ambiguous setting. The unnamed one
-// fails at its next use instead, which few clients make.
+// checkParseSettings fails if the constants of a named statement depend on an ambiguous setting, or on a time setting that has changed
+// since the Parse. The unnamed statement fails at its next use instead, which few clients make.
 func (s *Session) checkParseSettings() error {
-	// The end of a transaction can have undone an assignment.
-	for name, isReassigned := range s.process.parseLog.isReassigned {
-		index := findSetting(s.state.Settings, name)
-		if s.hasOtherStatements(name) && (isReassigned || index < 0 || s.state.Settings[index].IsImplicit) {
-			return &gatewire.ImmovableError{Reason: unreportedChangePrefix + name}
-		}
-	}
 	for name, prepared := range s.process.statements {
 		for _, required := range prepared.listRequiredSettings(s.process.parseSettings) {
-			if name != "" && required.Value == ambiguousValue {
+			if name != "" && (required.Value == ambiguousValue || slices.Contains(timeSettingNames, required.Name)) {
 				return &gatewire.ImmovableError{Reason: fmt.Sprintf("prepared statement %q, whose constants depend on an unknown value of %s", name, required.Name)}
 			}
 		}
@@ -317,43 +236,11 @@ func (s *Session) takeUnreportedSettings() (messages []byte) {
 	return messages
 }
 
-// observeParserSettings takes the names of settings that the session is about to assign. No capture can find
-// the value that one of unreportedSettingNames had at an earlier Parse.
-func (s *Session) observeParserSettings(names []string) {
-	if len(names) == 0 {
-		return
-	}
-	log := &s.process.parseLog
-	log.assignedSettings, log.hasChangedSettings = mergeNames(log.assignedSettings, names), true
-	resetsAll := slices.Contains(names, sqlscan.AllSettings)
-	if resetsAll {
-		log.assignedSettings = mergeNames(log.assignedSettings, timeSettingNames)
-	}
-	for index, name := range timeSettingNames {
-		if resetsAll || slices.Contains(names, name) && slices.Contains(names, sqlscan.LiteralSetting) {
-			log.timeChanges[index].assignmentCount++
-		}
-	}
-	for _, name := range unreportedSettingNames {
-		if !slices.Contains(names, name) && (!resetsAll || !s.state.Effects.Names[name]) {
-			continue
-		}
-		if s.hasOtherStatements(name) {
-			s.state.Effects.HiddenState = unreportedChangePrefix + name
-		}
-		if log.isReassigned == nil {
-			log.isReassigned = map[string]bool{}
-		}
-		_, wasAssigned := log.isReassigned[name]
-		log.isReassigned[name] = wasAssigned || s.state.Effects.Names[name]
-	}
-}
-
-// hasOtherStatements reports whether the session may have a named statement that does not assign settingName.
-func (s *Session) hasOtherStatements(settingName string) bool {
+// hasNamedStatements includes those that pending requests define.
+func (s *Session) hasNamedStatements() bool {
 	for _, statements := range []map[string]*statement{s.process.statements, s.parsing} {
-		for name, prepared := range statements {
-			if name != "" && !slices.Contains(prepared.assignedSettings, settingName) {
+		for name := range statements {
+			if name != "" {
 				return true
 			}
 		}

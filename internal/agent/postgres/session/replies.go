@@ -32,7 +32,7 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			s.rewritten = append([]byte{}, input[:offset]...)
 		}
 		if part.IsLast && part.Kind == pgwire.ReplyError && s.hasLeftSequenceValues && isUndefinedSequenceValue(s.replyBody) {
-			s.hasLostSequenceValue = true
+			s.requestErr = errLostSequenceValue
 			if !isWhole { // The client has the start of the message.
 				return true, errLostSequenceValue
 			}

@@ -22,8 +22,8 @@ const (
 // ScanRequest consumes at most one message from input, and returns the bytes for the server. It
 // consumes nothing if it needs more input.
 func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, err error) {
-	if s.hasLostSequenceValue {
-		return 0, nil, errLostSequenceValue
+	if s.requestErr != nil {
+		return 0, nil, s.requestErr
 	}
 	wasIdle := s.IsIdle()
 	if s.requests.IsAtBoundary() {
@@ -88,9 +88,7 @@ func (s *Session) startRequest(input []byte) (prefix []byte, isStarted bool, err
 	if err == nil && request.kind == pgwire.RequestBind {
 		s.bound, s.boundPortal = request.statement, string(names.portal)
 		err = s.observeBind(request.statement)
-		s.observeParserSettings(s.observeAnalysis(names.statement))
-	} else if err == nil && request.kind == pgwire.RequestDescribe && names.hasStatement {
-		s.observeAnalysis(names.statement)
+		s.observeSyntaxAssignment(nil, s.mayAssignSyntax(names.statement))
 	}
 	if err != nil {
 		return prefix, false, err
@@ -183,6 +181,6 @@ func (s *Session) inspectRequest(part pgwire.Fragment) error {
 			s.undescribed = parsed
 		}
 	}
-	parsed.unknownSettings = slices.Clone(s.process.parseLog.assignedSettings)
+	parsed.followsAssignment = s.process.parseLog.hasAssignment
 	return s.observeStatementUse(parsed)
 }

@@ -34,9 +34,9 @@ type serverProcess struct {
 	// settingCount is that of the last search of the memory, by layout, for custom settings.
 	settingCount uint32
 	layout       *pgdata.SessionLayout
-	// generator is that of the last read of the memory. isSeeded is set once a read has shown a seed.
-	generator pgdata.GeneratorState
-	isSeeded  bool
+	generator    generatorLog
+	// realAddresses has a key for each floating-point setting in the last listing. Its value is zero, or the result of locateRealSetting.
+	realAddresses map[string]uintptr
 	// The rest is as of the last ApplyState or Capture.
 	stage    driver.Stage
 	settings []setting
@@ -95,6 +95,9 @@ func (s *Session) Connect(dial driver.Dialer) (io.ReadWriter, error) {
 		return nil, fmt.Errorf("log in as %q: %w", s.state.Credential.User, err)
 	}
 	s.attachServer()
+	if err := s.drawFirstValues(server); err != nil {
+		return nil, fmt.Errorf("%w: start the random number generator: %w", driver.ErrServerUnavailable, err)
+	}
 	s.driver.observeProcess(s.process.getPID(), s.state.Database)
 	if !s.IsLoggedIn() {
 		s.state.CancelKey, s.process.stage = s.process.key, driver.StageActive

@@ -10,6 +10,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -103,6 +104,8 @@ type Session struct {
 	// privilegedNames are the settings that the session has assigned, and that not every role may.
 	privilegedNames    map[string]bool
 	hasTemporaryTables bool
+	// mayRenumberRows is set if the restore may give a row of those tables another ctid.
+	mayRenumberRows bool
 	// surveyedPrivilegeVersion is that of the last survey, and checkedPrivilegeVersion that of the last checkPrivileges.
 	surveyedPrivilegeVersion, checkedPrivilegeVersion string
 	// defaultValues holds the built-in settings that the session has named, and that need no restore.
@@ -123,8 +126,9 @@ type Session struct {
 	// These describe the current messages.
 	isRequestSkipped, isReplyDropped bool
 	// hasCompletedCommand covers the replies since the last ReadyForQuery.
-	hasCompletedCommand  bool
-	hasLostSequenceValue bool
+	hasCompletedCommand bool
+	// requestErr, if set, rejects the next request.
+	requestErr error
 	// confirmsCommit is the next result of TakeCommitConfirmation.
 	confirmsCommit bool
 }
@@ -144,7 +148,7 @@ func (s *Session) EncodeError(message string) []byte { return pgwire.EncodeRetry
 
 // EncodeRequestError returns the error for a request that ScanRequest has rejected.
 func (s *Session) EncodeRequestError(message string) []byte {
-	if message == errLostSequenceValue.Error() {
+	if slices.Contains([]string{errLostSequenceValue.Error(), errAdvancedGenerator.Error(), errRenumberedRows.Error()}, message) {
 		return pgwire.EncodeRetryableError(message)
 	}
 	return pgwire.EncodeFatalError(pgwire.CodeProtocolViolation, message)
@@ -180,6 +184,9 @@ func (s *Session) Describe() driver.Description {
 		description.Interruption = sequenceLoss + "; its memory is unreadable, so a custom setting from short-lived code would be lost"
 	case effects.ReadsSequenceValues || !effects.HasNoSequenceValues:
 		description.Interruption = sequenceLoss
+	}
+	if s.mayRenumberRows {
+		description.Interruption = strings.TrimSuffix("temporary rows may be renumbered; a use of ctid then closes the session; "+description.Interruption, "; ")
 	}
 	description.IsInterruptionUnlikely = !s.state.Effects.ReadsSequenceValues
 	switch {

@@ -10,20 +10,22 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
 	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 )
 
 // These run under the client's search_path, so they qualify every name. $1 lists setting names.
 const (
-	// listedSettingsQuery includes the names in $2, and the defaults that the session may set again.
+	// listedSettingsQuery includes the names in $2, the floating-point settings, and the defaults that the session may set again.
 	listedSettingsQuery = `
-SELECT 'setting', name, pg_catalog.current_setting(name), CASE WHEN is_restored THEN source ELSE 'unchanged' END
-	FROM (SELECT name, CASE WHEN source OPERATOR(pg_catalog.=) 'session' AND context OPERATOR(pg_catalog.<>) 'user' THEN 'privileged' ELSE source END,
+SELECT kind, name, pg_catalog.current_setting(name), CASE WHEN is_restored THEN source ELSE 'unchanged' END
+	FROM (SELECT CASE WHEN vartype OPERATOR(pg_catalog.=) 'real' THEN 'real' ELSE 'setting' END, name,
+		CASE WHEN source OPERATOR(pg_catalog.=) 'session' AND context OPERATOR(pg_catalog.<>) 'user' THEN 'privileged' ELSE source END,
 		source OPERATOR(pg_catalog.=) 'session'
 		OR source OPERATOR(pg_catalog.=) ANY ('{global,database,user,database user}') AND context OPERATOR(pg_catalog.=) 'user'
 		OR name OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($2, ' '))
-		FROM pg_catalog.pg_show_all_settings()) AS settings(name, source, is_restored)
-	WHERE is_restored OR name OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ' '))`
+		FROM pg_catalog.pg_show_all_settings()) AS settings(kind, name, source, is_restored)
+	WHERE is_restored OR kind OPERATOR(pg_catalog.=) 'real' OR name OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ' '))`
 	namedSettingsQuery = `SELECT 'setting', name, pg_catalog.current_setting(name, true), '' FROM pg_catalog.string_to_table($1, ' ') AS name`
 )
 
@@ -45,6 +47,8 @@ var (
 	settingOrder = map[string]int{"client_encoding": -1, "session_authorization": 1, "role": 2}
 	// reloadableSettings are restored whatever their source, so each capture has to read them: a reload changes them without any SQL.
 	reloadableSettings = append(parseSettingNames[:], "search_path", "default_transaction_isolation")
+	// analysisSettings decide the constants of a prepared statement, and the server does not report their changes.
+	analysisSettings = []string{"timezone_abbreviations", "array_nulls", "transform_null_equals", "lc_monetary"}
 	// transactionSettings describe the capture's own transaction.
 	transactionSettings = []string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}
 )
@@ -78,9 +82,15 @@ func (s *Session) addSettingQueries(requests *batch, code *storedcode.Code) {
 	requests.addQuery(namedSettingsQuery, strings.Join(unlisted, " "))
 }
 
-func (s *Session) replaceSettings(rows []captureRow) {
+func (s *Session) replaceSettings(server io.ReadWriter, rows []captureRow) (err error) {
+	if s.process.realAddresses == nil {
+		s.process.realAddresses = map[string]uintptr{}
+	}
 	s.state.Settings, s.defaultValues, s.privilegedNames = nil, map[string]string{}, map[string]bool{}
 	for _, row := range rows {
+		if _, isKnown := s.process.realAddresses[row.name]; row.kind == "real" && !isKnown {
+			s.process.realAddresses[row.name] = 0
+		}
 		_, isDefault := s.defaultValues[row.name]
 		switch {
 		case row.value == nil || isDefault || slices.Contains(transactionSettings, row.name) || findSetting(s.state.Settings, row.name) >= 0:
@@ -89,13 +99,21 @@ func (s *Session) replaceSettings(rows []captureRow) {
 		default:
 			s.privilegedNames[row.name] = row.detail == "privileged"
 			isImplicit := row.detail != "session" && !s.privilegedNames[row.name]
-			s.state.Settings = append(s.state.Settings, setting{Name: row.name, Value: string(row.value), IsImplicit: isImplicit})
+			captured := setting{Name: row.name, Value: string(row.value), IsImplicit: isImplicit}
+			// The next login gives a default all its digits.
+			if row.kind == "real" && !isImplicit {
+				if captured.Value, err = s.readExactValue(server, row.name, captured.Value); err != nil {
+					return err
+				}
+			}
+			s.state.Settings = append(s.state.Settings, captured)
 			// The next server does not list the setting of a module until it has loaded that module.
 			if !storedcode.IsBuiltinSetting(row.name) {
 				s.state.Effects.addName(row.name)
 			}
 		}
 	}
+	return nil
 }
 
 // updateNamedSettings reads only the settings with names, which takes a small fraction of the time
@@ -119,12 +137,21 @@ func (s *Session) updateNamedSettings(server io.ReadWriter, names []string) (isC
 		}
 		name, value := names[nameIndex], result.rows[0][0]
 		defaultValue, isDefault := s.defaultValues[name]
-		switch index := findSetting(s.state.Settings, name); {
+		index := findSetting(s.state.Settings, name)
+		_, isReal := s.process.realAddresses[name]
+		if isReal {
+			exact, err := s.readExactValue(server, name, string(value))
+			if err != nil {
+				return false, nil //nolint:nilerr // The listing shows whether the session has assigned the setting.
+			}
+			value = []byte(exact)
+		}
+		switch {
 		case value == nil || slices.Contains(transactionSettings, name) || isDefault && defaultValue == string(value):
-		case index < 0 || name == "session_authorization":
+		case index < 0 || name == "session_authorization" || sqlscan.IsThreshold(name) && !isReal: // The module may have been loaded since.
 			return false, nil
 		case s.state.Settings[index].Value == string(value):
-		case name == "client_encoding":
+		case name == "client_encoding" || isReal && s.state.Settings[index].IsImplicit:
 			return false, nil
 		default:
 			s.state.Settings[index].Value, s.encodedState = string(value), nil
@@ -154,8 +181,18 @@ func (s *Session) applySettings(server io.ReadWriter) error {
 	if _, isFromServer := errors.AsType[*pgconn.PgError](err); isFromServer && len(current) > 0 && !startsOver {
 		err = s.setAllSettings(server, loads, true)
 	}
+	// The process may have prepared statements under an earlier capture.
+	if err == nil && len(current) > 0 && !slices.Equal(selectSettings(current, analysisSettings), selectSettings(expected, analysisSettings)) {
+		var discard batch
+		discard.addQuery("DISCARD PLANS")
+		_, err = s.runTransaction(server, &discard)
+	}
 	s.process.settings, s.process.modules = slices.Clone(expected), s.state.Modules
 	return err
+}
+
+func selectSettings(settings []setting, names []string) []setting {
+	return slices.DeleteFunc(slices.Clone(settings), func(candidate setting) bool { return !slices.Contains(names, candidate.Name) })
 }
 
 func compareSettingOrder(left, right setting) int {

@@ -69,16 +69,10 @@ type statement struct {
 	scannedIn storedcode.Period
 	// nameParameters are the indexes of the parameters that name a setting.
 	nameParameters []int
-	// assignedSettings are the sqlscan.Summary.ParserSettings of Text.
-	assignedSettings []string
-	// unknownSettings may have had another value at the Parse, or at a use, than the server had reported.
-	unknownSettings []string
+	// assignsStringSyntax is that of the sqlscan.Summary of Text, and followsAssignment is parseLog.hasAssignment at the Parse.
+	assignsStringSyntax, followsAssignment bool
 	// mayFollowStoredCode is set if stored code can have run between the server's last report of its settings and the Parse.
 	mayFollowStoredCode bool
-	// hasLateUse is mayFollowStoredCode for a later use, at which the server can analyze the statement again.
-	hasLateUse bool
-	// executedName is the statement that Text runs with EXECUTE.
-	executedName string
 	// identifierHash caches hashIdentifiers for Text.
 	identifierHash sqlscan.Name
 }
@@ -129,6 +123,9 @@ func (s *Session) reconcileStatements(server io.ReadWriter, rows []captureRow) e
 	}
 	s.process.statements, s.hasExportedStatements = listed, false
 	s.process.parseLog.endListing()
+	if err := s.checkParseSettings(); err != nil {
+		return err
+	}
 	return s.checkStatementsResolve(server, sqlNames)
 }
 
@@ -152,28 +149,34 @@ func (s *Session) decodeStatementRow(row captureRow) (*statement, error) {
 	return &statement{preparedStatement: decoded, prepareTime: prepareTime}, nil
 }
 
-// checkStatementsResolve fails if a statement of PREPARE is invalid between transactions. It cannot be
+// checkStatementsResolve fails if a statement of PREPARE, or a new analysis of its text, is invalid between transactions. It cannot be
 // deferred, since any SQL can execute it.
 func (s *Session) checkStatementsResolve(server io.ReadWriter, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
+	const copyName = "siteshift copy"
 	var requests batch
-	s.disableDeferrable(&requests)
-	requests.addQuery(limitLockWaitQuery)
 	for _, name := range names {
+		prepared := s.process.statements[name]
+		s.disableDeferrable(&requests)
+		requests.addQuery(limitLockWaitQuery)
 		requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: name})
+		requests.addLocalSettings(prepared.listRequiredSettings(s.process.parseSettings))
+		requests.addQuery(sqlscan.RenamePrepareStatement(prepared.Text, copyName))
+		requests.endTransaction()
+		requests.addMessages(&pgproto3.Close{ObjectType: 'S', Name: copyName})
 	}
-	requests.endTransaction()
 	results, err := s.runBatch(server, &requests)
-	if err != nil {
-		return err
+	for index, result := range results {
+		if failure := result.err; failure != nil && failure.Code != codeLockNotAvailable && failure.Code != codeQueryCanceled {
+			return &gatewire.ImmovableError{Reason: fmt.Sprintf("run PREPARE for %q, which is invalid between its transactions (SQLSTATE %s)", names[index], failure.Code)}
+		}
 	}
-	failure, index := results[0].err, len(results[0].descriptions)
-	if failure == nil || index == len(names) || failure.Code == codeLockNotAvailable || failure.Code == codeQueryCanceled {
-		return nil
+	return err
+}
+
+func (b *batch) addLocalSettings(settings []setting) {
+	for _, local := range settings {
+		b.addQuery("SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", local.Name, local.Value)
 	}
-	return &gatewire.ImmovableError{Reason: fmt.Sprintf("run PREPARE for %q, which is invalid between its transactions (SQLSTATE %s)", names[index], failure.Code)}
 }
 
 // exportStatements copies the statements of the server process to the state. New ones come first, so that the
@@ -252,9 +255,7 @@ func (s *Session) addParseTransaction(requests *batch, added *statement, isFinal
 		// The client may never use the statement again, so it is deferred if one of its tables is locked.
 		settings = append(settings, setting{Name: "lock_timeout", Value: "1ms"})
 	}
-	for _, local := range settings {
-		requests.addQuery("SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", local.Name, local.Value)
-	}
+	requests.addLocalSettings(settings)
 	if added.IsSQL {
 		requests.addQuery(added.Text)
 		requests.addQuery("SELECT extract(epoch FROM prepare_time) FROM pg_catalog.pg_prepared_statement() WHERE name OPERATOR(pg_catalog.=) $1", added.Name)

@@ -155,6 +155,7 @@ func (s *Session) observeUnlistedState() error {
 	if !s.hasRunRequests {
 		return nil
 	}
+	s.process.generator.needsCheck = true
 	err := s.readProcessMemory()
 	s.hasUnreadableMemory = errors.Is(err, pgdata.ErrUnreadableMemory)
 	if s.hasUnreadableMemory {
@@ -169,24 +170,25 @@ func (s *Session) observeUnlistedState() error {
 	return nil
 }
 
-func (s *Session) readProcessMemory() (err error) {
-	process := &s.process
-	if process.layout == nil {
+func (s *Session) findLayout() (err error) {
+	if s.process.layout == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(s.driver.LayoutTimeout, adminTimeout))
 		defer cancel()
-		process.layout, err = s.driver.FindLayout(ctx, process.getPID(), s.state.Database)
-		if err != nil {
-			return err
-		}
+		s.process.layout, err = s.driver.FindLayout(ctx, s.process.getPID(), s.state.Database)
 	}
+	return err
+}
+
+func (s *Session) readProcessMemory() error {
+	if err := s.findLayout(); err != nil {
+		return err
+	}
+	process := &s.process
 	summary, err := process.layout.ReadSummary(process.getPID())
 	if summary.HasUsedSequences {
 		s.observeSequenceUse()
 	}
-	if err == nil {
-		process.isSeeded = process.isSeeded || summary.Generator.IsSeededSince(process.generator)
-		process.generator = summary.Generator
-	}
+	process.generator.memoryState = summary.Generator
 	if err != nil || summary.SettingCount == process.settingCount {
 		return err
 	}
@@ -194,6 +196,7 @@ func (s *Session) readProcessMemory() (err error) {
 	if err == nil {
 		process.settingCount = summary.SettingCount
 		s.addCustomSettings(names)
+		process.realAddresses = nil // A module may have defined the new settings.
 	}
 	return err
 }

@@ -156,10 +156,7 @@ func (s *Scanner) scanName(current token, code *cursor) {
 	case "pg_settings":
 		s.summary.Change = ChangeAny
 		if code.previous.isKeyword("update", "only") || s.isView {
-			s.summary.AddComputedParserSetting()
-		}
-		if code.previous.isKeyword("update") {
-			s.summary.appendParserSettings(LiteralSetting)
+			s.summary.AssignsStringSyntax = true
 		}
 		if s.isView && !s.isDefining {
 			s.summary.HiddenState = unknownSQL // No read of the catalog finds a temporary view, whose UPDATE assigns a setting.
@@ -169,7 +166,7 @@ func (s *Scanner) scanName(current token, code *cursor) {
 	case "pg_input_is_valid", "pg_input_error_info", "domain_in", "array_in", "record_in":
 		s.addReference(UserTypeName)
 	case "set_limit":
-		s.summary.setThreshold("pg_trgm.similarity_threshold", "")
+		s.scanSetLimit(code.lexer)
 	case "setseed":
 		s.summary.HiddenState = SeededRandom
 	case "pg_backup_start":

@@ -19,12 +19,9 @@ func (s *Scanner) scanSet(ahead lexer) {
 	for ahead.skipSymbols(".") {
 		name = ahead.readToken().appendName(append(name, '.'))
 	}
-	if string(name) == "time" {
-		s.summary.addParserSetting([]byte("timezone"))
-	}
 	if isLocal {
 		if bytes.IndexByte(name, computedByte) >= 0 && bytes.IndexByte(name, '.') < 0 {
-			s.summary.AddComputedParserSetting()
+			s.summary.AssignsStringSyntax = true
 		}
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)
@@ -63,6 +60,18 @@ func (s *Scanner) scanThreshold(name []byte, ahead lexer) {
 		literal = string(match[1])
 	}
 	s.summary.setThreshold(string(name), literal)
+}
+
+// limitPattern matches an argument list with one number that survives its conversion to a float4 and back.
+var limitPattern = regexp.MustCompile(`^\s*\(\s*(0?\.\d{1,6})\s*\)`)
+
+// scanSetLimit handles the text after the name of pg_trgm's set_limit.
+func (s *Scanner) scanSetLimit(ahead lexer) {
+	literal := ""
+	if match := limitPattern.FindSubmatch(ahead.rest); match != nil {
+		literal = string(match[1])
+	}
+	s.summary.setThreshold("pg_trgm.similarity_threshold", literal)
 }
 
 func (s *Summary) setThreshold(name, literal string) {
@@ -121,7 +130,7 @@ func (s *Scanner) scanSetConfig(ahead lexer, hasVariables bool) {
 	isLocal := s.skipArguments(&ahead)
 	switch {
 	case isLocal && (!isConstant || bytes.IndexByte(name, computedByte) >= 0):
-		s.summary.AddComputedParserSetting()
+		s.summary.AssignsStringSyntax = true
 	case isLocal:
 		s.summary.addParserSetting(name)
 		s.summary.addMentionedSetting(name)

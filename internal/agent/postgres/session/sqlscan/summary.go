@@ -21,18 +21,6 @@ const (
 	maxIdentifierSize = 63
 )
 
-// AllSettings stands for RESET ALL in Summary.ParserSettings.
-const AllSettings = "all"
-
-// LiteralSetting is among Summary.ParserSettings unless all their names are computed. A computed name is usually that of a custom setting.
-const LiteralSetting = "literal"
-
-// parserSettingNames change the meaning of SQL text.
-var parserSettingNames = append([]string{"timezone_abbreviations", "array_nulls", "transform_null_equals", AllSettings}, reportedSettingNames...)
-
-// reportedSettingNames are those of parserSettingNames that the server reports. A computed name stands for each of them.
-var reportedSettingNames = []string{"standard_conforming_strings", "datestyle", "intervalstyle", "timezone"}
-
 // Name identifies an unqualified identifier, in any letter case and encoding.
 type Name uint64
 
@@ -101,8 +89,8 @@ type Summary struct {
 	Change      Change
 	// SettingNames are the settings that the code sets, and the custom ones that it reads.
 	SettingNames []string
-	// ParserSettings are those of parserSettingNames that the code assigns, also for one transaction.
-	ParserSettings []string
+	// AssignsStringSyntax is set if the code may assign standard_conforming_strings, also for one transaction.
+	AssignsStringSyntax bool
 	// Thresholds maps each assigned setting for which IsThreshold holds to its literal, which is empty for a computed value.
 	Thresholds map[string]string
 	// PreparedName is the name in a PREPARE that is not nested in other code.
@@ -149,21 +137,9 @@ func (s *Summary) addMentionedSetting(name []byte) {
 	}
 }
 
-// AddComputedParserSetting records an assignment to a setting whose name is unknown.
-func (s *Summary) AddComputedParserSetting() { s.appendParserSettings(reportedSettingNames...) }
-
+// addParserSetting takes the name in an assignment, which is "all" for RESET ALL.
 func (s *Summary) addParserSetting(name []byte) {
-	for _, candidate := range parserSettingNames {
-		if strings.EqualFold(string(name), candidate) {
-			s.appendParserSettings(candidate, LiteralSetting)
-		}
-	}
-}
-
-func (s *Summary) appendParserSettings(names ...string) {
-	for _, name := range names {
-		if !slices.Contains(s.ParserSettings, name) {
-			s.ParserSettings = append(s.ParserSettings, name)
-		}
+	if bytes.EqualFold(name, []byte("standard_conforming_strings")) || string(name) == "all" {
+		s.AssignsStringSyntax = true
 	}
 }

@@ -164,6 +164,16 @@ func (c *Catalog) CatchesSequenceError(statement *sqlscan.Summary) bool {
 	return code != nil && code.catchesSequenceError(statement)
 }
 
+// ReadsRowIdentifiers reports whether statement names one of rowIdentifiers, or reaches stored code that does or that runs computed SQL.
+func (c *Catalog) ReadsRowIdentifiers(statement *sqlscan.Summary) bool {
+	code := c.code.Load()
+	return code == nil || statement.HiddenState != "" || slices.ContainsFunc(statement.References, func(name sqlscan.Name) bool {
+		return slices.ContainsFunc(code.entriesByName[name], func(entry entryPoint) bool {
+			return (entry.kind == effectRowIdentifierRead || entry.kind == effectHiddenState) && entry.required&^statement.Met == 0
+		})
+	})
+}
+
 // ReadCode returns the result of a read that starts after the call. If allowsStale is set, an earlier
 // result will do.
 func (c *Catalog) ReadCode(allowsStale bool) (*Code, error) {

@@ -40,7 +40,6 @@ var additionsQuery = func() string {
 // definitionsQuery returns the fields of definitionRow. pg_depend gives the references between
 // objects, but omits built-in functions and function bodies. An expression is deparsed only if it
 // calls one of the built-in functions that package sqlscan knows, because deparsing locks its table.
-// A function's SET clause ends with its call, so a time setting there matters only to a PREPARE in a function.
 // A condition is 1 for sqlscan.ConditionWrite and 2 for sqlscan.ConditionDDL.
 const definitionsQuery = `
 WITH builtins AS MATERIALIZED (
@@ -87,8 +86,7 @@ UNION ALL SELECT name, kind, condition, '', coalesce(CASE catalog
 	FROM objects WHERE tree ~ (TABLE patterns)
 UNION ALL SELECT name, kind, 0, '(' || oidvectortypes(proargtypes) || ')', concat_ws(E'\n;', prosrc, pg_get_expr(proargdefaults, 0),
 		CASE WHEN prosqlbody::text ~ (TABLE patterns) THEN pg_get_function_sqlbody(oid) END,
-		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting
-			WHERE setting !~* '^(datestyle|intervalstyle|timezone)=' OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND prosrc ~* '\mprepare\M')),
+		(SELECT string_agg('SET LOCAL ' || split_part(setting, '=', 1), ';') FROM unnest(proconfig) AS setting),
 		(SELECT string_agg(builtins.proname || '(unknown)', ';') FROM builtins WHERE builtins.prosrc = pg_proc.prosrc
 			OR builtins.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)),
 		CASE WHEN probin IS NOT NULL AND prosrc ~ '^(crosstab|connectby|check_foreign_key|xpath_table)' THEN 'EXECUTE unknown' END),
@@ -127,12 +125,15 @@ func (row definitionRow) summarizeCode(set *CatalogSet) *sqlscan.Summary {
 	if module := GetModuleName(row.Library); row.Library != "" && !slices.Contains(pureModules, module) && (row.IsVolatile || !set.IsStatelessModule(module)) {
 		summary.Change = sqlscan.ChangeAny
 	}
+	if GetModuleName(row.Library) == "pg_trgm" {
+		summary.Thresholds = nil // The text is the symbol set_limit, whose callers have the value.
+	}
 	// A name from a parameter is computed, and the client's encoding may differ from the catalog's.
 	if len(summary.NameParameters) > 0 || slices.ContainsFunc(summary.SettingNames, IsEncodingDependent) {
 		summary.HiddenState = sqlscan.UnknownSettings
 	}
 	if row.Kind == "relation" && slices.Contains(summary.References, sqlscan.HashName([]byte("pg_settings"))) {
-		summary.AddComputedParserSetting() // An UPDATE of such a view assigns a setting.
+		summary.AssignsStringSyntax = true // An UPDATE of such a view assigns a setting.
 	}
 	for _, name := range row.References {
 		summary.References = append(summary.References, sqlscan.HashName([]byte(name)))

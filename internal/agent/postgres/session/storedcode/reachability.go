@@ -25,10 +25,10 @@ const (
 	// These make an earlier capture outdated, and do not prevent the next.
 	effectNamedSettings
 	effectVisibleState
-	// effectParserSettings can change a constant of a statement that is parsed before its transaction ends.
-	effectParserSettings
-	// effectLiteralSetting is effectParserSettings with sqlscan.LiteralSetting.
-	effectLiteralSetting
+	// effectStringSyntax can change a constant of a statement that is parsed before its transaction ends.
+	effectStringSyntax
+	// effectThreshold assigns a setting for which sqlscan.IsThreshold holds.
+	effectThreshold
 	// These matter only to a session with temporary tables.
 	effectRowIdentifierRead
 	effectDeletesRows
@@ -86,11 +86,11 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		if definition.HiddenState != "" {
 			addEntries(definition, 0, effectHiddenState, codeEffect{hiddenState: definition.HiddenState, objectName: definition.ObjectName})
 		}
-		if len(definition.ParserSettings) > 0 {
-			addEntries(definition, 0, effectParserSettings, codeEffect{})
+		if definition.AssignsStringSyntax {
+			addEntries(definition, 0, effectStringSyntax, codeEffect{})
 		}
-		if slices.Contains(definition.ParserSettings, sqlscan.LiteralSetting) {
-			addEntries(definition, 0, effectLiteralSetting, codeEffect{})
+		if len(definition.Thresholds) > 0 {
+			addEntries(definition, 0, effectThreshold, codeEffect{})
 		}
 		for _, action := range definition.CommitActions {
 			if action&sqlscan.DeletesRows != 0 {

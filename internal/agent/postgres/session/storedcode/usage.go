@@ -21,10 +21,10 @@ type Period struct{ captureCount, readCount uint32 }
 
 // Usage summarizes the SQL that one server process has received.
 type Usage struct {
-	// MayHaveAssignedParserSettings is set once that SQL reaches stored code with sqlscan.Summary.ParserSettings.
-	MayHaveAssignedParserSettings bool
-	// MayHaveAssignedLiteralSetting is set if those include sqlscan.LiteralSetting.
-	MayHaveAssignedLiteralSetting bool
+	// MayHaveAssignedStringSyntax is set once that SQL reaches stored code with sqlscan.Summary.AssignsStringSyntax.
+	MayHaveAssignedStringSyntax bool
+	// MayHaveAssignedThreshold is set once it reaches stored code with sqlscan.Summary.Thresholds.
+	MayHaveAssignedThreshold bool
 	// MayHaveReadRowIdentifiers is set once it names one of rowIdentifiers, or reaches stored code that does.
 	MayHaveReadRowIdentifiers bool
 	// ReachesDeleteRowsClause is set once it reaches stored code that creates a table with ON COMMIT DELETE ROWS.
@@ -109,10 +109,10 @@ func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState stri
 			mayHaveRun := u.matchesAll && entry.required&sqlscan.ConditionHandler == 0 || isNamed && entry.required&^u.met == 0
 			switch {
 			case !mayHaveRun || !effect.hasExistedSince(u.connectedAt):
-			case entry.kind == effectParserSettings:
-				u.MayHaveAssignedParserSettings = true
-			case entry.kind == effectLiteralSetting:
-				u.MayHaveAssignedLiteralSetting = true
+			case entry.kind == effectStringSyntax:
+				u.MayHaveAssignedStringSyntax = true
+			case entry.kind == effectThreshold:
+				u.MayHaveAssignedThreshold = true
 			case entry.kind == effectRowIdentifierRead:
 				if hasRunSQL := len(u.names) > 1; hasRunSQL && !u.MayHaveReadRowIdentifiers {
 					change = sqlscan.ChangeAny // An early capture may not have known that code.
@@ -131,6 +131,16 @@ func (u *Usage) FindEffects(code *Code) (change sqlscan.Change, hiddenState stri
 		}
 	}
 	return change, hiddenState
+}
+
+// MayHaveHiddenState is FindEffects for the last known code.
+func (u *Usage) MayHaveHiddenState() bool {
+	code := u.catalog.code.Load()
+	if code == nil {
+		return true
+	}
+	_, hiddenState := u.FindEffects(code)
+	return hiddenState != ""
 }
 
 // ReadsSequenceValues reports whether the SQL so far, or stored code that it reaches, calls currval or lastval.

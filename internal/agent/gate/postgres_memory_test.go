@@ -1,0 +1,109 @@
+package gate_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/session"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+// runWithAndWithoutMemory runs a second subtest in which the probe of the server's memory has failed permanently.
+func runWithAndWithoutMemory(t *testing.T, server *testserver.Postgres, run func(f postgresFixture, isReadable bool)) {
+	t.Run("readable memory", func(t *testing.T) { run(startPostgresFixture(t, server), true) })
+	t.Run("unreadable memory", func(t *testing.T) { run(startUnreadableFixture(t, server), false) })
+}
+
+func startUnreadableFixture(t testing.TB, server *testserver.Postgres) postgresFixture {
+	config := buildUnprobedConfig(t, server)
+	f, driver := postgresFixture{server: server, fixture: startFixture(t, config)}, config.Driver.(*session.Driver)
+	connect := driver.Catalogs.Connect
+	driver.Catalogs.Connect = func(context.Context, string) (*pgx.Conn, error) { return nil, pgdata.ErrUnreadableMemory }
+	_, err := driver.FindLayout(t.Context(), int(f.connectDirectly().PgConn().PID()), "postgres")
+	require.ErrorIs(t, err, pgdata.ErrUnreadableMemory)
+	driver.Catalogs.Connect = connect
+	return f
+}
+
+// requireAnnouncedClose performs a handoff that closes connections with reason, after a dry run that names as many.
+func (f postgresFixture) requireAnnouncedClose(reason string, connections ...*pgx.Conn) {
+	f.Helper()
+	isAtRisk := func(report domain.SessionReport) bool { return report.Effect == domain.SessionAtRisk }
+	require.Len(f, slices.DeleteFunc(f.getPrimary().InspectSessions(f.Context(), false), isAtRisk), len(connections))
+	f.handOff()
+	for _, connection := range connections {
+		requireClosedAtHandoff(f, connection, reason)
+	}
+}
+
+// runUnseenView makes pairs evaluate expression in a view that no read of the catalog sees.
+func (f postgresFixture) runUnseenView(expression string, pairs ...sessionPair) {
+	f.getPrimary().GetDriver().(*session.Driver).Catalogs.RunDisconnected(func() {
+		admin := f.connectDirectly("CREATE VIEW unseen AS SELECT (" + expression + ")::text AS value")
+		for _, pair := range pairs {
+			pair.runQuery("TABLE unseen")
+		}
+		require.NoError(f, f.execute(admin, "DROP VIEW unseen"))
+	})
+}
+
+func TestASeedFromCodeThatNoCatalogReadHasSeenClosesTheSession(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutMemory(t, testserver.StartPostgres(t), func(f postgresFixture, isReadable bool) {
+		const draw = "SELECT count(random()) FROM (SELECT generate_series(1, %d)) AS numbers"
+		unseeded := f.connect(fmt.Sprintf(draw, 1000))
+		for _, drawCount := range []int{0, 1 << 20, 1<<20 + 1} {
+			seeded := f.connectPair()
+			f.handOff()
+			f.runUnseenView("setseed(0.5)", seeded)
+			seeded.runQuery(fmt.Sprintf(draw, drawCount))
+			require.NoError(f, f.execute(unseeded, fmt.Sprintf(draw, drawCount)))
+			f.requireAnnouncedClose("seeded", seeded.proxied)
+			require.NoError(f, f.execute(unseeded, "SELECT random()"))
+		}
+
+		seen, unseen := f.connectPair("SELECT setseed(0.5)"), f.connectPair()
+		f.runUnseenView("setseed(0.5)", unseen)
+		f.getPrimary().InspectSessions(f.Context(), false)
+		seen.runQuery("SELECT random()")
+		if isReadable {
+			unseen.runQuery("SELECT random()")
+		} else {
+			requireClosedAtHandoff(f, unseen.proxied, "has advanced")
+		}
+	})
+}
+
+func TestARoleThatMayNotCallRandomMoves(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	startPostgresFixture(t, server).connectDirectly("CREATE USER shop PASSWORD 'pw'; REVOKE EXECUTE ON FUNCTION random() FROM PUBLIC")
+	runWithAndWithoutMemory(t, server, func(f postgresFixture, _ bool) {
+		connection := f.connectTo(f.getURL("shop", "pw"), "SELECT")
+		f.handOff()
+		require.NoError(f, f.execute(connection, "SELECT"))
+	})
+}
+
+func TestADeletedLibraryClosesOnlyASessionThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	runWithAndWithoutMemory(t, server, func(f postgresFixture, _ bool) {
+		content, err := os.ReadFile(f.queryText(f.connectDirectly(), "SELECT setting || '/auto_explain.so' FROM pg_config WHERE name = 'PKGLIBDIR'"))
+		require.NoError(f, err)
+		path := filepath.Join(server.GetDataDirectory(), "removed.so")
+		require.NoError(f, os.WriteFile(path, content, 0o755))
+		connection := f.connect("LOAD '" + path + "'")
+		require.NoError(f, os.Remove(path))
+		f.requireAnnouncedClose("removed.so", connection)
+	})
+}
