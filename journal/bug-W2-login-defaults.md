@@ -8,9 +8,6 @@
 - **Test:** `TestAMovedSessionKeepsTheDefaultsOfItsLogin`.
 - **Cost:** Two reads of `pg_db_role_setting` around each login, which concurrent logins share.
 
-A session that logged in at an agent of the first release has no record of its defaults. Its captured settings include the built-in ones, so a later login
-undoes a default that they lack (`TestDefaultsOfASessionOfTheFirstRelease`).
-
-**Open.** Such a session still takes an added default of a custom or a privileged setting, and `RESET` gives it a changed one. That test has the expected failure. The catalog
-keeps no earlier values, and that release's state lacks custom settings that no SQL has named. Closing such sessions would close all of a database with an unchanged
-custom default, unannounced. `upgrade-agent` closes them, so this needs a handoff before their agent is upgraded.
+A session that logged in at an agent of the first release has no record of its defaults. cc449ca guessed them from its captured settings, which lack custom and
+privileged ones, and the catalog keeps no earlier values. Agents of that release no longer run beside current ones, so the guess is deleted, and such a session gets
+`57P03` (`TestASessionWithoutARecordOfItsLoginDefaultsIsNotRestored`). It exists only if it has stayed open through two upgrades, and an agent of cc449ca does not announce it.

@@ -3,11 +3,20 @@
 - **Found by:** A model tester.
 - **Symptom:** After `SET TIME ZONE`, and an `ANALYZE` or a new `search_path`, a prepared count was 33 before a handoff and 24 after it.
 - **Cause:** W9's fix restores a statement under the settings of its Parse. The server analyzes it again under the current ones after an invalidation, which the gate does not see.
-- **Fix:** A reported change of `DateStyle`, `IntervalStyle` or `TimeZone` makes that setting ambiguous for every existing statement. A session with a time constant in one is named and closed.
-  Comparing the settings only at the capture was tried first, and missed one that had returned to its first value.
-  The server does not report a change that ends within its round trip. So a setting also becomes ambiguous for a statement that is used after a possible assignment
-  in the same round trip, and for all statements if a transaction has changed it and assigned it again.
-- **Open:** A use after an assignment whose name is computed, or through a view of `pg_settings`. Counting those was tried, and closed sessions that pipeline
-  `set_config($1, $2, true)` for row-level security. The last case of `TestNoTimeConstantChangesAtAHandoff` is the expected failure.
-- **Test:** `TestMovedStatementsGetTheRepliesOfDirectOnes`, which had expected such sessions to move. `TestNoTimeConstantChangesAtAHandoff` has the unreported changes.
-- **Cost:** Such sessions are closed even if the server has not analyzed the statement again, or if a string only looks like a time.
+- **Fix:** A moved statement equals the original after `DISCARD PLANS`. A session is named and closed if a statement has a time constant and the reported
+  `DateStyle`, `IntervalStyle` or `TimeZone` differs from that of its Parse. Otherwise the restore analyzes it under the current settings.
+- **Test:** `TestATimeConstantMovesWithItsValueAfterDiscardPlans`, `TestMovedStatementsGetTheRepliesOfDirectOnes`.
+- **Cost:** Such sessions are closed even if a string only looks like a time. A full capture analyzes each `PREPARE` once more.
+
+The first fix tried to keep a value that the server had computed under a setting which lasted for a part of one round trip. It followed assignments through SQL, stored code,
+rollbacks and `EXECUTE`, closed the sessions, and still missed computed names. Its last test asked for more than PostgreSQL gives: on a direct connection, any `ANALYZE`
+of a table in the statement reverts that value. That inference is deleted, and those sessions now move. So do sessions that changed `array_nulls`,
+`transform_null_equals` or `timezone_abbreviations`.
+
+Three things do not follow from `DISCARD PLANS`, and stay or are new:
+
+- `standard_conforming_strings` applies before the analysis, so its assignments within a round trip are still followed (`TestAnUnreportedStringSyntaxAtAParseClosesTheSession`).
+- A `PREPARE` can be invalid under the current settings, as `date '31/01/2027'` is. A Describe does not analyze it again, so the restore would have failed unannounced. The capture prepares a copy.
+- A prepared connection has analyzed its statements under an earlier capture. It discards its plans if one of the unreported settings has changed since.
+
+Moving the sessions with a changed time setting too would satisfy the invariant. They stay closed, since a date that silently changes its meaning was W9.
