@@ -2,16 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/transport/servicetls"
 )
 
 func newValidateCommand(output *printer) *cobra.Command {
-	return &cobra.Command{
+	var skipsMissingFiles bool
+	command := &cobra.Command{
 		Use:   "validate FILE",
 		Short: "Check an inventory as every node does at its start; needs no cluster",
 		Args:  cobra.ExactArgs(1),
@@ -20,9 +24,16 @@ func newValidateCommand(output *printer) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			if err := servicetls.CheckFiles(inv, skipsMissingFiles); errors.Is(err, fs.ErrNotExist) {
+				return nil, fmt.Errorf("%w\nuse --skip-missing-files if only the proxies' hosts have a file", err)
+			} else if err != nil {
+				return nil, err
+			}
 			return validationReport{len(inv.Controls), len(inv.Agents), len(inv.Proxies), len(inv.Services), len(inv.Resources)}, nil
 		}),
 	}
+	command.Flags().BoolVar(&skipsMissingFiles, "skip-missing-files", false, "do not check the TLS files that this host lacks")
+	return command
 }
 
 type validationReport struct {

@@ -2,7 +2,7 @@ package inventory
 
 import "path/filepath"
 
-// ClientTLS names the PEM files with which proxies accept TLS from a resource's clients. A relative
+// ClientTLS names the PEM files with which proxies accept TLS from the clients of a listener. A relative
 // path starts at the inventory's directory.
 type ClientTLS struct {
 	CertificateFile string `yaml:"certificate_file"`
@@ -14,19 +14,33 @@ type ClientTLS struct {
 	CRLFile string `yaml:"crl_file,omitempty"`
 }
 
-// resolveTLSPaths replaces each ClientTLS, which other versions of the inventory may share, with a copy.
 func (inv *Inventory) resolveTLSPaths(directory string) {
 	for index, resource := range inv.Resources {
-		if resource.ClientTLS == nil {
-			continue
+		inv.Resources[index].ClientTLS = resource.ClientTLS.resolvePaths(directory)
+	}
+	for index, proxy := range inv.Proxies {
+		inv.Proxies[index].IngressTLS, inv.Proxies[index].EgressTLS = proxy.IngressTLS.resolvePaths(directory), proxy.EgressTLS.resolvePaths(directory)
+	}
+	for index, service := range inv.Services {
+		inv.Services[index].TLS = service.TLS.resolvePaths(directory)
+	}
+}
+
+// resolvePaths returns a copy, since other versions of the inventory may share t. t may be nil.
+func (t *ClientTLS) resolvePaths(directory string) *ClientTLS {
+	if t == nil {
+		return nil
+	}
+	files := *t
+	resolveRelativePaths(directory, &files.CertificateFile, &files.KeyFile, &files.ClientCAFile, &files.CRLFile)
+	return &files
+}
+
+func resolveRelativePaths(directory string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
 		}
-		files := *resource.ClientTLS
-		for _, path := range []*string{&files.CertificateFile, &files.KeyFile, &files.ClientCAFile, &files.CRLFile} {
-			if *path != "" && !filepath.IsAbs(*path) {
-				*path = filepath.Join(directory, *path)
-			}
-		}
-		inv.Resources[index].ClientTLS = &files
 	}
 }
 

@@ -102,6 +102,9 @@ type Proxy struct {
 	IngressAddress string `yaml:"ingress_address,omitempty"`
 	// EgressAddress accepts HTTP requests from services. The Host header names the called service.
 	EgressAddress string `yaml:"egress_address"`
+	// IngressTLS and EgressTLS make those listeners accept only TLS, and with a CA only clients with a certificate.
+	IngressTLS *ClientTLS `yaml:"ingress_tls,omitempty"`
+	EgressTLS  *ClientTLS `yaml:"egress_tls,omitempty"`
 	// Peer accepts HTTP requests that the other site's proxies forward.
 	Peer Endpoint `yaml:"peer"`
 	// ResourceAddresses maps a resource name to the address of its pgwire or RESP listener.

@@ -68,7 +68,10 @@ func (c *quantityChecker) visitNode(node *yaml.Node, expected reflect.Type, fiel
 		for index := 0; index+1 < len(node.Content); index += 2 {
 			key, value := node.Content[index].Value, node.Content[index+1]
 			valueType := findValueType(expected, key)
-			if expected.Kind() == reflect.Map && isNumeric(valueType) && value.ShortTag() == "!!null" {
+			// A TLS key without a value would mean cleartext.
+			needsValue := expected.Kind() == reflect.Map && isNumeric(valueType) ||
+				expected.Kind() == reflect.Struct && (key == "tls" || key == "ingress_tls" || key == "egress_tls")
+			if needsValue && value.ShortTag() == "!!null" {
 				c.addProblem(value, field+"."+key, errors.New("has no value"))
 			}
 			c.visitNode(value, valueType, field+"."+key)

@@ -74,6 +74,9 @@ type ServiceRouting struct {
 	// TrialPercent replaces Analysis.TrialPercent for the pinned operations of this service.
 	TrialPercent float64      `yaml:"trial_percent,omitempty"`
 	CloseStreams StreamPolicy `yaml:"close_streams,omitempty"`
+	// HostNames are further names by which clients call the service.
+	HostNames []string     `yaml:"host_names,omitempty"`
+	TLS       *InstanceTLS `yaml:"tls,omitempty"`
 }
 
 var (
@@ -110,6 +113,7 @@ func (v *validator) checkRouting() {
 	for index, service := range v.inv.Services {
 		v.checkServiceRouting(fmt.Sprintf("services[%d]", index), service.ServiceRouting)
 	}
+	v.checkServiceTLS()
 }
 
 func (v *validator) checkServiceRouting(field string, routing ServiceRouting) {

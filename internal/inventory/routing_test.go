@@ -29,6 +29,10 @@ func TestInvalidRoutingKeyIsNamed(t *testing.T) {
 		`services[0].safe_operations[0]: is "/orders/*"`: {serviceKey: "safe_operations: [/orders/*]"},
 		`services[0].trial_percent: is "101"`:            {serviceKey: "trial_percent: 101"},
 		`services[0].close_streams: is "yes"`:            {serviceKey: "close_streams: yes"},
+		`services[0].tls: has no value`:                  {serviceKey: "tls:"},
+		`services[0].tls: needs both`:                    {serviceKey: "tls: {key_file: a.key}"},
+		`services[0].host_names[0]: is "*.example"`:      {serviceKey: `host_names: ["*.example"]`},
+		`services[0].host_names[1]: is "A.example"`:      {serviceKey: "host_names: [a.example, A.example]"},
 	} {
 		_, err := loadWithRouting(t, test.routing, test.serviceKey)
 		require.ErrorContains(t, err, expected)

@@ -46,6 +46,9 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	table := routing.NewTable(inv, node.Site)
 	httpProxy := httpproxy.New(inv, node, table, credential)
 	defer httpProxy.Close()
+	if err := httpProxy.GetInventoryFailure(); err != nil {
+		return err
+	}
 	follower := newFollower(inv, node, credential, table, httpProxy)
 	defer follower.client.Close()
 	s := &server{stateDirectory: stateDirectory, credential: credential, httpProxy: httpProxy, follower: follower}
@@ -105,7 +108,7 @@ func (s *server) followInventory(live *inventory.Live, running *endpointServer) 
 			return nil
 		}
 		s.follower.setInventory(inv)
-		return running.setEndpoints(s.listEndpoints(inv, node))
+		return errors.Join(s.httpProxy.GetInventoryFailure(), running.setEndpoints(s.listEndpoints(inv, node)))
 	})
 	defer unsubscribe()
 	if err == nil {
@@ -125,17 +128,19 @@ func (s *server) listEndpoints(inv *inventory.Inventory, node inventory.Proxy) (
 	addEndpoint := func(key endpointKey, serve serveFunc) {
 		endpoints = append(endpoints, endpoint{key, func() (serveFunc, error) { return serve, nil }})
 	}
-	bindHandler := func(handler http.HandlerFunc) serveFunc {
-		return func(ctx context.Context, listener net.Listener) error { return httpproxy.Serve(ctx, listener, handler) }
+	bindHandler := func(accept func(net.Listener) net.Listener, handler http.HandlerFunc) serveFunc {
+		return func(ctx context.Context, listener net.Listener) error {
+			return httpproxy.Serve(ctx, accept(listener), handler)
+		}
 	}
 	httpProxy, follower := s.httpProxy, s.follower
-	addEndpoint(endpointKey{"ingress", node.IngressAddress, stageInbound}, bindHandler(follower.awaitFirstSnapshot(httpProxy.ServeIngress)))
+	addEndpoint(endpointKey{"ingress", node.IngressAddress, stageInbound}, bindHandler(httpProxy.AcceptIngress, follower.awaitFirstSnapshot(httpProxy.ServeIngress)))
 	addEndpoint(endpointKey{"peer", node.Peer.Address, stageInbound}, func(ctx context.Context, listener net.Listener) error {
 		listener = monitoring.ShareListener(httpProxy.AcceptPeers(listener, identity.RoleMonitor), proxyMonitor{inv, httpProxy, follower})
 		return httpproxy.Serve(ctx, listener, httpProxy.ServePeer)
 	})
 	serveEgress := follower.serveJobSignals(follower.awaitFirstSnapshot(httpProxy.ServeEgress))
-	addEndpoint(endpointKey{"egress", node.EgressAddress, stageEgress}, bindHandler(serveEgress))
+	addEndpoint(endpointKey{"egress", node.EgressAddress, stageEgress}, bindHandler(httpProxy.AcceptEgress, serveEgress))
 	return slices.DeleteFunc(endpoints, func(candidate endpoint) bool { return candidate.address == "" })
 }
 

@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/internal/transport/servicetls"
 )
 
 const (
@@ -48,6 +49,14 @@ func (c *Client) ApplyInventory(ctx context.Context, path string, isDryRun bool)
 		}
 		update, err := inventory.LoadUpdate(path, base, isUnadopted)
 		if err := errors.Join(err, statusError); err != nil {
+			return nil, err
+		}
+		changes, err := update.DecodeChanges(path)
+		if err != nil {
+			return nil, err
+		}
+		// A proxy keeps its previous setting if a file that only its host has is invalid.
+		if err := servicetls.CheckFiles(changes, true); err != nil {
 			return nil, err
 		}
 		callContext, cancel := context.WithTimeout(ctx, inventoryCallTimeout)

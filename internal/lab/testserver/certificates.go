@@ -42,26 +42,33 @@ func NewAuthority(t testing.TB) *Authority {
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	require.NoError(t, os.Chmod(directory, 0o755))
 	a := &Authority{t: t, directory: directory}
-	a.CertificateFile = a.issueCertificate(&x509.Certificate{
+	a.CertificateFile = a.IssueFromTemplate(&x509.Certificate{
 		Subject: pkix.Name{CommonName: "authority"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}).CertificateFile
 	return a
 }
 
-// IssueCertificate writes a certificate for commonName and the IP addresses hosts, and its key. It
+// IssueCertificate writes a certificate for commonName and the IP addresses or DNS names hosts, and its key. It
 // replaces the files of an earlier one with that name.
 func (a *Authority) IssueCertificate(commonName string, hosts ...string) Certificate {
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: commonName}}
 	for _, host := range hosts {
-		template.IPAddresses = append(template.IPAddresses, net.ParseIP(host))
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
-	return a.issueCertificate(template)
+	return a.IssueFromTemplate(template)
 }
 
-func (a *Authority) issueCertificate(template *x509.Certificate) Certificate {
+// IssueFromTemplate writes a certificate that is valid for a day, unless template has a NotAfter.
+func (a *Authority) IssueFromTemplate(template *x509.Certificate) Certificate {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(a.t, err)
-	template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(24*time.Hour)
+	if template.NotAfter.IsZero() {
+		template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(24*time.Hour)
+	}
 	if template.IsCA {
 		a.certificate, a.key = template, key
 	}

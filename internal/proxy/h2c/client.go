@@ -1,6 +1,7 @@
 package h2c
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -126,7 +127,7 @@ func (c *ClientConnection) openStream(request httpmessage.Outbound) *clientStrea
 		return nil
 	}
 	s := &clientStream{stream: stream{method: request.Method}}
-	pseudoFields := []string{":method", request.Method, ":scheme", "http", ":authority", request.Host, ":path", httpmessage.GetTarget(request.Request)}
+	pseudoFields := []string{":method", request.Method, ":scheme", cmp.Or(request.Scheme, "http"), ":authority", request.Host, ":path", httpmessage.GetTarget(request.Request)}
 	if getHeaderListSize(request.Header, pseudoFields) > c.peerMaxHeaderSize {
 		// The server may answer this header with a connection error, which would fail the other streams.
 		s.connection, s.inputError, s.outputError = &c.connection, io.EOF, errOutputEnded

@@ -85,6 +85,11 @@ func (s *serverStream) WriteHeader(status int) {
 	case status >= http.StatusOK:
 		s.status = status
 		httpmessage.AddMissingDate(s.header)
+		if s.header["Connection"] != nil {
+			// As in net/http, "Connection: close" becomes GOAWAY.
+			delete(s.header, "Connection")
+			s.server.startClosing()
+		}
 	default:
 		s.connection.mutex.Lock()
 		defer s.connection.mutex.Unlock()

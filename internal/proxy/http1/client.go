@@ -50,6 +50,14 @@ func NewClientConnection(socket net.Conn, release func()) *ClientConnection {
 	return c
 }
 
+// IsIdle reports whether the server has neither sent to the connection nor closed it.
+func (c *ClientConnection) IsIdle() bool {
+	if secured, found := c.Conn.(interface{ IsIdle() bool }); found {
+		return secured.IsIdle()
+	}
+	return link.IsIdle(c.Conn)
+}
+
 // exchange is one request and its response. It implements httpmessage.ResponseBody.
 type exchange struct {
 	connection *ClientConnection
@@ -103,7 +111,7 @@ func (e *exchange) writeRequest(request httpmessage.Outbound) error {
 		if !c.exchanger.SendAndWait() {
 			return ErrStale
 		}
-	case link.IsIdle(c.Conn):
+	case c.IsIdle():
 		_, _ = output.Write(request.BufferedBody) // FlushError repeats the error.
 	default:
 		return ErrStale

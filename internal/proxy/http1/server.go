@@ -191,12 +191,12 @@ func (s *Server) runStandardHandler(connection *serverConnection, writer http.Re
 	// To an HTTP/1.0 client, an orderly close is the end of a complete response.
 	isDelimitedByClose := !request.ProtoAtLeast(1, 1)
 	if isDelimitedByClose {
-		connection.setResetOnClose(true)
+		SetResetOnClose(connection, true)
 	}
 	connection.isUploadRejected = false
 	s.handler.ServeHTTP(drainingWriter{ResponseWriter: writer, connection: connection}, request)
 	if isDelimitedByClose {
-		connection.setResetOnClose(false)
+		SetResetOnClose(connection, false)
 	}
 	connection.hasUnreadBody = request.ContentLength != 0 && !body.hasEnded.Load()
 	connection.discardsOnClose.Store(connection.hasUnreadBody && connection.isUploadRejected)

@@ -120,17 +120,6 @@ func (c *serverConnection) delayReset() {
 	}
 }
 
-// setResetOnClose selects whether the client gets a reset if the socket is closed, also by the end of this process.
-func (c *serverConnection) setResetOnClose(resets bool) {
-	if socket, isRaw := c.Conn.(*link.RawSocket); isRaw && socket.TCPConn != nil {
-		lingerSeconds := -1
-		if resets {
-			lingerSeconds = 0
-		}
-		_ = socket.TCPConn.SetLinger(lingerSeconds) // It fails only for a closed socket.
-	}
-}
-
 func (c *serverConnection) serveProtocol() {
 	httpmessage.GrowStack()
 	defer panics.Recover(func(error) { c.abort() })

@@ -77,6 +77,24 @@ func CloseWrite(connection any) error {
 	return errors.ErrUnsupported
 }
 
+// SetResetOnClose selects whether the peer gets a reset when connection is closed, also by the end of this process.
+func SetResetOnClose(connection any, resets bool) {
+	switch socket := connection.(type) {
+	case *serverConnection:
+		SetResetOnClose(socket.Conn, resets)
+	case *link.RawSocket:
+		if socket.TCPConn != nil {
+			SetResetOnClose(socket.TCPConn, resets)
+		}
+	case interface{ SetLinger(seconds int) error }:
+		lingerSeconds := -1
+		if resets {
+			lingerSeconds = 0
+		}
+		_ = socket.SetLinger(lingerSeconds) // It fails only for a closed socket.
+	}
+}
+
 // messageWriter writes messages to a socket. A head is appended to buffer, and a body passes through Write.
 type messageWriter struct {
 	socket net.Conn

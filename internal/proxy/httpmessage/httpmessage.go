@@ -37,6 +37,8 @@ type Outbound struct {
 	StreamedBody io.Reader
 	// Interim, unless nil, receives the 1xx responses.
 	Interim InterimWriter
+	// Scheme is sent in HTTP/2. The default is "http".
+	Scheme string
 }
 
 // InterimWriter passes a 1xx response on.

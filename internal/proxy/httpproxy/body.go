@@ -2,6 +2,7 @@ package httpproxy
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ type requestBody struct {
 func readRequestBody(writer http.ResponseWriter, request *http.Request) (requestBody, error) {
 	length := request.ContentLength
 	if length < 0 || length > maxBufferedBodySize {
-		return requestBody{stream: &streamedBody{source: request.Body}}, nil
+		return requestBody{stream: &streamedBody{source: request.Body, trailer: request.Trailer}}, nil
 	}
 	if length == 0 {
 		return requestBody{}, nil
@@ -80,6 +81,7 @@ func (b requestBody) excludeUpload(waitTime time.Duration) time.Duration {
 // streamedBody records how far a request body has been read.
 type streamedBody struct {
 	source                io.Reader
+	trailer               http.Header
 	isStarted, isFinished atomic.Bool
 	// finishTime is valid once isFinished is set.
 	finishTime time.Time
@@ -113,6 +115,8 @@ func (b *streamedBody) Read(buffer []byte) (int, error) {
 		b.copied = append(b.copied, buffer[:count]...)
 	}
 	if err == io.EOF && !b.isFinished.Load() {
+		// Some servers merge trailers into the header.
+		maps.DeleteFunc(b.trailer, func(name string, _ []string) bool { return isCallerName(name) })
 		b.finishTime = time.Now()
 		b.isFinished.Store(true)
 	}

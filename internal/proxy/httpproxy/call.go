@@ -27,6 +27,8 @@ type call struct {
 	baggage baggage
 	// callerHasFallback is set if the peer that forwarded the call has somewhere else to send it.
 	callerHasFallback bool
+	// caller is the value of callerHeader, or "".
+	caller string
 
 	service  *service
 	body     requestBody

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/transport/servicetls"
 )
 
 // configuration is everything that changes with the inventory. It is immutable.
@@ -13,9 +14,15 @@ type configuration struct {
 	*inventory.Inventory
 	ingress ingressRouter
 	// services is keyed by the lowercase name, since host names ignore case.
-	services      map[string]*service
+	services map[string]*service
+	// hostNames is keyed by the lowercase host_names.
+	hostNames     map[string]*service
 	peers         upstreamGroup
 	fallbackPeers fallbackPeers
+	// listenerTLS has nil for a cleartext listener.
+	listenerTLS [originPeer]*servicetls.Loader
+	// failure names the settings that are not in effect.
+	failure error
 }
 
 // SetInventory replaces the services, the ingress routes and the peers. Those that remain keep their health
@@ -23,12 +30,19 @@ type configuration struct {
 func (p *Proxy) SetInventory(inv *inventory.Inventory) {
 	previous := p.configuration.Load()
 	next := &configuration{Inventory: inv, ingress: newIngressRouter(inv.Ingress), services: make(map[string]*service, len(inv.Services))}
+	next.hostNames = map[string]*service{}
+	node, _ := inv.FindProxy(p.node.Name)
+	next.setListenerTLS(node, previous)
 	for _, definition := range inv.Services {
 		key := strings.ToLower(definition.Name)
 		if known := previous.services[key]; known != nil {
+			definition.TLS = next.selectInstanceTLS(definition, known)
 			next.services[key] = known.applyDefinition(definition)
 		} else {
 			next.services[key] = newService(definition, definition.Instances[p.node.Site])
+		}
+		for _, name := range definition.HostNames {
+			next.hostNames[strings.ToLower(name)] = next.services[key]
 		}
 	}
 	next.peers = newPeerGroup(inv, p.node, p.credential)
@@ -36,7 +50,7 @@ func (p *Proxy) SetInventory(inv *inventory.Inventory) {
 	next.fallbackPeers = newFallbackPeers(inv, p.node, p.credential, next.peers, previous.fallbackPeers.detectors)
 	p.configuration.Store(next)
 	for key, known := range previous.services {
-		if next.services[key] == nil || next.services[key].HealthPath != known.HealthPath {
+		if next.services[key] == nil || !known.hasSameConnections(next.services[key]) {
 			removed = append(removed, known.getInstances()...)
 		}
 	}
@@ -54,10 +68,15 @@ func (s *service) applyDefinition(definition inventory.Service) *service {
 	}
 	successor := newService(definition, addresses)
 	successor.bodyProfiles = s.bodyProfiles
-	if definition.HealthPath == s.HealthPath {
+	if s.hasSameConnections(successor) {
 		successor.instances.Store(s.instances.Load())
 	}
 	return successor
+}
+
+// hasSameConnections reports whether both connect to an instance, and probe it, in the same way.
+func (s *service) hasSameConnections(other *service) bool {
+	return s.HealthPath == other.HealthPath && reflect.DeepEqual(s.GetInstanceTLS(), other.GetInstanceTLS())
 }
 
 // reuseUpstreams replaces each upstream of g with that of previous at the same address, and returns the

@@ -73,7 +73,7 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 	isRemote := site != p.node.Site
 	if isRemote {
 		defer deletePeerHeaders(c.request.Header)
-		setPeerHeaders(c.request.Header, c.service.Name, options.hasFallback)
+		setPeerHeaders(c.request.Header, c.service.Name, c.caller, options.hasFallback)
 	}
 	if c.body.abortCall != nil && c.origin != originPeer {
 		p.addStream(c, site, c.body.abortCall)

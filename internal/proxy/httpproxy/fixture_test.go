@@ -89,7 +89,8 @@ func newFixtureWithProxies(t testing.TB, proxyCount int, northInstances, ridgeIn
 		t.Cleanup(proxy.Close)
 		running.Go(func() { proxy.MonitorPeers(t.Context()) })
 		for listener, handler := range map[net.Listener]http.HandlerFunc{
-			proxy.ingress: proxy.ServeIngress, proxy.egress: proxy.ServeEgress, proxy.AcceptPeers(proxy.peer): proxy.ServePeer,
+			proxy.AcceptIngress(proxy.ingress): proxy.ServeIngress, proxy.AcceptEgress(proxy.egress): proxy.ServeEgress,
+			proxy.AcceptPeers(proxy.peer): proxy.ServePeer,
 		} {
 			running.Go(func() { assert.NoError(t, httpproxy.Serve(t.Context(), listener, handler)) })
 		}

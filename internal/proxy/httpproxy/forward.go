@@ -108,7 +108,7 @@ func isHopByHopName(name string) bool {
 		"Expect", serviceHeader, fallbackHeader, notSentHeader:
 		return true
 	}
-	return false
+	return isCallerName(name)
 }
 
 func announceTrailer(header, trailer http.Header) {
@@ -128,6 +128,7 @@ func (c *call) rewriteRequest() {
 	header := c.request.Header
 	upgrade, acceptsTrailers := getUpgradeProtocol(header), httpguts.HeaderValuesContainsToken(header["Te"], "trailers")
 	deleteHopByHopFields(header)
+	c.describeClient()
 	announceTrailer(header, c.request.Trailer)
 	if acceptsTrailers {
 		header["Te"] = []string{"trailers"}

@@ -1,6 +1,7 @@
 package httpproxy
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -15,7 +16,8 @@ import (
 
 // The headers between proxies. No service or client receives them.
 const (
-	// serviceHeader names the called service. A request without it is a health probe or a fallbackMessage.
+	// serviceHeader names the called service. A request without it is a health probe or a fallbackMessage. A second
+	// value is the verified caller: proxies of all versions delete this field from a client's request, unlike callerHeader.
 	serviceHeader = "Siteshift-Service"
 	// fallbackHeader says that the sender has another site to try.
 	fallbackHeader = "Siteshift-Fallback"
@@ -104,11 +106,15 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
-	p.serveCall(writer, request, serviceName, call{origin: originPeer, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
+	caller := cmp.Or(request.Header[serviceHeader][1:]...)
+	p.serveCall(writer, request, serviceName, call{origin: originPeer, caller: caller, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
 }
 
-func setPeerHeaders(header http.Header, serviceName string, hasFallback bool) {
+func setPeerHeaders(header http.Header, serviceName, caller string, hasFallback bool) {
 	header.Set(serviceHeader, serviceName)
+	if caller != "" {
+		header.Add(serviceHeader, caller)
+	}
 	if hasFallback {
 		header.Set(fallbackHeader, "true")
 	}

@@ -125,7 +125,7 @@ func (p *connectionPool) releaseConnection(connection *pooledConnection) {
 
 // closeIdleConnectionLocked observes the upstream's idle timeout if the upstream has closed first.
 func (p *connectionPool) closeIdleConnectionLocked(connection *pooledConnection) {
-	if link.IsIdle(connection.Conn) {
+	if connection.IsIdle() {
 		p.longestIdleTime = max(p.longestIdleTime, time.Since(connection.idleSince))
 	} else {
 		p.longestIdleTime = 0

@@ -102,7 +102,7 @@ func (p *privatePool) releaseConnection(connection *privateConnection) {
 }
 
 func (p *privatePool) openConnection(c *call, u *upstream) (*privateConnection, error) {
-	socket, err := u.dialConnection(c.request.Context())
+	socket, err := u.connectHTTP1(c.request.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@
 package httpproxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -107,9 +108,10 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 	}
 }
 
-// findService returns the service called name, in any letter case, or nil.
+// findService returns the service with that name or host name, in any letter case, or nil.
 func (p *Proxy) findService(name string) *service {
-	return p.configuration.Load().services[strings.ToLower(name)]
+	current, key := p.configuration.Load(), strings.ToLower(name)
+	return cmp.Or(current.services[key], current.hostNames[key])
 }
 
 // Close ends the gate watches, and closes the idle connections to instances and peers.
@@ -124,6 +126,9 @@ func (p *Proxy) Close() {
 
 // ServeIngress serves a request from an outside client, whose siteshift baggage is not trusted.
 func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) {
+	if !p.admitClient(writer, request, originIngress) {
+		return
+	}
 	serviceName, found := p.configuration.Load().ingress.findService(decodeSegments(httpmessage.GetEncodedPath(request)))
 	if !found {
 		writeError(writer, http.StatusNotFound, "no ingress route matches path %q", request.URL.Path)
@@ -140,6 +145,9 @@ func (p *Proxy) ServeIngress(writer http.ResponseWriter, request *http.Request) 
 
 // ServeEgress serves a request from a service to the service that its Host header names.
 func (p *Proxy) ServeEgress(writer http.ResponseWriter, request *http.Request) {
+	if !p.admitClient(writer, request, originEgress) {
+		return
+	}
 	carried := parseBaggage(request.Header)
 	if carried.bucket == routing.NoBucket {
 		if sessionKey := p.configuration.Load().ingress.getSessionKey(request); sessionKey != "" {

@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/proxy/h2c"
 	"siteshift.example/siteshift/internal/proxy/http1"
+	"siteshift.example/siteshift/internal/transport/servicetls"
 )
 
 // The limits of each listener.
@@ -32,6 +33,8 @@ const (
 // clientConnection is the state that the requests of one connection share.
 type clientConnection struct {
 	privatePool privatePool
+	// tls is nil unless the listener had TLS when it accepted the connection.
+	tls *servicetls.Connection
 }
 
 type clientConnectionKey struct{}
@@ -44,7 +47,7 @@ func getClientConnection(ctx context.Context) *clientConnection {
 	return &clientConnection{privatePool: privatePool{ctx: ctx}}
 }
 
-// Serve serves HTTP/1.1 and cleartext HTTP/2 on listener. Closing the listener starts a drain: Serve
+// Serve serves HTTP/1.1 and HTTP/2 on listener. Closing the listener starts a drain: Serve
 // finishes the open requests and upgraded connections, and returns. The end of ctx aborts them.
 func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc) error {
 	var requestCount atomic.Int32
@@ -57,8 +60,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc)
 			}
 			handler(writer, request)
 		}),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, clientConnectionKey{}, &clientConnection{privatePool: privatePool{ctx: ctx}})
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			secured, _ := socket.(*servicetls.Connection)
+			return context.WithValue(ctx, clientConnectionKey{}, &clientConnection{privatePool: privatePool{ctx: ctx}, tls: secured})
 		},
 		MaxHeaderBytes:    maxRequestHeaderSize - 4<<10, // net/http adds the size of its buffer.
 		ReadHeaderTimeout: readHeaderTimeout,

@@ -62,10 +62,14 @@ func (s *service) setInstances(addresses []string) {
 }
 
 func (s *service) newInstance(address string) *upstream {
-	instance := newUpstream(address, nil)
+	instance, host := newUpstream(address, nil), address
+	if instance.tls = s.GetInstanceTLS(); instance.tls != nil {
+		// A server with several names refuses a Host that differs from the SNI.
+		host = instance.tls.ServerName
+	}
 	if s.HealthPath != "" {
 		instance.probeRequest = func(ctx context.Context) (*http.Request, error) {
-			return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+s.HealthPath, nil)
+			return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+host+s.HealthPath, nil)
 		}
 	}
 	return instance

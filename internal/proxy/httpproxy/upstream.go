@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/proxy/h2c"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/internal/transport/servicetls"
 )
 
 const (
@@ -62,8 +64,10 @@ type upstream struct {
 	address    string
 	isPeer     bool
 	credential *identity.Identity
-	http1      connectionPool
-	http2      h2c.Transport
+	// tls is nil for a peer, and for a cleartext instance.
+	tls   *inventory.InstanceTLS
+	http1 connectionPool
+	http2 h2c.Transport
 	// probeRequest is the health check. Without one, an upstream is probed by a dial, and only while it is ejected or answers no call.
 	probeRequest func(ctx context.Context) (*http.Request, error)
 
@@ -88,12 +92,16 @@ type upstream struct {
 func newUpstream(address string, credential *identity.Identity) *upstream {
 	u := &upstream{address: address, isPeer: credential != nil, credential: credential}
 	u.lastProbeTime.Store(-int64(probeInterval))
-	u.http1.dial, u.http2.Connect = u.dialConnection, u.connectHTTP2
+	u.http1.dial, u.http2.Connect = u.connectHTTP1, u.connectHTTP2
 	return u
 }
 
+func (u *upstream) connectHTTP1(ctx context.Context) (net.Conn, error) {
+	return u.dialConnection(ctx, servicetls.ProtocolHTTP1)
+}
+
 func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
-	socket, err := u.dialConnection(context.Background())
+	socket, err := u.dialConnection(context.Background(), servicetls.ProtocolHTTP2)
 	if err != nil {
 		return nil, err
 	}
@@ -111,14 +119,17 @@ func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
 	return connection, err
 }
 
-// dialConnection ejects the upstream if it does not accept the connection.
-func (u *upstream) dialConnection(ctx context.Context) (connection net.Conn, err error) {
+// dialConnection ejects the upstream if it does not accept the connection. protocols are offered to an instance with TLS.
+func (u *upstream) dialConnection(ctx context.Context, protocols ...string) (connection net.Conn, err error) {
 	if u.isPeer {
 		handshakeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		connection, err = link.DialNode(handshakeContext, u.credential, identity.RoleProxy, []string{u.address})
 	} else {
 		connection, err = link.Dial(ctx, []string{u.address})
+	}
+	if err == nil && u.tls != nil {
+		connection, err = u.secureConnection(ctx, connection, protocols)
 	}
 	if err == nil || ctx.Err() != nil {
 		return connection, err
@@ -189,6 +200,9 @@ func (u *upstream) closeWhenSilent(ctx context.Context, connection io.Closer) {
 // sendRequest uses HTTP/2 for gRPC, and to peers, where one warm connection spares each burst of
 // calls a handshake across the link. Upgrades exist only in HTTP/1.1.
 func (u *upstream) sendRequest(request httpmessage.Outbound) (*http.Response, error) {
+	if u.tls != nil {
+		request.Scheme = "https"
+	}
 	if (u.isPeer || isGRPC(request.Header)) && request.Header["Upgrade"] == nil {
 		return u.http2.SendRequest(request)
 	}
@@ -270,6 +284,10 @@ func (u *upstream) probeConnection(ctx context.Context) error {
 	socket, err := u.dialConnection(ctx)
 	if err != nil {
 		return err
+	}
+	if u.tls != nil {
+		defer socket.Close()
+		return awaitRefusal(socket)
 	}
 	if !u.expectsHTTP2.Load() {
 		return socket.Close()
