@@ -16,6 +16,8 @@ const (
 	OutcomeReset Outcome = "reset"
 	// OutcomeAbandoned is a response, other than a stream, whose client left before the end of its body.
 	OutcomeAbandoned Outcome = "unfinished body"
+	// OutcomeNoReply is a TCP connection whose client has sent bytes, and has received none when it leaves or after OverdueAge.
+	OutcomeNoReply Outcome = "no reply"
 
 	GRPCOutcomePrefix = "gRPC "
 )

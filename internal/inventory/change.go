@@ -104,7 +104,7 @@ func (c *changeChecker) checkResources() {
 	}
 }
 
-// checkListeners keeps the clients of one resource from reaching another.
+// checkListeners keeps the clients of one resource or TCP service from reaching another.
 func (c *changeChecker) checkListeners() {
 	previousProxies, isCommonCaseChecked := map[string]Proxy{}, false
 	for _, proxy := range c.applied.Proxies {
@@ -113,24 +113,31 @@ func (c *changeChecker) checkListeners() {
 	for _, proxy := range c.next.Proxies {
 		previous, found := previousProxies[proxy.Name]
 		// Proxies without resource_addresses all have the same listeners.
-		isCommonCase := len(previous.ResourceAddresses)+len(proxy.ResourceAddresses)+len(previous.ReadOnlyAddresses)+len(proxy.ReadOnlyAddresses) == 0
+		isCommonCase := len(previous.ResourceAddresses)+len(proxy.ResourceAddresses)+len(previous.ReadOnlyAddresses)+len(proxy.ReadOnlyAddresses)+
+			len(previous.ServiceAddresses)+len(proxy.ServiceAddresses) == 0
 		if !found || isCommonCase && isCommonCaseChecked {
 			continue
 		}
 		isCommonCaseChecked = isCommonCaseChecked || isCommonCase
-		resourceAt := map[string]string{}
+		nameAt := map[string]string{}
 		for _, resource := range c.applied.Resources {
-			resourceAt[previous.GetResourceAddress(resource)] = resource.Name
-			resourceAt[previous.GetReadOnlyAddress(resource)] = resource.Name + ReadOnlySuffix
+			nameAt[previous.GetResourceAddress(resource)] = resource.Name
+			nameAt[previous.GetReadOnlyAddress(resource)] = resource.Name + ReadOnlySuffix
+		}
+		for _, service := range c.applied.Services {
+			nameAt[previous.GetServiceAddress(service)] = service.Name
 		}
 		checkAddress := func(address, name string) {
-			if other := resourceAt[address]; address != "" && other != "" && other != name {
+			if other := nameAt[address]; address != "" && other != "" && other != name {
 				c.addProblem("%s of proxy %q serves %q, whose clients would reach %q; free the address in an earlier change", address, proxy.Name, other, name)
 			}
 		}
 		for _, resource := range c.next.Resources {
 			checkAddress(proxy.GetResourceAddress(resource), resource.Name)
 			checkAddress(proxy.GetReadOnlyAddress(resource), resource.Name+ReadOnlySuffix)
+		}
+		for _, service := range c.next.Services {
+			checkAddress(proxy.GetServiceAddress(service), service.Name)
 		}
 	}
 }

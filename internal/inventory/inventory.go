@@ -107,6 +107,10 @@ type Proxy struct {
 	EgressTLS  *ClientTLS `yaml:"egress_tls,omitempty"`
 	// Peer accepts HTTP requests that the other site's proxies forward.
 	Peer Endpoint `yaml:"peer"`
+	// PassthroughAddress accepts TLS, and passes it unchanged to the service that its SNI names. It is optional.
+	PassthroughAddress string `yaml:"passthrough_address,omitempty"`
+	// ServiceAddresses maps the name of a service that is not HTTP to the address of its listener.
+	ServiceAddresses map[string]string `yaml:"service_addresses,omitempty"`
 	// ResourceAddresses maps a resource name to the address of its pgwire or RESP listener.
 	ResourceAddresses map[string]string `yaml:"resource_addresses,omitempty"`
 	// ReadOnlyAddresses maps the name of a PostgreSQL to a listener that the standbys of the proxy's site serve.
@@ -128,7 +132,7 @@ type Ingress struct {
 	Routes map[string]string `yaml:"routes,omitempty"`
 }
 
-// Service is an HTTP service.
+// Service is an HTTP or TCP service.
 type Service struct {
 	Name string `yaml:"name"`
 	// Instances lists the host:port pairs at each site.

@@ -74,6 +74,9 @@ type ServiceRouting struct {
 	// TrialPercent replaces Analysis.TrialPercent for the pinned operations of this service.
 	TrialPercent float64      `yaml:"trial_percent,omitempty"`
 	CloseStreams StreamPolicy `yaml:"close_streams,omitempty"`
+	Protocol     Protocol     `yaml:"protocol,omitempty"`
+	// ProxyAddress is the listener of a service that is not HTTP on every proxy that does not name one.
+	ProxyAddress string `yaml:"proxy_address,omitempty"`
 	// HostNames are further names by which clients call the service.
 	HostNames []string     `yaml:"host_names,omitempty"`
 	TLS       *InstanceTLS `yaml:"tls,omitempty"`

@@ -64,6 +64,7 @@ func (v *validator) checkDeployment() {
 	v.checkAgents()
 	v.checkResources()
 	v.checkNestedDirectories()
+	v.checkTCPServices()
 	v.checkProxies()
 	v.checkServices()
 	v.checkIngress()
@@ -214,7 +215,9 @@ func (v *validator) checkProxies() {
 			v.checkListenAddress(field+".ingress_address", proxy.IngressAddress, proxy.Name, proxy.Site)
 		}
 		v.checkReadOnlyAddresses(field+".read_only_addresses", proxy)
-		addresses := slices.AppendSeq([]string{proxy.IngressAddress, proxy.EgressAddress}, maps.Values(proxy.ResourceAddresses))
+		v.checkTCPListeners(field, proxy)
+		addresses := slices.AppendSeq([]string{proxy.IngressAddress, proxy.EgressAddress, proxy.PassthroughAddress}, maps.Values(proxy.ResourceAddresses))
+		addresses = slices.AppendSeq(addresses, maps.Values(proxy.ServiceAddresses))
 		for _, address := range slices.AppendSeq(addresses, maps.Values(proxy.ReadOnlyAddresses)) {
 			if firstField, found := v.claims[claim{sharedListenerScope, strings.ToLower(address)}]; found {
 				v.addProblem(field, "listens on %q, which %s already uses", address, v.findSourceField(firstField))

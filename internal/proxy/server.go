@@ -141,6 +141,19 @@ func (s *server) listEndpoints(inv *inventory.Inventory, node inventory.Proxy) (
 	})
 	serveEgress := follower.serveJobSignals(follower.awaitFirstSnapshot(httpProxy.ServeEgress))
 	addEndpoint(endpointKey{"egress", node.EgressAddress, stageEgress}, bindHandler(httpProxy.AcceptEgress, serveEgress))
+	serveTunnel := follower.awaitFirstSnapshot(httpProxy.ServeTunnel)
+	addEndpoint(endpointKey{"passthrough", node.PassthroughAddress, stageEgress}, func(ctx context.Context, listener net.Listener) error {
+		httpProxy.ServePassthrough(ctx, listener, serveTunnel)
+		return nil
+	})
+	for _, service := range inv.Services {
+		if name, address := service.Name, node.GetServiceAddress(service); address != "" {
+			addEndpoint(endpointKey{"service " + name, address, stageEgress}, func(ctx context.Context, listener net.Listener) error {
+				httpproxy.ServeTCP(ctx, listener, name, serveTunnel)
+				return nil
+			})
+		}
+	}
 	return slices.DeleteFunc(endpoints, func(candidate endpoint) bool { return candidate.address == "" })
 }
 

@@ -135,7 +135,7 @@ func (c *ClientConnection) openStream(request httpmessage.Outbound) *clientStrea
 		return s
 	}
 	s.openLocked(&c.connection, (c.lastStreamID+1)|1)
-	s.sendFieldsLocked(request.Header, request.StreamedBody == nil && len(request.BufferedBody) == 0, pseudoFields...)
+	s.sendFieldsLocked(request.Header, request.StreamedBody == nil && len(request.BufferedBody) == 0 && request.Method != http.MethodConnect, pseudoFields...)
 	return s
 }
 

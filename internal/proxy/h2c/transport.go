@@ -27,7 +27,7 @@ type connectionAttempt struct {
 	err        error
 }
 
-// SendRequest returns the final response to request.
+// SendRequest returns the final response to request. After CONNECT, which only a server of this package accepts, its body also has Write and CloseWrite.
 func (t *Transport) SendRequest(request httpmessage.Outbound) (*http.Response, error) {
 	var newest *ClientConnection
 	for ctx := request.Context(); ctx.Err() == nil; {

@@ -189,7 +189,7 @@ func (s *Server) runStandardHandler(connection *serverConnection, writer http.Re
 	body := &cancellingBody{ReadCloser: request.Body, cancel: cancel}
 	request.Body = body
 	// To an HTTP/1.0 client, an orderly close is the end of a complete response.
-	isDelimitedByClose := !request.ProtoAtLeast(1, 1)
+	isDelimitedByClose := !request.ProtoAtLeast(1, 1) && request.Method != http.MethodConnect
 	if isDelimitedByClose {
 		SetResetOnClose(connection, true)
 	}

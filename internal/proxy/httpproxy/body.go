@@ -25,11 +25,11 @@ type requestBody struct {
 
 func readRequestBody(writer http.ResponseWriter, request *http.Request) (requestBody, error) {
 	length := request.ContentLength
+	if length == 0 || request.Method == http.MethodConnect {
+		return requestBody{}, nil
+	}
 	if length < 0 || length > maxBufferedBodySize {
 		return requestBody{stream: &streamedBody{source: request.Body, trailer: request.Trailer}}, nil
-	}
-	if length == 0 {
-		return requestBody{}, nil
 	}
 	controller, buffered := http.NewResponseController(writer), make([]byte, length)
 	_ = controller.SetReadDeadline(time.Now().Add(bufferedBodyTimeout))

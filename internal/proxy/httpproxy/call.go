@@ -25,6 +25,9 @@ const (
 type call struct {
 	origin  callOrigin
 	baggage baggage
+	// isTunnel is set if the call is a connection to a TCP service. tunnelInstance has it, unless a peer does.
+	isTunnel       bool
+	tunnelInstance *upstream
 	// callerHasFallback is set if the peer that forwarded the call has somewhere else to send it.
 	callerHasFallback bool
 	// caller is the value of callerHeader, or "".
@@ -75,13 +78,16 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 	c := callPool.Get().(*call)
 	*c = initial
 	defer callPool.Put(c)
-	if request.Method == http.MethodConnect {
-		writeError(writer, http.StatusMethodNotAllowed, "method CONNECT is not supported; connect to the proxy's address directly")
-		return
+	if c.isTunnel = request.Method == http.MethodConnect; c.isTunnel && request.ProtoMajor == 1 {
+		// After a refusal, what the client has sent in advance must not be parsed as a request.
+		writer.Header().Set("Connection", "close")
 	}
 	c.service = p.findService(serviceName)
 	if c.service == nil {
 		writeError(writer, http.StatusBadGateway, "service %q is not in the inventory", serviceName)
+		return
+	}
+	if !admitProtocol(writer, c) {
 		return
 	}
 	var err error
@@ -101,8 +107,12 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 		return
 	}
 
-	isComplete := false
 	c.decision = routing.Decision{Site: p.node.Site}
+	if c.isTunnel {
+		p.serveTunnel(writer, request, c)
+		return
+	}
+	isComplete := false
 	if c.origin != originPeer {
 		state := p.steerCall(request, c)
 		startTime := time.Now()
@@ -120,6 +130,9 @@ func (p *Proxy) serveCall(writer http.ResponseWriter, request *http.Request, ser
 			if !isComplete && !c.isStream && outcome == api.OutcomeSuccess {
 				outcome = api.OutcomeAbandoned
 			}
+			if c.isStream {
+				p.streams.removeStream(c)
+			}
 			c.responseTime = c.responseTime.Add(p.getBodyLatency(c, outcome))
 			p.finishCall(c, state, outcome, c.responseTime.Sub(startTime))
 		}()
@@ -135,7 +148,9 @@ func (p *Proxy) countEgressCall(remoteAddress string, c *call) {
 	p.table.Edges.GetCounter(remoteAddress, c.baggage.service, c.service.Name).Add(1)
 	if c.baggage.service == "" && c.baggage.batch == "" {
 		c.steered.Caller = p.table.Edges.FindCaller(remoteAddress)
-		p.droppedBaggage.recordCall(c.steered.Caller, c.service.Name)
+		if !c.isTunnel {
+			p.droppedBaggage.recordCall(c.steered.Caller, c.service.Name)
+		}
 	}
 }
 
@@ -145,6 +160,9 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 	c.steered = routing.Call{
 		Service: c.service.Name, Method: request.Method, Path: httpmessage.GetEncodedPath(request),
 		Bucket: c.baggage.bucket, CallerBatch: c.baggage.batch, Caller: c.steered.Caller,
+	}
+	if c.steered.Bucket == routing.NoBucket {
+		p.drawBucket(request, c)
 	}
 	if c.baggage.service == "" {
 		c.baggage.trialRank = p.state.Load().steering.DrawTrialRank(c.steered)
@@ -169,12 +187,25 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 	}
 }
 
+// drawBucket gives a call without a session a random bucket. If that decides its site, the calls that it causes inherit it.
+func (p *Proxy) drawBucket(request *http.Request, c *call) {
+	steering := p.state.Load().steering
+	if !steering.AllowsRandomBucket(c.steered) {
+		return
+	}
+	c.steered.Bucket = routing.DrawBucket()
+	// The steps of a login must reach one site.
+	if client := getClientConnection(request.Context()); client.privatePool.isUsed.Load() || getConnectionCredentials(request.Header) != "" {
+		c.steered.Bucket = routing.HashSessionKey(request.RemoteAddr)
+	}
+	if steering.IsServiceShifting(c.service.Name) {
+		c.baggage.bucket = c.steered.Bucket
+	}
+}
+
 // finishCall counts a call that this proxy has steered under state. The cohorts omit mirrors and trial
 // calls, whose store calls cross the link on purpose.
 func (p *Proxy) finishCall(c *call, state *routingState, outcome api.Outcome, latency time.Duration) {
-	if c.isStream {
-		p.streams.removeStream(c)
-	}
 	if c.baggage.isMirror {
 		return
 	}

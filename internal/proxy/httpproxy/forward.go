@@ -60,9 +60,7 @@ func (p *Proxy) forwardCall(c *call) {
 		}
 	}
 	if response.StatusCode == http.StatusSwitchingProtocols {
-		if closing, isFound := c.request.Context().Value(upgradeCloseKey{}).(context.Context); isFound {
-			defer context.AfterFunc(closing, body.startDrain)()
-		}
+		defer callAtUpgradeClose(c.request.Context(), body.startDrain)()
 		c.relayUpgradedConnection()
 	} else if err := c.writeResponse(isBodyDue); err != nil {
 		slog.Debug("response aborted", "service", c.service.Name, "error", err)

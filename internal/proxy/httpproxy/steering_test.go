@@ -134,3 +134,22 @@ func TestPeerListenerRefusesCleartextAndServicesNeverSeeItsHeaders(t *testing.T)
 	require.Equal(t, "ridge", received.instance)
 	require.Empty(t, received.body)
 }
+
+func TestCallsWithoutASessionAreSplitByWeightAndCrossTheLinkOnce(t *testing.T) {
+	t.Parallel()
+	// A second service on the instances' host makes the caller unknown.
+	f := newFixtureWithHandler(t, echoHeader("Baggage"), func(inv *inventory.Inventory) {
+		inv.Services = append(inv.Services, inventory.Service{Name: "web", Instances: inv.Services[0].Instances})
+	})
+	f.setWeight(20)
+	shiftedCount := 0
+	for range 500 {
+		first := f.sendRequest(newRequest(t, f.north.egress, "GET /", nil))
+		if first.instance == "ridge" {
+			shiftedCount++
+		}
+		require.Contains(t, first.body, "siteshift.bucket=")
+		require.Equal(t, "ridge", f.sendRequest(newRequest(t, f.ridge.egress, "GET /", nil)).instance)
+	}
+	require.InDelta(t, 100, shiftedCount, 55)
+}

@@ -24,8 +24,8 @@ const (
 
 // stratumKey identifies comparable calls. Its zero value is api.EntryStratum.
 type stratumKey struct {
-	service          string
-	isRead, isPinned bool
+	service                    string
+	isRead, isTunnel, isPinned bool
 	// operation is that of the affinity rule.
 	operation string
 }
@@ -40,6 +40,8 @@ func (k stratumKey) String() string {
 	name := "writes to " + k.service
 	if k.isRead {
 		name = "reads from " + k.service
+	} else if k.isTunnel {
+		name = "connections to " + k.service
 	}
 	if k.isPinned {
 		return api.PinnedStratumPrefix + name
@@ -65,7 +67,7 @@ type strataCounters struct {
 
 func buildStratumKey(c *call, method string) stratumKey {
 	return stratumKey{
-		service: c.service.Name, operation: c.decision.Rule.Operation,
+		service: c.service.Name, operation: c.decision.Rule.Operation, isTunnel: c.isTunnel,
 		isRead: method == http.MethodGet || method == http.MethodHead, isPinned: c.decision.Resource != "",
 	}
 }
@@ -91,7 +93,7 @@ func (s *strataCounters) recordCall(c *call, method string, isAtTarget bool, out
 	if c.decision.EntersBatch && !key.isPinned {
 		s.getSampleLocked(stratumKey{}, isAtTarget, startedAt).RecordCall(outcome, latency)
 	}
-	if key.isPinned {
+	if key.isPinned || key.isTunnel {
 		return
 	}
 	if windows := s.findOperationLocked(s.windows[key], method, c.steered.Path); windows != nil {

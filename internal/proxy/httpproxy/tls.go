@@ -117,11 +117,15 @@ func (c *configuration) selectInstanceTLS(definition inventory.Service, known *s
 // GetInventoryFailure says which TLS settings of the latest inventory are not in effect.
 func (p *Proxy) GetInventoryFailure() error { return p.configuration.Load().failure }
 
-// secureConnection starts TLS on a new connection to an instance.
+// secureConnection starts TLS on a new connection to an instance that has it.
 func (u *upstream) secureConnection(ctx context.Context, socket net.Conn, protocols []string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, instanceHandshakeTimeout)
+	if u.tls == nil {
+		return socket, nil
+	}
+	handshakeContext, cancel := context.WithTimeout(ctx, instanceHandshakeTimeout)
 	defer cancel()
-	return servicetls.Connect(ctx, socket, *u.tls, protocols...)
+	connection, err := servicetls.Connect(handshakeContext, socket, *u.tls, protocols...)
+	return connection, u.checkDialError(ctx, err)
 }
 
 // awaitRefusal returns the alert that the instance has sent on a new connection, or nil.

@@ -19,6 +19,14 @@ func WithUpgradeClose(ctx context.Context) (_ context.Context, closeUpgrades fun
 	return context.WithValue(ctx, upgradeCloseKey{}, closing), closeUpgrades
 }
 
+// callAtUpgradeClose calls function when the upgraded connections and tunnels of ctx are to end, unless stop is called before.
+func callAtUpgradeClose(ctx context.Context, function func()) (stop func() bool) {
+	if closing, isFound := ctx.Value(upgradeCloseKey{}).(context.Context); isFound {
+		return context.AfterFunc(closing, function)
+	}
+	return func() bool { return false }
+}
+
 // relayUpgradedConnection passes on a 101 response, and then copies both directions until both have
 // ended or one fails.
 func (c *call) relayUpgradedConnection() {

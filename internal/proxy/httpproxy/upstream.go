@@ -83,7 +83,7 @@ type upstream struct {
 	lastProbeTime atomic.Int64
 	failureCount  atomic.Int32
 	outlierExpiry atomic.Int64
-	// openCallCount is the number of calls that await their response header.
+	// openCallCount is the number of calls that await their response header, and of open tunnels to an instance.
 	openCallCount atomic.Int32
 	latency       latencyEstimate
 }
@@ -120,7 +120,16 @@ func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
 }
 
 // dialConnection ejects the upstream if it does not accept the connection. protocols are offered to an instance with TLS.
-func (u *upstream) dialConnection(ctx context.Context, protocols ...string) (connection net.Conn, err error) {
+func (u *upstream) dialConnection(ctx context.Context, protocols ...string) (net.Conn, error) {
+	socket, err := u.dialSocket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return u.secureConnection(ctx, socket, protocols)
+}
+
+// dialSocket is dialConnection without an instance's TLS.
+func (u *upstream) dialSocket(ctx context.Context) (connection net.Conn, err error) {
 	if u.isPeer {
 		handshakeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -128,14 +137,15 @@ func (u *upstream) dialConnection(ctx context.Context, protocols ...string) (con
 	} else {
 		connection, err = link.Dial(ctx, []string{u.address})
 	}
-	if err == nil && u.tls != nil {
-		connection, err = u.secureConnection(ctx, connection, protocols)
-	}
+	return connection, u.checkDialError(ctx, err)
+}
+
+func (u *upstream) checkDialError(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil {
-		return connection, err
+		return err
 	}
 	u.setEjection(err)
-	return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	return fmt.Errorf("%w: %w", errNotSent, err)
 }
 
 // sendCall sends the request of c at most once.
@@ -145,6 +155,9 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 		if err := u.probeHealth(); err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
+	}
+	if c.isTunnel {
+		return u.openTunnel(c)
 	}
 	request := httpmessage.Outbound{Request: c.request, BufferedBody: c.body.buffered, Interim: c}
 	// An HTTP/1.0 request needs no Host.

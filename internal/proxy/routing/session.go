@@ -1,6 +1,10 @@
 package routing
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Bucket is the percentile of a session, from 0 to BucketCount-1.
 type Bucket int
@@ -14,3 +18,6 @@ const (
 
 // HashSessionKey returns the bucket of a session. Proxies of all versions must agree on it.
 func HashSessionKey(key string) Bucket { return Bucket(xxhash.Sum64String(key) % BucketCount) }
+
+// DrawBucket returns a random bucket.
+func DrawBucket() Bucket { return rand.N[Bucket](BucketCount) }

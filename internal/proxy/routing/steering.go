@@ -193,6 +193,15 @@ func (s *Steering) isShifting(batch string) bool {
 	return s.weights[batch] > 0 && s.weights[batch] < BucketCount
 }
 
+// IsServiceShifting reports whether the batch of service is between weight 0 and 100.
+func (s *Steering) IsServiceShifting(service string) bool { return s.isShifting(s.GetBatch(service)) }
+
+// AllowsRandomBucket reports whether a call without a bucket may be split by weight. At the target site, its caller must have moved
+// for good. Any other may be there because of an earlier draw, and a request that loses its baggage would cross the link at every hop.
+func (s *Steering) AllowsRandomBucket(call Call) bool {
+	return s.site == s.sourceSite || s.weights[cmp.Or(call.CallerBatch, s.GetBatch(call.Caller))] >= BucketCount
+}
+
 // SteerCall selects the site that serves call.
 func (s *Steering) SteerCall(call Call) Decision {
 	policy := s.services[call.Service]
