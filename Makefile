@@ -1,4 +1,5 @@
 .PHONY: build package docs tools demo unit-test test fault-test bench bench-database bench-http bench-stall lint
+.PHONY: simulation-test package-test scale-test lab-tests lab-test pgx-test trial-test newest-lab-test race-lab-test
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -38,10 +39,36 @@ CPU_BOUND_PACKAGES := /(internal/(ownership|planner|rollout)|spec)\b
 # SPIN can be installed only as root. Without it the model check is skipped, except in CI.
 test: tools
 	-scripts/install-tools spin
+	$(MAKE) --no-print-directory --jobs 1 simulation-test package-test scale-test lab-tests
+
+simulation-test:
 	go test $(TEST_FLAGS) $$(go list ./internal/... ./spec/... | grep -E '$(CPU_BOUND_PACKAGES)')
+
+package-test: tools
 	go test $(TEST_FLAGS) $$(go list ./api/... ./cmd/... ./internal/... | grep -Ev '$(CPU_BOUND_PACKAGES)')
+
+scale-test: tools
 	go test $(TEST_FLAGS) ./bench/...
+
+lab-tests:
+	$(MAKE) --no-print-directory --jobs lab-test $(EXTRA_LAB_TESTS)
+
+# These targets can run at once, because they share the lab slots, which bound their load.
+lab-test: tools
 	go test $(TEST_FLAGS) ./test/...
+
+# This test of pgx commits 100,000 notifications in sequence, which takes many minutes with a wait for a standby after each.
+pgx-test: tools
+	GOFLAGS="$$(go env GOFLAGS) -skip=TestListenNotifyWhileBusyIsSafe" scripts/run-pgx-suite
+
+trial-test: tools
+	go test $(TEST_FLAGS) ./test/e2e -run TestBadBuildOfAPinnedOperation -analysis-rate 150
+
+newest-lab-test: tools
+	scripts/test-newest lab
+
+race-lab-test: tools
+	scripts/test-race lab
 
 fault-test: tools
 	go test -timeout 0 -count 1 -v ./test/fault -long $(FAULT_FLAGS)

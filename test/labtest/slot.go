@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,7 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const coresPerSlot = 6
+// coresPerSlot is twice what a lab uses on average.
+const coresPerSlot = 3
+
+// slotQueue lets one test of a package compete at a time, so that a package with many parallel tests does not starve a sequential one.
+var slotQueue sync.Mutex
 
 // AcquireSlot waits until this test may run labs, and holds the slot until the test ends. The slots
 // are file locks, so they limit all of a user's test processes together.
@@ -22,6 +27,8 @@ func AcquireSlot(t testing.TB) {
 	directory := filepath.Join(os.TempDir(), fmt.Sprintf("siteshift-lab-slots-%d", os.Geteuid()))
 	require.NoError(t, os.MkdirAll(directory, 0o700))
 	slotCount := max(1, runtime.NumCPU()/coresPerSlot)
+	slotQueue.Lock()
+	defer slotQueue.Unlock()
 	for {
 		for index := range slotCount {
 			lock, err := os.OpenFile(filepath.Join(directory, fmt.Sprint(index)), os.O_RDONLY|os.O_CREATE, 0o600)
