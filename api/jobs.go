@@ -12,6 +12,8 @@ const JobSignalPath = "/.well-known/siteshift/jobs/"
 // GetJobSignalRequest is the request of GetJobSignal.
 type GetJobSignalRequest struct {
 	Job string `json:"job"`
+	// HasPlan is set if the proxy holds a plan. A store without one has then been lost, and grants nothing.
+	HasPlan bool `json:"has_plan,omitempty"`
 }
 
 // JobStatus says where a job may run.

@@ -36,3 +36,6 @@ With both stores and all proxies' disks lost, nothing remains to tell the two ap
 
 **Cost:** after a restore of both stores, jobs stop until an operator acts, even if the backups were current. A shifting batch repeats its analysis.
 **Tests:** `TestRestoreOfBothStoresRunsAJobAtOneSiteInAHigherEpoch` (25 cases, each restored twice) and `confirmation_test.go`.
+
+A model tester found two gaps in the first version. Two empty stores granted the job in epoch 1 until a proxy's first report; the request for the signal now says
+whether its proxy has a plan. And `control move --force` published a restored store's weights, since I had counted it as a confirmation; it is none.

@@ -23,5 +23,8 @@ func (n *node) getJobSignal(ctx context.Context, request *api.GetJobSignalReques
 	if err != nil {
 		return nil, err
 	}
+	if request.HasPlan && current.State.Migration.Plan == nil {
+		return &api.JobSignal{JobStatus: api.JobStatus{Name: job.Name}, Site: n.self.Site}, nil
+	}
 	return new(n.getMachine().GetJobSignal(current.State, current.RestoreID, job)), nil
 }

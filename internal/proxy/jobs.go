@@ -30,7 +30,10 @@ func (f *follower) serveJobSignals(next http.HandlerFunc) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(request.Context(), jobSignalTimeout)
 		defer cancel()
 		writer.Header().Set("Cache-Control", "no-store")
-		signal, err := client.CallFirst(ctx, controls, rpc.GetJobSignal, &api.GetJobSignalRequest{Job: job})
+		f.mutex.Lock()
+		hasPlan := f.applied.Plan != nil
+		f.mutex.Unlock()
+		signal, err := client.CallFirst(ctx, controls, rpc.GetJobSignal, &api.GetJobSignalRequest{Job: job, HasPlan: hasPlan})
 		switch {
 		case connect.CodeOf(err) == connect.CodeInvalidArgument:
 			http.Error(writer, "siteshift proxy: the job is not in the inventory", http.StatusNotFound)

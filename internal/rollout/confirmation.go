@@ -11,7 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-const unconfirmedReason = "the stores of both sites were restored or lost, so the weights are unconfirmed: the proxies keep theirs, and jobs wait"
+const unconfirmedReason = "no intact store has verified the restored one, so the weights are unconfirmed: the proxies keep theirs, and jobs wait"
 
 // isConfirmed reports whether the weight of a batch, or of the members in none if batchName is "", may take effect.
 func (s State) isConfirmed(batchName string) bool {

@@ -172,7 +172,12 @@ func (c *change) acceptState(operation *Operation) {
 // keeps only its own later rollbacks, when it next hears this site.
 func (c *change) takeStateByForce(command api.Command) {
 	c.startEpoch(c.Site)
-	if !c.site.IsVerified(c.RestoreID) {
+	switch {
+	case c.site.IsVerified(c.RestoreID):
+	case c.RestoreID != "":
+		c.site.LocalRollbacks = c.site.ListSharedRollbacks(c.RestoreID)
+		c.markUnconfirmed()
+	default:
 		c.revokeAllJobs()
 	}
 	c.markVerified()

@@ -55,6 +55,9 @@ func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
 		c.crashLeader(north)
 		command := buildForcedMove(north)
 		result := c.getProgress(north, c.submitCommand(north, command)).Result
+		c.runFor(5 * time.Second)
+		c.requireProxyWeights(100, 0)
+		c.requireOutcome(api.CommandDone, buildConfirmation(20, 0))
 		c.runFor(time.Minute)
 		require.Equal(t, []bool{false, true}, []bool{c.isJobRunning(north), c.isJobRunning(ridge)})
 		require.Len(t, result.Warnings, 1)

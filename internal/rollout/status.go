@@ -23,7 +23,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	}
 	status.IsSourceRefusing, status.IsFinalized, status.AbortID = site.IsSourceRefusing(), c.state.IsFinalized, c.state.AbortID
 	for _, job := range m.Inventory.Jobs {
-		status.Jobs = append(status.Jobs, m.describeJob(*c.state, job.Name))
+		status.Jobs = append(status.Jobs, m.GetJobSignal(site, c.RestoreID, job).JobStatus)
 	}
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()

@@ -61,7 +61,7 @@ func (d diagnoser) diagnoseLink() {
 	if d.ConfirmationAction != "" {
 		d.addProblem(api.Problem{
 			Kind: api.ProblemStateUnverified, Title: "the weights are unconfirmed, and jobs wait",
-			Detail: "the stores of both sites were restored or lost; the proxies keep their weights", NextAction: d.ConfirmationAction,
+			Detail: "no intact store has verified the restored one; the proxies keep their weights", NextAction: d.ConfirmationAction,
 		})
 	}
 	if !d.isLinkDown() {
