@@ -51,12 +51,12 @@ func TestForcedMoveOfALostStoreStartsNoJobWithoutTheOtherSite(t *testing.T) {
 		backup := c.sites[north].state
 		c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
 		c.isCut, c.history.allowsTwoWriters = true, true
-		c.sites[north].state, c.sites[north].restoreID = backup, "restored"
+		c.sites[north].state, c.sites[north].restoreID, c.sites[north].savedRouting = backup, "restored", SavedRouting{}
 		c.crashLeader(north)
 		command := buildForcedMove(north)
 		result := c.getProgress(north, c.submitCommand(north, command)).Result
 		c.runFor(5 * time.Second)
-		c.requireProxyWeights(100, 0)
+		require.Empty(t, c.sites[north].savedRouting.Weights)
 		c.requireOutcome(api.CommandDone, buildConfirmation(20, 0))
 		c.runFor(time.Minute)
 		require.Equal(t, []bool{false, true}, []bool{c.isJobRunning(north), c.isJobRunning(ridge)})
