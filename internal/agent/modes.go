@@ -152,6 +152,7 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 			report.streamTarget, report.isStreaming, report.needsOperator = domain.Position{}, false, errors.Is(err, engine.ErrNeedsOperator)
 			if err != nil {
 				report.blocker = blockerPrefix + err.Error()
+				report.Rebuild.RecordFailure()
 			}
 		})
 		if ctx.Err() != nil || errors.Is(err, engine.ErrDiskChanged) {
@@ -214,7 +215,7 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 				if !report.isStreaming && report.Restart == ownership.RestartRunning {
 					report.Restart = ""
 				}
-				report.CaughtUp, report.isStreaming, report.blocker = true, true, ""
+				report.CaughtUp, report.isStreaming, report.blocker, report.Rebuild = true, true, "", ownership.Rebuild{}
 				report.CaughtUpLocally = !s.isCache && !upstream{supervisor: s, goal: goal}.IsRemote()
 			}
 			// Such a standby votes, but a handoff should go to one that can prepare the sessions.

@@ -67,6 +67,7 @@ func (u upstream) ReportRebuild() {
 	u.supervisor.updateReport(u.goal, func(report *serverReport) {
 		report.CaughtUp, report.Position, report.blocker = false, domain.Position{}, "being copied from "+u.goal.Upstream
 		report.catchUpTarget = domain.Position{}
+		report.Rebuild = ownership.Rebuild{Phase: ownership.RebuildRunning, FailureCount: report.Rebuild.FailureCount}
 	})
 }
 

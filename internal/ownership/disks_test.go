@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/test/knownbug"
@@ -35,7 +34,6 @@ type diskState struct {
 	hasDiskFault   bool
 	promotionFault promotionFault
 	discarded      domain.Position
-	rewindDelay    repair.RewindDelay
 }
 
 func (d diskState) hasDefect() bool { return d.isDamaged || d.isForeign || d.isIncomplete }
@@ -68,17 +66,17 @@ func (m *machine) attemptPromotion() bool {
 }
 
 func (m *machine) beginRewind(upstream *machine) {
-	description := repair.Upstream{
-		Position: getPosition(upstream.log), MajorityLSN: domain.LSN(upstream.getMajorityLength()),
-		IsOpening: upstream.goal.Mode == ownership.ModeLead && upstream.getMajorityLength() < upstream.markerLength,
+	common := m.log
+	for !isPrefix(common, upstream.log) {
+		common = common[:len(common)-1]
 	}
-	if m.rewindDelay.MustWait(m.now, description) {
+	isAcknowledged := upstream.getMajorityLength() > len(common)
+	m.state.Rebuild = ownership.Rebuild{Phase: ownership.RebuildRequested, Position: getPosition(common), IsAcknowledged: isAcknowledged}
+	if decision := m.output.Tunnel.Rebuild; !decision.IsAllowed || decision.Request != m.state.Rebuild {
 		return
 	}
-	for !isPrefix(m.log, upstream.log) {
-		m.log = m.log[:len(m.log)-1]
-	}
-	m.discarded = slices.MaxFunc([]domain.Position{m.discarded, getPosition(m.log)}, domain.Position.Compare)
+	m.state.Rebuild = ownership.Rebuild{Phase: ownership.RebuildRunning}
+	m.discarded = slices.MaxFunc([]domain.Position{m.discarded, getPosition(common)}, domain.Position.Compare)
 	m.replaceLog(nil)
 	m.downstreams.Reset()
 	m.state.CaughtUp = false

@@ -105,6 +105,7 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	policy.IsDryRun, policy.IsMarkerOverdue = n.findOwnerRequest().DryRun, n.isMarkerOverdue()
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
 	policy.RemotePrimary, policy.IsFinalized = n.remoteRecord.Primary, n.isFinalized()
+	policy.Rebuild = n.decideRebuild()
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp
 	return policy
 }

@@ -58,6 +58,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Disconnected: n.replica.Disconnected,
 		DiskFull:     n.replica.DiskFull,
 		Restart:      n.replica.Restart,
+		Rebuild:      n.replica.Rebuild,
 		CatchingUp:   n.goal.Mode == ModeFollow && (!n.replica.CaughtUp || n.replica.CaughtUpLocally),
 	}
 }

@@ -365,6 +365,9 @@ func (m *machine) streamFrom(upstream *machine) {
 		m.replaceLog(available[:len(available)-m.random.IntN(missingCount+1)/2])
 	}
 	m.state.CaughtUp = m.state.CaughtUp || getPosition(m.log).Compare(m.streamTarget) >= 0
+	if m.state.CaughtUp {
+		m.state.Rebuild = ownership.Rebuild{}
+	}
 	m.hasDiskFault = m.hasDiskFault && !m.state.CaughtUp
 	if getPosition(m.log).Compare(m.discarded) >= 0 {
 		m.discarded = domain.Position{}

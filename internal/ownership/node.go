@@ -104,6 +104,7 @@ type Node struct {
 	switchover         switchover
 	placement          placementState
 	promotions         promotionState
+	rebuild            rebuildState
 	// upstreamCheckedAt is the last time that nothing spoke against the connection of the follower's primary.
 	upstreamCheckedAt time.Duration
 	// markerCheckedAt is the last time that the owner's primary was not known to wait for a standby.

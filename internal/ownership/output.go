@@ -129,6 +129,7 @@ type TunnelPolicy struct {
 	IsUpstreamCatchingUp bool
 	// CanRestart answers RestartRequested.
 	CanRestart bool
+	Rebuild    RebuildDecision
 }
 
 // ReplicaState is the supervisor's report on the server.
@@ -160,6 +161,7 @@ type ReplicaState struct {
 	// Empty is set while the replica holds no usable data.
 	Empty   bool
 	Restart RestartPhase
+	Rebuild Rebuild
 	DataState
 }
 

@@ -5,9 +5,10 @@ package ownership
 func (n *Node) stepReadReplica() Output {
 	n.advanceAdoption()
 	n.updateGoal()
+	rebuild := RebuildDecision{Request: n.replica.Rebuild, IsAllowed: n.replica.Rebuild.Phase == RebuildRequested}
 	output := Output{
 		Adoption: n.adoption, Gate: GateGoal{Mode: GateRedirect}, Goal: n.goal,
-		Tunnel:  TunnelPolicy{DialEpoch: n.record.Epoch, CanRestart: n.replica.Restart == RestartRequested},
+		Tunnel:  TunnelPolicy{DialEpoch: n.record.Epoch, CanRestart: n.replica.Restart == RestartRequested, Rebuild: rebuild},
 		CanExit: n.leaving, StepInterval: steadyTickInterval,
 	}
 	if !n.store.isCallInFlight && n.now >= n.store.nextCallAt && !n.store.hasRead(n.store.requestedReads) {

@@ -43,6 +43,7 @@ type Announcement struct {
 	Disconnected bool         `json:"disconnected,omitempty"`
 	DiskFull     bool         `json:"disk_full,omitempty"`
 	Restart      RestartPhase `json:"restart,omitempty"`
+	Rebuild      Rebuild      `json:"rebuild,omitzero"`
 	// CatchingUp is set until a standby has caught up with an upstream at the other site.
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.

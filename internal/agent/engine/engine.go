@@ -165,6 +165,15 @@ type RestartScheduler interface {
 	AwaitRestart(ctx context.Context) error
 }
 
+// RebuildRequest describes the data that a rewind or a copy would discard.
+type RebuildRequest struct {
+	// Position and IsAcknowledged are those of ownership.Rebuild.
+	Position       domain.Position
+	IsAcknowledged bool
+	// CreateBackup keeps the data on this host until the rebuild is complete.
+	CreateBackup func(context.Context) error
+}
+
 // Upstream is the replica to follow.
 type Upstream interface {
 	// IsRemote reports whether the upstream is at the other site.
@@ -182,6 +191,8 @@ type Upstream interface {
 	RunOwnerCheckpoint(ctx context.Context) error
 	// ReportStreaming reports that the replica is a prefix of the upstream, which was at position.
 	ReportStreaming(position domain.Position)
+	// AwaitRebuild returns once the replica may discard its data without taking a saved write off a majority.
+	AwaitRebuild(ctx context.Context, request RebuildRequest) error
 	// ReportRebuild reports that the replica is about to discard data.
 	ReportRebuild()
 }

@@ -13,14 +13,33 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
+// awaitRebuild precedes every step that discards data, or that forgets what the replica has acknowledged.
+func (e *Engine) awaitRebuild(ctx context.Context, upstream engine.Upstream) error {
+	if e.isRebuildAllowed || e.IsEmpty() {
+		return nil
+	}
+	// A log that cannot be read supplies no write to an election.
+	logEnd, _ := e.FindLogEnd()
+	request := engine.RebuildRequest{CreateBackup: e.CreateBackup}
+	request.Position, request.IsAcknowledged = repair.FindSavedPosition(logEnd, e.source)
+	err := upstream.AwaitRebuild(ctx, request)
+	// The next upstream may have the WAL.
+	e.isRebuildAllowed, e.missingWALCount = err == nil, 0
+	return err
+}
+
 func (e *Engine) beginRebuild(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.CheckReplaceable(e.upstreamSystemID); err != nil {
+		return err
+	}
+	if err := e.awaitRebuild(ctx, upstream); err != nil {
 		return err
 	}
 	upstream.ReportRebuild()
@@ -72,7 +91,10 @@ func (e *Engine) findDiscardedPosition() (domain.Position, error) {
 
 func (e *Engine) finishRebuild() error {
 	e.isRewound.Store(false)
-	return errors.Join(files.RemoveIfPresent(e.GetRebuildFlagPath()), durable.SyncDirectory(filepath.Dir(e.GetRebuildFlagPath())))
+	if err := errors.Join(files.RemoveIfPresent(e.GetRebuildFlagPath()), durable.SyncDirectory(filepath.Dir(e.GetRebuildFlagPath()))); err != nil {
+		return err
+	}
+	return os.RemoveAll(e.GetBackupPath())
 }
 
 // withCopyTunnel calls use with a connection string whose connections reach the upstream.

@@ -22,6 +22,8 @@ import (
 
 type rebuildUpstream struct{ engine.Upstream }
 
+func (rebuildUpstream) AwaitRebuild(context.Context, engine.RebuildRequest) error { return nil }
+
 func (rebuildUpstream) ReportRebuild() {}
 
 func (rebuildUpstream) IsRemote() bool { return true }
@@ -99,4 +101,40 @@ func TestAManualStartDiscardsOnlyTheBacklogThatTheAgentHasNotSeen(t *testing.T) 
 	require.NoError(t, e.Archive.DiscardUntrackedBacklog(1))
 	require.FileExists(t, filepath.Join(e.WALDirectory, "archive_status", seen+".ready"))
 	require.NoFileExists(t, filepath.Join(e.WALDirectory, "archive_status", unseen+".ready"))
+}
+
+// guardedUpstream answers a request for a rebuild with decide.
+type guardedUpstream struct {
+	rebuildUpstream
+	decide func(context.Context, engine.RebuildRequest) error
+}
+
+func (u guardedUpstream) AwaitRebuild(ctx context.Context, request engine.RebuildRequest) error {
+	return u.decide(ctx, request)
+}
+
+func TestACopyDiscardsNothingWithoutPermissionAndKeepsItsBackupUntilItIsComplete(t *testing.T) {
+	t.Parallel()
+	e, finishSegment := startEngineWithBacklog(t, testserver.StartPostgres(t))
+	finishSegment()
+	instancetest.AttachProcess(t, e.Instance)
+	e.Process.SetOwned(true)
+	upstream := guardedUpstream{decide: func(context.Context, engine.RebuildRequest) error { return context.Canceled }}
+	require.ErrorIs(t, e.copyFromUpstream(t.Context(), upstream, "test"), context.Canceled)
+	require.ErrorIs(t, e.replaceDefectiveReplica(t.Context(), upstream, "test"), context.Canceled)
+	require.False(t, e.IsEmpty())
+	require.NotZero(t, e.Process.GetPID())
+
+	upstream.decide = func(ctx context.Context, request engine.RebuildRequest) error { return request.CreateBackup(ctx) }
+	require.ErrorIs(t, e.copyFromUpstream(t.Context(), upstream, "test"), net.ErrClosed)
+	expectedEnd, err := e.FindLogEnd()
+	require.NoError(t, errors.Join(err, e.ClearDataDirectory(e.upstreamSystemID)))
+	log, err := pgdata.OpenLog(e.GetBackupPath())
+	require.NoError(t, err)
+	end, err := log.FindEnd()
+	require.NoError(t, err)
+	require.Equal(t, expectedEnd, end)
+	require.FileExists(t, filepath.Join(e.GetBackupPath(), "base", "1", "pg_filenode.map"))
+	require.NoError(t, e.finishRebuild())
+	require.NoDirExists(t, e.GetBackupPath())
 }

@@ -35,9 +35,6 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	if e.isRewound.Load() {
 		return e.copyFromUpstream(ctx, upstream, "the rewind did not remove the divergence")
 	}
-	if e.rewindDelay.MustWait(clock.ReadBootTime(), describeUpstream(upstream, description)) {
-		return errors.New("its rewind waits until another standby has the new primary's log")
-	}
 	if err := e.checkReplayable(ctx, e.highestPosition); errors.Is(err, pgdata.ErrDamaged) {
 		return e.replaceDefectiveReplica(ctx, upstream, err.Error())
 	} else if err != nil {
@@ -63,6 +60,9 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 	fork := append(ancestors, position).FindFork(append(slices.Clone(description.History), description.Position))
 	if err := e.ensureCheckpointAfterFork(ctx, upstream, fork); err != nil {
 		return fmt.Errorf("a rewind needs a checkpoint after timeline %d: %w", fork.Timeline, err)
+	}
+	if err := e.awaitRebuild(ctx, upstream); err != nil {
+		return err
 	}
 	// Nothing after the fork was saved.
 	e.highestPosition = fork

@@ -84,7 +84,9 @@ type Engine struct {
 	lastReplayedLSN uint64
 	// isReplayStalled is set if the last stream has ended for that reason.
 	isReplayStalled bool
-	rewindDelay     repair.RewindDelay
+	// source and isRebuildAllowed belong to one call of Follow.
+	source           repair.Upstream
+	isRebuildAllowed bool
 	// dataState and defect are the findings of the last Freeze.
 	dataState ownership.DataState
 	defect    error

@@ -48,7 +48,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	defer connection.Close()
-	e.upstreamSystemID = description.SystemID
+	e.upstreamSystemID, e.source, e.isRebuildAllowed = description.SystemID, describeUpstream(upstream, description), false
 	if needsCopy {
 		return e.copyFromUpstream(ctx, upstream, "the replica is empty")
 	}
@@ -255,6 +255,9 @@ func (e *Engine) copyIfUnrepeatable(ctx context.Context, upstream engine.Upstrea
 
 // replaceDefectiveReplica copies a replica whose log does not show what it has acknowledged, as if its disk were lost.
 func (e *Engine) replaceDefectiveReplica(ctx context.Context, upstream engine.Upstream, reason string) error {
+	if err := e.awaitRebuild(ctx, upstream); err != nil {
+		return err
+	}
 	e.forgetLog()
 	return e.copyFromUpstream(ctx, upstream, reason)
 }
@@ -265,6 +268,9 @@ func (e *Engine) replaceDamagedReplica(ctx context.Context, upstream engine.Upst
 	if blocker := e.findStartBlocker(isLogDamaged); blocker != nil {
 		e.failedStartCount.Store(0)
 		return false, errors.Join(blocker, clock.Sleep(ctx, blockedStartDelay))
+	}
+	if err := e.awaitRebuild(ctx, upstream); err != nil {
+		return false, err
 	}
 	e.isCopyUntested.Store(true)
 	return true, e.copyFromUpstream(ctx, upstream, "the server does not start")

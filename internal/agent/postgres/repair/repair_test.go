@@ -3,7 +3,6 @@ package repair
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -127,15 +126,22 @@ func TestADefectiveReplicaIsCopiedUnlessItHoldsWhatItsUpstreamLacks(t *testing.T
 	}
 }
 
-func TestARewindWaitsForAsLongAsAnotherStandbyCatchesUp(t *testing.T) {
-	var delay RewindDelay
-	upstream := Upstream{Position: domain.Position{Timeline: 3, LSN: 900}, IsOpening: true}
-	require.True(t, delay.MustWait(time.Hour, upstream))
-	upstream.MajorityLSN = 100
-	require.True(t, delay.MustWait(2*time.Hour, upstream))
-	require.False(t, delay.MustWait(2*time.Hour+maxRewindDelay, upstream))
-	upstream.Position.Timeline++
-	require.True(t, delay.MustWait(3*time.Hour, upstream))
-	upstream.IsOpening = false
-	require.False(t, delay.MustWait(3*time.Hour, upstream))
+func TestTheSavedPositionOfALogIsInTheHistoryOfItsUpstream(t *testing.T) {
+	upstream := Upstream{History: pgdata.History{{Timeline: 1, LSN: 100}}, Position: domain.Position{Timeline: 3, LSN: 900}, MajorityLSN: 800}
+	for logEnd, expected := range map[domain.Position]domain.Position{
+		{}:                      {},
+		{Timeline: 1, LSN: 50}:  {Timeline: 1, LSN: 50},
+		{Timeline: 1, LSN: 150}: {Timeline: 1, LSN: 100},
+		{Timeline: 2, LSN: 150}: {Timeline: 1, LSN: 100},
+		{Timeline: 3, LSN: 500}: {Timeline: 3, LSN: 500},
+		{Timeline: 3, LSN: 950}: upstream.Position,
+		{Timeline: 9, LSN: 10}:  upstream.Position,
+	} {
+		position, isAcknowledged := FindSavedPosition(logEnd, upstream)
+		require.Equal(t, expected, position, logEnd)
+		require.Equal(t, logEnd.Timeline < 3, isAcknowledged, logEnd)
+	}
+	upstream.IsOpening = true
+	_, isAcknowledged := FindSavedPosition(domain.Position{Timeline: 1, LSN: 150}, upstream)
+	require.False(t, isAcknowledged)
 }
