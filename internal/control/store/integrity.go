@@ -114,8 +114,6 @@ func (s *Store) compareWithNode(ctx context.Context, node inventory.Control, own
 		return nil
 	}
 	switch other, err := hashContentProcedure.Call(ctx, s.peerClient, node.PeerAddress, own); {
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return nil // A running member of release d60c6e8 cannot be compared.
 	case err != nil:
 		return fmt.Errorf("%s: %w", node.Name, err)
 	case *other != *own:

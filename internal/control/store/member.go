@@ -93,6 +93,7 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 		MaxTxnOps:                  maxTransactionLength,
 		MaxWALFiles:                logFileCount,
 		MaxRequestBytes:            maxRequestSize,
+		QuotaBackendBytes:          noQuota,
 		// The strict check refuses membership changes for 5 s after a peer connects. admitNode proves
 		// the quorum with a write instead.
 		StrictReconfigCheck: false,
@@ -120,6 +121,7 @@ func (s *Store) startMember(origin memberOrigin) (*member, error) {
 	client.KV = clientv3.NewKVFromKVClient(guard, client)
 	running := &member{server: server, client: client, guard: guard, peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)}
 	go s.isolateRevokedMembers(running)
+	go running.maintainSpace()
 	return running, nil
 }
 
