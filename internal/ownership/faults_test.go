@@ -99,6 +99,9 @@ func (s *simulation) canLoseDisk(m *machine) bool {
 
 func (s *simulation) restoreStore(site domain.Site) {
 	s.logEvent("FAULT store of %s restored", site)
+	if s.endsCallsAtRestore {
+		s.stores[site].restoreCount++
+	}
 	record := s.stores[site].backup
 	record.Unverified = true
 	if s.random.IntN(2) == 0 {
@@ -147,6 +150,10 @@ func (s *simulation) runFaultRounds(roundCount int) {
 }
 
 func TestSavedWritesSurviveAndTheClusterRecoversUnderRandomFaults(t *testing.T) {
+	runSchedules(t, *scheduleCount, runFaultSchedule)
+}
+
+func runSchedules(t *testing.T, seedCount uint64, runSchedule func(seed uint64) *simulation) {
 	const shardCount = 16
 	previousGCPercent := debug.SetGCPercent(2000)
 	t.Cleanup(func() { debug.SetGCPercent(previousGCPercent) })
@@ -155,8 +162,8 @@ func TestSavedWritesSurviveAndTheClusterRecoversUnderRandomFaults(t *testing.T) 
 	for shard := range uint64(shardCount) {
 		t.Run("shard", func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstSeed + shard; seed < *firstSeed+*scheduleCount && !hasFailed.Load(); seed += shardCount {
-				if s := runFaultSchedule(seed); s.violation != "" && !hasFailed.Swap(true) {
+			for seed := *firstSeed + shard; seed < *firstSeed+max(1, seedCount) && !hasFailed.Load(); seed += shardCount {
+				if s := runSchedule(seed); s.violation != "" && !hasFailed.Swap(true) {
 					t.Fatalf("%s\n%s; replay with -first-seed=%d -schedule-count=1", strings.Join(s.trace, "\n"), s.violation, seed)
 				}
 			}

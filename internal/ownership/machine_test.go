@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -18,6 +19,10 @@ const (
 type logEntry struct {
 	timeline domain.Timeline
 	id       int
+	// isUnmarked is set for a write of Redis, which only a later marker lets an election see.
+	isUnmarked bool
+	// savedLength is the length of the log that was on a majority when the entry was written.
+	savedLength int
 }
 
 func isPrefix(prefix, log []logEntry) bool {
@@ -48,6 +53,7 @@ type machine struct {
 	isSuspended bool
 	// isCache makes the agent's next run report as that of a cache, whose own log counts as a majority.
 	isCache bool
+	redisState
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
@@ -96,7 +102,10 @@ func (m *machine) startAgent() {
 	config.LocalPeers, config.RemotePeers = m.listPeers()
 	config.RemoteSite = m.findMachine(config.RemotePeers[0]).site
 	config.Adoption, config.HasWAL = m.adoption, !m.isCache
-	config.IsFinalized = m.isFinalized
+	config.IsFinalized, config.IsReadReplica = m.isFinalized, slices.Contains(m.readReplicas, m)
+	if m.isRedis {
+		config.HasWAL, config.IsRankedByMarker, config.GetDurableRank = false, true, redis.GetDurableRank
+	}
 	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
 	m.node.ObserveStoredRoute(m.lastRoute)
 	if m.isSuspended {
@@ -109,7 +118,7 @@ func (m *machine) startAgent() {
 }
 
 func (m *machine) crashServer() {
-	m.isSuspended = false
+	m.isSuspended, m.redisState = false, redisState{}
 	m.state = ownership.ReplicaState{Incarnation: ownership.Incarnation(m.random.Uint64())}
 	m.goal, m.primaryEpoch, m.isStreaming = ownership.Goal{}, 0, false
 	m.downstreams.Reset()
@@ -191,7 +200,7 @@ func (m *machine) startTask(task ownership.Task) {
 	}
 	if task.Kind != m.hangingTask {
 		m.scheduleForNode(m.drawDuration(maxDuration), func() {
-			m.node.ObserveTask(m.now, ownership.TaskResult{ID: task.ID, Position: getPosition(m.log), ClientDelay: m.clientDelay, Blocker: m.taskBlockers[task.Kind]})
+			m.node.ObserveTask(m.now, ownership.TaskResult{ID: task.ID, Position: m.getStreamPosition(), ClientDelay: m.clientDelay, Blocker: m.taskBlockers[task.Kind]})
 		})
 	}
 }
@@ -229,8 +238,9 @@ func (m *machine) submitTransition(transition ownership.Transition) {
 	if m.isIsolated || m.dropsInbound {
 		return
 	}
+	restoreCount := m.stores[m.site].restoreCount
 	m.transmit(0, func() {
-		if !m.stores[m.site].isDown {
+		if store := m.stores[m.site]; !store.isDown && store.restoreCount == restoreCount {
 			record := m.applyTransition(m.site, m.name, transition)
 			m.transmit(0, func() { answer(0, record) })
 		}
@@ -240,7 +250,7 @@ func (m *machine) submitTransition(transition ownership.Transition) {
 func (m *machine) appendEntry() {
 	m.lastWriteID++
 	m.logTail = logTail{}
-	m.log = append(m.log, logEntry{timeline: m.timeline, id: m.lastWriteID})
+	m.log = append(m.log, logEntry{timeline: m.timeline, id: m.lastWriteID, savedLength: len(m.getSavedLog())})
 }
 
 func (m *machine) replaceLog(log []logEntry) { m.log, m.logTail = slices.Clip(log), logTail{} }
@@ -284,7 +294,9 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 		m.primaryEpoch = 0
 	}
 	m.state.ReachedGoalID, m.state.Position, m.state.Empty = goal.ID, getPosition(m.log), len(m.log) == 0
-	if goal.Mode == ownership.ModeFreeze {
+	if m.isRedis {
+		m.reportRedisState()
+	} else if goal.Mode == ownership.ModeFreeze {
 		m.state.Position = m.measureLog()
 		m.inspectDisk()
 	}
@@ -299,9 +311,12 @@ func (m *machine) replicateLog() {
 	if upstream != nil && upstream.site != m.site && m.cannotConnectAcrossLink {
 		upstream = nil
 	}
-	if upstream == nil || !upstream.isActive() || !m.canSend(m, upstream) || !m.canSend(upstream, m) || !upstream.admitsDownstream(m) {
+	switch {
+	case upstream == nil || !upstream.isActive() || !m.canSend(m, upstream) || !m.canSend(upstream, m) || !upstream.admitsDownstream(m):
 		m.isStreaming = false
-	} else {
+	case m.isRedis:
+		m.streamFromRedis(upstream)
+	default:
 		m.streamFrom(upstream)
 	}
 	m.downstreams.AdvanceTimeline(getPosition(m.log).Timeline)
@@ -318,6 +333,9 @@ func (m *machine) replicateLog() {
 	}
 	if len(m.log) > 0 && !m.needsOperator && !m.isDiskHung {
 		m.state.ReachedGoalID = m.goal.ID
+	}
+	if m.isRedis {
+		m.reportRedisState()
 	}
 }
 
@@ -395,9 +413,10 @@ func (m *machine) serveClient() {
 		m.state.ReachedGoalID, m.state.CaughtUp = m.goal.ID, true
 	}
 	if m.canReply() {
-		m.checkReply(m, m.getSavedLog())
+		m.checkReply(m, trimToMarker(m.getSavedLog()))
 	}
 	if m.output.Gate.Mode == ownership.GateOpen && m.fragmentLength == 0 {
 		m.appendEntry()
+		m.log[len(m.log)-1].isUnmarked = m.isRedis && m.random.IntN(3) > 0
 	}
 }

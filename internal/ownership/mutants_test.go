@@ -18,6 +18,12 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 		"the most advanced replica wins": {
 			"UnderRandomFaults", "election.go", "a.Promise.Position.Compare(b.Promise.Position)", "b.Promise.Position.Compare(a.Promise.Position)",
 		},
+		"the highest marker of a Redis wins": {
+			"HoldsDataSurvives", "election.go", "a.Promise.Position.Compare(b.Promise.Position)", "b.Promise.Position.Compare(a.Promise.Position)",
+		},
+		"a read replica counts toward no majority": {
+			"NeverVoteDuring", "../agent/engine/downstreams.go", "!d.IsRemote && !d.isReadReplica", "!d.IsRemote",
+		},
 		"a restarted replica catches up before it votes": {
 			"DoNotElectEachOther", "lease.go", "CaughtUp: n.replica.CaughtUp", "CaughtUp: true",
 		},

@@ -327,11 +327,14 @@ func (n *Node) hasReached(mode Mode) bool {
 // listLocalStatuses returns this node's state and that of each local peer that was heard recently.
 func (n *Node) listLocalStatuses() []Status {
 	own := Status{Agent: n.config.Agent, Position: n.replica.Position, HostLoad: n.placement.hostLoad, Announcement: n.buildLocalAnnouncement()}
-	return append([]Status{own}, n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)...)
+	return n.appendRecentStatuses(append(make([]Status, 0, n.getReplicaCount()), own), n.config.LocalPeers, LeaseDuration)
 }
 
 func (n *Node) listRecentStatuses(agents []string, maxAge time.Duration) []Status {
-	statuses := make([]Status, 0, len(agents))
+	return n.appendRecentStatuses(make([]Status, 0, len(agents)), agents, maxAge)
+}
+
+func (n *Node) appendRecentStatuses(statuses []Status, agents []string, maxAge time.Duration) []Status {
 	for _, agent := range agents {
 		if peer, found := n.peers[agent]; found && n.now-peer.receivedAt < maxAge {
 			statuses = append(statuses, peer.Status)

@@ -16,16 +16,20 @@ var sites = []domain.Site{"north", "ridge"}
 // simulation runs six real Nodes against a model of the network, the two site stores and PostgreSQL.
 // Everything that it does follows from its seed.
 type simulation struct {
-	random   *rand.Rand
-	now      time.Duration
-	events   eventQueue
-	sequence int
-	machines []*machine
-	stores   map[domain.Site]*siteStore
+	random                 *rand.Rand
+	now                    time.Duration
+	events                 eventQueue
+	sequence               int
+	machines, readReplicas []*machine
+	stores                 map[domain.Site]*siteStore
 	// noticeTimeout applies to the agents that start afterwards.
 	noticeTimeout time.Duration
 	firstAgent    string
 	engineDefects
+	// isRedis replaces the model of PostgreSQL by that of a Redis that holds data.
+	isRedis bool
+	// endsCallsAtRestore models that a restore needs every control node stopped.
+	endsCallsAtRestore bool
 
 	// lossRate and maxDelay apply to every datagram and every store call.
 	lossRate float64
@@ -47,6 +51,8 @@ type simulation struct {
 type siteStore struct {
 	record, backup ownership.Record
 	isDown         bool
+	// restoreCount counts only if endsCallsAtRestore is set.
+	restoreCount int
 }
 
 type event struct {
@@ -73,7 +79,10 @@ func (q *eventQueue) Pop() any {
 
 // newSimulation returns a cluster in which north owns the resource and all replicas are current.
 func newSimulation(seed uint64) *simulation {
-	s := newStoppedSimulation(seed)
+	return newStoppedSimulation(seed).openResource()
+}
+
+func (s *simulation) openResource() *simulation {
 	s.machines[0].log = []logEntry{{timeline: 1}}
 	s.startAgents()
 	s.runUntil(10*time.Second, s.isHealthy)
@@ -223,7 +232,7 @@ func (s *simulation) applyTransition(site domain.Site, requester string, transit
 // replaceRecord changes a store and notifies the site's watchers.
 func (s *simulation) replaceRecord(site domain.Site, record ownership.Record) {
 	s.stores[site].record = record
-	for _, m := range s.machines {
+	for _, m := range slices.Concat(s.machines, s.readReplicas) {
 		if m.site == site {
 			s.schedule(s.drawDuration(20*s.maxDelay), func() { m.deliverRecord(record) })
 		}
