@@ -33,6 +33,8 @@ type ServiceInstances struct {
 	// DNS maps each DNS name of the service to its latest answer.
 	DNS        map[string]DNSAnswer `json:"dns,omitempty"`
 	Registered []string             `json:"registered,omitempty"`
+	// Kubernetes is keyed by CLUSTER/NAMESPACE/NAME, and the port if the inventory names one.
+	Kubernetes map[string]KubernetesEndpoints `json:"kubernetes,omitempty"`
 	// Count is nil until a proxy has probed the instances.
 	Count *InstanceCount `json:"count,omitempty"`
 }
@@ -42,6 +44,13 @@ type DNSAnswer struct {
 	Addresses []string `json:"addresses,omitempty"`
 	// IsStale is set if the latest lookup failed, and Addresses come from an earlier one.
 	IsStale bool `json:"stale,omitempty"`
+}
+
+// KubernetesEndpoints holds the usable addresses of one Service in one cluster.
+type KubernetesEndpoints struct {
+	Addresses []string `json:"addresses,omitempty"`
+	// Problem says why Addresses are missing or outdated.
+	Problem string `json:"problem,omitempty"`
 }
 
 // ReloadResult is the response of ReloadInstances.

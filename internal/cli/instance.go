@@ -148,6 +148,13 @@ func (r instanceListReport) writeText(writer io.Writer) {
 			}
 			sources = append(sources, source)
 		}
+		for _, name := range slices.Sorted(maps.Keys(entry.Kubernetes)) {
+			source := fmt.Sprint(name, " ", entry.Kubernetes[name].Addresses)
+			if problem := entry.Kubernetes[name].Problem; problem != "" {
+				source += " (" + problem + ")"
+			}
+			sources = append(sources, source)
+		}
 		if len(entry.Registered) > 0 {
 			sources = append(sources, fmt.Sprint("registered ", entry.Registered))
 		}

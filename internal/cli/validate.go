@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"siteshift.example/siteshift/internal/control/discovery/kubernetes"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/servicetls"
 )
@@ -24,16 +25,25 @@ func newValidateCommand(output *printer) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			if err := servicetls.CheckFiles(inv, skipsMissingFiles); errors.Is(err, fs.ErrNotExist) {
-				return nil, fmt.Errorf("%w\nuse --skip-missing-files if only the proxies' hosts have a file", err)
+			if err := errors.Join(servicetls.CheckFiles(inv, skipsMissingFiles), checkKubeconfigs(inv, skipsMissingFiles)); errors.Is(err, fs.ErrNotExist) {
+				return nil, fmt.Errorf("%w\nuse --skip-missing-files if only the nodes' hosts have a file", err)
 			} else if err != nil {
 				return nil, err
 			}
 			return validationReport{len(inv.Controls), len(inv.Agents), len(inv.Proxies), len(inv.Services), len(inv.Resources)}, nil
 		}),
 	}
-	command.Flags().BoolVar(&skipsMissingFiles, "skip-missing-files", false, "do not check the TLS files that this host lacks")
+	command.Flags().BoolVar(&skipsMissingFiles, "skip-missing-files", false, "do not check the TLS files and kubeconfigs that this host lacks")
 	return command
+}
+
+func checkKubeconfigs(inv *inventory.Inventory, skipsMissingFiles bool) (joined error) {
+	for _, cluster := range inv.KubernetesClusters {
+		if err := kubernetes.CheckKubeconfig(cluster); !skipsMissingFiles || !errors.Is(err, fs.ErrNotExist) {
+			joined = errors.Join(joined, err)
+		}
+	}
+	return joined
 }
 
 type validationReport struct {

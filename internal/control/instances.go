@@ -37,6 +37,7 @@ func (n *node) registerInstanceProcedures(mux *http.ServeMux) {
 	rpc.DeregisterInstance.Register(mux, n.deregisterInstance)
 	rpc.ListInstances.Register(mux, n.listInstances)
 	rpc.ReloadInstances.Register(mux, n.reloadInstances)
+	rpc.CheckKubernetesAccess.Register(mux, checkKubernetesAccess)
 }
 
 // publishInstances keeps the store's instances from the inventory and from DNS current, until ctx ends.
@@ -59,12 +60,18 @@ func (l *leader) publishInstances(ctx context.Context) {
 }
 
 func (l *leader) storeLookups(ctx context.Context, resolver *discovery.Resolver) error {
+	return l.storeInstanceChanges(ctx, func(catalog discovery.Catalog) []discovery.Entry {
+		return resolver.FindChanges(ctx, *cmp.Or(l.sources.reloaded.Load(), &l.getInventory().Services), catalog)
+	})
+}
+
+func (l *leader) storeInstanceChanges(ctx context.Context, findChanges func(discovery.Catalog) []discovery.Entry) error {
 	current, err := l.views.ReadCurrent(ctx)
 	if err != nil {
 		return err
 	}
 	var writes []clientv3.Op
-	for _, entry := range resolver.FindChanges(ctx, *cmp.Or(l.sources.reloaded.Load(), &l.getInventory().Services), current.Instances) {
+	for _, entry := range findChanges(current.Instances) {
 		writes = append(writes, clientv3.OpPut(entry.Key, entry.Value))
 	}
 	return l.views.CommitInChunks(ctx, writes)
@@ -103,6 +110,7 @@ func (n *node) listInstances(ctx context.Context, _ *api.Empty) (*api.InstanceLi
 		lookup, _ := current.Instances.FindLookup(service.Name)
 		entry := api.ServiceInstances{
 			Service: service.Name, Site: n.self.Site, Inventory: lookup.Inventory, DNS: lookup.DNS, Registered: current.Instances.ListRegistered(service.Name),
+			Kubernetes: current.Instances.GetEndpoints(service.Name),
 		}
 		if count, found := counts[service.Name]; found {
 			entry.Count = &count

@@ -54,7 +54,8 @@ func (n *node) runTerm(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, task := range []func(context.Context){
-		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.correctAffinity, l.watchFinalization,
+		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.publishEndpoints,
+		l.correctAffinity, l.watchFinalization,
 		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility, l.recordLatencies, l.mirrorInventory, l.admitReplicas,
 	} {
 		l.tasks.Go(func() { task(ctx) })

@@ -33,6 +33,8 @@ type Inventory struct {
 	Hooks      []Hook      `yaml:"hooks,omitempty"`
 	Jobs       []Job       `yaml:"jobs,omitempty"`
 	Security   Security    `yaml:"security,omitempty"`
+	// KubernetesClusters supply the instances that Service.Kubernetes names.
+	KubernetesClusters []KubernetesCluster `yaml:"kubernetes_clusters,omitempty"`
 	// Path is the file that Load read.
 	Path string `yaml:"-"`
 	// Version is that of the Document, or 0 for a file.
@@ -137,6 +139,8 @@ type Service struct {
 	Name string `yaml:"name"`
 	// Instances lists the host:port pairs at each site.
 	Instances map[domain.Site][]string `yaml:"instances,omitempty"`
+	// Kubernetes lists the Services whose endpoints, in every cluster of a site, are instances there.
+	Kubernetes map[domain.Site][]KubernetesService `yaml:"kubernetes,omitempty"`
 	// HealthPath is a path that a healthy instance answers with status 2xx. It is optional.
 	HealthPath string `yaml:"health_path,omitempty"`
 	// IsAsynchronous says that no client waits for the service, so the analysis ignores its latency.

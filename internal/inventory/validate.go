@@ -67,6 +67,7 @@ func (v *validator) checkDeployment() {
 	v.checkTCPServices()
 	v.checkProxies()
 	v.checkServices()
+	v.checkKubernetes()
 	v.checkIngress()
 	v.checkAnalysis()
 	v.checkHooks()

@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -72,4 +73,22 @@ func (c *Client) ReloadInstances(ctx context.Context) (results []api.ReloadResul
 		}
 	}
 	return results, errors.Join(failures...)
+}
+
+// checkKubernetesAccess asks every control node of each cluster's site, since any of them may become the leader.
+func (c *Client) checkKubernetesAccess(ctx context.Context, clusters []inventory.KubernetesCluster) error {
+	for _, cluster := range clusters {
+		if c.siteNodes[cluster.Site] == nil {
+			continue
+		}
+		for _, address := range c.ListAddresses(cluster.Site) {
+			callContext, cancel := context.WithTimeout(ctx, inventoryCallTimeout)
+			_, err := rpc.CheckKubernetesAccess.Call(callContext, c.api, address, &cluster)
+			cancel()
+			if err != nil && !c.IsSiteClosed(ctx, cluster.Site) {
+				return fmt.Errorf("the control node at %s cannot watch Kubernetes cluster %s: %w", address, cluster.Name, err)
+			}
+		}
+	}
+	return nil
 }

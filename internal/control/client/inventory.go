@@ -56,7 +56,7 @@ func (c *Client) ApplyInventory(ctx context.Context, path string, isDryRun bool)
 			return nil, err
 		}
 		// A proxy keeps its previous setting if a file that only its host has is invalid.
-		if err := servicetls.CheckFiles(changes, true); err != nil {
+		if err := errors.Join(servicetls.CheckFiles(changes, true), c.checkKubernetesAccess(ctx, changes.KubernetesClusters)); err != nil {
 			return nil, err
 		}
 		callContext, cancel := context.WithTimeout(ctx, inventoryCallTimeout)

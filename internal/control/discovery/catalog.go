@@ -1,6 +1,6 @@
-// Package discovery determines the service instances of one site from three sources: the inventory,
-// DNS and registrations. A Resolver looks the first two up, the control leader stores the result
-// beside the registrations in the site store, and a Catalog decodes those entries into the lists that
+// Package discovery determines the service instances of one site from four sources: the inventory and DNS, which
+// a Resolver looks up; Kubernetes, which an EndpointSource watches; and registrations. The control leader stores
+// the first three beside the registrations in the site store, and a Catalog decodes those entries into the lists that
 // proxies receive.
 package discovery
 
@@ -16,10 +16,11 @@ import (
 
 const (
 	formatVersion = 1
-	// MaxInstanceCount limits the registrations of one service, and the addresses of one DNS name.
+	// MaxInstanceCount limits the registrations of one service, and the addresses of one DNS name or Kubernetes Service.
 	MaxInstanceCount = 1024
 
 	lookupPrefix       = "/instances/looked-up/"
+	endpointsPrefix    = "/instances/kubernetes/"
 	registrationPrefix = "/instances/registered/"
 )
 
@@ -29,11 +30,12 @@ type Lookup struct {
 	DNS       map[string]api.DNSAnswer `json:"dns,omitempty"`
 }
 
-// storedEntry is the value of a lookup's or a registration's key.
+// storedEntry is the value of any key of a Catalog.
 type storedEntry struct {
 	FormatVersion int `json:"format_version"`
 	Lookup
-	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
+	Kubernetes map[string]api.KubernetesEndpoints `json:"kubernetes,omitempty"`
+	TTLSeconds int64                              `json:"ttl_seconds,omitempty"`
 }
 
 // Entry is one key of the site store. An empty Value means that the key was deleted.
@@ -47,7 +49,8 @@ type Lease struct{ ID, TTLSeconds int64 }
 
 // Catalog holds the decoded entries. It is immutable, and the zero value is empty.
 type Catalog struct {
-	lookups map[string]Lookup
+	lookups   map[string]Lookup
+	endpoints map[string]map[string]api.KubernetesEndpoints
 	// leases maps a service and an address to the lease of that registration.
 	leases map[string]map[string]Lease
 	// addresses has an entry for each service in lookups.
@@ -72,7 +75,7 @@ func EncodeRegistration(registration api.Registration) Entry {
 
 // IsEntryKey reports whether key belongs to a Catalog.
 func IsEntryKey(key string) bool {
-	return strings.HasPrefix(key, lookupPrefix) || strings.HasPrefix(key, registrationPrefix)
+	return strings.HasPrefix(key, lookupPrefix) || strings.HasPrefix(key, endpointsPrefix) || strings.HasPrefix(key, registrationPrefix)
 }
 
 // ApplyEntries returns the catalog that results from entries, whose keys satisfy IsEntryKey.
@@ -80,7 +83,7 @@ func (c Catalog) ApplyEntries(entries []Entry) (Catalog, error) {
 	if len(entries) == 0 {
 		return c, nil
 	}
-	next := Catalog{lookups: cloneMap(c.lookups), leases: cloneMap(c.leases), addresses: cloneMap(c.addresses)}
+	next := Catalog{lookups: cloneMap(c.lookups), endpoints: cloneMap(c.endpoints), leases: cloneMap(c.leases), addresses: cloneMap(c.addresses)}
 	isChanged := map[string]bool{}
 	for _, entry := range entries {
 		var stored storedEntry
@@ -92,6 +95,7 @@ func (c Catalog) ApplyEntries(entries []Entry) (Catalog, error) {
 			}
 		}
 		name, isLookup := strings.CutPrefix(entry.Key, lookupPrefix)
+		name, isEndpoints := strings.CutPrefix(name, endpointsPrefix)
 		service, address, _ := strings.Cut(strings.TrimPrefix(name, registrationPrefix), "/")
 		if !isChanged[service] {
 			next.leases[service], isChanged[service] = cloneMap(next.leases[service]), true
@@ -99,6 +103,8 @@ func (c Catalog) ApplyEntries(entries []Entry) (Catalog, error) {
 		switch {
 		case isLookup:
 			next.lookups[service] = stored.Lookup
+		case isEndpoints:
+			next.endpoints[service] = stored.Kubernetes
 		case entry.Value == "":
 			delete(next.leases[service], address)
 		default:
@@ -110,6 +116,9 @@ func (c Catalog) ApplyEntries(entries []Entry) (Catalog, error) {
 			addresses := append(next.ListRegistered(service), lookup.Inventory...)
 			for _, answer := range lookup.DNS {
 				addresses = append(addresses, answer.Addresses...)
+			}
+			for _, endpoints := range next.endpoints[service] {
+				addresses = append(addresses, endpoints.Addresses...)
 			}
 			next.addresses[service] = sortUnique(addresses)
 		}
@@ -124,6 +133,11 @@ func (c Catalog) GetAddresses() map[string][]string { return c.addresses }
 func (c Catalog) FindLookup(service string) (lookup Lookup, found bool) {
 	lookup, found = c.lookups[service]
 	return lookup, found
+}
+
+// GetEndpoints returns api.ServiceInstances.Kubernetes of service.
+func (c Catalog) GetEndpoints(service string) map[string]api.KubernetesEndpoints {
+	return c.endpoints[service]
 }
 
 // FindLease returns the lease of a registered instance.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 // Procedures that manage the service instances of the called control node's own site.
@@ -15,4 +16,6 @@ var (
 	ListInstances = NewUnary[api.Empty, api.InstanceList]("/siteshift.v1.Instances/List", Viewer)
 	// ReloadInstances makes one node read the services' instances and DNS names from its inventory again.
 	ReloadInstances = NewUnary[api.Empty, api.ReloadResult]("/siteshift.v1.Instances/Reload", Operator)
+	// CheckKubernetesAccess fails unless the called node can watch the EndpointSlices of a cluster.
+	CheckKubernetesAccess = NewUnary[inventory.KubernetesCluster, api.Empty]("/siteshift.v1.Instances/CheckKubernetesAccess", Admin)
 )
