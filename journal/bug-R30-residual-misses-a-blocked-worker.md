@@ -3,10 +3,13 @@
 - **Found by:** A model tester, as a lead.
 - **Symptom:** `residual` reported no call while a worker waited in `BLPOP` through a proxy of the source site.
 - **Cause:** The relay counted only reads from the client and messages to it.
-- **Fix:** A session counts under `open streams` once a second while no reply has followed its last request for over a second. That covers a long SQL statement too.
-- **Test:** `TestBlockedWorkerIsResidualTrafficUntilItsReply`.
-- **Cost:** Four atomic writes for each round trip, and one timer a second for each active session, which were not measured. These counts also enter the rate of calls that cross the link.
-  An idle connection counts too if its last request has no reply, as after `CLIENT REPLY OFF`.
+- **Fix:** Once a second, the gate sends a frame for each session that has been in flight for that second without a new request. The proxy counts it under `open streams`.
+  That covers a long SQL statement and an idle transaction too.
+- **Test:** `TestBlockedWorkerIsResidualTrafficUntilItsReply`, `TestABlockedWorkerBehindAnAnsweredCommandIsResidualTraffic`.
+- **Cost:** One pass over the gate's sessions a second for each proxy connection, which was not measured. These counts also enter the rate of calls that cross the link.
 
-**Still open.** The reply to an earlier command of the same pipeline ends the count (`TestKnownBugABlockedWorkerBehindAnAnsweredCommandIsNoResidualTraffic`). The proxy does not parse requests.
-The gate knows that the command is unanswered, but any frame from it restarts the timeout after which a proxy leaves a deposed primary. A rehearsal reports such a worker.
+The first fix counted in the proxy while no reply had followed the last request. The proxy does not parse requests, so the reply to an earlier command of a pipeline ended the
+count, and `CLIENT REPLY OFF` made an idle connection count. It also cost four atomic writes for each round trip.
+
+Any other frame restarts the timeout after which a proxy leaves a deposed primary, so this one is excluded from that. A gate sends it only to a proxy that has asked for it.
+An agent of cc449ca sends none, so an upgraded proxy misses blocked workers until that agent is upgraded.

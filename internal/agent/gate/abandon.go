@@ -2,6 +2,7 @@ package gate
 
 import (
 	"errors"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	confirmationPollInterval = 20 * time.Millisecond
 	// maxConfirmationAge is exceeded after an interruption of two intervals. The usual age is one to two.
 	maxConfirmationAge = 3 * gatewire.HeartbeatInterval
+	// minBulkSize is the size of a delayed input from which its proxy may have stopped reading the rest, and so not see a close.
+	minBulkSize = 256 << 10
 )
 
 var errAbandoned = errors.New("the client closed its connection while its request was waiting")
@@ -26,7 +29,20 @@ type proxyConnection struct {
 	// then has arrived. It is nil once the heartbeats have ended.
 	confirmedAt atomic.Pointer[time.Time]
 	// ageAllowance is a time.Duration that tests add to maxConfirmationAge.
-	ageAllowance atomic.Int64
+	ageAllowance         atomic.Int64
+	needsUrgentHeartbeat atomic.Bool
+	// heartbeatStream is nil unless the proxy accepts prompts.
+	heartbeatStream atomic.Pointer[net.Conn]
+}
+
+// requestUrgentHeartbeat makes the next heartbeat urgent, and early. One that is sent after requestedAt is that one, or follows it.
+func (c *proxyConnection) requestUrgentHeartbeat() (requestedAt time.Time) {
+	wasRequested := c.needsUrgentHeartbeat.Swap(true)
+	requestedAt = time.Now()
+	if stream := c.heartbeatStream.Load(); !wasRequested && stream != nil {
+		_, _ = (*stream).Write([]byte{gatewire.HeartbeatPrompt}) // serveHeartbeats handles a failure.
+	}
+	return requestedAt
 }
 
 // isStale reports whether the input may be so old that the close of its client is still on its way. The
@@ -48,13 +64,18 @@ func (c *proxyConnection) isConfirmedAfter(start time.Time) bool {
 // awaitsConfirmation reports whether the buffered requests have to wait for a heartbeat. It rejects requests
 // that have been delayed if their client has left, since they could overwrite its later writes.
 func (s *session) awaitsConfirmation() bool {
-	if s.isUnconfirmed {
-		// A connection with a long round trip is always stale.
-		s.isUnconfirmed = s.connection.isStale() && !s.connection.isConfirmedAfter(s.unconfirmedAt)
-	} else if s.connection.isStale() {
-		s.isUnconfirmed, s.wasHeld, s.unconfirmedAt = true, true, time.Now()
-	}
 	isDelayed := s.wasHeld || !s.heldSince.IsZero() && time.Since(s.heldSince) > gatewire.AbandonAge
+	isBulk := isDelayed && s.connection != nil && !s.heldSince.IsZero() && s.input.Buffered()+eventloop.Unwrap(s.proxy).GetUnreadSize() >= minBulkSize
+	switch {
+	case s.isUnconfirmed:
+		// A connection with a long round trip is always stale.
+		s.isUnconfirmed = (isBulk || s.connection.isStale()) && !s.connection.isConfirmedAfter(s.unconfirmedAt)
+		if !s.isUnconfirmed {
+			s.unconfirmedAt = time.Now()
+		}
+	case s.connection.isStale() || isBulk && time.Since(s.unconfirmedAt) > gatewire.AbandonAge:
+		s.isUnconfirmed, s.wasHeld, s.unconfirmedAt, isDelayed = true, true, s.connection.requestUrgentHeartbeat(), true
+	}
 	if isDelayed && eventloop.Unwrap(s.proxy).HasInputEnded() && !s.isTerminating() {
 		s.requestErr = errAbandoned
 	}

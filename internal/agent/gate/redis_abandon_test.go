@@ -10,7 +10,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 var largeCommand = resp.EncodeCommand("SET", "key", strings.Repeat("v", 64<<10))
@@ -64,30 +63,66 @@ func TestALargeAbandonedPipelineDoesNotStartAfterAnElection(t *testing.T) {
 	require.Zero(t, f.countKeys())
 }
 
-func TestALargePipelineOfAWaitingClientRunsAfterAnElection(t *testing.T) {
-	const commandCount = 400
-	f := startRedisFixture(t)
+// listInterruptions maps a name to the functions that begin and end it.
+func (f *redisFixture) listInterruptions() map[string][2]func() {
+	hold := func() { require.NoError(f, f.drain(testTimeout)) }
+	open := func() { f.getPrimary().Open(f.epoch) }
+	return map[string][2]func(){
+		"an aborted hold":  {hold, open},
+		"a handoff":        {hold, func() { f.switchPrimary() }},
+		"a slow promotion": {func() { hold(); f.beginPromotion() }, open},
+		"a short cut":      {func() { f.requestCut.Lock() }, func() { f.requestCut.Unlock() }},
+	}
+}
+
+func TestALargeAbandonedPipelineDoesNotStart(t *testing.T) {
+	t.Parallel()
+	for name := range new(redisFixture).listInterruptions() {
+		t.Run("after "+name, func(t *testing.T) {
+			f := startRedisFixture(t)
+			steps := f.listInterruptions()[name]
+			f.abandonPipeline(steps[0], steps[1])
+			f.exchange(f.dial(f.getAddress()), "PING\r\n", "+PONG\r\n")
+			time.Sleep(observationTime)
+			require.Zero(t, f.countKeys())
+		})
+	}
+}
+
+// completePipeline calls interrupt, writes more than the proxy spools, calls resume after duration, and reads every reply.
+func (f redisFixture) completePipeline(duration time.Duration, interrupt, resume func()) {
+	const commandCount = 600
 	waiting := f.dial(f.getAddress())
 	f.exchange(waiting, "PING\r\n", "+PONG\r\n")
-	f.startElection()
+	interrupt()
 	written := runAsync(func() (err error) {
-		// Under the race detector, one buffer of this size stalls the process, and is not ready before the election ends.
+		// Under the race detector, one buffer of this size stalls the process, and is not ready before the interruption ends.
 		for index := 0; index < commandCount && err == nil; index++ {
 			_, err = waiting.Write(largeCommand)
 		}
 		return err
 	})
-	time.Sleep(2 * gatewire.AbandonAge)
-	f.switchPrimary()
-	require.NoError(t, <-written)
+	time.Sleep(duration)
+	resume()
+	require.NoError(f, <-written)
 	f.exchange(waiting, "", strings.Repeat("+OK\r\n", commandCount))
 }
 
-func TestKnownBugALargeAbandonedPipelineStartsAfterAnAbortedHold(t *testing.T) {
-	f := startRedisFixture(t)
-	// On a slow host a write can time out before the buffers are full, and the close then arrives.
-	for deadline := time.Now().Add(testTimeout); f.countKeys() == 0 && time.Now().Before(deadline); {
-		f.abandonPipeline(func() { require.NoError(t, f.drain(testTimeout)) }, func() { f.getPrimary().Open(f.epoch) })
+func TestALargePipelineOfAWaitingClientRuns(t *testing.T) {
+	t.Parallel()
+	for name := range new(redisFixture).listInterruptions() {
+		t.Run("after "+name, func(t *testing.T) {
+			f := startRedisFixture(t)
+			steps := f.listInterruptions()[name]
+			f.completePipeline(2*gatewire.AbandonAge, steps[0], steps[1])
+		})
 	}
-	knownbug.Expect(t, "W44", f.countKeys() > 0, "a write starts after its client has closed the connection")
+	t.Run("after an election", func(t *testing.T) {
+		f := startRedisFixture(t)
+		f.completePipeline(2*gatewire.AbandonAge, f.startElection, f.switchPrimary)
+	})
+	t.Run("after a long cut", func(t *testing.T) {
+		f := startRedisFixture(t)
+		f.completePipeline(gatewire.SilenceTimeout+detectedCutDuration, f.requestCut.Lock, f.requestCut.Unlock)
+	})
 }

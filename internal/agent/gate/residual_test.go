@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestSubscriberIsResidualTrafficWhenItReceivesAMessageOrARehearsalClosesIt(t *testing.T) {
@@ -46,12 +45,10 @@ func TestBlockedWorkerIsResidualTrafficUntilItsReply(t *testing.T) {
 	}, testTimeout, time.Millisecond, "an idle connection is counted")
 }
 
-func TestKnownBugABlockedWorkerBehindAnAnsweredCommandIsNoResidualTraffic(t *testing.T) {
+func TestABlockedWorkerBehindAnAnsweredCommandIsResidualTraffic(t *testing.T) {
 	f := startRedisFixture(t)
 	streamCount := f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)
 	f.exchange(f.dial(f.getAddress()), "PING\r\nBLPOP jobs 0\r\n", "+PONG\r\n")
 	streamCount.Store(0)
-	time.Sleep(4 * time.Second)
-	// On a slow host, one count can stem from the wait for PONG.
-	knownbug.Expect(t, "R30", streamCount.Load() <= 1, "a blocked command that ends a pipeline is not counted")
+	require.Eventually(t, func() bool { return streamCount.Load() > 1 }, testTimeout, time.Millisecond)
 }

@@ -110,7 +110,7 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *prox
 		if shared == nil {
 			return errors.New("heartbeats need a shared connection")
 		}
-		g.serveHeartbeats(proxy, shared, hello.RelayID)
+		g.serveHeartbeats(proxy, shared, hello)
 		return nil
 	case gatewire.PurposeCancel:
 		g.cancelQuery(ctx, hello.CancelKey)

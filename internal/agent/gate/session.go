@@ -72,7 +72,7 @@ type session struct {
 	isQueued bool
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status
-	// isUnconfirmed is set while the next request waits for a heartbeat, since unconfirmedAt.
+	// isUnconfirmed is set while the next request waits for a heartbeat. unconfirmedAt is the start of that wait, or the end of the last one.
 	isUnconfirmed bool
 	unconfirmedAt time.Time
 	// encodedState is the transferable state, unless stateErr says why there is none.

@@ -13,13 +13,17 @@ import (
 const maxSilentSweepCount = int(gatewire.SilenceTimeout / gatewire.HeartbeatInterval)
 
 // serveHeartbeats exchanges heartbeats with one relay until their stream ends.
-func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, relayID string) {
+func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello gatewire.Hello) {
 	defer proxy.Close()
+	if hello.AcceptsPrompts {
+		shared.heartbeatStream.Store(&proxy)
+	}
+	var reporter unansweredReporter
 	// The rest of what an outage has delayed arrives right after the end of this stream.
 	defer time.AfterFunc(gatewire.HeartbeatInterval, func() { shared.confirmedAt.Store(nil) })
 	for {
 		sentAt, heartbeat := time.Now(), []byte{gatewire.HeartbeatRegular}
-		if shared.isStale() {
+		if shared.needsUrgentHeartbeat.Swap(false) || shared.isStale() {
 			heartbeat[0] = gatewire.HeartbeatUrgent
 		}
 		if _, err := proxy.Write(heartbeat); err != nil {
@@ -30,8 +34,9 @@ func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, relayID 
 		}
 		shared.confirmedAt.Store(&sentAt)
 		g.mutex.Lock()
-		delete(g.silentSweepCounts, relayID)
+		delete(g.silentSweepCounts, hello.RelayID)
 		g.mutex.Unlock()
+		reporter.reportSessions(g, shared)
 	}
 }
 

@@ -18,6 +18,8 @@ type Client struct {
 	Age time.Duration `json:"age,omitempty"`
 	// KeepsBaseState is set by a proxy that accepts a FrameBaseState.
 	KeepsBaseState bool `json:"keeps_base_state,omitempty"`
+	// CountsUnanswered is set by a proxy that accepts a FrameUnanswered.
+	CountsUnanswered bool `json:"counts_unanswered,omitempty"`
 	// CanReconnectAtOnce is set by a proxy that obeys Transfer.ReconnectsAtOnce.
 	CanReconnectAtOnce bool `json:"can_reconnect_at_once,omitempty"`
 }

@@ -66,6 +66,8 @@ type Hello struct {
 	Client    Client       `json:"client,omitzero"`
 	// WasHeld is set if the request that follows has waited at the proxy or at another gate.
 	WasHeld bool `json:"was_held,omitempty"`
+	// AcceptsPrompts is set by a relay that understands HeartbeatPrompt.
+	AcceptsPrompts bool `json:"accepts_prompts,omitempty"`
 	Transfer
 }
 
@@ -112,6 +114,8 @@ const (
 	FrameRedirect FrameKind = 'R'
 	// FrameNextGate names the agent that a running handoff will probably redirect the session to.
 	FrameNextGate FrameKind = 'N'
+	// FrameUnanswered is empty, and says that the session's last request or its transaction has been open for another second.
+	FrameUnanswered FrameKind = 'U'
 	// FrameRefusal holds the reason why the gate does not accept the Hello, as text.
 	FrameRefusal FrameKind = 'E'
 )

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -9,11 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
-	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
-	"siteshift.example/siteshift/internal/transport/rawsocket"
 )
 
 // createConnectionPair returns the proxy's end of a TCP connection, and its peer.
@@ -52,27 +48,4 @@ func TestACloseBehindManyReceiveWindowsArrives(t *testing.T) {
 	sendWindow(0)
 	(&session{client: client, input: eventloop.NewReader(client), readCount: new(atomic.Int64)}).pollBacklog(sendWindow)
 	require.True(t, client.HasInputEnded(), "the proxy has stopped reading after %d windows", sentCount)
-}
-
-func TestAnUploadThatResumesBetweenTwoPollsIsCheckedForSilence(t *testing.T) {
-	client, sender := createConnectionPair(t)
-	gate, receiver := createConnectionPair(t)
-	monitor := &uploadMonitor{client: client, shared: new(sharedConnection), silenceTimeout: gatewire.SilenceTimeout}
-	monitor.shared.heardAt.Store(new(time.Now().Add(-gatewire.SilenceTimeout)))
-	// With fixed buffers a small upload stalls, and takes less than closePollInterval once it resumes.
-	const bufferSize = 128 << 10
-	require.NoError(t, receiver.(*net.TCPConn).SetReadBuffer(bufferSize))
-	require.NoError(t, rawsocket.Control(gate, func(descriptor int) {
-		assert.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferSize))
-	}))
-	_, err := gate.Write(make([]byte, 8*bufferSize))
-	require.NoError(t, err)
-	backlogSent := make(chan struct{})
-	defer func() { <-backlogSent }()
-	time.AfterFunc(4*gatewire.HeartbeatInterval+closePollInterval/4, func() {
-		sendBacklog(t, client, sender)
-		close(backlogSent)
-		_, _ = io.Copy(io.Discard, receiver)
-	})
-	require.ErrorIs(t, monitor.flushRequests(gate), errAbandoned)
 }

@@ -25,6 +25,9 @@ const maxAgentNameSize = 1 << 10
 // maxReadAheadSize covers all that a gate can still have for a parked session: a stream's window and one more read.
 const maxReadAheadSize = 4 << 20
 
+// maxChunkSize limits the part of a spooled input that is forwarded in one write.
+const maxChunkSize = 256 << 10
+
 // streamCountInterval is the minimum time between two counts of a session that only receives messages.
 const streamCountInterval = time.Second
 
@@ -33,9 +36,11 @@ func (s *session) countOpenStream() {
 	s.Table.Inbound.GetEdgeCounter(api.CallerOpenStream, strings.TrimSuffix(s.Resource, inventory.ReadOnlySuffix)).Add(1)
 }
 
-// takeRequests moves the client's buffered input to s.unsent.
+func (s *session) peekChunk() []byte { return s.input.Bytes()[:min(s.input.Buffered(), maxChunkSize)] }
+
+// takeRequests moves the result of peekChunk to s.unsent.
 func (s *session) takeRequests() {
-	if requests := s.input.Bytes(); len(requests) > 0 {
+	if requests := s.peekChunk(); len(requests) > 0 {
 		s.readCount.Add(1)
 		s.unsent.append(requests)
 		s.input.Discard(len(requests))
@@ -44,11 +49,9 @@ func (s *session) takeRequests() {
 
 // uploadRequests returns an error only if the client's connection has failed, or has ended behind a delayed request. After a failed write,
 // a redirect may still be waiting to be read.
-func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor, consumedCount *atomic.Uint64) error {
+func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor) error {
+	defer monitor.unregister()
 	output := eventloop.Unwrap(gate)
-	if s.unsent.Len() > 0 {
-		s.unanswered.markSent()
-	}
 	writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes())
 	forwardInput := func() eventloop.Action {
 		if s.input.Buffered() == 0 {
@@ -61,16 +64,17 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *u
 			s.input.Discard(s.input.Buffered())
 			return eventloop.ReadMore
 		}
-		if monitor.isAbandoned(s.input.Buffered()) {
-			writeErr = errAbandoned
-			return eventloop.Stop
-		}
-		s.unsent.discardUpTo(consumedCount.Load())
-		s.unanswered.markSent()
-		_, writeErr = gate.Write(s.input.Bytes())
-		s.takeRequests()
-		if writeErr != nil || output.IsCongested() {
-			return eventloop.Stop
+		for s.input.Buffered() > 0 {
+			if monitor.isAbandoned(s.input.Buffered()) {
+				writeErr = errAbandoned
+				return eventloop.Stop
+			}
+			s.unsent.discardUpTo(monitor.consumedCount.Load())
+			_, writeErr = gate.Write(s.peekChunk())
+			s.takeRequests()
+			if writeErr != nil || output.IsCongested() {
+				return eventloop.Stop
+			}
 		}
 		return eventloop.ReadMore
 	}
@@ -89,6 +93,7 @@ func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *u
 		}
 	}
 	if errors.Is(writeErr, errAbandoned) {
+		_ = gate.Close()
 		return writeErr
 	}
 	return nil
@@ -108,10 +113,10 @@ func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, c
 		}
 	}()
 	forwardInput := func() eventloop.Action {
-		s.hasReceivedInput.Store(true)
 		for frame.Kind == gatewire.FrameReply {
 			input := reader.Bytes()
 			if size := min(frame.PayloadSize, len(input)); size > 0 {
+				s.hasReceivedInput.Store(true)
 				_, writeErr = s.client.Write(input[:size])
 				reader.Discard(size)
 				frame.PayloadSize -= size
@@ -124,12 +129,19 @@ func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, c
 				return eventloop.ReadMore
 			}
 			frame = gatewire.DecodeFrame(input)
+			if frame.Kind == gatewire.FrameUnanswered {
+				// A deposed primary sends these too, so they do not count as input.
+				s.countOpenStream()
+				frame = gatewire.Frame{Kind: gatewire.FrameReply}
+				reader.Discard(gatewire.FrameHeaderSize)
+				continue
+			}
+			s.hasReceivedInput.Store(true)
 			if frame.Kind != gatewire.FrameNextGate && frame.Kind != gatewire.FrameBaseState {
 				consumedCount.Store(max(consumedCount.Load(), frame.ConsumedCount))
 				hasAnswered.Store(true)
 			}
 			if frame.Kind == gatewire.FrameReply && frame.PayloadSize > 0 {
-				s.unanswered.markFinished()
 				if now := time.Now(); frame.ConsumedCount > answeredCount {
 					answeredCount, countedAt = frame.ConsumedCount, now
 				} else if now.Sub(countedAt) >= streamCountInterval {

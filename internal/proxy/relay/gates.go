@@ -48,6 +48,8 @@ type sharedConnection struct {
 	multiplexer *eventloop.Multiplexer
 	err         error
 	heardAt     atomic.Pointer[time.Time]
+	// uploads is the set of each *uploadMonitor whose client's close may be behind unread input.
+	uploads sync.Map
 }
 
 // prepareConnection starts to connect, unless there is a connection.
@@ -158,10 +160,10 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 		return
 	}
 	defer gate.Close()
-	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id}, nil)
+	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id, AcceptsPrompts: true}, nil)
 	isRetired := false
 	for heartbeat := []byte{0}; err == nil && r.ctx.Err() == nil && g.wasUsedWithin(unusedTimeout); _, err = gate.Write(heartbeat) {
-		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded) || err == nil && heartbeat[0] == gatewire.HeartbeatPrompt; {
 			if isRetired && shared.multiplexer.CountStreams() <= 1 {
 				return
 			}
@@ -177,14 +179,14 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 		}
 		shared.heardAt.Store(new(time.Now()))
 		// Even an urgent echo waits, so that a proxy which was paused first passes on the closes of its clients.
-		// The echoes of all connections share one wakeup of the process.
-		pause := max(retryInterval, clock.UntilTick(gatewire.HeartbeatInterval))
 		if heartbeat[0] == gatewire.HeartbeatUrgent {
-			pause = retryInterval
+			time.Sleep(retryInterval)
+			shared.checkUploads()
+			continue
 		}
-		// The gate sends nothing before the echo, so this read is a pause that ends with the connection.
-		_ = gate.SetReadDeadline(time.Now().Add(pause))
-		if _, err := gate.Read(heartbeat); !errors.Is(err, os.ErrDeadlineExceeded) {
+		// This read is a pause that ends with a prompt or with the connection. The echoes of all connections share one wakeup of the process.
+		_ = gate.SetReadDeadline(time.Now().Add(max(retryInterval, clock.UntilTick(gatewire.HeartbeatInterval))))
+		if _, err := gate.Read(heartbeat); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}

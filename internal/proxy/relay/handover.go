@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -64,6 +65,12 @@ func (s *session) sendToSuccessor() error {
 	client, isSocket := s.client.(syscall.Conn)
 	if s.Handover == nil || !isSocket {
 		return errors.ErrUnsupported
+	}
+	if size := s.unsent.Len() + s.input.Buffered(); size > maxReplaySize {
+		return fmt.Errorf("%d bytes of requests exceed the limit of %d bytes", size, maxReplaySize)
+	}
+	for s.input.Buffered() > 0 {
+		s.takeRequests()
 	}
 	if err := eventloop.Unwrap(s.client).Flush(); err != nil {
 		return err

@@ -52,7 +52,6 @@ type session struct {
 	clientName  string
 	// readCount stands for the calls of the session, whose requests the relay does not parse.
 	readCount   *atomic.Int64
-	unanswered  unansweredRequest
 	stripeIndex int
 	// isRefused is set once a request has been discarded.
 	isRefused bool
@@ -81,8 +80,6 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 		clientName: moved.ClientName, wasHeld: moved.HeldFor > 0,
 	}
 	s.readCount = r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, strings.TrimSuffix(r.Resource, inventory.ReadOnlySuffix))
-	s.unanswered.countCall = s.countOpenStream
-	defer s.unanswered.markFinished()
 	s.unconsumedSince = s.heldSince
 	s.connectedAt = time.Now().Add(-moved.Age)
 	s.stripeIndex = r.stripes.addSession()
@@ -231,7 +228,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
-	// Repeated attempts at one route would use up maxBacklogSize while the client still waits.
+	// Repeated attempts at one route would use up maxSpoolSize while the client still waits.
 	isDelayed := s.unsent.Len() > 0 && time.Since(s.unconsumedSince) > gatewire.AbandonAge
 	if isDelayed && route != s.lastRoute && !s.isRefused && !s.Table.Refusal.IsActive() {
 		s.readBacklog()
@@ -246,14 +243,14 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 		Purpose: gatewire.PurposeSession, Resource: s.Resource, RelayID: s.id, Route: route, Client: describeClient(s.client), WasHeld: wasHeld,
 		Transfer: gatewire.Transfer{State: s.state, HeldFor: time.Since(s.heldSince), ReconnectsAtOnce: s.unsent.Len() == 0, Pace: s.pace},
 	}
-	hello.Client.Age, hello.Client.KeepsBaseState = time.Since(s.connectedAt), true
+	hello.Client.Age, hello.Client.KeepsBaseState, hello.Client.CountsUnanswered = time.Since(s.connectedAt), true, true
 	// A gate without the base refuses the session, and the next attempt sends the whole state.
 	hello.OmitSuffix(s.baseState)
 	s.baseState = nil
 	var consumedCount atomic.Uint64
 	s.unsent.offset = 0
 	workers.Go(func() {
-		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared), &consumedCount) }); err != nil {
+		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared, &consumedCount)) }); err != nil {
 			cancel()
 		}
 	})
