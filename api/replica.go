@@ -54,6 +54,16 @@ type Reservations struct {
 	Sessions []ReservedSession `json:"sessions,omitempty"`
 	// StateDigests are the SHA-256 digests of the states of sessions that have logged in.
 	StateDigests [][]byte `json:"state_digests,omitempty"`
+	// Slots are the connections that all sessions will need.
+	Slots []SessionSlot `json:"slots,omitempty"`
+}
+
+// SessionSlot is the connection of one session.
+type SessionSlot struct {
+	// IDDigest is the SHA-256 digest of the session's ID.
+	IDDigest []byte `json:"id_digest"`
+	// Key identifies the connection limits that apply to the session.
+	Key []byte `json:"key"`
 }
 
 // ReservedSession is a session in Reservations.

@@ -7,16 +7,16 @@ import "siteshift.example/siteshift/internal/agent/gate/driver"
 // tryExemptFromHold reports whether the parked session may start its next transaction, for which the drain then waits.
 func (s *session) tryExemptFromHold(current *status) bool {
 	holder, canHoldLocks := s.protocol.(driver.LockHolder)
-	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.
-	isBlocking := s.gate.report.Load().isBlockedBy(s.stateErr)
-	if !canHoldLocks || s.server == nil || current.epoch != s.route.Epoch || !isBlocking && !holder.MayUnblockOthers(s.input.Bytes()) {
+	if !canHoldLocks || s.server == nil || current.epoch != s.route.Epoch {
 		return false
 	}
+	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.
+	isAwaited := s.gate.report.Load().isBlockedBy(s.stateErr) || holder.MayUnblockOthers(s.input.Bytes())
 	g := s.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	// Once no session is undrained, WaitDrained may have returned.
-	if g.drainingStatus != current || g.status.Load() != current || len(g.undrained) == 0 {
+	if g.drainingStatus != current || g.status.Load() != current || len(g.undrained) == 0 || !isAwaited && !g.nesting.takeSelection(s, current) {
 		return false
 	}
 	g.undrained[s] = struct{}{}

@@ -99,6 +99,7 @@ type Gate struct {
 	serverPorts  sync.Map
 	prepared     preparedServers
 	reservations reservationState
+	nesting      nestingResolver
 	// report is set from BeginHandoff to EndHandoff.
 	report  atomic.Pointer[handoffReport]
 	backlog atomic.Pointer[backlogQueue]
@@ -181,6 +182,7 @@ func (g *Gate) Hold(epoch domain.Epoch) {
 // WaitDrained returns once no transaction or command is in flight and the state of every session
 // has been captured. It fails if the gate is not holding.
 func (g *Gate) WaitDrained(ctx context.Context) error {
+	defer g.admitNestedTransactions(ctx)()
 	for {
 		g.mutex.Lock()
 		current, sessionCount, changed := g.status.Load(), len(g.undrained), g.drainChanged

@@ -2,28 +2,79 @@ package gate_test
 
 import (
 	"context"
-	"slices"
+	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestANewLoginAndTheSlotOfASessionThatMovesUnprepared(t *testing.T) {
+// moveUnprepared is a handoff without a preparation, or an evacuation if isLocal is set.
+func (f *fixture) moveUnprepared(isLocal bool) {
+	source, target, received := f.getPrimary(), f.gates[(f.epoch+1)%2], make(chan error, 2)
+	source.Hold(f.epoch)
+	require.NoError(f, source.WaitDrained(f.Context()))
+	require.NoError(f, source.SendReservations(f.Context(), isLocal, func(_ context.Context, sent api.Reservations) error {
+		received <- target.ReserveServers(sent)
+		return nil
+	}))
+	require.NoError(f, <-received)
+	source.DetachSessions()
+	f.switchPrimary()
+	target.ExtendClaimPeriod(testTimeout)
+}
+
+func TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		limit    string
+		settings []string
+	}{
+		"role":     {limit: "ALTER USER shop CONNECTION LIMIT 3"},
+		"database": {limit: "ALTER DATABASE shop CONNECTION LIMIT 3"},
+		"server":   {settings: []string{"max_connections=16"}},
+	} {
+		for _, isLocal := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", local=", isLocal), func(t *testing.T) {
+				t.Parallel()
+				server := testserver.StartPostgres(t, test.settings...)
+				// Unlike the agent's pool, that of the fixture would take further slots of the clients.
+				config := buildPostgresConfig(t, &testserver.Postgres{Server: server.Server, SocketURL: server.SocketURL + "&pool_max_conns=1"})
+				f := postgresFixture{server: server, fixture: startFixture(t, config)}
+				f.connectDirectly("CREATE USER shop PASSWORD 'pw'", "CREATE DATABASE shop", test.limit)
+				url := strings.Replace(f.getURL("shop", "pw"), "/postgres?", "/shop?", 1)
+				fillSlots := func() (connections []*pgx.Conn) {
+					for {
+						connection, err := pgx.Connect(t.Context(), url)
+						if err != nil {
+							requireSQLState(t, err, "53300")
+							return connections
+						}
+						t.Cleanup(func() { _ = connection.Close(context.Background()) })
+						connections = append(connections, connection)
+					}
+				}
+				idle := fillSlots()
+				f.moveUnprepared(isLocal)
+				fillSlots()
+				for _, connection := range idle {
+					require.NoError(t, f.execute(connection, "SELECT"))
+				}
+			})
+		}
+	}
+}
+
+func TestANewLoginDoesNotWaitForMovedSessionsWhileSlotsAreFree(t *testing.T) {
 	t.Parallel()
 	f := startPostgresFixture(t, testserver.StartPostgres(t))
 	f.connectDirectly("CREATE USER shop PASSWORD 'pw' CONNECTION LIMIT 1")
-	idle := f.connectTo(f.getURL("shop", "pw"))
-	// The idle session connects after 1 s or more, and may win one round on a slow host.
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
-		f.handOff()
-		if rival, err := pgx.Connect(t.Context(), f.getURL("shop", "pw")); err == nil {
-			t.Cleanup(func() { _ = rival.Close(context.Background()) })
-			break
-		}
-	}
-	knownbug.Expect(t, "D2", slices.Contains(exchangeQuery(idle, "SELECT"), "57P03"), "a new login has taken the slot of an idle session")
+	absent := f.connect()
+	f.moveUnprepared(true)
+	require.NoError(t, absent.PgConn().Conn().Close())
+	f.connectTo(f.getURL("shop", "pw"), "SELECT")
 }

@@ -25,8 +25,6 @@ const (
 	// reservedLifetime how long a reserved one does. That one's proxy is then taken for dead.
 	unclaimedLifetime = 10 * time.Second
 	reservedLifetime  = 5 * time.Minute
-	// fullServerRetryDelay separates the attempts of a login that waits for the end of claimPeriod.
-	fullServerRetryDelay = 200 * time.Millisecond
 )
 
 var errNotReserved = errors.New("its locks or subscriptions were not kept for it")
@@ -43,6 +41,7 @@ type preparedServers struct {
 	baseStates sync.Map
 	// claimDeadline is the time by which the live sessions have claimed their entries.
 	claimDeadline atomic.Pointer[time.Time]
+	slots         slotLedger
 }
 
 // preparedServer is the connection of one session.
@@ -309,11 +308,13 @@ func (p *preparedServers) beginClaimPeriod(duration time.Duration) {
 	p.claimDeadline.Store(new(time.Now().Add(duration)))
 }
 
-// awaitsClaims reports whether an entry may belong to a session that is still idle at its proxy.
-func (p *preparedServers) awaitsClaims() bool {
+func (p *preparedServers) isInClaimPeriod() bool {
 	deadline := p.claimDeadline.Load()
-	return deadline != nil && time.Now().Before(*deadline) && len(p.listEntries()) > 0
+	return deadline != nil && time.Now().Before(*deadline)
 }
+
+// awaitsClaims reports whether an entry may belong to a session that is still idle at its proxy.
+func (p *preparedServers) awaitsClaims() bool { return p.isInClaimPeriod() && len(p.listEntries()) > 0 }
 
 // closeOneServer reports whether there was a connection without a reservation to close.
 func (p *preparedServers) closeOneServer() bool {
@@ -326,13 +327,17 @@ func (p *preparedServers) closeOneServer() bool {
 	return false
 }
 
-// connectServer gives the session a server connection with its state up to stage. A full server makes room by
-// losing a prepared connection, whose client may have left.
+// connectServer gives the session a server connection with its state up to stage.
 func (s *session) connectServer(current *status, stage driver.Stage) error {
 	preparer, canPrepare := s.protocol.(driver.Preparer)
 	if !canPrepare {
 		return s.protocol.Restore(s.newDialer(current))
 	}
+	return s.connectWithinLimits(func() error { return s.claimOrConnect(preparer, current, stage) })
+}
+
+// claimOrConnect prefers the session's prepared connection. A full server makes room by losing another, whose client may have left.
+func (s *session) claimOrConnect(preparer driver.Preparer, current *status, stage driver.Stage) error {
 	entry := s.gate.prepared.findEntry(preparer.GetID())
 	placeholder := s.gate.prepared.takePlaceholder(entry)
 	switch {
@@ -350,11 +355,7 @@ func (s *session) connectServer(current *status, stage driver.Stage) error {
 			return preparer.ApplyState(s.server, stage)
 		}
 		if errors.Is(err, driver.ErrServerFull) && preparer.GetID() == "" && s.gate.prepared.awaitsClaims() {
-			select {
-			case <-s.wakeup:
-			case <-time.After(fullServerRetryDelay):
-			}
-			return fmt.Errorf("%w: its free connection slots are kept for sessions that have moved", driver.ErrServerUnavailable)
+			return s.awaitClaims()
 		}
 		if !errors.Is(err, driver.ErrServerFull) || !s.gate.prepared.closeOneServer() {
 			return err

@@ -60,16 +60,25 @@ func (g *Gate) SendReservations(ctx context.Context, addsDigests bool, send func
 	if addsDigests {
 		digests = g.listStateDigests(ctx)
 	}
-	if len(reserved)+len(digests) == 0 || ctx.Err() != nil {
+	slots := g.listSlots()
+	if len(reserved)+len(digests)+len(slots) == 0 || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	sequence := time.Now().UnixNano()
-	g.SetRevocation(func() {
+	reservations := api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence, Sessions: reserved, StateDigests: digests, Slots: slots}
+	sendDetached := func(reservations api.Reservations) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), serverTimeout)
 		defer cancel()
-		_ = send(ctx, api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence + 1}) // They expire otherwise.
+		_ = send(ctx, reservations) // Reservations expire without a revocation, and slots only decide who gets an error.
+	}
+	if len(reserved)+len(digests) == 0 {
+		go sendDetached(reservations) // The slots cross the link during the seal.
+		return nil
+	}
+	g.SetRevocation(func() {
+		sendDetached(api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence + 1})
 	})
-	err := send(ctx, api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence, Sessions: reserved, StateDigests: digests})
+	err := send(ctx, reservations)
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -201,6 +210,7 @@ func (g *Gate) ReserveServers(reservations api.Reservations) error {
 	r.epoch, r.sequence = reservations.Epoch, reservations.Sequence
 	g.releaseReservations()
 	r.digests.Store(&reservations.StateDigests)
+	g.prepared.expectSessions(reservations.Slots)
 	var tasks errgroup.Group
 	for _, reserved := range reservations.Sessions {
 		tasks.Go(func() error { return g.prepareServer(reserved, driver.StageReserved) })

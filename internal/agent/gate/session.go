@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/panics"
@@ -59,6 +60,8 @@ type session struct {
 	taskSlot chan struct{}
 	// needsReservation describes the last capture.
 	needsReservation atomic.Bool
+	// slot is set once the session has had a server connection that counts against a limit.
+	slot atomic.Pointer[api.SessionSlot]
 	// hasArrivedIdle is set if the proxy has continued the session without a request.
 	hasArrivedIdle bool
 	// isCaptureStale is set once a reload or a changed default can have outdated encodedState.

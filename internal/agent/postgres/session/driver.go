@@ -37,6 +37,7 @@ type Driver struct {
 	surveys       coalesce.Group[survey]
 	defaultReads  coalesce.Group[[]scopedDefault]
 	settingReads  coalesce.Group[[]serverSetting]
+	limitReads    coalesce.Group[[]connectionLimit]
 	layouts       layoutCache
 	latestProcess atomic.Pointer[processOrigin]
 	preloaded     atomic.Pointer[postmasterLibraries]
