@@ -215,6 +215,8 @@ type Status struct {
 	// Batches are in plan order, and Resources in inventory order.
 	Batches   []BatchStatus    `json:"batches"`
 	Resources []ResourceStatus `json:"resources"`
+	// Stages is set if the inventory replaces the default ones.
+	Stages []domain.Weight `json:"stages,omitempty"`
 	// Problems lists what needs an operator, worst first.
 	Problems []Problem `json:"problems"`
 	// Sites has the source site, unless that is closed, and then the target site.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/rollout"
 )
 
 func newBatchCommand(output *printer) *cobra.Command {
@@ -29,7 +29,7 @@ func newBatchCommand(output *printer) *cobra.Command {
 
 func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWeight string, weights ...string) *cobra.Command {
 	var percentage string
-	weightUsage := fmt.Sprintf("final weight: %s (default: %s)", english.WordSeries(weights, "or"), defaultWeight)
+	weightUsage := fmt.Sprintf("final weight: %s, unless analysis.stages has others (default: %s)", english.WordSeries(weights, "or"), defaultWeight)
 	command := &cobra.Command{
 		Use:   string(order.Kind) + " BATCH",
 		Short: summary,
@@ -39,11 +39,13 @@ func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWe
 				return nil
 			}
 			weight, err := strconv.Atoi(strings.TrimSuffix(percentage, "%"))
-			if err != nil {
+			// The control node knows the stages.
+			isPossible := weight > 0 && weight < 100 || slices.Contains(weights, strconv.Itoa(weight))
+			if err != nil || !isPossible {
 				return fmt.Errorf("--to is %q, expected the %s", percentage, weightUsage)
 			}
 			order.Weight = new(domain.Weight(weight))
-			return rollout.CheckWeight(order.Kind, *order.Weight)
+			return nil
 		},
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			order.Batch = arguments[0]

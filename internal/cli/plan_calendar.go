@@ -62,6 +62,13 @@ func formatBatchTimes(batch planner.ScheduledBatch) (cells []string) {
 	return cells
 }
 
+func formatStages(calendar *planner.Calendar, format string) (headings []string) {
+	for _, weight := range calendar.Stages {
+		headings = append(headings, fmt.Sprintf(format, weight))
+	}
+	return headings
+}
+
 // escapeFormula keeps a spreadsheet from evaluating a name.
 func escapeFormula(name string) string {
 	if strings.IndexAny(name, "=+-@\t\r") == 0 {
@@ -71,9 +78,8 @@ func escapeFormula(name string) string {
 }
 
 func writeCalendarFile(path string, calendar *planner.Calendar, movedCount int) error {
-	rows := [][]string{{
-		"position", "batch", "member", "kind", "owner", "seeding_start_utc", "seeding_end_utc", "weight_5_utc", "weight_20_utc", "weight_100_utc", "end_utc",
-	}}
+	leadingColumns := []string{"position", "batch", "member", "kind", "owner", "seeding_start_utc", "seeding_end_utc"}
+	rows := [][]string{slices.Concat(leadingColumns, formatStages(calendar, "weight_%d_utc"), []string{"end_utc"})}
 	for index, batch := range calendar.Batches {
 		position := strconv.Itoa(movedCount + index + 1)
 		for _, member := range batch.Members {
@@ -94,7 +100,7 @@ func formatDays(duration time.Duration) string { return fmt.Sprintf("%.1f days",
 
 func (r calendarReport) writeText(writer io.Writer) {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "BATCH\tDATA\tSEEDING FROM\tUNTIL\t5%\t20%\t100%\tEND")
+	fmt.Fprintf(table, "BATCH\tDATA\tSEEDING FROM\tUNTIL\t%s\tEND\n", strings.Join(formatStages(r.Calendar, "%d%%"), "\t"))
 	for _, batch := range r.Batches {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", batch.Name, humanize.Bytes(uint64(batch.ByteCount)), strings.Join(formatBatchTimes(batch), "\t"))
 	}

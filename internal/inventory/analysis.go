@@ -7,10 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // Analysis configures the checks around each weight change.
 type Analysis struct {
+	// Stages are the weights through which a batch moves. The default is 5, 20 and 100.
+	Stages []domain.Weight `yaml:"stages,omitempty"`
 	// Soak is the shortest time for which a stage is observed. The default is 1 minute.
 	Soak time.Duration `yaml:"soak,omitempty"`
 	// Watch is the time for which a batch is observed at weight 100. The default is Soak.
@@ -59,6 +63,7 @@ type Query struct {
 const maxQueryCount = 32
 
 func (v *validator) checkAnalysis() {
+	v.checkStages()
 	analysis := v.inv.Analysis
 	durations := map[string]time.Duration{
 		"soak": analysis.Soak, "watch": analysis.Watch, "max_trial_duration": analysis.MaxTrialDuration,

@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// HookStages lists the points of an advance at which a hook can run, in order.
-var HookStages = []string{"before_5", "after_5", "before_20", "after_20", "before_100", "after_100"}
-
 // Hook is work that accompanies a stage of a batch.
 type Hook struct {
 	Name  string `yaml:"name"`
@@ -75,7 +72,7 @@ func (v *validator) checkHooks() {
 	for index, hook := range v.inv.Hooks {
 		field := fmt.Sprintf("hooks[%d]", index)
 		v.checkName(field+".name", "hooks", hook.Name)
-		v.checkValue(field+".stage", hook.Stage, slices.Contains(HookStages, hook.Stage), fmt.Sprintf("one of %v", HookStages))
+		v.checkValue(field+".stage", hook.Stage, slices.Contains(v.inv.ListHookStages(), hook.Stage), fmt.Sprintf("one of %v", v.inv.ListHookStages()))
 		v.checkValue(field+".timeout", hook.Timeout.String(), hook.Timeout >= 0 && hook.Timeout <= maxHookTimeout, "a positive duration of at most 1h")
 		v.checkAction(field+".run", hook.Run)
 		if hook.Undo != nil {

@@ -106,6 +106,7 @@ func readFile(path string, previous previousPlacement) (*validator, error) {
 		return nil, fmt.Errorf("%s: format_version is %d, but this build reads version %d", path, inv.FormatVersion, FormatVersion)
 	}
 	v := newValidator(inv, path)
+	v.checkStages() // The planner reads them too.
 	v.expandPatterns()
 	if len(v.problems) == 0 {
 		v.placeReplicas(previous)

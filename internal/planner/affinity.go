@@ -66,7 +66,7 @@ func (m *Model) ChooseAffinity(batches []domain.Batch) ([]domain.AffinityRule, e
 				limits[index] = limits[index].raiseTo(cohortCost{budget, budget}).raiseTo(r.replayFirstBucket(&m.routes[index]))
 			}
 		}
-		r.weights[batch] = stageWeights[0]
+		r.weights[batch] = r.inventory.GetStages()[0]
 		// A rule for one route can add crossings to another. Rules are only added, so this ends.
 		for isChanged := true; isChanged; {
 			isChanged = false

@@ -23,6 +23,7 @@ const (
 
 // Calendar gives the earliest dates at which the batches of a plan can move.
 type Calendar struct {
+	Stages  []domain.Weight  `json:"stages"`
 	Batches []ScheduledBatch `json:"batches"`
 	End     time.Time        `json:"end"`
 	// Deadline is the end of the last allowed day. MissesDeadline is false without one.
@@ -39,7 +40,7 @@ type ScheduledBatch struct {
 	ByteCount    int64             `json:"byte_count"`
 	SeedingStart time.Time         `json:"seeding_start"`
 	SeedingEnd   time.Time         `json:"seeding_end"`
-	// StepTimes are the times of the steps to 5%, 20% and 100%. End follows the soak at 100%.
+	// StepTimes are the times of the steps to Calendar.Stages. End follows the soak at 100%.
 	StepTimes []time.Time `json:"step_times"`
 	End       time.Time   `json:"end"`
 }
@@ -78,7 +79,7 @@ func (m *Model) SchedulePlan(plan domain.Plan, movedCount int, now time.Time) (*
 	if s.settings.Start.GetStart().After(start) {
 		start = s.settings.Start.GetStart()
 	}
-	calendar := &Calendar{End: start}
+	calendar := &Calendar{Stages: m.inventory.GetStages(), End: start}
 	if err := s.addBatches(calendar, plan, movedCount); err != nil {
 		return nil, err
 	}
@@ -162,7 +163,7 @@ func (s *scheduler) addBatches(calendar *Calendar, plan domain.Plan, movedCount 
 			continue
 		}
 		// The copy may run in any state before the batch's first step.
-		for _, state := range states[movedCount*len(stageWeights) : index*len(stageWeights)+1] {
+		for _, state := range states[movedCount*len(calendar.Stages) : index*len(calendar.Stages)+1] {
 			callRate = max(callRate, domain.Bandwidth(state.LinkBytesPerSecond*8))
 		}
 		duration, err := s.computeCopyDuration(scheduled.ByteCount, replicationRate, callRate)
@@ -172,7 +173,7 @@ func (s *scheduler) addBatches(calendar *Calendar, plan domain.Plan, movedCount 
 		scheduled.SeedingStart, scheduled.SeedingEnd = seedingEnd, seedingEnd.Add(duration)
 		seedingEnd = scheduled.SeedingEnd
 		scheduled.End = slices.MaxFunc([]time.Time{seedingEnd, calendar.End}, time.Time.Compare)
-		for _, weight := range stageWeights {
+		for _, weight := range calendar.Stages {
 			stepTime := s.skipFreezes(scheduled.End)
 			scheduled.StepTimes = append(scheduled.StepTimes, stepTime)
 			scheduled.End = stepTime.Add(s.getSoak(weight))
@@ -236,7 +237,7 @@ func (s *scheduler) skipFreezes(earliest time.Time) time.Time {
 func (c *Calendar) addDegradedPeriods(routes []DegradedRoute, start time.Time) {
 	stateTimes := map[string]time.Time{}
 	for _, batch := range c.Batches {
-		for index, weight := range stageWeights {
+		for index, weight := range c.Stages {
 			stateTimes[formatStateName(batch.Name, weight)] = batch.StepTimes[index]
 		}
 	}

@@ -3,17 +3,25 @@ package planner
 import (
 	"fmt"
 	"html"
+	"slices"
+	"strconv"
 	"strings"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // The geometry of the picture, in pixels.
 const (
 	pictureWidth = 1100
 	headerHeight = 50
-	rowHeight    = 56
-	textLeft     = 150
-	barLeft      = 700
-	barWidth     = 300
+	// A row has rowPadding and one barSpacing for each stage.
+	rowPadding = 11
+	barSpacing = 15
+	textLeft   = 150
+	barLeft    = 700
+	barWidth   = 300
+	// minBarCount leaves room for the text of a row.
+	minBarCount = 3
 	// maxMembersLength is the number of characters of member names that fit in a row.
 	maxMembersLength = 80
 )
@@ -22,6 +30,8 @@ const (
 // each weight, and arcs to the batches with which it has the costliest crossings.
 func DrawPlan(plan *Plan) string {
 	var svg strings.Builder
+	stages := listStages(plan.States)
+	rowHeight := rowPadding + barSpacing*max(len(stages), minBarCount)
 	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">
 <rect width="100%%" height="100%%" fill="white"/>
 <text x="10" y="30">Crossings</text><text x="%d" y="30">Batches, in order</text>
@@ -43,9 +53,9 @@ func DrawPlan(plan *Plan) string {
 				"\n",
 			html.EscapeString(members), textLeft-6, top, pictureWidth-textLeft, rowHeight-4, textLeft, top+20,
 			index+1, html.EscapeString(batch.Name), len(batch.Members), top+38, html.EscapeString(shown))
-		for stage, weight := range stageWeights {
+		for stage, weight := range stages {
 			state, found := states[formatStateName(batch.Name, weight)]
-			if y := top + 5 + 15*stage; found {
+			if y := top + 5 + barSpacing*stage; found {
 				fmt.Fprintf(&svg,
 					`<text x="%d" y="%d" text-anchor="end">%d%%</text><rect x="%d" y="%d" width="%.1f" height="12" fill="#f0b66b"/><rect x="%[4]d" y="%[5]d" width="%.1[7]f" height="12" fill="#1f5fa8"/><text x="%d" y="%[2]d">%.1[9]f / %.1f ms</text>`+
 						"\n",
@@ -65,4 +75,15 @@ func DrawPlan(plan *Plan) string {
 		}
 	}
 	return svg.String() + "</svg>\n"
+}
+
+// listStages returns the weights in the names of states, in ascending order.
+func listStages(states []State) (stages []domain.Weight) {
+	for _, state := range states {
+		if weight, err := strconv.Atoi(state.Name[strings.LastIndex(state.Name, "@")+1:]); err == nil {
+			stages = append(stages, domain.Weight(weight))
+		}
+	}
+	slices.Sort(stages)
+	return slices.Compact(stages)
 }

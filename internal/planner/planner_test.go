@@ -22,6 +22,8 @@ import (
 	"siteshift.example/siteshift/internal/planner/callgraph/tracetest"
 )
 
+const defaultStageCount = 3
+
 const gatewayInventory = "services: [{name: gateway, runs_at_both_sites: true}]\n"
 
 var shopTraces = []string{
@@ -162,7 +164,7 @@ func TestIncrementalCostsEqualRecomputedAndPredictedCosts(t *testing.T) {
 			plan, err := model.completePlan(p.listBatches(a.batchOf), Options{})
 			require.NoError(t, err)
 			var worstMean float64
-			for index := 0; index < len(plan.States); index += len(stageWeights) {
+			for index := 0; index < len(plan.States); index += defaultStageCount {
 				worstMean = max(worstMean, plan.States[index].MeanMilliseconds)
 			}
 			require.InDelta(t, worstMean, 10*slices.Max(a.means), 0.002)
@@ -413,4 +415,10 @@ func TestARouteThatNoTemplateExpressesPinsItsWholeService(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, []domain.AffinityRule{{Service: "shop", Operation: expectedOperation, Store: "orders-db"}}, rules, route)
 	}
+}
+
+func TestAPlanAndItsPictureHaveTheInventorysStages(t *testing.T) {
+	plan := requirePlan(t, 1, "analysis: {stages: [1, 10, 50, 100]}", "cart(tax)")
+	require.Equal(t, []domain.Weight{1, 10, 50, 100}, listStages(plan.States))
+	require.Contains(t, DrawPlan(plan), ">50%<")
 }

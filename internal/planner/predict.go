@@ -18,8 +18,6 @@ const (
 	ingressName           = "(ingress)"
 )
 
-var stageWeights = []domain.Weight{5, 20, fullWeight}
-
 // Prediction is what a plan costs. Every latency is in addition to that of a request that crosses
 // no link.
 type Prediction struct {
@@ -156,7 +154,7 @@ func (r *replayer) replayStates(plan domain.Plan) iter.Seq2[string, []routeResul
 			return
 		}
 		for batchIndex, batch := range plan.Batches {
-			for _, weight := range stageWeights {
+			for _, weight := range r.inventory.GetStages() {
 				r.weights[batchIndex] = weight
 				for _, index := range r.batchRoutes[batchIndex] {
 					results[index] = r.measureRoute(index)

@@ -109,7 +109,7 @@ func TestAnnealingFindsTheOrderOfAChainOfTeams(t *testing.T) {
 	// Without its last route, the ring of teams is a chain, and every state cuts one call.
 	plan := requirePlan(t, 3, "", trees[:len(trees)-1]...)
 	require.Len(t, plan.Batches, 12)
-	for index := len(stageWeights); index < len(plan.States)-1; index += len(stageWeights) {
+	for index := defaultStageCount; index < len(plan.States)-1; index += defaultStageCount {
 		assert.InDelta(t, 10.0/23, plan.States[index].MeanMilliseconds, 0.001)
 	}
 }

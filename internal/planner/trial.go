@@ -26,7 +26,7 @@ func (m *Model) predictTrialCosts(plan domain.Plan) ([]domain.TrialCost, error) 
 	}
 	totals := make([]trialTotals, len(plan.Affinity))
 	for batch := range int32(len(plan.Batches)) {
-		r.weights[batch], r.trialBatch = stageWeights[0], batch
+		r.weights[batch], r.trialBatch = r.inventory.GetStages()[0], batch
 		for _, index := range r.batchRoutes[batch] {
 			r.addTrialCalls(&m.routes[index], totals)
 		}
@@ -108,7 +108,7 @@ func (m *Model) measureCoverage(plan domain.Plan) (coverage Coverage, err error)
 		}
 	}
 	for batch := range int32(len(plan.Batches)) {
-		r.weights[batch] = stageWeights[0]
+		r.weights[batch] = r.inventory.GetStages()[0]
 		for _, index := range r.batchRoutes[batch] {
 			for _, tree := range m.routes[index].trees {
 				visitCall(tree.Calls, batch, noNode, false, tree.Share*m.routes[index].rate)

@@ -89,10 +89,10 @@ func (c *change) startNextStage(operation *Operation) {
 	isCutoverDue := *command.Weight == fullWeight && (batch.Weight < fullWeight || operation.Generation == 0)
 	c.collectAcknowledgements(operation)
 	isRouted := len(operation.Result.UnroutedSites) == 0
-	switch next := getNextStage(batch.Weight); {
+	switch next := c.getNextStage(batch.Weight); {
 	case batch.Weight == fullWeight && !operation.HasAwaitedJobs && len(c.describeMovingJobs(command.Batch)) > 0:
 		c.enterPhase(operation, PhaseJobs)
-	case isRouted && c.enterHooksIfDue(operation, getHookLevel(batch.Weight)):
+	case isRouted && c.enterHooksIfDue(operation, c.getHookLevel(batch.Weight)):
 	case batch.NeedsAnalysis:
 		c.enterPhase(operation, PhaseAnalysis)
 		c.logEvent(operation, "analyzing the traffic at weight %d for at least %s", batch.Weight, c.getSoak(batch.Weight))
@@ -104,7 +104,7 @@ func (c *change) startNextStage(operation *Operation) {
 		c.enterPhase(operation, PhasePaused)
 	case c.needsDriftCheck(operation):
 		c.enterPhase(operation, PhaseDriftCheck)
-	case c.enterHooksIfDue(operation, getHookLevel(next)-1):
+	case c.enterHooksIfDue(operation, c.getHookLevel(next)-1):
 	case c.needsReadinessCheck(operation):
 		operation.RoutedVersion = c.getNextVersion()
 		c.enterPhase(operation, PhaseReadiness)

@@ -86,7 +86,7 @@ func (c *change) sumStrata(batchName string) api.Strata {
 func (c *change) lacksEvidence(operation *Operation) bool {
 	name := operation.Command.Batch
 	weight := c.state.Batches[name].Weight
-	if weight >= *operation.Command.Weight || !isLastStageBeforeCutover(weight) || operation.AnalyzedWeight >= weight {
+	if weight >= *operation.Command.Weight || !c.isLastStageBeforeCutover(weight) || operation.AnalyzedWeight >= weight {
 		return false
 	}
 	return c.hasRoutedServices(name) && c.sumTraffic(name).Source.RequestCount < c.getMinRequestCount() || c.lacksTrial(name)
@@ -154,7 +154,7 @@ func (c *change) analyzeBatch(operation *Operation) (api.Analysis, canary.TrialR
 	weight, strata, limits := c.state.Batches[name].Weight, c.sumStrata(name), c.computeLimits()
 	if c.hasLostBaseline(operation) {
 		const format = "no calls of the source site are stored to compare with; run %s to collect them"
-		check := buildCheck("sample", "", []string{fmt.Sprintf(format, describeCommand(api.Command{Kind: api.CommandRollback, Batch: name, Weight: new(domain.Weight(20))}))})
+		check := buildCheck("sample", "", []string{fmt.Sprintf(format, describeCommand(api.Command{Kind: api.CommandRollback, Batch: name, Weight: new(c.getLastStageBeforeCutover())}))})
 		return api.Analysis{Weight: weight, Verdict: check.Verdict, Basis: check.Detail, Checks: []api.Check{check}}, canary.TrialResult{}
 	}
 	if weight == fullWeight {

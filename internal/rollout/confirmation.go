@@ -88,8 +88,8 @@ func (c *change) submitConfirmation(command api.Command) error {
 		if _, isPlanned := c.state.Batches[name]; !isPlanned && (weight > 0 || !slices.Contains(c.listUnplannedBatches(), name)) {
 			return fmt.Errorf("batch %q is not in the plan; if the plan has changed since the backups, run `siteshift apply` first", name)
 		}
-		if !slices.Contains(stages, weight) {
-			return fmt.Errorf("the weight of batch %s is %d, expected one of %v", name, weight, stages)
+		if !slices.Contains(c.listWeights(), weight) {
+			return fmt.Errorf("the weight of batch %s is %d, expected one of %v", name, weight, c.listWeights())
 		}
 	}
 	missing := slices.DeleteFunc(append(c.listUnconfirmedBatches(), c.listUnplannedBatches()...), func(name string) bool { return slices.Contains(names, name) })

@@ -39,7 +39,7 @@ func (m Machine) GetDriftCheck(site SiteState) (check DriftCheck, found bool) {
 	weight := site.Migration.Batches[command.Batch].Weight
 	return DriftCheck{
 		ID: StepID{command.ID, weight}, Plan: site.Migration.Plan.ApplyCorrections(site.Migration.Affinity), Weights: site.GetWeights(), Batch: command.Batch,
-		Stages: stages[slices.Index(stages, weight)+1 : slices.Index(stages, *command.Weight)+1],
+		Stages: m.Inventory.GetStages()[m.countReachedStages(weight):m.countReachedStages(*command.Weight)],
 	}, true
 }
 
@@ -63,7 +63,7 @@ func (c *change) stepDriftCheck(operation *Operation) {
 	for _, warning := range result.Warnings {
 		addWarning(operation, warning)
 	}
-	operation.CheckedWeight = getNextStage(weight)
+	operation.CheckedWeight = c.getNextStage(weight)
 	if result.Reason != "" {
 		c.stopOperation(operation, result.Reason, "run `siteshift plan @cluster`, review and apply the new plan, and repeat the command")
 		return

@@ -110,8 +110,8 @@ func (p *projector) projectCommand(command api.Command) (projection Projection) 
 		addWeightStep(min(initial, *command.Weight), p.Inventory.SourceSite, p.listBatchResources(command.Batch)...)
 	default:
 		final := p.resolveAdvanceWeight(command)
-		for _, stage := range stages[:len(stages)-1] {
-			if initial < stage && stage <= final {
+		for _, stage := range p.Inventory.GetStages() {
+			if initial < stage && stage <= final && stage < fullWeight {
 				addWeightStep(stage, "")
 			}
 		}

@@ -74,23 +74,24 @@ func (m Machine) ListHookCalls(state State, termID string) (calls []DueHookCall)
 			hook, _ := m.Inventory.FindHook(hooks.Call.Hook)
 			operation := state.findBatchOperation(hooks.Call.Batch)
 			isNeeded := hooks.Call.IsUndo || operation != nil && operation.Phase == PhaseHooks ||
-				isWithinLevel(hook, getHookLevel(state.Batches[hooks.Call.Batch].Weight))
+				m.isWithinLevel(hook, m.getHookLevel(state.Batches[hooks.Call.Batch].Weight))
 			calls = append(calls, DueHookCall{HookCall: hooks.Call, Deadline: hooks.Deadline, IsCancelled: !isNeeded && hook.Run.URL == ""})
 		}
 	}
 	return calls
 }
 
-// getHookLevel returns the number of inventory.HookStages that a batch at weight has passed.
-func getHookLevel(weight domain.Weight) int { return 2 * slices.Index(stages, weight) }
+// getHookLevel returns the number of hook stages that a batch at weight has passed.
+func (m Machine) getHookLevel(weight domain.Weight) int { return 2 * m.countReachedStages(weight) }
 
-func isWithinLevel(hook inventory.Hook, level int) bool {
-	return slices.Index(inventory.HookStages, hook.Stage) < level
+func (m Machine) isWithinLevel(hook inventory.Hook, level int) bool {
+	return slices.Index(m.Inventory.ListHookStages(), hook.Stage) < level
 }
 
 // findDueHook returns the first hook of a batch, up to level, whose run has not succeeded.
 func (c *change) findDueHook(batchName string, level int) (due inventory.Hook, found bool) {
-	for _, stage := range inventory.HookStages[:level] {
+	hookStages := c.Inventory.ListHookStages()
+	for _, stage := range hookStages[:min(level, len(hookStages))] {
 		for _, hook := range c.Inventory.Hooks {
 			if hook.Stage == stage && (hook.Member == "" || c.findBatchOf(hook.Member) == batchName) &&
 				!slices.ContainsFunc(c.state.Hooks[batchName].Applied, func(applied AppliedHook) bool { return applied.Name == hook.Name && applied.IsDone }) {
@@ -131,13 +132,13 @@ func (s State) findBatchOperation(batchName string) *Operation {
 
 // findDueUndo returns the index of the last applied hook that the batch no longer needs, or -1.
 func (c *change) findDueUndo(batchName string) int {
-	level, advanceLevel := getHookLevel(c.state.Batches[batchName].Weight), 0
+	level, advanceLevel := c.getHookLevel(c.state.Batches[batchName].Weight), 0
 	if operation := c.state.findBatchOperation(batchName); operation != nil && operation.Phase != PhaseReturn {
 		advanceLevel = operation.HookLevel
 	}
 	for index, applied := range slices.Backward(c.state.Hooks[batchName].Applied) {
 		hook, found := c.Inventory.FindHook(applied.Name)
-		if !found || !isWithinLevel(hook, advanceLevel) && (!applied.IsDone || !isWithinLevel(hook, level)) {
+		if !found || !c.isWithinLevel(hook, advanceLevel) && (!applied.IsDone || !c.isWithinLevel(hook, level)) {
 			return index
 		}
 	}

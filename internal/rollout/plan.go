@@ -170,7 +170,7 @@ func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory)
 			}
 		}
 	}
-	return problems
+	return append(problems, m.checkStageChange(site.Migration, next)...)
 }
 
 func listMembers(plan *domain.Plan, batchName string) []string {

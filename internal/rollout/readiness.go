@@ -27,7 +27,7 @@ func (c *change) getNextStepWeight(operation *Operation) domain.Weight {
 	case command.DryRun:
 		return *command.Weight
 	default:
-		return getNextStage(c.state.Batches[command.Batch].Weight)
+		return c.getNextStage(c.state.Batches[command.Batch].Weight)
 	}
 }
 

@@ -117,7 +117,7 @@ func (c *modelCluster) submitRandomCommand(site domain.Site, weightLimits map[st
 			delete(weightLimits, batch)
 		}
 	case draw < 8:
-		command := buildRollback(batch, stages[c.random.IntN(3)])
+		command := buildRollback(batch, []domain.Weight{0, 5, 20}[c.random.IntN(3)])
 		isRaising := *command.Weight > c.sites[c.getHomeSite()].state.GetWeights()[batch]
 		command.ID = c.submitCommand(site, command)
 		require.LessOrEqual(c.t, c.sites[site].state.GetWeights()[batch], *command.Weight, "routing is restored at once")

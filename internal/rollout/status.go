@@ -20,6 +20,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	c := m.beginChange(site, observation)
 	status := api.Status{
 		Batches: []api.BatchStatus{}, Resources: []api.ResourceStatus{}, Site: m.Site, HomeSite: m.GetHomeSite(*c.state), IsLinkUp: c.isLinkUp(), Mode: c.state.Mode,
+		Stages: m.Inventory.Analysis.Stages,
 	}
 	status.IsSourceRefusing, status.IsFinalized, status.AbortID = site.IsSourceRefusing(), c.state.IsFinalized, c.state.AbortID
 	for _, job := range m.Inventory.Jobs {
@@ -126,7 +127,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	case !c.isLinkUp():
 		status.NextAction = "restore the link, or run " + describeCommand(buildSettlingCommand(name, 0))
 	case status.NextAction == "" && weight < fullWeight:
-		status.NextAction = "run " + describeCommand(api.Command{Kind: api.CommandAdvance, Batch: name, Weight: new(getNextStage(weight))})
+		status.NextAction = "run " + describeCommand(api.Command{Kind: api.CommandAdvance, Batch: name, Weight: new(c.getNextStage(weight))})
 	}
 	return status
 }

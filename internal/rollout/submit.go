@@ -17,9 +17,6 @@ const (
 	fullWeight         = domain.Weight(100)
 )
 
-// stages are the weights through which a batch moves.
-var stages = []domain.Weight{0, 5, 20, fullWeight}
-
 // ErrNotWriter reports a command that only the writer of the migration state can accept.
 var ErrNotWriter = errors.New("this site does not write the migration state")
 
@@ -59,18 +56,6 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	return c.finishChange(), nil
 }
 
-// CheckWeight returns an error unless a command of kind may end at weight.
-func CheckWeight(kind api.CommandKind, weight domain.Weight) error {
-	allowed := stages[1:]
-	if kind == api.CommandRollback {
-		allowed = stages[:len(stages)-1]
-	}
-	if !slices.Contains(allowed, weight) {
-		return fmt.Errorf("cannot %s to weight %d, expected one of %v", kind, weight, allowed)
-	}
-	return nil
-}
-
 // checkCommand validates what does not depend on the state, and fills in defaults.
 func (m Machine) checkCommand(command *api.Command) error {
 	if command.ID == "" || len(command.ID) > maxCommandIDLength {
@@ -103,7 +88,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 		}
 	case api.CommandAdvance, api.CommandRollback:
 		if command.Weight != nil {
-			return CheckWeight(command.Kind, *command.Weight)
+			return m.checkWeight(command.Kind, *command.Weight)
 		}
 	case api.CommandHandoff:
 		resource, found := m.Inventory.FindResource(command.Resource)
@@ -238,7 +223,7 @@ func (c *change) resolveAdvanceWeight(command api.Command) domain.Weight {
 	case batch.NeedsAnalysis && !command.SkipAnalysis:
 		return batch.Weight
 	default:
-		return getNextStage(batch.Weight)
+		return c.getNextStage(batch.Weight)
 	}
 }
 
@@ -355,10 +340,6 @@ func (c *change) declineOnConflict(operation *Operation) bool {
 
 func sharesResource(first, second *Operation) bool {
 	return slices.ContainsFunc(first.Resources, func(resource string) bool { return slices.Contains(second.Resources, resource) })
-}
-
-func getNextStage(weight domain.Weight) domain.Weight {
-	return stages[min(slices.Index(stages, weight)+1, len(stages)-1)]
 }
 
 // describeCommand returns the command line that submits command.

@@ -38,10 +38,6 @@ type TrialState struct {
 	AnalyzedAt time.Time `json:"analyzed_at"`
 }
 
-func isLastStageBeforeCutover(weight domain.Weight) bool {
-	return weight < fullWeight && getNextStage(weight) == fullWeight
-}
-
 // listTrialRules returns the affinity rules that keep a batch's calls at the source site.
 func (c *change) listTrialRules(batchName string) []inventory.ResolvedRule {
 	return slices.DeleteFunc(c.Inventory.ListAffinityRules(*c.state.Plan, c.state.Affinity), func(rule inventory.ResolvedRule) bool {
@@ -81,7 +77,7 @@ func (c *change) buildTrial(batchName string, weight domain.Weight) canary.Trial
 	trial := canary.Trial{
 		Coverage: earlyTrialCoverage, CallCount: min(maxTrialCallCount, c.getMinRequestCount()), Limits: c.computeLimits(), RoundTripTime: c.getRoundTripTime(),
 	}
-	if isLastStageBeforeCutover(weight) {
+	if c.isLastStageBeforeCutover(weight) {
 		trial.Coverage = finalTrialCoverage
 	}
 	costs := map[domain.OperationKey]domain.TrialCost{}
@@ -98,7 +94,7 @@ func (c *change) buildTrial(batchName string, weight domain.Weight) canary.Trial
 		pinned := canary.PinnedOperation{
 			Key: rule.GetKey(), Sample: api.TrialSample{CallsPerSecond: cost.CallsPerSecond}, TrialShare: c.Inventory.GetTrialPercent(service) / 100,
 			InstanceCount: c.Reports[c.Inventory.TargetSite].Instances[rule.Service].Healthy,
-			IsCritical:    isLastStageBeforeCutover(weight) && (cost.Critical || c.isCriticalRoute(rule.GetKey(), ruleCounts[rule.Service])),
+			IsCritical:    c.isLastStageBeforeCutover(weight) && (cost.Critical || c.isCriticalRoute(rule.GetKey(), ruleCounts[rule.Service])),
 		}
 		if isPredicted {
 			pinned.PredictedDelay = c.scaleToLink(cost.AddedP99) + trial.RoundTripTime
@@ -200,7 +196,7 @@ func (m Machine) describeTrialRemedy(trial canary.TrialResult) string {
 // announceTrial says, before an advance has any effect, how long its longest trial takes at the plan's call rates.
 func (c *change) announceTrial(operation *Operation) {
 	command := operation.Command
-	weight, current := min(*command.Weight, stages[len(stages)-2]), c.state.Batches[command.Batch].Weight
+	weight, current := min(*command.Weight, c.getLastStageBeforeCutover()), c.state.Batches[command.Batch].Weight
 	if command.SkipAnalysis || current > weight || current == weight && !c.lacksTrial(command.Batch) {
 		return
 	}

@@ -59,7 +59,7 @@ func TestFailureExitsWithItsCodeAndPrintsAnErrorDocument(t *testing.T) {
 		{"lab kill --directory DIR", exitUsage, "1 arg"},
 		{"lab link --directory DIR sever", exitUsage, "sever"},
 		{"lab link --directory DIR set --bandwidth 1GB", exitUsage, "1GB"},
-		{"batch advance any --to 50", exitUsage, "50"},
+		{"batch advance any --to 150", exitUsage, "150"},
 		{"resource handoff any", exitUsage, "to"},
 		{"lab up --directory DIR", exitError, "inventory.yaml exists"},
 		{"lab status --directory DIR", exitError, "no lab"},

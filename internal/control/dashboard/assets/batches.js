@@ -104,7 +104,7 @@ function renderReversibility(batch) {
 function renderActions({ model, status }, batch) {
   if (!model.mayCommand || batch.state === 'finalized') return null;
   const renderButton = (kind, label, isBlocked) => h('button', {
-    'data-command': kind, 'data-batch': batch.name, disabled: isBlocked || listTargetWeights(kind, batch, status.isStale).length === 0,
+    'data-command': kind, 'data-batch': batch.name, disabled: isBlocked || listTargetWeights(kind, batch, model.status, status.isStale).length === 0,
   }, label);
   // The control nodes decline a harmful rollback, so old data need not block one.
   return h('div.actions', renderButton('rollback', 'Roll back', false), renderButton('advance', 'Advance', status.isStale));

@@ -6,12 +6,13 @@ import { createElement as h, renderInto } from './dom.js';
 import { formatCount, formatDuration, formatNames, formatNumber, formatTime } from './format.js';
 import { renderProblems } from './problems.js';
 
-const stages = [0, 5, 20, 100];
+const defaultStages = [5, 20, 100];
 const maxDryRunAgeMilliseconds = 60000;
 const automaticRollbackPrefix = 'rolled back automatically: ';
 
-/** Returns the weights that a command of kind can take batch to, the default first. */
-export function listTargetWeights(kind, batch, isStale) {
+/** Returns the weights that a command of kind can take batch to, the default first. status is that of the API. */
+export function listTargetWeights(kind, batch, status, isStale) {
+  const stages = [0, ...status.stages ?? defaultStages];
   if (kind === 'rollback') {
     const isUnsettled = isStale || batch.state === 'split' || batch.state === 'rolling_back' || batch.commands.length > 0;
     return stages.filter((weight) => weight < batch.weight || (weight === batch.weight && weight < 100 && isUnsettled));
@@ -65,7 +66,7 @@ export class CommandDialog {
   open(kind, batchName) {
     this.#batch = this.#status.value.batches.find(({ name }) => name === batchName);
     // The choices are fixed while the dialog is open, so that an update cannot change what is confirmed.
-    [this.#kind, this.#weights, this.#run] = [kind, listTargetWeights(kind, this.#batch, this.#status.isStale), undefined];
+    [this.#kind, this.#weights, this.#run] = [kind, listTargetWeights(kind, this.#batch, this.#status.value.status, this.#status.isStale), undefined];
     [this.#declinedHazard, this.#batchDigest, this.#shownResources] = [undefined, this.#batch.digest, this.#listResourcesAwayFrom(0)];
     this.#element.replaceChildren(this.#renderForm());
     this.#element.showModal();
