@@ -15,4 +15,7 @@
 **Limits.** A proxy that has never seen an operation at the source, as after a restart at weight 100, times its bodies of unknown length to the head.
 A long poll that delays its head counts as before, at both sites.
 
-**Cost.** Two clock readings for each read, one `ioctl` for each splice, and up to 256 profiles for each called service.
+**Cost.** Two clock readings for each read, one `ioctl` for each splice, and up to 513 profiles for each called service.
+
+**Correction.** At first, all operations beyond 256 shared one profile, and `?wait=1` shared that of its path. A model's test with word slugs and 7% streams passed a
+late target. A profile now includes the query's keys and the media type, and the overflow is divided by the first segment.

@@ -14,6 +14,8 @@ connection, carries that client's later calls to the service, and closes with it
 | A client identifier in a header to the peer | Rejected: the peer would not learn when the client has left. A private HTTP/1.1 connection to the peer needs no new protocol. |
 | Bind the login to an HTTP/2 client's connection | Rejected: a load balancer multiplexes users on one. Such a request must repeat the credentials, or continue a login that has only had status 401. |
 
+A model's test found that a client connection which logged in as one user at each site was served as the first after a rollback. A new login now closes the earlier ones.
+
 A call that relies on an earlier login is not mirrored, since its mirror would get 401. Any other mirror with such credentials gets a connection of its own.
 
 **Cost.** With a scheme that is not in the list, instances are balanced by connection, and each client connection opens its own: across the link,

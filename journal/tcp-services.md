@@ -21,3 +21,10 @@
 They stayed at their caller's site: 0 of 500 moved at 20%. Drawing a bucket at every proxy was rejected, because a request that loses its baggage at each hop would
 cross the link again at 80% of its hops from the target. A proxy draws at the source site, and at the target only for a caller whose batch is at 100. The bucket then travels in the baggage.
 The cost: where callers cannot be identified, a chain of n calls without baggage ends at the target with probability 1 - (1 - w)^n, and an unknown caller at the target always stays there.
+
+## Corrections after a model's tests
+
+- The first drain always ended with a FIN to the instance. An upload of 4,342,001 bytes thus ended cleanly after 4,340,001. A cut that drops bytes now resets both ends, at the
+  cost of a 2 s wait for a client that never pauses. Resetting in a pause too was rejected, since a multiplexed protocol may still be owed replies.
+- At 20%, 300 of 300 outside connections to a target-site proxy stayed there. A connection from a host without instances now draws a bucket at both sites. Behind NAT, members
+  of a batch look like such clients, and their connections may cross the link.

@@ -1,6 +1,7 @@
 package httpproxy
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -8,7 +9,8 @@ import (
 )
 
 const (
-	// maxProfileCount limits the operations of one service that have their own bodyProfile. The others share one.
+	// maxProfileCount limits the operations of one service that have their own bodyProfile. As many more profiles cover
+	// the others by the first segment of their path, and the rest share one.
 	maxProfileCount = 256
 	// An operation streams if over maxLongShare of its bodies last for api.OverdueAge. The analysis tolerates that share of slow calls.
 	maxLongShare = 0.05
@@ -26,14 +28,31 @@ type bodyProfileTable struct {
 	profiles map[string]*bodyProfile
 }
 
-// classifyBody adds a body that took waitTime to the profile of its operation if isReference, and reports whether that operation's bodies are known to end soon.
-func (t *bodyProfileTable) classifyBody(method, path string, waitTime time.Duration, isReference bool) (isFinite bool) {
-	var buffer [maxOperationNameLength]byte
-	name := appendOperationName(buffer[:0], method, path)
+// appendProfileName distinguishes the variants of an operation, such as "?watch=1", by the keys of the query and the type of the response.
+func appendProfileName(name []byte, c *call, path string) []byte {
+	name = appendOperationName(name, c.steered.Method, path)
+	for parameter := range strings.SplitSeq(c.request.URL.RawQuery, "&") {
+		if key, _, _ := strings.Cut(parameter, "="); len(name)+len(key) < maxOperationNameLength && !isIdentifier(key) {
+			name = append(append(name, ' '), key...)
+		}
+	}
+	mediaType, _, _ := strings.Cut(c.response.Header.Get("Content-Type"), ";")
+	return append(append(name, ' '), mediaType[:min(len(mediaType), maxOperationNameLength/2)]...)
+}
+
+// classifyBody adds the body of c to the profile of its operation if isReference, and reports whether that operation's bodies are known to end soon.
+func (t *bodyProfileTable) classifyBody(c *call, isReference bool) (isFinite bool) {
+	var buffer [2 * maxOperationNameLength]byte
+	name := appendProfileName(buffer[:0], c, c.steered.Path)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	profile := t.profiles[string(name)]
 	if profile == nil && len(t.profiles) >= maxProfileCount {
+		firstSegment, _, _ := strings.Cut(strings.TrimPrefix(c.steered.Path, "/"), "/")
+		name = append(appendProfileName(buffer[:0], c, firstSegment), '*')
+		profile = t.profiles[string(name)]
+	}
+	if profile == nil && len(t.profiles) >= 2*maxProfileCount {
 		name, profile = nil, t.profiles[""]
 	}
 	if isReference {
@@ -41,7 +60,7 @@ func (t *bodyProfileTable) classifyBody(method, path string, waitTime time.Durat
 			profile = &bodyProfile{}
 			t.profiles[string(name)] = profile
 		}
-		profile.recordBody(waitTime)
+		profile.recordBody(c.bodyWaitTime)
 	}
 	return profile != nil && profile.longCount <= maxLongShare*profile.callCount
 }
@@ -67,7 +86,7 @@ func (p *Proxy) getBodyLatency(c *call, outcome api.Outcome) time.Duration {
 	}
 	// A stream that is refused, or left at once, says nothing about the length of the others.
 	isReference := c.servingSite == p.inv.SourceSite && (outcome == api.OutcomeSuccess || c.bodyWaitTime >= api.OverdueAge)
-	if c.service.bodyProfiles.classifyBody(c.steered.Method, c.steered.Path, c.bodyWaitTime, isReference) {
+	if c.service.bodyProfiles.classifyBody(c, isReference) {
 		return c.bodyWaitTime
 	}
 	return 0

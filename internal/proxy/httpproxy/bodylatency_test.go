@@ -1,6 +1,7 @@
 package httpproxy_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -37,10 +38,11 @@ func TestLatencyIncludesALateBodyButNoStream(t *testing.T) {
 		isLate               bool
 	}{
 		"known length":                 {"/other", "/?sized", true},
-		"chunked":                      {"/", "/?", true},
-		"event stream":                 {"/?type=text/event-stream", "/?type=text/event-stream", false},
-		"stream at the target only":    {"/other", "/watch?", false},
-		"long poll with an early head": {"/poll?delay=" + (api.OverdueAge + time.Second).String(), "/poll?", false},
+		"chunked":                      {"/?size=2&delay=0s", "/?size=2", true},
+		"event stream":                 {"/?type=text/event-stream&delay=0s", "/?type=text/event-stream", false},
+		"stream at the target only":    {"/other?size=2&delay=0s", "/watch?size=2", false},
+		"stream by a parameter":        {"/?size=2&delay=0s", "/?watch=1", false},
+		"long poll with an early head": {"/poll?size=2&delay=" + (api.OverdueAge + time.Second).String(), "/poll?size=2", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -73,4 +75,16 @@ func TestLatencyIncludesAPauseInASplicedBody(t *testing.T) {
 	f := newFixtureWithHandler(t, sendLateBody)
 	f.callIngress("GET /?sized&size=4000000&delay="+bodyDelay.String(), "")
 	require.Greater(t, f.waitForTraffic(1).Source.TotalLatency, bodyDelay*2/3)
+}
+
+func TestLatencyIncludesALateBodyOfAnOperationWithManyPaths(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithHandler(t, sendLateBody)
+	for index := range 300 {
+		f.callIngress(fmt.Sprintf("GET /product/%c%c?delay=0s", 'a'+index/26, 'a'+index%26), "")
+	}
+	f.waitForTraffic(300)
+	f.setWeight(100)
+	f.callIngress("GET /product/unseen?delay="+bodyDelay.String(), "")
+	require.Greater(t, f.waitForTraffic(1).Target.TotalLatency, bodyDelay*2/3)
 }

@@ -190,7 +190,7 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 // drawBucket gives a call without a session a random bucket. If that decides its site, the calls that it causes inherit it.
 func (p *Proxy) drawBucket(request *http.Request, c *call) {
 	steering := p.state.Load().steering
-	if !steering.AllowsRandomBucket(c.steered) {
+	if !steering.AllowsRandomBucket(c.steered) && (!c.isTunnel || p.mayBeInstance(request.RemoteAddr)) {
 		return
 	}
 	c.steered.Bucket = routing.DrawBucket()

@@ -89,6 +89,18 @@ func (p *privatePool) takeConnection(c *call, group upstreamGroup) *privateConne
 	return nil
 }
 
+// closeConnections ends the earlier logins to a service, which a new one replaces at both sites.
+func (p *privatePool) closeConnections(service string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = slices.DeleteFunc(p.idle, func(connection *privateConnection) bool {
+		if connection.service == service {
+			connection.closeConnection()
+		}
+		return connection.service == service
+	})
+}
+
 func (p *privatePool) releaseConnection(connection *privateConnection) {
 	connection.idleSince = time.Now()
 	p.isUsed.Store(true)
@@ -121,6 +133,9 @@ func (p *privatePool) openConnection(c *call, u *upstream) (*privateConnection, 
 func (u *upstream) sendPrivateRequest(c *call, request httpmessage.Outbound) (response *http.Response, err error) {
 	connection := c.privateConnection
 	c.privateConnection = nil
+	if c.credentials != "" && c.request.ProtoMajor == 1 {
+		c.privatePool.closeConnections(c.service.Name)
+	}
 	if connection == nil {
 		if connection, err = c.privatePool.openConnection(c, u); err != nil {
 			return nil, err

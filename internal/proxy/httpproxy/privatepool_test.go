@@ -110,3 +110,14 @@ func TestAnAuthenticatedConnectionIsClosedWithThatOfItsClient(t *testing.T) {
 		}
 	})
 }
+
+func TestALoginAtTheOtherSiteReplacesTheEarlierOne(t *testing.T) {
+	t.Parallel()
+	f, _ := newLoginFixture(t)
+	f = f.withNewClient(false)
+	require.Equal(t, "mira", f.callIngress("GET /", "", "Authorization", "Negotiate ticket-mira").body)
+	f.setWeight(100)
+	require.Equal(t, "noor", f.callIngress("GET /", "", "Authorization", "Negotiate ticket-noor").body)
+	f.setWeight(0)
+	require.Equal(t, http.StatusUnauthorized, f.callIngress("GET /", "").status)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"time"
 
@@ -36,6 +37,12 @@ func admitProtocol(writer http.ResponseWriter, c *call) bool {
 		return true
 	}
 	return false
+}
+
+// mayBeInstance reports whether the host of a client has an instance of any service. A TCP listener also serves outside clients.
+func (p *Proxy) mayBeInstance(remoteAddress string) bool {
+	address, _ := netip.ParseAddrPort(remoteAddress) // The zero value is no loopback address.
+	return p.table.Edges.HasInstance(remoteAddress) || address.Addr().IsLoopback() && p.table.Edges.HasInstance(p.node.Peer.Address)
 }
 
 // serveTunnel steers, relays and counts one connection.

@@ -254,3 +254,36 @@ func TestPassthroughKeepsMutualTLSWithNginx(t *testing.T) {
 		require.ErrorContains(t, err, "unrecognized name")
 	}
 }
+
+func TestARollbackResetsAnUploadThatItTruncates(t *testing.T) {
+	t.Parallel()
+	results := make(chan error, 2)
+	f, dialService := newTCPFixture(t, nil, startTCPInstance(t, func(connection *net.TCPConn) {
+		_, err := connection.Read(make([]byte, 1))
+		results <- err
+		_, err = io.ReadAll(connection)
+		results <- err
+	}))
+	f.setWeight(100)
+	connection := dialService()
+	go func() {
+		for err := error(nil); err == nil; _, err = connection.Write(make([]byte, 1000)) {
+			time.Sleep(pollInterval)
+		}
+	}()
+	require.NoError(t, <-results)
+	f.setWeight(0)
+	require.ErrorIs(t, <-results, syscall.ECONNRESET)
+}
+
+func TestOutsideConnectionsAtTheTargetSiteAreSplitByWeight(t *testing.T) {
+	t.Parallel()
+	f, _ := newTCPFixture(t, startTCPInstance(t, sendGreeting("north")), startTCPInstance(t, sendGreeting("ridge")))
+	listener, counts := openListener(t), map[string]int{}
+	go httpproxy.ServeTCP(t.Context(), listener, "orders", f.ridge.ServeTunnel)
+	f.setWeight(20)
+	for range 500 {
+		counts[readText(t, dialListener(t, listener))]++
+	}
+	require.InDelta(t, 100, counts["ridge"], 55)
+}

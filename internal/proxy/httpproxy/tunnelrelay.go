@@ -13,14 +13,16 @@ import (
 	"siteshift.example/siteshift/internal/proxy/http1"
 )
 
-// A drain ends the upload at the best moment that it has found so far: quietTime after a reply; from requestCutDelay on, also before a
-// request that follows a reply; and at uploadCutDelay in any case. The instance can answer until tunnelDrainTimeout. Together with
-// defaultStreamDrainTimeout, that is within the 30 s of a rollback.
+// A drain half-closes the instance's connection once that has been idle for quietTime after a reply. Failing that, it drops the client's next
+// request from requestCutDelay on, and any of its bytes from uploadCutDelay on. Both ends then get a reset, so that neither takes a truncated
+// stream for a complete one. Together with defaultStreamDrainTimeout, tunnelDrainTimeout is within the 30 s of a rollback.
 const (
-	quietTime          = 20 * time.Millisecond
-	requestCutDelay    = 2 * time.Second
-	uploadCutDelay     = 4 * time.Second
-	tunnelDrainTimeout = 6 * time.Second
+	quietTime       = 20 * time.Millisecond
+	requestCutDelay = 2 * time.Second
+	uploadCutDelay  = 4 * time.Second
+	// replyTimeout is how long an instance can still answer after bytes have been dropped.
+	replyTimeout       = 2 * time.Second
+	tunnelDrainTimeout = uploadCutDelay + replyTimeout
 )
 
 // An idle direction holds only a small buffer.
@@ -89,9 +91,11 @@ type tunnelRelay struct {
 	recordOutcome func(outcome api.Outcome, replyTime time.Duration)
 	isRecorded    bool
 
-	draining                     context.Context
-	startDrain                   context.CancelFunc
-	cutsNextRequest, isUploadCut atomic.Bool
+	draining   context.Context
+	startDrain context.CancelFunc
+	// drainTime is the start of the drain, and dropTime that of the dropping. Each is 0 before.
+	drainTime, dropTime atomic.Int64
+	isUploadCut         atomic.Bool
 }
 
 func newTunnelRelay(client, instance io.ReadWriteCloser, recordOutcome func(api.Outcome, time.Duration)) *tunnelRelay {
@@ -119,7 +123,6 @@ func (r *tunnelRelay) awaitEnd(ctx context.Context) (isOrderly bool) {
 	uploadEnded, downloadEnded, drainStarted, cancelled := r.upload.ended, r.download.ended, r.draining.Done(), ctx.Done()
 	overdue := time.After(api.OverdueAge)
 	var drainTicks, aborted <-chan time.Time
-	var drainStartTime time.Time
 	for err := error(nil); err == nil || errors.Is(err, errWriteEnded); {
 		if downloadEnded == nil && (uploadEnded == nil || r.isUploadCut.Load()) {
 			return true
@@ -134,9 +137,12 @@ func (r *tunnelRelay) awaitEnd(ctx context.Context) (isOrderly bool) {
 		case <-overdue:
 			r.settleOutcome(false)
 		case <-drainStarted:
-			drainStarted, drainStartTime, drainTicks, aborted = nil, time.Now(), time.Tick(quietTime), time.After(tunnelDrainTimeout)
+			r.drainTime.Store(getUptime())
+			drainStarted, drainTicks, aborted = nil, time.Tick(quietTime), time.After(tunnelDrainTimeout)
 		case <-drainTicks:
-			r.continueDrain(time.Since(drainStartTime))
+			if !r.continueDrain() {
+				return false
+			}
 		case <-cancelled:
 			// What the client sent before its reset is still delivered.
 			cancelled, aborted = nil, time.After(messageTimeout)
@@ -167,23 +173,31 @@ func (r *tunnelRelay) isAnswered() bool {
 	return r.download.lastByteTime.Load() >= r.upload.lastByteTime.Load()
 }
 
-func (r *tunnelRelay) continueDrain(elapsed time.Duration) {
-	r.cutsNextRequest.Store(elapsed >= requestCutDelay)
-	if elapsed >= uploadCutDelay || r.isAnswered() && time.Duration(getUptime()-r.download.lastByteTime.Load()) >= quietTime {
-		r.cutUpload()
-	}
-}
+func measureSince(uptime int64) time.Duration { return time.Duration(getUptime() - uptime) }
 
-func (r *tunnelRelay) admitUpload() bool {
-	if r.cutsNextRequest.Load() && r.isAnswered() {
-		r.cutUpload()
+// continueDrain returns false once the connection is to be reset.
+func (r *tunnelRelay) continueDrain() bool {
+	replyTime := r.download.lastByteTime.Load()
+	if dropTime := r.dropTime.Load(); dropTime != 0 {
+		// A sender that gets no replies must learn at once that its bytes are lost.
+		return measureSince(dropTime) < replyTimeout && replyTime != 0 && measureSince(replyTime) < uploadCutDelay
 	}
-	return !r.isUploadCut.Load()
-}
-
-func (r *tunnelRelay) cutUpload() {
-	if !r.isUploadCut.Swap(true) {
+	if r.isAnswered() && measureSince(replyTime) >= quietTime && !r.isUploadCut.Swap(true) {
 		// With TLS, it waits for a running write.
 		go func() { _ = http1.CloseWrite(r.instance) }()
 	}
+	return true
+}
+
+func (r *tunnelRelay) admitUpload() bool {
+	drainTime := r.drainTime.Load()
+	if drainTime == 0 {
+		return true
+	}
+	if elapsed := measureSince(drainTime); r.isUploadCut.Load() || elapsed >= uploadCutDelay || elapsed >= requestCutDelay && r.isAnswered() {
+		r.isUploadCut.Store(true)
+		r.dropTime.Store(getUptime())
+		return false
+	}
+	return true
 }

@@ -101,6 +101,13 @@ func (e *EdgeCounters) FindCaller(remoteAddress string) string {
 	return (*e.serviceOfHost.Load())[host]
 }
 
+// HasInstance reports whether any service has an instance on the host of address.
+func (e *EdgeCounters) HasInstance(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	_, found := (*e.serviceOfHost.Load())[host]
+	return found
+}
+
 // GetCounter returns the counter of the calls from remoteAddress to callee. The caller is the only
 // service with an instance on that host, else claimedCaller if that is a service, else unknown.
 func (e *EdgeCounters) GetCounter(remoteAddress, claimedCaller, callee string) *atomic.Int64 {
