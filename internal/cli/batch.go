@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 func newBatchCommand(output *printer) *cobra.Command {
@@ -49,13 +51,26 @@ func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWe
 		},
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			order.Batch = arguments[0]
-			return output.runOperatorCommand(ctx, controls, *order)
+			result, err := output.runOperatorCommand(ctx, controls, *order)
+			if err != nil && getExitCode(err, exitError) == exitError && !errors.Is(err, client.ErrNoAnswer) && isUnknownStage(ctx, controls, order.Weight) {
+				err = withExitCode(exitUsage, err)
+			}
+			return result, err
 		}),
 	}
 	command.Flags().StringVar(&percentage, "to", "", weightUsage)
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(weights, cobra.ShellCompDirectiveNoFileComp|cobra.ShellCompDirectiveKeepOrder)))
 	addDryRunFlag(command, order)
 	return command
+}
+
+// isUnknownStage explains a refused command. Asking before the command would delay every rollback.
+func isUnknownStage(ctx context.Context, controls *client.Client, weight *domain.Weight) bool {
+	if weight == nil || *weight == 0 || *weight == 100 {
+		return false
+	}
+	status, err := controls.GetStatus(ctx)
+	return err == nil && !slices.Contains((&inventory.Inventory{Analysis: inventory.Analysis{Stages: status.Stages}}).GetStages(), *weight)
 }
 
 func addAcceptOutageFlag(command *cobra.Command, order *api.Command) {

@@ -130,7 +130,7 @@ func TestManualCommandLinesParse(t *testing.T) {
 func TestWrongCommandLineInTheManualIsFound(t *testing.T) {
 	for line, isFragment := range map[string]bool{
 		"siteshift batch undo checkout": true, "siteshift status [--wach]": false, "north$ siteshift batch rollback": false,
-		"until siteshift batch advance checkout --to 50; do sleep 1; done": false, "wait; bin/siteshift lab down": false,
+		"until siteshift batch advance checkout --to 150; do sleep 1; done": false, "wait; bin/siteshift lab down": false,
 	} {
 		_, err := checkCommandLines(line, isFragment)
 		require.Error(t, err, line)
