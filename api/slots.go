@@ -14,12 +14,15 @@ type SlotDefinition struct {
 type LogicalSlot struct {
 	SlotDefinition
 	ConfirmedLSN domain.LSN `json:"confirmed_lsn"`
+	// Incarnation tells the slot from an earlier one of its name. Release cc449ca omits it.
+	Incarnation string `db:"-" json:"incarnation,omitempty"`
 }
 
 // SlotFiles are the files from which a standby loads a slot.
 type SlotFiles struct {
-	Name  string `json:"name"`
-	State []byte `json:"state"`
+	Name        string `json:"name"`
+	Incarnation string `json:"incarnation,omitempty"`
+	State       []byte `json:"state"`
 	// Snapshots holds serialized snapshots by their LSN.
 	Snapshots map[uint64][]byte `json:"snapshots"`
 	// Mappings holds the files of pg_logical/mappings by their names.

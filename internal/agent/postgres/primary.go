@@ -30,12 +30,15 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	var err error
 	if e.primaryEpoch == goal.Epoch {
 		err = errors.Join(e.recordRunningPrimary(), e.reopenPrimary(ctx))
-	} else {
-		err = e.promoteWithChecks(ctx, goal)
+	} else if err = e.promoteWithChecks(ctx, goal); err == nil {
+		if err := e.Slots.DropUnrecordedSlots(ctx); err != nil {
+			slog.Warn("a dropped logical slot may exist again", "resource", e.Resource.Name, "error", err)
+		}
 	}
 	if err != nil {
 		return err
 	}
+	e.Slots.TrackDrops(true)
 	e.isLogMatched.Store(true)
 	e.isForked.Store(false)
 	// An attached primary writes a timeline below its epoch.

@@ -140,6 +140,7 @@ func (e *Engine) GetTraits() engine.Traits {
 
 func (e *Engine) clearPrimaryState() {
 	e.primaryEpoch = 0
+	e.Slots.TrackDrops(false)
 	e.setSealMethod(notSealed)
 }
 
@@ -225,6 +226,7 @@ func (e *Engine) demoteServer() error {
 		e.streams.SwapFlushedPosition(saved)
 	}
 	e.primaryEpoch = 0
+	e.Slots.TrackDrops(false)
 	return e.WriteStandbySignal()
 }
 

@@ -10,7 +10,8 @@ type Profile struct {
 	// Usage is set only on request, since it takes a connection to every database.
 	Usage *Usage `json:"usage,omitempty"`
 	// SlotCopies names the logical replication slots that the replica would have after a promotion.
-	SlotCopies []string `json:"slot_copies,omitempty"`
+	SlotCopies       []string          `json:"slot_copies,omitempty"`
+	SlotIncarnations map[string]string `json:"slot_incarnations,omitempty"`
 }
 
 // Host is what a replica's host provides. It is known before the replica has any data.
@@ -63,8 +64,9 @@ type Slot struct {
 	Name      string `json:"name"`
 	IsLogical bool   `json:"is_logical"`
 	IsActive  bool   `json:"is_active"`
-	// IsNew is set until the copies of any earlier logical slot of this name are dropped.
-	IsNew bool `json:"is_new,omitempty"`
+	// IsNew is set until a logical slot has its Incarnation, which tells it from an earlier one of its name.
+	IsNew       bool   `json:"is_new,omitempty"`
+	Incarnation string `json:"incarnation,omitempty"`
 }
 
 // Archive is the state of WAL archiving on the primary.

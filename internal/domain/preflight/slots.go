@@ -16,7 +16,8 @@ const slotCopyRemedy = "repeat the command once the slot is replicated, and see 
 func CheckSlotCopies(usage Usage, replica Profile, agent string) []domain.Finding {
 	var findings findingList
 	for _, slot := range usage.Slots {
-		if slot.IsLogical && (slot.IsNew || !slices.Contains(replica.SlotCopies, slot.Name)) {
+		hasCopy := slices.Contains(replica.SlotCopies, slot.Name) && MayBeSameIncarnation(slot.Incarnation, replica.SlotIncarnations[slot.Name])
+		if slot.IsLogical && (slot.IsNew || !hasCopy) {
 			findings.addFinding(slotPrefix+slot.Name, true, slotCopyRemedy, "%s has no copy of the logical replication slot %s", agent, slot.Name)
 		}
 	}
@@ -24,6 +25,11 @@ func CheckSlotCopies(usage Usage, replica Profile, agent string) []domain.Findin
 		findings.addFinding(slotPrefix+name, true, slotCopyRemedy, "%s still has a copy of the dropped replication slot %s", agent, name)
 	}
 	return findings
+}
+
+// MayBeSameIncarnation compares the incarnations of a slot and a copy. Release cc449ca reports none.
+func MayBeSameIncarnation(first, second string) bool {
+	return first == second || first == "" || second == ""
 }
 
 // ListDroppedSlotCopies returns the copies on replica whose originals are not in usage.

@@ -49,7 +49,7 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 	} else if withUsage {
 		return profile, err
 	}
-	profile.SlotCopies = c.Slots.ListCopies()
+	profile.SlotCopies, profile.SlotIncarnations = c.Slots.ListCopies(), c.Slots.ReadIncarnations()
 	profile.Host, err = c.inspectHost(ctx)
 	if err != nil || !withUsage {
 		return profile, err
@@ -58,6 +58,7 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 	err = c.readUsage(ctx, profile.Usage)
 	for index, slot := range profile.Usage.Slots {
 		profile.Usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
+		profile.Usage.Slots[index].Incarnation = c.Slots.ReadIncarnation(slot.Name)
 	}
 	return profile, err
 }

@@ -14,7 +14,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/postgres/prewarm"
-	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -74,8 +73,6 @@ type Maintainer struct {
 	pageRelay   pageRelay
 	// lastArchivedTimeline is where the next search of the WAL archive continues.
 	lastArchivedTimeline atomic.Uint64
-	// slotReplicator is set on the primary of an open epoch.
-	slotReplicator atomic.Pointer[slots.Replicator]
 	// sealedTransfer is set from the seal of a handoff with unlogged relations until its result.
 	sealedTransfer atomic.Pointer[sealedTransfer]
 }

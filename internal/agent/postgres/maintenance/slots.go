@@ -36,8 +36,6 @@ const (
 // replicateSlots runs on the primary of an open epoch. Without wal_level=logical it ends after one query.
 func (m *Maintainer) replicateSlots(ctx context.Context) {
 	replicator := &slots.Replicator{Server: m.Server.Slots, Standbys: slotStandbys{m, map[string]time.Time{}}}
-	m.slotReplicator.Store(replicator)
-	defer m.slotReplicator.CompareAndSwap(replicator, nil)
 	var isEnabled bool
 	var lastFailure string
 	for clock.Sleep(ctx, slotInterval) == nil {
@@ -62,21 +60,13 @@ func (m *Maintainer) replicateSlots(ctx context.Context) {
 
 // AddSlotDropWait returns a callback that makes finish wait until no failover can bring a dropped slot back.
 func (m *Maintainer) AddSlotDropWait(finish lease.BarrierCallback) lease.BarrierCallback {
-	replicator := m.slotReplicator.Load()
-	if replicator == nil || !replicator.HasPendingDrop() {
+	if !m.Server.Slots.HasPendingDrop() {
 		return finish
-	}
-	var standbys []string
-	for _, peer := range m.Peers.Inventory.Get().ListReplicaAgents(*m.Server.GetCurrentResource(), m.Server.Agent.Site) {
-		if peer.Name != m.Server.Agent.Name {
-			standbys = append(standbys, peer.Name)
-		}
 	}
 	return func(wait func(context.Context) error) {
 		finish(func(ctx context.Context) error {
-			replicator.ReplicateDrops(ctx, standbys)
-			if wait == nil {
-				return nil
+			if err := m.Server.Slots.SaveDrops(ctx, slotStandbys{m, map[string]time.Time{}}); err != nil || wait == nil {
+				return err
 			}
 			return wait(ctx)
 		})

@@ -1,5 +1,5 @@
 // Package slots keeps a copy of each logical replication slot of a primary on every standby, so that a consumer
-// continues after any promotion. A promotion itself needs no step of this package.
+// continues after any promotion. A dropped slot stays dropped, since its existence is recorded in the WAL.
 //
 // # The argument
 //

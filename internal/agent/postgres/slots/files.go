@@ -165,7 +165,7 @@ func (s *Server) writeFiles(files api.SlotFiles) error {
 	}
 	temporaryName := files.Name + ".tmp"
 	err := errors.Join(os.MkdirAll(s.getSlotPath(temporaryName), 0o700),
-		durable.WriteFile(s.getSlotPath(temporaryName, stateFileName), files.State), durable.WriteFile(s.getSlotPath(temporaryName, markerFileName), nil))
+		durable.WriteFile(s.getSlotPath(temporaryName, stateFileName), files.State), durable.WriteFile(s.getSlotPath(temporaryName, markerFileName), []byte(files.Incarnation)))
 	if err != nil {
 		return err
 	}

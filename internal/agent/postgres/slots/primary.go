@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/platform/durable"
 )
 
 // Standbys is a primary's access to the other replicas.
@@ -36,10 +33,6 @@ type Replicator struct {
 	reports map[string]*api.SlotReport
 	// isIdle is set while no replica has a copy or a horizon slot.
 	isIdle bool
-	// lastOrder lists every slot that may have a copy.
-	lastOrder atomic.Pointer[api.SlotOrder]
-	// dropping admits one ReplicateDrops at a time.
-	dropping sync.Mutex
 }
 
 // IsDecodingEnabled reports whether the server can have logical slots. That changes only at a restart.
@@ -55,40 +48,27 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	if err != nil || len(originals) == 0 && r.isIdle {
 		return err
 	}
+	r.Server.recording.Lock()
+	recordErr := r.Server.recordSlotsLocked(ctx, originals, r.Standbys.SaveLog)
+	r.Server.recording.Unlock()
 	order := api.SlotOrder{Position: r.Standbys.GetSavedPosition()}
 	order.CatalogXmin, err = r.computeHorizon(ctx, originals)
 	if err == nil {
 		err = r.Server.setHorizon(ctx, order.CatalogXmin)
 	}
 	for _, slot := range originals {
-		order.Slots = append(order.Slots, slot.LogicalSlot)
-	}
-	if err == nil {
-		err = r.markNewSlots(ctx, order)
+		if slot.Incarnation = r.Server.ReadIncarnation(slot.Name); r.Server.IsReplicated(slot.Name) {
+			order.Slots = append(order.Slots, slot.LogicalSlot)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	r.reports = r.Standbys.BroadcastOrder(ctx, order)
-	r.lastOrder.Store(&order)
+	r.Server.lastOrder.Store(&order)
 	catalogXmins, isComplete := r.listReportedXmins()
-	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0
-	return errors.Join(r.sendMissingCopies(ctx, order), r.joinFailures())
-}
-
-// markNewSlots first drops the copies that have the name of a new slot, which are those of an earlier one.
-func (r *Replicator) markNewSlots(ctx context.Context, order api.SlotOrder) (err error) {
-	all := order.Slots
-	if order.Slots = slices.DeleteFunc(slices.Clone(all), r.isDropped); len(order.Slots) == len(all) {
-		return nil
-	}
-	r.Standbys.BroadcastOrder(ctx, order)
-	for _, slot := range all {
-		if !slices.Contains(order.Slots, slot) {
-			err = errors.Join(err, durable.WriteFile(r.Server.getSlotPath(slot.Name, markerFileName), nil))
-		}
-	}
-	return err
+	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0 && recordErr == nil
+	return errors.Join(recordErr, r.sendMissingCopies(ctx, order), r.joinFailures())
 }
 
 func (r *Replicator) listReportedXmins() (catalogXmins []uint64, isComplete bool) {
@@ -157,6 +137,7 @@ func (r *Replicator) readMissingFiles(originals []api.LogicalSlot, presentNames 
 		if err != nil {
 			return nil, fmt.Errorf("slot %s: %w", slot.Name, err)
 		}
+		files.Incarnation = slot.Incarnation
 		missing = append(missing, files)
 	}
 	return missing, nil

@@ -12,6 +12,9 @@ func (s *Server) RemoveManagedSlots(ctx context.Context, isPrimary, isRunning bo
 	if !isPrimary {
 		names = append(names, s.listReplicatedNames()...)
 	}
+	if isPrimary {
+		err = s.removeOrigins(ctx, isRunning)
+	}
 	for _, name := range names {
 		switch _, statError := os.Stat(s.getSlotPath(name)); {
 		case errors.Is(statError, os.ErrNotExist):

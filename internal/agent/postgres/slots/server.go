@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,6 +29,12 @@ type Server struct {
 	ConnectDatabase  func(ctx context.Context, database string) (*pgx.Conn, error)
 	OpenLog          func() (pgdata.Log, error)
 
+	// trackedNames are the slots of a primary that a successor would keep.
+	trackedNames atomic.Pointer[[]string]
+	lastOrder    atomic.Pointer[api.SlotOrder]
+	// recording guards the origins and hasUnsavedOrigins.
+	recording         sync.Mutex
+	hasUnsavedOrigins bool
 	// applying admits one ApplyOrder at a time.
 	applying sync.Mutex
 	// fetching is locked while fetchSegments runs.

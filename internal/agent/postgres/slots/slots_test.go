@@ -2,7 +2,9 @@ package slots
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -21,7 +23,6 @@ import (
 	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -151,6 +152,7 @@ func (c *cluster) installCopy() {
 func (c *cluster) promoteStandby() {
 	c.waitForReplay()
 	c.standby.runSQL("SELECT pg_promote()::text")
+	require.NoError(c.t, c.standby.DropUnrecordedSlots(c.t.Context()))
 }
 
 // advanceOriginal moves the restart position and the catalog_xmin of the primary's slot as far as the open transactions allow.
@@ -234,13 +236,40 @@ func TestCopyDecodesAcrossAnEarlierRewriteOfTheCatalogs(t *testing.T) {
 	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:1 amount[integer]:500"}, c.standby.consumeInserts())
 }
 
-func TestASlotThatADirectClientDropsStaysDroppedAfterAnImmediateFailover(t *testing.T) {
+func TestADroppedSlotStaysDroppedAfterAnImmediateFailoverToAStandbyThatGotNoOrder(t *testing.T) {
 	c := startCluster(t)
 	c.installCopy()
+	c.isUnreachable = true
 	c.primary.runSQL("SELECT pg_drop_replication_slot('decoder')")
+	require.NoError(t, c.primary.SaveDrops(t.Context(), c))
 	c.promoteStandby()
-	names := c.standby.runSQL("SELECT slot_name FROM pg_replication_slots")
-	knownbug.Expect(t, "W26", slices.Contains(names, "decoder"), "a promotion before the next round revives a dropped slot")
+	require.NotContains(t, c.standby.runSQL("SELECT slot_name FROM pg_replication_slots"), "decoder")
+}
+
+func TestADropReachesTheStandbysWhileTheOriginsAreLocked(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	require.NoError(t, pgx.BeginTxFunc(t.Context(), c.primary.Pool, pgx.TxOptions{BeginQuery: "BEGIN; LOCK pg_replication_origin IN EXCLUSIVE MODE"}, func(pgx.Tx) error {
+		c.primary.runSQL("SELECT pg_drop_replication_slot('decoder')")
+		return c.primary.SaveDrops(t.Context(), c)
+	}))
+	require.False(t, c.primary.HasPendingDrop())
+	require.Empty(t, c.standby.ListCopies())
+	c.runRound()
+	require.Empty(t, c.primary.runSQL("SELECT roname FROM pg_replication_origin"))
+}
+
+func TestTheSlotsOfTheLastReleaseKeepTheirCopiesAndADetachRemovesOnlyTheOrigins(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	for _, replica := range []*replica{c.primary, c.standby} {
+		require.NoError(t, os.Truncate(replica.getSlotPath("decoder", markerFileName), 0))
+	}
+	c.runRound()
+	c.promoteStandby()
+	require.Equal(t, map[string]string{"decoder": inheritedIncarnation}, c.standby.ReadIncarnations())
+	require.NoError(t, errors.Join(c.standby.RemoveManagedSlots(t.Context(), true, true), c.standby.DropUnrecordedSlots(t.Context())))
+	require.Equal(t, []string{"decoder"}, c.standby.runSQL("SELECT slot_name::text FROM pg_replication_slots UNION SELECT roname FROM pg_replication_origin"))
 }
 
 func TestTheCopyOfADroppedSlotDoesNotCountForANewOneOfItsName(t *testing.T) {
@@ -253,18 +282,17 @@ func TestTheCopyOfADroppedSlotDoesNotCountForANewOneOfItsName(t *testing.T) {
 	require.Empty(t, c.standby.ListCopies())
 }
 
-func TestAStandbyThatMissesADropHasTheNewSlotOfThatNameAfterItsNextRound(t *testing.T) {
+func TestAStandbyThatMissesADropGetsANewCopyForTheNewSlotOfThatName(t *testing.T) {
 	c := startCluster(t)
 	c.installCopy()
 	c.isUnreachable = true
 	c.primary.runSQL("INSERT INTO payments VALUES (1)", "SELECT pg_drop_replication_slot('decoder')", createSlotSQL)
 	c.runRound()
-	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, IsNew: !c.primary.IsReplicated("decoder")}}}
-	findings := preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies()}, "standby")
-	require.False(t, c.replicator.HasPendingDrop(), "an unreachable standby must not delay every reply")
-	knownbug.Expect(t, "W26", len(findings) == 0, "until its next round, the dropped slot's copy on a standby that has missed the drop counts for the new slot")
+	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, Incarnation: c.primary.ReadIncarnation("decoder")}}}
+	require.NotEmpty(t, preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies(), SlotIncarnations: c.standby.ReadIncarnations()}, "standby"))
+	require.False(t, c.primary.HasPendingDrop(), "an unreachable standby must not delay every reply")
 	c.isUnreachable = false
-	c.runRound()
+	c.installCopy()
 	c.primary.runSQL("INSERT INTO payments VALUES (2)")
 	c.promoteStandby()
 	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:2"}, c.standby.consumeInserts())

@@ -12,6 +12,8 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/domain/preflight"
+	"siteshift.example/siteshift/internal/platform/durable"
 )
 
 const (
@@ -87,7 +89,7 @@ func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.Slot
 		return nil
 	case !isCopy:
 		return errors.New("this standby has another slot of that name; drop that one")
-	case slot.IsValid && index >= 0 && order.Slots[index].SlotDefinition == slot.SlotDefinition:
+	case slot.IsValid && index >= 0 && order.Slots[index].SlotDefinition == slot.SlotDefinition && s.adoptIncarnation(order.Slots[index]):
 		err := s.advanceCopy(ctx, slot, min(order.Slots[index].ConfirmedLSN, order.Position.LSN, replayedLSN))
 		if failure, isFromServer := errors.AsType[*pgconn.PgError](err); !isFromServer || failure.Code != codeUndefinedFile {
 			return err
@@ -95,6 +97,15 @@ func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.Slot
 	}
 	_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1) WHERE pg_is_in_recovery()", slot.Name)
 	return err
+}
+
+// adoptIncarnation reports whether the copy belongs to original. Release cc449ca knows no incarnations, and a failed write is repeated in the next round.
+func (s *Server) adoptIncarnation(original api.LogicalSlot) bool {
+	incarnation := s.ReadIncarnation(original.Name)
+	if incarnation == "" && original.Incarnation != "" {
+		_ = durable.WriteFile(s.getSlotPath(original.Name, markerFileName), []byte(original.Incarnation))
+	}
+	return preflight.MayBeSameIncarnation(incarnation, original.Incarnation)
 }
 
 // advanceCopy reads the WAL of a new copy even if its position stays.
