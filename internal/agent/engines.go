@@ -48,7 +48,11 @@ func (r *replica) createGateAndMaintainer() {
 		}
 		gateConfig.Loop = server.GetLoop()
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
-		gateConfig.Driver = newPostgresDriver(server)
+		driver := newPostgresDriver(server)
+		driver.HasSharedHost = func() bool {
+			return !r.adoption.isForwarding.Load() && r.supervisor.maintenance.(*maintenance.Maintainer).HasSharedHost()
+		}
+		gateConfig.Driver = driver
 		r.readOnly = readOnlyServer{replica: r, requested: make(chan struct{}), newGateConfig: func() gate.Config {
 			config := gateConfig
 			config.Driver = session.ReaderDriver{Driver: newPostgresDriver(server), CheckLag: r.readOnly.checkRequest}

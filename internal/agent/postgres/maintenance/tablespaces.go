@@ -9,17 +9,22 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-// guardTablespaces runs on the primary of an open epoch. The replay of CREATE TABLESPACE links every
-// replica to one path, so two replicas of a host would overwrite each other's files.
+// HasSharedHost reports whether CREATE TABLESPACE must fail. Its replay links every replica to one path, so two
+// replicas of a host would overwrite each other's files.
+func (m *Maintainer) HasSharedHost() bool {
+	var agents []inventory.Agent
+	for _, server := range m.Server.GetCurrentResource().ListServers() {
+		agent, _ := m.Peers.Inventory.Get().FindAgent(server.Agent)
+		agents = append(agents, agent)
+	}
+	return hasSharedHost(agents)
+}
+
+// guardTablespaces runs on the primary of an open epoch, for the clients that bypass the gate.
 func (m *Maintainer) guardTablespaces(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, checkInterval) == nil {
-		var agents []inventory.Agent
-		for _, server := range m.Server.GetCurrentResource().ListServers() {
-			agent, _ := m.Peers.Inventory.Get().FindAgent(server.Agent)
-			agents = append(agents, agent)
-		}
 		var err error
-		if hasSharedHost(agents) {
+		if m.HasSharedHost() {
 			err = m.Server.ForbidNewTablespaces(ctx)
 		} else {
 			err = m.Server.AllowNewTablespaces()

@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
-	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const updateSQL = "UPDATE accounts SET balance = balance + 1 WHERE id % 97 = 0"
@@ -171,18 +169,6 @@ func TestCopyStartsAgainAfterADatabaseWasCopiedByFile(t *testing.T) {
 	var rowCount int
 	require.NoError(t, connectTo(copied, "archived").pool.QueryRow(t.Context(), "SELECT count(*) FROM entries").Scan(&rowCount))
 	require.Equal(t, 500, rowCount)
-}
-
-func TestATablespaceThatIsCreatedAfterACopyHasItsOwnDirectory(t *testing.T) {
-	t.Parallel()
-	primary := connectServer(t, testserver.StartPostgres(t, "wal_keep_size=1GB"))
-	standby := startStreamingStandby(primary)
-	location := filepath.Join(primary.Directory, "tablespace")
-	primary.executeSQL(fmt.Sprintf("COPY (SELECT) TO PROGRAM 'mkdir %s; cat'", location), fmt.Sprintf("CREATE TABLESPACE later LOCATION '%s'", location))
-	standby.waitForReplay(primary)
-	var standbyLocation string
-	require.NoError(t, standby.pool.QueryRow(t.Context(), "SELECT pg_tablespace_location(oid) FROM pg_tablespace WHERE spcname = 'later'").Scan(&standbyLocation))
-	knownbug.Expect(t, "W24", standbyLocation == location, "two replicas on one host share the directory of a later tablespace")
 }
 
 func TestCopyHasTheLastSegmentOfATimelineThatEndsInItsWAL(t *testing.T) {

@@ -29,6 +29,8 @@ type Driver struct {
 	Catalogs *storedcode.CatalogSet
 	// QueryAsAdmin runs a query in any database as a superuser.
 	QueryAsAdmin func(ctx context.Context, query string, arguments ...any) (pgx.Rows, error)
+	// HasSharedHost, if set, reports whether two servers of the resource would resolve one path to the same directory.
+	HasSharedHost func() bool
 	// LayoutTimeout is how long a capture waits for FindLayout. Zero selects adminTimeout.
 	LayoutTimeout time.Duration
 	// LogInLocally, if set, calls logIn with the path of a Unix socket on which role needs no password.

@@ -164,6 +164,9 @@ func (s *Session) inspectRequest(part pgwire.Fragment) error {
 		}
 		body, s.requestBody = s.requestBody, nil
 	}
+	if err := s.driver.checkTablespaceCreation(part.Kind, body); err != nil {
+		return err
+	}
 	switch part.Kind {
 	case pgwire.RequestQuery:
 		defer s.process.parseLog.endRoundTrip()

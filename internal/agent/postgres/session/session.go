@@ -151,6 +151,9 @@ func (s *Session) EncodeRequestError(message string) []byte {
 	if slices.Contains([]string{errLostSequenceValue.Error(), errAdvancedGenerator.Error(), errRenumberedRows.Error()}, message) {
 		return pgwire.EncodeRetryableError(message)
 	}
+	if message == errSharedTablespace.Error() {
+		return pgwire.EncodeFatalError(codeFeatureNotSupported, message)
+	}
 	return pgwire.EncodeFatalError(pgwire.CodeProtocolViolation, message)
 }
 
