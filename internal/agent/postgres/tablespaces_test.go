@@ -21,7 +21,6 @@ import (
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *testing.T) {
@@ -55,7 +54,7 @@ func TestATablespaceIsLostIfItPredatesTheLastCheckpointOrWasCreatedAgain(t *test
 
 	stamps, err := filepath.Glob(filepath.Join(directory, "pgsql_tmp.*"))
 	require.NoError(t, errors.Join(err, os.Remove(stamps[0])))
-	knownbug.Expect(t, "D54", isIncomplete(), "a primary that crashes just after a failed DROP TABLESPACE is copied")
+	require.False(t, isIncomplete(), "a primary that crashes just after a failed DROP TABLESPACE")
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -139,7 +138,7 @@ func TestAnOldTablespaceDiskIsCopiedAlthoughTheUpstreamHasDroppedIt(t *testing.T
 	description, err := e.Describe(t.Context())
 	require.NoError(t, err)
 	e.upstreamSystemID = description.SystemID
-	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE retired LOCATION ''")
+	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE retired LOCATION ''", "CREATE TABLE public.retired () TABLESPACE retired")
 	e.KillServer()
 	require.NoError(t, errors.Join(pgdata.StampTablespaces(e.DataDirectory, false), os.Symlink(t.TempDir(), filepath.Join(e.DataDirectory, "pg_tblspc", "20000"))))
 	isRepaired, err := e.repairReplica(t.Context(), rebuildUpstream{}, description)
@@ -147,26 +146,29 @@ func TestAnOldTablespaceDiskIsCopiedAlthoughTheUpstreamHasDroppedIt(t *testing.T
 	require.False(t, isRepaired, "an intact tablespace, and a link that a copy has left behind")
 
 	stamps, err := filepath.Glob(filepath.Join(e.DataDirectory, "pg_tblspc/*/*/pgsql_tmp.*"))
-	require.NoError(t, errors.Join(err, os.Remove(stamps[0])))
+	require.NoError(t, errors.Join(err, os.Rename(stamps[0], stamps[0][:len(stamps[0])-1])))
 	_, err = e.repairReplica(t.Context(), rebuildUpstream{}, description)
 	require.ErrorIs(t, err, net.ErrClosed, "the error of DialCopy")
 	require.Equal(t, "the files of [pg_tblspc/16384] are missing", e.copyReason)
 }
 
-func TestKnownBugTheReplayOfADropRemovesTheStampOfALaterTablespaceAtItsLocation(t *testing.T) {
+func TestTheReplayOfADropLeavesALaterTablespaceAtItsLocationIntact(t *testing.T) {
 	t.Parallel()
-	server := testserver.StartPostgres(t, "checkpoint_timeout=1d")
-	e := newTestEngine(t, server)
-	location := filepath.Join(server.Directory, "tablespace")
-	require.NoError(t, errors.Join(os.Mkdir(location, 0o700), server.GetAccount().GrantOwnership(location)))
-	instancetest.OpenSession(t, e.Instance)("CREATE TABLESPACE first LOCATION '"+location+"'", "DROP TABLESPACE first", "CREATE TABLESPACE second LOCATION '"+location+"'")
-	require.NoError(t, pgdata.StampTablespaces(e.DataDirectory, false))
-	require.NoError(t, syscall.Kill(server.PID, syscall.SIGQUIT))
-	require.Eventually(t, func() bool { return !files.IsPresent(filepath.Join(e.DataDirectory, "postmaster.pid")) }, time.Minute, 10*time.Millisecond)
-	recovered := server.StartCopy(t, func(directory string) {
-		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", e.DataDirectory, directory).Run())
-	})
-	tablespaces, err := pgdata.ReadTablespaces(recovered.GetDataDirectory())
-	require.NoError(t, err)
-	knownbug.Expect(t, "D54", len(tablespaces.ListMissing()) == 1, "an intact tablespace counts as lost after a crash recovery")
+	for _, statement := range []string{"SELECT", "CREATE TABLE public.stored () TABLESPACE second"} {
+		server := testserver.StartPostgres(t, "checkpoint_timeout=1d")
+		e := newTestEngine(t, server)
+		location := filepath.Join(server.Directory, "tablespace")
+		require.NoError(t, errors.Join(os.Mkdir(location, 0o700), server.GetAccount().GrantOwnership(location)))
+		runSQL := instancetest.OpenSession(t, e.Instance)
+		runSQL("CREATE TABLESPACE first LOCATION '"+location+"'", "DROP TABLESPACE first", "CREATE TABLESPACE second LOCATION '"+location+"'", statement)
+		require.NoError(t, pgdata.StampTablespaces(e.DataDirectory, false))
+		require.NoError(t, errors.Join(server.GetAccount().GrantOwnership(location), syscall.Kill(server.PID, syscall.SIGQUIT)))
+		require.Eventually(t, func() bool { return !files.IsPresent(filepath.Join(e.DataDirectory, "postmaster.pid")) }, time.Minute, 10*time.Millisecond)
+		recovered := server.StartCopy(t, func(directory string) {
+			require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", e.DataDirectory, directory).Run())
+		})
+		tablespaces, err := pgdata.ReadTablespaces(recovered.GetDataDirectory())
+		require.NoError(t, err)
+		require.Empty(t, tablespaces.ListMissing(), statement)
+	}
 }

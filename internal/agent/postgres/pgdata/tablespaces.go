@@ -3,12 +3,15 @@ package pgdata
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -20,6 +23,9 @@ const (
 	// Backups omit names with this prefix, and DROP TABLESPACE removes empty directories.
 	stampPrefix = "pgsql_tmp.siteshift-"
 	stampFormat = stampPrefix + "%s-%016X"
+	// stampAttributeName repeats the stamp on the tablespace's directory, where a DROP TABLESPACE that fails or is replayed does not remove it.
+	// It does not replace the stamp, since a file copy may omit it.
+	stampAttributeName = "user.siteshift.stamp"
 )
 
 // Tablespaces tells for each link in pg_tblspc whether its target holds the server's directory, and that is no older than the
@@ -27,9 +33,37 @@ const (
 type Tablespaces map[string]bool
 
 // tablespace is the target of one link. Each field is empty if what it names is absent.
-type tablespace struct{ oid, directory, stamp, expectedStamp string }
+type tablespace struct{ oid, directory, stamp, attribute, expectedStamp string }
 
-func (t tablespace) isCurrent() bool { return t.directory != "" && t.stamp >= t.expectedStamp }
+func (t tablespace) isCurrent() bool {
+	return t.directory != "" && max(t.stamp, t.attribute) >= t.expectedStamp
+}
+
+// hasFiles is false only if every directory of a database is known to be empty.
+func (t tablespace) hasFiles() bool {
+	entries, err := os.ReadDir(t.directory)
+	return err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		if IsOmittedFromCopy(entry.Name()) {
+			return false
+		}
+		directory, err := os.Open(filepath.Join(t.directory, entry.Name()))
+		if err == nil {
+			defer directory.Close()
+			_, err = directory.Readdirnames(1)
+		}
+		return !errors.Is(err, io.EOF)
+	})
+}
+
+// readStampAttribute returns "" unless directory has the attribute, and its value has prefix.
+func readStampAttribute(directory, prefix string) string {
+	value := make([]byte, unix.NAME_MAX)
+	size, err := unix.Getxattr(directory, stampAttributeName, value)
+	if err != nil || !strings.HasPrefix(string(value), prefix) {
+		return ""
+	}
+	return string(value[:size])
+}
 
 func (t tablespace) getLinkName() string { return filepath.Join(tablespaceLinksName, t.oid) }
 
@@ -68,6 +102,9 @@ func listTablespaces(dataDirectory string) (tablespaces []tablespace, err error)
 		if name := findEntry(location, FormatTablespacePrefix(version)); name != "" {
 			t.directory = filepath.Join(location, name)
 			t.stamp = findEntry(t.directory, stampPrefix+t.oid+"-")
+			if t.stamp == "" && t.hasFiles() {
+				t.attribute = readStampAttribute(t.directory, stampPrefix+t.oid+"-")
+			}
 		}
 		tablespaces = append(tablespaces, t)
 	}
@@ -113,7 +150,16 @@ func StampTablespaces(dataDirectory string, restoresStamps bool) error {
 		if !t.isCurrent() && (t.directory == "" || t.stamp != "" || !restoresStamps) {
 			continue
 		}
-		next := max(fmt.Sprintf(stampFormat, t.oid, uint64(control.CheckpointLSN)), t.stamp)
+		if !t.hasFiles() {
+			// The replay creates every later file, and may remove and create the empty directory too.
+			err = errors.Join(err, replaceStamp(filepath.Join(dataDirectory, "base"), t.expectedStamp, ""))
+			continue
+		}
+		next := max(fmt.Sprintf(stampFormat, t.oid, uint64(control.CheckpointLSN)), t.stamp, t.attribute)
+		if next != t.stamp {
+			// A file system without attributes has only the stamp.
+			_ = unix.Setxattr(t.directory, stampAttributeName, []byte(next), 0)
+		}
 		stampErr := replaceStamp(t.directory, t.stamp, next)
 		if stampErr == nil {
 			stampErr = replaceStamp(filepath.Join(dataDirectory, "base"), t.expectedStamp, next)
@@ -124,10 +170,12 @@ func StampTablespaces(dataDirectory string, restoresStamps bool) error {
 }
 
 func replaceStamp(directory, previous, next string) (err error) {
-	switch previous {
-	case next:
+	switch {
+	case previous == next:
 		return nil
-	case "":
+	case next == "":
+		err = os.Remove(filepath.Join(directory, previous))
+	case previous == "":
 		err = os.Mkdir(filepath.Join(directory, next), 0o700)
 	default:
 		err = os.Rename(filepath.Join(directory, previous), filepath.Join(directory, next))
@@ -142,6 +190,8 @@ func RemoveStamps(dataDirectory string) (err error) {
 		names, _ := fs.Glob(os.DirFS(dataDirectory), parent+"/"+stampPrefix+"*")
 		for _, name := range names {
 			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(dataDirectory, name)))
+			// Most of these directories have no attribute.
+			_ = unix.Removexattr(filepath.Join(dataDirectory, filepath.Dir(name)), stampAttributeName)
 		}
 	}
 	return err
