@@ -1,4 +1,4 @@
-# L10: a standby without its tablespace was promoted (partly open)
+# L10: a standby without its tablespace was promoted
 
 **Found by** a model tester.
 
@@ -22,6 +22,40 @@ condemn a replica from which an operator has removed orphaned files.
 **Cost.** A full copy, also for a tablespace that held only temporary files.
 The listings cost time in proportion to the number of files, once in each failover.
 
-**Open.** Damage inside a file is not detected, nor is a lost file that a running standby's replay creates again before the next listing. Comparing sizes would not do,
-since a power loss or a `VACUUM` shortens files too. Comparing inode numbers would not either: in a trial on ext4, 19 of 20 files that were created again got their old number.
-Without data checksums, nothing on one replica tells a damaged page from a written one. `verify` compares the tables. The first test holds the expected failure.
+## Damage inside a file
+
+That left damage inside a file, and a lost file that a running replay creates again before the next listing. Sizes are no evidence, since a power loss or a `VACUUM` shortens files too.
+Nor are inode numbers: on ext4, 19 of 20 files that were created again got their old one.
+
+**Fix.**
+
+- The listing holds a hash of each file's `name_to_handle_at`. A changed handle counts as a removal, unless its directory's changed too, as after a move to another disk.
+- Package `pagecheck` reads every main fork with `O_DIRECT`, verifies the checksums, and compares a 13-byte digest of each page with one peer's, and with the second's after a difference. A copy's source does the same for
+  each chunk that has a page without a valid checksum. A finding marks the replica like a lost file. A marked primary runs a switchover.
+- A copy from the other site gets checksums as it arrives, so the whole target site has them. After `pg_rewind`, the control file gets the replica's own setting back.
+
+**Options and wrong guesses.**
+
+| Option | Result |
+|---|---|
+| `pg_checksums` on each stopped standby | Not built. At 2 TB it leaves a site with two replicas for hours, three times, and adoption promises no restart. Mixed settings at the adopted site would also make its own `pg_rewind` corrupt a replica after a detach. The comparison of tuples covers those replicas. |
+| No rewind between the two settings | Unnecessary. Only the control file is wrong after it, and a copy would cost 2 TB. |
+| `verify` in a loop | It holds a snapshot for the whole database, and reads through the buffers. |
+| Compare LSNs only | By reading, a hint's full-page image and `heap_xlog_visible` can set a page's LSN on a standby and not on its primary. It would also miss changed bytes. |
+| Read a failed page twice | Not enough. After a crash or a copy, a torn page stays on disk until a restartpoint writes the buffer that the replay has restored. The page must outlast a checkpoint. |
+| Both peers must contradict a zeroed page | The first version. In the lab, a copy then spread the page, because its receiver is one of the two peers. One peer with older tuples now suffices for a page inside the file. |
+| Kill a damaged primary | With one standby being copied, the election would block on the primary's unsaved tail. A switchover first brings the standby to the end of the log. |
+
+**Test.** `internal/agent/postgres/pagecheck`, with and without checksums; `TestACopyGetsValidChecksumsFromAServerWithoutThem`; "zeroed page" and "rewind without checksums" in the lab test above.
+
+**Cost.** Three runs each, with three PostgreSQL 15 servers on one ext4 disk of a busy host, 4 cores, and the peer called within the process:
+
+| Work | With checksums | Without |
+|---|---|---|
+| CPU time of a pass over 220 MB, for both replicas | 0.34 to 0.44 s | 0.21 to 0.34 s |
+| Time added to the source's reads for a copy of 180 MB | 0.05 to 0.06 s | 0.52 to 0.62 s, so at most about 300 MB/s |
+
+Passes share 16 MiB/s on each agent, which is 3% of a core, and twice that in reads. One over 2 TB therefore takes 33 hours, and resumes after a restart. The pause after a pass is 100 times its duration, up to 12 hours.
+
+**Not covered.** The time until the next pass, in which a damaged replica can win an election; a later pass replaces it, unless the page has been written since. Without checksums: the content of other indexes than B-trees,
+and changed tuples while only one peer answers. A file that is cut short on two replicas. Files other than relations, such as `pg_xact`, and databases that accept no connection.

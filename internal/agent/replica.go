@@ -184,6 +184,7 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 	r.openRouteFile(ctx, &tasks)
 	tasks.Go(func() { r.supervisor.run(ctx) })
 	tasks.Go(func() { r.monitorClients(ctx) })
+	tasks.Go(func() { r.yieldDamagedPrimary(ctx) })
 	tasks.Go(func() { r.readOnly.trackLag(ctx) })
 	defer r.readOnly.stopServing(ctx)
 	ticker := time.NewTicker(ownership.TickInterval)

@@ -106,6 +106,7 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
 	policy.RemotePrimary, policy.IsFinalized = n.remoteRecord.Primary, n.isFinalized()
 	policy.Rebuild = n.decideRebuild()
+	policy.OwnerPrimary = n.getBestRoute().Agent
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp
 	return policy
 }

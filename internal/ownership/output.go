@@ -119,6 +119,8 @@ type TunnelPolicy struct {
 	SealedPosition domain.Position
 	// RemotePrimary is the agent at the other end of the stream between the sites.
 	RemotePrimary string
+	// OwnerPrimary is the agent that writes, at either site, as far as the node knows.
+	OwnerPrimary string
 	// IsFinalized is set once no connection of the other site is to be served.
 	IsFinalized bool
 	// IsDryRun is set while the other site's handoff is a dry run, which must not end a standby's readers.

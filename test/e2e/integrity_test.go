@@ -210,7 +210,6 @@ func loseATablespace(t *testing.T, s ownerSite) {
 	waitForStatement(t, standby.DirectURL, check)
 }
 
-// restartWithoutARelationFile removes a file from the replica with the longest log, whose recovery then creates it again.
 func restartOnASnapshotThatHasRun(t *testing.T, s ownerSite) {
 	binDirectory, err := toolchain.FindPostgres()
 	require.NoError(t, err)
@@ -225,6 +224,7 @@ func restartOnASnapshotThatHasRun(t *testing.T, s ownerSite) {
 	})
 }
 
+// restartWithoutARelationFile removes a file from the replica with the longest log, whose recovery then creates it again.
 func restartWithoutARelationFile(t *testing.T, s ownerSite) {
 	executeSQL(t, s.direct, "CREATE TABLE numbers AS SELECT generate_series(1, 1000) AS id; GRANT SELECT ON numbers TO PUBLIC")
 	executeSQL(t, s.direct, "CHECKPOINT")
@@ -284,6 +284,34 @@ func rewindAfterAFileCopy(t *testing.T, s ownerSite) {
 	waitForStatement(t, s.primary.DirectURL+"&dbname=before_rewind", "TABLE copied")
 }
 
+// copyAZeroedPage replaces a standby's disk while the primary has lost a page, which only the other standby has.
+func copyAZeroedPage(t *testing.T, s ownerSite) {
+	executeSQL(t, s.direct, "CREATE TABLE zeroed AS SELECT 1 AS id")
+	executeSQL(t, s.direct, "CHECKPOINT")
+	path := queryValue[string](t, s.direct, "SELECT pg_relation_filepath('zeroed')")
+	waitForStatement(t, s.standbys[1].DirectURL, "CHECKPOINT; DO $$ BEGIN ASSERT ltrim(pg_read_binary_file('"+path+"'), '\\x00') <> ''; END $$")
+	require.NoError(t, os.WriteFile(filepath.Join(s.primary.DataDirectory, path), make([]byte, pgdata.PageSize), 0o600))
+	runLabCommand(t, s.Lab, "kill", s.standbys[0].Agent)
+	runLabCommand(t, s.Lab, "kill", s.standbys[0].Name)
+	require.NoError(t, os.RemoveAll(s.standbys[0].DataDirectory))
+	runLabCommand(t, s.Lab, "start", s.standbys[0].Agent)
+	for _, server := range append(s.standbys, s.primary) {
+		waitForStatement(t, server.DirectURL, "DO $$ BEGIN ASSERT (SELECT count(*) FROM zeroed) = 1 AND ltrim(pg_read_binary_file('"+path+"'), '\\x00') <> ''; END $$")
+	}
+}
+
+func rewindWithoutChecksums(t *testing.T, s ownerSite) {
+	runLabCommand(t, s.Lab, "kill", s.primary.Agent)
+	executeSQL(t, s.direct, "CHECKPOINT")
+	runLabCommand(t, s.Lab, "kill", s.primary.Name)
+	control, err := pgdata.ReadControlFile(s.primary.DataDirectory)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(s.primary.DataDirectory, pgdata.ControlFilePath), control.WithChecksums(false).BuildFile(), 0o600))
+	waitForStatement(t, s.GetURL(database, lab.North), "SELECT")
+	runLabCommand(t, s.Lab, "start", s.primary.Agent)
+	waitForStatement(t, s.primary.DirectURL, "DO $$ BEGIN ASSERT NOT current_setting('data_checksums')::bool; END $$")
+}
+
 func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) {
 	t.Parallel()
 	l := startLabWithDatabase(t, func(_ *inventory.Inventory, resource *inventory.Resource) {
@@ -303,8 +331,11 @@ func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) 
 		{"damaged stream", sendADamagedSectorInARunningStream},
 		{"empty WAL disk", restartWithAnEmptyWALDisk},
 		{"forked log", restartOnASnapshotThatHasRun},
+		// The next case creates a tablespace in place, at which pg_rewind 15 fails.
+		{"rewind without checksums", rewindWithoutChecksums},
 		{"lost tablespace", loseATablespace},
 		{"lost relation file", restartWithoutARelationFile},
+		{"zeroed page", copyAZeroedPage},
 		{"crash after a file copy", crashAStandbyAfterAFileCopy},
 		{"rewind after a file copy", rewindAfterAFileCopy},
 	} {

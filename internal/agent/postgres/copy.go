@@ -33,6 +33,8 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 		DataDirectory: e.DataDirectory, Dial: upstream.DialCopy, Budget: e.Budget,
 		ClearDirectory: func() error { return e.ClearDataDirectory(e.upstreamSystemID) },
 		LinkTablespace: e.LinkTablespace, OnComplete: e.finishRebuild,
+		// The replicas of an adopted site keep their setting, since their own tools may rewind one from another after a detach.
+		AddsChecksums: upstream.IsRemote(),
 	}
 	err := target.ReceiveCopy(ctx, e.copyReason)
 	switch {

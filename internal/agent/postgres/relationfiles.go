@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,12 +25,12 @@ import (
 )
 
 // PostgreSQL starts without a relation's file, and its replay creates the file again with only the pages that it writes. The agent
-// therefore notes each file that has disappeared since its last listing, and asks the catalog whether the relation was dropped.
+// therefore notes each file that has disappeared or changed its handle since its last listing, and asks the catalog whether the relation was dropped.
 
 const (
 	relationListingInterval = 30 * time.Second
 	catalogCheckTimeout     = time.Second
-	// relationFilesName is the entry of a pgdata.Tablespaces that is false after errRelationFileLost.
+	// relationFilesName is the entry of a pgdata.Tablespaces that is false after errRelationFileLost or pagecheck.ErrDamaged.
 	relationFilesName = "some relations"
 	// standbyFilesName is the entry that is false if isForked is set. Release cc449ca reads it.
 	standbyFilesName = "the standby before its start by hand"
@@ -45,6 +46,23 @@ type relationListing struct {
 	Versions map[string]string `json:"versions"`
 	// Removed maps each path that has not been looked up in the catalog yet to the version in which it was last present.
 	Removed map[string]string `json:"removed,omitempty"`
+	// Handles holds the pgdata.HashFileHandle of each path in Present, and of its directory.
+	Handles map[string]uint32 `json:"handles,omitempty"`
+}
+
+// listRecreated returns the paths that have another handle in handles. A directory with another handle was moved or restored as a whole.
+func (l relationListing) listRecreated(handles map[string]uint32) []string {
+	return slices.DeleteFunc(slices.Clone(l.Present), func(path string) bool {
+		return l.Handles[path] == handles[path] || l.Handles[path] == 0 || handles[path] == 0 || l.Handles[filepath.Dir(path)] != handles[filepath.Dir(path)]
+	})
+}
+
+func (e *Engine) readHandles(paths []string) map[string]uint32 {
+	handles := map[string]uint32{}
+	for _, path := range slices.AppendSeq(slices.Clip(paths), maps.Keys(groupByDirectory(paths))) {
+		handles[path] = pgdata.HashFileHandle(filepath.Join(e.DataDirectory, path))
+	}
+	return handles
 }
 
 func (e *Engine) getListingPath() string { return pgdata.GetNotePath(e.DataDirectory, "files") }
@@ -55,7 +73,7 @@ func (e *Engine) getLossFlagPath() string { return pgdata.GetNotePath(e.DataDire
 func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
 	tablespaces, err := pgdata.ReadTablespaces(e.DataDirectory)
 	if err == nil {
-		tablespaces[relationFilesName] = !files.IsPresent(e.getLossFlagPath())
+		tablespaces[relationFilesName] = !files.IsPresent(e.getLossFlagPath()) && !e.HasDamagedPage()
 		tablespaces[standbyFilesName] = !e.isForked.Load()
 	}
 	return tablespaces, err
@@ -103,7 +121,8 @@ func (e *Engine) updateListing(versions map[string]string) error {
 	if versions == nil {
 		present, added, versions = subtractPaths(present, added), nil, listing.Versions
 	}
-	if err != nil || len(removed)+len(added) == 0 && maps.Equal(versions, listing.Versions) {
+	handles := e.readHandles(present)
+	if err != nil || len(removed)+len(added) == 0 && maps.Equal(versions, listing.Versions) && maps.Equal(handles, listing.Handles) {
 		return err
 	}
 	for directory := range groupByDirectory(added) {
@@ -111,10 +130,10 @@ func (e *Engine) updateListing(versions map[string]string) error {
 			return err
 		}
 	}
-	for _, path := range removed {
+	for _, path := range append(removed, listing.listRecreated(handles)...) {
 		listing.Removed[path] = listing.Versions[filepath.Base(filepath.Dir(path))]
 	}
-	return e.writeListing(relationListing{Present: present, Versions: versions, Removed: listing.Removed})
+	return e.writeListing(relationListing{Present: present, Versions: versions, Removed: listing.Removed, Handles: handles})
 }
 
 func subtractPaths(paths, sorted []string) []string {
@@ -154,17 +173,18 @@ func (e *Engine) checkRemovedFiles(ctx context.Context) error {
 			return errors.Join(loss, err)
 		}
 	}
-	return errors.Join(loss, e.writeListing(relationListing{Present: listing.Present, Versions: listing.Versions}))
+	listing.Removed = nil
+	return errors.Join(loss, e.writeListing(listing))
 }
 
-// selectUsedFiles returns those of paths that belong to a logged relation, and whose database still has their version in versions.
+// selectUsedFiles returns those of paths that belong to a logged relation, and whose database still has their version in versions, unless that is nil.
 // databaseOID is "global" for the shared catalogs.
 func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths []string, versions map[string]string) (used []string, err error) {
 	// An interrupted DROP DATABASE leaves a connection limit of -2.
 	const databaseQuery = "SELECT datname FROM pg_database WHERE (oid::text = $1 OR $1 = 'global' AND datname = $2) AND datallowconn AND datconnlimit <> -2"
 	const fileQuery = `SELECT array_agg(path) FROM unnest($1::text[]) AS path
 		WHERE split_part(path, '.', 1) IN (SELECT pg_relation_filepath(oid) FROM pg_class WHERE relpersistence = 'p')`
-	const undefinedFile = "58P01"
+	const undefinedFile, internalErrorClass = "58P01", "XX"
 	var database, version string
 	if err = e.Pool.QueryRow(ctx, databaseQuery, databaseOID, instance.AdminDatabase).Scan(&database); errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
@@ -176,11 +196,12 @@ func (e *Engine) selectUsedFiles(ctx context.Context, databaseOID string, paths 
 		defer connection.Close(ctx)
 		err = connection.QueryRow(ctx, fileQuery, paths).Scan(&used)
 	}
-	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == undefinedFile && failure.File == "md.c" {
-		// The catalog itself has lost a file.
+	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure &&
+		(failure.Code == undefinedFile && failure.File == "md.c" || versions == nil && strings.HasPrefix(failure.Code, internalErrorClass)) {
+		// The catalog itself has lost a file or a page.
 		used, err = paths, nil
 	}
-	if err != nil || len(used) == 0 || databaseOID == "global" {
+	if err != nil || len(used) == 0 || databaseOID == "global" || versions == nil {
 		return used, err
 	}
 	// The version is read last, since the login waits for a move to commit.

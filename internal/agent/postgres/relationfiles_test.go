@@ -11,8 +11,8 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
@@ -40,8 +40,15 @@ func TestARemovedFileIsLostOnlyIfTheCatalogStillHasIt(t *testing.T) {
 	require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT pg_relation_filepath('public.kept')").Scan(&path))
 	path = filepath.Join(e.DataDirectory, path)
 
-	require.NoError(t, os.Truncate(path, 0))
-	knownbug.Expect(t, "L10", checkFiles() == nil, "a file that is damaged, or created again before the next listing, counts as intact")
+	directory := filepath.Dir(path)
+	require.NoError(t, errors.Join(os.Rename(directory, e.DataDirectory+".moved"), os.CopyFS(directory, os.DirFS(e.DataDirectory+".moved"))))
+	require.NoError(t, checkFiles(), "a directory that was moved to another disk")
+
+	require.NoError(t, os.Remove(path))
+	instancetest.WriteFile(t, "", path)
+	hasHandles := pgdata.HashFileHandle(path) != 0
+	require.Equal(t, hasHandles, errors.Is(checkFiles(), errRelationFileLost), "a file that is created again before the next listing")
+	require.NoError(t, os.RemoveAll(e.getLossFlagPath()))
 
 	require.NoError(t, errors.Join(os.Remove(path), e.noteRemovedFiles()))
 	instancetest.WriteFile(t, "", path)

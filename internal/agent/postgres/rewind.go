@@ -98,7 +98,7 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 		return omitSegments(ctx, destination, pacedReader{source, func(byteCount int) error { return e.Budget.WaitForBytes(ctx, byteCount) }})
 	}
 	err = e.withCopyTunnel(ctx, upstream, copyReplies, func(connectionString string) error {
-		return e.Process.RunTool(ctx, e.GetToolPath("pg_rewind"), "--source-server", connectionString, "--target-pgdata", e.DataDirectory, "--no-ensure-shutdown")
+		return e.runRewindTool(ctx, connectionString)
 	})
 	if err == nil {
 		err = e.recordRewindRange()

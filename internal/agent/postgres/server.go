@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/barrier"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/agent/postgres/pagecheck"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/agent/postgres/replication"
@@ -43,9 +44,11 @@ type Engine struct {
 	Archive       *archive.Tracker
 	Slots         *slots.Server
 	Unlogged      *unlogged.Server
-	histories     pgdata.HistoryCache
-	barrier       *barrier.Barrier
-	streams       *replication.Streams
+	// Pages is set by the agent before the first change of mode, since it needs the peers.
+	Pages     *pagecheck.Checker
+	histories pgdata.HistoryCache
+	barrier   *barrier.Barrier
+	streams   *replication.Streams
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.
 	lastMarkerLSN atomic.Uint64
 	// isRewound is set from the end of a rewind until the server is consistent.

@@ -122,10 +122,8 @@ func (e *Engine) hasDamagedTail(ctx context.Context) bool {
 
 // startWithoutUpstream leaves a replica stopped that lacks a tablespace. Its replay would create the directory again, and so hide the loss.
 func (e *Engine) startWithoutUpstream() error {
-	// The server reports an unreadable directory itself.
-	tablespaces, _ := e.readTablespaces()
-	if missing := tablespaces.ListMissing(); len(missing) > 0 {
-		return fmt.Errorf("the files of %v are missing", missing)
+	if err := e.CheckCompleteness(); err != nil {
+		return err
 	}
 	return e.startStandby()
 }

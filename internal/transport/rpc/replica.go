@@ -26,6 +26,8 @@ var (
 	StageUnloggedPages = NewUnary[api.UnloggedPages, api.Empty]("/siteshift.v1.Agent/StageUnloggedPages", Agent)
 	// ReadUnloggedInstallation returns which transfer of unlogged relations the called primary has installed.
 	ReadUnloggedInstallation = NewUnary[api.UnloggedInstallationRequest, api.UnloggedInstallation]("/siteshift.v1.Agent/ReadUnloggedInstallation", Agent)
+	// ReadPageDigests describes pages of the called replica's files.
+	ReadPageDigests = NewUnary[api.PageRequest, api.PageDigests]("/siteshift.v1.Agent/ReadPageDigests", Agent)
 	// ApplySlotOrder installs, advances and drops a standby's copies of the logical replication slots.
 	ApplySlotOrder = NewUnary[api.SlotOrder, api.SlotReport]("/siteshift.v1.Agent/ApplySlotOrder", Agent)
 	// ReadSegmentChunk returns a part of a WAL segment, for a primary that must archive it and lacks it.

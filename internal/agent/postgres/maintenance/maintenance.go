@@ -73,6 +73,8 @@ type Maintainer struct {
 	pageRelay   pageRelay
 	// lastArchivedTimeline is where the next search of the WAL archive continues.
 	lastArchivedTimeline atomic.Uint64
+	// digestRetryTimes maps a peer that has not answered to the time.Time before which no page digests are requested from it.
+	digestRetryTimes sync.Map
 	// sealedTransfer is set from the seal of a handoff with unlogged relations until its result.
 	sealedTransfer atomic.Pointer[sealedTransfer]
 }
@@ -82,6 +84,7 @@ func New(config Config) *Maintainer {
 	m := &Maintainer{Config: config}
 	m.warmer = &prewarm.Warmer{ListBuffers: m.Server.ListBuffers, LoadBlocks: m.loadBlocksAtTarget}
 	m.getMirror = sync.OnceValue(m.newMirror)
+	m.Server.Pages = m.newPageChecker()
 	return m
 }
 
@@ -102,6 +105,7 @@ func (s Service) RegisterProcedures(mux *http.ServeMux) {
 	rpc.ExchangeArchivedPosition.Register(mux, s.exchangeArchivedPosition)
 	rpc.StageUnloggedPages.Register(mux, s.stageUnloggedPages)
 	rpc.ReadUnloggedInstallation.Register(mux, s.readUnloggedInstallation)
+	rpc.ReadPageDigests.Register(mux, s.readPageDigests)
 	rpc.ApplySlotOrder.Register(mux, s.applySlotOrder)
 	rpc.ReadSegmentChunk.Register(mux, s.readSegmentChunk)
 }
@@ -137,6 +141,7 @@ func (m *Maintainer) expectTakeover() {
 func (m *Maintainer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { m.checkPages(ctx) })
 	var taskGoal ownership.Goal
 	var lastEpoch domain.Epoch
 	cancelTasks := context.CancelFunc(func() {})

@@ -26,6 +26,7 @@ const (
 	stateOffset                          = 16
 	minRecoveryPointOffset               = 136
 	minRecoveryTimelineOffset            = 144
+	checksumVersionOffset                = 252
 	stateShutDown                        = 1
 	stateShuttingDown                    = 3
 	stateInArchiveRecovery               = 5
@@ -57,9 +58,11 @@ type controlFields struct {
 	Limits            Limits
 	_                 [16]byte
 	BlockSize         uint32
-	_                 uint32
+	FileBlockCount    uint32
 	WALPageSize       uint32
 	SegmentSize       uint32
+	_                 [20]byte
+	ChecksumVersion   uint32
 }
 
 // ControlFile is a pg_control with a valid checksum.
@@ -142,8 +145,27 @@ func (c ControlFile) BuildStandbyFile(end domain.Position) []byte {
 	binary.NativeEndian.PutUint32(content[stateOffset:], stateInArchiveRecovery)
 	binary.NativeEndian.PutUint64(content[minRecoveryPointOffset:], uint64(end.LSN))
 	binary.NativeEndian.PutUint32(content[minRecoveryTimelineOffset:], uint32(end.Timeline))
-	content = appendChecksum(content)
-	return append(content, make([]byte, controlFileSize-len(content))...)
+	return ControlFile{content: appendChecksum(content)}.BuildFile()
+}
+
+// BuildFile returns the content of pg_control.
+func (c ControlFile) BuildFile() []byte {
+	return slices.Concat(c.content, make([]byte, controlFileSize-len(c.content)))
+}
+
+// HasChecksums reports whether the server writes and verifies the checksums of its pages.
+func (c ControlFile) HasChecksums() bool { return c.ChecksumVersion != 0 }
+
+// WithChecksums returns c with another result of HasChecksums.
+func (c ControlFile) WithChecksums(isEnabled bool) ControlFile {
+	c.ChecksumVersion = 0
+	if isEnabled {
+		c.ChecksumVersion = 1
+	}
+	content := bytes.Clone(c.content[:len(c.content)-4])
+	binary.NativeEndian.PutUint32(content[checksumVersionOffset:], c.ChecksumVersion)
+	c.content = appendChecksum(content)
+	return c
 }
 
 func appendChecksum(content []byte) []byte {

@@ -2,10 +2,13 @@ package pgdata
 
 import (
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // GetNotePath returns the path of a file of the agent's that moves with dataDirectory, and that backups, copies and rewinds omit.
@@ -34,4 +37,14 @@ func ListRelationFiles(dataDirectory string) (paths []string, err error) {
 	}
 	slices.Sort(paths)
 	return paths, nil
+}
+
+// HashFileHandle returns a value that changes when the file at path is removed and created again, which its inode number need
+// not. It is 0 if the file is absent, or if its file system has no handles.
+func HashFileHandle(path string) uint32 {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
+	if err != nil {
+		return 0
+	}
+	return crc32.Checksum(handle.Bytes(), castagnoliTable)
 }

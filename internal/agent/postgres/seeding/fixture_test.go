@@ -86,6 +86,10 @@ func (s *testServer) WriteRecord(ctx context.Context) (domain.Position, error) {
 	return log.Position, err
 }
 
+func (*testServer) CheckPages(context.Context, pgdata.ControlFile, string, int64, []byte) error {
+	return nil
+}
+
 func (*testServer) WaitForSummaries(context.Context, domain.LSN) error { return nil }
 
 func (s *testServer) RunCheckpoint(ctx context.Context) error {
@@ -128,6 +132,7 @@ type copier struct {
 	receivedBytes atomic.Int64
 	startCount    int
 	completeCount int
+	addsChecksums bool
 }
 
 type cutReader struct {
@@ -152,7 +157,7 @@ func (c *copier) runAttempt(source *testServer) error {
 	defer servers.Wait()
 	defer cancel()
 	return Target{
-		DataDirectory: c.directory,
+		DataDirectory: c.directory, AddsChecksums: c.addsChecksums,
 		Dial: func(_ context.Context, part engine.CopyPart) (net.Conn, engine.Description, error) {
 			client, server := net.Pipe()
 			servers.Go(func() {

@@ -29,6 +29,8 @@ type origin struct {
 	// SegmentSize repeats the value in Control for the receivers of release d60c6e8.
 	SegmentSize domain.LSN `json:"segment_size"`
 	Reason      string     `json:"reason"`
+	// AddsChecksums is set by the receiver, which then has enabled them in Control.
+	AddsChecksums bool `json:"adds_checksums,omitempty"`
 }
 
 // fileProgress states that the receiver has everything that sorts before Offset in Path.
@@ -49,6 +51,8 @@ type header struct {
 	Path        string `json:"path,omitempty"`
 	Offset      int64  `json:"offset,omitempty"`
 	IsDirectory bool   `json:"directory,omitempty"`
+	// LacksChecksums is set for the content of a server without data checksums, which may resume the copy of one with them.
+	LacksChecksums bool `json:"lacks_checksums,omitempty"`
 	// LinkTarget is the location of the tablespace whose link is Path.
 	LinkTarget string `json:"link_target,omitempty"`
 

@@ -190,3 +190,26 @@ func TestCopyHasTheLastSegmentOfATimelineThatEndsInItsWAL(t *testing.T) {
 		require.Equal(t, source.History[0].LSN, reader.SkipRecords(control.RedoLSN))
 	})
 }
+
+func TestACopyGetsValidChecksumsFromAServerWithoutThem(t *testing.T) {
+	t.Parallel()
+	primary := startSource(t)
+	source := startCopy(primary, func(c *copier) {
+		require.NoError(t, c.runAttempt(primary))
+		control, err := pgdata.ReadControlFile(c.directory)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(c.directory, pgdata.ControlFilePath), control.WithChecksums(false).BuildFile(), 0o600))
+	}, fmt.Sprintf("primary_conninfo=host=%s port=%d user=%s", primary.Directory, primary.Port, primary.User))
+	primary.executeSQL(updateSQL, "CHECKPOINT")
+	source.waitForReplay(primary)
+	source.executeSQL("CHECKPOINT")
+	for _, first := range []*testServer{source, primary} {
+		copied := startCopy(source, func(c *copier) {
+			c.addsChecksums = true
+			c.runCutAttempt(first, 1<<20)
+			require.NoError(t, c.runAttempt(source))
+		})
+		copied.executeSQL("DO $$ BEGIN ASSERT current_setting('data_checksums')::bool; END $$")
+		require.Equal(t, source.describeData(), copied.describeData())
+	}
+}

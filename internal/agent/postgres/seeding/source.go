@@ -44,6 +44,8 @@ type Server interface {
 	WriteRecord(ctx context.Context) (domain.Position, error)
 	// WaitForSummaries returns once the WAL summarizer, if one runs, has reached lsn.
 	WaitForSummaries(ctx context.Context, lsn domain.LSN) error
+	// CheckPages fails if content, from offset in the main fork's file at path, is damaged.
+	CheckPages(ctx context.Context, control pgdata.ControlFile, path string, offset int64, content []byte) error
 	// RunCheckpoint completes a checkpoint or a restartpoint.
 	RunCheckpoint(ctx context.Context) error
 }
@@ -107,6 +109,9 @@ func (s Source) sendFiles(ctx context.Context, received request, monitor engine.
 		err = s.checkResumption(ctx, received)
 	}
 	if err != nil {
+		return err
+	}
+	if sender.control, err = pgdata.ReadControlFile(s.DataDirectory); err != nil {
 		return err
 	}
 	sender.buffer = make([]byte, filestream.MaxChunkSize)
@@ -207,6 +212,7 @@ func (s Source) sampleEnd(ctx context.Context) (domain.Position, error) {
 // fileSender is one attempt to send the files.
 type fileSender struct {
 	Source
+	control      pgdata.ControlFile
 	start        fileProgress
 	monitor      engine.CopyMonitor
 	send         sendFunc
@@ -240,7 +246,7 @@ func (s *fileSender) sendEntry(ctx context.Context, next entry, offset int64) er
 	}
 	defer file.Close()
 	// Any other file may be replaced between two attempts, so it is sent from its start.
-	_, _, isRelation := pgdata.ParseRelationFile(next.path)
+	_, forkSuffix, isRelation := pgdata.ParseRelationFile(next.path)
 	for isAtEnd := false; !isAtEnd; {
 		if offset == 0 || isRelation {
 			if err := s.sendProgress(ctx, next.path, offset); err != nil {
@@ -251,7 +257,12 @@ func (s *fileSender) sendEntry(ctx context.Context, next entry, offset int64) er
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := s.send(header{Path: next.path, Offset: offset}, s.buffer[:count]); err != nil {
+		if isRelation && forkSuffix == "" {
+			if err := s.Server.CheckPages(ctx, s.control, next.path, offset, s.buffer[:count]); err != nil {
+				return err
+			}
+		}
+		if err := s.send(header{Path: next.path, Offset: offset, LacksChecksums: !s.control.HasChecksums()}, s.buffer[:count]); err != nil {
 			return err
 		}
 		offset, s.byteCount = offset+int64(count), s.byteCount+uint64(count)

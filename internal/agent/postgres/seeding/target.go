@@ -40,6 +40,8 @@ type Target struct {
 	OnComplete func() error
 	// Budget paces the files. The WAL must keep up with the source.
 	Budget *budget.Budget
+	// AddsChecksums enables data checksums in a new copy of a server without them.
+	AddsChecksums bool
 }
 
 // ReceiveCopy continues the unfinished copy in the directory if it can, and otherwise starts one
@@ -78,7 +80,7 @@ func (t Target) ReceiveCopy(ctx context.Context, reason string) error {
 	group.Go(func() error { return t.receiveWAL(groupContext, state, &end) })
 	group.Go(func() error {
 		defer connection.Close()
-		err := t.receiveFiles(ctx, reader, &state.files)
+		err := t.receiveFiles(ctx, reader, state.origin, &state.files)
 		if err == nil {
 			end.Store(uint64(state.files.Bound.LSN))
 		}
@@ -132,6 +134,9 @@ func (t Target) startCopy(connection net.Conn, reader *filestream.Reader[header]
 		return nil, errors.New("the copy does not begin with a checkpoint")
 	}
 	state := &copyState{origin: *first.Origin, files: *first.Progress, wal: domain.Position{LSN: first.Origin.getWALStart()}}
+	if t.AddsChecksums && !state.origin.Control.HasChecksums() {
+		state.origin.Control, state.origin.AddsChecksums = state.origin.Control.WithChecksums(true), true
+	}
 	return state, t.createState(state)
 }
 
@@ -150,7 +155,7 @@ func readChunk(reader *filestream.Reader[header]) (header, []byte, error) {
 	return next, data, err
 }
 
-func (t Target) receiveFiles(ctx context.Context, reader *filestream.Reader[header], progress *fileProgress) (err error) {
+func (t Target) receiveFiles(ctx context.Context, reader *filestream.Reader[header], start origin, progress *fileProgress) (err error) {
 	syncer := filestream.NewSyncer(t.DataDirectory, func(saved fileProgress) error { return writeStateFile(t.getStatePath(fileProgressFileName), saved) })
 	for err == nil && !progress.IsComplete {
 		var next header
@@ -166,10 +171,18 @@ func (t Target) receiveFiles(ctx context.Context, reader *filestream.Reader[head
 		case next.IsDirectory:
 			err = syncer.CreateDirectory(next.Path)
 		default:
+			start.addChecksums(next, data)
 			err = errors.Join(t.Budget.WaitForBytes(ctx, len(data)), syncer.WriteAt(next.Path, next.Offset, data, 0))
 		}
 	}
 	return errors.Join(err, syncer.Close())
+}
+
+// addChecksums completes the pages in data, the content of chunk. A torn page gets a valid checksum too, and the replay replaces it.
+func (o origin) addChecksums(chunk header, data []byte) {
+	if _, _, isRelation := pgdata.ParseRelationFile(chunk.Path); isRelation && (o.AddsChecksums || chunk.LacksChecksums && o.Control.HasChecksums()) {
+		pgdata.SetChecksums(data, o.Control.FindFirstBlock(chunk.Path)+uint32(chunk.Offset/pgdata.PageSize))
+	}
 }
 
 func (t Target) createTablespace(link header) error {
