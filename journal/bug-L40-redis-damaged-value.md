@@ -10,6 +10,22 @@
 - **Test:** `TestDamageInsideAValueCountsAsEmpty`, `TestChecksumsCoverAWriteBeforeItIsConfirmed`, `TestDamageInABaseFileWithoutPreambleCountsAsEmpty`.
 - **Cost:** A write waits for a fourth sync, and a start reads the file three times.
 
-**Open.** The third replica can crash between logging a write and covering it. If those bytes are then damaged and it wins, the damage spreads
-(`TestDamageInAWriteThatTheReplicaHasNotAcknowledged`, an expected failure). Discarding uncovered bytes was rejected: in the files of earlier
-releases, and after writes of direct clients, they hold confirmed data. Ranking a covered copy higher fails if the damaged one has a later marker.
+## The uncovered tail
+
+The third replica could crash between logging a write and covering it. If those bytes were then damaged and it won, the damage spread.
+Ranking a covered copy higher fails if the damaged one has a later marker. A start now truncates the log at the first uncovered byte.
+That had been rejected, because uncovered bytes can hold confirmed data. Each such case needed its own answer:
+
+| Uncovered, but confirmed | Answer |
+|---|---|
+| Files of earlier releases, and a primary during its adoption | Only a *binding* checksum permits truncation. It has a second line with the checksum of the first, so a damaged size cannot truncate. cc449ca ignores that line. |
+| A power loss drops a new checksum file | It is created by a rename, with a sync of the directory. |
+| A handoff's target confirms a position from `INFO`, not by an acknowledgement | `ReadProgress` extends the checksums before it reports a standby's position. |
+| The checksums were removed for each start | They stay, unless the file has become shorter. A start reads the file twice instead of three times. |
+| A new file after a rewrite has no checksum yet | That of the removed file stays until it has, and makes the new one count as uncovered. |
+| Up to 500 ms of direct clients' writes on the primary | They are covered when the agent ends the server. After a crash, a standby with the same marker outranks the primary. |
+
+Covering the file when the agent *notices* a crash was rejected: a paused agent would cover the damage.
+A file that is shorter than its checksum still counts as an old disk, and loads unverified, since a copy of a live directory looks like that.
+
+Tests: `TestDamageInAWriteThatTheReplicaHasNotAcknowledged`, `TestUncoveredWritesLoadOnlyWithoutABindingChecksum`.

@@ -108,9 +108,6 @@ func (a *acknowledger) pollOffset(ctx context.Context, send func([]byte) error) 
 		}
 		progress, err := a.engine.ReadProgress(ctx)
 		if offset := uint64(progress.Position.LSN); err == nil && progress.IsSynchronized && offset > a.durableOffset.Load() {
-			if err := a.engine.checksumWrites(); err != nil {
-				return err
-			}
 			a.durableOffset.Store(offset)
 			if err := send(a.encodeAcknowledgement()); err != nil {
 				return err

@@ -71,12 +71,13 @@ func (e *Engine) attachServer(ctx context.Context, role string) error {
 		return err
 	}
 	e.isStartIncomplete = false
+	e.isAdopting.Store(role == "master")
 	e.persistence.invalidate()
 	_, changes, err := e.listChanges(ctx)
 	if count, isChanged := changes["databases"]; isChanged && role != "master" {
 		return fmt.Errorf("the standby needs a restart to have %s databases", count)
 	}
-	return errors.Join(err, e.setConfiguration(ctx, changes), e.setConfiguration(ctx, hiddenSettings))
+	return errors.Join(err, e.removeChecksums(isChecksumStale), e.setConfiguration(ctx, changes), e.setConfiguration(ctx, hiddenSettings))
 }
 
 // ReattachStandby implements engine.Adopter.
@@ -200,7 +201,8 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	if order.Step == api.DetachPlan {
 		return outcome, nil
 	}
-	if err := e.removeChecksums(); err != nil {
+	e.persistence.invalidate()
+	if err := e.removeChecksums(func(string) bool { return true }); err != nil {
 		return "", err
 	}
 	e.primaryEpoch = 0

@@ -134,6 +134,7 @@ func (e *Engine) beginMarkers(ctx context.Context, epoch domain.Epoch) error {
 	}
 	w.last = marker{epoch: epoch, count: max(stored.count, w.last.count), author: e.Agent.Name, origin: e.getOrigin(), isSynchronous: epoch != adoptionEpoch}
 	w.isEndExact, w.unsavedCount = false, 0
+	e.isAdopting.Store(epoch == adoptionEpoch)
 	return nil
 }
 

@@ -112,6 +112,9 @@ func (e *Engine) measureData(ctx context.Context) (found marker, rank domain.Pos
 	switch {
 	case e.isForeign(found):
 		rank = found.getForeignPosition()
+	case found != marker{} && found.author != e.Agent.Name:
+		// After a restart of both, a standby has the later writes of direct clients, since it covers each with a checksum at once.
+		rank = found.getPosition(e.Agent.Name, max(uint64(progress.Position.LSN), found.offset+1))
 	case found != marker{}:
 		rank = found.getPosition(e.Agent.Name, uint64(progress.Position.LSN))
 	case progress.KeyCount > 0:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -38,7 +39,8 @@ func (e *Engine) getFilePath(settingNames ...string) string {
 	return path
 }
 
-// listAppendOnlyFiles returns the parts of the append-only file whose names continue with suffixPattern. A cache has none.
+// listAppendOnlyFiles returns the parts of the append-only file whose names continue with suffixPattern, those of
+// one kind in the order of their numbers. A cache has none.
 func (e *Engine) listAppendOnlyFiles(suffixPattern string) (paths []string) {
 	directory, prefix := filepath.Split(e.getFilePath("appenddirname", "appendfilename"))
 	entries, _ := os.ReadDir(directory)
@@ -48,6 +50,7 @@ func (e *Engine) listAppendOnlyFiles(suffixPattern string) (paths []string) {
 			paths = append(paths, filepath.Join(directory, entry.Name()))
 		}
 	}
+	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
 	return paths
 }
 

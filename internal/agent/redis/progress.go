@@ -10,7 +10,8 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// ReadProgress implements engine.Engine. The timeline is the start of the replication ID.
+// ReadProgress implements engine.Engine. The timeline is the start of the replication ID. The checksums
+// cover a synchronized standby's position, since acknowledgements and handoffs rely on it.
 func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	generation := e.persistence.getGeneration()
 	sections, err := e.client.InfoMap(ctx, "replication", "keyspace", "persistence").Result()
@@ -49,6 +50,9 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 		progress.MajorityLSN = progress.Position.LSN
 	case progress.IsSynchronized && e.persistence.confirm(generation, sections["Persistence"]), e.persistence.isConfirmed():
 		progress.MajorityLSN = e.majority.getOffset(progress.Position.Timeline)
+		if err == nil && progress.IsStandby {
+			err = e.checksumPosition(progress.Position, generation)
+		}
 	default:
 		// A copy that exists only in memory must confirm nothing.
 		progress.IsSynchronized = false

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,7 +23,6 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/resp"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // dataPair is a primary that holds data and its standby, whose servers may exit.
@@ -128,6 +128,7 @@ func TestDirectWritesAreFollowedByAMarker(t *testing.T) {
 func TestZeroTailOfTheAppendOnlyFileIsRemoved(t *testing.T) {
 	p := startDataPair(t, "")
 	p.appendToStandbyFile("*3\r\n$3\r\nSE" + strings.Repeat("\x00", 100<<10))
+	require.NoError(t, p.standby.removeChecksums(func(string) bool { return true }))
 	require.EqualValues(t, ownership.FirstEpoch, restartServer(t, p.standby).Timeline)
 	require.Equal(t, "first", p.standby.client.Get(t.Context(), "key").Val())
 }
@@ -135,6 +136,7 @@ func TestZeroTailOfTheAppendOnlyFileIsRemoved(t *testing.T) {
 func TestDamagedFilesCountAsEmptyAndAreMovedForACopy(t *testing.T) {
 	p := startDataPair(t, "")
 	p.appendToStandbyFile("garbage\r\n")
+	require.NoError(t, p.standby.checksumLoadedFiles())
 	require.Eventually(t, func() bool {
 		_, err := p.standby.Freeze(t.Context())
 		return err == nil
@@ -543,6 +545,53 @@ func TestDamageInAWriteThatTheReplicaHasNotAcknowledged(t *testing.T) {
 	p := startDataPair(t, "")
 	p.appendToStandbyFile(string(resp.EncodeCommand("SET", "key", "receipt")))
 	damageValue(t, p.standby, "receipt")
-	isEligible := restartServer(t, p.standby) != domain.Position{}
-	knownbug.Expect(t, "L40", isEligible && p.standby.client.Get(t.Context(), "key").Val() == "RECEIPT", "a replica with a damaged value can be elected")
+	require.EqualValues(t, ownership.FirstEpoch, restartServer(t, p.standby).Timeline)
+	require.Equal(t, "first", p.standby.client.Get(t.Context(), "key").Val())
+}
+
+// crashServer ends the server of e without the engine's knowledge.
+func crashServer(t *testing.T, e *Engine) {
+	require.NoError(t, syscall.Kill(e.Process.GetPID(), syscall.SIGKILL))
+	require.Eventually(t, func() bool { return e.Process.GetPID() == 0 }, testTimeout, startPollDelay)
+}
+
+func TestUncoveredWritesLoadOnlyWithoutABindingChecksum(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(p *dataPair)
+		expected string
+	}{
+		"file from a rewrite": {func(p *dataPair) {
+			previous := p.primary.listAppendOnlyFiles(incrementalPattern)[0]
+			require.NoError(p, p.primary.client.BgRewriteAOF(p.Context()).Err())
+			require.Eventually(p, func() bool { return getFileSize(previous) < 0 }, testTimeout, startPollDelay)
+		}, "first"},
+		"checksum of cc449ca": {func(p *dataPair) {
+			path := p.primary.listAppendOnlyFiles(incrementalPattern)[0]
+			checksum := readChecksum(path)
+			require.NoError(p, os.WriteFile(path+checksumSuffix, fmt.Appendf(nil, "size=%d crc32=%x\n", checksum.size, checksum.value), 0o600))
+		}, "direct"},
+		"adoption": {func(p *dataPair) {
+			require.NoError(p, p.primary.beginMarkers(p.Context(), adoptionEpoch))
+			p.writeMarker()
+		}, "direct"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startDataPair(t, "")
+			test.prepare(p)
+			p.stopFollowing()
+			require.NoError(t, p.primary.client.Set(t.Context(), "key", "direct", 0).Err())
+			crashServer(t, p.primary)
+			require.NotZero(t, restartServer(t, p.primary))
+			require.Equal(t, test.expected, p.primary.client.Get(t.Context(), "key").Val())
+		})
+	}
+}
+
+func TestRestartedStandbyOutranksItsRestartedPrimary(t *testing.T) {
+	t.Parallel()
+	p := startDataPair(t, "")
+	p.stopFollowing()
+	p.standby.Agent.Name = "standby"
+	require.Positive(t, restartServer(t, p.standby).Compare(restartServer(t, p.primary)))
 }

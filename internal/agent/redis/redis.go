@@ -52,8 +52,11 @@ type Engine struct {
 	// ownAddresses has a key for the local address of each recent connection from dialServer.
 	ownAddresses sync.Map
 	// isEmpty and isUnproven are results of the last Freeze.
-	isUnproven  atomic.Bool
-	isEmpty     atomic.Bool
+	isUnproven atomic.Bool
+	isEmpty    atomic.Bool
+	// isAdopting is set while an attached primary confirms writes without a majority.
+	isAdopting  atomic.Bool
+	covered     atomic.Pointer[coveredPosition]
 	persistence persistenceState
 	majority    majorityTracker
 	markers     markerWriter
@@ -90,6 +93,7 @@ func (e *Engine) getTunnelAddress() (host, port string) {
 
 // ensureReplica starts the server, or demotes it if it is a primary.
 func (e *Engine) ensureReplica(ctx context.Context) error {
+	e.isAdopting.Store(false)
 	if e.Process.GetPID() == 0 || e.isStartIncomplete {
 		return e.startServer(ctx)
 	}
@@ -237,14 +241,21 @@ func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
 
 // Reset implements engine.Engine.
 func (e *Engine) Reset() {
+	wasRunning := e.Process.GetPID() != 0
 	e.Process.KillSelected(e.isOwnProcess)
+	if wasRunning {
+		e.checksumStoppedServer()
+	}
 	e.primaryEpoch = 0
 	e.persistence.invalidate()
 }
 
 // Close implements engine.Engine.
 func (e *Engine) Close() {
-	e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
+	if e.Process.GetPID() != 0 {
+		e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
+		e.checksumStoppedServer()
+	}
 	e.Reset()
 	_ = e.client.Close()
 	_ = e.tunnelListener.Close()

@@ -103,6 +103,7 @@ func (e *Engine) hasLoadedFiles(ctx context.Context) bool {
 }
 
 func (e *Engine) launchProcess() error {
+	e.persistence.invalidate()
 	err := e.checkLastLoad()
 	if err != nil && e.Resource.Cache {
 		err = e.quarantineFiles()
@@ -113,11 +114,11 @@ func (e *Engine) launchProcess() error {
 	if err != nil {
 		return err
 	}
-	err = e.removeChecksums()
+	err = e.discardUncoveredWrites()
 	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
 		err = errors.Join(err, trimZeroTail(path))
 	}
-	if err != nil {
+	if err := errors.Join(err, e.removeChecksums(isChecksumStale)); err != nil {
 		return err
 	}
 	e.carried.isApplied.Store(false)
