@@ -12,8 +12,8 @@ func GetDurableRank(rank domain.Position) domain.Position {
 	if rank.LSN >= wideCount<<32 {
 		tailMask = math.MaxUint16
 	}
-	// A foreign or unmarked rank has no tail, and the largest tail comes from the marker itself.
-	if rank.Timeline != 0 && rank != unmarkedPosition && rank.LSN&tailMask != tailMask {
+	// A rank on timeline 0 has no tail, and the largest tail comes from the marker itself.
+	if rank.Timeline != 0 && rank.LSN&tailMask != tailMask {
 		rank.LSN &^= tailMask
 	}
 	return rank

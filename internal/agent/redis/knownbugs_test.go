@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/test/knownbug"
 )
 
@@ -25,16 +24,4 @@ func TestKnownBugAReplicaWithANewerExecutableCanBeElected(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, p.primary.CheckPeerVersions(t.Context(), "standby", p.standby.ReadVersions(t.Context())), "has version 99.0.0")
 	knownbug.Expect(t, "L17", restartServer(t, p.standby).Timeline != 0, "a replica whose data the other site could not load has a rank in an election")
-}
-
-func TestKnownBugForeignDataOfTheFirstReleaseOutranksTheOwnData(t *testing.T) {
-	own, other := startDataPair(t, "own"), startDataPair(t, "other")
-	own.stopFollowing()
-	other.stopFollowing()
-	firstReleaseMarker := fmt.Sprintf(markerFormat, ownership.FirstEpoch+1, 1, 0, false, "")
-	other.primary.Resource.Name = "own"
-	require.NoError(t, other.primary.storeValues(t.Context(), markerLibrary, []string{firstReleaseMarker}))
-	_, rank, err := other.primary.measureData(t.Context())
-	require.NoError(t, err)
-	knownbug.Expect(t, "L18", rank.Compare(restartServer(t, own.standby)) > 0, "another resource's data without an origin wins an election")
 }

@@ -25,8 +25,15 @@ const (
 	adoptionEpoch = ownership.FirstEpoch - 1
 )
 
+// Data without this resource's origin ranks on timeline 0, below all data that has it. From the lowest: another
+// resource's, unmarkedPosition, and that with a marker of release d60c6e8, which names no origin.
+const (
+	countBitCount    = 44
+	unknownOriginBit = 1 << 63
+)
+
 // unmarkedPosition is that of data which was loaded before any primary was appointed.
-var unmarkedPosition = domain.Position{Timeline: 1, LSN: 1}
+var unmarkedPosition = domain.Position{LSN: unknownOriginBit >> 1}
 
 // marker orders the copies of a Redis that holds data. It is part of the data, since a restart from
 // the append-only file forgets the replication ID and offset.
@@ -71,8 +78,13 @@ func (m marker) getPosition(agent string, offset uint64) domain.Position {
 
 // getForeignPosition ranks a copy of another resource below any other data, and by epoch and count among its like.
 func (m marker) getForeignPosition() domain.Position {
-	const countBitCount = 44
 	return domain.Position{LSN: domain.LSN(uint64(m.epoch)<<countBitCount | m.count)}
+}
+
+// getUnknownOriginPosition keeps the order of getPosition among restarted copies.
+func (m marker) getUnknownOriginPosition(agent string) domain.Position {
+	hasLargestTail := m.getPosition(agent, 0).LSN & 1
+	return domain.Position{LSN: unknownOriginBit | m.getForeignPosition().LSN<<1 | hasLargestTail}
 }
 
 // getSavedRank returns a rank that the author's site has saved, or zero.
@@ -112,6 +124,8 @@ func (e *Engine) measureData(ctx context.Context) (found marker, rank domain.Pos
 	switch {
 	case e.isForeign(found):
 		rank = found.getForeignPosition()
+	case found != marker{} && found.origin == 0:
+		rank = found.getUnknownOriginPosition(e.Agent.Name)
 	case found != marker{} && found.author != e.Agent.Name:
 		// After a restart of both, a standby has the later writes of direct clients, since it covers each with a checksum at once.
 		rank = found.getPosition(e.Agent.Name, max(uint64(progress.Position.LSN), found.offset+1))
