@@ -8,5 +8,14 @@
 - **Test:** `TestReplicaNeverPassesACommandThatItRejects`, `TestInspectionNamesDeniedCommandsAndOtherVersions`.
 - **Cost:** A rejected command costs a full copy. Mixed versions need the waiver.
 
-**Still open.** A newer Redis on a host of the owner can be elected, and a rollback is then declined, since the other site cannot load its data. Nothing is lost. Keeping that replica
-out of elections would make every rolling upgrade an outage. `TestKnownBugAReplicaWithANewerExecutableCanBeElected` is the expected failure.
+## A newer executable could be elected
+
+A rollback was then declined, since the other site could not load its data. The primary now publishes its product and minor version with its configuration.
+Until the finalization no replica of another starts, and a running one is stopped once it learns the version. It promises as an empty disk, keeps its files,
+and `status` names both versions. A rolling upgrade needs the waiver `redis_version`, under which the version follows the primary.
+
+Letting such a replica acknowledge and vote, but not win, was rejected by reading. It would look healthy, so an operator would upgrade the next host, and
+the election would block whenever that replica alone had the last marker.
+
+- **Test:** `TestReplicaWithAnotherExecutableStartsOnlyWithAWaiverOrAfterTheFinalization`, `TestNewReplicaRunsOnlyWhileThePrimaryHasItsRelease`.
+- **Cost:** One `--version` for each start. Upgrading two hosts of the owner without the waiver stops its writes.

@@ -194,7 +194,7 @@ func (e *Engine) configureServer(ctx context.Context, expected configuration, an
 	}
 	// An adopted standby keeps its process unless clients would notice the difference.
 	needsRestart := !reflect.DeepEqual(expected.Renames, previous.Renames) || !reflect.DeepEqual(expected.Modules, previous.Modules) ||
-		startSettings["databases"] != "" || len(startSettings) > 0 && !e.isOriginalProcess()
+		startSettings["databases"] != "" || len(startSettings) > 0 && !e.isOriginalProcess() || e.hasOtherRelease(ctx, expected.Release)
 	if needsRestart {
 		announceRestart()
 		e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)

@@ -24,6 +24,8 @@ var hostSettingPattern = regexp.MustCompile(`^(bind|tls-|rdma-|cluster-|unixsock
 type configuration struct {
 	// Version grows with each change on a primary.
 	Version uint64 `json:"version,omitempty"`
+	// Release is the primary's product, major and minor version.
+	Release string `json:"release,omitempty"`
 	// Renames and Modules hold the arguments of each rename-command and loadmodule.
 	Renames  [][]string        `json:"renames,omitempty"`
 	Modules  [][]string        `json:"modules,omitempty"`
@@ -56,6 +58,8 @@ func decodeConfiguration(encoded json.RawMessage) (decoded upstreamConfiguration
 func (e *Engine) readConfiguration(ctx context.Context) (current configuration, err error) {
 	pipeline := e.client.Pipeline()
 	settings, users, modules := pipeline.ConfigGet(ctx, "*"), pipeline.ACLList(ctx), pipeline.Do(ctx, "MODULE", "LIST")
+	server := goredis.NewInfoCmd(ctx, "INFO", "server")
+	_ = pipeline.Process(ctx, server)
 	_, _ = pipeline.Exec(ctx)
 	err = cmp.Or(settings.Err(), users.Err())
 	// While the server is loading, or if MODULE is disabled, the modules are those that it was started with.
@@ -69,6 +73,7 @@ func (e *Engine) readConfiguration(ctx context.Context) (current configuration, 
 	maxClients, _ := strconv.Atoi(settings.Val()["maxclients"])
 	e.Driver.Slots.SetMaxClients(maxClients)
 	current = e.carried.get().configuration
+	current.Release = cmp.Or(releasePattern.FindString(getServerVersion(server.Val()["Server"])), current.Release)
 	current.Settings, current.Users = e.selectCarriedSettings(settings.Val()), map[string]string{}
 	for _, line := range users.Val() {
 		name, rules, _ := strings.Cut(strings.TrimPrefix(line, "user "), " ")

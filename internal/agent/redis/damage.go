@@ -33,11 +33,9 @@ func (e *Engine) checkLastLoad() error {
 
 // replaceDamagedFiles starts an empty server, once upstream has shown that it can provide a copy.
 func (e *Engine) replaceDamagedFiles(ctx context.Context, upstream engine.Upstream, damage error) error {
-	connection, _, err := upstream.Dial(ctx, false)
-	if err != nil {
+	if _, err := describeUpstream(ctx, upstream); err != nil {
 		return fmt.Errorf("%w; %w", damage, err)
 	}
-	_ = connection.Close()
 	upstream.ReportRebuild()
 	if err := e.quarantineFiles(); err != nil {
 		return err

@@ -51,7 +51,8 @@ type Engine struct {
 	isLoadUnconfirmed atomic.Bool
 	// ownAddresses has a key for the local address of each recent connection from dialServer.
 	ownAddresses sync.Map
-	// isEmpty and isUnproven are results of the last Freeze.
+	// defect, isEmpty and isUnproven are results of the last Freeze.
+	defect     atomic.Pointer[error]
 	isUnproven atomic.Bool
 	isEmpty    atomic.Bool
 	// isAdopting is set while an attached primary confirms writes without a majority.
@@ -114,6 +115,9 @@ func (e *Engine) ensureReplica(ctx context.Context) error {
 // Follow implements engine.Engine.
 func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	err := e.ensureReplica(ctx)
+	if errors.Is(err, errOtherRelease) {
+		err = e.updateRelease(ctx, upstream, err)
+	}
 	if errors.Is(err, errDamagedFiles) {
 		err = e.replaceDamagedFiles(ctx, upstream, err)
 	}
@@ -161,8 +165,11 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 
 // Freeze implements engine.Engine. All replicas of a cache rank the same, since an election empties it.
 func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
+	e.defect.Store(nil)
+	e.isEmpty.Store(false)
 	// Files without a stored configuration may be a seed, and the resource must not open empty in their place.
-	if err := e.ensureReplica(ctx); errors.Is(err, errDamagedFiles) && e.carried.get().FormatVersion != 0 {
+	if err := e.ensureReplica(ctx); errors.Is(err, errDamagedFiles) && e.carried.get().FormatVersion != 0 || errors.Is(err, errOtherRelease) {
+		e.defect.Store(&err)
 		e.isUnproven.Store(true)
 		e.isEmpty.Store(true)
 		return domain.Position{}, nil
@@ -170,6 +177,7 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 		return domain.Position{}, err
 	}
 	if e.Resource.Cache {
+		e.isUnproven.Store(false)
 		_, err := e.ReadProgress(ctx)
 		return domain.Position{}, err
 	}
@@ -277,7 +285,10 @@ func (e *Engine) GetDataState() (state ownership.DataState, defect error) {
 	if stored := e.carried.get(); e.Resource.Cache && stored.FormatVersion != 0 {
 		state.ConfigurationVersion = stored.Version + 1
 	}
-	return state, nil
+	if found := e.defect.Load(); found != nil {
+		defect = *found
+	}
+	return state, defect
 }
 
 // IsUnproven implements engine.Unproven. That is so if the data has no marker of this resource, or one whose

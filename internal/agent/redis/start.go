@@ -75,7 +75,7 @@ func (e *Engine) startServer(ctx context.Context) error {
 // replays a transaction with the permissions of the default user.
 func (e *Engine) startProcess(ctx context.Context) error {
 	if e.Process.GetPID() == 0 {
-		if err := e.launchProcess(); err != nil {
+		if err := e.launchProcess(ctx); err != nil {
 			return err
 		}
 	}
@@ -102,7 +102,10 @@ func (e *Engine) hasLoadedFiles(ctx context.Context) bool {
 	return err == nil && !e.isLoadUnconfirmed.Load()
 }
 
-func (e *Engine) launchProcess() error {
+func (e *Engine) launchProcess(ctx context.Context) error {
+	if err := e.checkExecutableRelease(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
 	e.persistence.invalidate()
 	err := e.checkLastLoad()
 	if err != nil && e.Resource.Cache {
