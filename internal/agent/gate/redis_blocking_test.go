@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,8 +37,9 @@ func TestRedisWorkersAreUnblockedWithoutOwnConnectionsOrPermissions(t *testing.T
 	}
 	f.waitForBlockedClients(admin, workerCount)
 	f.handOff()
+	require.NoError(t, admin.RPush(t.Context(), "jobs", slices.Repeat([]any{"j"}, workerCount)...).Err())
 	for _, worker := range workers {
-		f.exchange(worker, "LLEN jobs\r\n", "*-1\r\n:0\r\n")
+		f.exchange(worker, "LLEN other\r\n", "*2\r\n$4\r\njobs\r\n$1\r\nj\r\n:0\r\n")
 	}
 	var listCount int
 	_, err := fmt.Sscanf(admin.InfoMap(t.Context(), "commandstats").Item("Commandstats", "cmdstat_client|list"), "calls=%d", &listCount)
@@ -164,7 +166,8 @@ func TestRedisSubscriberWithABlockingCommandDrains(t *testing.T) {
 	f.waitForBlockedClients(admin, 1)
 	require.NoError(t, f.drain(testTimeout))
 	f.getPrimary().Open(f.epoch)
-	f.exchange(subscriber, "XREAD BLOCK 0 STREAMS s $\r\n", "_\r\n")
+	require.NoError(t, admin.RPush(ctx, "jobs", "j").Err())
+	f.exchange(subscriber, "XREAD BLOCK 0 STREAMS s $\r\n", "*2\r\n$4\r\njobs\r\n$1\r\nj\r\n")
 	f.waitForBlockedClients(admin, 1)
 	require.NoError(t, f.drain(testTimeout))
 	require.NoError(t, admin.Do(ctx, "XADD", "s", "1-0", "f", "v").Err())

@@ -185,15 +185,19 @@ func TestRedisIdleWatchIsNamedAndFailsOnlyItsOwnExec(t *testing.T) {
 	f.exchange(watcher, transaction+transaction, "+OK\r\n+QUEUED\r\n*-1\r\n+OK\r\n+QUEUED\r\n*1\r\n:1\r\n")
 }
 
-func TestRedisBlockingCommandTimesOutAtTheDrain(t *testing.T) {
+func TestRedisBlockingCommandWaitsThroughAHandoff(t *testing.T) {
 	f := startRedisFixture(t, "--requirepass", "pw")
 	client, admin := f.connect(redis.Options{Password: "pw"}), f.connect(redis.Options{Password: "pw", Addr: f.server.Address})
-	result := runAsync(func() error { return client.BLPop(t.Context(), 0, "jobs").Err() })
+	var element []string
+	result := runAsync(func() (err error) {
+		element, err = client.BLPop(t.Context(), 0, "jobs").Result()
+		return err
+	})
 	require.Eventually(t, func() bool { return strings.Contains(admin.Info(t.Context(), "clients").Val(), "blocked_clients:1") }, testTimeout, time.Millisecond)
 	f.handOff()
-	require.ErrorIs(t, <-result, redis.Nil)
 	require.NoError(t, admin.RPush(t.Context(), "jobs", "job").Err())
-	require.Equal(t, []string{"jobs", "job"}, client.BLPop(t.Context(), 0, "jobs").Val())
+	require.NoError(t, <-result)
+	require.Equal(t, []string{"jobs", "job"}, element)
 }
 
 func TestRedisSubscriberSurvivesAnAbortAndIsClosedIfItMayMissAMessage(t *testing.T) {

@@ -31,8 +31,6 @@ func (s *session) forwardFinalMessages() error {
 	switch {
 	case !s.isSubscribed() || s.server == nil:
 		return nil
-	case !s.client.CanReconnectAtOnce:
-		return errors.New("the proxy is too old to move subscriptions")
 	case s.server.detachCount == s.gate.status.Load().detachCount:
 		return errors.New("subscriptions move only in a handoff")
 	}

@@ -307,7 +307,7 @@ func (s *session) redirect(route domain.Route) error {
 	if s.stateErr != nil {
 		return s.failImmovableSession()
 	}
-	if err := s.forwardFinalMessages(); err != nil {
+	if err := errors.Join(s.forwardFinalMessages(), s.refreshInterruptedRequest()); err != nil {
 		return s.failIdleSession(err)
 	}
 	redirect := gatewire.Redirect{Route: route, Transfer: gatewire.Transfer{State: s.encodedState}}

@@ -74,24 +74,37 @@ func (s *session) isInterruptible() bool {
 	return canBlock && unblocker.PrepareInterruption("") != nil || canSubscribe && subscriber.IsReceivingOnlyMessages()
 }
 
-// hasInterruptedRequest needs a parked session.
+// hasInterruptedRequest needs a parked session or s.mutex.
 func (s *session) hasInterruptedRequest() bool {
 	unblocker, canBlock := s.protocol.(driver.Unblocker)
 	return canBlock && unblocker.HasInterruptedRequest()
 }
 
-// resumeRequestLocked adds a request that a hold has interrupted to s.output, if current admits it.
+// resumeRequestLocked adds a request that a hold has interrupted to s.output, if current admits it. It drops that
+// of a client that has left, which would take an element and lose it.
 func (s *session) resumeRequestLocked(current *status) {
-	if unblocker, canBlock := s.protocol.(driver.Unblocker); canBlock && current.admitsEpoch(s.route.Epoch) && !s.isClosing.Load() {
-		s.output = append(s.output, unblocker.ResumeRequest()...)
+	switch {
+	case !s.hasInterruptedRequest() || !current.admitsEpoch(s.route.Epoch) || s.isClosing.Load():
+	case eventloop.Unwrap(s.proxy).HasInputEnded():
+		s.requestErr = errAbandoned
+	default:
+		s.output = append(s.output, s.protocol.(driver.Unblocker).ResumeRequest()...)
 	}
+}
+
+// refreshInterruptedRequest precedes a redirect, so that the hold counts toward the request's timeout.
+func (s *session) refreshInterruptedRequest() (err error) {
+	if s.hasInterruptedRequest() {
+		s.encodedState, err = s.protocol.(driver.Unblocker).RefreshCapture()
+	}
+	return err
 }
 
 // queueRequestLocked reports whether the next request has to wait for the reply to an earlier one. The server learns that a
 // client has left only from the end of its input, so such a client's requests pass.
-func (s *session) queueRequestLocked(input []byte) bool {
+func (s *session) queueRequestLocked([]byte) bool {
 	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest(input)) && !eventloop.Unwrap(s.proxy).HasInputEnded()
+	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest()) && !eventloop.Unwrap(s.proxy).HasInputEnded()
 	s.awaitsReply = s.awaitsReply || s.isQueued
 	return s.isQueued
 }

@@ -58,12 +58,14 @@ type Unblocker interface {
 	// PrepareInterruption returns nil unless the oldest unanswered command can block, and otherwise a function
 	// that makes it time out. clientAddress is the local address of the session's server connection.
 	PrepareInterruption(clientAddress string) func() error
-	// DelaysNextRequest reports whether the request that begins input has to stay in the gate until a blocking command is answered.
-	DelaysNextRequest(input []byte) bool
+	// DelaysNextRequest reports whether the next request has to stay in the gate until a blocking command is answered.
+	DelaysNextRequest() bool
 	// HasInterruptedRequest reports whether the client still waits for a command that was made to time out.
 	HasInterruptedRequest() bool
-	// ResumeRequest returns the bytes that repeat that command, or nil. They precede any other request.
+	// ResumeRequest returns the bytes that repeat that command. They precede any other request.
 	ResumeRequest() []byte
+	// RefreshCapture encodes the captured state again, with what remains of that command's timeout.
+	RefreshCapture() ([]byte, error)
 }
 
 // Preparer is a Session whose connection to the next primary is opened before the hold.

@@ -54,7 +54,7 @@ func (d *Driver) NewSession(ctx context.Context, endpoints driver.Endpoints, enc
 }
 
 func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, encodedState []byte) (*Session, error) {
-	s := &Session{driver: d, ctx: ctx, epoch: endpoints.Epoch, renames: d.Renames.Load(), canMoveSubscriptions: endpoints.Client.CanReconnectAtOnce}
+	s := &Session{driver: d, ctx: ctx, epoch: endpoints.Epoch, renames: d.Renames.Load()}
 	s.observedScripts, s.hasMoved, s.connectedAt = map[string]string{}, len(encodedState) > 0, time.Now().Add(-endpoints.Client.Age)
 	s.unknownDigests = map[string]bool{}
 	context.AfterFunc(ctx, func() {
@@ -62,7 +62,13 @@ func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, 
 		d.Slots.releaseSlot(s)
 		s.forgetClientID()
 	})
-	return s, s.state.decode(encodedState)
+	err := s.state.decode(encodedState)
+	if len(s.state.InterruptedRequest) > 0 {
+		if arguments := decodeArguments(s.state.InterruptedRequest); len(arguments) > 0 {
+			s.interrupted = createBlockingCommand(s.renames.GetOriginalName(arguments[0]), arguments, time.Now())
+		}
+	}
+	return s, err
 }
 
 // GetTraits implements driver.Driver.

@@ -63,7 +63,7 @@ func (s *Session) getAwaitedCommand() command {
 
 // needsWholeReply reports whether the value that starts with marker is buffered. All others pass in constant memory.
 func (s *Session) needsWholeReply(marker byte) bool {
-	if s.transaction.isInMulti && resp.IsErrorMarker(marker) || s.replyMode != replyModeOn || s.lastRead != nil && s.lastRead.resolvedArguments.Load() != nil {
+	if s.transaction.isInMulti && resp.IsErrorMarker(marker) || s.replyMode != replyModeOn || s.needsBlockingReply() {
 		return true
 	}
 	switch s.getAwaitedCommand().effect {
@@ -112,8 +112,11 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 	if s.transaction.isWatching {
 		s.transaction.watchDeadline = time.Now().Add(cmp.Or(s.driver.WatchTimeout, watchTimeout))
 	}
-	if s.lastRead != nil && s.answeredCount == s.sentCount && s.finishStreamRead(whole) {
-		whole, s.transaction.watchDeadline = nil, time.Time{} // a WATCH must not admit a request ahead of the interrupted one
+	if s.blocking != nil && s.answeredCount == s.sentCount {
+		if whole = s.finishBlockingCommand(whole); s.HasInterruptedRequest() {
+			s.transaction.watchDeadline = time.Time{} // a WATCH must not admit a request ahead of the interrupted one
+			return nil
+		}
 	}
 	if command.effect == effectExec && s.isSubscribedInRESP2() {
 		s.transaction = transaction{} // a refused EXEC ends a WATCH even without MULTI

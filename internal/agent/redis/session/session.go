@@ -31,8 +31,6 @@ type Session struct {
 	ctx     context.Context
 	epoch   domain.Epoch
 	renames *Renames
-	// canMoveSubscriptions depends on the release of the proxy.
-	canMoveSubscriptions bool
 
 	state sessionState
 	// hasMoved is set if the session has come from another server connection.
@@ -44,8 +42,6 @@ type Session struct {
 	sentCount, answeredCount uint64
 	// requiredCount is sentCount after the last command that may change or return data.
 	requiredCount uint64
-	// blockingEndCount is sentCount after the last command that may block.
-	blockingEndCount uint64
 	// transactionStartCount is sentCount after the last MULTI.
 	transactionStartCount uint64
 	// transactionEndCount is sentCount after the last command that may end a MULTI.
@@ -55,8 +51,9 @@ type Session struct {
 	observedSize int
 	// observedScripts has each script in observed, so that its commands share one copy.
 	observedScripts map[string]string
-	lastRead        *streamRead
-	replyMode       replyMode
+	// blocking is unanswered, and interrupted waits for ResumeRequest.
+	blocking, interrupted *blockingCommand
+	replyMode             replyMode
 	// hasScannedReply is set if the last ScanReplies has answered a command.
 	hasScannedReply bool
 	transaction     transaction
@@ -148,7 +145,7 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 		}
 		err = nil
 	}
-	s.collectStreamRead(output)
+	s.collectBlockingCommand(output)
 	return consumedCount, output, err
 }
 
@@ -224,9 +221,6 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	if command.name != "PING" && command.effect != effectSubscription {
 		s.requiredCount = s.sentCount
 	}
-	if command.effect == effectBlock {
-		s.blockingEndCount = s.sentCount
-	}
 	if command.effect == effectMulti {
 		s.transactionStartCount = s.sentCount
 	}
@@ -235,9 +229,9 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	}
 	s.state.HasLoadedScript = s.state.HasLoadedScript || command.effect == effectScript ||
 		strings.HasPrefix(command.name, "EVALSHA") || command.name == "SCRIPT EXISTS"
-	s.lastRead = nil
-	if command.name == commandStreamRead {
-		s.lastRead = &streamRead{sentAt: time.Now(), answered: make(chan struct{})}
+	s.blocking = nil
+	if command.effect == effectBlock && !s.isUntracked {
+		s.blocking = createBlockingCommand(command.name, nil, time.Now())
 	}
 	s.isConfiguring = s.isConfiguring || slices.Contains(configurationCommands, command.name)
 	switch {
@@ -278,7 +272,7 @@ func (s *Session) removeObserved() {
 
 func (s *Session) stopTracking(reason string) {
 	s.isUntracked, s.immovableReason = true, reason
-	s.observed, s.observedScripts, s.observedSize = nil, nil, 0
+	s.observed, s.observedScripts, s.observedSize, s.blocking = nil, nil, 0, nil
 	s.updateMembership()
 }
 

@@ -21,8 +21,10 @@ type sessionState struct {
 	// Subscriptions is nonempty only in a state that starts with subscriberFormatVersion.
 	Subscriptions map[subscription]bool
 	SubscriberID  string
-	// InterruptedRequest is an XREAD for whose reply the client still waits.
+	// InterruptedRequest is a blocking command for whose reply the client still waits, with the rest of its timeout.
 	InterruptedRequest []byte
+	// AcknowledgementReply is the dropped reply to that command, if it is WAIT or WAITAOF.
+	AcknowledgementReply []byte
 	// HasLoadedScript is set once the client may assume that the server has a script.
 	HasLoadedScript bool
 }
@@ -74,9 +76,6 @@ func (s *Session) getImmovableReason() string {
 	if s.replyMode != replyModeOn {
 		return "replies turned off"
 	}
-	if len(s.state.Subscriptions) > 0 && !s.canMoveSubscriptions {
-		return "subscriptions, which its proxy is too old to move"
-	}
 	if s.CheckScripts() != nil {
 		return excessScriptsReason
 	}
@@ -118,11 +117,16 @@ func (s *Session) Capture(io.ReadWriter) ([]byte, error) {
 	if s.transaction.isWatching || s.transaction.hasLostWatch {
 		s.state.Commands[commandWatch] = []string{commandWatch}
 	}
-	encode := gatewire.EncodeState
+	return s.RefreshCapture()
+}
+
+// RefreshCapture implements driver.Unblocker.
+func (s *Session) RefreshCapture() ([]byte, error) {
+	s.state.InterruptedRequest = nil
 	if s.HasInterruptedRequest() {
-		encode = gatewire.EncodeExtendedState
+		s.state.InterruptedRequest = s.interrupted.encodeRemainder()
 	}
-	encoded, err := encode(s.state)
+	encoded, err := gatewire.EncodeState(s.state)
 	if s.IsSubscribed() {
 		encoded = append([]byte(subscriberFormatVersion), encoded...)
 	}
@@ -139,7 +143,8 @@ func (s *Session) Restore(dial driver.Dialer) error {
 		return err
 	}
 	s.transaction = transaction{hasLostWatch: s.state.Commands[commandWatch] != nil}
-	var commands [][]byte
+	commands := s.listOffsetCommands()
+	optionalCount := len(commands)
 	for _, key := range slices.Sorted(maps.Keys(s.state.Commands)) { // AUTH sorts first
 		if arguments := s.state.Commands[key]; key != commandWatch {
 			commands = append(commands, s.encodeCommand(arguments[0], arguments[1:]...))
@@ -148,7 +153,7 @@ func (s *Session) Restore(dial driver.Dialer) error {
 	for each := range s.state.Subscriptions {
 		commands = append(commands, s.encodeCommand(each.Kind, each.Name))
 	}
-	if _, err := s.runCommands(server, commands); err != nil || !s.IsSubscribed() {
+	if err := s.runCommands(server, commands, optionalCount); err != nil || !s.IsSubscribed() {
 		return err
 	}
 	s.updateMembership()
@@ -158,30 +163,44 @@ func (s *Session) Restore(dial driver.Dialer) error {
 // TakeDeferredReplies returns nil, since Capture reads nothing.
 func (s *Session) TakeDeferredReplies() []byte { return nil }
 
-// runCommands sends the gate's own commands in one write, and returns the last reply or the first error
-// reply. The server must send nothing but the replies.
-func (s *Session) runCommands(server io.ReadWriter, commands [][]byte) (lastReply resp.Value, err error) {
+// listOffsetCommands returns commands after which WAIT and WAITAOF on a new connection cover the writes of the
+// session's earlier ones. They run as the default user, whom the session's own AUTH then replaces. No pattern
+// subscription matches a shard channel. A subscriber is restored while the server may be sealed, and gets none.
+func (s *Session) listOffsetCommands() [][]byte {
+	if !s.hasMoved && s.sentCount == 0 || len(s.state.Subscriptions) > 0 {
+		return nil
+	}
+	commands := [][]byte{s.encodeCommand("SPUBLISH", "siteshift", "")}
+	if s.state.Commands[commandAuth] != nil {
+		commands = slices.Insert(commands, 0, s.encodeCommand(commandAuth, "default", s.driver.AdminClient.Options().Password))
+	}
+	return commands
+}
+
+// runCommands sends the gate's own commands in one write, and returns the first error reply to any but the
+// first optionalCount. The server must send nothing but the replies.
+func (s *Session) runCommands(server io.ReadWriter, commands [][]byte, optionalCount int) error {
 	if len(commands) == 0 {
-		return nil, nil
+		return nil
 	}
 	if _, err := server.Write(bytes.Join(commands, nil)); err != nil {
-		return nil, err
+		return err
 	}
 	reader := bufio.NewReader(server)
-	for range commands {
-		lastReply, err = resp.ReadValue(reader)
+	for index := range commands {
+		reply, err := resp.ReadValue(reader)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if resp.IsErrorMarker(lastReply[0]) {
-			return nil, resp.ServerError(lastReply.GetText())
+		if resp.IsErrorMarker(reply[0]) && index >= optionalCount {
+			return resp.ServerError(reply.GetText())
 		}
-		if lastReply[0] == '%' { // HELLO 3
-			s.recordClientID(lastReply)
+		if reply[0] == '%' { // HELLO 3
+			s.recordClientID(reply)
 		}
 	}
 	if reader.Buffered() > 0 {
-		return nil, errors.New("the server has sent more than the replies")
+		return errors.New("the server has sent more than the replies")
 	}
-	return lastReply, nil
+	return nil
 }

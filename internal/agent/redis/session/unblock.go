@@ -15,17 +15,14 @@ const unblockTimeout = 2 * time.Second
 // unblockRequest names one server connection that may wait in a blocking command.
 type unblockRequest struct {
 	clientAddress string
-	// read is set if the command is an XREAD that continues after the hold.
-	read *streamRead
-	// hasRelativeID is set for an XREAD whose client would miss entries after a timeout reply.
-	hasRelativeID bool
+	command       *blockingCommand
 	// result is nil if the server has no such connection.
 	result *goredis.IntCmd
 }
 
-// getReplyKind returns the last argument of CLIENT UNBLOCK.
+// getReplyKind returns the last argument of CLIENT UNBLOCK. A command that cannot be repeated gets an error.
 func (r *unblockRequest) getReplyKind() string {
-	if r.hasRelativeID && (r.read == nil || r.read.resolvedArguments.Load() == nil) {
+	if r.command.resolvedArguments.Load() == nil {
 		return "ERROR"
 	}
 	return "TIMEOUT"
@@ -47,17 +44,22 @@ type unblockQueue struct {
 // PrepareInterruption implements driver.Unblocker by CLIENT UNBLOCK. Nothing is lost: the command has either
 // taken an element and returns it, or takes none.
 func (s *Session) PrepareInterruption(clientAddress string) func() error {
-	if s.transaction.isInMulti || s.getAwaitedCommand().effect != effectBlock || s.isInRequest() && s.sentCount == s.answeredCount+1 {
+	c := s.blocking
+	if !s.DelaysNextRequest() || s.transaction.isInMulti || s.sentCount != s.answeredCount+1 {
 		return nil
 	}
-	request := &unblockRequest{clientAddress: clientAddress, read: s.findResumableRead()}
-	// A read that has arrived in parts can be behind the awaited command in spite of DelaysNextRequest.
-	request.hasRelativeID = (s.sentCount == s.answeredCount+1 || s.canResumeReads()) && s.awaitsRelativeRead()
+	auth, selection := s.state.Commands[commandAuth], s.state.Commands["SELECT"]
 	return func() error {
-		err := s.driver.unblockClient(request)
-		if request.read != nil {
-			request.read.finishInterruption(s.ctx, err == nil && request.result != nil && request.result.Val() == 1)
+		if c.countsAcknowledgements() && time.Since(c.startedAt) < acknowledgementTimeout {
+			return nil
 		}
+		c.databaseIndex, c.auth = "0", auth
+		if selection != nil {
+			c.databaseIndex = selection[1]
+		}
+		request := &unblockRequest{clientAddress: clientAddress, command: c}
+		err := s.driver.unblockClient(request)
+		c.finishInterruption(s.ctx, request.result != nil && request.result.Val() == 1)
 		return err
 	}
 }
@@ -101,8 +103,8 @@ func (d *Driver) unblockClients(requests []*unblockRequest) error {
 	pipeline := d.AdminClient.Pipeline()
 	var resolvers []func()
 	for _, request := range requests {
-		if request.read != nil {
-			resolvers = append(resolvers, request.read.queueLastIDs(ctx, pipeline, d.AdminClient.Options().Password))
+		if !request.command.isOversized {
+			resolvers = append(resolvers, request.command.queueLastIDs(ctx, pipeline, d.AdminClient.Options().Password))
 		}
 	}
 	if _, err := pipeline.Exec(ctx); err != nil && !goredis.HasErrorPrefix(err, "") {
