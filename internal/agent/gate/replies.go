@@ -29,6 +29,9 @@ type replyForwarder struct {
 	wait             func(context.Context) error
 	isBarrierPending atomic.Bool
 	finishBarrier    func(wait func(context.Context) error)
+	// spool, unless nil, precedes withheld. The session's mutex guards isWithholding and isSpooling.
+	spool                     *replySpool
+	isWithholding, isSpooling bool
 	// err ends the forwarding after withheld.
 	err error
 }
@@ -53,8 +56,11 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err
 		case len(f.delays) > 0:
 			err = f.awaitDelay()
 		default:
-			err = eventloop.Unwrap(s.proxy).Flush()
+			err = f.awaitProxy()
 		}
+	}
+	if f.spool != nil {
+		<-f.spool.done
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -95,7 +101,7 @@ func (f *replyForwarder) handleServerInput() eventloop.Action {
 			f.scanReply()
 		case f.isBarrierPending.Load():
 			return eventloop.Suspend
-		case f.wait != nil || len(f.delays) > 0 || eventloop.Unwrap(f.session.proxy).IsCongested():
+		case f.wait != nil || len(f.delays) > 0 || f.spool != nil || eventloop.Unwrap(f.session.proxy).IsCongested():
 			return eventloop.Stop
 		default:
 			f.releaseReply()
@@ -128,7 +134,7 @@ func (f *replyForwarder) observeInput(reply []byte) (_ []byte, revealsData bool)
 		f.err = errParked
 		return nil, false
 	}
-	s.isReplying = true
+	s.isReplying, f.isWithholding = true, true
 	revealsData, f.err = s.protocol.ScanReplies(reply)
 	if rewriter, rewrites := s.protocol.(driver.ReplyRewriter); rewrites {
 		reply = rewriter.TakeRewrittenReplies(reply)
@@ -153,8 +159,12 @@ func (f *replyForwarder) withholdReply(reply []byte, needsBarrier bool) {
 }
 
 func (f *replyForwarder) releaseReply() {
+	f.err = cmp.Or(f.err, f.session.writeReply(f.withheld))
+	f.finishReply()
+}
+
+func (f *replyForwarder) finishReply() {
 	s := f.session
-	f.err = cmp.Or(f.err, s.writeReply(f.withheld))
 	f.server.reader.Discard(f.readSize)
 	f.withheld, f.readSize = nil, 0
 	if f.err != nil {
@@ -162,7 +172,13 @@ func (f *replyForwarder) releaseReply() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isReplying = false
+	f.isWithholding = false
+	f.updateSessionLocked()
+}
+
+func (f *replyForwarder) updateSessionLocked() {
+	s := f.session
+	s.isReplying = f.isWithholding || f.isSpooling
 	s.observeReplyLocked()
 	if !s.isSteady() {
 		s.wakeUp()
