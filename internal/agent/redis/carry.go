@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -98,7 +97,7 @@ func (e *Engine) storeConfigurationLocked(next storedConfiguration) error {
 		return err
 	}
 	e.useConfiguration(next)
-	e.Downstreams.CloseLagging(math.MaxUint64)
+	e.closeOutdatedStreams()
 	return nil
 }
 

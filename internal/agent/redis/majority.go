@@ -2,13 +2,9 @@ package redis
 
 import (
 	"context"
-	"io"
-	"net"
 	"sync"
 
-	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
 // majorityTracker holds the highest position that another replica of this site has on its disk. Offsets
@@ -20,38 +16,18 @@ type majorityTracker struct {
 	advanced chan struct{}
 }
 
-// relayLocalStream serves a replica of this site, and records its acknowledgements.
-func (t *majorityTracker) relayLocalStream(ctx context.Context, replica, server net.Conn) error {
-	var timeline domain.Timeline // guarded by t.mutex
-	forwardStream := func(_ context.Context, replica io.Writer, server io.Reader) error {
-		stream, err := forwardHandshake(replica, server, func(start streamStart) {
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			timeline = start.timeline
-			if t.position.Timeline != timeline {
-				t.position = domain.Position{Timeline: timeline}
-			}
-		})
-		if err == nil {
-			_, err = io.Copy(replica, stream)
-		}
-		return err
+// beginTimeline is called when a replica of this site begins to stream timeline.
+func (t *majorityTracker) beginTimeline(timeline domain.Timeline) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.position.Timeline != timeline {
+		t.position = domain.Position{Timeline: timeline}
 	}
-	forwardCommands := func(_ context.Context, server io.Writer, replica io.Reader) error {
-		return readReplicaCommands(replica, func(command resp.Value) error {
-			if offset, isAcknowledgement := parseAcknowledgement(command); isAcknowledgement && ctx.Err() == nil {
-				t.mutex.Lock()
-				t.advanceLocked(domain.Position{Timeline: timeline, LSN: offset})
-				t.mutex.Unlock()
-			}
-			_, err := server.Write(command)
-			return err
-		})
-	}
-	return engine.Relay(ctx, replica, server, forwardCommands, forwardStream)
 }
 
-func (t *majorityTracker) advanceLocked(position domain.Position) {
+func (t *majorityTracker) advancePosition(position domain.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if !position.Covers(t.position) {
 		return
 	}

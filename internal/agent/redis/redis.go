@@ -61,6 +61,7 @@ type Engine struct {
 	persistence persistenceState
 	majority    majorityTracker
 	markers     markerWriter
+	copies      copySet
 	carried     carriedState
 
 	scriptMutex, checksumMutex sync.Mutex
@@ -76,6 +77,7 @@ func New(config engine.Config) (*Engine, error) {
 		Config:         config,
 		serverPath:     cmp.Or(config.Agent.RedisServerPath, "redis-server"),
 		tunnelListener: listener,
+		copies:         copySet{isOutdated: map[*engine.Downstream]bool{}},
 		OnEmptied:      func() {},
 		markers:        markerWriter{lock: semaphore.NewWeighted(1)},
 	}
@@ -298,17 +300,4 @@ func (e *Engine) IsUnproven() bool { return e.isUnproven.Load() }
 // Preflight implements engine.Engine. It sends the scripts and the configuration ahead, so that Seal seldom has to.
 func (e *Engine) Preflight(ctx context.Context) error {
 	return errors.Join(e.publishScripts(ctx), e.publishConfiguration(ctx))
-}
-
-// ServeDownstream implements engine.Engine.
-func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downstream *engine.Downstream) error {
-	server, releaseAddress, err := e.dialServer(ctx)
-	if err != nil {
-		return err
-	}
-	defer releaseAddress()
-	if e.Resource.Cache || downstream.IsRemote {
-		return engine.Relay(ctx, connection, server, engine.CopyBytes, engine.CopyBytes)
-	}
-	return e.majority.relayLocalStream(ctx, connection, server)
 }

@@ -19,7 +19,7 @@ type streamStart struct {
 
 // forwardHandshake forwards an upstream's replies up to that to PSYNC, which observeStart sees first. It
 // returns the rest of the stream.
-func forwardHandshake(replica io.Writer, upstream io.Reader, observeStart func(streamStart)) (io.Reader, error) {
+func forwardHandshake(replica io.Writer, upstream io.Reader, observeStart func(streamStart)) (*bufio.Reader, error) {
 	reader := bufio.NewReader(upstream)
 	for {
 		line, err := reader.ReadSlice('\n')

@@ -1,0 +1,65 @@
+package redis
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+)
+
+// interruptedUpstream calls interrupt once, after it has delivered 64 KiB.
+type interruptedUpstream struct {
+	localUpstream
+	net.Conn
+	readSize  int
+	interrupt func()
+}
+
+func (u *interruptedUpstream) Dial(ctx context.Context, isCopy bool) (_ net.Conn, description engine.Description, err error) {
+	u.Conn, description, err = u.localUpstream.Dial(ctx, isCopy)
+	return u, description, err
+}
+
+func (u *interruptedUpstream) Read(buffer []byte) (int, error) {
+	size, err := u.Conn.Read(buffer)
+	if u.readSize += size; u.readSize > 64<<10 {
+		u.interrupt()
+	}
+	return size, err
+}
+
+func TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite(t *testing.T) {
+	t.Parallel()
+	ctx, p := t.Context(), startDataPair(t, "")
+	p.stopFollowing()
+	restartServer(t, p.standby)
+	require.NoError(t, p.primary.setConfiguration(ctx, map[string]string{"rdbcompression": "no", backlogSizeName: "16kb"}))
+	require.NoError(t, p.primary.publishConfiguration(ctx))
+	require.NoError(t, p.primary.client.SetRange(ctx, "large", 1<<20, "x").Err())
+	require.NoError(t, p.primary.client.ConfigResetStat(ctx).Err())
+	copying, changed, followed := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	upstream := &interruptedUpstream{localUpstream: localUpstream{primary: p.primary}, interrupt: sync.OnceFunc(func() {
+		close(copying)
+		<-changed
+	})}
+	go func() { followed <- p.standby.Follow(ctx, upstream) }()
+	<-copying
+	require.NoError(t, p.primary.client.ConfigSet(ctx, "timeout", "300").Err())
+	require.NoError(t, p.primary.publishConfiguration(ctx))
+	for range 100 {
+		require.NoError(t, p.primary.client.Set(ctx, "later", strings.Repeat("x", 64<<10), 0).Err())
+	}
+	close(changed)
+	<-followed
+	require.Zero(t, p.standby.client.Exists(ctx, "later").Val())
+
+	followPrimary(t, p.standby, p.primary)
+	p.writeMarker()
+	require.Equal(t, "300", p.standby.client.ConfigGet(ctx, "timeout").Val()["timeout"])
+	require.Equal(t, "1", p.primary.client.InfoMap(ctx, "stats").Item("Stats", "sync_full"))
+}
