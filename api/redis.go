@@ -12,6 +12,6 @@ type RedisVersionsRequest struct {
 type RedisVersions struct {
 	Server     string `json:"server,omitempty"`
 	Executable string `json:"executable,omitempty"`
-	// Time is the wall clock by which the server expires keys. Earlier releases omit it.
+	// Time is the wall clock by which the server expires keys.
 	Time time.Time `json:"time,omitzero"`
 }

@@ -6,8 +6,25 @@
 - **Fix:** A handoff to the target site and `evacuate` compare each possible successor's `TIME` with the primary's before and after the call,
   and are declined if that proves an offset over 500 ms in either direction. Both were seen to be declined with real servers 120 s ahead.
 - **Test:** `TestAPeerWithAClockOffsetFailsThePreflight`, `TestARedisClockOffsetDeclinesACutoverAndAnEvacuationButNoRollback`.
-- **Cost:** Such hosts need synchronized clocks or the waiver `redis_clock_offset`. An agent of release d60c6e8 sends no time, and passes.
+- **Cost:** Such hosts need synchronized clocks or the waiver `redis_clock_offset`.
 
-**Still open.** A failover and a rollback cannot be declined (`TestKnownBugAPromotionIgnoresAClockOffset`, which shifts only the reply to `TIME`).
-The attempt was to move the expiry times on the standby before its promotion. On Redis 7.0, 120 s ahead and with `replica-read-only no`,
-`DBSIZE` counted the key, but `SCAN`, `KEYS` and `PEXPIRETIME` did not show it, and `EXPIRE` deleted it.
+## Failover and rollback
+
+These cannot be declined, so the successor translates the times. The first attempt used an ordinary connection to the standby. On Redis 7.0, 120 s ahead and with
+`replica-read-only no`, `DBSIZE` counted the key, but `SCAN`, `KEYS` and `PEXPIRETIME` did not show it, and `EXPIRE` deleted it. Only the primary's connection sees such keys.
+The agent therefore answers the standby's `PSYNC` itself, and sends one transaction with a script, which also shifts the expiry of hash fields.
+
+| Problem | Answer |
+|---|---|
+| The primary is dead when the offset is needed | Each standby samples its upstream's time when it connects, and every 5 s. |
+| The standby's own clock steps after the sample | The sample is kept on the boot clock. |
+| The agent has restarted, and the clock may have been set | A stored offset is applied only if it postpones expiry. |
+| A second election must not shift again | The transaction stores the sum of all shifts in the data, and samples are of the primary's clock minus that sum. |
+| The other replicas need the shift | The script is in the successor's backlog, so they run it too, without a copy. |
+| A replica that is *ahead* would continue in the middle of the script | The injection uses a new replication ID. The agent rewrites a `PSYNC` from before it, since the promotion displaces the old ID. |
+| A restarted server has no stream to continue | `REPLICAOF NO ONE` and back, in one transaction. |
+
+Translating the stream continuously would avoid the stall, but needs a rewrite of every command with an expiry and of the snapshot format. It was not built.
+
+- **Test:** `expiryshift_test.go`.
+- **Limit:** With `EVAL`, `SCAN` or another command of the script disabled, the agent logs an error and promotes without a shift.

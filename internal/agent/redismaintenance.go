@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/peers"
@@ -21,7 +19,7 @@ import (
 const targetVersionTimeout = 3 * time.Second
 
 // redisMaintenance is the engine.Maintainer of a Redis. It declines a handoff that could not be rolled back,
-// and a planned change of the primary that would move the expiry of keys.
+// and a planned change of the primary that would have to shift every expiry time.
 type redisMaintenance struct {
 	noMaintenance
 	supervisor *supervisor
@@ -38,7 +36,7 @@ func (m redisMaintenance) StartHandoff(_ context.Context, order ownership.Handof
 	}
 }
 
-// checkTargetVersions needs the answer of the other site's primary, unless its agent is too old to give one.
+// checkTargetVersions needs the answer of the other site's primary.
 func (m redisMaintenance) checkTargetVersions(ctx context.Context) error {
 	a, replicas := m.supervisor.agent, m.server.GetCurrentResource().Replicas
 	failures, requestedAt := make([]error, len(replicas)), m.server.ReadTime(ctx)
@@ -58,7 +56,7 @@ func (m redisMaintenance) checkTargetVersions(ctx context.Context) error {
 			if err == nil {
 				failures[index] = errors.Join(m.server.CheckPeerClock(ctx, placement.Agent, requestedAt, versions.Time),
 					m.server.CheckPeerVersions(ctx, placement.Agent, *versions))
-			} else if isTarget && connect.CodeOf(err) != connect.CodeUnimplemented {
+			} else if isTarget {
 				failures[index] = fmt.Errorf("agent %s has not answered the preflight checks: %w", placement.Agent, err)
 			}
 		})

@@ -214,7 +214,7 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	}
 	err = errors.Join(e.unsealServer(ctx), e.endMarkers(ctx))
 	if order.IsPrimary {
-		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary} {
+		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary, clockLibrary} {
 			deleteErr := e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) { pipeline.FunctionDelete(ctx, library) })
 			if !goredis.HasErrorPrefix(deleteErr, "Library not found") {
 				err = errors.Join(err, deleteErr)

@@ -114,7 +114,8 @@ func (e *Engine) forgetConfiguration() error {
 	e.carried.mutex.Lock()
 	defer e.carried.mutex.Unlock()
 	e.useConfiguration(storedConfiguration{})
-	return os.RemoveAll(e.getCarriedPath())
+	e.dataClock.clearSamples()
+	return errors.Join(os.RemoveAll(e.getClockOffsetPath()), os.RemoveAll(e.getCarriedPath()))
 }
 
 // publishConfiguration stores the configuration of a primary.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxClockOffset is the most by which a planned change of the primary may move the expiry of a key.
+	// maxClockOffset is the most by which a change of the primary may move the expiry of a key.
 	maxClockOffset    = 500 * time.Millisecond
 	clockOffsetWaiver = "redis_clock_offset"
 )
@@ -24,10 +24,10 @@ func (e *Engine) ReadTime(ctx context.Context) time.Time {
 }
 
 // CheckPeerClock returns an error if peerTime proves a clock offset over maxClockOffset. requestedAt is the ReadTime
-// from before the request to agent, so that no delay counts as an offset. Redis replicates absolute expiry times: a
-// clock that is ahead would expire keys early, and one that is behind would do so after the return.
+// from before the request to agent, so that no delay counts as an offset. A planned change of the primary
+// avoids the stall of translateExpiryTimes.
 func (e *Engine) CheckPeerClock(ctx context.Context, agent string, requestedAt, peerTime time.Time) error {
-	if peerTime.IsZero() || slices.Contains(e.ListWaivers(), clockOffsetWaiver) {
+	if slices.Contains(e.ListWaivers(), clockOffsetWaiver) {
 		return nil
 	}
 	offset, direction := peerTime.Sub(e.ReadTime(ctx)), "ahead of"

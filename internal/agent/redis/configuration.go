@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	goredis "github.com/redis/go-redis/v9"
 )
@@ -43,6 +44,8 @@ type upstreamConfiguration struct {
 	configuration
 	// Password is the upstream's own, which differs from the downstream's while the agents restart for a new one.
 	Password *string `json:"password,omitempty"`
+	// DataTime is the reading of a dataClock, if the upstream has one.
+	DataTime time.Time `json:"data_time,omitzero"`
 }
 
 // decodeConfiguration returns the zero value for an upstream that sends none.

@@ -102,6 +102,7 @@ func (r *downstreamRelay) forwardCommands(ctx context.Context, server io.Writer,
 	return readReplicaCommands(replica, func(command resp.Value) error {
 		switch offset, isAcknowledgement := parseAcknowledgement(command); {
 		case !isAcknowledgement:
+			command = r.engine.fork.Load().translateRequest(command)
 		case r.engine.copies.removeCopy(r.downstream):
 			// The server keeps the writes since the snapshot in its backlog for as long as its connection stays open.
 			return errors.Join(errOutdatedConfiguration, r.connection.Close(), clock.Sleep(ctx, backlogRetention))

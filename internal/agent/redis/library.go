@@ -20,6 +20,7 @@ const (
 	scriptLibrary     = "siteshift_scripts"
 	markerLibrary     = session.MarkerLibrary
 	subscriberLibrary = "siteshift_subscribers"
+	clockLibrary      = "siteshift_clock"
 	sessionLibrary    = "siteshift_sessions"
 )
 

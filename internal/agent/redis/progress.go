@@ -92,6 +92,8 @@ func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
 	if err != nil {
 		return engine.Description{}, err
 	}
-	encoded, err := json.Marshal(upstreamConfiguration{configuration: e.carried.get().configuration, Password: new(e.getPassword())})
+	encoded, err := json.Marshal(upstreamConfiguration{
+		configuration: e.carried.get().configuration, Password: new(e.getPassword()), DataTime: e.readDataTime(ctx, progress.IsStandby),
+	})
 	return engine.Description{Position: progress.Position, Configuration: encoded}, err
 }

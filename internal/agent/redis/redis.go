@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
@@ -62,6 +63,8 @@ type Engine struct {
 	majority    majorityTracker
 	markers     markerWriter
 	copies      copySet
+	dataClock   dataClock
+	fork        atomic.Pointer[streamFork]
 	carried     carriedState
 
 	scriptMutex, checksumMutex sync.Mutex
@@ -130,6 +133,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err != nil {
 		return err
 	}
+	requestedAt := clock.ReadBootTime()
 	connection, description, err := upstream.Dial(ctx, false)
 	if err != nil {
 		return err
@@ -142,6 +146,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if foreignOrigin != 0 && !slices.Contains(expected.InheritedOrigins, foreignOrigin) {
 		return e.buildOriginError("the data of another resource")
 	}
+	e.recordDataTime(ctx, expected.DataTime, requestedAt)
 	if err := e.takeOverConfiguration(ctx, upstream, expected.configuration); err != nil {
 		return err
 	}
@@ -158,6 +163,15 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	upstream.ReportStreaming(description.Position)
+	return e.relayUpstream(ctx, upstream, replica, connection)
+}
+
+func (e *Engine) relayUpstream(ctx context.Context, upstream engine.Upstream, replica, connection net.Conn) error {
+	var tracker sync.WaitGroup
+	defer tracker.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tracker.Go(func() { e.trackDataTime(ctx, upstream) })
 	if e.Resource.Cache {
 		return engine.Relay(ctx, replica, connection, engine.CopyBytes, engine.CopyBytes)
 	}
@@ -219,6 +233,9 @@ func (e *Engine) enableWrites(ctx context.Context, goal ownership.Goal) error {
 		return e.unsealServer(ctx)
 	}
 	if err := e.ensureReplica(ctx); err != nil {
+		return err
+	}
+	if err := e.translateExpiryTimes(ctx, goal.Lossless || !e.Resource.Cache); err != nil {
 		return err
 	}
 	e.restoreScripts(ctx)

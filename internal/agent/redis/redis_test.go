@@ -67,6 +67,12 @@ func (u localUpstream) Dial(ctx context.Context, _ bool) (net.Conn, engine.Descr
 	return near, description, nil
 }
 
+func (u localUpstream) DialCopy(ctx context.Context, _ engine.CopyPart) (net.Conn, engine.Description, error) {
+	description, err := u.primary.Describe(ctx)
+	connection, _ := net.Pipe()
+	return connection, description, err
+}
+
 // startStandby returns an engine that follows primary until stop is called.
 func startStandby(t *testing.T, primary *Engine, address string) (standby *Engine, stop func()) {
 	standby = createEngine(t, primary.Resource.Cache, inventory.Replica{Address: address, DataDirectory: t.TempDir()})

@@ -1,0 +1,165 @@
+package redis
+
+import (
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"siteshift.example/siteshift/internal/protocol/resp"
+)
+
+// Redis replicates absolute expiry times, so a successor whose wall clock differs shifts them all before its
+// promotion. A standby hides the keys that its own clock takes for expired from every connection but its primary's.
+// The agent therefore acts as that primary, and appends a script to the replication stream, from which the other
+// replicas get it too. The same transaction records the sum of all shifts, so that none is applied twice.
+
+//go:embed expiryshift.lua
+var expiryShiftScript string
+
+var (
+	expiryShiftCommands  = []string{"EVAL", "SELECT", "SCAN", "PEXPIRETIME", "PEXPIREAT", "TYPE", "HKEYS", "HPEXPIRETIME", "HPEXPIREAT"}
+	expiringFieldPattern = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
+	errInjectionEnded    = errors.New("the connection for the injection has ended")
+)
+
+// streamFork is where the agent has continued the stream of oldID under newID. Under the same ID, a replica that is
+// ahead would be given a part of the script.
+type streamFork struct {
+	oldID, newID string
+	// nextOffset is that of the first appended byte.
+	nextOffset uint64
+}
+
+// translateRequest gives a PSYNC from before the fork the new ID, since the promoted server remembers only that. The receiver may be nil.
+func (f *streamFork) translateRequest(command resp.Value) resp.Value {
+	id, nextOffset, isRequest := parseStreamRequest(command)
+	if f == nil || !isRequest || id != f.oldID || nextOffset > f.nextOffset {
+		return command
+	}
+	return resp.EncodeCommand("PSYNC", f.newID, strconv.FormatUint(nextOffset, 10))
+}
+
+// parseStreamRequest returns the arguments of a PSYNC. nextOffset is 0 if the replica has no stream to continue.
+func parseStreamRequest(command resp.Value) (id string, nextOffset uint64, isRequest bool) {
+	arguments := command.ListElements()
+	if len(arguments) != 3 || arguments[0].GetText() != "PSYNC" {
+		return "", 0, false
+	}
+	nextOffset, _ = strconv.ParseUint(arguments[2].GetText(), 10, 64)
+	return arguments[1].GetText(), nextOffset, true
+}
+
+func (e *Engine) readTotalShift(ctx context.Context) (time.Duration, error) {
+	values, err := e.loadValues(ctx, clockLibrary)
+	totalShift, _ := time.ParseDuration(strings.Join(values, ""))
+	return totalShift, err
+}
+
+// translateExpiryTimes converts the expiry times of a standby to its own clock, unless it is about to be emptied.
+func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error {
+	totalShift, err := e.readTotalShift(ctx)
+	if err != nil {
+		return ignoreRefusal(err)
+	}
+	offset, uncertainty, isMeasured := e.measureClockOffset(ctx)
+	if !isMeasured {
+		// The clock may have been set since, so a stored offset only ever postpones an expiry.
+		offset = max(e.readClockOffset(), totalShift)
+	}
+	if shift := (offset - totalShift).Round(time.Millisecond); keepsKeys && shift.Abs() > maxClockOffset+uncertainty {
+		slog.Warn("shifting all expiry times, since the wall clock differs from the last primary's", "resource", e.Resource.Name, "shift", shift)
+		if err := e.shiftExpiryTimes(ctx, shift, totalShift+shift); err != nil {
+			return fmt.Errorf("shift the expiry times by %s: %w", shift, err)
+		}
+		if totalShift, err = e.readTotalShift(ctx); err != nil {
+			return err
+		}
+	}
+	e.dataClock.clearSamples()
+	e.storeClockOffset(totalShift, 0)
+	return nil
+}
+
+func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Duration) error {
+	renames, names, databases := e.Driver.Renames.Load(), map[string]string{}, map[string]bool{}
+	for _, name := range expiryShiftCommands {
+		if names[name] = renames.GetCurrentName(name); names[name] == "" {
+			slog.Error("cannot shift the expiry times without a disabled command", "resource", e.Resource.Name, "command", name)
+			return nil
+		}
+	}
+	sections, err := e.client.InfoMap(ctx, "keyspace").Result()
+	if err != nil {
+		return err
+	}
+	for name, counts := range sections["Keyspace"] {
+		if hasExpiringFields := expiringFieldPattern.MatchString(counts); hasExpiringFields || !strings.Contains(counts, "expires=0,") {
+			databases[strings.TrimPrefix(name, "db")] = hasExpiringFields
+		}
+	}
+	encodedNames, _ := json.Marshal(names)
+	encodedDatabases, _ := json.Marshal(databases)
+	transaction := slices.Concat(
+		resp.EncodeCommand("MULTI"),
+		resp.EncodeCommand(names["EVAL"], expiryShiftScript, "0", strconv.FormatInt(shift.Milliseconds(), 10), string(encodedNames), string(encodedDatabases)),
+		resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", encodeLibrary(clockLibrary, []string{totalShift.String()})),
+		resp.EncodeCommand("EXEC"))
+	for {
+		// The server connects only after it has closed its previous connection, so nothing from that can run later.
+		connection, err := e.tunnelListener.AwaitConnection(ctx)
+		if err != nil {
+			return err
+		}
+		appliedShift, err := e.readTotalShift(ctx)
+		if err != nil || appliedShift == totalShift {
+			return errors.Join(err, connection.Close())
+		}
+		slog.Debug("the injection has ended", "resource", e.Resource.Name, "reason", e.injectTransaction(ctx, connection, transaction))
+	}
+}
+
+// injectTransaction acts as the primary on the server's connection, and closes that once the server has run transaction.
+func (e *Engine) injectTransaction(ctx context.Context, connection net.Conn, transaction []byte) error {
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	var fork streamFork
+	return readReplicaCommands(connection, func(command resp.Value) (err error) {
+		offset, isAcknowledgement := parseAcknowledgement(command)
+		switch id, nextOffset, isRequest := parseStreamRequest(command); {
+		case isAcknowledgement && uint64(offset) >= fork.nextOffset:
+			return errInjectionEnded
+		case isAcknowledgement:
+		case isRequest && nextOffset == 0:
+			return errors.Join(errInjectionEnded, e.beginOwnStream(ctx))
+		case isRequest:
+			fork = streamFork{oldID: id, newID: hex.EncodeToString([]byte(rand.Text()))[:len(id)], nextOffset: nextOffset}
+			e.fork.Store(new(fork))
+			_, err = fmt.Fprintf(connection, "+CONTINUE %s\r\n%s%s", fork.newID, transaction, resp.EncodeCommand("REPLCONF", "GETACK", "*"))
+		default:
+			_, err = io.WriteString(connection, "+OK\r\n")
+		}
+		return err
+	})
+}
+
+// beginOwnStream gives a restarted standby a stream to continue. It is a primary only within the transaction, in which no key expires.
+func (e *Engine) beginOwnStream(ctx context.Context) error {
+	host, port := e.getTunnelAddress()
+	pipeline := e.client.TxPipeline()
+	pipeline.Do(ctx, "REPLICAOF", "NO", "ONE")
+	pipeline.Do(ctx, "REPLICAOF", host, port)
+	_, err := pipeline.Exec(ctx)
+	return err
+}
