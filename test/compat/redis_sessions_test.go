@@ -9,7 +9,6 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -86,7 +85,7 @@ func testScanInAScript(t *testing.T, cluster *labtest.Lab) {
 			found[element] = true
 		}
 	}
-	knownbug.Expect(t, "W12", len(found) < elementCount, "a scan whose cursor passes through a script misses elements")
+	require.Equal(t, elementCount, len(found))
 }
 
 func testSubscribers(t *testing.T, cluster *labtest.Lab) {

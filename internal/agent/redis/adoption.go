@@ -16,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -214,7 +215,8 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 	}
 	err = errors.Join(e.unsealServer(ctx), e.endMarkers(ctx))
 	if order.IsPrimary {
-		for _, library := range []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary, clockLibrary} {
+		err = errors.Join(err, e.rewriteLibraries(ctx, session.CursorPrefix{}))
+		for _, library := range ownLibraries {
 			deleteErr := e.runWithoutWriteLimits(ctx, func(pipeline goredis.Pipeliner) { pipeline.FunctionDelete(ctx, library) })
 			if !goredis.HasErrorPrefix(deleteErr, "Library not found") {
 				err = errors.Join(err, deleteErr)

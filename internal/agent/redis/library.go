@@ -24,6 +24,8 @@ const (
 	sessionLibrary    = "siteshift_sessions"
 )
 
+var ownLibraries = []string{scriptLibrary, markerLibrary, subscriberLibrary, sessionLibrary, clockLibrary}
+
 // encodeLibrary returns the code of a library whose function returns values.
 func encodeLibrary(library string, values []string) string {
 	var code strings.Builder
@@ -74,7 +76,7 @@ func (e *Engine) publishScripts(ctx context.Context) error {
 	var scripts, hashes []string
 	known := e.Driver.Scripts.ListScripts()
 	for _, script := range known {
-		hashes = append(hashes, session.HashScript(script))
+		hashes = append(hashes, e.Driver.Scripts.TranslateDigest(session.HashScript(script)))
 	}
 	if len(known) == 0 || e.Driver.Renames.Load().GetCurrentName("SCRIPT") == "" {
 		return nil

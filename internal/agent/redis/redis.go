@@ -209,6 +209,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if err := e.enableWrites(ctx, goal); err != nil {
 		return err
 	}
+	e.tagScriptCursors(ctx, goal.Epoch)
 	e.awaitRequiredReplicas(ctx)
 	if goal.Lossless || isResuming {
 		e.expectSessions(ctx)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -25,7 +26,7 @@ func getCursorIndex(commandName string) int {
 	return 2
 }
 
-func (s *Session) getCursorTag() uint64 { return 1 + uint64(s.epoch)%tagCount }
+func getCursorTag(epoch domain.Epoch) uint64 { return 1 + uint64(epoch)%tagCount }
 
 // translateCursor returns encoded, the leading arguments of a scan, with a cursor of this server.
 func (s *Session) translateCursor(command command, leading [][]byte, encoded []byte) []byte {
@@ -37,7 +38,7 @@ func (s *Session) translateCursor(command command, leading [][]byte, encoded []b
 	switch tag := cursor >> cursorBitCount; {
 	case err != nil, tag == 0 && s.isUntracked: // the replies of an untracked session get no tag
 		return encoded
-	case tag == s.getCursorTag():
+	case tag == getCursorTag(s.epoch):
 		cursor -= tag << cursorBitCount
 	default:
 		cursor = 0
@@ -62,7 +63,7 @@ func (s *Session) tagCursor(reply resp.Value) resp.Value {
 	if err != nil || cursor == 0 {
 		return reply
 	}
-	elements[0] = resp.AppendBulkString(nil, strconv.FormatUint(cursor|s.getCursorTag()<<cursorBitCount, 10))
+	elements[0] = resp.AppendBulkString(nil, strconv.FormatUint(cursor|getCursorTag(s.epoch)<<cursorBitCount, 10))
 	return replaceElements(reply, elements)
 }
 

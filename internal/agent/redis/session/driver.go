@@ -56,7 +56,7 @@ func (d *Driver) NewSession(ctx context.Context, endpoints driver.Endpoints, enc
 func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, encodedState []byte) (*Session, error) {
 	s := &Session{driver: d, ctx: ctx, epoch: endpoints.Epoch, renames: d.Renames.Load()}
 	s.observedScripts, s.hasMoved, s.connectedAt = map[string]string{}, len(encodedState) > 0, time.Now().Add(-endpoints.Client.Age)
-	s.unknownDigests = map[string]bool{}
+	s.unknownDigests, s.observedDigests = map[string]bool{}, map[string]string{}
 	context.AfterFunc(ctx, func() {
 		d.Subscribers.setMember(s, "")
 		d.Slots.releaseSlot(s)

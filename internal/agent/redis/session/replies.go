@@ -70,9 +70,9 @@ func (s *Session) needsWholeReply(marker byte) bool {
 	case effectScan, effectAbortedExec, effectSubscription, effectReplyMode, effectClientID, effectHello:
 		return true
 	case effectScript:
-		return resp.IsErrorMarker(marker) || s.isSubscribedInRESP2()
+		return resp.IsErrorMarker(marker) || len(s.getAwaitedCommand().arguments) > 1 || s.isSubscribedInRESP2()
 	case effectExec:
-		return len(s.transaction.scanIndexes) > 0 || s.isSubscribedInRESP2()
+		return len(s.transaction.scanIndexes)+len(s.transaction.digestPairs) > 0 || s.isSubscribedInRESP2()
 	default:
 		return marker == '*' && s.isSubscribedInRESP2()
 	}
@@ -97,7 +97,11 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 	case command.effect == effectScan:
 		whole = s.tagCursor(whole)
 	case command.effect == effectExec && whole != nil:
-		whole = s.tagNestedCursors(whole, s.transaction.scanIndexes)
+		whole = replaceDigests(s.tagNestedCursors(whole, s.transaction.scanIndexes), s.transaction.digestPairs)
+	case command.effect == effectScript && s.transaction.isInMulti:
+		s.transaction.digestPairs = append(s.transaction.digestPairs, command.arguments[1:]...)
+	case command.effect == effectScript:
+		whole = replaceDigests(whole, command.arguments[1:])
 	case command.effect == effectAbortedExec && !hasFailed:
 		whole = s.transaction.encodeAbort(s.isRESP3())
 	}

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/protocol/gatewire"
-	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
 // The limits of a ScriptCache. Past them it forgets its oldest scripts.
@@ -23,11 +22,12 @@ const (
 // ScriptCache holds the Lua scripts that clients have loaded into one server. Redis neither
 // replicates them nor returns their text. The zero value is empty, and safe for concurrent use.
 type ScriptCache struct {
-	mutex     sync.RWMutex
-	isKnown   map[string]bool
-	digests   map[string]bool
-	scripts   []string
-	totalSize int
+	mutex  sync.RWMutex
+	prefix CursorPrefix
+	// texts and digests map those of the clients to those of the server, which differ for a script with a prefix.
+	texts, digests map[string]string
+	scripts        []string
+	totalSize      int
 	// isIncomplete is set once a script has been evicted, or has exceeded maxScriptSize.
 	isIncomplete atomic.Bool
 }
@@ -36,20 +36,42 @@ type ScriptCache struct {
 func (c *ScriptCache) AddScript(script string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isKnown[script] {
+	if _, isKnown := c.texts[script]; isKnown {
 		return
 	}
-	if c.isKnown == nil {
-		c.isKnown, c.digests = map[string]bool{}, map[string]bool{}
+	if c.texts == nil {
+		c.texts, c.digests = map[string]string{}, map[string]string{}
 	}
-	c.digests[HashScript(script)] = true
-	c.isKnown[script], c.scripts, c.totalSize = true, append(c.scripts, script), c.totalSize+len(script)
+	c.indexScriptLocked(script)
+	c.scripts, c.totalSize = append(c.scripts, script), c.totalSize+len(script)
 	for len(c.scripts) > maxScriptCount || c.totalSize > maxTotalScriptSize {
 		c.isIncomplete.Store(true)
-		delete(c.isKnown, c.scripts[0])
+		delete(c.texts, c.scripts[0])
 		delete(c.digests, HashScript(c.scripts[0]))
 		c.totalSize, c.scripts = c.totalSize-len(c.scripts[0]), c.scripts[1:]
 	}
+}
+
+func (c *ScriptCache) indexScriptLocked(script string) {
+	text := c.prefix.RewriteScript(script)
+	c.texts[script], c.digests[HashScript(script)] = text, HashScript(text)
+}
+
+// SetPrefix returns the texts that prefix has changed, which the server has to load.
+func (c *ScriptCache) SetPrefix(prefix CursorPrefix) (changed []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isFirst := c.prefix.Epoch == 0
+	c.prefix = prefix
+	for script, previous := range c.texts {
+		if !isFirst && previous == script {
+			continue
+		}
+		if c.indexScriptLocked(script); c.texts[script] != previous {
+			changed = append(changed, c.texts[script])
+		}
+	}
+	return changed
 }
 
 // HashScript returns the digest by which EVALSHA names script.
@@ -59,7 +81,7 @@ func HashScript(script string) string { return fmt.Sprintf("%x", sha1.Sum([]byte
 func (c *ScriptCache) ClearScripts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isKnown, c.digests, c.scripts, c.totalSize = nil, nil, nil, 0
+	c.texts, c.digests, c.scripts, c.totalSize = nil, nil, nil, 0
 	c.isIncomplete.Store(false)
 }
 
@@ -70,75 +92,24 @@ func (c *ScriptCache) ListScripts() []string {
 	return slices.Clone(c.scripts)
 }
 
-func (c *ScriptCache) hasScript(script []byte) bool {
+func (c *ScriptCache) getPrefix() CursorPrefix {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.isKnown[string(script)]
+	return c.prefix
 }
 
-func (c *ScriptCache) hasDigest(digest string) bool {
+func (c *ScriptCache) findText(script []byte) (text string, isKnown bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	text, isKnown = c.texts[string(script)]
+	return text, isKnown
+}
+
+// TranslateDigest returns the server's digest for a client's, or "" for an unknown one.
+func (c *ScriptCache) TranslateDigest(digest string) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.digests[digest]
-}
-
-// collectScript buffers a part of the bulk string that holds the current command's script, or one of its digests.
-func (s *Session) collectScript(part []byte) {
-	if len(s.encodedScript)+len(part) > maxScriptSize {
-		s.driver.Scripts.isIncomplete.Store(true)
-		s.isInScript, s.encodedScript = false, nil
-		return
-	}
-	s.encodedScript = append(s.encodedScript, part...)
-	if s.skipCount > 0 {
-		return
-	}
-	script, _, _ := resp.ParseBulkString(s.encodedScript)
-	if s.digestCount > 0 {
-		s.digestCount--
-		s.observeDigest(script)
-	} else {
-		s.observeScript(script)
-	}
-	s.isInScript, s.encodedScript = s.digestCount > 0, s.encodedScript[:0]
-	if cap(s.encodedScript) > resp.MaxInspectedSize {
-		s.encodedScript = nil
-	}
-}
-
-// observeScript records the script of the last command, once the server has compiled it.
-func (s *Session) observeScript(script []byte) {
-	if s.isUntracked || s.driver.Scripts.hasScript(script) {
-		return
-	}
-	var copied string
-	text, isObserved := s.observedScripts[string(script)]
-	if !isObserved {
-		text = string(script)
-		s.observedScripts[text], copied = text, text
-	}
-	s.addObserved(command{effect: effectScript, arguments: []string{text}, sequence: s.sentCount - 1}, copied)
-}
-
-// countRequiredDigests returns how many leading arguments of command name a script that the client relies on. A client
-// recovers from NOSCRIPT for a single EVALSHA, but not within a transaction, nor after it has checked for the script.
-func (s *Session) countRequiredDigests(command command) int {
-	switch {
-	case command.name == "SCRIPT EXISTS":
-		return command.argumentCount - 1
-	case strings.HasPrefix(command.name, "EVALSHA") && s.transactionStartCount > s.transactionEndCount:
-		return min(command.argumentCount, 1)
-	}
-	return 0
-}
-
-func (s *Session) observeDigest(argument []byte) {
-	if len(argument) != 2*sha1.Size || len(s.unknownDigests) >= maxScriptCount {
-		return
-	}
-	if digest := strings.ToLower(string(argument)); !s.driver.Scripts.hasDigest(digest) {
-		s.unknownDigests[digest] = true
-	}
 }
 
 // needsUnknownScript reports whether the client relies on a script that the server has and the cache lacks. It asks
@@ -146,7 +117,7 @@ func (s *Session) observeDigest(argument []byte) {
 func (s *Session) needsUnknownScript() bool {
 	var digests []string
 	for digest := range s.unknownDigests {
-		if !s.driver.Scripts.hasDigest(digest) {
+		if s.driver.Scripts.TranslateDigest(digest) == "" {
 			digests = append(digests, digest)
 		}
 	}

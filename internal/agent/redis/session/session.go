@@ -51,6 +51,8 @@ type Session struct {
 	observedSize int
 	// observedScripts has each script in observed, so that its commands share one copy.
 	observedScripts map[string]string
+	// observedDigests translates the digests of those with a CursorPrefix.
+	observedDigests map[string]string
 	// blocking is unanswered, and interrupted waits for ResumeRequest.
 	blocking, interrupted *blockingCommand
 	replyMode             replyMode
@@ -76,11 +78,10 @@ type Session struct {
 	// collected holds the current reply while isCollecting, and output what the client is sent while isRewritten.
 	collected, output         []byte
 	isCollecting, isRewritten bool
-	// isInScript is set until the end of the current command's script, which encodedScript collects.
-	isInScript    bool
-	encodedScript []byte
-	// digestCount is the number of digests that encodedScript has yet to collect instead of a script.
-	digestCount int
+	// scriptArgumentCount is what remains of countScriptArguments for the current command, scriptCommandName.
+	scriptArgumentCount int
+	scriptCommandName   string
+	encodedArgument     []byte
 	// unknownDigests name the scripts that the client has relied on while the ScriptCache lacked them.
 	unknownDigests map[string]bool
 }
@@ -131,7 +132,9 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	switch {
 	case s.isInRequest():
 		consumedCount, err = s.scanArguments(input)
-		output = input[:consumedCount]
+		if output = input[:consumedCount]; s.scriptArgumentCount > 0 && consumedCount > 0 {
+			output = s.collectScriptArgument(output)
+		}
 	case s.observedSize > maxObservedSize:
 		return 0, nil, driver.ErrReplyPending
 	case input[0] == '*':
@@ -149,7 +152,7 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	return consumedCount, output, err
 }
 
-// scanArguments passes over the rest of the current command without buffering it.
+// scanArguments passes over the rest of the current command without buffering it, or over one script argument.
 func (s *Session) scanArguments(input []byte) (consumedCount int, err error) {
 	for s.isInRequest() && consumedCount < len(input) {
 		if s.skipCount == 0 {
@@ -161,8 +164,8 @@ func (s *Session) scanArguments(input []byte) (consumedCount int, err error) {
 		}
 		size := min(s.skipCount, len(input)-consumedCount)
 		s.skipCount, consumedCount = s.skipCount-size, consumedCount+size
-		if s.isInScript {
-			s.collectScript(input[consumedCount-size : consumedCount])
+		if s.scriptArgumentCount > 0 {
+			break
 		}
 	}
 	return consumedCount, nil
@@ -182,8 +185,7 @@ func (s *Session) scanCommand(input []byte) (int, []byte, error) {
 		leading, consumedCount = append(leading, argument), consumedCount+size
 		if command, isClassified := s.classifyCommand(leading, argumentCount); isClassified {
 			s.argumentCount = argumentCount - len(leading)
-			s.digestCount = s.countRequiredDigests(command)
-			s.isInScript = command.effect == effectScript && s.argumentCount > 0 || s.digestCount > 0
+			s.scriptArgumentCount, s.scriptCommandName = countScriptArguments(command), command.name
 			return consumedCount, s.observeCommand(command, leading, input[:consumedCount]), nil
 		}
 	}
@@ -204,12 +206,14 @@ func (s *Session) scanInlineCommand(input []byte) (int, []byte, error) {
 	}
 	command, _ := s.classifyCommand(arguments, len(arguments))
 	output := s.observeCommand(command, arguments, resp.EncodeCommand(arguments...))
-	index := 1 + strings.Count(command.name, " ")
-	if command.effect == effectScript && index < len(arguments) {
-		s.observeScript(arguments[index])
+	s.scriptCommandName = command.name
+	scriptArguments := arguments[min(1+strings.Count(command.name, " "), len(arguments)):]
+	scriptArguments = scriptArguments[:min(countScriptArguments(command), len(scriptArguments))]
+	for index, argument := range scriptArguments {
+		scriptArguments[index] = []byte(s.translateScriptArgument(argument))
 	}
-	for offset := range min(s.countRequiredDigests(command), len(arguments)-index) {
-		s.observeDigest(arguments[index+offset])
+	if len(scriptArguments) > 0 {
+		output = resp.EncodeCommand(arguments...)
 	}
 	return len(line) + 1, output, nil
 }
@@ -228,7 +232,7 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 		s.transactionEndCount = s.sentCount
 	}
 	s.state.HasLoadedScript = s.state.HasLoadedScript || command.effect == effectScript ||
-		strings.HasPrefix(command.name, "EVALSHA") || command.name == "SCRIPT EXISTS"
+		strings.HasPrefix(command.name, "EVALSHA") || command.name == commandScriptExists
 	s.blocking = nil
 	if command.effect == effectBlock && !s.isUntracked {
 		s.blocking = createBlockingCommand(command.name, nil, time.Now())
@@ -264,6 +268,9 @@ func (s *Session) addObserved(command command, ownedArguments ...string) {
 func (s *Session) removeObserved() {
 	if s.observed[0].effect == effectScript {
 		delete(s.observedScripts, s.observed[0].arguments[0])
+		if len(s.observedDigests) > 0 {
+			delete(s.observedDigests, HashScript(s.observed[0].arguments[0]))
+		}
 	}
 	s.observedSize -= s.observed[0].size
 	s.observed[0] = command{}

@@ -20,6 +20,8 @@ type transaction struct {
 	queuedCount   int
 	scanIndexes   []int
 	hasQueueError bool
+	// digestPairs are those for replaceDigests of each queued SCRIPT LOAD.
+	digestPairs []string
 	// untrackedReason names a queued command after which replies cannot be matched to commands.
 	untrackedReason string
 }

@@ -1,0 +1,74 @@
+package redis
+
+import (
+	"bufio"
+	"net"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/agent/redis/session"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/protocol/resp"
+)
+
+// runInSession pipelines commands through a new session to the primary, partSize bytes at a time, and returns the last reply.
+func (p *dataPair) runInSession(partSize int, commands ...[]string) (reply resp.Value) {
+	s, err := p.primary.Driver.NewSession(p.Context(), driver.Endpoints{Epoch: p.primary.primaryEpoch}, nil)
+	require.NoError(p, err)
+	server, err := net.Dial("tcp", p.primary.Replica.Address)
+	require.NoError(p, err)
+	defer server.Close()
+	for _, command := range commands {
+		for input, size := resp.EncodeCommand(command...), partSize; len(input) > 0; size += partSize {
+			consumedCount, output, err := s.ScanRequest(input[:min(size, len(input))])
+			require.NoError(p, err)
+			_, err = server.Write(output)
+			require.NoError(p, err)
+			input, size = input[consumedCount:], size-consumedCount
+		}
+	}
+	reader := bufio.NewReader(server)
+	for range commands {
+		reply, err = resp.ReadValue(reader)
+		require.NoError(p, err)
+		_, err = s.ScanReplies(reply)
+		require.NoError(p, err)
+		reply = s.(driver.ReplyRewriter).TakeRewrittenReplies(reply)
+		require.False(p, resp.IsErrorMarker(reply[0]), "%s", reply)
+	}
+	return reply
+}
+
+func TestLuaCursorsCarryTheEpoch(t *testing.T) {
+	t.Parallel()
+	const script = "#!lua flags=no-writes\nreturn redis.pcall('sscan', 'set', tonumber(ARGV[1]))"
+	const library = `#!lua name=shop
+local function scan(_, arguments) redis.sha1hex('') return redis.call('SSCAN', 'set', arguments[1]) end
+redis.register_function('positional', scan)
+redis.register_function{function_name='named', callback=scan, flags={'no-writes'}}`
+	ctx, p, digest := t.Context(), startDataPair(t, ""), session.HashScript(script)
+	// The repetitions complete the rehashing, which would change the replies.
+	require.NoError(t, p.primary.client.Eval(ctx, "for i = 1, 9000 do redis.call('SREM', 'set', 'e' .. i % 1000) redis.call('SADD', 'set', 'e' .. i % 1000) end return 1", nil).Err())
+	load := []string{"SCRIPT", "LOAD", script}
+	require.Equal(t, "*2\r\n$40\r\n"+digest+"\r\n*1\r\n:1\r\n", string(p.runInSession(7, []string{"MULTI"}, load, []string{"SCRIPT", "EXISTS", digest}, []string{"EXEC"})))
+	require.Equal(t, digest, p.runInSession(1000, []string{"FUNCTION", "LOAD", "REPLACE", library}, load).GetText())
+	scan := func(command []string, cursor string) resp.Value { return p.runInSession(7, append(command, cursor)) }
+	plainScan := []string{"SSCAN", "set"}
+	requireReplies := func(cursor string, expected resp.Value) {
+		for _, command := range [][]string{
+			{"EVALSHA", digest, "0"}, {"EVAL", "return redis.call(unpack(ARGV))", "0", "SSCAN", "set"}, {"FCALL", "positional", "0"}, {"FCALL_RO", "named", "0"},
+		} {
+			require.Equal(t, string(expected), string(scan(command, cursor)), command)
+		}
+	}
+	cursor := scan(plainScan, "0").ListElements()[0].GetText()
+	requireReplies(cursor, scan(plainScan, cursor))
+	p.switchPrimary(ownership.FirstEpoch + 1)
+	requireReplies(cursor, scan(plainScan, "0"))
+
+	require.NoError(t, p.primary.rewriteLibraries(ctx, session.CursorPrefix{}))
+	require.Contains(t, string(p.runInSession(1000, []string{"FUNCTION", "LIST", "WITHCODE"})), strconv.Itoa(len(library))+"\r\n"+library)
+}

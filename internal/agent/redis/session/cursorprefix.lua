@@ -1,0 +1,33 @@
+local redis, server = (function(tag_offset, cursor_limit, cursor_indexes, is_library)
+  local function wrap_call(name)
+    return function(...)
+      local command = ...
+      local index = type(command) == 'string' and cursor_indexes[string.upper(command)]
+      if not index then return redis[name](...) end
+      local arguments = {...}
+      local cursor = tonumber(arguments[index])
+      if cursor then
+        cursor = cursor - tag_offset
+        arguments[index] = string.format('%d', cursor >= 0 and cursor < cursor_limit and cursor or 0)
+      end
+      local reply = redis[name](unpack(arguments))
+      if reply[1] and reply[1] ~= '0' then reply[1] = string.format('%d', reply[1] + tag_offset) end
+      return reply
+    end
+  end
+  local api = {call = wrap_call('call'), pcall = wrap_call('pcall')}
+  if not is_library then return setmetatable(api, {__index = redis}), api end
+  local names = {'log', 'LOG_DEBUG', 'LOG_VERBOSE', 'LOG_NOTICE', 'LOG_WARNING', 'REDIS_VERSION', 'REDIS_VERSION_NUM'}
+  for index = 1, #names do api[names[index]] = redis[names[index]] end
+  function api.register_function(definition, positional_callback)
+    local callback = positional_callback or definition.callback
+    local function run_callback(keys, arguments)
+      setmetatable(api, {__index = redis})
+      return callback(keys, arguments)
+    end
+    if positional_callback then return redis.register_function(definition, run_callback) end
+    definition.callback = run_callback
+    return redis.register_function(definition)
+  end
+  return api, api
+end)

@@ -1,0 +1,57 @@
+package session
+
+import (
+	_ "embed"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// The gate cannot tell which argument or result of a script is a cursor. Lua code that may scan therefore gets a
+// prefix, whose local redis.call and redis.pcall tag cursors as the gate does. The prefix adds no line.
+const prefixStart, prefixEnd = "--[[siteshift]] ", " --[[/siteshift]]"
+
+//go:embed cursorprefix.lua
+var cursorPrefixCode string
+
+// computedCallPattern matches a call whose command is not a literal.
+var computedCallPattern = regexp.MustCompile(`call\s*\(\s*[^'"\s]`)
+
+// CursorPrefix makes Lua code tag its cursors with one epoch. The zero value only removes an earlier prefix.
+type CursorPrefix struct {
+	Epoch   domain.Epoch
+	Renames *Renames
+}
+
+// RewriteScript returns the text that the server is given for a script.
+func (p CursorPrefix) RewriteScript(code string) string { return p.rewriteCode(code, false) }
+
+// RewriteLibrary returns the code that the server is given for a function library.
+func (p CursorPrefix) RewriteLibrary(code string) string { return p.rewriteCode(code, true) }
+
+func (p CursorPrefix) rewriteCode(code string, isLibrary bool) string {
+	var shebang string
+	if strings.HasPrefix(code, "#!") {
+		if shebang = code[:strings.IndexByte(code, '\n')+1]; !strings.HasPrefix(strings.ToLower(shebang), "#!lua") {
+			return code
+		}
+	}
+	body := code[len(shebang):]
+	if _, rest, hasEnd := strings.Cut(body, prefixEnd); hasEnd && strings.HasPrefix(body, prefixStart) {
+		body = rest
+	}
+	var cursorIndexes strings.Builder
+	mayScan, upperCaseBody := computedCallPattern.MatchString(body), strings.ToUpper(body)
+	for _, name := range []string{"SCAN", "HSCAN", "SSCAN", "ZSCAN"} {
+		currentName := p.Renames.GetCurrentName(name)
+		fmt.Fprintf(&cursorIndexes, "[%q]=%d,", currentName, getCursorIndex(name)+1)
+		mayScan = mayScan || currentName != "" && strings.Contains(upperCaseBody, currentName)
+	}
+	if p.Epoch == 0 || !mayScan {
+		return shebang + body
+	}
+	return fmt.Sprintf("%s%s%s(%d,%d,{%s},%t);%s%s", shebang, prefixStart, strings.Join(strings.Fields(cursorPrefixCode), " "),
+		getCursorTag(p.Epoch)<<cursorBitCount, 1<<cursorBitCount, &cursorIndexes, isLibrary, prefixEnd, body)
+}
