@@ -104,7 +104,7 @@ func TestRedisWaitCountsOnlyReplicasWithTheWriteAcrossAHold(t *testing.T) {
 	// The replica has the write, and is disconnected when the timeout ends.
 	f.exchange(client, "SET key 2\r\nWAIT 1 0\r\nPING\r\nWAIT 2 1000\r\n", "+OK\r\n:1\r\n+PONG\r\n")
 	require.NoError(t, f.drain(testTimeout))
-	require.NoError(t, replica.SlaveOf(ctx, "NO", "ONE").Err())
+	require.NoError(t, replica.ReplicaOf(ctx, "NO", "ONE").Err())
 	f.handOff()
 	f.exchange(client, "", ":1\r\n")
 }

@@ -34,6 +34,7 @@ func releasePrimary(t *testing.T, e *Engine) {
 }
 
 func TestAttachedPrimaryIsOnDiskAndRankedBeforeItHasARecord(t *testing.T) {
+	t.Parallel()
 	ctx, server := t.Context(), testserver.StartRedis(t)
 	e := createEngine(t, false, inventory.Replica{Address: server.Address, DataDirectory: server.Directory})
 	require.NoError(t, e.client.Set(ctx, "key", "old", 0).Err())
@@ -49,6 +50,7 @@ func TestAttachedPrimaryIsOnDiskAndRankedBeforeItHasARecord(t *testing.T) {
 }
 
 func TestInspectionNamesDeniedCommandsAndOtherVersions(t *testing.T) {
+	t.Parallel()
 	host := testserver.StartRedis(t).Host
 	e := startFromFile(t, host, "user default on nopass ~* &* +@all -@scripting")
 	primary := e.Inspect(t.Context(), nil)
@@ -61,6 +63,7 @@ func TestInspectionNamesDeniedCommandsAndOtherVersions(t *testing.T) {
 }
 
 func TestStoppedServerWithOtherFileNamesIsNotEmpty(t *testing.T) {
+	t.Parallel()
 	server := testserver.StartRedis(t, "--dbfilename", "store.db")
 	require.NoError(t, createEngine(t, false, inventory.Replica{Address: server.Address, DataDirectory: t.TempDir()}).client.Save(t.Context()).Err())
 	stopped := createEngine(t, false, inventory.Replica{Address: server.Host + ":20003", DataDirectory: server.Directory})
@@ -68,6 +71,7 @@ func TestStoppedServerWithOtherFileNamesIsNotEmpty(t *testing.T) {
 }
 
 func TestDetachKeepsThePasswordsOfTheDefaultUser(t *testing.T) {
+	t.Parallel()
 	e := startFromFile(t, testserver.StartRedis(t).Host, "user default on >first >second ~* &* +@all")
 	defer e.Process.Forget()
 	anonymous := e.client
@@ -81,6 +85,7 @@ func TestDetachKeepsThePasswordsOfTheDefaultUser(t *testing.T) {
 }
 
 func TestDetachGivesALaterPrimaryTheOriginalSnapshotRule(t *testing.T) {
+	t.Parallel()
 	ctx, host := t.Context(), testserver.StartRedis(t).Host
 	primary := startFromFile(t, host, "save 900 7")
 	defer primary.Process.Forget()
@@ -95,6 +100,7 @@ func TestDetachGivesALaterPrimaryTheOriginalSnapshotRule(t *testing.T) {
 }
 
 func TestConnectionThatOnlyPingsIsListed(t *testing.T) {
+	t.Parallel()
 	e := startFromFile(t, testserver.StartRedis(t).Host, "")
 	client := goredis.NewClient(&goredis.Options{Addr: e.Replica.Address, ClientName: "pool"})
 	defer client.Close()
@@ -106,6 +112,7 @@ func TestConnectionThatOnlyPingsIsListed(t *testing.T) {
 }
 
 func TestScriptsArePublishedAgainAndAReplacedLibraryNeverRuns(t *testing.T) {
+	t.Parallel()
 	ctx := t.Context()
 	e := createEngine(t, true, inventory.Replica{Address: testserver.StartRedis(t).Host + ":20002", DataDirectory: t.TempDir()})
 	require.NoError(t, e.enableWrites(ctx, ownership.Goal{Epoch: ownership.FirstEpoch}))
@@ -122,6 +129,7 @@ func TestScriptsArePublishedAgainAndAReplacedLibraryNeverRuns(t *testing.T) {
 }
 
 func TestSessionWithARemovedPasswordIsNamed(t *testing.T) {
+	t.Parallel()
 	ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, "user shop on >old >new")
 	session, err := e.Driver.NewSession(ctx, driver.Endpoints{}, nil)
 	require.NoError(t, err)
@@ -140,6 +148,7 @@ func TestSessionWithARemovedPasswordIsNamed(t *testing.T) {
 }
 
 func TestInspectionNamesRenamedCommandsThatThePrimaryPropagates(t *testing.T) {
+	t.Parallel()
 	e := startFromFile(t, testserver.StartRedis(t).Host, "rename-command DEL remove\nrename-command MULTI begin")
 	defer e.Process.Forget()
 	problems := strings.Join(e.Inspect(t.Context(), nil).Problems, "\n")
@@ -148,6 +157,7 @@ func TestInspectionNamesRenamedCommandsThatThePrimaryPropagates(t *testing.T) {
 }
 
 func TestDetachLeavesAPrimaryWithoutReplicasWritable(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.stopFollowing()
 	require.NoError(t, p.primary.client.ConfigSet(t.Context(), "min-replicas-to-write", "2").Err())
@@ -156,6 +166,7 @@ func TestDetachLeavesAPrimaryWithoutReplicasWritable(t *testing.T) {
 }
 
 func TestDetachRestoresASettingThatTheFirstReleaseDidNotReplace(t *testing.T) {
+	t.Parallel()
 	const name = "propagation-error-behavior"
 	ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, "")
 	defer e.Process.Forget()

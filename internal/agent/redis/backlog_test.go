@@ -10,6 +10,7 @@ import (
 )
 
 func TestBacklogTakesLittleOfMaxMemoryOnEveryReplica(t *testing.T) {
+	t.Parallel()
 	for directive, expected := range map[string]int{
 		"": 16 << 20, "maxmemory 64mb": 1 << 20, "maxmemory 400mb": 4 << 20, "maxmemory 4gb": 16 << 20, "repl-backlog-size 32mb": 32 << 20,
 	} {
@@ -29,6 +30,7 @@ func TestBacklogTakesLittleOfMaxMemoryOnEveryReplica(t *testing.T) {
 }
 
 func TestALowMaxMemoryLeavesTheDefaultBacklogOnEveryReplica(t *testing.T) {
+	t.Parallel()
 	ctx, host := t.Context(), testserver.StartRedis(t).Host
 	primary := startFromFile(t, host, "maxmemory 64mb")
 	defer primary.Process.Forget()

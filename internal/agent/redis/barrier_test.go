@@ -14,6 +14,7 @@ import (
 )
 
 func TestLaterMarkerOutranksAnyTailOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		count := rapid.OneOf(rapid.Uint64Max(1<<46), rapid.Uint64Range(wideCount-2, wideCount+2)).Draw(t, "count")
 		earlier := marker{epoch: 2, count: count, author: "a", isSealed: rapid.Bool().Draw(t, "isSealed"), isSynchronous: true}
@@ -23,6 +24,7 @@ func TestLaterMarkerOutranksAnyTailOfAnEarlierOne(t *testing.T) {
 }
 
 func TestStandbyAcknowledgesNothingThatIsOnlyInItsMemory(t *testing.T) {
+	t.Parallel()
 	ctx, host := t.Context(), testserver.StartRedis(t).Host
 	primary := createEngine(t, false, inventory.Replica{Address: host + ":20002", DataDirectory: t.TempDir()})
 	require.NoError(t, primary.Promote(ctx, ownership.Goal{Epoch: ownership.FirstEpoch}))

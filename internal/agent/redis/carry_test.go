@@ -38,6 +38,7 @@ func startFromFile(t *testing.T, host, included string, arguments ...string) *En
 }
 
 func TestReplicaHasTheWholeConfigurationOfItsPrimary(t *testing.T) {
+	t.Parallel()
 	ctx, host := t.Context(), testserver.StartRedis(t).Host
 	primary := startFromFile(t, host, `rename-command FLUSHALL ""
 		rename-command CONFIG "the config"
@@ -93,6 +94,7 @@ func TestReplicaHasTheWholeConfigurationOfItsPrimary(t *testing.T) {
 }
 
 func TestInspectionNamesCommandsThatAreDisabledOrRenamedElsewhere(t *testing.T) {
+	t.Parallel()
 	e := startFromFile(t, testserver.StartRedis(t).Host, `rename-command FUNCTION ""`, "--rename-command", "TTL", "LIFE", "--rename-command", "KEYS", "")
 	problems := fmt.Sprint(e.Inspect(t.Context(), nil).Problems)
 	require.Contains(t, problems, "the agent needs FUNCTION")
@@ -101,6 +103,7 @@ func TestInspectionNamesCommandsThatAreDisabledOrRenamedElsewhere(t *testing.T) 
 }
 
 func TestReplicaLoadsTheModulesOfItsPrimary(t *testing.T) {
+	t.Parallel()
 	compiler, err := exec.LookPath("cc")
 	if err != nil {
 		t.Skip(err)

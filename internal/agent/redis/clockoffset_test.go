@@ -25,6 +25,7 @@ func (clockOffsetHook) ProcessHook(next goredis.ProcessHook) goredis.ProcessHook
 }
 
 func TestAPeerWithAClockOffsetFailsThePreflight(t *testing.T) {
+	t.Parallel()
 	ctx := t.Context()
 	primary, peer := startFromFile(t, testserver.StartRedis(t).Host, `rename-command TIME ""`), startFromFile(t, testserver.StartRedis(t).Host, "")
 	checkClock := func(own, other *Engine) error {

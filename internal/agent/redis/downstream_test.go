@@ -55,7 +55,7 @@ func TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite(t *testing
 		require.NoError(t, p.primary.client.Set(ctx, "later", strings.Repeat("x", 64<<10), 0).Err())
 	}
 	close(changed)
-	<-followed
+	t.Log("the connection has ended:", <-followed)
 	require.Zero(t, p.standby.client.Exists(ctx, "later").Val())
 
 	followPrimary(t, p.standby, p.primary)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestDurableRankEqualsTheRankAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, m := range []marker{
 		{epoch: 3, count: 7, isSynchronous: true},
 		{epoch: 3, count: wideCount + 7, isSynchronous: true},

@@ -87,6 +87,7 @@ func (p *dataPair) appendToStandbyFile(content string) {
 }
 
 func TestForeignDataRanksLastAndIsLeftUntouched(t *testing.T) {
+	t.Parallel()
 	own, other := startDataPair(t, "own"), startDataPair(t, "other")
 	for range 5 {
 		other.saveValue("foreign")
@@ -101,6 +102,7 @@ func TestForeignDataRanksLastAndIsLeftUntouched(t *testing.T) {
 }
 
 func TestCopiesKeepTheirOrderAndReplicateUnderANewOrigin(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "old")
 	p.stopFollowing()
 	require.NoError(t, p.primary.client.Set(t.Context(), "key", "later", 0).Err())
@@ -114,6 +116,7 @@ func TestCopiesKeepTheirOrderAndReplicateUnderANewOrigin(t *testing.T) {
 }
 
 func TestDirectWritesAreFollowedByAMarker(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	require.NoError(t, p.primary.Promote(t.Context(), ownership.Goal{Epoch: ownership.FirstEpoch}))
 	previous, err := p.primary.readMarker(t.Context())
@@ -126,6 +129,7 @@ func TestDirectWritesAreFollowedByAMarker(t *testing.T) {
 }
 
 func TestZeroTailOfTheAppendOnlyFileIsRemoved(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.appendToStandbyFile("*3\r\n$3\r\nSE" + strings.Repeat("\x00", 100<<10))
 	require.NoError(t, p.standby.removeChecksums(func(string) bool { return true }))
@@ -134,6 +138,7 @@ func TestZeroTailOfTheAppendOnlyFileIsRemoved(t *testing.T) {
 }
 
 func TestDamagedFilesCountAsEmptyAndAreMovedForACopy(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.appendToStandbyFile("garbage\r\n")
 	require.NoError(t, p.standby.checksumLoadedFiles())
@@ -153,6 +158,7 @@ func TestDamagedFilesCountAsEmptyAndAreMovedForACopy(t *testing.T) {
 }
 
 func TestReplicaNeverPassesACommandThatItRejects(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.stopFollowing()
 	p.standby.Resource.Settings = map[string]string{"databases": "1"}
@@ -172,6 +178,7 @@ func TestReplicaNeverPassesACommandThatItRejects(t *testing.T) {
 }
 
 func TestMarkerIsWrittenAtEveryWriteLimit(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	limits := map[string]string{"maxmemory": "1", "min-replicas-to-write": "5"}
 	require.NoError(t, p.primary.setConfiguration(t.Context(), limits))
@@ -181,6 +188,7 @@ func TestMarkerIsWrittenAtEveryWriteLimit(t *testing.T) {
 }
 
 func TestFailedRewriteDoesNotBlockAPromotion(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "rdb-key-save-delay", "600000000").Err())
 	require.NoError(t, p.primary.client.BgRewriteAOF(ctx).Err())
@@ -196,6 +204,7 @@ func TestFailedRewriteDoesNotBlockAPromotion(t *testing.T) {
 }
 
 func TestDurabilitySettingsAreRestored(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "appendonly", "no").Err())
 	require.NoError(t, p.primary.EnforceSettings(ctx, false))
@@ -203,6 +212,7 @@ func TestDurabilitySettingsAreRestored(t *testing.T) {
 }
 
 func TestResetKillsAnOrphanOfAnyNameButNoOtherServerOfTheDirectory(t *testing.T) {
+	t.Parallel()
 	host, directory := testserver.StartRedis(t).Host, t.TempDir()
 	own := createEngine(t, true, inventory.Replica{Address: host + ":20002", DataDirectory: directory})
 	sibling := createEngine(t, true, inventory.Replica{Address: host + ":20003", DataDirectory: directory})
@@ -222,6 +232,7 @@ func TestResetKillsAnOrphanOfAnyNameButNoOtherServerOfTheDirectory(t *testing.T)
 }
 
 func TestLoggedTransactionsAreReplayedWhateverTheDefaultUserMayDo(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	for range 20 {
 		require.NoError(t, p.primary.client.Eval(ctx, "for i = 1, 1000 do redis.call('INCR', 'count') end return 1", nil).Err())
@@ -245,6 +256,7 @@ func restartAgent(t *testing.T, previous *Engine, settings map[string]string) *E
 }
 
 func TestReplicationContinuesWhileThePasswordIsChanged(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	for _, password := range []string{"old", "new", ""} {
 		settings := map[string]string{"requirepass": password}
@@ -262,6 +274,7 @@ func TestReplicationContinuesWhileThePasswordIsChanged(t *testing.T) {
 }
 
 func TestStandbyWithAnotherDatabaseCountIsNotReattached(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.stopFollowing()
 	require.False(t, restartAgent(t, p.standby, map[string]string{"databases": "32"}).ReattachStandby(t.Context()))
@@ -282,6 +295,7 @@ func (h pipelineHook) ProcessPipelineHook(next goredis.ProcessPipelineHook) gore
 }
 
 func TestConcurrentChangeOfALiftedLimitIsKept(t *testing.T) {
+	t.Parallel()
 	ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, "maxmemory 1")
 	operator := e.createClient(0)
 	defer operator.Close()
@@ -291,6 +305,7 @@ func TestConcurrentChangeOfALiftedLimitIsKept(t *testing.T) {
 }
 
 func TestMajorityNeedsASecondReplica(t *testing.T) {
+	t.Parallel()
 	progress, err := startDataPair(t, "").standby.ReadProgress(t.Context())
 	require.NoError(t, err)
 	require.NotZero(t, progress.Position.LSN)
@@ -298,6 +313,7 @@ func TestMajorityNeedsASecondReplica(t *testing.T) {
 }
 
 func TestInterruptedStartIsContinued(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(t.Context(), "timeout", "300").Err())
 	require.NoError(t, p.primary.publishConfiguration(t.Context()))
@@ -332,6 +348,7 @@ func (u *narrowUpstream) Read(buffer []byte) (int, error) {
 }
 
 func TestStandbyAnswersWhileASnapshotArrivesSlowly(t *testing.T) {
+	t.Parallel()
 	t.Run("small values", func(t *testing.T) {
 		testSlowSnapshot(t, "for i = 1, 3000 do redis.call('SETRANGE', i, 1000, 'x') end return 1")
 	})
@@ -357,6 +374,7 @@ func testSlowSnapshot(t *testing.T, fillScript string) {
 }
 
 func TestResumedPrimaryDoesNotWaitForARoutineRewrite(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "rdb-key-save-delay", "600000000").Err())
 	require.NoError(t, p.primary.client.BgRewriteAOF(ctx).Err())
@@ -365,6 +383,7 @@ func TestResumedPrimaryDoesNotWaitForARoutineRewrite(t *testing.T) {
 }
 
 func TestSealedPrimarySendsNoPing(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "repl-ping-replica-period", "1").Err())
 	sealed, err := p.primary.Seal(ctx)
@@ -379,6 +398,7 @@ func TestSealedPrimarySendsNoPing(t *testing.T) {
 }
 
 func TestStandbyIsPersistentAgainAfterAnInterruptedCopy(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.stopFollowing()
 	restartServer(t, p.standby)
@@ -394,6 +414,7 @@ func TestStandbyIsPersistentAgainAfterAnInterruptedCopy(t *testing.T) {
 }
 
 func TestReplicaKeepsItsFilesWhenTheInventoryNamesOthers(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.stopFollowing()
 	e := restartAgent(t, p.standby, map[string]string{"appenddirname": "other", "appendfilename": "other.aof"})
@@ -401,6 +422,7 @@ func TestReplicaKeepsItsFilesWhenTheInventoryNamesOthers(t *testing.T) {
 }
 
 func TestRulesThatLockOutTheAgentDoNotReachTheReplicas(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ACLSetUser(ctx, "operator", "on", ">pw", "+@all").Err())
 	operator := goredis.NewClient(&goredis.Options{Addr: p.primary.Replica.Address, Username: "operator", Password: "pw"})
@@ -413,6 +435,7 @@ func TestRulesThatLockOutTheAgentDoNotReachTheReplicas(t *testing.T) {
 }
 
 func TestOnlyTheAgentsCommandsAreAllowedAgain(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ACLSetUser(ctx, "default", "-@scripting", "-config", "-info", "-client").Err())
 	require.NoError(t, p.primary.publishConfiguration(ctx))
@@ -423,6 +446,7 @@ func TestOnlyTheAgentsCommandsAreAllowedAgain(t *testing.T) {
 }
 
 func TestFailoverEmptiesACacheThatRequiresReplicas(t *testing.T) {
+	t.Parallel()
 	for _, directive := range []string{"", `rename-command FLUSHALL ""`} {
 		ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, directive)
 		require.NoError(t, e.AttachPrimary(ctx))
@@ -436,6 +460,7 @@ func TestFailoverEmptiesACacheThatRequiresReplicas(t *testing.T) {
 }
 
 func TestPromotionWaitsForTheReplicasThatWritesRequire(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(t.Context(), "min-replicas-to-write", "2").Err())
 	startedAt := time.Now()
@@ -444,6 +469,7 @@ func TestPromotionWaitsForTheReplicasThatWritesRequire(t *testing.T) {
 }
 
 func TestStandbyReportsItsSavedRankWithoutALink(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.saveValue("second")
 	linked, err := p.standby.ReadProgress(t.Context())
@@ -463,6 +489,7 @@ func TestStandbyReportsItsSavedRankWithoutALink(t *testing.T) {
 }
 
 func TestAHungDiskEndsThePrimary(t *testing.T) {
+	t.Parallel()
 	e := createEngine(t, false, inventory.Replica{DataDirectory: t.TempDir()})
 	// Opening a FIFO blocks until it has a reader.
 	path := filepath.Join(e.Replica.DataDirectory, probeFileName)
@@ -476,6 +503,7 @@ func TestAHungDiskEndsThePrimary(t *testing.T) {
 }
 
 func TestCacheReplicasRankByTheirConfiguration(t *testing.T) {
+	t.Parallel()
 	ctx, host := t.Context(), testserver.StartRedis(t).Host
 	getVersion := func(e *Engine) uint64 {
 		state, _ := e.GetDataState()
@@ -507,6 +535,7 @@ func damageValue(t *testing.T, e *Engine, value string) {
 }
 
 func TestDamageInsideAValueCountsAsEmpty(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.saveValue("receipt")
 	p.saveValue("later")
@@ -519,6 +548,7 @@ func TestDamageInsideAValueCountsAsEmpty(t *testing.T) {
 }
 
 func TestChecksumsCoverAWriteBeforeItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.saveValue("receipt")
 	p.stopFollowing()
@@ -529,6 +559,7 @@ func TestChecksumsCoverAWriteBeforeItIsConfirmed(t *testing.T) {
 }
 
 func TestDamageInABaseFileWithoutPreambleCountsAsEmpty(t *testing.T) {
+	t.Parallel()
 	ctx, p := t.Context(), startDataPair(t, "")
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "aof-use-rdb-preamble", "no").Err())
 	require.NoError(t, p.primary.client.BgRewriteAOF(ctx).Err())
@@ -542,6 +573,7 @@ func TestDamageInABaseFileWithoutPreambleCountsAsEmpty(t *testing.T) {
 }
 
 func TestDamageInAWriteThatTheReplicaHasNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	p := startDataPair(t, "")
 	p.appendToStandbyFile(string(resp.EncodeCommand("SET", "key", "receipt")))
 	damageValue(t, p.standby, "receipt")
@@ -556,6 +588,7 @@ func crashServer(t *testing.T, e *Engine) {
 }
 
 func TestUncoveredWritesLoadOnlyWithoutABindingChecksum(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		prepare  func(p *dataPair)
 		expected string

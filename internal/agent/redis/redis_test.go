@@ -96,6 +96,7 @@ func followPrimary(t *testing.T, standby, primary *Engine) (stop func()) {
 }
 
 func TestAdoptedPrimaryKeepsItsContentsInItsEpochAndIsDemotedAfterIt(t *testing.T) {
+	t.Parallel()
 	const epoch = 7
 	for name, isCache := range map[string]bool{"cache": true, "data": false} {
 		t.Run(name, func(t *testing.T) {
@@ -126,6 +127,7 @@ func TestAdoptedPrimaryKeepsItsContentsInItsEpochAndIsDemotedAfterIt(t *testing.
 }
 
 func TestSnapshotIsNeverOverwrittenAndBecomesTheDataOfItsPrimary(t *testing.T) {
+	t.Parallel()
 	ctx, origin, directory := t.Context(), testserver.StartRedis(t), t.TempDir()
 	client := goredis.NewClient(&goredis.Options{Addr: origin.Address})
 	defer client.Close()

@@ -26,6 +26,7 @@ func TestASealedPrimaryIsNotResumed(t *testing.T) {
 }
 
 func TestANewServerProcessClearsTheScriptCache(t *testing.T) {
+	t.Parallel()
 	e := createObservedEngine(t, true, inventory.Replica{Address: testserver.StartRedis(t).Host + ":20002", DataDirectory: t.TempDir()}, func() {})
 	e.Driver.Scripts.AddScript("return 1")
 	restartServer(t, e)

@@ -25,6 +25,7 @@ func (h replyHook) ProcessHook(next goredis.ProcessHook) goredis.ProcessHook {
 }
 
 func TestUnsealEndsAPauseThatTheServerReadsAfterItsFirstCommand(t *testing.T) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	e := startFromFile(t, testserver.StartRedis(t).Host, "")
