@@ -18,6 +18,8 @@ const (
 func (r *replica) yieldDamagedPrimary(ctx context.Context) {
 	maintainer, isPostgres := r.supervisor.maintenance.(*maintenance.Maintainer)
 	for isPostgres && clock.Sleep(ctx, clock.UntilTick(damagePollInterval)) == nil {
+		isDamaged := maintainer.Server.HasDamagedPage()
+		r.supervisor.updateReport(maintainer.GetState().Goal, func(report *serverReport) { report.Damaged = isDamaged })
 		if !r.isOwnerPrimary() || !maintainer.IsDamagedBesideIntactPeer(ctx) {
 			continue
 		}

@@ -56,6 +56,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Promise:      n.buildPromise(),
 		Recovery:     Recovery{Active: n.unverified != Record{}, Finalized: n.isFinalized()},
 		Disconnected: n.replica.Disconnected,
+		Damaged:      n.replica.Damaged,
 		DiskFull:     n.replica.DiskFull,
 		Restart:      n.replica.Restart,
 		Rebuild:      n.replica.Rebuild,

@@ -158,6 +158,8 @@ type ReplicaState struct {
 	// SavedRank is set in ModeFollow without Config.HasWAL. It is a position of ModeFreeze that the replica
 	// holds, and that the owner has saved.
 	SavedRank domain.Position
+	// Damaged is set while the replica has a damaged page.
+	Damaged bool
 	// DiskFull is set in ModeFollow and ModeFreeze while the replica lacks the space to take writes.
 	DiskFull bool
 	// Empty is set while the replica holds no usable data.

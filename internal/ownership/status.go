@@ -44,6 +44,8 @@ type Announcement struct {
 	DiskFull     bool         `json:"disk_full,omitempty"`
 	Restart      RestartPhase `json:"restart,omitempty"`
 	Rebuild      Rebuild      `json:"rebuild,omitzero"`
+	// Damaged is set by a replica that cannot win an election against an intact one.
+	Damaged bool `json:"damaged,omitempty"`
 	// CatchingUp is set until a standby has caught up with an upstream at the other site.
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.

@@ -28,3 +28,21 @@ func TestAPrimaryThatSwitchesOverPassesOnItsDutiesWithoutWaitingOutTheLease(t *t
 	require.True(t, slices.Contains(s.machines[1:3], s.findWritable()))
 	require.Less(t, s.longestStall, ownership.LeaseDuration/2)
 }
+
+func TestADamagedPrimaryPassesItsDutiesOnlyToAnIntactStandbyWithItsWholeLog(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newSimulation(seed)
+		for _, m := range s.machines[:2] {
+			m.state.Damaged = true
+		}
+		s.runFor(ownership.LeaseDuration)
+		s.machines[2].isIsolated = true
+		s.runFor(5 * ownership.TickInterval)
+		s.machines[0].startSwitchover(t, true)
+		s.runFor(ownership.LeaseDuration / 2)
+		require.Equal(t, s.machines[0].name, s.stores["north"].record.Primary, "no election may begin that only a damaged replica could win")
+		s.machines[2].isIsolated = false
+		s.runFor(ownership.LeaseDuration)
+		require.Equal(t, s.machines[2].name, s.stores["north"].record.Primary)
+	}
+}

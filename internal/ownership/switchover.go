@@ -109,7 +109,7 @@ func (n *Node) advanceSwitchover() {
 // findSuccessor returns the least loaded standby that has replayed the sealed log, or 0.
 func (n *Node) findSuccessor() Incarnation {
 	for _, status := range slices.SortedFunc(slices.Values(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)), compareHostLoads) {
-		if status.Ready && !status.Leaving && status.Position.Covers(n.replica.Position) {
+		if status.Ready && !status.Leaving && !status.Damaged && status.Position.Covers(n.replica.Position) {
 			return status.Incarnation
 		}
 	}
