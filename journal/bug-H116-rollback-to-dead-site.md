@@ -7,3 +7,4 @@
   submits it again with `IsAcceptedElsewhere`. The source checks its own instances during a cut too. If only the source's control nodes are down, nothing is declined.
 - **Cost:** In a link cut, the target lowers its weight about 1 s later, which is the time that it gives the link before it declines.
 - **Test:** `TestRollbackToASourceSiteThatMayBeDeadNeedsConfirmation`, `TestSourceSiteChecksItsInstancesDuringALinkCut`.
+- **Second case:** A model tester killed only the source's proxies. That is declined too, while calls enter at the target site.

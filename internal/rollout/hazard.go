@@ -51,17 +51,23 @@ func (c *change) findRollbackHazard(batchName string, resources []string, isAcce
 	if stopped := c.listStoppedServices(batchName); len(stopped) > 0 {
 		return fmt.Sprintf("calls would return to site %s, which has no healthy instance of %s", source, joinNames(stopped)), "start the instances first"
 	}
-	if c.isLinkUp() || !c.hasRoutedServices(batchName) && !c.hasPinnedStores(batchName) {
+	if !c.hasRoutedServices(batchName) && !c.hasPinnedStores(batchName) {
 		return "", ""
 	}
 	// As in a cutover, the calls belong with the majority of their resources.
-	if away := c.listResourcesAwayFrom(source, resources); 2*len(away) > len(resources) {
+	if away := c.listResourcesAwayFrom(source, resources); !c.isLinkUp() && 2*len(away) > len(resources) {
 		return fmt.Sprintf("calls would return to site %s without their data: %s", source, c.describeUnreachableResources(away)), "restore the link first"
 	}
 	report := c.Reports[c.Inventory.TargetSite]
 	recent := report.RecentTraffic[batchName]
-	if !isAcceptedElsewhere && (report.Routing.IsOtherSiteUnreachable || recent.SpilloverCount > 0 && recent.Source.RequestCount == 0) {
-		return fmt.Sprintf("calls would return to site %s, which serves no call from site %s", source, c.Site), fmt.Sprintf("restore the link or site %s first", source)
+	wouldFail := report.Routing.IsOtherSiteUnreachable || recent.SpilloverCount > 0 && recent.Source.RequestCount == 0
+	if c.isLinkUp() {
+		// The source site has healthy instances, so only the calls that enter at the target site are at risk.
+		wouldFail = report.Routing.IsOtherSiteUnreachable && recent.Target.RequestCount > 0
+	}
+	if wouldFail && !isAcceptedElsewhere {
+		return fmt.Sprintf("calls would return to site %s, which serves no call from site %s", source, c.Inventory.TargetSite),
+			fmt.Sprintf("restore the link or site %s first", source)
 	}
 	return "", ""
 }

@@ -159,3 +159,17 @@ func TestRollbackWithConfirmedResourcesLimitsNoOtherRollback(t *testing.T) {
 		c.requireShop(api.BatchPending, 0, north)
 	}
 }
+
+func TestRollbackToASiteWithoutProxiesNeedsConfirmationWhileCallsEnterAtTheTarget(t *testing.T) {
+	c := startClusterAt(t, 20)
+	for _, callCount := range []uint64{0, 20} {
+		c.editObservation = func(observation *Observation) {
+			report := observation.Reports[ridge]
+			report.Routing.IsOtherSiteUnreachable = true
+			report.RecentTraffic = map[string]api.RecentTraffic{"shop": {Target: api.OutcomeCount{RequestCount: callCount}}}
+			observation.Reports[ridge] = report
+		}
+		status := c.getBatchStatus(north, 0)
+		require.Equal(t, []bool{callCount == 0, callCount == 0}, []bool{status.RollbackHazard == "", status.IsReversible})
+	}
+}

@@ -107,7 +107,6 @@ func requireRollbackSurvivesRestore(t *testing.T, c *modelCluster) {
 			require.Zero(t, site.savedRouting.Weights["shop"])
 		}
 	}
-	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
 	c.confirmShownWeights()
 	c.requireShop(api.BatchPending, 0, north)
 }

@@ -85,6 +85,9 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	if weight > 0 {
 		status.RollbackHazard, _ = c.findRollbackHazard(name, status.Resources, false)
 	}
+	if status.RollbackHazard != "" && status.IsReversible {
+		status.IsReversible, status.IrreversibleReasons = false, []string{status.RollbackHazard}
+	}
 	if c.isLinkUp() {
 		status.EffectiveWeight, status.EffectiveWeightReason = describeEffectiveWeight(c.sumTraffic(name))
 	}
@@ -122,7 +125,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		if status.Blocker == "" {
 			status.Blocker = fmt.Sprintf("site %s does not own %s", expectedOwner, joinNames(away))
 		}
-	case !c.isLinkUp() && (weight == 0 || weight == fullWeight):
+	case !c.isLinkUp() && (weight == 0 || weight == fullWeight || status.RollbackHazard != ""):
 		status.NextAction = "restore the link"
 	case !c.isLinkUp():
 		status.NextAction = "restore the link, or run " + describeCommand(buildSettlingCommand(name, 0))

@@ -82,7 +82,8 @@ func mergeStatuses(home, other *api.Status) *api.Status {
 		for _, local := range other.Batches {
 			// The source site is alive, which the target site cannot know.
 			if local.Name == batch.Name && len(other.Sites) > 0 && other.Sites[0].Name == other.Site && local.Weight >= batch.Weight {
-				home.Batches[index].RollbackHazard = local.RollbackHazard
+				merged := &home.Batches[index]
+				merged.RollbackHazard, merged.IsReversible, merged.IrreversibleReasons = local.RollbackHazard, local.IsReversible, local.IrreversibleReasons
 			}
 			switch {
 			case local.Name != batch.Name:
