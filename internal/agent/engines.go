@@ -46,7 +46,8 @@ func (r *replica) createGateAndMaintainer() {
 		gateConfig.StartBarrier = func(confirmsCommit bool, finish lease.BarrierCallback) {
 			server.StartBarrier(confirmsCommit, r.supervisor.maintenance.(*maintenance.Maintainer).AddSlotDropWait(r.lease.AddCheck(finish)))
 		}
-		gateConfig.Loop = server.GetLoop()
+		gateConfig.Loop, gateConfig.GetServerAddress = server.GetLoop(), server.GetServerAddress
+		server.Direct.Hooks = r.buildDirectHooks(gateConfig.StartBarrier, server.AwaitFlushedLog)
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
 		driver := newPostgresDriver(server)
 		driver.HasSharedHost = func() bool {

@@ -20,7 +20,7 @@ func (a *agent) buildFenceOrder() (order fence.Order) {
 		s.mutex.Lock()
 		goal := s.goal
 		s.mutex.Unlock()
-		if r.config.Kind != domain.KindPostgres || goal.Mode != ownership.ModeLead && goal.Mode != ownership.ModeSeal {
+		if r.config.Kind != domain.KindPostgres || r.hasPrivateServer() || goal.Mode != ownership.ModeLead && goal.Mode != ownership.ModeSeal {
 			continue
 		}
 		if id := s.process.GetID(); id.PID != 0 {

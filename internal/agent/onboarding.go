@@ -23,8 +23,8 @@ const (
 	clientSampleTimeout  = 2 * time.Second
 	maxNamedClientCount  = 5
 	maxAccessQueryDelay  = 10 * time.Second
-	// maxUnleasedSampleCount is the number of samples in a row without a lease after which a primary closes direct access. It
-	// may have been deposed, and cannot tell. A shorter outage of its peers disconnects no client.
+	// maxUnleasedSampleCount is the number of samples in a row without a lease after which a primary with its own listeners
+	// closes direct access. It may have been deposed, and cannot tell. A shorter outage of its peers disconnects no client.
 	maxUnleasedSampleCount = 20
 )
 
@@ -73,7 +73,7 @@ func (r *replica) monitorClients(ctx context.Context) {
 	defer task.Wait()
 	task.Go(func() { r.learnDirectAccess(ctx) })
 	var lastFailure string
-	for clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil {
+	for r.refreshListeners(); clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil; r.refreshListeners() {
 		status, isAdopting := r.getNodeStatus(), r.management.Get().Adoption.Primary != ""
 		r.observeLease(status, isAdopting)
 		if !status.Ready && !isAdopting {
@@ -87,7 +87,8 @@ func (r *replica) monitorClients(ctx context.Context) {
 }
 
 func (r *replica) observeLease(status ownership.Status, isAdopting bool) {
-	if record := status.Record; status.Leased || isAdopting || record.Detached || record.Role != ownership.RoleOwner || record.Primary != r.agent.config.Name {
+	if record := status.Record; status.Leased || isAdopting || r.hasPrivateServer() ||
+		record.Detached || record.Role != ownership.RoleOwner || record.Primary != r.agent.config.Name {
 		r.unleasedSampleCount.Store(0)
 	} else if r.unleasedSampleCount.Add(1) == maxUnleasedSampleCount {
 		r.logger.Warn("direct access is closed until the primary has a lease again")

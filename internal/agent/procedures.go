@@ -29,6 +29,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.AdoptReplica.Register(mux, a.adoptReplica)
 	rpc.DetachReplica.Register(mux, a.detachReplica)
 	rpc.OnboardReplica.Register(mux, a.onboardReplica)
+	rpc.CloseListener.Register(mux, a.closeListener)
 	rpc.ReadDirectAccess.Register(mux, a.readDirectAccess)
 	rpc.MovePrimaries.Register(mux, a.movePrimaries)
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)

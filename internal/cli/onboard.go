@@ -52,7 +52,7 @@ func (p *printer) onboardResource(ctx context.Context, controls *client.Client, 
 		isConnected := slices.ContainsFunc(result.Clients, func(client api.DirectClient) bool { return client.IsBlocking && client.ConnectionCount > 0 })
 		switch {
 		case len(result.Failures) > 0:
-			return onboardingReport{result}, withExitCode(exitIncomplete, errors.New("the list is incomplete:\n  "+strings.Join(result.Failures, "\n  ")))
+			return onboardingReport{result}, withExitCode(exitIncomplete, errors.New("the result is incomplete; repeat the command:\n  "+strings.Join(result.Failures, "\n  ")))
 		case request.Access == api.DirectAccessOpen || !isBlocked:
 			return onboardingReport{result}, nil
 		case isConnected || request.Access == "":

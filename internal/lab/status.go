@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +58,8 @@ type Process struct {
 	DataDirectory string `json:"data_directory"`
 	// DirectURL reaches a server or a service without a proxy. It holds PostgreSQL's superuser.
 	DirectURL string `json:"direct_url"`
+	// SocketURL is the private Unix socket of a PostgreSQL. It answers without the agent, and can show unsaved or stale data.
+	SocketURL string `json:"socket_url,omitempty"`
 	Paused    bool   `json:"paused"`
 	Address   string `json:"address"`
 	// Log is the agent's log for a server.
@@ -152,6 +157,10 @@ func (l *Lab) describeProcess(t target, replica api.ReplicaStatus) Process {
 	case t.isServer():
 		process.DirectURL, process.Log = l.formatURL(t.Role, toolchain.PostgresSuperuser, t.Address), l.getLogPath(t.Agent)
 		process.Primary, process.Healthy, process.Blocker = replica.Writable && t.main.PID != 0, replica.Healthy && t.main.PID != 0, replica.Blocker
+		if _, port, _ := net.SplitHostPort(t.Address); t.Role == RolePostgres {
+			parameters := url.Values{"host": {filepath.Join(l.getSocketDirectory(), t.Agent, t.Resource)}, "port": {port}}
+			process.SocketURL = process.DirectURL + "&" + parameters.Encode()
+		}
 	case t.Role == RoleService:
 		process.DirectURL = "http://" + t.Address
 	}

@@ -77,7 +77,13 @@ func testDebianLayoutIsAdoptedUnderLoadAndMoved(e *estate) {
 	e.waitForValue(admin, "SHOW synchronous_standby_names", quorum)
 
 	exporter := labtest.ConnectPostgres(e, e.getURL("monitor", 1)+"&application_name=exporter")
-	require.Contains(e, e.runCommand(0, "onboard"), "direct access to debian is closed")
+	const describeRules = "stat -c '%i %y' etc/*/main/pg_hba.conf"
+	rules := e.runScript(describeRules)
+	e.runWhileWriting(proxied, func() { require.Contains(e, e.runCommand(0, "onboard"), "direct access to debian is closed") })
+	require.Error(e, exporter.Ping(e.Context()), "the adopted primary's own listener is open")
+	require.Regexp(e, `^127\.255\.`, e.mustQuery(admin, "SHOW listen_addresses"))
+	require.Equal(e, rules, e.runScript(describeRules), "the agent has edited pg_hba.conf")
+	exporter = labtest.ConnectPostgres(e, e.getURL("monitor", 1)+"&application_name=exporter")
 	labtest.WaitUntil(e, func() error { return requireRejection(e.connectFromAnotherHost(e.getURL("app", 1))) })
 	require.NoError(e, e.connectFromAnotherHost(e.getURL("monitor", 1)+"&application_name=exporter"))
 	require.NoError(e, e.connectFromAnotherHost(proxied))
@@ -125,7 +131,8 @@ func testDebianLayoutIsAdoptedUnderLoadAndMoved(e *estate) {
 // divergePrimary makes the primary write WAL that no standby gets, and has another replica elected.
 func (e *estate) divergePrimary() (index int) {
 	index = e.waitUntilHealthy()
-	connection := labtest.ConnectPostgres(e, e.getURL("postgres", index))
+	socketParameters := e.runScript(fmt.Sprintf(`echo "&host=$(sed -n 5p data%d/postmaster.pid)&port=$PORT%[1]d"`, index))
+	connection := labtest.ConnectPostgres(e, e.getURL("postgres", index)+socketParameters)
 	agent := e.resource.Replicas[index].Agent
 	require.NoError(e, e.lab.KillProcess(e.Context(), agent))
 	_, err := connection.Exec(e.Context(), "SET synchronous_commit = local; INSERT INTO entries SELECT generate_series(-1000, -1)")

@@ -55,7 +55,7 @@ func testTheMovedServerBehavesLikeTheAdoptedOne(e *estate) {
 
 	e.runScriptOn(e.waitUntilHealthy(), `test ! -e command_has_run; test $(psql -h localhost -p $PORT -Atc 'SHOW data_directory') -ef data$N
 		psql -h $PWD -p $PORT -v ON_ERROR_STOP=1 -c 'ALTER SYSTEM SET autovacuum_naptime = 1' -c 'SELECT pg_reload_conf()'`)
-	require.Contains(e, e.mustQuery(proxied, "SHOW listen_addresses"), "localhost")
+	require.Regexp(e, `^127\.255\.[\d.]+$`, e.mustQuery(proxied, "SHOW listen_addresses"), "localhost must be a listener of the agent")
 	e.waitForValue(proxied, `SELECT CASE WHEN autovacuum_count > 0 THEN 'vacuumed' ELSE current_setting('autovacuum_naptime') || to_json(counters)::text END
 		FROM pg_stat_user_tables AS counters WHERE relname = 'entries'`, "vacuumed")
 	e.runCommand(0, "detach")

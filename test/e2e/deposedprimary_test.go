@@ -1,92 +1,80 @@
 package e2e
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
-	"syscall"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/fence"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"siteshift.example/siteshift/internal/lab"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
-func TestADeposedPrimaryIsStoppedWhileItsAgentIsPausedOrDead(t *testing.T) {
+// The inventory lists the user of DirectURL under allowed_direct_clients.
+func TestADirectClientSeesNeitherUnsavedNorStaleData(t *testing.T) {
 	t.Parallel()
 	l := startLabWithTable(t)
 	url := l.GetURL(database, lab.North)
-	// An election needs both peers, so the primary is not deposed before this one is resumed.
-	pausePeer := func(primary lab.Process) (agent string) {
+	startStatement := func(connection *pgx.Conn, sql string) <-chan error {
+		result, pending := make(chan error, 1), connection.PgConn().Exec(t.Context(), sql)
+		go func() { result <- pending.Close() }()
+		return result
+	}
+	primary := l.WaitForPrimary(t, database)
+	applyToStandbys := func(command string) {
 		for _, server := range listServers(t, l, lab.North) {
 			if server.Name != primary.Name {
-				agent = server.Agent
+				runLabCommand(t, l, command, server.Name)
 			}
 		}
-		runLabCommand(t, l, "pause", agent)
-		return agent
-	}
-	for _, fault := range []struct{ begin, end string }{{"pause", "resume"}, {"kill", "start"}} {
-		oldPrimary := l.WaitForPrimary(t, database)
-		reader, writer := labtest.ConnectPostgres(t, oldPrimary.DirectURL), labtest.ConnectPostgres(t, oldPrimary.DirectURL)
-		peer := pausePeer(oldPrimary)
-		runLabCommand(t, l, fault.begin, oldPrimary.Agent)
-		commitResult := make(chan error, 1)
-		go func() {
-			_, err := writer.Exec(t.Context(), insertSQL, 1)
-			commitResult <- err
-		}()
-		waitForStatement(t, oldPrimary.DirectURL, "SELECT 1 / count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'INSERT%'")
-		commitErr := <-commitResult
-		runLabCommand(t, l, "resume", peer)
-		labtest.WaitUntil(t, func() error {
-			if fault.begin == "pause" && !engine.ReadActivity(int(reader.PgConn().PID())).IsStopped || fault.begin == "kill" && reader.Ping(t.Context()) == nil {
-				return errors.New("the deposed primary still answers")
-			}
-			return nil
-		})
-		runLabCommand(t, l, fault.end, oldPrimary.Agent)
-		require.Error(t, reader.Ping(t.Context()), "the deposed primary answers again")
-		l.RequireHealthy(t)
-		waitForStatement(t, url, "SELECT")
-		require.NotEqual(t, oldPrimary.PID, l.WaitForPrimary(t, database).PID)
-		if fault.begin == "pause" {
-			log, err := os.ReadFile(oldPrimary.Log)
-			require.NoError(t, err)
-			require.NotContains(t, string(log), database+` error="the server exited`, "a crash would cost the replica its vote")
-		}
-		knownbug.Expect(t, "W20", commitErr == nil, "a direct client's cancelled commit is confirmed although no standby has it")
-		executeSQL(t, labtest.ConnectPostgres(t, url), "DELETE FROM entries")
 	}
 
-	t.Log("a suspended watchdog stands for one that is late, or cut off from the site store")
-	oldPrimary := l.WaitForPrimary(t, database)
-	reader := labtest.ConnectPostgres(t, oldPrimary.DirectURL)
-	agentPID, peer := l.GetProcess(t, oldPrimary.Agent).PID, pausePeer(oldPrimary)
-	runLabCommand(t, l, "pause", oldPrimary.Agent)
-	defer runLabCommand(t, l, "resume", oldPrimary.Agent)
-	labtest.WaitUntil(t, func() error {
-		children, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", agentPID))
-		for _, path := range children {
-			pids, _ := os.ReadFile(path)
-			for field := range strings.FieldsSeq(string(pids)) {
-				if pid, _ := strconv.Atoi(field); strings.Contains(engine.ReadCommandLine(pid), "serve "+fence.CommandName) {
-					return syscall.Kill(pid, syscall.SIGSTOP)
-				}
-			}
-		}
-		return errors.New("the agent has no watchdog")
-	})
-	runLabCommand(t, l, "resume", peer)
-	waitForStatement(t, url, "INSERT INTO entries VALUES (1)")
-	var rowCount int
-	err := reader.QueryRow(t.Context(), "SELECT count(*) FROM entries").Scan(&rowCount)
-	knownbug.Expect(t, "W20", err == nil && rowCount == 0, "the deposed primary answers without a saved row")
+	t.Log("the primary keeps its lease, but no standby flushes")
+	connect := func() *pgx.Conn { return labtest.ConnectPostgres(t, primary.DirectURL) }
+	reader, asynchronous, writers := connect(), connect(), map[string]*pgx.Conn{"pg_cancel_backend": connect(), "pg_terminate_backend": connect()}
+	stream, err := pgconn.Connect(t.Context(), primary.DirectURL+"&replication=true")
+	require.NoError(t, err)
+	defer stream.Close(t.Context())
+	stream.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION " + queryValue[string](t, reader, "SELECT pg_current_wal_flush_lsn()::text")})
+	require.NoError(t, stream.Frontend().Flush())
+	reply, err := stream.ReceiveMessage(t.Context())
+	require.NoError(t, err)
+	require.IsType(t, &pgproto3.CopyBothResponse{}, reply)
+	applyToStandbys("pause")
+	results := map[string]<-chan error{}
+	for function, writer := range writers {
+		pid := writer.PgConn().PID()
+		results[function] = startStatement(writer, "INSERT INTO entries SELECT pg_backend_pid() FROM pg_logical_emit_message(true, '', 'unsaved WAL')")
+		waitForStatement(t, primary.SocketURL, fmt.Sprintf("SELECT 1 / count(%s(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = %d", function, pid))
+	}
+	results["an asynchronous commit"] = startStatement(asynchronous, "SET synchronous_commit = off; INSERT INTO entries VALUES (0)")
+	waitForStatement(t, primary.SocketURL, "SELECT 1 / (count(*) = 3)::int FROM entries")
+	results["a read"] = startStatement(reader, "TABLE entries")
+	for name, result := range results {
+		require.Error(t, <-result, name)
+	}
+	require.NoError(t, stream.Conn().SetDeadline(time.Now().Add(time.Minute)))
+	received, _ := io.ReadAll(stream.Conn())
+	require.False(t, bytes.Contains(received, []byte("unsaved WAL")), "a physical replication client has received unsaved WAL")
+	applyToStandbys("resume")
+
+	for index, fault := range []struct{ begin, end string }{{"pause", "resume"}, {"kill", "start"}} {
+		l.RequireHealthy(t)
+		primary = l.WaitForPrimary(t, database)
+		reader := connect()
+		runLabCommand(t, l, fault.begin, primary.Agent)
+		waitForStatement(t, url, fmt.Sprintf("INSERT INTO entries VALUES (%d) ON CONFLICT DO NOTHING", -1-index))
+		staleRead := startStatement(reader, "TABLE entries")
+		runLabCommand(t, l, fault.end, primary.Agent)
+		require.Error(t, <-staleRead, "the deposed primary has answered")
+		l.RequireHealthy(t)
+		require.NotEqual(t, primary.PID, l.WaitForPrimary(t, database).PID)
+	}
 }

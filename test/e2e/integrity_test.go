@@ -342,7 +342,7 @@ func TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog(t *testing.T) 
 		require.True(t, t.Run(fault.name, func(t *testing.T) {
 			site := ownerSite{Lab: l, primary: l.WaitForPrimary(t, database)}
 			site.standbys = slices.DeleteFunc(listServers(t, l, lab.North), func(server lab.Process) bool { return server.Name == site.primary.Name })
-			site.direct = labtest.ConnectPostgres(t, site.primary.DirectURL)
+			site.direct = labtest.ConnectPostgres(t, site.primary.SocketURL)
 			site.saveRow = func() {
 				executeSQL(t, labtest.ConnectPostgres(t, url), insertSQL, len(expected))
 				expected = append(expected, len(expected))

@@ -39,7 +39,7 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 
 	// All replication passes through the agent, so this row stays on the old primary.
 	runLabCommand(t, l, "pause", oldPrimary.Agent)
-	executeSQL(t, direct, "SET synchronous_commit = local; INSERT INTO entries VALUES (99)")
+	executeSQL(t, labtest.ConnectPostgres(t, oldPrimary.SocketURL), "SET synchronous_commit = local; INSERT INTO entries VALUES (99)")
 	labtest.WaitUntil(t, func() error {
 		if primary, found := l.MustGetStatus(t).FindPrimary(database); !found || primary.Name == oldPrimary.Name {
 			return fmt.Errorf("%s is not replaced", oldPrimary.Name)

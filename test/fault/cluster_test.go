@@ -167,7 +167,7 @@ func (e *experiment) listResources() (resources []history.Resource) {
 			if process.Role == lab.RoleProxy {
 				resource.ProxyURLs = append(resource.ProxyURLs, process.URLs[name])
 			} else if process.Resource == name {
-				resource.ServerURLs = append(resource.ServerURLs, process.DirectURL)
+				resource.ServerURLs = append(resource.ServerURLs, cmp.Or(process.SocketURL, process.DirectURL))
 			}
 		}
 		resources = append(resources, resource)

@@ -165,7 +165,7 @@ func (e *experiment) waitForReplay(primary, standby *pgx.Conn) {
 
 // startWaitingCommit pauses processes, and returns once a commit waits for a standby.
 func (e *experiment) startWaitingCommit(primary lab.Process, processes []lab.Process) <-chan error {
-	writer, direct := e.connectThroughProxy(createTable), labtest.ConnectPostgres(e.t, primary.DirectURL)
+	writer, direct := e.connectThroughProxy(createTable), labtest.ConnectPostgres(e.t, primary.SocketURL)
 	var writerPID int
 	require.NoError(e.t, writer.QueryRow(e.t.Context(), "SELECT pg_backend_pid()").Scan(&writerPID))
 	e.injectFault(e.buildMajorityLossFault(actionPause, processes...))
@@ -177,7 +177,7 @@ func (e *experiment) startWaitingCommit(primary lab.Process, processes []lab.Pro
 // runClearedStandbyNames also shows that the other site's standby does not count toward the quorum.
 func runClearedStandbyNames(e *experiment) {
 	replicas := e.listOwnerReplicas()
-	direct := labtest.ConnectPostgres(e.t, replicas[0].DirectURL)
+	direct := labtest.ConnectPostgres(e.t, replicas[0].SocketURL)
 	e.waitForCount(direct, "SELECT count(DISTINCT application_name) FROM pg_stat_replication", 3)
 	e.waitForCount(direct, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'", 2)
 	superuserURL, err := url.Parse(replicas[0].DirectURL)
@@ -192,7 +192,7 @@ func runClearedStandbyNames(e *experiment) {
 	write := e.startWaitingCommit(replicas[0], replicas[1:])
 	e.startStatement(reloader, "SELECT pg_reload_conf()")
 	e.requireNoSuccess(map[string]<-chan error{
-		"the write": write, "a direct write": e.startStatement(labtest.ConnectPostgres(e.t, replicas[0].DirectURL), "INSERT INTO directed_rows VALUES (2)"),
+		"the write": write, "a direct write": e.startStatement(labtest.ConnectPostgres(e.t, replicas[0].SocketURL), "INSERT INTO directed_rows VALUES (2)"),
 	})
 	_, err = direct.Exec(e.t.Context(), "ALTER SYSTEM RESET synchronous_standby_names")
 	require.NoError(e.t, err)
@@ -339,7 +339,7 @@ func runOldDiskDuringSeal(e *experiment) {
 func (e *experiment) runSealedPrimaryResumes(isAborted bool) {
 	resume, cut := resumePrimaryKind.build(e, lab.North), e.buildCutFault(lab.Ridge)
 	e.connectThroughProxy(createTable)
-	direct := labtest.ConnectPostgres(e.t, e.listOwnerReplicas()[0].DirectURL)
+	direct := labtest.ConnectPostgres(e.t, e.listOwnerReplicas()[0].SocketURL)
 	e.injectFault(e.buildSlowLinkFault(4*aimingRTT, lab.DefaultBandwidth))
 	results := e.runUntilPhase(aim{"advance", "confirm"})
 	if isAborted {

@@ -18,23 +18,33 @@ import (
 	"siteshift.example/siteshift/test/labtest"
 )
 
-const canary = "canary4111111111111111"
+const (
+	canary = "canary4111111111111111"
+	// errorCanary is in statements of the application that fail, which PostgreSQL logs by default.
+	errorCanary = "failure4222222222222222"
+)
 
-// requireLogsWithout searches the logs of the nodes and of the servers that the agents run.
+// requireLogsWithout searches the logs of the nodes and of the servers that the agents run. Only a server may log errorCanary, and one must.
 func (c cluster) requireLogsWithout(t *testing.T, texts ...string) {
 	nodeLogs, _ := filepath.Glob(filepath.Join(c.GetDirectory(), "logs", "*-[0-9].log"))
 	serverLogs, _ := filepath.Glob(filepath.Join(c.GetDirectory(), "disks", "*-agent-*", "*.log"))
 	require.Len(t, nodeLogs, len(c.inv.ListSubjects()))
 	require.GreaterOrEqual(t, len(serverLogs), (len(c.inv.Agents)-1)*len(c.inv.Resources), "only one agent has lost its disk")
+	isErrorLogged := false
 	for _, path := range slices.Concat(nodeLogs, serverLogs) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
+		if strings.Contains(string(content), errorCanary) {
+			require.Contains(t, serverLogs, path)
+			isErrorLogged = true
+		}
 		for line := range strings.Lines(string(content)) {
 			if slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(line, text) }) {
 				t.Errorf("%s: %s", path, line)
 			}
 		}
 	}
+	require.True(t, isErrorLogged, "the agent has disabled the server's logging of errors")
 }
 
 func (c cluster) testLogs(t *testing.T) {
@@ -43,17 +53,18 @@ func (c cluster) testLogs(t *testing.T) {
 	password, _ := databaseURL.User.Password()
 	connection := labtest.ConnectPostgres(t, databaseURL.String())
 	executeSQL := func(sql string, arguments ...any) error {
-		_, err := connection.Exec(t.Context(), strings.ReplaceAll(sql, "CANARY", canary), arguments...)
+		_, err := connection.Exec(t.Context(), strings.NewReplacer("CANARY", errorCanary, "STATE", canary).Replace(sql), arguments...)
 		return err
 	}
 	require.NoError(t,
-		executeSQL("CREATE TYPE brand AS ENUM ('CANARY'); CREATE TABLE cards (number text UNIQUE); INSERT INTO cards VALUES ('CANARY'); SET app.card = 'CANARY'"))
+		executeSQL("CREATE TYPE brand AS ENUM ('CANARY'); CREATE TABLE cards (number text UNIQUE); INSERT INTO cards VALUES ('CANARY'); SET app.card = 'STATE'"))
+	require.NoError(t, executeSQL("CREATE TEMPORARY TABLE cart AS SELECT 'STATE' AS number"))
 	for _, sql := range []string{
 		"INSERT INTO cards VALUES ('CANARY')", "SELECT 'CANARY'::int", "CANARY", "DO $$ BEGIN RAISE WARNING 'CANARY'; RAISE 'CANARY'; END $$",
 	} {
 		require.Error(t, executeSQL(sql))
 	}
-	require.Error(t, executeSQL("INSERT INTO cards VALUES ($1)", canary))
+	require.Error(t, executeSQL("INSERT INTO cards VALUES ($1)", errorCanary))
 	// The next gate fails to prepare this statement, with an error that quotes its literal.
 	require.NoError(t, executeSQL("PREPARE stale AS SELECT 'CANARY'::brand; ALTER TYPE brand RENAME VALUE 'CANARY' TO 'other'"))
 	databaseURL.User = url.UserPassword(databaseURL.User.Username(), canary)

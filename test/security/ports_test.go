@@ -26,6 +26,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -82,6 +83,14 @@ func (c cluster) getApplicationProtocol(s socket) string {
 	}
 	if s.process.Resource != "" {
 		return string(s.process.Role)
+	}
+	for _, resource := range c.inv.Resources {
+		isReplicaAddress := func(replica inventory.Replica) bool {
+			return replica.Agent == s.process.Name && replica.Address == s.address
+		}
+		if s.network == "tcp" && slices.ContainsFunc(resource.ListServers(), isReplicaAddress) {
+			return string(resource.Kind)
+		}
 	}
 	proxy, _ := c.inv.FindProxy(s.process.Name)
 	for name, address := range proxy.ResourceAddresses {

@@ -110,3 +110,10 @@ func (t *Tracker) ListClients(now time.Time) (clients []api.DirectClient, isClos
 	}
 	return clients, t.isClosed
 }
+
+// IsUserRefused reports whether access is closed, and no application of user is allowed. A client may name its application after the login.
+func (t *Tracker) IsUserRefused(user string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isClosed && !slices.ContainsFunc(t.allowed, func(allowed inventory.DirectClient) bool { return allowed.User == user })
+}

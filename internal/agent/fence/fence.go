@@ -1,4 +1,4 @@
-// Package fence stops a deposed primary whose agent is paused or dead, since its direct clients pass no gate. A shell waits for
+// Package fence stops a deposed primary that still has its own listeners, while its agent is paused or dead. A shell waits for
 // the agent's timer, and only then starts the process that reads the site store. A primary that is not deposed keeps running.
 package fence
 

@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/platform/processors"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/internal/transport/link"
 )
 
 // Config describes the server behind a gate.
@@ -30,6 +31,8 @@ type Config struct {
 	Driver driver.Driver
 	// BackendAddress is the TCP address of the local server.
 	BackendAddress string
+	// GetServerAddress, if set, returns the address to dial instead. The source address stays that of a connection to BackendAddress.
+	GetServerAddress func() string
 	// Loop, if set, is the event loop that StartBarrier uses too.
 	Loop *eventloop.Loop
 	// StartBarrier establishes that everything which the server had made visible before the call is saved
@@ -139,7 +142,7 @@ func New(config Config) *Gate {
 		gate.traits = config.Driver.GetTraits()
 	}
 	gate.prepared.entries, gate.preparationID = map[string]*preparedServer{}, rand.Uint64()
-	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return findSourceAddress(config.BackendAddress) })
+	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return link.FindSourceAddress(config.BackendAddress) })
 	gate.status.Store(&status{})
 	return gate
 }

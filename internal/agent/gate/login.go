@@ -26,16 +26,6 @@ func describeClient(client gatewire.Client, proxy net.Addr) gatewire.Client {
 	return client
 }
 
-// findSourceAddress returns the source address of a connection to destination. It sends no packet.
-func findSourceAddress(destination string) netip.Addr {
-	probe, err := net.Dial("udp", destination)
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer probe.Close()
-	return probe.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
-}
-
 // findLogin returns the session's protocol if that has yet to log in.
 func (s *session) findLogin() (login driver.Authenticator, isPending bool) {
 	login, needsLogin := s.protocol.(driver.Authenticator)

@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/internal/transport/link"
 )
 
 const (
@@ -32,18 +33,31 @@ type serverConnection struct {
 
 // dialServer opens a connection that closes when ctx ends, with a deadline of serverTimeout.
 func (g *Gate) dialServer(ctx context.Context) (*serverConnection, error) {
-	return g.dialAddress(ctx, "tcp", g.config.BackendAddress)
+	return g.dialAddress(ctx, "")
 }
 
-func (g *Gate) dialAddress(ctx context.Context, network, address string) (*serverConnection, error) {
-	connection, err := (&net.Dialer{Timeout: serverTimeout}).DialContext(ctx, network, address)
+// openSocket connects to socketPath, or by TCP if that is empty.
+func (g *Gate) openSocket(ctx context.Context, socketPath string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	switch {
+	case socketPath != "":
+		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	case g.config.GetServerAddress != nil:
+		return link.DialFrom(ctx, g.getOwnAddress(), g.config.GetServerAddress())
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", g.config.BackendAddress)
+}
+
+func (g *Gate) dialAddress(ctx context.Context, socketPath string) (*serverConnection, error) {
+	connection, err := g.openSocket(ctx, socketPath)
 	if err == nil {
 		connection, err = g.config.Loop.Attach(connection)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if g.config.ObserveDial != nil && network == "tcp" {
+	if g.config.ObserveDial != nil && socketPath == "" {
 		g.config.ObserveDial(connection.LocalAddr())
 	}
 	_ = connection.SetDeadline(time.Now().Add(serverTimeout))
@@ -136,11 +150,7 @@ func (s *session) newDialer(current *status) driver.Dialer {
 		if s.server != nil {
 			s.closeServer()
 		}
-		network, address := "tcp", s.gate.config.BackendAddress
-		if options != nil && options.SocketPath != "" {
-			network, address = "unix", options.SocketPath
-		}
-		server, err := s.gate.dialAddress(s.ctx, network, address)
+		server, err := s.gate.dialAddress(s.ctx, cmp.Or(options, &driver.DialOptions{}).SocketPath)
 		if err != nil {
 			return nil, err
 		}

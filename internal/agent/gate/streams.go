@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"siteshift.example/siteshift/internal/agent/lease"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -107,16 +108,7 @@ func (s *session) awaitChangesSaved() error {
 	if err := s.gate.config.AwaitFlushedLog(s.ctx); err != nil {
 		return err
 	}
-	answer := make(chan func(context.Context) error, 1)
-	s.gate.config.StartBarrier(true, func(wait func(context.Context) error) { answer <- wait })
-	select {
-	case wait := <-answer:
-		if wait != nil {
-			return errors.Join(wait(s.ctx), s.ctx.Err())
-		}
-	case <-s.ctx.Done():
-	}
-	return s.ctx.Err()
+	return lease.AwaitBarrier(s.ctx, s.gate.config.StartBarrier)
 }
 
 func (g *Gate) closeChangeStreams(isSelected func(*session) bool) {

@@ -185,7 +185,7 @@ func TestABackupOfAnAdoptedServerHasItsOwnSettings(t *testing.T) {
 	copyBaseBackup(t, &local, directory)
 	rules, err := os.ReadFile(filepath.Join(directory, "pg_hba.conf"))
 	require.NoError(t, err)
-	knownbug.Expect(t, "H29", strings.Contains(string(rules), " reject"+serverconfig.AccessRuleSuffix), "a backup has the rules that close direct access")
+	require.NotContains(t, string(rules), serverconfig.AccessRuleSuffix, "a backup has the agent's rules")
 }
 
 func TestTheTimelinesOfTheArchiveAreFound(t *testing.T) {

@@ -61,6 +61,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 		return err
 	}
 	e.primaryEpoch = goal.Epoch
+	e.StandbyPID.Store(0)
 	isSignalled := false
 	// A server that is starting neither handles the signal nor tolerates a placeholder history.
 	signalPromotion := func(position domain.Position) error {

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/adoption"
 	"siteshift.example/siteshift/internal/agent/postgres/archive"
 	"siteshift.example/siteshift/internal/agent/postgres/barrier"
+	"siteshift.example/siteshift/internal/agent/postgres/direct"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pagecheck"
@@ -40,6 +41,7 @@ type Engine struct {
 	*adoption.Adopter
 	Configuration *serverconfig.Configuration
 	Access        *access.Control
+	Direct        *direct.Server
 	Checker       *handoffcheck.Checker
 	Archive       *archive.Tracker
 	Slots         *slots.Server
@@ -105,6 +107,7 @@ func New(config engine.Config) (*Engine, error) {
 	}
 	e := &Engine{Instance: server, Configuration: &serverconfig.Configuration{Instance: server}}
 	e.Access = &access.Control{Instance: server, Configuration: e.Configuration}
+	e.Direct = &direct.Server{Instance: server, Access: e.Access}
 	e.barrier = e.createBarrier()
 	server.OnFindServer, server.OnDisconnect = e.Configuration.InvalidateCache, e.barrier.Disconnect
 	e.streams = &replication.Streams{
@@ -123,7 +126,7 @@ func New(config engine.Config) (*Engine, error) {
 	}
 	e.Checker = &handoffcheck.Checker{Instance: server, Configuration: e.Configuration, Archive: e.Archive, Slots: e.Slots, Unlogged: e.Unlogged}
 	e.Adopter = &adoption.Adopter{
-		Instance: server, Configuration: e.Configuration, Access: e.Access, Slots: e.Slots,
+		Instance: server, Configuration: e.Configuration, Access: e.Access, Direct: e.Direct, Slots: e.Slots,
 		ReadProgress: e.ReadProgress, ListenForReceiver: e.listenForReceiver,
 		OnRelease: func() {
 			e.clearPrimaryState()
@@ -182,6 +185,7 @@ func (e *Engine) startStandby() error {
 	if err := e.startServer(); err != nil {
 		return err
 	}
+	e.StandbyPID.Store(int64(e.Process.GetPID()))
 	// Without the record, the next run of the agent restarts this standby.
 	_ = e.RecordStandby(e.Process.GetID())
 	return nil
@@ -197,7 +201,7 @@ func (e *Engine) listenForReceiver() (err error) {
 
 func (e *Engine) startServer() error {
 	e.barrier.Disconnect()
-	if err := errors.Join(e.listenForReceiver(), e.Configuration.InstallFiles(), e.Configuration.RemoveLockFiles(), e.CheckAddressIsFree()); err != nil {
+	if err := errors.Join(e.listenForReceiver(), e.Configuration.InstallFiles(), e.Configuration.RemoveLockFiles(), e.Direct.PrepareStart()); err != nil {
 		return err
 	}
 	e.Pool.Reset()
@@ -254,6 +258,7 @@ func (e *Engine) Close() {
 		e.noteSupervisedPosition()
 	}
 	e.Reset()
+	e.Direct.Close()
 	e.Pool.Close()
 	if e.streamListener != nil {
 		_ = e.streamListener.Close()

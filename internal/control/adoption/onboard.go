@@ -31,7 +31,27 @@ func (c Coordinator) onboardResource(ctx context.Context, request *api.OnboardRe
 	if err := c.RecordAction(ctx, resource.Name, "direct access is "+string(request.Access)); err != nil {
 		return nil, err
 	}
-	return c.onboardReplicas(ctx, agents, api.OnboardRequest{Resource: resource.Name, Access: request.Access}), nil
+	result = c.onboardReplicas(ctx, agents, api.OnboardRequest{Resource: resource.Name, Access: request.Access})
+	if request.Access == api.DirectAccessClosed && len(result.Failures) == 0 {
+		if err := c.closeListeners(ctx, agents, resource.Name); err != nil {
+			result.Failures = append(result.Failures, err.Error())
+		}
+	}
+	return result, nil
+}
+
+// closeListeners restarts one standby at a time, and moves the primary last, so that its successor is private.
+func (c Coordinator) closeListeners(ctx context.Context, agents []inventory.Agent, resource string) error {
+	for _, includesPrimary := range []bool{false, true} {
+		for _, agent := range agents {
+			_, err := rpc.CloseListener.CallNode(ctx, c.Client, c.getAddresses(agent), &api.CloseListenerRequest{Resource: resource, IncludesPrimary: includesPrimary})
+			// An agent of the previous release has closed direct access in pg_hba.conf.
+			if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+				return fmt.Errorf("%s: the server still accepts clients past its agent: %w", agent.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (c Coordinator) onboardReplicas(ctx context.Context, agents []inventory.Agent, request api.OnboardRequest) *api.OnboardResult {

@@ -27,16 +27,27 @@ type Policy struct {
 	Rules []Rule
 	// Secret is the role's pg_authid.rolpassword. It is empty if there is none, or it has expired.
 	Secret string
+	// IsSocketTrusted is set if the server admits every role on the agent's Unix socket.
+	IsSocketTrusted bool
+}
+
+// FindLocalRule returns the rule for a connection to a Unix socket. Without one, the method is "reject".
+func (p Policy) FindLocalRule() Rule {
+	return p.findMatch(func(rule Rule) bool { return rule.Type == "local" })
 }
 
 // FindRule returns the rule for a TCP connection from address. Without one, the method is "reject".
 func (p Policy) FindRule(ctx context.Context, address netip.Addr, isTLS bool) Rule {
 	address = address.Unmap().WithZone("")
-	for _, rule := range p.Rules {
+	return p.findMatch(func(rule Rule) bool {
 		isTypeMatch := rule.Type == "host" || rule.Type == "hostnogssenc" || rule.Type == "hostssl" && isTLS || rule.Type == "hostnossl" && !isTLS
-		if isTypeMatch && rule.matchesAddress(ctx, address) {
-			return rule
-		}
+		return isTypeMatch && rule.matchesAddress(ctx, address)
+	})
+}
+
+func (p Policy) findMatch(isMatch func(Rule) bool) Rule {
+	if index := slices.IndexFunc(p.Rules, isMatch); index >= 0 {
+		return p.Rules[index]
 	}
 	return Rule{Method: "reject"}
 }

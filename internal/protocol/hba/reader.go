@@ -16,9 +16,11 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// ManagedRuleSuffix ends each line that siteshift adds to close direct access. Such a line does not
-// apply to a client of the proxy.
+// ManagedRuleSuffix ends each line that siteshift adds. Such a line applies to no client.
 const ManagedRuleSuffix = " # siteshift"
+
+// PhysicalReplication takes the position of the database for a connection that has none.
+const PhysicalReplication = ""
 
 // MethodAmbiguous replaces the method of a rule whose meaning pg_hba_file_rules does not show.
 const MethodAmbiguous = "a quoted keyword or clientname"
@@ -119,6 +121,8 @@ func selectPolicy(ctx context.Context, admin *pgxpool.Pool, rules []Rule, user, 
 		isAmbiguous := rule.Method == MethodAmbiguous
 		matchesDatabase := func(token string) bool {
 			switch {
+			case database == PhysicalReplication:
+				return token == "replication"
 			case token == "all" || isAmbiguous && token == database:
 				return true
 			case token == "sameuser":

@@ -1,13 +1,13 @@
-// Package access edits and reads a PostgreSQL server's login rules. It rejects clients that bypass the gate, and admits
-// the gate when it continues a session.
+// Package access reads a PostgreSQL server's login rules, and admits a client that the agent has authenticated. A private server
+// loads the agent's copy of pg_hba.conf. Only a server with its own listeners has that file edited, for a moment (peerlogin.go).
 package access
 
 import (
 	"context"
-	"fmt"
-	"net"
-	"net/netip"
+	"errors"
+	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
@@ -20,72 +20,46 @@ type Control struct {
 	Configuration *serverconfig.Configuration
 	peerLogins    peerLogins
 	policies      hba.Reader
+	// copyMutex keeps a login from overtaking the reload of a changed copy.
+	copyMutex sync.Mutex
 	// refreshedContent is that of pg_hba.conf, with its version count, before the last read by refreshPolicies.
 	refreshedContent atomic.Pointer[string]
 }
 
-// UpdateRules adds or removes the rules at the start of pg_hba.conf, which only ever reject. Its periodic calls also
-// keep ReadPolicy current.
+// UpdateRules keeps ReadPolicy current, and removes the lines that an earlier agent has left in pg_hba.conf. Those
+// that closed direct access to a server with its own listeners stay while isClosed is set.
 func (c *Control) UpdateRules(ctx context.Context, isClosed bool) (isChanged bool, err error) {
-	var rules string
-	if isClosed {
-		if rules, err = c.buildAccessRules(ctx); err != nil {
-			return false, err
-		}
-	}
 	paths, _ := c.Configuration.GetPaths()
-	c.refreshPolicies(ctx, paths["hba_file"])
+	copyErr := c.refreshPolicies(ctx, paths["hba_file"])
 	c.peerLogins.mutex.Lock()
 	defer c.peerLogins.mutex.Unlock()
-	return editRuleFile(ctx, paths["hba_file"], func(content string) string {
-		return prependRules(c.peerLogins.rules+rules, serverconfig.RemoveAccessRules(content))
+	isChanged, err = editRuleFile(ctx, paths["hba_file"], func(content string) string {
+		if isClosed && !c.IsPrivate() {
+			return prependRules(c.peerLogins.rules, removePeerLines(content))
+		}
+		return prependRules(c.peerLogins.rules, serverconfig.RemoveAccessRules(content))
 	})
+	return isChanged, errors.Join(copyErr, err)
 }
 
-// buildAccessRules rejects the users that the inventory does not allow, from every address but the gate's.
-func (c *Control) buildAccessRules(ctx context.Context) (string, error) {
-	users := "all"
-	if allowed := c.GetCurrentResource().AllowedDirectClients; len(allowed) > 0 {
-		names := make([]string, len(allowed))
-		for index, client := range allowed {
-			names[index] = client.User
-		}
-		// pg_hba.conf has no negation, and cannot hold a line break. Such a role's sessions are terminated.
-		const query = `SELECT coalesce(string_agg('"' || replace(rolname, '"', '""') || '"', ',' ORDER BY rolname), '')
-			FROM pg_roles WHERE rolcanlogin AND rolname <> ALL($1::name[]) AND rolname !~ '^/|[[:cntrl:]]'`
-		if err := c.Pool.QueryRow(ctx, query, names).Scan(&users); err != nil || users == "" {
-			return "", err
-		}
+// reloadRuleCopy applies an edit of pg_hba.conf to a private server. The postmaster handles the signal before it accepts a later connection.
+func (c *Control) reloadRuleCopy() error {
+	if !c.IsPrivate() || c.Process.GetPID() == 0 {
+		return nil
 	}
-	// Connecting a UDP socket sends nothing, and selects the source address that the gate's connections have.
-	probe, err := (&net.Dialer{}).DialContext(ctx, "udp", c.Replica.Address)
-	if err != nil {
-		return "", err
+	c.copyMutex.Lock()
+	defer c.copyMutex.Unlock()
+	if isChanged, err := c.WriteRuleCopy(); !isChanged {
+		return err
 	}
-	defer probe.Close()
-	rules := c.Configuration.FormatAccessHeader()
-	for _, prefix := range listOtherPrefixes(probe.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()) {
-		rules += fmt.Sprintf("host all %s %s reject%s", users, prefix, serverconfig.AccessRuleSuffix)
-	}
-	return rules, nil
+	return c.Process.Signal(syscall.SIGHUP)
 }
 
-// listOtherPrefixes returns prefixes that cover every IPv4 and IPv6 address except address.
-func listOtherPrefixes(address netip.Addr) []netip.Prefix {
-	prefixes := []netip.Prefix{netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
-	if address.Is6() {
-		prefixes[0] = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
-	}
-	for bit := range address.BitLen() {
-		bytes := address.AsSlice()
-		bytes[bit/8] ^= 0x80 >> (bit % 8)
-		flipped, _ := netip.AddrFromSlice(bytes)
-		prefixes = append(prefixes, netip.PrefixFrom(flipped, bit+1).Masked())
-	}
-	return prefixes
-}
-
-// ReadPolicy returns what decides the login of user to database.
+// ReadPolicy returns what decides the login of user to database, which may be hba.PhysicalReplication.
 func (c *Control) ReadPolicy(ctx context.Context, user, database string) (hba.Policy, error) {
-	return c.policies.ReadPolicy(ctx, c.Pool, user, database)
+	// UpdateRules reports the error. A server keeps its rules too while it cannot read the file.
+	_ = c.reloadRuleCopy()
+	policy, err := c.policies.ReadPolicy(ctx, c.Pool, user, database)
+	policy.IsSocketTrusted = c.IsPrivate()
+	return policy, err
 }

@@ -27,7 +27,7 @@ const (
 	reloadPollDelay  = 10 * time.Millisecond
 )
 
-// peerLogins lets the gate continue a session whose password the server no longer accepts. For a moment,
+// peerLogins lets the gate continue a session whose password a server with its own listeners no longer accepts. For a moment,
 // pg_hba.conf then admits the agent's own system user under that role, who owns the data directory anyway.
 type peerLogins struct {
 	mutex sync.Mutex
@@ -41,8 +41,11 @@ type peerLogins struct {
 
 // LogInLocally calls logIn with the path of a Unix socket on which role needs no password.
 func (c *Control) LogInLocally(ctx context.Context, role string, logIn func(socketPath string) (processID int, err error)) error {
-	if err := c.addPeerRule(ctx, role); err != nil {
-		return err
+	isTrusted := c.IsPrivate()
+	if !isTrusted {
+		if err := c.addPeerRule(ctx, role); err != nil {
+			return err
+		}
 	}
 	config := c.Pool.Config().ConnConfig
 	_, socketPath := pgconn.NetworkAddress(config.Host, config.Port)
@@ -54,7 +57,7 @@ func (c *Control) LogInLocally(ctx context.Context, role string, logIn func(sock
 		}
 		const classInvalidAuthorization = "28"
 		refusal, isRefused := errors.AsType[*pgconn.PgError](err)
-		if !isRefused || !strings.HasPrefix(refusal.Code, classInvalidAuthorization) || clock.Sleep(ctx, reloadPollDelay) != nil {
+		if isTrusted || !isRefused || !strings.HasPrefix(refusal.Code, classInvalidAuthorization) || clock.Sleep(ctx, reloadPollDelay) != nil {
 			return err
 		}
 	}
@@ -104,8 +107,7 @@ func (c *Control) writePeerRulesLocked(ctx context.Context) error {
 	needsReload := false
 	for setting, added := range lines {
 		isChanged, err := editRuleFile(ctx, paths[setting], func(content string) string {
-			isTemporary := func(line string) bool { return strings.HasSuffix(line, peerRuleSuffix) }
-			content = strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(content)), isTemporary), "")
+			content = removePeerLines(content)
 			if setting == "hba_file" {
 				return prependRules(added, content)
 			}
@@ -120,6 +122,11 @@ func (c *Control) writePeerRulesLocked(ctx context.Context) error {
 		_, err = c.Pool.Exec(ctx, "SELECT pg_reload_conf()")
 	}
 	return err
+}
+
+func removePeerLines(content string) string {
+	isTemporary := func(line string) bool { return strings.HasSuffix(line, peerRuleSuffix) }
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(content)), isTemporary), "")
 }
 
 // IsPeerLogin reports whether LogInLocally has opened connection. A later process may reuse its ID.

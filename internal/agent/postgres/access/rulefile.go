@@ -99,13 +99,15 @@ func prependRules(rules, content string) string {
 }
 
 // refreshPolicies follows each edit of the file at path, so that a later error in it leaves the latest valid rules in force.
-func (c *Control) refreshPolicies(ctx context.Context, path string) {
+func (c *Control) refreshPolicies(ctx context.Context, path string) error {
 	content, _ := files.ReadIfPresent(path)
 	content += fmt.Sprint("\n# version ", c.policies.Versions.WatchFile(path))
+	err := c.reloadRuleCopy()
 	if known := c.refreshedContent.Load(); known != nil && *known == content && !includePattern.MatchString(content) {
-		return
+		return err
 	}
 	if c.policies.RefreshRules(ctx, c.Pool) == nil { // The next call repeats a failed read.
 		c.refreshedContent.Store(&content)
 	}
+	return err
 }

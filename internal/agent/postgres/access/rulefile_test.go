@@ -129,6 +129,7 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 	})
 
 	runCase("a slow writer loses no output", func(f ruleFixture) {
+		f.control.peerLogins.rules = "local all alice peer" + peerRuleSuffix
 		writer, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
 		require.NoError(f, err)
 		ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
@@ -139,7 +140,7 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 		require.NoError(f, err)
 		require.NoError(f, writer.Close())
 		f.closeAccess()
-		require.Contains(f, f.readRules(), "reject"+serverconfig.AccessRuleSuffix+openRules+"# end\n")
+		require.Contains(f, f.readRules(), peerRuleSuffix+openRules+"# end\n")
 	})
 
 	runCase("the rule of a running peer login stays", func(f ruleFixture) {

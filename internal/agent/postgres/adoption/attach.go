@@ -20,6 +20,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/access"
+	"siteshift.example/siteshift/internal/agent/postgres/direct"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
@@ -43,6 +44,7 @@ type Adopter struct {
 	*instance.Instance
 	Configuration *serverconfig.Configuration
 	Access        *access.Control
+	Direct        *direct.Server
 	Slots         *slots.Server
 	ReadProgress  func(context.Context) (engine.Progress, error)
 	// ListenForReceiver opens the socket that a standby's WAL receiver connects to.
@@ -150,6 +152,7 @@ func (a *Adopter) ReattachStandby(ctx context.Context) bool {
 	if !a.isOriginalProcess(id) && !a.hasCurrentArguments(id) {
 		return false
 	}
+	a.StandbyPID.Store(int64(id.PID))
 	// The previous run may have ended while ThrottleRecovery had suspended the replay.
 	err = errors.Join(a.Process.Attach(id), id.Resume(), a.ListenForReceiver())
 	if err == nil && a.isOriginalProcess(id) {

@@ -2,7 +2,6 @@ package adoption
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -14,10 +13,17 @@ import (
 func (a *Adopter) ListConnections(ctx context.Context) ([]engine.Connection, error) {
 	const query = `SELECT pid, coalesce(CASE family(client_addr) WHEN 4 THEN host(client_addr) ELSE '[' || host(client_addr) || ']' END || ':' || client_port, ''),
 			usename::text, application_name, backend_start
-		FROM pg_stat_activity WHERE backend_type IN ('client backend', 'walsender') AND usename IS NOT NULL AND (client_addr IS NOT NULL OR usename <> current_user)`
+		FROM pg_stat_activity WHERE backend_type IN ('client backend', 'walsender') AND usename IS NOT NULL`
 	rows, _ := a.Pool.Query(ctx, query)
-	connections, err := pgx.CollectRows(rows, pgx.RowToStructByPos[engine.Connection])
-	return slices.DeleteFunc(connections, a.Access.IsPeerLogin), err
+	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[engine.Connection])
+	var connections []engine.Connection
+	for _, connection := range all {
+		connection = a.Direct.ResolveClient(connection)
+		if isAdmin := connection.Address == "" && connection.User == a.Resource.AdminUser; !isAdmin && !a.Access.IsPeerLogin(connection) {
+			connections = append(connections, connection)
+		}
+	}
+	return connections, err
 }
 
 // TerminateConnection implements engine.Adopter.

@@ -55,6 +55,7 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 	}
 	if a.IsEmpty() {
 		a.KillServer()
+		a.Direct.Close()
 		return outcome, nil
 	}
 	overrides := map[string]string{}
@@ -146,6 +147,7 @@ func describeRelease(order engine.ReleaseOrder, keepsRunning, isAttached bool) s
 // restoreFiles removes everything that the agent has written, and then applies overrides.
 func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string) error {
 	a.OnRelease()
+	a.Direct.Close()
 	a.mutex.Lock()
 	a.settings = nil
 	a.mutex.Unlock()
@@ -155,6 +157,7 @@ func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string)
 	_, err := a.Access.UpdateRules(ctx, false)
 	for _, path := range []string{
 		filepath.Join(a.DataDirectory, serverconfig.OriginFileName), filepath.Join(a.DataDirectory, "promote"), a.GetStandbyRecordPath(),
+		a.Configuration.GetRuleCopyPath(),
 	} {
 		err = errors.Join(err, files.RemoveIfPresent(path))
 	}

@@ -38,6 +38,11 @@ var adminSettings = map[string]string{
 	"role":                                "none",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",
+	// The server's logging is the operator's. The agent's own statements and their errors must not add values to it.
+	"log_parameter_max_length": "0",
+	"log_min_messages":         "log",
+	"log_min_error_statement":  "panic",
+	"log_error_verbosity":      "terse",
 	// The planner would evaluate the functions in a table's CHECK constraints.
 	"constraint_exclusion": "off",
 }

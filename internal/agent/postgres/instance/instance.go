@@ -32,6 +32,7 @@ const (
 // Instance locates one replica's files, programs and server. It is safe for concurrent use.
 type Instance struct {
 	engine.Config
+	addressState
 	Host, Port                  string
 	DataDirectory, WALDirectory string
 	SocketDirectory             string
@@ -87,6 +88,7 @@ func (i *Instance) FindServer() (engine.ProcessID, error) {
 	if err != nil {
 		return id, err
 	}
+	i.observeServerAddress(id.PID)
 	port, socketDirectory := pidFile.Port, pidFile.SocketDirectory
 	switch {
 	case port != i.Port:
@@ -102,15 +104,6 @@ func (i *Instance) FindServer() (engine.ProcessID, error) {
 	}
 	i.Pool.Reset()
 	return id, errors.Join(os.MkdirAll(i.SocketDirectory, 0o700), files.RemoveIfPresent(linkPath), os.Symlink(target, linkPath))
-}
-
-// CheckAddressIsFree matters because PostgreSQL starts as long as it can bind one of its addresses.
-func (i *Instance) CheckAddressIsFree() error {
-	listener, err := net.Listen("tcp", i.Replica.Address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
 }
 
 // Ping implements engine.Engine. It asks for TLS, which a new server process answers before the login. The

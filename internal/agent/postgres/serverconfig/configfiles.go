@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/protocol/hba"
@@ -125,9 +128,14 @@ func (c *Configuration) GetPaths() (paths map[string]string, isOriginal bool) {
 	return paths, true
 }
 
-// FormatAccessHeader returns the first line of this agent's rules in pg_hba.conf.
-func (c *Configuration) FormatAccessHeader() string {
-	return "# Agent " + c.Agent.Name + " has closed direct access." + AccessRuleSuffix
+// GetRuleCopyPath returns the hba_file of a private server. It is beside pg_hba.conf if possible, which may name other files by relative paths.
+func (c *Configuration) GetRuleCopyPath() string {
+	paths, _ := c.GetPaths()
+	directory := filepath.Dir(paths["hba_file"])
+	if unix.Access(directory, unix.W_OK) != nil {
+		directory = c.DataDirectory
+	}
+	return filepath.Join(directory, instance.RuleCopyName)
 }
 
 // RemoveAccessRules returns content without the lines that an agent has added.

@@ -53,12 +53,24 @@ func (c *Configuration) GetLimitArguments() []string {
 	return slices.Concat(arguments[:]...)
 }
 
-// WatchLimits returns ErrLimitRaised once the standby has replayed a limit above its own. It
+// RequestRestart makes WatchLimits ask for a restart of the running standby.
+func (c *Configuration) RequestRestart() { c.restartedPID.Store(int64(c.Process.GetPID())) }
+
+// requestedRestartError has the effect of ErrLimitRaised.
+type requestedRestartError struct{}
+
+func (requestedRestartError) Error() string { return "the standby restarts to close its own listeners" }
+func (requestedRestartError) Unwrap() error { return ErrLimitRaised }
+
+// WatchLimits returns ErrLimitRaised after RequestRestart, or once the standby has replayed a limit above its own. It
 // has then paused its replay until it is restarted.
 func (c *Configuration) WatchLimits(ctx context.Context) error {
 	const query = `SELECT bool_or(current_setting(name)::int < required) FROM unnest($1::text[], $2::int[]) AS limits (name, required)`
 	var verified pgdata.Limits
 	for clock.Sleep(ctx, clock.UntilTick(limitCheckInterval)) == nil {
+		if pid := c.restartedPID.Load(); pid != 0 && pid == int64(c.Process.GetPID()) {
+			return requestedRestartError{}
+		}
 		var isRaised bool
 		control, err := pgdata.ReadControlFile(c.DataDirectory)
 		if err != nil || control.Limits == verified || c.Pool.QueryRow(ctx, query, limitNames[:], control.Limits[:]).Scan(&isRaised) != nil {

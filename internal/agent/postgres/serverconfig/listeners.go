@@ -63,11 +63,22 @@ func (c *Configuration) buildListenAddresses() string {
 	return strings.Join(slices.Compact(slices.Concat([]string{c.Host}, c.readLocalListeners().addresses)), ",")
 }
 
-func (c *Configuration) addLocalListeners(settings map[string]string) {
-	settings["listen_addresses"] = c.buildListenAddresses()
-	for _, directory := range c.listUsableSocketDirectories() {
-		settings["unix_socket_directories"] += "," + directory
+// ListPublicListeners returns the elements of listen_addresses and the Unix sockets that the server would have without the agent, besides its address.
+func (c *Configuration) ListPublicListeners() (hosts, socketPaths []string) {
+	var directories []string
+	if original := c.Management.Get().Original; original != nil {
+		for _, element := range splitList(original.Locations["listen_addresses"]) {
+			hosts = append(hosts, unquoteElement(element))
+		}
+		directories = splitList(original.Locations["unix_socket_directories"])
+	} else {
+		local := c.readLocalListeners()
+		hosts, directories = local.addresses, local.socketDirectories
 	}
+	for _, element := range c.selectUsableSocketDirectories(directories) {
+		socketPaths = append(socketPaths, strings.TrimSuffix(c.getSocketLockPath(element), ".lock"))
+	}
+	return hosts, socketPaths
 }
 
 // AddReleasedListeners adds what a copy needs in its own configuration file to run without the agent.
@@ -75,12 +86,13 @@ func (c *Configuration) AddReleasedListeners(ctx context.Context, settings map[s
 	if addresses, _ := c.ReadConfiguredValue(ctx, "listen_addresses", c.FormatArguments(nil)); !isWildcardList(addresses) {
 		settings["listen_addresses"] = c.buildListenAddresses()
 	}
-	settings["unix_socket_directories"] = cmp.Or(strings.Join(c.listUsableSocketDirectories(), ","), pgx.Identifier{c.SocketDirectory}.Sanitize())
+	directories := c.selectUsableSocketDirectories(c.readLocalListeners().socketDirectories)
+	settings["unix_socket_directories"] = cmp.Or(strings.Join(directories, ","), pgx.Identifier{c.SocketDirectory}.Sanitize())
 }
 
-// listUsableSocketDirectories omits each directory that would prevent the start, as one does in which another server has this port.
-func (c *Configuration) listUsableSocketDirectories() []string {
-	return slices.DeleteFunc(slices.Clone(c.readLocalListeners().socketDirectories), func(element string) bool {
+// selectUsableSocketDirectories omits each directory that would prevent the start, as one does in which another server has this port.
+func (c *Configuration) selectUsableSocketDirectories(elements []string) []string {
+	return slices.DeleteFunc(slices.Clone(elements), func(element string) bool {
 		directory := unquoteElement(element)
 		return !filepath.IsAbs(directory) || directory == c.SocketDirectory || c.KeepUsableSocketDirectories(directory) == ""
 	})

@@ -8,6 +8,8 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
@@ -19,20 +21,24 @@ func TestACopyKeepsOnlyTheListenersThatItsHostCanHave(t *testing.T) {
 	} {
 		c, free, own, foreign := &Configuration{Instance: instancetest.NewStopped(t.TempDir())}, t.TempDir(), t.TempDir(), t.TempDir()
 		c.Agent.PostgresBinDirectory, c.Host, c.Port = binDirectory, "10.0.0.2", "5432"
-		c.Management = &engine.ManagementFile{}
+		c.Management, err = engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: c.DataDirectory})
+		require.NoError(t, err)
 		directories := strings.Join([]string{free, free + "/absent", own, foreign}, ",")
 		instancetest.WriteFile(t, formatSettingLine("listen_addresses", configured)+formatSettingLine("unix_socket_directories", directories),
 			c.DataDirectory, ConfigFileName)
 		instancetest.WriteFile(t, "7\n"+c.DataDirectory+"\n", c.getSocketLockPath(own))
 		instancetest.WriteFile(t, "8\n/other/data\n", c.getSocketLockPath(foreign))
-		settings := map[string]string{"unix_socket_directories": "/agent"}
-		c.addLocalListeners(settings)
-		require.Equal(t, map[string]string{"listen_addresses": expected, "unix_socket_directories": "/agent," + free + "," + own}, settings)
-		settings["unix_socket_directories"] = "/agent"
-		c.addOriginalSettings(settings, &engine.OriginalServer{Locations: map[string]string{"unix_socket_directories": directories}})
-		require.Equal(t, "/agent,"+free+","+own, settings["unix_socket_directories"], "an adopted server")
+		hosts, socketPaths := c.ListPublicListeners()
+		expectedPaths := []string{free + "/.s.PGSQL.5432", own + "/.s.PGSQL.5432"}
+		require.Equal(t, expected, strings.Join(append([]string{c.Host}, hosts...), ","))
+		require.Equal(t, expectedPaths, socketPaths)
 		require.NoError(t, c.RemoveLockFiles())
 		require.NoFileExists(t, c.getSocketLockPath(own))
 		require.FileExists(t, c.getSocketLockPath(foreign))
+		require.NoError(t, c.Management.Update(func(m *engine.Management) {
+			m.Original = &engine.OriginalServer{Locations: map[string]string{"unix_socket_directories": directories}}
+		}))
+		_, socketPaths = c.ListPublicListeners()
+		require.Equal(t, expectedPaths, socketPaths, "an adopted server")
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -96,11 +95,6 @@ func (c *Configuration) InstallFiles() error {
 			return err
 		}
 	}
-	_, err = EditFile(filepath.Join(c.DataDirectory, hbaFileName), func(content string) string {
-		if strings.HasPrefix(content, c.FormatAccessHeader()) {
-			return content
-		}
-		return RemoveAccessRules(content)
-	})
+	_, err = EditFile(filepath.Join(c.DataDirectory, hbaFileName), RemoveAccessRules)
 	return err
 }

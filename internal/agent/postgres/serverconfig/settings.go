@@ -32,7 +32,7 @@ const promoteTriggerSettingName = "promote_trigger_file"
 type Configuration struct {
 	*instance.Instance
 	localListeners atomic.Pointer[localListeners]
-	hasOwnLog      atomic.Pointer[bool]
+	restartedPID   atomic.Int64
 }
 
 // InvalidateCache makes the next start read the listeners from the files again.
@@ -60,7 +60,7 @@ func (c *Configuration) BuildSettings() map[string]string {
 	}
 	maps.Copy(settings, c.GetInventorySettings())
 	maps.Copy(settings, map[string]string{
-		"listen_addresses":          c.Host,
+		"listen_addresses":          c.GetPrivateHost(),
 		"port":                      c.Port,
 		"unix_socket_directories":   pgx.Identifier{c.SocketDirectory}.Sanitize(),
 		"cluster_name":              c.Agent.Name,
@@ -97,10 +97,8 @@ func (c *Configuration) BuildServerArguments() []string {
 	settings := c.BuildSettings()
 	if original := c.Management.Get().Original; original != nil {
 		c.addOriginalSettings(settings, original)
-	} else {
-		c.addLocalListeners(settings)
 	}
-	c.addLogSettings(settings)
+	settings["hba_file"] = c.GetRuleCopyPath()
 	if files.IsPresent(filepath.Join(c.WALDirectory, pgdata.BacklogDirectoryName)) {
 		// This comes last, so that the arguments still count as current once the directory is gone.
 		return append(c.FormatArguments(settings), "-c", "wal_recycle=off")
@@ -108,12 +106,8 @@ func (c *Configuration) BuildServerArguments() []string {
 	return c.FormatArguments(settings)
 }
 
-// addOriginalSettings completes settings with an adopted server's command line, files and addresses.
+// addOriginalSettings completes settings with an adopted server's command line and files.
 func (c *Configuration) addOriginalSettings(settings map[string]string, original *engine.OriginalServer) {
-	settings["listen_addresses"] = original.Locations["listen_addresses"]
-	if directories := c.KeepUsableSocketDirectories(original.Locations["unix_socket_directories"]); directories != "" {
-		settings["unix_socket_directories"] += "," + directories
-	}
 	if paths, isOriginal := c.GetPaths(); isOriginal {
 		maps.Copy(settings, paths)
 		for name, value := range original.CommandLine {

@@ -7,9 +7,10 @@ import (
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 
@@ -101,20 +102,13 @@ func (s *Session) readStartup(input []byte) (int, error) {
 	if err != nil || len(input) < size {
 		return 0, err
 	}
-	if version := binary.BigEndian.Uint16(input[4:]); version != 3 {
-		return 0, fmt.Errorf("protocol version is %d, expected 3", version)
-	}
-	parameters := map[string]string{}
-	fields := strings.Split(string(input[pgwire.StartupHeaderSize:size]), "\x00")
-	for ; len(fields) > 2 && fields[0] != ""; fields = fields[2:] {
-		parameters[fields[0]] = fields[1]
+	parameters, err := pgwire.ParseStartupParameters(input[:size])
+	if err != nil {
+		return 0, err
 	}
 	s.isChangeStream = parameters["replication"] == "database"
 	if value, isSet := parameters["replication"]; isSet && !s.isChangeStream && !slices.Contains([]string{"false", "off", "no", "0"}, strings.ToLower(value)) {
 		return 0, fmt.Errorf("replication=%s is not supported through the proxy, expected replication=database", value)
-	}
-	if !slices.Equal(fields, []string{"", ""}) || parameters["user"] == "" {
-		return 0, fmt.Errorf("startup packet of %d bytes lacks a user name or its terminator", size)
 	}
 	if _, isSet := parameters["seed"]; isSet || strings.Contains(parameters["options"], "seed=") {
 		s.state.Effects.HiddenState = sqlscan.SeededRandom
@@ -140,7 +134,11 @@ func readLoginResponse(input []byte) (consumedCount int, body []byte, err error)
 }
 
 // loginPolicy is how one client has to authenticate.
-type loginPolicy struct{ method, secret string }
+type loginPolicy struct {
+	method, secret string
+	// canUseSocket is set if the gate checks the credential itself, and the server trusts its Unix socket.
+	canUseSocket bool
+}
 
 // checkAccess finds the client's rule, and checks everything but the password.
 func (s *Session) checkAccess(ctx context.Context) (*loginPolicy, error) {
@@ -173,7 +171,7 @@ func (s *Session) checkAccess(ctx context.Context) (*loginPolicy, error) {
 		return nil, refuseLogin(codeInvalidAuthorization, "login from host %q as user %q to database %q with TLS %t: pg_hba.conf %s",
 			client.Address, user, s.state.Database, client.IsTLS, reason)
 	}
-	return &loginPolicy{method: rule.Method, secret: policy.Secret}, nil
+	return &loginPolicy{method: rule.Method, secret: policy.Secret, canUseSocket: policy.IsSocketTrusted && !slices.Contains(delegatedMethods, rule.Method)}, nil
 }
 
 // verifyLogin applies pg_hba.conf to a client that has logged in. If only a proxy claims that, the state must also hold a
@@ -187,6 +185,7 @@ func (s *Session) verifyLogin() error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", driver.ErrServerUnavailable, err)
 	}
+	s.policy = policy
 	switch credential := &s.state.Credential; {
 	case s.isVerified || policy.method == "trust" || policy.method == "cert":
 		s.isVerified = true
@@ -269,6 +268,34 @@ func (s *Session) checkResponse(response []byte) (next pgproto3.Message, err err
 		return nil, refuseLogin(codeInvalidPassword, "password authentication failed for user %q", credential.User)
 	}
 	return nil, nil
+}
+
+// CheckPassword authenticates a client that is no session of the gate by method: password, md5 or scram-sha-256.
+// secret is the pg_authid.rolpassword of user. It reads no byte after the client's last response.
+func CheckPassword(client net.Conn, user, method, secret string, channelBinding []byte) error {
+	s := &Session{policy: &loginPolicy{method: method, secret: secret}}
+	s.state.Credential.User, s.endpoints.Client.ChannelBinding = user, channelBinding
+	for request := s.chooseChallenge(); request != nil; {
+		if _, err := client.Write(pgwire.EncodeMessages(request)); err != nil {
+			return err
+		}
+		header := make([]byte, pgwire.HeaderSize)
+		if _, err := io.ReadFull(client, header); err != nil {
+			return err
+		}
+		if _, _, err := readLoginResponse(header); err != nil {
+			return refuseLogin(pgwire.CodeProtocolViolation, "%v", err)
+		}
+		_, response, err := pgwire.ReadMessage(io.MultiReader(bytes.NewReader(header), client))
+		if err == nil {
+			request, err = s.checkResponse(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := client.Write(s.deferredReplies)
+	return err
 }
 
 func hashWithMD5(text, salt string) string { return fmt.Sprintf("md5%x", md5.Sum([]byte(text+salt))) }

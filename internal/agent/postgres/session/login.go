@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,17 +29,13 @@ type credential struct {
 	IsUnverified bool
 }
 
-// startTLS encrypts a new connection to a server whose pg_hba.conf insists on it. The server is on the
-// gate's own host, so its certificate is not checked.
+// startTLS encrypts a new connection to a server whose pg_hba.conf insists on it.
 func startTLS(server net.Conn) (net.Conn, error) {
-	if _, err := server.Write(pgwire.EncodeMessages(&pgproto3.SSLRequest{})); err != nil {
-		return nil, err
+	encrypted, err := pgwire.RequestTLS(server)
+	if errors.Is(err, pgwire.ErrTLSDeclined) {
+		err = errors.Join(refuseLogin(codeInvalidAuthorization, "%v", pgwire.ErrTLSDeclined), err)
 	}
-	answer := make([]byte, 1)
-	if _, err := io.ReadFull(server, answer); err != nil || answer[0] != 'S' {
-		return nil, errors.Join(refuseLogin(codeInvalidAuthorization, "the server does not accept TLS"), err)
-	}
-	return tls.Client(server, &tls.Config{InsecureSkipVerify: true}), nil
+	return encrypted, err
 }
 
 // logIn logs in with the client's startup packet and credential. It returns what the server has sent
@@ -110,8 +105,10 @@ func (s *Session) connectServer(dial driver.Dialer) (server io.ReadWriter, greet
 	if hasErrorCode(err, codeTooManyConnections) {
 		s.driver.Catalogs.RunDisconnected(func() { server, greeting, err = s.logInWithEitherTransport(dial) })
 	}
-	if hasErrorCode(err, codeInvalidPassword) && s.IsLoggedIn() && s.isVerified && s.driver.LogInLocally != nil {
-		server, err = s.logInWithoutPassword(dial)
+	// A private server has only an IPv4 address, and so sees another source than the one that pg_hba.conf must admit.
+	hasOtherSource := hasErrorCode(err, codeInvalidAuthorization) && s.endpoints.GateAddress.Is6() && s.policy != nil && s.policy.canUseSocket
+	if (hasOtherSource || hasErrorCode(err, codeInvalidPassword) && s.IsLoggedIn()) && s.isVerified && s.driver.LogInLocally != nil {
+		server, greeting, err = s.logInWithoutPassword(dial)
 	}
 	if hasErrorCode(err, codeTooManyConnections) {
 		err = fmt.Errorf("%w: %w", driver.ErrServerFull, err)
@@ -120,7 +117,7 @@ func (s *Session) connectServer(dial driver.Dialer) (server io.ReadWriter, greet
 }
 
 // logInWithoutPassword continues a session whose password has changed or expired, as its first server would.
-func (s *Session) logInWithoutPassword(dial driver.Dialer) (server io.ReadWriter, err error) {
+func (s *Session) logInWithoutPassword(dial driver.Dialer) (server io.ReadWriter, greeting []byte, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, adminTimeout)
 	defer cancel()
 	original := s.state.Credential
@@ -129,11 +126,11 @@ func (s *Session) logInWithoutPassword(dial driver.Dialer) (server io.ReadWriter
 	err = s.driver.LogInLocally(ctx, original.User, func(socketPath string) (_ int, err error) {
 		server, err = dial(&driver.DialOptions{SocketPath: socketPath})
 		if err == nil {
-			_, err = s.logIn(server)
+			greeting, err = s.logIn(server)
 		}
 		return s.process.getPID(), err
 	})
-	return server, err
+	return server, greeting, err
 }
 
 // logInWithEitherTransport tries again with the other choice of TLS if pg_hba.conf refuses the gate, since

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/lease"
+	"siteshift.example/siteshift/internal/agent/postgres"
+	"siteshift.example/siteshift/internal/agent/postgres/direct"
+	"siteshift.example/siteshift/internal/agent/postgres/session"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+// buildDirectHooks gives direct clients the gate's startBarrier.
+func (r *replica) buildDirectHooks(startBarrier barrierStarter, awaitFlushedLog func(context.Context) error) direct.Hooks {
+	// The lease ends this wait with the epoch, or once the log stops advancing.
+	startLogWait := func(_ bool, finish lease.BarrierCallback) { r.lease.AddCheck(finish)(awaitFlushedLog) }
+	return direct.Hooks{
+		IsDetached: r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
+		AwaitBarrier: func(ctx context.Context, includesFlushedLog bool) error {
+			if !r.supervisor.isLeading() {
+				return lease.ErrNotPrimary
+			}
+			if includesFlushedLog {
+				if err := lease.AwaitBarrier(ctx, startLogWait); err != nil {
+					return err
+				}
+			}
+			return lease.AwaitBarrier(ctx, startBarrier)
+		},
+	}
+}
+
+// isLeading reports whether the server's epoch marker is saved, and no seal has begun since. A sealed
+// primary can still have its lease while the other site writes.
+func (s *supervisor) isLeading() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.goal.Mode == ownership.ModeLead && s.report.ReachedGoalID == s.goal.ID
+}
+
+// hasPrivateServer reports whether the direct clients pass through the agent.
+func (r *replica) hasPrivateServer() bool {
+	server, isPostgres := r.supervisor.engine.(*postgres.Engine)
+	return isPostgres && server.IsPrivate()
+}
+
+func (r *replica) refreshListeners() {
+	if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres {
+		server.Direct.RefreshListeners()
+	}
+}
+
+func (a *agent) closeListener(ctx context.Context, request *api.CloseListenerRequest) (*api.Empty, error) {
+	return &api.Empty{}, a.changeReplica(ctx, request.Resource, func(ctx context.Context, r *replica) error {
+		server, isPostgres := r.supervisor.engine.(*postgres.Engine)
+		switch {
+		case !isPostgres || server.IsPrivate() || server.IsEmpty():
+			return nil
+		case r.management.Get().GetState() != api.ManagementManaged && r.management.Get().Adoption.Primary == a.config.Name:
+			return errors.New("the adoption is not complete")
+		case !r.isOwnerPrimary():
+			return r.restartStandby(ctx, server)
+		case !request.IncludesPrimary:
+			return nil
+		}
+		r.logger.Info("moving the primary to close its own listeners")
+		r.gate.BeginHandoff(true)
+		_, err := r.runSwitchover(ctx, false)
+		r.gate.EndHandoff(err == nil)
+		if err != nil {
+			return err
+		}
+		return r.awaitPrivateStandby(ctx)
+	})
+}
+
+func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) error {
+	if report := r.supervisor.getReport(); !report.isStreaming && server.Process.GetPID() == 0 {
+		return nil
+	} else if !report.isStreaming {
+		return fmt.Errorf("the standby is not healthy: %s", report.blocker)
+	}
+	server.Configuration.RequestRestart()
+	return r.awaitPrivateStandby(ctx)
+}
+
+func (r *replica) awaitPrivateStandby(ctx context.Context) error {
+	return clock.WaitUntil(ctx, startingPollInterval, func() error {
+		if isPrivate, report := r.hasPrivateServer(), r.supervisor.getReport(); !isPrivate || !report.isStreaming || !r.getNodeStatus().Ready {
+			return fmt.Errorf("the standby has not returned from its restart: %s", report.blocker)
+		}
+		return nil
+	})
+}

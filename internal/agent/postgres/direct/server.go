@@ -1,0 +1,201 @@
+// Package direct serves the clients that connect to a private PostgreSQL server without a proxy, such as backup tools, exporters and
+// pg_cron. The agent binds the addresses and Unix sockets that the server would have, applies pg_hba.conf to the real client (login.go),
+// and then relays bytes. A primary's output passes the same barrier and lease check as a reply of the gate (relay.go). Such a
+// connection is never held or moved: it ends with its server or its agent.
+package direct
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/postgres/access"
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/platform/files"
+	"siteshift.example/siteshift/internal/transport/link"
+)
+
+const (
+	// refreshInterval is how soon a new address of the host is bound for listen_addresses = '*'.
+	refreshInterval = 2 * time.Second
+	resolveTimeout  = 2 * time.Second
+)
+
+// Hooks are the agent's decisions about direct clients. They are set before any address is bound.
+type Hooks struct {
+	// AwaitBarrier returns nil once all that the primary had made visible before the call is saved, and its lease is valid.
+	// With includesFlushedLog, the WAL that it had flushed is saved too.
+	AwaitBarrier func(ctx context.Context, includesFlushedLog bool) error
+	// IsDetached reports whether the primary has left its majority for good.
+	IsDetached func() bool
+	// IsUserRefused reports whether direct access is closed to every application of user.
+	IsUserRefused func(user string) bool
+	// CheckPassword runs the exchange of a password method against secret, a pg_authid.rolpassword.
+	CheckPassword func(client net.Conn, user, method, secret string, channelBinding []byte) error
+}
+
+// Server holds the public listeners of one replica. It is safe for concurrent use.
+type Server struct {
+	*instance.Instance
+	Hooks
+	Access *access.Control
+
+	tls tlsCache
+	// clientAddresses maps the local address of each relayed TCP connection, and the pid of each other one's server process, to its client's address.
+	clientAddresses sync.Map
+
+	mutex     sync.Mutex
+	listeners map[string]net.Listener
+	// failures holds the last error of each optional address, which is logged once.
+	failures    map[string]string
+	refreshedAt time.Time
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// PrepareStart precedes each start of a private server. Like PostgreSQL, it only warns of most addresses, but it needs the replica's own.
+func (s *Server) PrepareStart() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.Access.WriteRuleCopy()
+	// For an adopted server, this path is a link to a public socket. The agent's own connections would reach its listener, whose logins wait for them.
+	err = errors.Join(err, files.RemoveIfPresent(s.GetSocketPath(s.Port)))
+	// The server trusts every connection to the socket in that directory.
+	return errors.Join(err, os.Chmod(s.SocketDirectory, 0o700), s.SelectPrivateHost(), s.listenLocked())
+}
+
+// RefreshListeners binds those addresses of a private server that are not bound yet. It is meant for periodic calls.
+func (s *Server) RefreshListeners() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.IsPrivate() && (s.listeners == nil || time.Since(s.refreshedAt) >= refreshInterval) {
+		s.reportFailureLocked(s.Replica.Address, s.listenLocked())
+	}
+}
+
+func (s *Server) listenLocked() error {
+	if s.listeners == nil {
+		s.listeners, s.failures = map[string]net.Listener{}, map[string]string{}
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+	}
+	s.refreshedAt = time.Now()
+	err := s.bindHostLocked(s.Host)
+	if err == nil {
+		s.IsAddressBound.Store(true)
+	}
+	hosts, socketPaths := s.Access.Configuration.ListPublicListeners()
+	for _, host := range hosts {
+		s.reportFailureLocked(host, s.bindHostLocked(host))
+	}
+	for _, path := range socketPaths {
+		s.reportFailureLocked(path, s.bindSocketLocked(path))
+	}
+	return err
+}
+
+func (s *Server) reportFailureLocked(address string, err error) {
+	if err != nil && s.failures[address] != err.Error() {
+		s.failures[address] = err.Error()
+		slog.Warn("cannot listen for direct clients", "resource", s.Resource.Name, "address", address, "error", err)
+	}
+}
+
+// bindHostLocked succeeds if one of the addresses of host is bound.
+func (s *Server) bindHostLocked(host string) error {
+	addresses, err := resolveHost(host)
+	isBound := false
+	for _, address := range addresses {
+		name := net.JoinHostPort(address.Unmap().String(), s.Port)
+		if s.listeners[name] == nil {
+			listener, listenErr := net.Listen("tcp", name)
+			if err = errors.Join(err, listenErr); listenErr != nil {
+				continue
+			}
+			s.serveListenerLocked(name, listener)
+		}
+		isBound = true
+	}
+	if isBound {
+		return nil
+	}
+	return err
+}
+
+// resolveHost expands an element of listen_addresses. A wildcard becomes the interfaces' addresses, since it would include the server's private one.
+func resolveHost(host string) (addresses []netip.Addr, err error) {
+	wildcard, _ := netip.ParseAddr(host)
+	if host != "*" && !wildcard.IsUnspecified() {
+		ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+		defer cancel()
+		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	}
+	networks, err := net.InterfaceAddrs()
+	for _, network := range networks {
+		prefix, _ := netip.ParsePrefix(network.String())
+		if address := prefix.Addr(); address.IsValid() && !(address.Is6() && address.IsLinkLocalUnicast()) && (host == "*" || address.Is4() == wildcard.Is4()) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, err
+}
+
+// bindSocketLocked gives the socket at path the permissions and the group that the server has given its private one.
+func (s *Server) bindSocketLocked(path string) error {
+	// The lock file has PostgreSQL's format, so that no other server takes the socket.
+	if !files.IsPresent(path+".lock") || s.listeners[path] == nil {
+		if err := os.WriteFile(path+".lock", fmt.Appendf(nil, "%d\n%s\n", os.Getpid(), s.DataDirectory), 0o600); err != nil {
+			return err
+		}
+	}
+	if listener := s.listeners[path]; listener != nil && files.IsPresent(path) {
+		return nil
+	} else if listener != nil {
+		_ = listener.Close()
+		delete(s.listeners, path)
+	}
+	private, err := os.Stat(s.GetSocketPath(s.Port))
+	if errors.Is(err, os.ErrNotExist) {
+		s.refreshedAt = time.Time{} // The server is about to start.
+		return nil
+	}
+	if err := errors.Join(err, files.RemoveIfPresent(path)); err != nil {
+		return err
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return err
+	}
+	s.serveListenerLocked(path, listener)
+	return errors.Join(os.Chown(path, -1, int(private.Sys().(*syscall.Stat_t).Gid)), os.Chmod(path, private.Mode().Perm()))
+}
+
+func (s *Server) serveListenerLocked(name string, listener net.Listener) {
+	s.listeners[name] = listener
+	go link.ServeConnections(s.ctx, listener, s.serveClient)
+}
+
+// Close frees the addresses and ends every connection. The server can be used again.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.listeners == nil {
+		return
+	}
+	for name, listener := range s.listeners {
+		_ = listener.Close()
+		if listener.Addr().Network() == "unix" {
+			_ = os.Remove(name + ".lock") // The next start removes it too.
+		}
+	}
+	s.cancel()
+	s.listeners = nil
+	s.IsAddressBound.Store(false)
+}
