@@ -12,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -72,6 +73,9 @@ func (r *replica) monitorClients(ctx context.Context) {
 	var task sync.WaitGroup
 	defer task.Wait()
 	task.Go(func() { r.learnDirectAccess(ctx) })
+	if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres {
+		task.Go(func() { server.Access.WatchRules(ctx) })
+	}
 	var lastFailure string
 	for r.refreshListeners(); clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil; r.refreshListeners() {
 		status, isAdopting := r.getNodeStatus(), r.management.Get().Adoption.Primary != ""

@@ -32,7 +32,6 @@ const (
 
 const (
 	contentQuery = `SELECT pg_read_binary_file(current_setting('hba_file'))`
-	reloadQuery  = `SELECT date_part('epoch', pg_conf_load_time()), current_setting('hba_file')`
 	// The view has the column file_name from PostgreSQL 16 on. A line with a fatal error has no type.
 	rulesQuery = `
 WITH rules AS MATERIALIZED (
@@ -57,15 +56,16 @@ SELECT $1::text::name::text, $2::text::name::text,
 // Reader reads policies from one server. The zero value is ready, and safe for concurrent use.
 type Reader struct {
 	// Versions is for pg_hba.conf.
-	Versions VersionCounter
+	Versions VersionWatcher
+	// PrepareFiles, if set, runs before each read of the server's files. Its calls do not overlap.
+	PrepareFiles func()
 
 	// mutex keeps a burst of logins from taking every connection of the pool.
 	mutex sync.Mutex
 	// lastRules stay in force while the file is missing, has an error or has no entry, as they do in the server.
 	lastRules []Rule
-	// versionCount and reloadedAt are the count of Versions and the Unix time of the server's last reload, at the last read.
-	versionCount uint64
-	reloadedAt   float64
+	// readVersion is the version of the files at the last read.
+	readVersion uint64
 	// lastReadAt is the start of the last successful read, which serves every login that began before it.
 	lastReadAt time.Time
 	// policies were read after lastReadAt. They are keyed by user and database.
@@ -152,35 +152,49 @@ type ruleRow struct {
 	FileContent []byte
 }
 
-func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) error {
+var errChanged = errors.New("pg_hba.conf has changed while it was being read")
+
+func (r *Reader) updateRules(ctx context.Context, admin *pgxpool.Pool) (err error) {
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		if err = r.tryUpdateRules(ctx, admin); !errors.Is(err, errChanged) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *Reader) tryUpdateRules(ctx context.Context, admin *pgxpool.Pool) error {
 	var before, after []byte
 	var ruleRows []ruleRow
-	var reloadedAt float64
-	var path string
 	var batch pgx.Batch
-	batch.Queue(reloadQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&reloadedAt, &path) })
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	batch.Queue(rulesQuery).Query(func(rows pgx.Rows) (err error) {
 		ruleRows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ruleRow])
 		return err
 	})
 	batch.Queue(contentQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
-	versionCount := r.Versions.readCount()
-	err := admin.SendBatch(ctx, &batch).Close()
-	// The server may have loaded a version that no read has seen, so it may refuse a login that lastRules admit.
-	if r.Versions.readCount() > r.versionCount+1 && reloadedAt > r.reloadedAt && isModifiedAfter(path, reloadedAt) {
-		r.lastRules = nil
+	version := r.Versions.GetVersion()
+	if r.PrepareFiles != nil {
+		r.PrepareFiles()
 	}
-	if err != nil {
-		if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure && failure.Code == codeUndefinedFile && r.lastRules != nil {
-			return nil
-		}
+	err := admin.SendBatch(ctx, &batch).Close()
+	failure, isFailure := errors.AsType[*pgconn.PgError](err)
+	isMissing := isFailure && failure.Code == codeUndefinedFile
+	if err != nil && !isMissing {
 		return err
 	}
-	if !bytes.Equal(before, after) {
-		return errors.New("pg_hba.conf has changed while it was being read")
+	if !bytes.Equal(before, after) || r.Versions.GetVersion() != version {
+		return errChanged
 	}
-	r.versionCount, r.reloadedAt = versionCount, reloadedAt
+	// Nothing is known of such a version, so it may refuse any login that lastRules admit.
+	if r.Versions.hasLoadedBetween(r.readVersion, version) {
+		r.lastRules = nil
+	}
+	r.readVersion = version
+	if isMissing && r.lastRules == nil {
+		return err
+	}
 	if index := slices.IndexFunc(ruleRows, func(row ruleRow) bool { return row.Type == "" }); index >= 0 {
 		if r.lastRules != nil {
 			return nil

@@ -33,3 +33,16 @@ func hasAmbiguousToken(text string) bool {
 		return value == "clientname=DN" || token[0] == '"' && (slices.Contains(keywords, value) || strings.HasPrefix(value, "+"))
 	})
 }
+
+// listIncludedNames returns the files and directories that content names, by @ or by a directive.
+func listIncludedNames(content string) (names []string) {
+	for line := range strings.SplitSeq(strings.NewReplacer("\\\r\n", "", "\\\n", "").Replace(content), "\n") {
+		tokens := tokenPattern.FindAllString(line, -1)
+		for index, token := range tokens {
+			if token[0] == '@' || index == 1 && strings.HasPrefix(tokens[0], "include") {
+				names = append(names, strings.ReplaceAll(strings.TrimPrefix(token, "@"), `"`, ""))
+			}
+		}
+	}
+	return names
+}

@@ -3,8 +3,13 @@ package access
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -27,4 +32,22 @@ func (c *Control) WriteRuleCopy() (isChanged bool, err error) {
 	}
 	trustRule := "local all,replication all trust # This file is generated. Edit " + paths["hba_file"] + serverconfig.AccessRuleSuffix
 	return serverconfig.EditFile(c.Configuration.GetRuleCopyPath(), func(string) string { return prependRules(trustRule, content) })
+}
+
+var copyFailureLog = rate.Sometimes{Interval: time.Minute}
+
+// reloadRuleCopy applies an edit of pg_hba.conf to a private server. The postmaster handles the signal before it accepts a later connection.
+func (c *Control) reloadRuleCopy() {
+	if !c.IsPrivate() || c.Process.GetPID() == 0 {
+		return
+	}
+	isChanged, err := c.WriteRuleCopy()
+	if isChanged {
+		err = c.Process.Signal(syscall.SIGHUP)
+	}
+	if err != nil {
+		copyFailureLog.Do(func() {
+			slog.Warn("an edit of pg_hba.conf may not be in effect", "resource", c.Resource.Name, "error", err)
+		})
+	}
 }

@@ -21,11 +21,7 @@ import (
 
 const writerPollInterval = 10 * time.Millisecond
 
-var (
-	entryPattern = regexp.MustCompile(`(?m)^[ \t]*[^#\s]`)
-	// includePattern matches an entry that can refer to another file.
-	includePattern = regexp.MustCompile(`(?m)^[^#\n]*(@|include)`)
-)
+var entryPattern = regexp.MustCompile(`(?m)^[ \t]*[^#\s]`)
 
 // editRuleFile is serverconfig.EditFile for a file that the operator may be rewriting. It waits until no process
 // has the file open for writing, since the rest of that process's output would go to the replaced file.
@@ -96,18 +92,4 @@ func prependRules(rules, content string) string {
 		return content
 	}
 	return rules + content
-}
-
-// refreshPolicies follows each edit of the file at path, so that a later error in it leaves the latest valid rules in force.
-func (c *Control) refreshPolicies(ctx context.Context, path string) error {
-	content, _ := files.ReadIfPresent(path)
-	content += fmt.Sprint("\n# version ", c.policies.Versions.WatchFile(path))
-	err := c.reloadRuleCopy()
-	if known := c.refreshedContent.Load(); known != nil && *known == content && !includePattern.MatchString(content) {
-		return err
-	}
-	if c.policies.RefreshRules(ctx, c.Pool) == nil { // The next call repeats a failed read.
-		c.refreshedContent.Store(&content)
-	}
-	return err
 }

@@ -7,12 +7,16 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -44,6 +48,7 @@ func (f ruleFixture) readRules() string {
 }
 
 func (f ruleFixture) closeAccess() {
+	f.control.refreshRules(f.Context(), ruleVersion{})
 	_, err := f.control.UpdateRules(f.Context(), true)
 	require.NoError(f, err)
 }
@@ -60,6 +65,10 @@ func (f ruleFixture) reloadServer() {
 	require.Eventually(f, func() (hasReloaded bool) {
 		return f.control.Pool.QueryRow(f.Context(), "SELECT pg_conf_load_time() > $1", startedAt).Scan(&hasReloaded) == nil && hasReloaded
 	}, time.Minute, time.Millisecond)
+	// The postmaster signals its children first, and accepts no connection until it has read every file.
+	probe, err := pgx.ConnectConfig(f.Context(), f.control.Pool.Config().ConnConfig)
+	require.NoError(f, err)
+	require.NoError(f, probe.Close(f.Context()))
 }
 
 func TestEditsOfTheRuleFile(t *testing.T) {
@@ -86,8 +95,7 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 	})
 
 	runCase("an error revives no rule after a version that only the server has read", func(f ruleFixture) {
-		_, err := f.control.UpdateRules(f.Context(), false)
-		require.NoError(f, err)
+		f.closeAccess()
 		f.writeRules("# edited\n" + openRules)
 		f.writeRules("mistake\n" + openRules)
 		f.reloadServer()
@@ -96,9 +104,9 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 
 		f.writeRules("host all alice all reject\n" + openRules)
 		f.reloadServer()
-		time.Sleep(20 * time.Millisecond) // A file's time can be one tick of the kernel behind.
 		f.writeRules("mistake\n" + openRules)
-		_, err = f.control.ReadPolicy(f.Context(), "alice", "postgres")
+		f.reloadServer()
+		_, err := f.control.ReadPolicy(f.Context(), "alice", "postgres")
 		require.ErrorContains(f, err, "error in line 1")
 		f.writeRules(openRules)
 		require.Equal(f, "trust", f.readMethod())
@@ -112,7 +120,32 @@ func TestEditsOfTheRuleFile(t *testing.T) {
 		require.NoError(f, os.WriteFile(included, []byte("alice"), 0o644))
 		f.reloadServer()
 		require.NoError(f, os.Remove(included))
-		knownbug.Expect(f, "S7", f.readMethod() == "trust", "the gate admits a role that the server rejects")
+		_, err := f.control.ReadPolicy(f.Context(), "alice", "postgres")
+		require.ErrorContains(f, err, "error in line 1")
+	})
+
+	runCase("each version of an included file is read without a login", func(f ruleFixture) {
+		included := filepath.Join(f.TempDir(), "rejected")
+		require.NoError(f, errors.Join(os.Chmod(filepath.Join(included, "../.."), 0o755), os.WriteFile(included, []byte("bob"), 0o644)))
+		f.writeRules(`host all @"` + included + "\" all reject\n" + openRules)
+		f.control.Process = engine.NewProcess(server.GetDataDirectory(), os.DevNull, func() {})
+		id, err := f.control.Process.Identify(server.PID)
+		require.NoError(f, errors.Join(err, f.control.Process.Attach(id)))
+		var readCount atomic.Int64
+		f.control.getReader().PrepareFiles = func() { readCount.Add(1) }
+		ctx, cancel := context.WithCancel(f.Context())
+		var watcher sync.WaitGroup
+		defer watcher.Wait()
+		defer cancel()
+		watcher.Go(func() { f.control.WatchRules(ctx) })
+		// The start of a read shows that the previous one has ended.
+		for range 3 {
+			previousCount := readCount.Load()
+			require.NoError(f, errors.Join(os.WriteFile(included+".new", []byte("alice"), 0o644), os.Rename(included+".new", included)))
+			require.Eventually(f, func() bool { return readCount.Load() > previousCount && pool.Stat().AcquiredConns() == 0 }, time.Minute, 20*time.Millisecond)
+		}
+		require.NoError(f, os.Remove(included))
+		require.Equal(f, "reject", f.readMethod())
 	})
 
 	runCase("a file without entries is neither edited nor applied", func(f ruleFixture) {
