@@ -14,24 +14,45 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-// buildDirectHooks gives direct clients the gate's startBarrier.
-func (r *replica) buildDirectHooks(startBarrier barrierStarter, awaitFlushedLog func(context.Context) error) direct.Hooks {
-	// The lease ends this wait with the epoch, or once the log stops advancing.
-	startLogWait := func(_ bool, finish lease.BarrierCallback) { r.lease.AddCheck(finish)(awaitFlushedLog) }
-	return direct.Hooks{
-		IsDetached: r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
-		AwaitBarrier: func(ctx context.Context, includesFlushedLog bool) error {
-			if !r.supervisor.isLeading() {
-				return lease.ErrNotPrimary
-			}
-			if includesFlushedLog {
-				if err := lease.AwaitBarrier(ctx, startLogWait); err != nil {
-					return err
-				}
-			}
-			return lease.AwaitBarrier(ctx, startBarrier)
+// connectRelays gives the direct clients and the subscriptions of server the gate's startBarrier.
+func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierStarter) {
+	awaitWorkerBarrier := r.newBlockingBarrier(server, startBarrier)
+	server.Subscriptions.AwaitBarrier = func(ctx context.Context) error { return awaitWorkerBarrier(ctx, false) }
+	server.Direct.Hooks = direct.Hooks{
+		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
+		IsDetached:   r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
+		NewReplyObserver: func(string) func(byte, []byte) {
+			var hasChange bool
+			return func(kind byte, body []byte) { server.Subscriptions.ObserveReply(&hasChange, kind, body) }
 		},
 	}
+}
+
+func (r *replica) newBlockingBarrier(server *postgres.Engine, startBarrier barrierStarter) func(ctx context.Context, includesFlushedLog bool) error {
+	// The lease ends this wait with the epoch, or once the log stops advancing.
+	startLogWait := func(_ bool, finish lease.BarrierCallback) { r.lease.AddCheck(finish)(server.AwaitFlushedLog) }
+	return func(ctx context.Context, includesFlushedLog bool) error {
+		if !r.supervisor.isLeading() {
+			return lease.ErrNotPrimary
+		}
+		if includesFlushedLog {
+			if err := lease.AwaitBarrier(ctx, startLogWait); err != nil {
+				return err
+			}
+		}
+		return lease.AwaitBarrier(ctx, startBarrier)
+	}
+}
+
+// updateSubscriptions relays those of a primary, also through a seal, which may be aborted.
+func (r *replica) updateSubscriptions(ctx context.Context) error {
+	switch server, isPostgres := r.supervisor.engine.(*postgres.Engine); {
+	case isPostgres && r.supervisor.isLeading():
+		return server.Subscriptions.RouteSubscriptions(ctx)
+	case isPostgres && !r.isOwnerPrimary():
+		server.Subscriptions.Close()
+	}
+	return nil
 }
 
 // isLeading reports whether the server's epoch marker is saved, and no seal has begun since. A sealed

@@ -47,7 +47,8 @@ func (r *replica) createGateAndMaintainer() {
 			server.StartBarrier(confirmsCommit, r.supervisor.maintenance.(*maintenance.Maintainer).AddSlotDropWait(r.lease.AddCheck(finish)))
 		}
 		gateConfig.Loop, gateConfig.GetServerAddress = server.GetLoop(), server.GetServerAddress
-		server.Direct.Hooks = r.buildDirectHooks(gateConfig.StartBarrier, server.AwaitFlushedLog)
+		r.connectRelays(server, gateConfig.StartBarrier)
+		gateConfig.StartBarrier = server.Subscriptions.AddChangeWait(gateConfig.StartBarrier)
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
 		driver := newPostgresDriver(server)
 		driver.HasSharedHost = func() bool {
@@ -82,6 +83,7 @@ func (r *replica) createGateAndMaintainer() {
 func newPostgresDriver(server *postgres.Engine) *session.Driver {
 	return &session.Driver{
 		ReadPolicy: server.Access.ReadPolicy, QueryAsAdmin: server.Pool.Query, LogInLocally: server.Access.LogInLocally,
+		ObserveSubscriptions: server.Subscriptions.ObserveReply,
 		Catalogs: &storedcode.CatalogSet{
 			Connect: server.ConnectDatabase,
 			GetStatelessCode: func() storedcode.StatelessCode {

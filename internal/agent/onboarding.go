@@ -160,7 +160,7 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 	s.directClients.SetClosed(isClosed)
 	err := s.engine.EnforceSettings(ctx, isClosed)
 	s.sampleMutex.Unlock()
-	return errors.Join(err, s.sampleClients(ctx))
+	return errors.Join(err, r.updateSubscriptions(ctx), s.sampleClients(ctx))
 }
 
 func (a *agent) onboardReplica(ctx context.Context, request *api.OnboardRequest) (*api.OnboardResult, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -34,6 +35,18 @@ func TestADirectClientSeesNeitherUnsavedNorStaleData(t *testing.T) {
 				runLabCommand(t, l, command, server.Name)
 			}
 		}
+	}
+
+	t.Log("a subscription is relayed before its creation is confirmed")
+	publisherServer := testserver.StartPostgres(t, "wal_level=logical", "wal_sender_timeout=5s")
+	publisher := labtest.ConnectPostgres(t, publisherServer.URL)
+	executeSQL(t, publisher, "CREATE TABLE feed (id int); CREATE PUBLICATION feed FOR TABLE feed")
+	waitForStatement(t, url, "CREATE TABLE feed (id int)")
+	for index, adminURL := range []string{primary.DirectURL, url + "&user=postgres"} {
+		admin := labtest.ConnectPostgres(t, adminURL)
+		executeSQL(t, admin, fmt.Sprintf("CREATE SUBSCRIPTION feed%d CONNECTION '%s' PUBLICATION feed WITH (copy_data = false)", index, publisherServer.URL))
+		require.True(t, queryValue[bool](t, admin, "SELECT bool_and(subconninfo LIKE '%hostaddr=127.255.%') FROM pg_subscription"))
+		require.NoError(t, admin.Close(t.Context()))
 	}
 
 	t.Log("the primary keeps its lease, but no standby flushes")
@@ -71,10 +84,15 @@ func TestADirectClientSeesNeitherUnsavedNorStaleData(t *testing.T) {
 		reader := connect()
 		runLabCommand(t, l, fault.begin, primary.Agent)
 		waitForStatement(t, url, fmt.Sprintf("INSERT INTO entries VALUES (%d) ON CONFLICT DO NOTHING", -1-index))
+		executeSQL(t, publisher, "INSERT INTO feed VALUES ($1)", index)
 		staleRead := startStatement(reader, "TABLE entries")
 		runLabCommand(t, l, fault.end, primary.Agent)
 		require.Error(t, <-staleRead, "the deposed primary has answered")
 		l.RequireHealthy(t)
 		require.NotEqual(t, primary.PID, l.WaitForPrimary(t, database).PID)
+		waitForStatement(t, url, fmt.Sprintf("SELECT 1 / (count(*) = 2)::int FROM feed WHERE id = %d", index))
 	}
+	l.MustRunCommand(t, "detach", database)
+	executeSQL(t, publisher, "INSERT INTO feed VALUES (2)")
+	waitForStatement(t, url, "SELECT 1 / (count(*) = 6)::int FROM feed")
 }

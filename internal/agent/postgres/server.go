@@ -27,6 +27,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/replication"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
+	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 	"siteshift.example/siteshift/internal/agent/postgres/unlogged"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -127,7 +128,8 @@ func New(config engine.Config) (*Engine, error) {
 	e.Checker = &handoffcheck.Checker{Instance: server, Configuration: e.Configuration, Archive: e.Archive, Slots: e.Slots, Unlogged: e.Unlogged}
 	e.Adopter = &adoption.Adopter{
 		Instance: server, Configuration: e.Configuration, Access: e.Access, Direct: e.Direct, Slots: e.Slots,
-		ReadProgress: e.ReadProgress, ListenForReceiver: e.listenForReceiver,
+		Subscriptions: &subscriptions.Relay{Resource: e.Resource.Name, Pool: e.Pool},
+		ReadProgress:  e.ReadProgress, ListenForReceiver: e.listenForReceiver,
 		OnRelease: func() {
 			e.clearPrimaryState()
 			e.Unlogged.DiscardStaged()
@@ -259,6 +261,7 @@ func (e *Engine) Close() {
 	}
 	e.Reset()
 	e.Direct.Close()
+	e.Subscriptions.Close()
 	e.Pool.Close()
 	if e.streamListener != nil {
 		_ = e.streamListener.Close()

@@ -24,6 +24,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
+	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -45,6 +46,7 @@ type Adopter struct {
 	Configuration *serverconfig.Configuration
 	Access        *access.Control
 	Direct        *direct.Server
+	Subscriptions *subscriptions.Relay
 	Slots         *slots.Server
 	ReadProgress  func(context.Context) (engine.Progress, error)
 	// ListenForReceiver opens the socket that a standby's WAL receiver connects to.

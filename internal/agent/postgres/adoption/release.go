@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
+	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
 )
@@ -104,6 +105,9 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 	} else {
 		err = a.startReleased(ctx, overrides)
 	}
+	if err == nil && order.IsPrimary {
+		err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(admin *pgx.Conn) error { return subscriptions.RestoreSubscriptions(ctx, admin) })
+	}
 	if err == nil && order.IsPrimary && isOriginalTopology {
 		// A slot retains WAL only once its standby has connected, since the detach may leave that stopped.
 		const query = `SELECT pg_create_physical_replication_slot(name) ` +
@@ -147,6 +151,7 @@ func describeRelease(order engine.ReleaseOrder, keepsRunning, isAttached bool) s
 // restoreFiles removes everything that the agent has written, and then applies overrides.
 func (a *Adopter) restoreFiles(ctx context.Context, overrides map[string]string) error {
 	a.OnRelease()
+	a.Subscriptions.Close()
 	a.Direct.Close()
 	a.mutex.Lock()
 	a.settings = nil

@@ -47,6 +47,7 @@ func startFixture(t *testing.T, settings ...string) *fixture {
 	f.Server = &direct.Server{Instance: local, Access: &access.Control{Instance: local, Configuration: &serverconfig.Configuration{Instance: local}}}
 	f.Hooks = direct.Hooks{
 		IsDetached: func() bool { return false }, IsUserRefused: func(user string) bool { return user == "closed" }, CheckPassword: session.CheckPassword,
+		NewReplyObserver: func(string) func(byte, []byte) { return func(byte, []byte) {} },
 		AwaitBarrier: func(context.Context, bool) error {
 			if f.isUnsaved.Load() {
 				f.failureCount.Add(1)

@@ -193,7 +193,8 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 		_, _ = io.Copy(server, c.client)
 		_ = server.(interface{ CloseWrite() error }).CloseWrite()
 	}()
-	return engine.CopyAfterBarrier(ctx, c.client, io.MultiReader(bytes.NewReader(greeting), server), c.awaitRelease)
+	replies := &replyObserver{source: server, observe: c.NewReplyObserver(c.database)}
+	return engine.CopyAfterBarrier(ctx, c.client, io.MultiReader(bytes.NewReader(greeting), replies), c.awaitRelease)
 }
 
 // readGreeting reads up to the server's first challenge, its refusal or the pid of its process.

@@ -33,6 +33,8 @@ type Driver struct {
 	HasSharedHost func() bool
 	// LayoutTimeout is how long a capture waits for FindLayout. Zero selects adminTimeout.
 	LayoutTimeout time.Duration
+	// ObserveSubscriptions, if set, is subscriptions.Relay.ObserveReply.
+	ObserveSubscriptions func(hasChange *bool, kind byte, body []byte)
 	// LogInLocally, if set, calls logIn with the path of a Unix socket on which role needs no password.
 	LogInLocally func(ctx context.Context, role string, logIn func(socketPath string) (processID int, err error)) error
 

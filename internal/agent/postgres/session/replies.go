@@ -88,6 +88,9 @@ func (s *Session) finishReply(kind byte, request pendingRequest) error {
 	body := s.replyBody
 	s.replyBody = body[:0]
 	s.confirmsCommit = s.confirmsCommit || canConfirmCommit(kind, body)
+	if observe := s.driver.ObserveSubscriptions; observe != nil {
+		observe(&s.hasChangedSubscription, kind, body)
+	}
 	s.observeStatementReply(kind, body, request)
 	if err := s.pipeline.observeReply(kind, body); err != nil {
 		return err

@@ -131,6 +131,8 @@ type Session struct {
 	requestErr error
 	// confirmsCommit is the next result of TakeCommitConfirmation.
 	confirmsCommit bool
+	// hasChangedSubscription belongs to Driver.ObserveSubscriptions.
+	hasChangedSubscription bool
 }
 
 // IsIdle reports whether the session is between transactions, with no message in progress.
