@@ -71,6 +71,9 @@ func (r inventoryChangeReport) writeText(writer io.Writer) {
 			if field.RestartOf != "" {
 				fmt.Fprintf(writer, "  (NEEDS A RESTART of %s)", field.RestartOf)
 			}
+			if field.RestartOf != "" && strings.HasPrefix(field.Key, "settings") {
+				fmt.Fprint(writer, "; the primary outlives that, so then run `siteshift evacuate` for its agent")
+			}
 			fmt.Fprintln(writer)
 		}
 	}
