@@ -1,4 +1,4 @@
-# D62: a direct commit that the agent terminates is visible before it is saved (open)
+# D62: a direct commit that the agent terminates is visible before it is saved
 
 **Found by** a model tester.
 
@@ -9,7 +9,7 @@ No saved write is lost. The allowed client does read an unsaved write, as it doe
 
 **Cause.** PostgreSQL commits locally before it waits for a standby, and a termination ends that wait.
 
-**Why it is open.** Two changes were rejected by reading, and neither was run. Sparing a waiting commit lets its client cancel it and get a confirmation, which a failover loses.
+**Why it stayed open.** Two changes were rejected by reading, and neither was run. Sparing a waiting commit lets its client cancel it and get a confirmation, which a failover loses.
 Terminating the allowed clients too would stop monitoring and backups during the outage.
 
-**Test.** `TestKnownBugATerminatedDirectCommitIsVisibleBeforeItIsSaved` is the expected failure.
+**Fix.** [Private servers](private-servers.md): the allowed client's read waits for the barrier (`TestADirectClientSeesNeitherUnsavedNorStaleData`).

@@ -12,3 +12,5 @@ A writer that arrived while the agent synced its replacement still lost its outp
 back if the lease was broken or another file had taken the name (`TestAWriterThatArrivesDuringAReplacementLosesNoOutput`).
 
 **Open** (`TestAWriterThatNoLeaseShows`). A file system without leases does not show an idle writer, and no call shows one between its lookup of the name and its break of the lease.
+
+**Since then.** A [private server](private-servers.md) loads a copy, so the agent does not write the file. What remains open is the temporary `peer` line at a server with its own listeners, for a moved session whose password has changed.

@@ -23,3 +23,13 @@ setting changes its default. Five designs were tried on PostgreSQL 15:
 | A standing lock on `pg_subscription`, with which the agent would change the option before a worker reads it | A plain `VACUUM` hung behind it. `CREATE SUBSCRIPTION` also releases its own lock before the commit, so the agent got the lock and saw no row. |
 | An event trigger that sets the option | It works, but only in a database that has it. The agent would have to add it to each of the user's databases, and it appears in every `pg_dump`. |
 | `post_auth_delay = 1`, so that the agent's change precedes the worker's start | The first confirmation came after 2 s. But the delay applies to every background worker: a parallel query took 2.05 s, and 0.21 s without workers. It also needs a running agent. |
+
+**Since then.** Subscriptions are relayed (L73), and the reply to `CREATE SUBSCRIPTION` or `ALTER SUBSCRIPTION` waits until that is so and the first worker has exited. The barrier then covers what it has applied.
+Still open: a fault before that reply, and up to 0.5 s for a statement inside a function, which has no command tag. Four more ways to stop the first worker were rejected by reading:
+
+| Design | Obstacle |
+|---|---|
+| Occupying every free replication origin state | Table copies and users' origins need free ones, and a `DROP` frees one. |
+| `PGHOSTADDR` for the whole server | The relay cannot learn the destination of `CREATE SUBSCRIPTION` or `dblink`. |
+| seccomp notifications for `connect` | Every child's connections would hang without the agent. |
+| A FIFO as the service file, so that each libpq connection waits for the agent | It would close the window, but `dblink`, `pg_cron` and the WAL receiver would hang uninterruptibly without the agent. |

@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"context"
 	"errors"
 	"net/url"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -53,4 +55,33 @@ func testAPrimaryWithoutALeaseClosesDirectAccess(t *testing.T, l *labtest.Lab) {
 		_, err = connection.Exec(t.Context(), "SELECT pg_sleep(1)")
 		return err
 	})
+}
+
+func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
+	e.runScript(setupFunctions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0
+		for n in 1 2 3; do
+			pg_basebackup -h $HOST0 -p $PORT0 -D data$n -c fast --no-sync -R; configure_address $n data$n/postgresql.conf; pg_ctl -D data$n -l log$n start
+		done`)
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	for _, fault := range []struct {
+		begin, end func(context.Context, string) error
+	}{{e.lab.KillProcess, e.lab.StartProcess}, {e.lab.PauseProcess, e.lab.ResumeProcess}} {
+		index := e.waitUntilHealthy()
+		reader, agent := labtest.ConnectPostgres(e, e.getURL("postgres", index)), e.resource.Replicas[index].Agent
+		require.NoError(e, fault.begin(e.Context(), agent))
+		labtest.WaitUntil(e, func() error {
+			if pid := int(reader.PgConn().PID()); engine.ReadCommandLine(pid) != "" && !engine.ReadActivity(pid).IsStopped {
+				return errors.New("the deposed primary still answers")
+			}
+			return nil
+		})
+		require.NoError(e, fault.end(e.Context(), agent))
+		require.Error(e, reader.Ping(e.Context()), "the deposed primary answers again")
+	}
+	e.waitUntilHealthy()
+	e.runWhileWriting(formatURL("app", e.getProxyAddress()), e.onboardAfterDirectClients)
+	for index := range e.resource.Replicas {
+		require.Regexp(e, `^127\.255\.`, e.mustQuery(e.getURL("postgres", index), "SHOW listen_addresses"))
+	}
+	e.runCommand(0, "detach")
 }

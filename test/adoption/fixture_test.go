@@ -49,6 +49,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{
 			Name: "debian", Kind: domain.KindPostgres, AllowedDirectClients: []inventory.DirectClient{{User: "postgres"}, {User: "monitor", Application: "exporter"}},
 		}, testDebianLayoutIsAdoptedUnderLoadAndMoved},
+		{inventory.Resource{Name: "fenced", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testOwnListenersAreFencedUntilTheOnboardingClosesThem},
 		{inventory.Resource{Name: "undo", Kind: domain.KindPostgres}, testDetachRestoresThePrimaryAndItsStandby},
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
@@ -96,7 +97,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
 			// These stop or kill agents, which all resources share.
-			if !slices.Contains([]string{"automatic", "debian", "missed", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
+			if !slices.Contains([]string{"automatic", "debian", "fenced", "missed", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
 				t.Parallel()
 			}
 			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}
