@@ -24,13 +24,12 @@ const (
 	errorCanary = "failure4222222222222222"
 )
 
-// requireLogsWithout searches the logs of the nodes and of the servers that the agents run. Only a server may log errorCanary, and one must.
-func (c cluster) requireLogsWithout(t *testing.T, texts ...string) {
+// requireLogsWithout searches the logs of the nodes and of the servers that the agents run. Only a server may log errorCanary.
+func (c cluster) requireLogsWithout(t *testing.T, texts ...string) (isErrorLogged bool) {
 	nodeLogs, _ := filepath.Glob(filepath.Join(c.GetDirectory(), "logs", "*-[0-9].log"))
 	serverLogs, _ := filepath.Glob(filepath.Join(c.GetDirectory(), "disks", "*-agent-*", "*.log"))
 	require.Len(t, nodeLogs, len(c.inv.ListSubjects()))
 	require.GreaterOrEqual(t, len(serverLogs), (len(c.inv.Agents)-1)*len(c.inv.Resources), "only one agent has lost its disk")
-	isErrorLogged := false
 	for _, path := range slices.Concat(nodeLogs, serverLogs) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -44,7 +43,7 @@ func (c cluster) requireLogsWithout(t *testing.T, texts ...string) {
 			}
 		}
 	}
-	require.True(t, isErrorLogged, "the agent has disabled the server's logging of errors")
+	return isErrorLogged
 }
 
 func (c cluster) testLogs(t *testing.T) {
@@ -101,5 +100,5 @@ func (c cluster) testLogs(t *testing.T) {
 		_, key, _ := strings.Cut(string(content), "BEGIN PRIVATE KEY-----\n")
 		secrets = append(secrets, key[48:64])
 	}
-	c.requireLogsWithout(t, secrets...)
+	require.True(t, c.requireLogsWithout(t, secrets...), "the agent has disabled the server's logging of errors")
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -219,10 +218,4 @@ func (r *Reader) tryUpdateRules(ctx context.Context, admin *pgxpool.Pool) error 
 		r.lastRules = rules
 	}
 	return nil
-}
-
-// isModifiedAfter reads the local file, since pg_stat_file has whole seconds only.
-func isModifiedAfter(path string, unixTime float64) bool {
-	info, err := os.Stat(path)
-	return err == nil && float64(info.ModTime().UnixNano())/float64(time.Second) > unixTime
 }

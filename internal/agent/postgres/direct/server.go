@@ -142,7 +142,7 @@ func resolveHost(host string) (addresses []netip.Addr, err error) {
 	networks, err := net.InterfaceAddrs()
 	for _, network := range networks {
 		prefix, _ := netip.ParsePrefix(network.String())
-		if address := prefix.Addr(); address.IsValid() && !(address.Is6() && address.IsLinkLocalUnicast()) && (host == "*" || address.Is4() == wildcard.Is4()) {
+		if address := prefix.Addr(); address.IsValid() && (address.Is4() || !address.IsLinkLocalUnicast()) && (host == "*" || address.Is4() == wildcard.Is4()) {
 			addresses = append(addresses, address)
 		}
 	}
