@@ -27,4 +27,12 @@ The agent therefore answers the standby's `PSYNC` itself, and sends one transact
 Translating the stream continuously would avoid the stall, but needs a rewrite of every command with an expiry and of the snapshot format. It was not built.
 
 - **Test:** `expiryshift_test.go`.
+- **Cost:** Writes wait while the successor and then one standby run the script, which exceeds P4's 5 s from about 400,000 keys on. The table has one run each of a cluster with data on
+  3 cores of a shared host, with Redis 7.0 and two standbys whose `gettimeofday` was 120 s ahead. Every key had `EX 110`. None was lost, no replica was copied, and a lock's expiry moved by at most 20 ms.
+
+| Keys | Longest gap between writes: failover | Handoff | Return |
+|---|---|---|---|
+| 100 | 0.99 s | 0.09 s | 0.04 s |
+| 500,000 | 8.0 s | 5.7 s | 6.6 s |
+
 - **Limit:** With `EVAL`, `SCAN` or another command of the script disabled, the agent logs an error and promotes without a shift.

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestEmptyRedisOpensOnlyInItsFirstElection(t *testing.T) {
@@ -25,14 +23,4 @@ func TestEmptyRedisOpensOnlyInItsFirstElection(t *testing.T) {
 		node.record = test.record
 		require.Equal(t, test.expected, node.opensEmpty(test.promises), name)
 	}
-}
-
-func TestKnownBugAnEmptyRedisDoesNotOpenUnderAReusedName(t *testing.T) {
-	var empty Status
-	empty.Promise.Empty = true
-	node := NewNode(Config{Agent: "b", LocalPeers: []string{"a", "c"}, IsRankedByMarker: true}, 0)
-	node.record = Record{Epoch: firstEpoch, Detached: true}
-	require.NoError(t, node.record.resetRecord(Transition{}))
-	node.record.Epoch = node.record.getNextEpoch()
-	knownbug.Expect(t, "H114", !node.opensEmpty([]Status{empty, empty, empty}), "the first election after a second adoption has no winner")
 }

@@ -42,6 +42,8 @@ type Record struct {
 	Incarnation Incarnation `json:"incarnation,omitempty"`
 	// LastPrimary is the primary before the running election.
 	LastPrimary string `json:"last_primary,omitempty"`
+	// ReadoptionEpoch is that of the first election after an adoption that followed a detach and found no data.
+	ReadoptionEpoch domain.Epoch `json:"readoption_epoch,omitempty"`
 	// ElectedPosition is where the log of the last election's winner ended. Only the audit log reads it.
 	ElectedPosition domain.Position `json:"elected_position,omitzero"`
 	// SealedIncarnation is the primary whose release was refused, in the epoch that follows the refusal.

@@ -139,6 +139,9 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		record.Role, record.MinPosition = RoleOwner, survey.Position
 		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch(), n.adoption.Epoch+1, n.unverified.HighestUsedEpoch+1)
 		record.Epoch = max(record.Epoch, n.getEpochAboveRoutes(survey))
+		if n.unverified.isReset() && survey.Position == (domain.Position{}) {
+			record.ReadoptionEpoch = record.Epoch
+		}
 	} else {
 		record.Epoch, record.HighestUsedEpoch = n.remoteRecord.Epoch, n.remoteRecord.getNextEpoch()-1
 	}
