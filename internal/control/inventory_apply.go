@@ -115,9 +115,6 @@ func (c *changeCheck) checkClusterState() {
 
 // checkControls requires both sites, since one with a restored store may not know the latest version.
 func (c *changeCheck) checkControls() {
-	if names := c.nodes.outdatedControls; len(names) > 0 {
-		c.addProblem("control nodes %v run a build without a live inventory; upgrade every node first", names)
-	}
 	hasAnswered := map[domain.Site]bool{}
 	for _, control := range c.nodes.answeredControls {
 		hasAnswered[control.Site] = true

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/control/distribution"
@@ -36,8 +34,6 @@ type nodeVersions = map[string]distribution.NodeVersion
 type clusterVersions struct {
 	versions         nodeVersions
 	answeredControls []inventory.Control
-	// outdatedControls do not serve the procedure.
-	outdatedControls []string
 }
 
 func (n *node) listVersions(context.Context, *api.Empty) (*nodeVersions, error) {
@@ -53,11 +49,8 @@ func (n *node) gatherVersions(ctx context.Context) clusterVersions {
 		defer mutex.Unlock()
 		if err == nil {
 			cluster.addAnswer(controls[index], *versions)
-		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
-			cluster.outdatedControls = append(cluster.outdatedControls, controls[index].Name)
 		}
 	})
-	slices.Sort(cluster.outdatedControls)
 	return cluster
 }
 

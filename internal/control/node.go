@@ -157,7 +157,6 @@ func (n *node) buildHandler() http.Handler {
 	rpc.GetProgress.Register(mux, n.getProgress)
 	rpc.PredictCommands.Register(mux, n.predictCommands)
 	rpc.Evacuate.Register(mux, n.evacuateAgent)
-	rpc.ListOwnReplicas.Register(mux, n.listOwnReplicas)
 	rpc.VerifyResource.Register(mux, n.verifyResource)
 	rpc.GetStatus.Register(mux, n.getStatus)
 	n.registerAuditProcedures(mux)

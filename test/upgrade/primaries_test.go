@@ -1,55 +1,17 @@
 package upgrade
 
 import (
-	"bytes"
-	"errors"
-	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/test/labtest"
 )
-
-func (c cluster) startAgentUpgrade(t *testing.T, name string) (wait func() (output string, exitCode int)) {
-	var output bytes.Buffer
-	command := exec.CommandContext(t.Context(), c.executablePath, "upgrade-agent", "--inventory", c.GetInventoryPath(), "--name", name)
-	command.Dir, command.Stdout, command.Stderr = "/", &output, &output
-	c.GetAccount().PrepareCommand(command)
-	require.NoError(t, command.Start())
-	return func() (string, int) {
-		_ = command.Wait() // The error is the exit code.
-		return output.String(), command.ProcessState.ExitCode()
-	}
-}
-
-// upgradeAgent starts the agent again as its service manager would.
-func (c cluster) upgradeAgent(t *testing.T, agent lab.Process) {
-	descriptor, err := unix.PidfdOpen(agent.PID, 0)
-	require.NoError(t, err)
-	defer unix.Close(descriptor)
-	wait := c.startAgentUpgrade(t, agent.Name)
-	labtest.WaitUntil(t, func() error {
-		if exitedCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); exitedCount <= 0 {
-			return errors.New("the released agent is still running")
-		}
-		return nil
-	})
-	require.NoError(t, c.StartProcess(t.Context(), agent.Name))
-	output, exitCode := wait()
-	require.Zero(t, exitCode, output)
-	t.Log(output)
-
-	upgradedPID := c.GetProcess(t, agent.Name).PID
-	output, exitCode = c.startAgentUpgrade(t, agent.Name)()
-	require.Zero(t, exitCode, output)
-	require.Equal(t, upgradedPID, c.GetProcess(t, agent.Name).PID, "a repeated command changes nothing")
-}
 
 func (c cluster) listPrimaryPIDs(t *testing.T) map[string]int {
 	pids := map[string]int{}
@@ -72,7 +34,7 @@ func (c cluster) upgradeAgentsInPlace(t *testing.T, site domain.Site) {
 
 	for _, node := range c.MustGetStatus(t).Processes {
 		if node.Role == lab.RoleAgent && node.Site == site {
-			c.upgradeAgent(t, node)
+			c.restartNode(t, node, syscall.SIGUSR2) // RestartKillSignal of the agent's unit
 			c.RequireHealthy(t)
 		}
 	}

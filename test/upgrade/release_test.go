@@ -14,21 +14,17 @@ import (
 )
 
 const (
-	releasedCommit = "d60c6e8"
-	// releasedVariable names an executable of releasedCommit, which saves its build.
-	releasedVariable = "SITESHIFT_RELEASED_EXECUTABLE"
+	firstRelease  = "d60c6e8"
+	latestRelease = "cc449ca"
 )
 
-// getReleasedExecutable builds releasedCommit from the repository's history, unless releasedVariable is set.
-func getReleasedExecutable(t *testing.T) string {
-	if path := os.Getenv(releasedVariable); path != "" {
-		return path
-	}
-	sources, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", releasedCommit).Output()
+// buildRelease builds commit from the repository's history. With -trimpath, the build cache serves later builds.
+func buildRelease(t *testing.T, commit string) (executablePath string) {
+	sources, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", commit).Output()
 	if err != nil {
-		t.Skipf("`git archive %s` has failed (%v); fetch the repository's history, or set %s", releasedCommit, err, releasedVariable)
+		t.Skipf("`git archive %s` has failed (%v); fetch the repository's history", commit, err)
 	}
-	build := exec.CommandContext(t.Context(), "sh", "-c", "tar -x && CGO_ENABLED=0 go build -buildvcs=false ./cmd/siteshift")
+	build := exec.CommandContext(t.Context(), "sh", "-c", "tar -x && CGO_ENABLED=0 go build -trimpath -buildvcs=false ./cmd/siteshift")
 	build.Dir, build.Stdin = t.TempDir(), bytes.NewReader(sources)
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -42,15 +38,15 @@ func installExecutable(t *testing.T, sourcePath, path string) {
 	require.NoError(t, renameio.WriteFile(path, content, 0o755))
 }
 
-// startReleasedLab lets the released version start a lab, so that it writes every file, the inventory too.
-func startReleasedLab(t *testing.T) cluster {
+// startReleasedLab lets the release at commit start a lab, so that it writes every file, the inventory too.
+func startReleasedLab(t *testing.T, commit string) cluster {
 	// The lab's account cannot enter t.TempDir.
 	binDirectory, err := os.MkdirTemp("", "siteshift-upgrade-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(binDirectory)) })
 	require.NoError(t, os.Chmod(binDirectory, 0o755))
 	executablePath := filepath.Join(binDirectory, "siteshift")
-	installExecutable(t, getReleasedExecutable(t), executablePath)
+	installExecutable(t, buildRelease(t, commit), executablePath)
 	labtest.AcquireSlot(t)
 	labDirectory := labtest.CreateDirectory(t)
 	output, err := exec.CommandContext(t.Context(), executablePath, "lab", "up", "--directory", labDirectory).CombinedOutput()

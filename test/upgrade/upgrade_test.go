@@ -1,8 +1,9 @@
-// Package upgrade tests the upgrade of a running cluster from the released version, by the steps of
+// Package upgrade tests the upgrade of a running cluster from the latest release, by the steps of
 // docs/operations/deployment.md. It guards the stored formats and the messages between nodes of different versions.
 package upgrade
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/lab"
@@ -41,22 +43,31 @@ func (c cluster) upgradeNodes(t *testing.T, isSelected func(lab.Process) bool) {
 			if role == lab.RoleProxy {
 				c.restartProxy(t, node)
 			} else {
-				c.restartNode(t, node)
+				c.restartNode(t, node, syscall.SIGTERM)
 			}
 			c.RequireHealthy(t)
 		}
 	}
 }
 
-func (c cluster) restartNode(t *testing.T, node lab.Process) {
-	require.NoError(t, c.StopProcess(t.Context(), node.Name))
+func (c cluster) restartNode(t *testing.T, node lab.Process, signal syscall.Signal) {
+	descriptor, err := unix.PidfdOpen(node.PID, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	require.NoError(t, unix.PidfdSendSignal(descriptor, signal, nil, 0))
+	labtest.WaitUntil(t, func() error {
+		if exitedCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 1000); exitedCount <= 0 {
+			return fmt.Errorf("%s is still running", node.Name)
+		}
+		return nil
+	})
 	require.NoError(t, c.StartProcess(t.Context(), node.Name))
 }
 
 // restartProxy lets a second process keep the connections while the first restarts.
 func (c cluster) restartProxy(t *testing.T, proxy lab.Process) {
 	successor := c.StartProxySuccessor(t, proxy.Name)
-	c.restartNode(t, proxy)
+	c.restartNode(t, proxy, syscall.SIGTERM)
 	labtest.WaitForProxyStarts(t, proxy.Log, 2)
 	require.NoError(t, successor.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, successor.Wait())
@@ -110,8 +121,9 @@ func (c cluster) countCopies(t *testing.T) (count int) {
 	return count
 }
 
-// runUnderLoad checks the history of the requests that overlap steps.
-func (c cluster) runUnderLoad(t *testing.T, allowsClientErrors bool, steps func()) {
+// runUnderLoad checks the history of the requests that overlap steps, none of which may fail. checkHistory
+// compares that history with the databases again.
+func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) {
 	target, err := c.GetLoadTarget()
 	require.NoError(t, err)
 	options := load.GetDefaultOptions()
@@ -121,29 +133,31 @@ func (c cluster) runUnderLoad(t *testing.T, allowsClientErrors bool, steps func(
 	require.NoError(t, err)
 	steps()
 	history := generator.Stop()
-	report, err := load.Check(t.Context(), target, history, c.GetDirectory(), allowsClientErrors)
-	require.NoError(t, err)
-	report.WriteLatencies(t.Output())
-	report.WriteVerdict(t.Output())
-	require.NoError(t, report.GetError())
-	require.Positive(t, report.AcknowledgedWriteCount)
-	require.Less(t, report.Latencies[load.KindProbe].Max, float64(ownership.StallLimit.Milliseconds()))
+	checkHistory = func() {
+		report, err := load.Check(t.Context(), target, history, c.GetDirectory(), false)
+		require.NoError(t, err)
+		report.WriteLatencies(t.Output())
+		report.WriteVerdict(t.Output())
+		require.NoError(t, report.GetError())
+		require.Positive(t, report.AcknowledgedWriteCount)
+		require.Less(t, report.Latencies[load.KindProbe].Max, float64(ownership.StallLimit.Milliseconds()))
+	}
+	checkHistory()
+	return checkHistory
 }
 
 func TestAClusterIsUpgradedFromTheReleasedVersionUnderLoad(t *testing.T) {
-	c := startReleasedLab(t)
+	t.Parallel()
+	c := startReleasedLab(t, latestRelease)
 	seedingCount := c.countCopies(t)
 	require.Positive(t, seedingCount)
 
 	var batches, moved []string
-	c.runUnderLoad(t, false, func() {
+	c.runUnderLoad(t, func() {
 		batches = c.moveBatches(t)
 		t.Log("the released version has moved", batches)
 		moved = c.listMovedResources(t)
 		installExecutable(t, labtest.GetExecutable(t), c.executablePath)
-		output, exitCode := c.startAgentUpgrade(t, "north-agent-1")()
-		require.Equal(t, 3, exitCode, output)
-		require.Contains(t, output, "upgraded control node")
 		c.upgradeNodes(t, func(node lab.Process) bool { return node.Site == lab.North || node.Role == lab.RoleControl })
 		require.Equal(t, moved, c.listMovedResources(t))
 
@@ -152,10 +166,10 @@ func TestAClusterIsUpgradedFromTheReleasedVersionUnderLoad(t *testing.T) {
 		c.moveBatches(t)
 	})
 
-	t.Log("upgrade-agent keeps the primaries at ridge, and closes their connections")
-	c.runUnderLoad(t, true, func() { c.upgradeAgentsInPlace(t, lab.Ridge) })
+	t.Log("a restart keeps the primaries at ridge and their sessions")
+	c.runUnderLoad(t, func() { c.upgradeAgentsInPlace(t, lab.Ridge) })
 
-	c.runUnderLoad(t, false, func() {
+	c.runUnderLoad(t, func() {
 		c.upgradeNodes(t, func(node lab.Process) bool { return node.Site == lab.Ridge && node.Role == lab.RoleProxy })
 		require.Equal(t, moved, c.listMovedResources(t))
 

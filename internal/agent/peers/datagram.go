@@ -25,8 +25,6 @@ type Datagram struct {
 	FormatVersion int              `json:"format_version"`
 	Resource      string           `json:"resource"`
 	Status        ownership.Status `json:"status"`
-	// AcceptsMAC keeps release d60c6e8 from signing each of its datagrams to the sender.
-	AcceptsMAC bool `json:"accepts_mac,omitempty"`
 }
 
 // DatagramSocket sends authenticated statuses over UDP, on every path. Unlike TCP, UDP still crosses a link
@@ -91,7 +89,7 @@ func (s *DatagramSocket) SendMessages(resource string, messages []ownership.Mess
 		receivers[index] = messages[index].To
 	}
 	encoded, err := s.Credential.AuthenticateMessage(Datagram{
-		FormatVersion: datagramFormatVersion, Resource: resource, Status: messages[0].Status, AcceptsMAC: true,
+		FormatVersion: datagramFormatVersion, Resource: resource, Status: messages[0].Status,
 	}, receivers)
 	if err != nil {
 		slog.Error("encoding a status failed", "resource", resource, "error", err)

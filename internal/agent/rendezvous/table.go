@@ -28,8 +28,7 @@ type Table struct {
 // AwaitRendezvous returns once the handoff of request may hold writes, or reports that it is still queued.
 func (t *Table) AwaitRendezvous(ctx context.Context, request *api.RendezvousRequest) (*api.RendezvousResponse, error) {
 	for startedAt := time.Now(); !t.tryAdmit(*request); {
-		// Release d60c6e8 sends no timeout, and takes any answer for an admission.
-		if request.Timeout > 0 && time.Since(startedAt) >= answerTimeout {
+		if time.Since(startedAt) >= answerTimeout {
 			return &api.RendezvousResponse{IsQueued: true}, nil
 		}
 		if err := clock.Sleep(ctx, pollInterval); err != nil {

@@ -96,10 +96,6 @@ func CheckReplica(source, replica Profile, agent string) []domain.Finding {
 	if expected, actual := source.Configuration.ArchiverDigest, replica.Configuration.ArchiverDigest; expected != "" && actual != "" {
 		compareValues("setting:archive_command", expected, actual, "set it and archive_library alike on every replica, or waive this finding if all reach one archive")
 	}
-	if source.Configuration.OrderedRules == nil || replica.Configuration.OrderedRules == nil {
-		requireAll(accessRulePrefix, source.Configuration.AccessRules, replica.Configuration.AccessRules, accessRuleRemedy)
-		return findings
-	}
 	return append(findings, compareAccessRules(source.Configuration.OrderedRules, replica.Configuration.OrderedRules, agent)...)
 }
 
@@ -164,14 +160,4 @@ func JoinBlocking(findings []domain.Finding) error {
 		}
 	}
 	return errors.Join(failures...)
-}
-
-// BuildOutdatedReceiverFindings returns the findings of the unlogged relations whose pages the release of agent cannot receive.
-func BuildOutdatedReceiverFindings(agent string, relations []string) []domain.Finding {
-	var findings findingList
-	for _, relation := range relations {
-		findings.addFinding(UnloggedRelationPrefix+relation, true, "upgrade the agents of that site, alter it with SET LOGGED, or waive this finding",
-			"agent %s runs a release that cannot receive the unlogged relation %s", agent, relation)
-	}
-	return findings
 }

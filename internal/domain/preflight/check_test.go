@@ -15,7 +15,7 @@ func buildProfile() Profile {
 			MajorVersion: "15", Architecture: "amd64", LibcVersion: "glibc 2.36", ICUVersion: "libicui18n.so.72",
 			Locales: []string{"C", "en_US.utf8", "de_DE.utf8"}, Files: []string{"hstore.so", "hstore.control", "cube.so"},
 		},
-		Configuration: &Configuration{Settings: map[string]string{"timezone": "utc"}, AccessRules: []string{"{all} {all} scram-sha-256"}},
+		Configuration: &Configuration{Settings: map[string]string{"timezone": "utc"}, OrderedRules: []AccessRule{{Name: "{all} {all} scram-sha-256"}}},
 		Usage:         &Usage{Locales: []string{"en_US.UTF-8"}, CollationLocales: []string{"en_US.UTF-8"}, UsesICU: true, Files: []string{"hstore.so"}},
 	}
 }
@@ -31,7 +31,7 @@ func TestEachDifferenceThatTheDataDependsOnIsOneBlockingFindingWithARemedy(t *te
 		"file:hstore.so":                        func(p *Profile) { p.Host.Files = nil },
 		"setting:timezone":                      func(p *Profile) { p.Configuration.Settings = nil },
 		"setting:datestyle":                     func(p *Profile) { p.Configuration.Settings["datestyle"] = "german" },
-		"access_rule:{all} {all} scram-sha-256": func(p *Profile) { p.Configuration.AccessRules = nil },
+		"access_rule:{all} {all} scram-sha-256": func(p *Profile) { p.Configuration.OrderedRules = nil },
 	} {
 		replica := buildProfile()
 		change(&replica)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/peers"
@@ -84,11 +82,6 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		if callError == nil {
 			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
 		}
-		if callError == nil && peer.Name == target {
-			var receiverFindings []domain.Finding
-			receiverFindings, callError = checkPageReceiver(ctx, m.Peers, target, transfer.ListNames())
-			differences = append(differences, receiverFindings...)
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if callError != nil && peer.Name == target {
@@ -105,24 +98,6 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		m.findings.Store(&findings)
 	}
 	return findings, err
-}
-
-// checkPageReceiver returns a finding for each of relations if the release of agent lacks rpc.StageUnloggedPages.
-// It returns an error if agent has not answered.
-func checkPageReceiver(ctx context.Context, client peers.Client, agent string, relations []string) ([]domain.Finding, error) {
-	if len(relations) == 0 {
-		return nil, nil
-	}
-	// No profile tells the releases apart. One that has the procedure rejects this message, which names no resource.
-	_, err := peers.Call(ctx, client, agent, rpc.StageUnloggedPages, &api.UnloggedPages{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return preflight.BuildOutdatedReceiverFindings(agent, relations), nil
-	}
-	// peers.Call returns that rejection as a plain error.
-	if _, isUnanswered := errors.AsType[*connect.Error](err); isUnanswered {
-		return nil, err
-	}
-	return nil, nil
 }
 
 // checkProfile returns an error if the replica's server has not answered. The target's missing slot copies are findings
