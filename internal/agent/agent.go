@@ -69,6 +69,9 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	if os.Geteuid() == 0 {
 		return errors.New("the agent must not run as root: run it as the user that owns the data directories")
 	}
+	if err := lowerAmbientTracing(); err != nil {
+		return err
+	}
 	config.SocketDirectory = cmp.Or(config.SocketDirectory, config.StateDirectory)
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
 		return err

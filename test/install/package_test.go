@@ -44,6 +44,9 @@ func checkUnits(t *testing.T, root string) {
 		require.NoError(t, err)
 		commandLine := regexp.MustCompile(`(?m)^ExecStart=\S+ (serve ` + role + ` .*)$`).FindSubmatch(content)
 		require.NotNil(t, commandLine)
+		if role == "agent" {
+			require.Contains(t, string(content), "\nOOMScoreAdjust=-900\nEnvironment=PG_OOM_ADJUST_FILE=/proc/self/oom_score_adj\n")
+		}
 		// The command gets as far as reading its inventory.
 		arguments := strings.Fields(strings.NewReplacer("/etc/siteshift", t.TempDir(), "%i", "node").Replace(string(commandLine[1])))
 		require.Contains(t, labtest.RunCommand(t, arguments...).RequireExitCode(t, 1).Stderr, "inventory.yaml: no such file")
