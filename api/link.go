@@ -99,3 +99,16 @@ type CopyGrant struct {
 	// RemainingTime estimates when a copy that waits will end.
 	RemainingTime time.Duration `json:"remaining_time,omitempty"`
 }
+
+// WALRetention describes the WAL that a PostgreSQL replica keeps for others.
+type WALRetention struct {
+	// Reader is the least advanced agent whose WAL the replica has, or "the other site". RetainedBytes is that WAL's size.
+	Reader        string `json:"reader,omitempty"`
+	RetainedBytes uint64 `json:"retained_bytes"`
+	// RemainingBytes is the WAL that can be written before the replica must remove some that Reader lacks.
+	// RemainingTime is how long that takes at the current rate, and at most a year.
+	RemainingBytes uint64        `json:"remaining_bytes"`
+	RemainingTime  time.Duration `json:"remaining_time"`
+	// Blocker is set while writers are throttled, or no replication slot is free.
+	Blocker string `json:"blocker,omitempty"`
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/ownership"
@@ -21,6 +22,8 @@ var (
 	lagMetric           = monitoring.NewGauge("replication_lag_seconds", "Age of the oldest write that the other site has not replayed.", "resource")
 	lagBytesMetric      = monitoring.NewGauge("replication_lag_bytes", "Size of the log that the other site has not replayed.", "resource")
 	writeRateMetric     = monitoring.NewGauge("replication_write_bytes_per_second", "Growth of the primary's log, before compression.", "resource")
+	retainedMetric      = monitoring.NewGauge("wal_retained_bytes", "WAL that the replica keeps for the least advanced other replica.", "resource")
+	retentionTimeMetric = monitoring.NewGauge("wal_retention_remaining_seconds", "Time until the replica's disk cannot hold the WAL for an absent replica.", "resource")
 	copiedMetric        = monitoring.NewGauge("copy_sent_bytes", "Uncompressed bytes that a copy has sent.", "resource", "receiver")
 	copySizeMetric      = monitoring.NewGauge("copy_size_bytes", "Uncompressed size of a running or queued copy.", "resource", "receiver")
 	copyRemainingMetric = monitoring.NewGauge("copy_remaining_seconds", "Estimated time until a copy ends, or 0 if there is no estimate.", "resource", "receiver")
@@ -69,6 +72,10 @@ func collectReplicaMetrics(scrape monitoring.Scrape, status api.ReplicaStatus, r
 		scrape.AddValue(lagBytesMetric, float64(replication.LagBytes), status.Resource)
 		scrape.AddValue(writeRateMetric, getByteRate(replication.WriteRate), status.Resource)
 	}
+	if retention := status.WALRetention; retention != nil {
+		scrape.AddValue(retainedMetric, float64(retention.RetainedBytes), status.Resource)
+		scrape.AddValue(retentionTimeMetric, retention.RemainingTime.Seconds(), status.Resource)
+	}
 	for _, transfer := range status.Copies {
 		scrape.AddValue(copiedMetric, float64(transfer.CopiedBytes), status.Resource, transfer.Receiver)
 		scrape.AddValue(copySizeMetric, float64(transfer.TotalBytes), status.Resource, transfer.Receiver)
@@ -77,3 +84,10 @@ func collectReplicaMetrics(scrape monitoring.Scrape, status api.ReplicaStatus, r
 }
 
 func getByteRate(rate domain.Bandwidth) float64 { return float64(rate) / 8 }
+
+func (s *supervisor) getWALRetention() *api.WALRetention {
+	if retainer, isRetainer := s.engine.(engine.WALRetainer); isRetainer {
+		return retainer.GetWALRetention()
+	}
+	return nil
+}

@@ -170,6 +170,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(),
+		WALRetention:       r.supervisor.getWALRetention(),
 		HasBlockingClient:  slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
 	}
 }

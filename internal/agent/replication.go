@@ -128,6 +128,7 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 	downstream, err := supervisor.admitDownstream(peer, hello, cancel)
 	if err == nil {
 		defer downstream.Unregister()
+		downstream.Agent = peer.Name
 		if !a.findResource(hello.Resource).HasMember(peer.Name) {
 			downstream.MarkReadReplica()
 		}

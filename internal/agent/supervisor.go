@@ -97,6 +97,9 @@ func (s *supervisor) getReport() serverReport {
 	report := s.report
 	// A cache is emptied by an election, so none of its replicas can be behind.
 	report.CaughtUp = report.CaughtUp || s.isCache
+	if report.isStreaming && s.tunnelPolicy.IsStalled {
+		report.isStreaming, report.blocker = false, "its replay has not advanced from "+report.Position.String()+" for over "+ownership.ReplayStallTimeout.String()
+	}
 	if report.isStreaming && s.tunnelPolicy.IsUpstreamCatchingUp {
 		report.isStreaming, report.blocker = false, "its upstream "+s.goal.Upstream+" is catching up"
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -31,7 +32,28 @@ func (r statusReport) buildLinkTables() []rankedTable {
 			}
 		}
 	}
-	return []rankedTable{streams, copies}
+	return []rankedTable{streams, copies, r.buildRetentionTable()}
+}
+
+// buildRetentionTable lists, for each reader that is far behind, the replica that can keep its WAL for the longest time.
+func (r statusReport) buildRetentionTable() rankedTable {
+	const minRetainedBytes = 64 << 20
+	table := rankedTable{header: "WAL\tKEPT BY\tFOR\tSIZE\tSPACE LEFT\tTIME LEFT\tSTATE"}
+	for _, resource := range r.Resources {
+		replicas := slices.DeleteFunc(slices.Clone(resource.Replicas), func(replica api.ReplicaStatus) bool {
+			return replica.WALRetention == nil || replica.WALRetention.RetainedBytes < minRetainedBytes && replica.WALRetention.Blocker == ""
+		})
+		slices.SortStableFunc(replicas, func(a, b api.ReplicaStatus) int {
+			return cmp.Or(cmp.Compare(a.WALRetention.Reader, b.WALRetention.Reader), cmp.Compare(b.WALRetention.RemainingBytes, a.WALRetention.RemainingBytes))
+		})
+		for index, replica := range replicas {
+			if wal := replica.WALRetention; index == 0 || wal.Blocker != "" || wal.Reader != replicas[index-1].WALRetention.Reader {
+				table.addRow(-int(wal.RemainingTime.Seconds()), "%s\t%s\t%s\t%s\t%s\t%s\t%s", resource.Name, replica.Agent, cmp.Or(wal.Reader, "-"),
+					humanize.Bytes(wal.RetainedBytes), humanize.Bytes(wal.RemainingBytes), wal.RemainingTime, cmp.Or(wal.Blocker, "retaining"))
+			}
+		}
+	}
+	return table
 }
 
 func formatStreamRow(resource string, stream api.ReplicationStatus, isLinkUp bool) string {

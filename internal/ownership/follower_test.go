@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
@@ -19,14 +18,21 @@ func TestAFollowerReplacesAPrimaryThatCannotConnectToTheOwner(t *testing.T) {
 	require.NotEqual(t, disconnected.name, s.stores["ridge"].record.Primary)
 }
 
-func TestKnownBugAFollowerKeepsAPrimaryThatAnswersAndDoesNotAdvance(t *testing.T) {
+func TestAFollowerReplacesAPrimaryThatAnswersAndDoesNotAdvance(t *testing.T) {
 	s := newSimulation(1)
 	hung := s.findMachine(s.stores["ridge"].record.Primary)
 	// Its agent reports a connected standby with a constant position, since no process waits for the disk.
 	hung.pausedReplayLength = len(hung.log)
-	s.runFor(30 * time.Second)
+	for range 60 {
+		// The model omits the progress reports of the owner's primary.
+		s.machines[0].state.Position = getPosition(s.machines[0].log)
+		s.runFor(500 * time.Millisecond)
+	}
 	require.Less(t, hung.state.Position.LSN, getPosition(s.savedLog).LSN)
-	knownbug.Expect(t, "H95", s.stores["ridge"].record.Primary == hung.name, "no other replica takes the stream from the owner")
+	require.True(t, hung.output.Tunnel.IsStalled)
+	successor := s.findMachine(s.stores["ridge"].record.Primary)
+	require.Greater(t, successor.state.Position.LSN, hung.state.Position.LSN)
+	require.False(t, successor.output.Tunnel.IsStalled)
 }
 
 func TestAFollowerReplacesAPrimaryWhoseDiskHangs(t *testing.T) {

@@ -105,8 +105,8 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	policy.IsDryRun, policy.IsMarkerOverdue = n.findOwnerRequest().DryRun, n.isMarkerOverdue()
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
 	policy.RemotePrimary, policy.IsFinalized = n.remoteRecord.Primary, n.isFinalized()
-	policy.Rebuild = n.decideRebuild()
 	policy.OwnerPrimary = n.getBestRoute().Agent
+	policy.Rebuild, policy.IsStalled, policy.PeerPositions = n.decideRebuild(), n.stall.isStalled, n.listPeerPositions()
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp
 	return policy
 }

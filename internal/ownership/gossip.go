@@ -55,7 +55,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Leaving:      n.isLeavingOrSwitchingOver(),
 		Promise:      n.buildPromise(),
 		Recovery:     Recovery{Active: n.unverified != Record{}, Finalized: n.isFinalized()},
-		Disconnected: n.replica.Disconnected,
+		Disconnected: n.replica.Disconnected || n.stall.isStalled,
 		Damaged:      n.replica.Damaged,
 		DiskFull:     n.replica.DiskFull,
 		Restart:      n.replica.Restart,

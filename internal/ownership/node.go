@@ -105,6 +105,7 @@ type Node struct {
 	placement          placementState
 	promotions         promotionState
 	rebuild            rebuildState
+	stall              stallState
 	// upstreamCheckedAt is the last time that nothing spoke against the connection of the follower's primary.
 	upstreamCheckedAt time.Duration
 	// markerCheckedAt is the last time that the owner's primary was not known to wait for a standby.
@@ -218,6 +219,7 @@ func (n *Node) Step(now time.Duration) Output {
 	n.advanceHandoff()
 	n.advanceSwitchover()
 	n.advanceDrain()
+	n.checkStall()
 	n.checkUpstreamConnection()
 	n.checkMarker()
 	n.checkRestartRequest()
@@ -264,6 +266,9 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		Agent: n.config.Agent, Sequence: n.gossip.sequence, SentAt: n.now, Position: n.replica.Position,
 		Grant: n.lease.grant, SavedRank: n.replica.SavedRank, HostLoad: n.placement.hostLoad, Announcement: n.buildAnnouncement(),
+	}
+	if n.config.HasWAL && n.record.Primary == n.config.Agent {
+		status.SitePosition = n.findSitePosition()
 	}
 	if request := n.findRemoteRequest(); request != (HandoffRequest{}) {
 		status.Obstacle = n.describeSaveBlocker(request.Position)

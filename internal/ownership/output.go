@@ -132,6 +132,10 @@ type TunnelPolicy struct {
 	// CanRestart answers RestartRequested.
 	CanRestart bool
 	Rebuild    RebuildDecision
+	// IsStalled is set on a standby that has not advanced for ReplayStallTimeout, although its upstream has.
+	IsStalled bool
+	// PeerPositions are those of the other site and of the local peers.
+	PeerPositions [3]PeerPosition
 }
 
 // ReplicaState is the supervisor's report on the server.

@@ -20,6 +20,8 @@ type Status struct {
 	HostLoad Load `json:"host_load,omitempty"`
 	// SavedRank is ReplicaState.SavedRank.
 	SavedRank domain.Position `json:"saved_rank,omitzero"`
+	// SitePosition is sent by a primary. It is the lowest position of its site's replicas that could replace it.
+	SitePosition domain.Position `json:"site_position,omitzero"`
 	// StandbyLSN and Obstacle are sent by a follower's primary during a handoff. They are the replay
 	// position of its best standby, and what keeps it from confirming a position that it has replayed.
 	StandbyLSN domain.LSN `json:"standby_lsn,omitempty"`
@@ -39,7 +41,7 @@ type Announcement struct {
 	// Ready is set while the sender's server has reached its goal.
 	Ready    bool `json:"ready,omitempty"`
 	Writable bool `json:"writable,omitempty"`
-	// Disconnected is set while the sender fails to connect to its upstream.
+	// Disconnected is set while the sender fails to connect to its upstream, or has not advanced for ReplayStallTimeout.
 	Disconnected bool         `json:"disconnected,omitempty"`
 	DiskFull     bool         `json:"disk_full,omitempty"`
 	Restart      RestartPhase `json:"restart,omitempty"`

@@ -44,7 +44,7 @@ func (f *fixture) startConsumers() consumers {
 func (c consumers) waitForCopies() {
 	c.Helper()
 	for _, server := range c.listServers(lab.North, lab.Ridge) {
-		c.waitForRows(server.DirectURL, listSlotsSQL, "decoder", "siteshift_catalog_horizon", "subscriber")
+		c.waitForRows(server.DirectURL, listSlotsSQL, "decoder", "siteshift_catalog_horizon", "siteshift_wal_retention", "subscriber")
 	}
 	labtest.WaitUntil(c, func() error {
 		for _, server := range c.listServers(lab.North, lab.Ridge) {

@@ -52,6 +52,6 @@ func TestSlotsFollowThePrimaryWithinASite(t *testing.T) {
 	t.Log("the copies of a dropped slot are dropped")
 	f.executeSQL(consumers.subscriberURL, "DROP SUBSCRIPTION subscriber")
 	for _, server := range f.listServers(lab.North, lab.Ridge) {
-		f.waitForRows(server.DirectURL, listSlotsSQL, "decoder", "siteshift_catalog_horizon")
+		f.waitForRows(server.DirectURL, listSlotsSQL, "decoder", "siteshift_catalog_horizon", "siteshift_wal_retention")
 	}
 }

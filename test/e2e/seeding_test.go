@@ -158,13 +158,24 @@ func TestFollowerBeyondTheRetainedWALIsReportedAndReseeded(t *testing.T) {
 		runLabCommand(t, l.Lab, "kill", fmt.Sprintf("ridge-agent-%d", number))
 	}
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(seededDatabase, lab.North)), createTableSQL)
-	// The lab retains 32 segments.
+	var northURLs []string
+	// The lab then retains 32 segments.
+	for _, server := range l.MustGetStatus(t).Processes {
+		if server.Resource == seededDatabase && server.Site == lab.North {
+			waitForStatement(t, server.SocketURL, "ALTER SYSTEM SET max_slot_wal_keep_size = 0")
+			waitForStatement(t, server.SocketURL, "SELECT pg_reload_conf()")
+			northURLs = append(northURLs, server.SocketURL)
+		}
+	}
 	const segmentCount = 36
 	for id := range segmentCount {
 		executeSQL(t, primary, insertSQL, id)
 		executeSQL(t, primary, "SELECT pg_switch_wal()")
 	}
-	executeSQL(t, primary, "CHECKPOINT")
+	executeSQL(t, primary, "CHECKPOINT; CREATE TABLE after_checkpoint ()")
+	for _, url := range northURLs {
+		waitForStatement(t, url, "TABLE after_checkpoint; CHECKPOINT")
+	}
 	for number := 1; number <= 3; number++ {
 		runLabCommand(t, l.Lab, "start", fmt.Sprintf("ridge-agent-%d", number))
 	}

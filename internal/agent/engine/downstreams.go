@@ -30,6 +30,8 @@ type Downstreams struct {
 // Downstream is one served connection.
 type Downstream struct {
 	IsRemote, IsCopy bool
+	// Agent is the name of the receiving agent. It is set before the connection is served.
+	Agent string
 	// isReadReplica is set before the connection is served.
 	isReadReplica bool
 	// IsUrgent, if set, lets the stream be sent in batches while it returns false.

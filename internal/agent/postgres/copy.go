@@ -51,6 +51,7 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 // ServeCopy implements engine.CopySource.
 func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream *engine.Downstream, part engine.CopyPart, monitor engine.CopyMonitor) error {
 	source := seeding.Source{DataDirectory: e.DataDirectory, Server: copiedServer{engine: e, isRemote: downstream.IsRemote}}
+	source.Server, monitor = e.retainForCopy(source.Server, monitor, downstream, part)
 	return source.ServeCopy(ctx, connection, part, monitor)
 }
 

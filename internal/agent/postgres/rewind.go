@@ -73,7 +73,8 @@ func (e *Engine) rewindToUpstream(ctx context.Context, upstream engine.Upstream,
 		return err
 	}
 	// pg_rewind would run this crash recovery without wal_keep_size, and so remove WAL that it needs.
-	arguments := append(append([]string{"--single"}, e.Configuration.BuildServerArguments()...), instance.AdminDatabase)
+	arguments := e.Configuration.BuildServerArguments()
+	arguments = slices.Concat([]string{"--single"}, arguments, e.getSlotArguments(arguments), []string{instance.AdminDatabase})
 	if err := e.Process.RunTool(ctx, e.GetToolPath("postgres"), arguments...); err != nil {
 		return err
 	}

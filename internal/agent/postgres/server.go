@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/agent/postgres/replication"
+	"siteshift.example/siteshift/internal/agent/postgres/retention"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
@@ -52,6 +54,9 @@ type Engine struct {
 	histories pgdata.HistoryCache
 	barrier   *barrier.Barrier
 	streams   *replication.Streams
+	Retention *retention.Manager
+	// FetchSegment, if set, is tried before a copy for missing WAL.
+	FetchSegment SegmentFetcher
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.
 	lastMarkerLSN atomic.Uint64
 	// isRewound is set from the end of a rewind until the server is consistent.
@@ -90,6 +95,8 @@ type Engine struct {
 	lastReplayedLSN uint64
 	// isReplayStalled is set if the last stream has ended for that reason.
 	isReplayStalled bool
+	// isReceiverOverdue is set from a timeout of acceptReceiver until a WAL receiver connects.
+	isReceiverOverdue bool
 	// source and isRebuildAllowed belong to one call of Follow.
 	source           repair.Upstream
 	isRebuildAllowed bool
@@ -111,8 +118,12 @@ func New(config engine.Config) (*Engine, error) {
 	e.Direct = &direct.Server{Instance: server, Access: e.Access}
 	e.barrier = e.createBarrier()
 	server.OnFindServer, server.OnDisconnect = e.Configuration.InvalidateCache, e.barrier.Disconnect
+	if e.Retention, err = retention.NewManager(server, e.readProgressWithHistory); err != nil {
+		slog.Warn("no WAL is retained for the replicas that are absent now", "resource", e.Resource.Name, "error", err)
+	}
 	e.streams = &replication.Streams{
-		Downstreams: e.Downstreams, OpenLog: e.OpenLog, ReadProgress: e.ReadProgress, CheckTimeline: e.checkTimeline,
+		ObserveReadReplica: e.Retention.ObserveReader,
+		Downstreams:        e.Downstreams, OpenLog: e.OpenLog, ReadProgress: e.ReadProgress, CheckTimeline: e.checkTimeline,
 		OnStart: func() {
 			e.confirmTimeline()
 			e.summarizeForks()
@@ -214,7 +225,8 @@ func (e *Engine) startServer() error {
 		// A start on a full disk says nothing about the data, even if space is freed a moment later.
 		e.failedStartCount.Store(0)
 	}
-	return e.Process.Start(e.GetToolPath("postgres"), append(e.Configuration.BuildServerArguments(), e.Configuration.GetLimitArguments()...))
+	arguments := e.Configuration.BuildServerArguments()
+	return e.Process.Start(e.GetToolPath("postgres"), slices.Concat(arguments, e.Configuration.GetLimitArguments(), e.getSlotArguments(arguments)))
 }
 
 func (e *Engine) listenOnSocket(port string) (*net.UnixListener, error) {

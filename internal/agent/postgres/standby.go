@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -67,14 +68,17 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.startStandby(); err != nil {
 		return e.copyIfUnrepeatable(ctx, upstream, err)
 	}
-	upstream.ReportStreaming(description.Position)
+	reportStreaming := sync.OnceFunc(func() { upstream.ReportStreaming(description.Position) })
+	if !e.isReceiverOverdue {
+		reportStreaming()
+	}
 	err = runWatched(ctx, func(ctx context.Context) error {
 		return e.Slots.RunUntilStaged(ctx, func(ctx context.Context) error {
-			return e.streamWAL(ctx, connection, isAwaited)
+			return e.streamWAL(ctx, connection, isAwaited, reportStreaming)
 		}, e.KillServer)
 	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) },
 		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases)
-	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) {
+	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) || errors.Is(err, errNeedsRestart) {
 		e.KillServer()
 	}
 	e.isReplayStalled = errors.Is(err, engine.ErrReplayStalled)
@@ -227,6 +231,10 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	case repair.Rewind:
 		return true, e.rewindToUpstream(ctx, upstream, description)
 	case repair.CopyForMissingWAL:
+		if e.fetchMissingWAL(ctx, logEnd) {
+			e.missingWALCount = 0
+			return true, nil
+		}
 		// If that WAL is damaged, the upstream cannot recover from a crash before its next checkpoint, and needs this replica's data.
 		if !source.IsRemote {
 			if err := upstream.RunCheckpoint(ctx); err != nil {

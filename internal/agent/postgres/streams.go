@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -14,7 +13,6 @@ import (
 )
 
 const (
-	postmasterWakeInterval      = 250 * time.Millisecond
 	consumerTerminationTimeout  = 5 * time.Second
 	consumerTerminationInterval = 5 * time.Millisecond
 )
@@ -52,40 +50,5 @@ func (e *Engine) terminateNewestConsumer(ctx context.Context) {
 	}
 	for err == nil && clock.Sleep(ctx, consumerTerminationInterval) == nil {
 		_, err = e.Pool.Exec(ctx, "SELECT pg_terminate_backend(pid) "+consumers+" AND backend_start > $1", startTime)
-	}
-}
-
-// streamWAL relays the WAL receiver's next connection to the upstream. With isAwaited, it fails if the replay stalls
-// before it asks for WAL.
-func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, isAwaited bool) error {
-	var watches []func(context.Context) error
-	if isAwaited {
-		watches = append(watches, e.watchReplay)
-	}
-	var receiver net.Conn
-	err := runWatched(ctx, func(ctx context.Context) (err error) {
-		receiver, err = e.acceptReceiver(ctx)
-		return err
-	}, watches...)
-	if err != nil {
-		return err
-	}
-	e.stallCount.Store(0)
-	return e.streams.Receive(ctx, e.barrier.GetLoop(), receiver, upstream)
-}
-
-// acceptReceiver waits for the WAL receiver to connect. The postmaster of PostgreSQL 15 can miss the
-// request to start one, and then does so only 15 s later, unless a new connection wakes it.
-func (e *Engine) acceptReceiver(ctx context.Context) (net.Conn, error) {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, postmasterWakeInterval)
-		receiver, err := engine.AcceptConnection(attemptContext, e.streamListener)
-		cancel()
-		if ctx.Err() != nil || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return receiver, err
-		}
-		if connection, err := e.DialSocket(ctx); err == nil {
-			_ = connection.Close()
-		}
 	}
 }

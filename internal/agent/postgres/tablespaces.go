@@ -18,7 +18,8 @@ const tablespaceCheckInterval = 500 * time.Millisecond
 // WatchCommits implements engine.CommitWatcher. A primary that loses a tablespace fails too, since its standbys have the files.
 func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
 	watchFlush := func(ctx context.Context) error { return e.Instance.WatchCommits(ctx, timeout) }
-	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }, e.watchRelationFiles, e.watchInheritedFileCopy)
+	return runWatched(ctx, watchFlush, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }, e.watchRelationFiles, e.watchInheritedFileCopy,
+		e.Retention.ThrottleWriters)
 }
 
 // watchTablespaces fails once the replica has lost the files of a tablespace.

@@ -83,6 +83,7 @@ type Maintainer struct {
 func New(config Config) *Maintainer {
 	m := &Maintainer{Config: config}
 	m.warmer = &prewarm.Warmer{ListBuffers: m.Server.ListBuffers, LoadBlocks: m.loadBlocksAtTarget}
+	m.Server.FetchSegment = m.fetchRemovedSegment
 	m.getMirror = sync.OnceValue(m.newMirror)
 	m.Server.Pages = m.newPageChecker()
 	return m
@@ -142,6 +143,7 @@ func (m *Maintainer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.checkPages(ctx) })
+	tasks.Go(func() { m.retainWAL(ctx) })
 	var taskGoal ownership.Goal
 	var lastEpoch domain.Epoch
 	cancelTasks := context.CancelFunc(func() {})

@@ -79,8 +79,14 @@ func ReadSegmentSystemID(path string) uint64 {
 	}
 	defer file.Close()
 	var header [firstPageHeaderSize]byte
+	size, _ := io.ReadFull(file, header[:])
+	return ParseSegmentSystemID(header[:size])
+}
+
+// ParseSegmentSystemID is ReadSegmentSystemID for the first bytes of a file.
+func ParseSegmentSystemID(header []byte) uint64 {
 	// The header ends with the page size, which a damaged one lacks.
-	if _, err := io.ReadFull(file, header[:]); err != nil || binary.NativeEndian.Uint32(header[firstPageHeaderSize-4:]) != PageSize {
+	if len(header) < firstPageHeaderSize || binary.NativeEndian.Uint32(header[firstPageHeaderSize-4:]) != PageSize {
 		return 0
 	}
 	return binary.NativeEndian.Uint64(header[pageHeaderSize:])

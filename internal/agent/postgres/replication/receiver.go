@@ -76,6 +76,7 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	if isWriteReport(messageType, prefix) {
 		return errOmitMessage
 	}
+	s.streams.MessageCount.Add(1)
 	if isFeedback(messageType, prefix) {
 		s.streams.ReplayLSN.Store(uint64(getReplayLSN(prefix)))
 		flushed := domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)}

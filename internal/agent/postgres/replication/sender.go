@@ -37,6 +37,8 @@ type outboundStream struct {
 	registry   *engine.Downstreams
 	// checkTimeline is Streams.CheckTimeline.
 	checkTimeline func() error
+	// observeReadReplica is Streams.ObserveReadReplica.
+	observeReadReplica func(agent string, position domain.Position)
 	// tails holds a segmentTail that the stream has not looked at yet.
 	tails       chan segmentTail
 	isStreaming atomic.Bool
@@ -86,6 +88,9 @@ func isWriteReport(messageType byte, body []byte) bool {
 // WAL to the other site and to read replicas only once it is on a majority here, so that no election can strand it.
 func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net.Conn, server *net.UnixConn, downstream *engine.Downstream) error {
 	stream := &outboundStream{downstream: downstream, registry: s.Downstreams, checkTimeline: s.CheckTimeline, tails: make(chan segmentTail, 1)}
+	if !downstream.IsVoter() && !downstream.IsRemote {
+		stream.observeReadReplica = s.ObserveReadReplica
+	}
 	toServer := direction{forwardMessages(true, stream.inspectFeedback), inspectCopyData(ctx, stream.inspectFeedback), new(sync.Mutex)}
 	toClient := direction{stream.forwardReplies, stream.admitSteadyReplyLocked, &stream.mutex}
 	// The tools that copy a replica require a contiguous stream.
@@ -136,6 +141,9 @@ func (s *outboundStream) inspectFeedback(_ context.Context, messageType byte, pr
 		// A standby first reports its own replay position, which may lie on an abandoned branch.
 		s.downstream.Acknowledge(min(getFlushLSN(prefix), domain.LSN(s.sentLSN.Load())))
 		s.downstream.ReportReplay(getReplayLSN(prefix))
+		if s.observeReadReplica != nil {
+			s.observeReadReplica(s.downstream.Agent, domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)})
+		}
 		if finalLSN := domain.LSN(s.finalLSN.Load()); finalLSN != 0 && getFlushLSN(prefix) >= finalLSN {
 			return errLongPadding
 		}

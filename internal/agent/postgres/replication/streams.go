@@ -21,6 +21,10 @@ type Streams struct {
 	Downstreams  *engine.Downstreams
 	OpenLog      func() (pgdata.Log, error)
 	ReadProgress func(context.Context) (engine.Progress, error)
+	// MessageCount counts the messages of the server's WAL receivers.
+	MessageCount atomic.Uint64
+	// ObserveReadReplica takes each position that a read replica has flushed.
+	ObserveReadReplica func(agent string, position domain.Position)
 	// OnStart is called when the WAL receiver asks for a timeline, whose history file it then has.
 	OnStart func()
 	// CheckTimeline, if set, returns an error while no downstream may learn of the server's newest timeline.

@@ -6,9 +6,12 @@ import (
 	"os"
 )
 
-// RemoveManagedSlots removes what nothing would advance after a detach: the horizon slot, and a standby's copies.
+// RetentionSlotName is the physical slot of package retention.
+const RetentionSlotName = "siteshift_wal_retention"
+
+// RemoveManagedSlots removes what nothing would advance after a detach: the agent's physical slots, and a standby's copies.
 func (s *Server) RemoveManagedSlots(ctx context.Context, isPrimary, isRunning bool) (err error) {
-	names := []string{HorizonSlotName}
+	names := []string{HorizonSlotName, RetentionSlotName}
 	if !isPrimary {
 		names = append(names, s.listReplicatedNames()...)
 	}

@@ -1,0 +1,170 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/lag"
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/repair"
+	"siteshift.example/siteshift/internal/agent/postgres/slots"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/durable"
+)
+
+// checkpointRetryDelay separates the checkpoints that remove nothing, because another slot or the archiver needs the WAL.
+const checkpointRetryDelay = 5 * time.Minute
+
+// Manager retains the WAL of one server.
+type Manager struct {
+	server        *instance.Instance
+	readProgress  func(context.Context) (engine.Progress, pgdata.History, error)
+	readDiskSpace func(path string) (durable.DiskSpace, error)
+	statePath     string
+	status        atomic.Pointer[api.WALRetention]
+	slotLimit     atomic.Uint64
+	isThrottling  atomic.Bool
+
+	mutex   sync.Mutex
+	readers map[string]domain.Position
+
+	// AdvanceSlot owns the remaining fields.
+	storedNames string
+	writeRate   lag.Tracker
+	// checkpointedLSN was the start of the oldest segment at checkpointedAt.
+	checkpointedLSN domain.LSN
+	checkpointedAt  time.Time
+}
+
+// NewManager starts no work.
+func NewManager(server *instance.Instance, readProgress func(context.Context) (engine.Progress, pgdata.History, error)) (*Manager, error) {
+	m := &Manager{
+		server: server, readProgress: readProgress, readDiskSpace: durable.ReadDiskSpace, readers: map[string]domain.Position{},
+		statePath: filepath.Join(server.Agent.StateDirectory, server.Resource.Name+".wal-readers"),
+	}
+	return m, m.loadReaders()
+}
+
+// GetStatus returns the result of the last AdvanceSlot, or nil.
+func (m *Manager) GetStatus() *api.WALRetention { return m.status.Load() }
+
+// AdvanceSlot releases the WAL that no reader needs, or that the disk cannot hold. isCurrent rejects the readers that are gone for good.
+func (m *Manager) AdvanceSlot(ctx context.Context, isCurrent func(reader string) bool) error {
+	var status *api.WALRetention
+	defer func() { m.status.Store(status) }()
+	progress, history, err := m.readProgress(ctx)
+	if err != nil || progress.RefusesConnections {
+		return err
+	}
+	slotLSN, keepSize, err := m.ensureSlot(ctx)
+	if err != nil {
+		if errors.Is(err, errNoFreeSlot) {
+			status = &api.WALRetention{Blocker: err.Error()}
+		}
+		return err
+	}
+	o, err := m.observeLog(progress)
+	if err != nil {
+		return err
+	}
+	o.readers = m.listReaders(isCurrent, repair.Upstream{Position: progress.Position, History: history}, slotLSN)
+	result := computePlan(o)
+	status = m.buildStatus(o, result)
+	// The call also resets idle_replication_slot_timeout.
+	if _, err := m.server.Pool.Exec(ctx, "SELECT pg_replication_slot_advance($1, $2::text::pg_lsn)", slots.RetentionSlotName, max(result.restartLSN, slotLSN).String()); err != nil {
+		return err
+	}
+	if o.disk.FreeSize < getReserveSize(o.disk) && o.oldestLSN+getReleaseSize(o.disk) <= min(result.restartLSN, subtractClamped(o.endLSN, keepSize)) {
+		m.requestCheckpoint(ctx, o.oldestLSN)
+	}
+	return m.storeReaders(o.readers)
+}
+
+// getReleaseSize returns the removable WAL that justifies a checkpoint.
+func getReleaseSize(disk durable.DiskSpace) domain.LSN {
+	return domain.LSN(max(disk.FreeSize/4, maxUnsavedSize))
+}
+
+var errNoFreeSlot = errors.New("only wal_keep_size retains WAL until a replication slot is free, or the server has restarted")
+
+// ensureSlot creates the slot, or replaces an invalidated one. It returns its restart_lsn, and wal_keep_size.
+func (m *Manager) ensureSlot(ctx context.Context) (slotLSN, keepSize domain.LSN, err error) {
+	const query = `SELECT coalesce((SELECT restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'), 0)::int8,
+		pg_size_bytes(current_setting('wal_keep_size')), pg_size_bytes(current_setting('max_slot_wal_keep_size')),
+		(SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $1) < current_setting('max_replication_slots')::int`
+	const createQuery = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true)`
+	var maxSlotSize int64
+	var hasFreeSlot bool
+	pool := m.server.Pool
+	if err := pool.QueryRow(ctx, query, slots.RetentionSlotName).Scan(&slotLSN, &keepSize, &maxSlotSize, &hasFreeSlot); err != nil {
+		return 0, 0, err
+	}
+	if m.slotLimit.Store(0); maxSlotSize >= 0 {
+		m.slotLimit.Store(max(uint64(maxSlotSize), uint64(keepSize), maxUnsavedSize))
+	}
+	if slotLSN != 0 {
+		return slotLSN, keepSize, nil
+	} else if !hasFreeSlot {
+		return 0, 0, errNoFreeSlot
+	}
+	m.forgetPositions()
+	_, err = pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", slots.RetentionSlotName)
+	if err == nil {
+		err = pool.QueryRow(ctx, createQuery, slots.RetentionSlotName).Scan(&slotLSN)
+	}
+	return slotLSN, keepSize, err
+}
+
+func (m *Manager) observeLog(progress engine.Progress) (observation, error) {
+	log, err := m.server.OpenLog()
+	if err != nil {
+		return observation{}, err
+	}
+	segments, listErr := log.ListSegments()
+	disk, err := m.readDiskSpace(log.Directory)
+	o := observation{
+		endLSN: progress.Position.LSN, savedLSN: progress.MajorityLSN, oldestLSN: progress.Position.LSN,
+		segmentSize: log.SegmentSize, slotLimit: domain.LSN(m.slotLimit.Load()), disk: disk,
+	}
+	if progress.IsStandby {
+		o.savedLSN = o.endLSN
+	}
+	for _, segment := range segments {
+		o.oldestLSN = min(o.oldestLSN, segment.Start)
+	}
+	return o, errors.Join(listErr, err)
+}
+
+func (m *Manager) buildStatus(o observation, result plan) *api.WALRetention {
+	const maxRemainingTime = 365 * 24 * time.Hour
+	m.writeRate.ObservePrimary(time.Now(), o.endLSN)
+	m.writeRate.ObserveReplay(o.endLSN)
+	status := &api.WALRetention{
+		Reader: result.reader, RetainedBytes: uint64(o.endLSN - result.readerLSN), RemainingBytes: uint64(result.remainingSize),
+	}
+	byteRate := max(float64(m.writeRate.ComputeWriteRate(time.Now()))/8, 1)
+	status.RemainingTime = time.Duration(min(float64(result.remainingSize)/byteRate, maxRemainingTime.Seconds())) * time.Second
+	if m.isThrottling.Load() {
+		status.Blocker = fmt.Sprintf("writers are throttled until a standby has flushed %d MiB more", subtractClamped(o.endLSN, o.savedLSN)>>20)
+	}
+	return status
+}
+
+// requestCheckpoint removes released WAL. The checkpoint goes on after ctx has ended.
+func (m *Manager) requestCheckpoint(ctx context.Context, oldestLSN domain.LSN) {
+	if oldestLSN == m.checkpointedLSN && time.Since(m.checkpointedAt) < checkpointRetryDelay {
+		return
+	}
+	m.checkpointedLSN, m.checkpointedAt = oldestLSN, time.Now()
+	slog.Warn("requesting a checkpoint to remove WAL, since its disk is short of space", "resource", m.server.Resource.Name)
+	_, _ = m.server.Pool.Exec(ctx, "CHECKPOINT")
+}

@@ -1,0 +1,63 @@
+package ownership
+
+import (
+	"cmp"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// ReplayStallTimeout is how long a standby's position may stand still while its upstream's advances.
+const ReplayStallTimeout = 10 * time.Second
+
+// PeerPosition is the position from which a peer needs the log. It is zero if the peer has not reported one.
+type PeerPosition struct {
+	// Agent is "" for the other site.
+	Agent    string
+	Position domain.Position
+}
+
+// stallState holds the positions of a standby and its upstream at startedAt.
+type stallState struct {
+	position, upstreamPosition domain.Position
+	startedAt                  time.Duration
+	isStalled                  bool
+}
+
+// checkStall times a standby that does not advance. An idle primary's position may lie inside a record, which no standby
+// can replay, so the upstream must have advanced meanwhile, or be waiting for a position in a handoff.
+func (n *Node) checkStall() {
+	position, upstream := n.replica.Position, n.peers[n.goal.Upstream]
+	isBehind := n.config.HasWAL && n.goal.Mode == ModeFollow && position != domain.Position{} && n.replica.Rebuild.Phase != RebuildRequested &&
+		n.now-upstream.receivedAt < 3*remoteHeartbeatInterval && upstream.Position.Compare(position) > 0
+	if !isBehind || position != n.stall.position {
+		n.stall = stallState{position: position, upstreamPosition: upstream.Position, startedAt: n.now}
+		return
+	}
+	if n.stall.upstreamPosition.Compare(position) <= 0 {
+		n.stall.upstreamPosition = upstream.Position
+	}
+	isAwaited := upstream.Position != n.stall.upstreamPosition || upstream.Request.Position.Compare(position) > 0
+	n.stall.isStalled = n.stall.isStalled || isAwaited && n.now-n.stall.startedAt >= ReplayStallTimeout
+}
+
+// findSitePosition returns the lowest position of the site's replicas that are heard and keep their data.
+func (n *Node) findSitePosition() domain.Position {
+	lowest := n.replica.Position
+	for _, agent := range n.config.LocalPeers {
+		peer := n.peers[agent]
+		if n.now-peer.receivedAt < LeaseDuration && peer.Ready && peer.Rebuild.Phase == "" && peer.Position.Compare(lowest) < 0 {
+			lowest = peer.Position
+		}
+	}
+	return lowest
+}
+
+func (n *Node) listPeerPositions() (positions [3]PeerPosition) {
+	remote := n.peers[n.remoteRecord.Primary]
+	positions[0].Position = cmp.Or(remote.SitePosition, remote.Position)
+	for index, agent := range n.config.LocalPeers[:min(len(n.config.LocalPeers), len(positions)-1)] {
+		positions[index+1] = PeerPosition{Agent: agent, Position: n.peers[agent].Position}
+	}
+	return positions
+}
