@@ -15,7 +15,8 @@
 **Limits.** A proxy that has never seen an operation at the source, as after a restart at weight 100, times its bodies of unknown length to the head.
 A long poll that delays its head counts as before, at both sites.
 
-**Cost.** Two clock readings for each read, one `ioctl` for each splice, and up to 513 profiles for each called service.
+**Cost.** Two clock readings for each read, one `ioctl` for each splice, and up to 513 profiles for each called service. Downloads of 1 MiB fell from 5,020 (4,347 to 5,211) to
+4,249 (4,015 to 4,567) per CPU-second, in five alternating runs against cc449ca. Small requests, which also pay for S24 and D84, went from 29,382 (27,332 to 32,040) to 27,805 (25,216 to 35,000).
 
 **Correction.** At first, all operations beyond 256 shared one profile, and `?wait=1` shared that of its path. A model's test with word slugs and 7% streams passed a
 late target. A profile now includes the query's keys and the media type, and the overflow is divided by the first segment.

@@ -14,5 +14,16 @@
 
 `insecure_skip_verify` exists for self-signed instances, which would otherwise have to stay in cleartext.
 
+**Measured** with `bench/http -transport tls`: one core, loopback, 1,800 services, P-256 and X25519, no resumption, HAProxy 2.6 with OpenSSL 3.0, three alternating runs of 1 s on a busy host.
+
+| Requests per CPU-second | siteshift | HAProxy |
+|---|---|---|
+| 64 busy connections | 18,767 to 20,378 | 16,562 to 24,127 |
+| A handshake for each request | 1,355 to 1,510 | 510 to 600 |
+| Uploads of 1 MiB | 597 to 672 | 564 to 693 |
+| Unary gRPC | 11,677 to 12,821 | 22,544 to 23,231 |
+
+gRPC is the worst gap, and most of it is not TLS: cleartext gRPC reached 14,570 on that host. Replacing two goroutines of each call with timers gave 11,401 against 10,943, within the noise.
+
 **Not built.** Several certificates on one listener, optional client certificates, verifying an instance by a URI name, and closing open connections when
 their certificate expires or is revoked. With TLS, bodies are copied instead of spliced.

@@ -14,6 +14,17 @@
 | Draining | Close; FIN to the client first; FIN to the instance first | To the instance. A request that races with the drain is then never run, whereas otherwise it would run and lose its reply. A one-way sender loses what it writes in that instant. |
 | Copying | `splice`; buffers | Buffers of 2 KiB, and 128 KiB while busy. The drain and the analysis need the time of each read, and the socket that failed. |
 
+**Measured** with `bench/http -transport tcp`: one core, loopback, HAProxy 2.6 with its defaults, three alternating runs of 1 s on a busy host.
+
+| Requests per CPU-second | siteshift | HAProxy |
+|---|---|---|
+| 64 busy connections | 59,082 to 64,558 | 61,314 to 63,549 |
+| Downloads of 1 MiB | 3,151 to 3,305 | 1,667 to 2,021 |
+| A connection for each request | 9,184 to 10,144 | 20,057 to 20,569 |
+
+New connections are the worst gap. The guess was stack growth and the goroutine that counts residual traffic: removing both gave 9,488 against 9,043, within the noise. In a profile, no
+function of the proxy stands out: about half is system calls, and a quarter is the dial.
+
 **Not built.** The PROXY protocol, and terminating TLS on a service's own listener.
 
 ## Calls without a session

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -46,8 +47,10 @@ type client struct {
 	workload
 	address  string
 	services *rand.Zipf
+	config   *tls.Config
 	// channel is shared between clients, and is nil unless the workload uses gRPC.
 	channel      *grpc.ClientConn
+	socket       *net.TCPConn
 	connection   net.Conn
 	reader       bufio.Reader
 	head         []byte
@@ -72,8 +75,11 @@ func (c *client) sendRequest(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.connection = connection
-		c.reader.Reset(connection)
+		c.socket, c.connection = connection.(*net.TCPConn), connection
+		if c.config != nil {
+			c.connection = tls.Client(connection, c.config)
+		}
+		c.reader.Reset(c.connection)
 	}
 	if c.reconnects {
 		defer c.closeConnection()
@@ -128,7 +134,7 @@ func (c *client) callGRPC(ctx context.Context, message []byte) error {
 func (c *client) closeConnection() {
 	if c.connection != nil {
 		// A reset leaves no port in TIME_WAIT.
-		_ = c.connection.(*net.TCPConn).SetLinger(0)
+		_ = c.socket.SetLinger(0)
 		_ = c.connection.Close()
 		c.connection = nil
 	}

@@ -87,7 +87,7 @@ func buildSnapshot(inv *inventory.Inventory) api.Snapshot {
 	snapshot := api.Snapshot{
 		RoutingVersion: 1, Plan: plan, Weights: map[string]domain.Weight{}, Routes: map[string]domain.Route{}, Instances: map[string][]string{},
 	}
-	for index, service := range inv.Services {
+	for index, service := range inv.Services[:serviceCount] {
 		batch := &plan.Batches[index%batchCount]
 		batch.Name, batch.Members = fmt.Sprint("batch-", index%batchCount), append(batch.Members, service.Name)
 		snapshot.Weights[batch.Name], snapshot.Instances[service.Name] = weight, service.Instances[sourceSite]
@@ -97,6 +97,9 @@ func buildSnapshot(inv *inventory.Inventory) api.Snapshot {
 			plan.Affinity = append(plan.Affinity, domain.AffinityRule{Service: service.Name, Operation: "POST /checkout/{id}", Store: resource.Name})
 			snapshot.Routes[resource.Name] = domain.Route{Epoch: 1, Site: sourceSite, Agent: resource.Replicas[0].Agent}
 		}
+	}
+	if _, found := inv.FindService(remoteService); found {
+		plan.Batches, snapshot.Weights[remoteService] = append(plan.Batches, domain.Batch{Name: remoteService, Members: []string{remoteService}}), 100
 	}
 	return snapshot
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -27,16 +28,18 @@ const (
 // host holds the benchmark's addresses, files, cores and child processes.
 type host struct {
 	directory string
-	loopback  toolchain.LoopbackRange
-	claim     net.Listener
-	portCount int
+	// certificatePath is empty unless transport is transportTLS.
+	transport, certificatePath string
+	loopback                   toolchain.LoopbackRange
+	claim                      net.Listener
+	portCount                  int
 	// proxyCores and otherCores are disjoint.
 	proxyCores, otherCores []string
 	children               []*exec.Cmd
 }
 
 // newHost confines this process to the cores that the proxies do not get.
-func newHost(proxyCoreCount int) (h *host, err error) {
+func newHost(proxyCoreCount int, transport string) (h *host, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -50,7 +53,7 @@ func newHost(proxyCoreCount int) (h *host, err error) {
 	if proxyCoreCount < 1 || proxyCoreCount >= len(cores) {
 		return nil, fmt.Errorf("-proxy-cores is %d, expected 1 to %d", proxyCoreCount, len(cores)-1)
 	}
-	h = &host{proxyCores: cores[:proxyCoreCount], otherCores: cores[proxyCoreCount:]}
+	h = &host{transport: transport, proxyCores: cores[:proxyCoreCount], otherCores: cores[proxyCoreCount:]}
 	if output, err := exec.Command("taskset", "-acp", strings.Join(h.otherCores, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("taskset: %w: %s", err, output)
 	}
@@ -59,6 +62,10 @@ func newHost(proxyCoreCount int) (h *host, err error) {
 		return nil, err
 	}
 	h.directory, err = os.MkdirTemp("", "siteshift-http-")
+	if err == nil && transport == transportTLS {
+		h.certificatePath = filepath.Join(h.directory, "certificate.pem")
+		err = writeCertificate(h.certificatePath)
+	}
 	return h, err
 }
 

@@ -17,9 +17,9 @@ import (
 )
 
 type options struct {
-	executables, systems, workloads string
-	proxyCoreCount, runCount        int
-	duration                        time.Duration
+	executables, systems, workloads, transport string
+	proxyCoreCount, runCount                   int
+	duration                                   time.Duration
 }
 
 func main() {
@@ -30,12 +30,14 @@ func main() {
 	flag.IntVar(&o.proxyCoreCount, "proxy-cores", 1, "cores of the proxy; the clients and instances get the others")
 	flag.IntVar(&o.runCount, "runs", 3, "alternating runs of each system")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "duration of one run")
+	flag.StringVar(&o.transport, "transport", transportHTTP, "http, tls for mutual TLS on both sides, or tcp")
+	certificatePath := flag.String("certificate", "", "the TLS file of a child process")
 	role := flag.String("role", "", "run as a child process of the benchmark")
 	flag.Parse()
 
 	var err error
 	if *role != "" {
-		err = serveRole(*role, flag.Args())
+		err = serveRole(*role, *certificatePath, flag.Args())
 	} else {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		err = runBenchmark(ctx, o)
@@ -73,12 +75,20 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if o.runCount < 1 || o.duration <= 0 {
 		return fmt.Errorf("-runs is %d and -duration is %s, expected positive values", o.runCount, o.duration)
 	}
-	host, err := newHost(o.proxyCoreCount)
+	if !slices.Contains([]string{transportHTTP, transportTLS, transportTCP}, o.transport) {
+		return fmt.Errorf("-transport is %q, expected http, tls or tcp", o.transport)
+	}
+	peers := slices.DeleteFunc(splitList(o.systems), func(name string) bool { return name == reverseProxyRole && o.transport != transportHTTP })
+	host, err := newHost(o.proxyCoreCount, o.transport)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, host.close()) }()
-	systems, err := host.startSystems(ctx, splitList(o.systems), splitList(o.executables))
+	config, err := loadTLSConfig(host.certificatePath)
+	if err != nil {
+		return err
+	}
+	systems, err := host.startSystems(ctx, peers, splitList(o.executables))
 	if err != nil {
 		return err
 	}
@@ -91,7 +101,7 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 				if w.crossesSites && !s.isSiteshift {
 					continue
 				}
-				measured, err := w.measure(ctx, s, o.duration)
+				measured, err := w.measure(ctx, s, config, o.duration)
 				if err != nil {
 					return fmt.Errorf("workload %s through %s: %w", w.name, s.name, err)
 				}

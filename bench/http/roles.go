@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -25,26 +26,34 @@ const copyBufferSize = 32 << 10
 
 // serveRole serves until the process is killed. An instance listens on all of addresses. A proxy
 // listens on the first, and forwards to the others.
-func serveRole(role string, addresses []string) error {
+func serveRole(role, certificatePath string, addresses []string) error {
+	config, err := loadTLSConfig(certificatePath)
+	if err != nil {
+		return err
+	}
 	switch role {
 	case instanceRole:
 		failures := make(chan error)
 		for _, address := range addresses {
-			go func() { failures <- serveHTTP(address, http.HandlerFunc(serveInstanceRequest)) }()
+			go func() { failures <- serveHTTP(address, config, http.HandlerFunc(serveInstanceRequest)) }()
 		}
 		return <-failures
 	case relayRole:
 		return serveRelay(addresses[0], addresses[1])
 	case reverseProxyRole:
-		return serveHTTP(addresses[0], newReverseProxy(addresses[1:]))
+		return serveHTTP(addresses[0], nil, newReverseProxy(addresses[1:]))
 	default:
 		return fmt.Errorf("-role is %q, expected %s, %s or %s", role, instanceRole, relayRole, reverseProxyRole)
 	}
 }
 
-func serveHTTP(address string, handler http.Handler) error {
-	server := &http.Server{Addr: address, Handler: handler, Protocols: &http.Protocols{}}
+func serveHTTP(address string, config *tls.Config, handler http.Handler) error {
+	server := &http.Server{Addr: address, Handler: handler, TLSConfig: config.Clone(), Protocols: &http.Protocols{}}
 	server.Protocols.SetHTTP1(true)
+	if config != nil {
+		server.Protocols.SetHTTP2(true)
+		return server.ListenAndServeTLS("", "")
+	}
 	server.Protocols.SetUnencryptedHTTP2(true)
 	return server.ListenAndServe()
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -19,6 +20,8 @@ const (
 // system is one way from the clients to the instances.
 type system struct {
 	name, address string
+	// crossingAddress takes the calls for the other site.
+	crossingAddress string
 	// processIDs are the processes whose CPU time counts. The clients connect to the first.
 	processIDs  []int
 	isSiteshift bool
@@ -49,7 +52,7 @@ func (h *host) startRole(ctx context.Context, cores []string, role string, addre
 	if err != nil {
 		return 0, err
 	}
-	return h.startChild(ctx, cores, addresses[0], append([]string{executable, "-role", role}, addresses...)...)
+	return h.startChild(ctx, cores, addresses[0], append([]string{executable, "-role", role, "-certificate", h.certificatePath}, addresses...)...)
 }
 
 func (h *host) startPeer(ctx context.Context, name string, instances []string) (peer system, err error) {
@@ -77,10 +80,49 @@ defaults
   timeout client 20m
   timeout server 20m
 frontend egress
-  bind %s
+  bind %s %s
   use_backend grpc if { req.hdr(content-type) -m beg application/grpc }
   use_backend %%[req.hdr(host),lower]
 `
+
+const haproxyTCPConfig = `global
+  maxconn 2000
+  nbthread %d
+defaults
+  mode tcp
+  timeout connect 1s
+  timeout client 20m
+  timeout server 20m
+frontend egress
+  bind %s
+  default_backend ` + localService + "\n"
+
+func (h *host) buildHAProxyConfig(address string, instances []string) string {
+	var config strings.Builder
+	addBackend := func(name, serverOptions string) {
+		fmt.Fprintln(&config, "backend", name)
+		for index, instance := range instances {
+			fmt.Fprintf(&config, "  server instance-%d %s %s\n", index, instance, serverOptions)
+		}
+	}
+	if h.transport == transportTCP {
+		fmt.Fprintf(&config, haproxyTCPConfig, len(h.proxyCores), address)
+		addBackend(localService, "")
+		return config.String()
+	}
+	bindOptions, serverOptions, grpcOptions := "", "", "proto h2"
+	if h.transport == transportTLS {
+		common := fmt.Sprintf("ssl crt %s ca-file %[1]s verify required", h.certificatePath)
+		bindOptions, serverOptions = common+" alpn h2,http/1.1", common+" verifyhost "+serverName
+		grpcOptions = serverOptions + " alpn h2"
+	}
+	fmt.Fprintf(&config, haproxyConfig, len(h.proxyCores), address, bindOptions)
+	addBackend("grpc", grpcOptions)
+	for index := range serviceCount {
+		addBackend(formatServiceName(index), serverOptions)
+	}
+	return config.String()
+}
 
 func (h *host) startHAProxy(ctx context.Context, address string, instances []string) (processID int, err error) {
 	executable, err := exec.LookPath(haproxyName)
@@ -89,20 +131,8 @@ func (h *host) startHAProxy(ctx context.Context, address string, instances []str
 			return 0, fmt.Errorf("%w: run `scripts/install-tools haproxy`", err)
 		}
 	}
-	var config strings.Builder
-	fmt.Fprintf(&config, haproxyConfig, len(h.proxyCores), address)
-	addBackend := func(name, serverOptions string) {
-		fmt.Fprintln(&config, "backend", name)
-		for index, instance := range instances {
-			fmt.Fprintf(&config, "  server instance-%d %s %s\n", index, instance, serverOptions)
-		}
-	}
-	addBackend("grpc", "proto h2")
-	for index := range serviceCount {
-		addBackend(formatServiceName(index), "")
-	}
 	path := filepath.Join(h.directory, "haproxy.cfg")
-	if err := os.WriteFile(path, []byte(config.String()), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(h.buildHAProxyConfig(address, instances)), 0o600); err != nil {
 		return 0, err
 	}
 	return h.startChild(ctx, h.proxyCores, address, executable, "-db", "-f", path)
@@ -115,6 +145,7 @@ func (h *host) startSiteshift(ctx context.Context, executable string, instances 
 		return system{}, err
 	}
 	inv, inventoryPath := h.buildInventory(directory, instances), filepath.Join(directory, "inventory.yaml")
+	h.applyTransport(inv)
 	proxies := []inventory.Proxy{inv.Proxies[0], inv.Proxies[proxyCountPerSite]}
 	err = writeDeployment(inventoryPath, inv, proxies)
 	processIDs := make([]int, len(proxies))
@@ -122,5 +153,10 @@ func (h *host) startSiteshift(ctx context.Context, executable string, instances 
 		processIDs[index], err = h.startChild(ctx, h.proxyCores, proxies[index].EgressAddress,
 			executable, "serve", "proxy", "--inventory", inventoryPath, "--name", proxies[index].Name)
 	}
-	return system{name: filepath.Base(executable), address: proxies[0].EgressAddress, processIDs: processIDs, isSiteshift: true}, err
+	getAddress := func(service string) string {
+		return cmp.Or(proxies[0].ServiceAddresses[service], proxies[0].EgressAddress)
+	}
+	return system{
+		name: filepath.Base(executable), address: getAddress(localService), crossingAddress: getAddress(remoteService), processIDs: processIDs, isSiteshift: true,
+	}, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"siteshift.example/siteshift/bench/internal/cputime"
@@ -44,21 +46,30 @@ var workloads = []workload{
 	{name: "crossing", clientCount: 64, writeShare: 0.4, requestSize: 256, responseSize: 512, crossesSites: true},
 }
 
-// measure runs the workload through s after a warm-up on the same connections.
-func (w workload) measure(ctx context.Context, s system, duration time.Duration) (_ result, err error) {
+// measure runs the workload through s after a warm-up on the same connections. config is nil without TLS.
+func (w workload) measure(ctx context.Context, s system, config *tls.Config, duration time.Duration) (_ result, err error) {
+	if w.crossesSites {
+		s.address = s.crossingAddress
+	}
+	security := insecure.NewCredentials()
+	if config != nil {
+		security = credentials.NewTLS(config)
+		config = config.Clone()
+		config.ServerName = serverName
+	}
 	clients := make([]*client, w.clientCount)
 	var channel *grpc.ClientConn
 	for index := range clients {
 		if w.isGRPC && index%clientsPerChannel == 0 {
 			channel, err = grpc.NewClient("passthrough:///"+s.address, grpc.WithNoProxy(),
-				grpc.WithAuthority(formatServiceName(index/clientsPerChannel)), grpc.WithTransportCredentials(insecure.NewCredentials()))
+				grpc.WithAuthority(formatServiceName(index/clientsPerChannel)), grpc.WithTransportCredentials(security))
 			if err != nil {
 				return result{}, err
 			}
 			defer channel.Close()
 		}
 		services := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.2, 1, calledServiceCount-1)
-		clients[index] = &client{workload: w, address: s.address, channel: channel, services: services}
+		clients[index] = &client{workload: w, address: s.address, config: config, channel: channel, services: services}
 		defer clients[index].closeConnection()
 	}
 	if _, err := w.runClients(ctx, clients, warmUpDuration); err != nil {

@@ -33,7 +33,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.lifetime, mirrorTimeout)
-	mirror := &call{service: c.service, baggage: c.baggage, body: body, steered: c.steered, decision: routing.Decision{Site: p.inv.TargetSite}}
+	mirror := &call{service: c.service, baggage: c.baggage, caller: c.caller, body: body, steered: c.steered, decision: routing.Decision{Site: p.inv.TargetSite}}
 	request := c.request.Clone(ctx)
 	mirror.request = request
 	mirror.baggage.isMirror, mirror.baggage.resource, mirror.baggage.trialRank = true, "", 0

@@ -20,17 +20,19 @@ func (p *Proxy) watchSourceStream(c *call, delay time.Duration, endStream func()
 	}
 	counter := p.table.Inbound.GetEdgeCounter(api.CallerOpenStream, c.service.Name)
 	ctx, cancel := context.WithCancel(c.request.Context())
-	go func() {
-		for clock.Sleep(ctx, streamCountInterval) == nil {
+	// Most gRPC calls and many connections end before the timer starts its goroutine.
+	timer := time.AfterFunc(streamCountInterval, func() {
+		for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, streamCountInterval) {
 			counter.Add(1)
 		}
-	}()
+	})
 	stopRefusal := p.table.Refusal.CallWhenActive(func() {
 		if clock.Sleep(ctx, delay) == nil {
 			endStream()
 		}
 	})
 	return func() {
+		timer.Stop()
 		cancel()
 		stopRefusal()
 	}

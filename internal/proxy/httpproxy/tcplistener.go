@@ -16,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/http1"
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -112,6 +113,7 @@ func (w *socketWriter) AcceptTunnel() (io.ReadWriteCloser, error) { return w.soc
 
 // serveSocket turns a refusal into a reset.
 func serveSocket(ctx context.Context, socket *prefixedSocket, serviceName string, handler http.HandlerFunc) {
+	httpmessage.GrowStack()
 	writer := &socketWriter{socket: socket}
 	handler(writer, newTunnelRequest(ctx, serviceName, socket.RemoteAddr().String()))
 	if writer.Len() > 0 {
