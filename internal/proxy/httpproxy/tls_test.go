@@ -230,3 +230,13 @@ func TestAChangedInventoryWithABadCertificateChangesNothing(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, f.callIngress("GET /", "").status)
 	require.Equal(t, http.StatusOK, f.withTLSClient(pki.issueConfig("cart"), true).callIngress("GET /", "").status)
 }
+
+func TestAMirrorCarriesTheVerifiedCaller(t *testing.T) {
+	t.Parallel()
+	pki, callers := newPKI(t), make(chan string, 2)
+	f := newFixtureWithHandler(t, func(_ http.ResponseWriter, request *http.Request) { callers <- request.Header.Get("Siteshift-Caller") }, pki.secureListeners, declareSafe)
+	f.setWeight(5)
+	f.withTLSClient(pki.issueConfig("cart"), false).callIngress("POST /pinned", "", "X-Session-Id", findSessionKey(4))
+	require.Regexp(t, cartCallerPattern, <-callers)
+	require.Regexp(t, cartCallerPattern, <-callers)
+}
