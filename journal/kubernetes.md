@@ -17,3 +17,7 @@ Only the changed services are compared, at most every 50 ms. 1,800 services with
 
 The test runs in a network namespace of its own, because the API server rejects loopback endpoints. It ends each pod once that gets no more calls, so it shows that no call
 fails, and not how soon the traffic leaves. No container ran: the API server only validated the manifests, strictly and against the restricted pod security standard.
+
+A model tester replaced a pod each second with a fixed grace of 1 s: no call failed, also with each control node killed, but 2 of 1,450 did while the leader was paused.
+Renaming a cluster emptied its services until the first list, so removed sources now stay until every new one has answered. Two applies right after a change of a cluster
+waited 9 s for the control nodes; the cause was not found.

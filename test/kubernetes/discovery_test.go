@@ -163,6 +163,11 @@ func TestRollingReplacementAndAnAPIServerOutageFailNoCall(t *testing.T) {
 		if oldest != replacementCount/2 {
 			continue
 		}
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), "name: main", "name: renamed", 1)), 0o644))
+		l.MustRunCommand(t, "inventory", "apply", path)
+		waitForInstances(`\d +renamed/`)
 		// A leader that has never reached the API server keeps the stored addresses too.
 		s.kill()
 		waitForInstances(`:8080 .*:8080\] \(the watch has failed`)

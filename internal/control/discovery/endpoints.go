@@ -97,16 +97,23 @@ func (s *EndpointSource) FindChanges(catalog Catalog) []Entry {
 }
 
 func (s *EndpointSource) findEndpoints(service *inventory.Service, previous map[string]api.KubernetesEndpoints) map[string]api.KubernetesEndpoints {
-	next := map[string]api.KubernetesEndpoints{}
+	next, isComplete := map[string]api.KubernetesEndpoints{}, true
 	for cluster, watcher := range s.watchers {
 		for _, reference := range service.Kubernetes[s.Site] {
 			if source := cluster.Name + "/" + string(reference); cluster.Watches(s.Site, reference) {
-				endpoints := watcher.FindEndpoints(reference, previous[source])
+				endpoints, isCurrent := watcher.FindEndpoints(reference, previous[source])
+				isComplete = isComplete && (isCurrent || len(endpoints.Addresses) > 0)
 				if len(endpoints.Addresses) > MaxInstanceCount {
 					endpoints = api.KubernetesEndpoints{Addresses: endpoints.Addresses[:MaxInstanceCount], Problem: "the Service has more endpoints than are used"}
 				}
 				next[source] = endpoints
 			}
+		}
+	}
+	// A source that has not answered yet may be the new name of a removed one.
+	for source, endpoints := range previous {
+		if _, isKept := next[source]; !isKept && !isComplete {
+			next[source] = endpoints
 		}
 	}
 	return next

@@ -157,15 +157,15 @@ func getServiceKey(slice *discoveryv1.EndpointSlice) string {
 }
 
 // FindEndpoints returns the addresses of service. While the watch is not current, they are those of previous.
-func (w *Watcher) FindEndpoints(service inventory.KubernetesService, previous api.KubernetesEndpoints) api.KubernetesEndpoints {
+func (w *Watcher) FindEndpoints(service inventory.KubernetesService, previous api.KubernetesEndpoints) (_ api.KubernetesEndpoints, isCurrent bool) {
 	namespace, name, port := service.Split()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case w.failure != "":
-		return api.KubernetesEndpoints{Addresses: previous.Addresses, Problem: "the watch has failed: " + w.failure}
+		return api.KubernetesEndpoints{Addresses: previous.Addresses, Problem: "the watch has failed: " + w.failure}, false
 	case w.services == nil:
-		return previous
+		return previous, false
 	}
-	return selectEndpoints(maps.Values(w.services[namespace+"/"+name]), port)
+	return selectEndpoints(maps.Values(w.services[namespace+"/"+name]), port), true
 }
