@@ -115,6 +115,8 @@ type Proxy struct {
 	ServiceAddresses map[string]string `yaml:"service_addresses,omitempty"`
 	// ResourceAddresses maps a resource name to the address of its pgwire or RESP listener.
 	ResourceAddresses map[string]string `yaml:"resource_addresses,omitempty"`
+	// SentinelAddress answers the discovery of Redis Sentinel for the resources with a SentinelName. It is optional.
+	SentinelAddress string `yaml:"sentinel_address,omitempty"`
 	// ReadOnlyAddresses maps the name of a PostgreSQL to a listener that the standbys of the proxy's site serve.
 	ReadOnlyAddresses map[string]string `yaml:"read_only_addresses,omitempty"`
 }
@@ -163,6 +165,8 @@ type Resource struct {
 	Cache bool `yaml:"cache,omitempty"`
 	// RefillRate is the number of misses a second that an emptied cache allows. The default is 1,000.
 	RefillRate int `yaml:"refill_rate,omitempty"`
+	// SentinelName is the name by which the clients of a Redis ask Sentinel for its primary.
+	SentinelName string `yaml:"sentinel_name,omitempty"`
 	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
 	// default is postgres.
 	AdminUser string `yaml:"admin_user,omitempty"`

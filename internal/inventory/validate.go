@@ -142,6 +142,7 @@ func (v *validator) checkResources() {
 			}
 		}
 		v.checkClientTLS(field+".client_tls", resource.ClientTLS)
+		v.checkSentinelName(field+".sentinel_name", resource)
 		for clientIndex, client := range resource.AllowedDirectClients {
 			v.checkValue(fmt.Sprintf("%s.allowed_direct_clients[%d].user", field, clientIndex), client.User, client.User != "", "a user name")
 		}
@@ -217,7 +218,8 @@ func (v *validator) checkProxies() {
 		}
 		v.checkReadOnlyAddresses(field+".read_only_addresses", proxy)
 		v.checkTCPListeners(field, proxy)
-		addresses := slices.AppendSeq([]string{proxy.IngressAddress, proxy.EgressAddress, proxy.PassthroughAddress}, maps.Values(proxy.ResourceAddresses))
+		v.checkSentinelAddress(field+".sentinel_address", proxy)
+		addresses := slices.AppendSeq([]string{proxy.IngressAddress, proxy.EgressAddress, proxy.PassthroughAddress, proxy.SentinelAddress}, maps.Values(proxy.ResourceAddresses))
 		addresses = slices.AppendSeq(addresses, maps.Values(proxy.ServiceAddresses))
 		for _, address := range slices.AppendSeq(addresses, maps.Values(proxy.ReadOnlyAddresses)) {
 			if firstField, found := v.claims[claim{sharedListenerScope, strings.ToLower(address)}]; found {

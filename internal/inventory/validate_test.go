@@ -68,6 +68,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 		"shared data directory":        {"/var/lib/redis/sessions", "/var/lib/postgresql/orders/", "resources[1].replicas[0].data_directory: is"},
 		"missing state directory":      {"state_directory: /var/lib/siteshift/north-control-1, ", "", "controls[0].state_directory: is missing"},
 		"unknown kind":                 {"kind: postgres", "kind: mysql", `resources[0].kind: is "mysql"`},
+		"Sentinel name with a space":   {"cache: true", "sentinel_name: my shop", `resources[1].sentinel_name: is "my shop"`},
 		"refill rate without a cache":  {"cache: true", "refill_rate: 5", `resources[1].refill_rate: is 5`},
 		"PostgreSQL as a cache":        {"kind: redis", "kind: postgres", "resources[1].cache: applies only to a Redis"},
 		"graph node of two owners":     {"invoices", "checkout", `services[0].name: is "checkout", which resources[0].graph_nodes[1] already uses`},

@@ -51,7 +51,7 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	}
 	follower := newFollower(inv, node, credential, table, httpProxy)
 	defer follower.client.Close()
-	s := &server{stateDirectory: stateDirectory, credential: credential, httpProxy: httpProxy, follower: follower}
+	s := &server{live: live, stateDirectory: stateDirectory, credential: credential, httpProxy: httpProxy, follower: follower}
 	endpoints := s.listEndpoints(inv, node)
 	serveFunctions := make([]serveFunc, len(endpoints))
 	for index, endpoint := range endpoints {
@@ -90,6 +90,7 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 
 // server holds what the endpoints of a proxy share.
 type server struct {
+	live           *inventory.Live
 	stateDirectory *os.File
 	credential     *identity.Identity
 	httpProxy      *httpproxy.Proxy
@@ -154,6 +155,7 @@ func (s *server) listEndpoints(inv *inventory.Inventory, node inventory.Proxy) (
 			})
 		}
 	}
+	endpoints = append(endpoints, s.buildSentinelEndpoint(inv, node))
 	return slices.DeleteFunc(endpoints, func(candidate endpoint) bool { return candidate.address == "" })
 }
 

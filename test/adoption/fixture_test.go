@@ -66,6 +66,9 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "drills", Kind: domain.KindPostgres}, testArchivingContinuesAfterRestoresIntoTheSameArchive},
 		{inventory.Resource{Name: "pgbackrest", Kind: domain.KindPostgres}, testPgBackRestRestores},
 		{inventory.Resource{Name: "barman", Kind: domain.KindPostgres}, testBarmanRestores},
+		{inventory.Resource{
+			Name: "sentinel", Kind: domain.KindRedis, SentinelName: "shop", Settings: map[string]string{"requirepass": password},
+		}, testSentinelClientsFollowAnAdoptionUnchanged},
 		{inventory.Resource{Name: "missed", Kind: domain.KindRedis, Settings: map[string]string{"requirepass": password}}, testAMissedDetachElectsNoOutdatedRedis},
 		{inventory.Resource{
 			Name: "cache", Kind: domain.KindRedis, Cache: true, Settings: map[string]string{"requirepass": password, "maxmemory": "64mb"},

@@ -170,7 +170,8 @@ func (e *Engine) inspectServer(ctx context.Context, inspection *api.Inspection, 
 		return err
 	}
 	if slices.ContainsFunc(clients, func(client map[string]string) bool { return strings.HasPrefix(client["name"], "sentinel-") }) {
-		addProblem("Sentinel manages the server; run `SENTINEL REMOVE NAME` on every sentinel")
+		addProblem("Sentinel manages the server; first give the resource a sentinel_name, then replace the Sentinels one at a time: " +
+			"stop one, and apply its address as the sentinel_address of a proxy; see docs/operations/adoption.md")
 	}
 	current, changes, err := e.listChanges(ctx)
 	if err != nil {

@@ -42,6 +42,14 @@ func (v Value) ListElements() (elements []Value) {
 	return elements
 }
 
+// ListTexts returns the GetText of each element of an aggregate.
+func (v Value) ListTexts() (texts []string) {
+	for _, element := range v.ListElements() {
+		texts = append(texts, element.GetText())
+	}
+	return texts
+}
+
 // GetText returns the content of a string, an error or a number.
 func (v Value) GetText() string {
 	line, rest, _ := bytes.Cut(v[1:], []byte(Terminator))

@@ -10,6 +10,7 @@ import (
 	"net"
 
 	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/relay"
 )
 
@@ -17,17 +18,22 @@ import (
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
 	config.AnswersOnlyRequests = true
 	relay.Serve(ctx, listener, config, resp.EncodeRetryableError, func(sessions *relay.Relay, client net.Conn) {
-		if config.TLS != nil {
-			encrypted, err := config.TLS.Accept(client, requireCertificateOfCA)
-			if err != nil {
-				slog.Debug("TLS handshake failed", "resource", config.Resource, "address", client.RemoteAddr(), "error", err)
-				return
-			}
-			defer encrypted.Close()
-			client = encrypted
+		accepted, err := AcceptClient(config.TLS, client)
+		if err != nil {
+			slog.Debug("TLS handshake failed", "resource", config.Resource, "address", client.RemoteAddr(), "error", err)
+			return
 		}
-		sessions.RunSession(client, nil, "")
+		defer accepted.Close()
+		sessions.RunSession(accepted, nil, "")
 	})
+}
+
+// AcceptClient completes the TLS handshake of client, unless clientTLS is nil.
+func AcceptClient(clientTLS *clienttls.Server, client net.Conn) (net.Conn, error) {
+	if clientTLS == nil {
+		return client, nil
+	}
+	return clientTLS.Accept(client, requireCertificateOfCA)
 }
 
 func requireCertificateOfCA(config *tls.Config) {

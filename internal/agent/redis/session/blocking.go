@@ -41,13 +41,6 @@ func createBlockingCommand(name string, arguments []string, startedAt time.Time)
 	return &blockingCommand{name: name, arguments: arguments, startedAt: startedAt, answered: make(chan struct{})}
 }
 
-func decodeArguments(encoded resp.Value) (arguments []string) {
-	for _, element := range encoded.ListElements() {
-		arguments = append(arguments, element.GetText())
-	}
-	return arguments
-}
-
 // collectBlockingCommand buffers a part of the current command, if that may block.
 func (s *Session) collectBlockingCommand(part []byte) {
 	switch c := s.blocking; {
@@ -57,7 +50,7 @@ func (s *Session) collectBlockingCommand(part []byte) {
 	case s.isInRequest():
 		c.encoded = append(c.encoded, part...)
 	default:
-		c.encoded, c.arguments = nil, decodeArguments(append(c.encoded, part...))
+		c.encoded, c.arguments = nil, resp.Value(append(c.encoded, part...)).ListTexts()
 	}
 }
 
@@ -159,7 +152,7 @@ func (s *Session) finishBlockingCommand(reply resp.Value) resp.Value {
 
 // parseCounts returns the numbers in the reply to WAIT or WAITAOF.
 func parseCounts(reply resp.Value) (counts []int) {
-	texts := decodeArguments(reply)
+	texts := reply.ListTexts()
 	if texts == nil {
 		texts = []string{reply.GetText()}
 	}

@@ -64,7 +64,7 @@ func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, 
 	})
 	err := s.state.decode(encodedState)
 	if len(s.state.InterruptedRequest) > 0 {
-		if arguments := decodeArguments(s.state.InterruptedRequest); len(arguments) > 0 {
+		if arguments := resp.Value(s.state.InterruptedRequest).ListTexts(); len(arguments) > 0 {
 			s.interrupted = createBlockingCommand(s.renames.GetOriginalName(arguments[0]), arguments, time.Now())
 		}
 	}
