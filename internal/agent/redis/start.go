@@ -146,6 +146,7 @@ func (e *Engine) launchProcess(ctx context.Context) error {
 	if err := e.Process.Start(e.serverPath, arguments); err != nil {
 		return err
 	}
+	e.Process.ResetOOMScore()
 	e.isStartIncomplete = true
 	e.isLoadUnconfirmed.Store(true)
 	return nil
