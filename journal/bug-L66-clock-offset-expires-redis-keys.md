@@ -35,4 +35,4 @@ Translating the stream continuously would avoid the stall, but needs a rewrite o
 | 100 | 0.99 s | 0.09 s | 0.04 s |
 | 500,000 | 8.0 s | 5.7 s | 6.6 s |
 
-- **Limit:** With `EVAL`, `SCAN` or another command of the script disabled, the agent logs an error and promotes without a shift.
+- **Limit:** With both `EVAL` and `FCALL` disabled, or a command of the script such as `SCAN`, the agent logs an error and promotes without a shift.

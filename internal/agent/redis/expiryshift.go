@@ -29,7 +29,7 @@ import (
 var expiryShiftScript string
 
 var (
-	expiryShiftCommands  = []string{"EVAL", "SELECT", "SCAN", "PEXPIRETIME", "PEXPIREAT", "TYPE", "HKEYS", "HPEXPIRETIME", "HPEXPIREAT"}
+	expiryShiftCommands  = []string{"SELECT", "SCAN", "PEXPIRETIME", "PEXPIREAT", "TYPE", "HKEYS", "HPEXPIRETIME", "HPEXPIREAT"}
 	expiringFieldPattern = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
 	errInjectionEnded    = errors.New("the connection for the injection has ended")
 )
@@ -94,7 +94,11 @@ func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error
 
 func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Duration) error {
 	renames, names, databases := e.Driver.Renames.Load(), map[string]string{}, map[string]bool{}
-	for _, name := range expiryShiftCommands {
+	callName := "EVAL"
+	if renames.GetCurrentName(callName) == "" {
+		callName = "FCALL"
+	}
+	for _, name := range append([]string{callName}, expiryShiftCommands...) {
 		if names[name] = renames.GetCurrentName(name); names[name] == "" {
 			slog.Error("cannot shift the expiry times without a disabled command", "resource", e.Resource.Name, "command", name)
 			return nil
@@ -111,11 +115,15 @@ func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Du
 	}
 	encodedNames, _ := json.Marshal(names)
 	encodedDatabases, _ := json.Marshal(databases)
-	transaction := slices.Concat(
-		resp.EncodeCommand("MULTI"),
-		resp.EncodeCommand(names["EVAL"], expiryShiftScript, "0", strconv.FormatInt(shift.Milliseconds(), 10), string(encodedNames), string(encodedDatabases)),
-		resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", encodeLibrary(clockLibrary, []string{totalShift.String()})),
-		resp.EncodeCommand("EXEC"))
+	encodeLoad := func(code string) []byte { return resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", code) }
+	transaction, callee := resp.EncodeCommand("MULTI"), expiryShiftScript
+	if callName == "FCALL" {
+		code := fmt.Sprintf("#!lua name=%[1]s\nredis.register_function('%[1]s', function(_, ARGV) %s end)", clockLibrary, expiryShiftScript)
+		transaction, callee = append(transaction, encodeLoad(code)...), clockLibrary
+	}
+	transaction = slices.Concat(transaction,
+		resp.EncodeCommand(names[callName], callee, "0", strconv.FormatInt(shift.Milliseconds(), 10), string(encodedNames), string(encodedDatabases)),
+		encodeLoad(encodeLibrary(clockLibrary, []string{totalShift.String()})), resp.EncodeCommand("EXEC"))
 	for {
 		// The server connects only after it has closed its previous connection, so nothing from that can run later.
 		connection, err := e.tunnelListener.AwaitConnection(ctx)

@@ -10,6 +10,7 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/resp"
@@ -70,8 +71,14 @@ func TestExpiryTimesAreTranslatedOnceAfterARestartOfAgentAndServer(t *testing.T)
 
 func TestShiftReachesKeysAndFieldsThatTheStandbyTakesForExpired(t *testing.T) {
 	t.Parallel()
+	t.Run("script", func(t *testing.T) { testShiftOfExpiredKeys(t, nil) })
+	t.Run("function", func(t *testing.T) { testShiftOfExpiredKeys(t, [][]string{{"EVAL", ""}}) })
+}
+
+func testShiftOfExpiredKeys(t *testing.T, renames [][]string) {
 	p := startDataPair(t, "")
 	p.stopFollowing()
+	p.standby.Driver.Renames.Store(session.NewRenames(renames))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	// These are the writes of a primary whose clock is an hour behind.
