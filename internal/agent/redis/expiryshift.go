@@ -115,7 +115,9 @@ func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Du
 	}
 	encodedNames, _ := json.Marshal(names)
 	encodedDatabases, _ := json.Marshal(databases)
-	encodeLoad := func(code string) []byte { return resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", code) }
+	encodeLoad := func(code string) []byte {
+		return resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", code)
+	}
 	transaction, callee := resp.EncodeCommand("MULTI"), expiryShiftScript
 	if callName == "FCALL" {
 		code := fmt.Sprintf("#!lua name=%[1]s\nredis.register_function('%[1]s', function(_, ARGV) %s end)", clockLibrary, expiryShiftScript)

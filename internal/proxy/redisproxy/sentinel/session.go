@@ -104,7 +104,7 @@ func (s *session) runCommandLocked(name string, arguments []string) []byte {
 	case "HELLO":
 		return s.selectProtocolLocked(arguments)
 	case "ROLE":
-		return encodeAggregate('*', resp.AppendBulkString(nil, "sentinel"), resp.EncodeCommand(slices.Sorted(maps.Keys(current.primaries))...))
+		return encodeArray(resp.AppendBulkString(nil, "sentinel"), resp.EncodeCommand(slices.Sorted(maps.Keys(current.primaries))...))
 	case "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE":
 		return s.changeSubscriptionsLocked(strings.ToLower(name), arguments)
 	case "SENTINEL MASTERS", "SENTINEL PRIMARIES":
@@ -114,7 +114,7 @@ func (s *session) runCommandLocked(name string, arguments []string) []byte {
 				primaries = append(primaries, s.describePrimaryLocked(current, primaryName))
 			}
 		}
-		return encodeAggregate('*', primaries...)
+		return encodeArray(primaries...)
 	}
 	if subcommand, isQuery := strings.CutPrefix(name, "SENTINEL "); isQuery && len(arguments) == 1 {
 		return s.runQueryLocked(current, strings.Replace(subcommand, "PRIMARY", "MASTER", 1), arguments[0])
@@ -132,13 +132,13 @@ func (s *session) runQueryLocked(current *directory, subcommand, primaryName str
 	case !isListed:
 		return []byte("-ERR No such master with that name\r\n")
 	case subcommand == "REPLICAS" || subcommand == "SLAVES":
-		return encodeAggregate('*')
+		return encodeArray()
 	case subcommand == "SENTINELS":
 		var peers [][]byte
 		for _, peer := range current.peers {
 			peers = append(peers, s.describeInstanceLocked(peer, peer, "sentinel"))
 		}
-		return encodeAggregate('*', peers...)
+		return encodeArray(peers...)
 	case address == "":
 		return resp.EncodeError("ERR", fmt.Sprintf("the primary of %q is not known", primaryName))
 	case subcommand == addressQuery:
@@ -196,8 +196,8 @@ func (s *session) encodeMapLocked(fields ...any) []byte {
 	return encoded
 }
 
-func encodeAggregate(marker byte, elements ...[]byte) []byte {
-	return append(fmt.Appendf(nil, "%c%d\r\n", marker, len(elements)), slices.Concat(elements...)...)
+func encodeArray(elements ...[]byte) []byte {
+	return append(fmt.Appendf(nil, "*%d\r\n", len(elements)), slices.Concat(elements...)...)
 }
 
 func encodeUnknownCommand(name string) []byte {

@@ -21,7 +21,7 @@ type subscription struct {
 func (s *session) changeSubscriptionsLocked(command string, names []string) (replies []byte) {
 	isPattern, isRemoval := command[0] == 'p', strings.Contains(command, "un")
 	confirmChange := func(encodedName []byte) {
-		replies = append(replies, s.markPushLocked(encodeAggregate('*', resp.AppendBulkString(nil, command), encodedName, fmt.Appendf(nil, ":%d\r\n", len(s.subscriptions))))...)
+		replies = append(replies, s.markPushLocked(encodeArray(resp.AppendBulkString(nil, command), encodedName, fmt.Appendf(nil, ":%d\r\n", len(s.subscriptions))))...)
 	}
 	switch {
 	case !isRemoval && (len(names) == 0 || len(s.subscriptions)+len(names) > maxSubscriptionCount):
