@@ -13,8 +13,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/redis/go-redis/v9"
+
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -92,7 +96,26 @@ func TestADirectClientSeesNeitherUnsavedNorStaleData(t *testing.T) {
 		require.NotEqual(t, primary.PID, l.WaitForPrimary(t, database).PID)
 		waitForStatement(t, url, fmt.Sprintf("SELECT 1 / (count(*) = 2)::int FROM feed WHERE id = %d", index))
 	}
+	checkDirectReadOfADeposedRedis(t, l)
 	l.MustRunCommand(t, "detach", database)
 	executeSQL(t, publisher, "INSERT INTO feed VALUES (2)")
 	waitForStatement(t, url, "SELECT 1 / (count(*) = 6)::int FROM feed")
+}
+
+func checkDirectReadOfADeposedRedis(t *testing.T, l *labtest.Lab) {
+	connect := func(url string) *redis.Client {
+		options, err := redis.ParseURL(url)
+		require.NoError(t, err)
+		client := redis.NewClient(options)
+		t.Cleanup(func() { _ = client.Close() })
+		return client
+	}
+	primary := l.WaitForPrimary(t, estate.CatalogCache)
+	direct, proxied := connect(primary.DirectURL), connect(l.GetURL(estate.CatalogCache, lab.North))
+	require.NoError(t, proxied.Set(t.Context(), "price", "old", 0).Err())
+	runLabCommand(t, l, "kill", primary.Agent)
+	labtest.WaitUntil(t, func() error { return proxied.Set(t.Context(), "price", "new", 0).Err() })
+	knownbug.Expect(t, "W61", direct.Get(t.Context(), "price").Val() == "old", "a deposed Redis gives a direct client a replaced value")
+	runLabCommand(t, l, "start", primary.Agent)
+	l.RequireHealthy(t)
 }
