@@ -134,7 +134,7 @@ func (x exposure) requireWithheld(e *experiment) {
 	x.writer = e.connectThroughProxy()
 	reader, retrier := e.connectThroughProxy(x.undo), e.connectThroughProxy()
 	require.NoError(e.t, x.writer.QueryRow(e.t.Context(), "SELECT pg_backend_pid()").Scan(&x.writerPID))
-	primary := labtest.ConnectPostgres(e.t, replicas[0].DirectURL)
+	primary := labtest.ConnectPostgres(e.t, replicas[0].SocketURL)
 	follower := labtest.ConnectPostgres(e.t, e.listReplicas(database, getOtherSite(replicas[0].Site))[0].DirectURL)
 	e.waitForReplay(primary, follower)
 
