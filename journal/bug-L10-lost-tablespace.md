@@ -32,6 +32,7 @@ Nor are inode numbers: on ext4, 19 of 20 files that were created again got their
 - The listing holds a hash of each file's `name_to_handle_at`. A changed handle counts as a removal, unless its directory's changed too, as after a move to another disk.
 - Package `pagecheck` reads every main fork with `O_DIRECT`, verifies the checksums, and compares a 13-byte digest of each page with one peer's, and with the second's after a difference. A copy's source does the same for
   each chunk that has a page without a valid checksum. A finding marks the replica like a lost file. A marked primary runs a switchover.
+- Every 30 s, and after each election, the ends of the files that are new or have shrunk are compared in the same way, so a truncation does not wait for a pass.
 - A copy from the other site gets checksums as it arrives, so the whole target site has them. After `pg_rewind`, the control file gets the replica's own setting back.
 
 **Options and wrong guesses.**
@@ -54,6 +55,8 @@ Nor are inode numbers: on ext4, 19 of 20 files that were created again got their
 |---|---|---|
 | CPU time of a pass over 220 MB, for both replicas | 0.34 to 0.44 s | 0.21 to 0.34 s |
 | Time added to the source's reads for a copy of 180 MB | 0.05 to 0.06 s | 0.52 to 0.62 s, so at most about 300 MB/s |
+
+In the lab under `pgbench` at 200 transactions a second, one changed byte on each site's primary was found by the first pass, and both were copied within 30 s. None of 11,932 transactions failed.
 
 Passes share 16 MiB/s on each agent, which is 3% of a core, and twice that in reads. One over 2 TB therefore takes 33 hours, and resumes after a restart. The pause after a pass is 100 times its duration, up to 12 hours.
 

@@ -144,6 +144,7 @@ func (m *Maintainer) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { m.checkPages(ctx) })
 	tasks.Go(func() { m.retainWAL(ctx) })
+	tasks.Go(func() { m.checkFileEnds(ctx) })
 	var taskGoal ownership.Goal
 	var lastEpoch domain.Epoch
 	cancelTasks := context.CancelFunc(func() {})

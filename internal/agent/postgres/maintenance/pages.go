@@ -23,9 +23,11 @@ const (
 	// pageCheckByteRate limits the passes of all replicas of an agent together. Their peers read as much again.
 	pageCheckByteRate = 16 << 20
 	// After a pass, a replica pauses for passPauseFactor times its duration, between minPassPause and maxPassPause.
-	passPauseFactor = 100
-	minPassPause    = 20 * time.Second
-	maxPassPause    = 12 * time.Hour
+	passPauseFactor  = 100
+	minPassPause     = 20 * time.Second
+	maxPassPause     = 12 * time.Hour
+	fileEndInterval  = 30 * time.Second
+	goalPollInterval = 2 * time.Second
 	// pageDigestTimeout is how long a peer that does not answer delays a check, once in peerRetryDelay.
 	pageDigestTimeout = 5 * time.Second
 	peerRetryDelay    = time.Minute
@@ -43,7 +45,7 @@ func (m *Maintainer) checkPages(ctx context.Context) {
 		startedAt := time.Now()
 		err := m.Server.Pages.RunPass(ctx, func(byteCount int) error {
 			err := pageCheckLimiter.WaitN(ctx, byteCount)
-			for state := m.GetState(); err == nil && (state.IsHandingOff || state.IsTracking); state = m.GetState() {
+			for err == nil && m.GetState().isHandoffRunning() {
 				err = clock.Sleep(ctx, time.Second)
 			}
 			return err
@@ -55,6 +57,26 @@ func (m *Maintainer) checkPages(ctx context.Context) {
 		}
 	}
 }
+
+// checkFileEnds runs every fileEndInterval, and after each change of the goal, until ctx ends.
+func (m *Maintainer) checkFileEnds(ctx context.Context) {
+	var pageCounts map[string]int64
+	var checkedAt time.Time
+	for goalID := uint64(0); clock.Sleep(ctx, clock.UntilTick(goalPollInterval)) == nil; {
+		state := m.GetState()
+		_, err := (pageReplica{m}).GetPosition()
+		if err != nil || state.isHandoffRunning() || state.Goal.ID == goalID && time.Since(checkedAt) < fileEndInterval || m.Server.HasDamagedPage() {
+			continue
+		}
+		pageCounts, err = m.Server.Pages.CheckFileEnds(ctx, pageCounts)
+		goalID, checkedAt = state.Goal.ID, time.Now()
+		if err = m.Server.NoteDamage(err); err != nil {
+			m.Logger.Debug("the check of the files' ends is interrupted", "error", err)
+		}
+	}
+}
+
+func (s State) isHandoffRunning() bool { return s.IsHandingOff || s.IsTracking }
 
 func (m *Maintainer) newPageChecker() *pagecheck.Checker {
 	return &pagecheck.Checker{Replica: pageReplica{m}, DataDirectory: m.Server.DataDirectory, Budget: m.Server.Budget}

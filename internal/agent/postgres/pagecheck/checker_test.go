@@ -175,7 +175,7 @@ func TestOnlyTheReplicaWithADamagedFileFindsDamage(t *testing.T) {
 	})
 }
 
-func TestATornPageThatABufferWillReplaceIsNotDamaged(t *testing.T) {
+func TestATornPageThatABufferWillReplaceIsNotDamagedAndATruncationNeedsNoPass(t *testing.T) {
 	t.Parallel()
 	ctx, site := t.Context(), startSite(t, true)
 	primary := site[0]
@@ -184,6 +184,11 @@ func TestATornPageThatABufferWillReplaceIsNotDamaged(t *testing.T) {
 		primary.pool.QueryRow(ctx, "UPDATE torn SET id = 2 RETURNING pg_relation_filepath('torn')").Scan(&path)))
 	require.NoError(t, os.WriteFile(filepath.Join(primary.GetDataDirectory(), path), bytes.Repeat([]byte{0xFF}, pgdata.PageSize), 0o600))
 	require.NoError(t, primary.runPass(ctx))
+
+	pageCounts, err := primary.newChecker().CheckFileEnds(ctx, nil)
+	require.NoError(t, errors.Join(err, primary.RunCheckpoint(ctx), os.Truncate(filepath.Join(primary.GetDataDirectory(), path), 0)))
+	_, err = primary.newChecker().CheckFileEnds(ctx, pageCounts)
+	require.ErrorIs(t, err, ErrDamaged)
 }
 
 func TestConcurrentChangesAndHintBitsAreNotDamage(t *testing.T) {

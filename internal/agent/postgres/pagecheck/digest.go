@@ -92,12 +92,14 @@ func (c *Checker) ReadDigests(ctx context.Context, ranges []api.PageRange) (*api
 	var digests []digest
 	for _, pages := range ranges {
 		size := int(pages.PageCount) * pgdata.PageSize
-		if err := c.Budget.WaitForBytes(ctx, size); err != nil {
-			return nil, err
-		}
 		byteCount, err := readUncached(filepath.Join(c.DataDirectory, pages.Path), buffer[:size], pages.FirstIndex*pgdata.PageSize)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EIO) {
 			return nil, err
+		}
+		if byteCount > 0 {
+			if err := c.Budget.WaitForBytes(ctx, byteCount); err != nil {
+				return nil, err
+			}
 		}
 		block := control.FindFirstBlock(pages.Path) + uint32(pages.FirstIndex)
 		for offset := 0; offset < size; offset, block = offset+pgdata.PageSize, block+1 {

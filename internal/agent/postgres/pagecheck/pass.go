@@ -12,8 +12,12 @@ import (
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
-// cursorInterval is the time after which a pass records the next file at which it can resume.
-const cursorInterval = 10 * time.Second
+const (
+	// cursorInterval is the time after which a pass records the next file at which it can resume.
+	cursorInterval = 10 * time.Second
+	// extraPageCount pages beyond the end of a file show whether the peers have more. The first page of a B-tree has no tuples.
+	extraPageCount = 4
+)
 
 // RunPass checks every logged relation once, or resumes the pass that was interrupted. It calls awaitTurn before it reads byteCount bytes.
 func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) error) error {
@@ -56,14 +60,41 @@ func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) err
 	return files.RemoveIfPresent(cursorPath)
 }
 
-// listFileRanges returns nothing for a file that is gone or unlogged.
-func (c *Checker) listFileRanges(path string) []api.PageRange {
-	// The peers' pages beyond the end show a truncation. The first page of a B-tree has no tuples.
-	const extraPageCount = 4
+// countPages reports a file that is gone or unlogged as not comparable.
+func (c *Checker) countPages(path string) (pageCount int64, isComparable bool) {
 	mainFork, _, _ := pgdata.ParseRelationFile(path)
 	info, err := os.Stat(filepath.Join(c.DataDirectory, path))
 	if err != nil || files.IsPresent(filepath.Join(c.DataDirectory, mainFork+pgdata.InitForkSuffix)) {
-		return nil
+		return 0, false
 	}
-	return listRanges(path, 0, info.Size()/pgdata.PageSize+extraPageCount)
+	return info.Size() / pgdata.PageSize, true
+}
+
+func (c *Checker) listFileRanges(path string) []api.PageRange {
+	if pageCount, isComparable := c.countPages(path); isComparable {
+		return listRanges(path, 0, pageCount+extraPageCount)
+	}
+	return nil
+}
+
+// CheckFileEnds finds a truncated file without the reads of a pass. It checks the end of each file that previousCounts, its
+// last result, lacks or has more pages for.
+func (c *Checker) CheckFileEnds(ctx context.Context, previousCounts map[string]int64) (pageCounts map[string]int64, err error) {
+	paths, err := pgdata.ListRelationFiles(c.DataDirectory)
+	var ranges []api.PageRange
+	pageCounts = map[string]int64{}
+	for _, path := range paths {
+		if pageCount, isComparable := c.countPages(path); isComparable {
+			if previous, isKnown := previousCounts[path]; !isKnown || pageCount < previous {
+				ranges = append(ranges, listRanges(path, pageCount, pageCount+extraPageCount)...)
+			}
+			pageCounts[path] = pageCount
+		}
+	}
+	for batch := range slices.Chunk(ranges, maxRequestPageCount/extraPageCount) {
+		if err := c.CheckRanges(ctx, batch); err != nil {
+			return previousCounts, err
+		}
+	}
+	return pageCounts, err
 }
