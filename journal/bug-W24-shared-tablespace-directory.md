@@ -19,7 +19,7 @@ replay writes through it at once, and each restart before the next restartpoint 
 
 **Second fix: the gate rejects the statement.** PostgreSQL runs `CREATE TABLESPACE` only as the single statement of a request, never in a function or a transaction block, so its first two tokens
 identify it with certainty. The gate closes that session with SQLSTATE `0A000` and a message that names the cause, before the server has the whole request. An empty location and `DROP TABLESPACE` still work.
-The read-only `pg_tblspc` stays for clients that bypass the gate.
+The relay of a direct client replaces the statement by one that raises that error. The read-only `pg_tblspc` stays for clients that bypass the agent.
 
 A seccomp filter against `symlink` was the proposal, and was rejected by reading. It cannot be put on an adopted server, nor lifted after a detach. It needs `no_new_privs`, which breaks `sudo` in an
 `archive_command`. And a recovery that replays an earlier `CREATE TABLESPACE` removes the link before it creates it again, so it would fail on every replica.

@@ -19,6 +19,7 @@ func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierSta
 	awaitWorkerBarrier := r.newBlockingBarrier(server, startBarrier)
 	server.Subscriptions.AwaitBarrier = func(ctx context.Context) error { return awaitWorkerBarrier(ctx, false) }
 	server.Direct.Hooks = direct.Hooks{
+		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
 		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
 		IsDetached:   r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
 		NewReplyObserver: func(string) func(byte, []byte) {

@@ -51,9 +51,7 @@ func (r *replica) createGateAndMaintainer() {
 		gateConfig.StartBarrier = server.Subscriptions.AddChangeWait(gateConfig.StartBarrier)
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
 		driver := newPostgresDriver(server)
-		driver.HasSharedHost = func() bool {
-			return !r.adoption.isForwarding.Load() && r.supervisor.maintenance.(*maintenance.Maintainer).HasSharedHost()
-		}
+		driver.HasSharedHost = r.hasSharedHost
 		gateConfig.Driver = driver
 		r.readOnly = readOnlyServer{replica: r, requested: make(chan struct{}), newGateConfig: func() gate.Config {
 			config := gateConfig
@@ -78,6 +76,11 @@ func (r *replica) createGateAndMaintainer() {
 			SkipEpochs: r.skipEpochs,
 		})
 	}
+}
+
+// hasSharedHost is false after a detach.
+func (r *replica) hasSharedHost() bool {
+	return !r.adoption.isForwarding.Load() && r.management.Get().GetState().IsAdopted() && r.supervisor.maintenance.(*maintenance.Maintainer).HasSharedHost()
 }
 
 func newPostgresDriver(server *postgres.Engine) *session.Driver {

@@ -194,8 +194,10 @@ func restartWithAnEmptyWALDisk(t *testing.T, s ownerSite) {
 func loseATablespace(t *testing.T, s ownerSite) {
 	executeSQL(t, s.direct, "CREATE TABLESPACE archive LOCATION ''")
 	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeCacheStatement} {
-		err := labtest.ConnectPostgres(t, s.GetURL(database, lab.North)).QueryRow(t.Context(), "CREATE TABLESPACE shared LOCATION '/absent'", mode).Scan()
-		require.ErrorContains(t, err, "replicas of this resource share a host")
+		for _, url := range []string{s.GetURL(database, lab.North), s.primary.DirectURL} {
+			err := labtest.ConnectPostgres(t, url).QueryRow(t.Context(), "CREATE TABLESPACE shared LOCATION '/absent'", mode).Scan()
+			require.ErrorContains(t, err, "replicas of this resource share a host")
+		}
 	}
 	executeSQL(t, s.direct, "CREATE TABLE archived TABLESPACE archive AS SELECT 1 AS id")
 	const check = "DO $$ BEGIN ASSERT (SELECT count(*) FROM archived) = 1; END $$"

@@ -112,7 +112,11 @@ func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 	direct := labtest.ConnectPostgres(t, primary.DirectURL)
 	executeSQL(t, direct, "COPY (SELECT) TO PROGRAM 'mkdir "+location+"; cat'")
 	_, err := direct.Exec(t.Context(), "CREATE TABLESPACE later LOCATION '"+location+"'")
+	require.ErrorContains(t, err, "replicas of this resource share a host")
+	private := labtest.ConnectPostgres(t, primary.SocketURL)
+	_, err = private.Exec(t.Context(), "CREATE TABLESPACE later LOCATION '"+location+"'")
 	require.ErrorContains(t, err, "could not create symbolic link")
+	require.NoError(t, private.Close(t.Context()))
 	require.NoError(t, direct.Close(t.Context()))
 	l.RequireHealthy(t)
 

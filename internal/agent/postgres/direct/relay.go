@@ -190,7 +190,11 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 		return err
 	}
 	go func() {
-		_, _ = io.Copy(server, c.client)
+		if c.CopyRequests == nil {
+			_, _ = io.Copy(server, c.client)
+		} else {
+			_ = c.CopyRequests(server, c.client)
+		}
 		_ = server.(interface{ CloseWrite() error }).CloseWrite()
 	}()
 	replies := &replyObserver{source: server, observe: c.NewReplyObserver(c.database)}

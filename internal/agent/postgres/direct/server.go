@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -35,6 +36,8 @@ type Hooks struct {
 	AwaitBarrier func(ctx context.Context, includesFlushedLog bool) error
 	// IsDetached reports whether the primary has left its majority for good.
 	IsDetached func() bool
+	// CopyRequests, if set, forwards the messages that follow the startup packet.
+	CopyRequests func(server io.Writer, client io.Reader) error
 	// IsUserRefused reports whether direct access is closed to every application of user.
 	IsUserRefused func(user string) bool
 	// NewReplyObserver returns a function that gets each CommandComplete and ReadyForQuery of one connection, before its barrier.

@@ -166,11 +166,13 @@ func (c *Checker) CheckRanges(ctx context.Context, ranges []api.PageRange) error
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	readLSN, err := c.ReadLogEnd(ctx)
+	// Peers that lag behind a truncation need no checkpoint either.
+	replayedLSN := suspects[0].own.replayed.LSN
 	for delay := minRecheckDelay; err == nil && len(suspects) > 0; delay = min(2*delay, maxRecheckDelay) {
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
-		if suspects, err = c.recheckSuspects(ctx, suspects); err == nil && len(suspects) > 0 && delay >= checkpointDelay {
+		if suspects, err = c.recheckSuspects(ctx, suspects); err == nil && len(suspects) > 0 && delay >= checkpointDelay && suspects[0].minPeerLSN >= replayedLSN {
 			suspects, err = c.confirmSuspect(ctx, suspects, readLSN)
 		}
 	}

@@ -1,8 +1,11 @@
 package session
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
@@ -23,4 +26,46 @@ func (d *Driver) checkTablespaceCreation(kind byte, body []byte) error {
 		return errSharedTablespace
 	}
 	return nil
+}
+
+// CopyRequests forwards the messages of a direct client. It replaces a statement that a gate would reject by one that raises the same error.
+func (d *Driver) CopyRequests(server io.Writer, client io.Reader) error {
+	const maxPeekSize = 64 << 10
+	if !d.HasSharedHost() {
+		_, err := io.Copy(server, client)
+		return err
+	}
+	for requests := bufio.NewReaderSize(client, maxPeekSize); ; {
+		header, err := requests.Peek(pgwire.HeaderSize)
+		if err != nil {
+			return err
+		}
+		size, err := pgwire.GetBodySize(header)
+		if err != nil {
+			return err
+		}
+		start, err := requests.Peek(min(pgwire.HeaderSize+size, requests.Size()))
+		if err != nil {
+			return err
+		}
+		destination := server
+		if kind, body := start[0], start[pgwire.HeaderSize:]; d.checkTablespaceCreation(kind, body) != nil {
+			if _, err := server.Write(buildFailingRequest(kind, body)); err != nil {
+				return err
+			}
+			destination = io.Discard
+		}
+		if _, err := io.CopyN(destination, requests, int64(pgwire.HeaderSize+size)); err != nil {
+			return err
+		}
+	}
+}
+
+// buildFailingRequest returns the replacement of a Query or Parse message.
+func buildFailingRequest(kind byte, body []byte) []byte {
+	text := fmt.Appendf(nil, "DO $$ BEGIN RAISE feature_not_supported USING message = '%s'; END $$\x00", errSharedTablespace)
+	if name, _, _ := bytes.Cut(body, []byte{0}); kind == pgwire.RequestParse {
+		text = fmt.Appendf(nil, "%s\x00%s\x00\x00", name, text)
+	}
+	return pgwire.AppendMessage(nil, kind, text)
 }
