@@ -56,6 +56,7 @@ Nor are inode numbers: on ext4, 19 of 20 files that were created again got their
 | CPU time of a pass over 220 MB, for both replicas | 0.34 to 0.44 s | 0.21 to 0.34 s |
 | Time added to the source's reads for a copy of 180 MB | 0.05 to 0.06 s | 0.52 to 0.62 s, so at most about 300 MB/s |
 
+A search for false findings ran 570 passes on PostgreSQL 15 and 18, with and without checksums and with 1 MB of buffers, beside upserts, row locks, deletes, `VACUUM`, `CLUSTER` and `REINDEX CONCURRENTLY`. It had none.
 In the lab under `pgbench` at 200 transactions a second, one changed byte on each site's primary was found by the first pass, and both were copied within 30 s. None of 11,932 transactions failed.
 
 Passes share 16 MiB/s on each agent, which is 3% of a core, and twice that in reads. One over 2 TB therefore takes 33 hours, and resumes after a restart. The pause after a pass is 100 times its duration, up to 12 hours.
