@@ -1,7 +1,10 @@
-# W61: a deposed Redis answers direct clients (open)
+# W61: a deposed Redis answers direct clients
 
 - **Found by:** A model, while fixing W20 for PostgreSQL.
 - **Symptom:** With the primary's agent dead, a direct client reads a value that the successor has replaced. By reading, its writes are confirmed before they are saved.
 - **Cause:** Redis binds the replica's address itself.
-- **Design, not built:** As in [private-servers.md](private-servers.md). `CONFIG SET bind` could move a running server without a switchover. The relay must keep `protected-mode`, which depends on the client's address, and the server's TLS port and Unix socket.
-- **Test:** `checkDirectReadOfADeposedRedis` is the expected failure.
+- **Fix:** As in [private-servers.md](private-servers.md). `onboard` moves a running server's listener by `CONFIG SET bind`, and `detach` moves it back.
+- **Details:** Redis keeps its connections and its unsaved writes at a demotion, so a direct connection ends then, and a standby admits none until it has caught up. A remote client is relayed
+  from an address that is not loopback, for `protected-mode`. The reply to a lone `AUTH` skips the barrier, or `SCRIPT KILL` could not follow it.
+- **Not covered:** A server with a TLS port or an IPv6 address keeps its own listeners, and any server its `unixsocket`.
+- **Test:** `checkDirectReadOfADeposedRedis`, which showed the stale read before the fix, and `runUnsavedRedisWrite`.

@@ -38,7 +38,7 @@ connected to its listener, whose login waited for the pool. Most tests still pas
 The watchdog, the closing after 10 s without a lease and the temporary `peer` lines remain for a server with its own listeners, from its adoption until `onboard`. The polling
 remains for those, for Redis and for application names, which a client can set after its login. A handoff does not restart adopted standbys, since their recovery would delay a rollback.
 
-Redis has the same hole (W61).
+Redis had the same hole (W61).
 
 ## Cost
 

@@ -10,6 +10,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/postgres/direct"
 	"siteshift.example/siteshift/internal/agent/postgres/session"
+	"siteshift.example/siteshift/internal/agent/redis"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -66,18 +67,24 @@ func (s *supervisor) isLeading() bool {
 
 // hasPrivateServer reports whether the direct clients pass through the agent.
 func (r *replica) hasPrivateServer() bool {
-	server, isPostgres := r.supervisor.engine.(*postgres.Engine)
-	return isPostgres && server.IsPrivate()
+	server, canBePrivate := r.supervisor.engine.(interface{ IsPrivate() bool })
+	return canBePrivate && server.IsPrivate()
 }
 
 func (r *replica) refreshListeners() {
-	if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres {
+	switch server := r.supervisor.engine.(type) {
+	case *postgres.Engine:
 		server.Direct.RefreshListeners()
+	case *redis.Engine:
+		_ = server.RefreshListeners() // The next call repeats it, and the server's next start reports it.
 	}
 }
 
 func (a *agent) closeListener(ctx context.Context, request *api.CloseListenerRequest) (*api.Empty, error) {
 	return &api.Empty{}, a.changeReplica(ctx, request.Resource, func(ctx context.Context, r *replica) error {
+		if server, isRedis := r.supervisor.engine.(*redis.Engine); isRedis {
+			return r.closeRedisListeners(ctx, server)
+		}
 		server, isPostgres := r.supervisor.engine.(*postgres.Engine)
 		switch {
 		case !isPostgres || server.IsPrivate() || server.IsEmpty():
@@ -117,4 +124,33 @@ func (r *replica) awaitPrivateStandby(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func (r *replica) buildRedisHooks(startBarrier barrierStarter) *redis.DirectHooks {
+	return &redis.DirectHooks{
+		IsStreaming: func() bool { return r.supervisor.getReport().isStreaming },
+		AwaitBarrier: func(ctx context.Context) error {
+			if !r.supervisor.isLeading() {
+				return lease.ErrNotPrimary
+			}
+			return lease.AwaitBarrier(ctx, startBarrier)
+		},
+	}
+}
+
+// closeRedisListeners also ends the direct connections that the server has accepted itself.
+func (r *replica) closeRedisListeners(ctx context.Context, server *redis.Engine) error {
+	if server.IsPrivate() {
+		return nil
+	}
+	if err := server.CloseOwnListeners(ctx); err != nil || !server.IsPrivate() {
+		return err
+	}
+	connections, err := server.ListConnections(ctx)
+	for _, connection := range connections {
+		if !r.supervisor.directClients.IsGateAddress(connection.Address) {
+			err = errors.Join(err, server.TerminateConnection(ctx, connection))
+		}
+	}
+	return err
 }

@@ -59,7 +59,8 @@ func (r *replica) createGateAndMaintainer() {
 			return config
 		}}
 	case *redis.Engine:
-		gateConfig.Driver = &server.Driver
+		gateConfig.Driver, gateConfig.GetServerAddress = &server.Driver, server.GetServerAddress
+		server.Direct = r.buildRedisHooks(gateConfig.StartBarrier)
 		r.lease.GetMajorityLSN = server.GetMajorityOffset
 		server.RootCertificate = r.agent.credential.GetTrust().Authorities[0].Certificate
 		server.OnEmptied = func() { r.gate.LimitRefill() }

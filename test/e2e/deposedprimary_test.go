@@ -18,7 +18,6 @@ import (
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -113,9 +112,10 @@ func checkDirectReadOfADeposedRedis(t *testing.T, l *labtest.Lab) {
 	primary := l.WaitForPrimary(t, estate.CatalogCache)
 	direct, proxied := connect(primary.DirectURL), connect(l.GetURL(estate.CatalogCache, lab.North))
 	require.NoError(t, proxied.Set(t.Context(), "price", "old", 0).Err())
+	require.Equal(t, "old", direct.Get(t.Context(), "price").Val())
 	runLabCommand(t, l, "kill", primary.Agent)
 	labtest.WaitUntil(t, func() error { return proxied.Set(t.Context(), "price", "new", 0).Err() })
-	knownbug.Expect(t, "W61", direct.Get(t.Context(), "price").Val() == "old", "a deposed Redis gives a direct client a replaced value")
+	require.Error(t, direct.Get(t.Context(), "price").Err(), "a deposed Redis has answered a direct client")
 	runLabCommand(t, l, "start", primary.Agent)
 	l.RequireHealthy(t)
 }

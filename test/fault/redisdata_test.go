@@ -3,6 +3,8 @@ package fault_test
 import (
 	"context"
 	"fmt"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,12 +71,15 @@ func runUnsavedRedisWrite(e *experiment, replicas []lab.Process) {
 	const key = "unsaved"
 	proxyURL, direct := e.GetURL(cache, lab.North), e.connectRedis(replicas[0].DirectURL)
 	writer, reader := e.connectRedis(proxyURL), e.connectRedis(proxyURL)
-	write, read := make(chan error, 1), make(chan error, 1)
+	write, read, directRead := make(chan error, 1), make(chan error, 1), make(chan error, 1)
+	host, _, _ := net.SplitHostPort(replicas[0].Address)
+	private := e.connectRedis(strings.Replace(replicas[0].DirectURL, host, direct.ConfigGet(e.t.Context(), "bind").Val()["bind"], 1))
 	e.injectFault(e.buildMajorityLossFault(actionPause, replicas[1:]...))
 	go func() { write <- writer.Set(context.Background(), key, 1, 0).Err() }()
-	labtest.WaitUntil(e.t, func() error { return direct.Get(e.t.Context(), key).Err() })
+	labtest.WaitUntil(e.t, func() error { return private.Get(e.t.Context(), key).Err() })
+	go func() { directRead <- direct.Get(context.Background(), key).Err() }()
 	go func() { read <- reader.Get(context.Background(), key).Err() }()
-	e.requireNoSuccess(map[string]<-chan error{"the write": write, "a read": read})
+	e.requireNoSuccess(map[string]<-chan error{"the write": write, "a read": read, "a direct read": directRead})
 }
 
 // runOldDiskAndRestartedWitness leaves the last writes only in the append-only file of one standby. The

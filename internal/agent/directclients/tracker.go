@@ -117,3 +117,11 @@ func (t *Tracker) IsUserRefused(user string) bool {
 	defer t.mutex.Unlock()
 	return t.isClosed && !slices.ContainsFunc(t.allowed, func(allowed inventory.DirectClient) bool { return allowed.User == user })
 }
+
+// IsGateAddress reports whether address is that of one of the gate's connections.
+func (t *Tracker) IsGateAddress(address string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isGate := t.gateAddresses[address]
+	return isGate
+}

@@ -7,16 +7,16 @@ import (
 
 // IsListening reports whether process pid holds the socket that accepts the connections to address.
 func IsListening(pid int, address string) bool {
-	local, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return false
-	}
-	inode, err := findSocketInode(local, &net.TCPAddr{})
-	if err != nil {
-		return false
-	}
-	isHeld, _ := holdsSocket(pid, inode)
+	isHeld, _ := holdsSocket(pid, findListener(address))
 	return isHeld
+}
+
+// findListener returns the inode of the socket that accepts the connections to address, or 0.
+func findListener(address string) (inode uint32) {
+	if local, err := net.ResolveTCPAddr("tcp", address); err == nil {
+		inode, _ = findSocketInode(local, &net.TCPAddr{})
+	}
+	return inode
 }
 
 // ListSiblings returns the other servers in the data directory: the processes that have the name of process

@@ -5,6 +5,10 @@ import (
 	"context"
 	"io"
 	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
@@ -48,4 +52,14 @@ func CopyAfterBarrier(ctx context.Context, destination io.Writer, source io.Read
 		}
 	}
 	return nil
+}
+
+// RepeatBarrier repeats a failed awaitBarrier for ownership.StallLimit, so that a connection outlives a promotion or an aborted handoff.
+func RepeatBarrier(ctx context.Context, awaitBarrier func(context.Context) error) error {
+	const retryDelay = 10 * time.Millisecond
+	for deadline := time.Now().Add(ownership.StallLimit); ; {
+		if err := awaitBarrier(ctx); err == nil || time.Now().After(deadline) || clock.Sleep(ctx, retryDelay) != nil {
+			return err
+		}
+	}
 }

@@ -24,7 +24,7 @@ var handshakeCommands = []string{"NULL", "hello", "auth", "ping", "replconf", "p
 // dialServer opens a connection that ListConnections omits during its handshake, until ownAddressLifetime after
 // the call of releaseAddress.
 func (e *Engine) dialServer(ctx context.Context) (connection net.Conn, releaseAddress func(), err error) {
-	connection, err = new(net.Dialer).DialContext(ctx, "tcp", e.Replica.Address)
+	connection, err = new(net.Dialer).DialContext(ctx, "tcp", e.GetServerAddress())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -121,7 +121,10 @@ func (e *Engine) awaitLocalReplicas(ctx context.Context) error {
 }
 
 // AssumeEpoch implements engine.Adopter.
-func (e *Engine) AssumeEpoch(epoch domain.Epoch) { e.primaryEpoch = epoch }
+func (e *Engine) AssumeEpoch(epoch domain.Epoch) {
+	e.primaryEpoch = epoch
+	e.observeTerm().isPrimary.Store(true)
+}
 
 // EnforceSettings implements engine.Adopter. CONFIG SET overrides a command line too, so an attached
 // Redis is no different from one that the agent has started. Terminating its clients closes direct access.
@@ -171,6 +174,9 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 		return "", nil
 	}
 	id, _, err := e.findServer(ctx)
+	if errors.Is(err, os.ErrNotExist) && order.Step != api.DetachPlan {
+		err = errors.Join(err, e.restoreOwnListeners(ctx, id))
+	}
 	if errors.Is(err, os.ErrNotExist) && !order.IsPrimary {
 		return "is stopped", nil
 	}
@@ -211,9 +217,9 @@ func (e *Engine) Release(ctx context.Context, order engine.ReleaseOrder) (string
 		err := e.Process.Attach(id)
 		e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
 		e.Reset()
-		return outcome, errors.Join(err, e.forgetConfiguration())
+		return outcome, errors.Join(err, e.restoreOwnListeners(ctx, engine.ProcessID{}), e.forgetConfiguration())
 	}
-	err = errors.Join(e.unsealServer(ctx), e.endMarkers(ctx))
+	err = errors.Join(e.restoreOwnListeners(ctx, id), e.unsealServer(ctx), e.endMarkers(ctx))
 	if order.IsPrimary {
 		err = errors.Join(err, e.rewriteLibraries(ctx, session.CursorPrefix{}))
 		for _, library := range ownLibraries {

@@ -39,6 +39,8 @@ type Engine struct {
 	OnEmptied func()
 	// RootCertificate is that of the cluster's first CA. With the resource's name, it identifies the data.
 	RootCertificate []byte
+	// Direct, if set, makes each server that the engine starts private.
+	Direct *DirectHooks
 
 	serverPath string
 	client     *goredis.Client
@@ -66,6 +68,8 @@ type Engine struct {
 	dataClock   dataClock
 	fork        atomic.Pointer[streamFork]
 	carried     carriedState
+	public      publicListeners
+	term        atomic.Pointer[serverTerm]
 
 	scriptMutex, checksumMutex sync.Mutex
 }
@@ -87,6 +91,7 @@ func New(config engine.Config) (*Engine, error) {
 	if err := e.loadConfiguration(); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	e.observeListeners()
 	e.client, e.Driver.HoldsData = e.createClient(0), !config.Resource.Cache
 	e.Driver.AdminClient = e.client
 	return e, nil
@@ -106,6 +111,7 @@ func (e *Engine) ensureReplica(ctx context.Context) error {
 	if e.primaryEpoch == 0 {
 		return nil
 	}
+	e.beginTerm()
 	host, port := e.getTunnelAddress()
 	if err := e.client.Do(ctx, "REPLICAOF", host, port).Err(); err != nil {
 		return err
@@ -243,7 +249,7 @@ func (e *Engine) enableWrites(ctx context.Context, goal ownership.Goal) error {
 	if err := e.admitSubscribers(ctx, goal); err != nil {
 		return err
 	}
-	e.primaryEpoch = goal.Epoch
+	e.AssumeEpoch(goal.Epoch)
 	if err := e.client.Do(ctx, "REPLICAOF", "NO", "ONE").Err(); err != nil || goal.Lossless || !e.Resource.Cache {
 		return err
 	}
@@ -270,6 +276,7 @@ func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
 // Reset implements engine.Engine.
 func (e *Engine) Reset() {
 	wasRunning := e.Process.GetPID() != 0
+	e.beginTerm()
 	e.Process.KillSelected(e.isOwnProcess)
 	if wasRunning {
 		e.checksumStoppedServer()
@@ -285,6 +292,7 @@ func (e *Engine) Close() {
 		e.checksumStoppedServer()
 	}
 	e.Reset()
+	e.public.closeAll()
 	_ = e.client.Close()
 	_ = e.tunnelListener.Close()
 }

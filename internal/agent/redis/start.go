@@ -30,14 +30,15 @@ var childTitlePattern = regexp.MustCompile(`^(?:redis|valkey)-(?:aof|rdb)-\S+ (\
 
 // isOwnProcess reports whether process pid of the data directory is this replica's server, or a child of one.
 func (e *Engine) isOwnProcess(pid int) bool {
-	host, port, _ := net.SplitHostPort(e.Replica.Address)
+	host, port, _ := net.SplitHostPort(e.GetServerAddress())
 	title := childTitlePattern.FindStringSubmatch(engine.ReadCommandLine(pid))
-	return title != nil && (title[1] == host+":"+port || title[1] == "*:"+port) || engine.IsListening(pid, e.Replica.Address)
+	return title != nil && (title[1] == host+":"+port || title[1] == "*:"+port || title[1] == engine.DerivePrivateHost(e.Replica, 0)+":"+port) ||
+		engine.IsListening(pid, e.GetServerAddress()) || engine.IsListening(pid, e.Replica.Address)
 }
 
 // buildSettings returns the settings that every server of the resource runs with.
 func (e *Engine) buildSettings() map[string]string {
-	host, port, _ := net.SplitHostPort(e.Replica.Address) // the inventory has validated it
+	host, port, _ := net.SplitHostPort(e.GetServerAddress()) // the inventory has validated it
 	settings := map[string]string{}
 	maps.Copy(settings, e.Resource.Settings)
 	maps.Copy(settings, e.getFileNames())
@@ -95,7 +96,7 @@ func (e *Engine) startProcess(ctx context.Context) error {
 }
 
 func (e *Engine) hasLoadedFiles(ctx context.Context) bool {
-	if !engine.IsListening(e.Process.GetPID(), e.Replica.Address) {
+	if !engine.IsListening(e.Process.GetPID(), e.GetServerAddress()) {
 		return false
 	}
 	_, err := e.ReadProgress(ctx)
@@ -121,7 +122,7 @@ func (e *Engine) launchProcess(ctx context.Context) error {
 	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
 		err = errors.Join(err, trimZeroTail(path))
 	}
-	if err := errors.Join(err, e.removeChecksums(isChecksumStale)); err != nil {
+	if err := errors.Join(err, e.removeChecksums(isChecksumStale), e.prepareListeners()); err != nil {
 		return err
 	}
 	e.carried.isApplied.Store(false)

@@ -17,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -29,8 +28,6 @@ import (
 const (
 	// loginTimeout equals the default of PostgreSQL's authentication_timeout.
 	loginTimeout = time.Minute
-	// barrierRetryDelay applies while a server is being promoted, is sealed or has no lease.
-	barrierRetryDelay = 10 * time.Millisecond
 	// streamBarrierInterval bounds the queries that one replication connection causes.
 	streamBarrierInterval = 5 * time.Millisecond
 )
@@ -240,21 +237,21 @@ func (c *connection) awaitRelease(ctx context.Context) error {
 }
 
 // AwaitRelease returns nil once the output that the server serverPID has produced before the call may leave the host. A standby has
-// only WAL that its upstream has flushed too. The barrier is repeated for ownership.StallLimit, so a connection outlives a
-// promotion or an aborted handoff.
+// only WAL that its upstream has flushed too.
 func (s *Server) AwaitRelease(ctx context.Context, serverPID int, includesFlushedLog bool) error {
-	for deadline := time.Now().Add(ownership.StallLimit); !s.IsDetached(); {
-		// pg_promote removes the file before the server accepts a write.
-		if s.StandbyPID.Load() == int64(serverPID) && files.IsPresent(s.GetStandbySignalPath()) {
+	// pg_promote removes the file before the server accepts a write.
+	if s.StandbyPID.Load() == int64(serverPID) && files.IsPresent(s.GetStandbySignalPath()) {
+		return nil
+	}
+	isReplaced := func() bool { return s.Process.GetPID() != serverPID && !s.IsDetached() }
+	err := engine.RepeatBarrier(ctx, func(ctx context.Context) error {
+		if s.IsDetached() || isReplaced() {
 			return nil
 		}
-		err := s.AwaitBarrier(ctx, includesFlushedLog)
-		if s.Process.GetPID() != serverPID && !s.IsDetached() {
-			return errServerReplaced
-		}
-		if err == nil || time.Now().After(deadline) || clock.Sleep(ctx, barrierRetryDelay) != nil {
-			return err
-		}
+		return s.AwaitBarrier(ctx, includesFlushedLog)
+	})
+	if isReplaced() {
+		return errServerReplaced
 	}
-	return nil
+	return err
 }

@@ -11,23 +11,20 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
 	"syscall"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/access"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
-const (
-	// refreshInterval is how soon a new address of the host is bound for listen_addresses = '*'.
-	refreshInterval = 2 * time.Second
-	resolveTimeout  = 2 * time.Second
-)
+// refreshInterval is how soon a new address of the host is bound for listen_addresses = '*'.
+const refreshInterval = 2 * time.Second
 
 // Hooks are the agent's decisions about direct clients. They are set before any address is bound.
 type Hooks struct {
@@ -115,7 +112,7 @@ func (s *Server) reportFailureLocked(address string, err error) {
 
 // bindHostLocked succeeds if one of the addresses of host is bound.
 func (s *Server) bindHostLocked(host string) error {
-	addresses, err := resolveHost(host)
+	addresses, err := engine.ResolveListenHost(host)
 	isBound := false
 	for _, address := range addresses {
 		name := net.JoinHostPort(address.Unmap().String(), s.Port)
@@ -132,24 +129,6 @@ func (s *Server) bindHostLocked(host string) error {
 		return nil
 	}
 	return err
-}
-
-// resolveHost expands an element of listen_addresses. A wildcard becomes the interfaces' addresses, since it would include the server's private one.
-func resolveHost(host string) (addresses []netip.Addr, err error) {
-	wildcard, _ := netip.ParseAddr(host)
-	if host != "*" && !wildcard.IsUnspecified() {
-		ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
-		defer cancel()
-		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	}
-	networks, err := net.InterfaceAddrs()
-	for _, network := range networks {
-		prefix, _ := netip.ParsePrefix(network.String())
-		if address := prefix.Addr(); address.IsValid() && (address.Is4() || !address.IsLinkLocalUnicast()) && (host == "*" || address.Is4() == wildcard.Is4()) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses, err
 }
 
 // bindSocketLocked gives the socket at path the permissions and the group that the server has given its private one.

@@ -1,23 +1,16 @@
 package instance
 
 import (
-	"errors"
-	"fmt"
-	"hash/crc32"
 	"net"
 	"regexp"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 )
 
-const (
-	// RuleCopyName is the hba_file of a private server. Backup tools omit files with its prefix.
-	RuleCopyName         = "pgsql_tmp_siteshift_hba.conf"
-	maxAddressProbeCount = 64
-)
+// RuleCopyName is the hba_file of a private server. Backup tools omit files with its prefix.
+const RuleCopyName = "pgsql_tmp_siteshift_hba.conf"
 
 var privateHostPattern = regexp.MustCompile(` listen_addresses=(127\.255\.\d+\.\d+) `)
 
@@ -40,12 +33,7 @@ func (i *Instance) GetPrivateHost() string {
 	if host := i.privateHost.Load(); host != nil {
 		return *host
 	}
-	return i.derivePrivateHost(0)
-}
-
-func (i *Instance) derivePrivateHost(probeIndex int) string {
-	hash := crc32.ChecksumIEEE(fmt.Append(nil, i.Replica.Address, i.DataDirectory, probeIndex))
-	return fmt.Sprintf("127.255.%d.%d", hash>>24, 1+hash%254)
+	return engine.DerivePrivateHost(i.Replica, 0)
 }
 
 // GetServerAddress returns the TCP address on which the server itself listens.
@@ -57,16 +45,11 @@ func (i *Instance) GetServerAddress() string {
 }
 
 // SelectPrivateHost finds a free address for the private server that is about to start.
-func (i *Instance) SelectPrivateHost() (err error) {
-	for probeIndex := range maxAddressProbeCount {
-		host := i.derivePrivateHost(probeIndex)
-		if err = probeAddress(net.JoinHostPort(host, i.Port)); err == nil {
-			i.privateHost.Store(&host)
-			i.isPrivate.Store(true)
-		}
-		if !errors.Is(err, syscall.EADDRINUSE) {
-			break
-		}
+func (i *Instance) SelectPrivateHost() error {
+	host, err := engine.SelectPrivateHost(i.Replica)
+	if err == nil {
+		i.privateHost.Store(&host)
+		i.isPrivate.Store(true)
 	}
 	return err
 }
@@ -87,13 +70,5 @@ func (i *Instance) CheckAddressIsFree() error {
 	if i.IsAddressBound.Load() {
 		return nil
 	}
-	return probeAddress(i.Replica.Address)
-}
-
-func probeAddress(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
+	return engine.ProbeAddress(i.Replica.Address)
 }
