@@ -45,7 +45,7 @@ func (e *Engine) observeTerm() *serverTerm {
 
 func (e *Engine) serveDirectClient(ctx context.Context, client net.Conn) {
 	term := e.observeTerm()
-	if !term.isPrimary.Load() && !term.hasCaughtUp.Load() {
+	if !term.isPrimary.Load() && !term.hasCaughtUp.Load() && e.mayHoldUnsavedWrites(ctx) {
 		_, _ = io.WriteString(client, "-LOADING siteshift: the replica has not caught up; an administrator can connect to "+e.GetServerAddress()+"\r\n")
 		return
 	}
@@ -74,6 +74,17 @@ func (e *Engine) serveDirectClient(ctx context.Context, client net.Conn) {
 		}
 		return err
 	})
+}
+
+// mayHoldUnsavedWrites reports whether a standby's data is still that of its own time as the primary.
+func (e *Engine) mayHoldUnsavedWrites(ctx context.Context) bool {
+	if e.Resource.Cache {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	last, err := e.readMarker(ctx)
+	return err != nil || last.author == e.Agent.Name
 }
 
 // chooseSourceAddress keeps a remote client from counting as local for protected-mode and enable-debug-command.

@@ -34,8 +34,8 @@ type fixture struct {
 	failureCount atomic.Int64
 }
 
-func startFixture(t *testing.T, settings ...string) *fixture {
-	postgres := testserver.StartPrivatePostgres(t, instance.RuleCopyName, settings...)
+func startFixture(t *testing.T) *fixture {
+	postgres := testserver.StartPrivatePostgres(t, instance.RuleCopyName)
 	local, err := instance.New(instancetest.NewConfig(t, postgres))
 	require.NoError(t, err)
 	f := &fixture{T: t, postgres: postgres, publicDirectory: postgres.Directory + "/public", executeSQL: instancetest.OpenSession(t, local)}

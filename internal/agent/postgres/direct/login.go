@@ -59,7 +59,11 @@ func (c *connection) connectServer(ctx context.Context) (net.Conn, error) {
 	if c.identity.Address.IsValid() && c.identity.Address != source && c.IsUserRefused(c.user) {
 		return nil, newRefusal(codeInvalidAuthorization, "direct access is closed to user %q; connect to a proxy, or list it under allowed_direct_clients", c.user)
 	}
-	policy, err := c.Access.ReadPolicy(ctx, c.user, c.database)
+	var policy hba.Policy
+	err := c.retryQuery(ctx, func() (err error) {
+		policy, err = c.Access.ReadPolicy(ctx, c.user, c.database)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -151,4 +155,15 @@ func readPeerUser(ctx context.Context, client net.Conn) (string, error) {
 	entry, err := exec.CommandContext(ctx, "getent", "passwd", strconv.Itoa(int(peer.Uid))).Output()
 	name, _, _ := strings.Cut(string(entry), ":")
 	return name, err
+}
+
+// retryQuery repeats query after each pooled connection that it finds terminated.
+func (s *Server) retryQuery(ctx context.Context, query func() error) (err error) {
+	for range s.Pool.Stat().MaxConns() + 1 {
+		err = query()
+		if _, isRefused := errors.AsType[*pgconn.ConnectError](err); err == nil || isRefused || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
 }

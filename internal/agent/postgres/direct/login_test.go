@@ -124,3 +124,14 @@ func TestAReplyWaitsForTheBarrierAndAQueryCanBeCancelled(t *testing.T) {
 	f.isUnsaved.Store(false)
 	require.ErrorContains(t, <-result, "57014")
 }
+
+func TestALoginFollowsTheTerminationOfTheAgentsConnections(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for range 3 {
+		connection, err := f.connectFrom("127.0.0.1", "user=postgres password="+f.postgres.Password)
+		require.NoError(t, err)
+		_, err = connection.Exec(t.Context(), "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'siteshift agent'")
+		require.NoError(t, err)
+	}
+}

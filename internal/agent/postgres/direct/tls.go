@@ -45,7 +45,7 @@ func (s *Server) getTLSConfig(ctx context.Context) *tls.Config {
 	s.tls.mutex.Lock()
 	defer s.tls.mutex.Unlock()
 	var settings map[string]string
-	if time.Since(s.tls.loadedAt) < tlsReloadInterval || s.Pool.QueryRow(ctx, query).Scan(&settings) != nil {
+	if time.Since(s.tls.loadedAt) < tlsReloadInterval || s.retryQuery(ctx, func() error { return s.Pool.QueryRow(ctx, query).Scan(&settings) }) != nil {
 		return s.tls.config
 	}
 	if config, err := s.loadTLSConfigLocked(ctx, settings); err == nil {
