@@ -41,7 +41,7 @@ func BenchmarkPostgresSessionTransfer(b *testing.B) {
 	}
 }
 
-func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, isPrepared bool) {
+func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, isPrepared bool, lastRequests ...string) {
 	const statementCount = 20
 	var connections []*pgx.Conn
 	for range sessionCount {
@@ -55,6 +55,11 @@ func measureSessionTransfer(b *testing.B, f postgresFixture, sessionCount int, i
 	for b.Loop() {
 		if isPrepared {
 			f.prepareHandoff(sessionCount)
+		}
+		for _, connection := range connections {
+			for _, request := range lastRequests {
+				require.NoError(b, f.execute(connection, request))
+			}
 		}
 		started := time.Now()
 		require.NoError(b, f.drain(testTimeout))

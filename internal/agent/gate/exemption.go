@@ -7,11 +7,12 @@ import "siteshift.example/siteshift/internal/agent/gate/driver"
 // tryExemptFromHold reports whether the parked session may start its next transaction, for which the drain then waits.
 func (s *session) tryExemptFromHold(current *status) bool {
 	holder, canHoldLocks := s.protocol.(driver.LockHolder)
-	if !canHoldLocks || s.server == nil || current.epoch != s.route.Epoch {
+	_, needsLogin := s.findLogin()
+	if !canHoldLocks || s.server == nil && !needsLogin || current.epoch != s.route.Epoch {
 		return false
 	}
 	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.
-	isAwaited := s.gate.report.Load().isBlockedBy(s.stateErr) || holder.MayUnblockOthers(s.input.Bytes())
+	isAwaited := !needsLogin && (s.gate.report.Load().isBlockedBy(s.stateErr) || holder.MayUnblockOthers(s.input.Bytes()))
 	g := s.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -25,6 +26,9 @@ func (s *session) tryExemptFromHold(current *status) bool {
 
 // forwardExemptRequest follows tryExemptFromHold.
 func (s *session) forwardExemptRequest(current *status) error {
+	if login, isPending := s.findLogin(); isPending {
+		return s.continueLogin(login, current)
+	}
 	s.exemptStatus = current
 	defer func() { s.exemptStatus = nil }()
 	s.startReplies()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestADrainStartsTheRequestForWhichAnOpenTransactionWaits(t *testing.T) {
@@ -88,4 +89,34 @@ func TestARetriedDrainEndsUnderSteadyNestedTransactions(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADrainAdmitsTheLoginForWhichAnOpenTransactionWaits(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	outer := f.connect("BEGIN")
+	f.getPrimary().Hold(f.epoch)
+	drained := runAsync(func() error { return f.drain(testTimeout) })
+	inner := f.connect("SET work_mem = '7MB'")
+	require.NoError(t, f.execute(outer, "COMMIT"))
+	require.NoError(t, <-drained)
+	f.handOff()
+	require.Equal(t, "7MB", f.queryText(inner, "SHOW work_mem"))
+}
+
+func TestKnownBugManyInnerTransactionsOutlastTheDrains(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	outer, inner := f.connect("BEGIN"), f.connect()
+	require.Error(t, f.drain(300*time.Millisecond))
+	request := runAsync(func() (err error) {
+		for range 20 {
+			err = errors.Join(err, f.execute(inner, "SELECT"))
+		}
+		return errors.Join(err, f.execute(outer, "COMMIT"))
+	})
+	err := f.drain(600 * time.Millisecond)
+	f.getPrimary().Open(f.epoch)
+	require.NoError(t, <-request)
+	knownbug.Expect(t, "D57", errors.Is(err, context.DeadlineExceeded), "the guesses of a drain end before the last inner transaction")
 }

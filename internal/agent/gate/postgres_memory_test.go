@@ -107,3 +107,30 @@ func TestADeletedLibraryClosesOnlyASessionThatNeedsIt(t *testing.T) {
 		f.requireAnnouncedClose("removed.so", connection)
 	})
 }
+
+func TestStateFromCodeThatNoCatalogReadHasSeenIsRestoredAfterAPreparation(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutMemory(t, testserver.StartPostgres(t), func(f postgresFixture, _ bool) {
+		const define = "CREATE OR REPLACE FUNCTION run_step() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE $step$%s$step$; END $$"
+		const empty = "CREATE OR REPLACE FUNCTION run_step() RETURNS void LANGUAGE plpgsql AS $$ BEGIN END $$"
+		admin := f.connectDirectly(empty)
+		for step, check := range map[string]string{
+			"SET work_mem = '7MB'": "SHOW work_mem", "SET lock_timeout = '3s'": "SHOW lock_timeout", "RESET lock_timeout": "SHOW lock_timeout",
+			"SET ROLE pg_read_all_data": "SELECT current_user", "LISTEN orders": "SELECT pg_listening_channels()",
+			"PREPARE total AS SELECT 1": "EXECUTE total", "CREATE TEMP TABLE staging AS SELECT 1": "TABLE staging",
+			"DECLARE report SCROLL CURSOR WITH HOLD FOR SELECT 1": "FETCH report", "LOAD 'auto_explain'": "SHOW auto_explain.log_analyze",
+		} {
+			pair := f.connectPair("SET lock_timeout = '2s'", "SELECT run_step()")
+			f.requireAnnouncedClose("")
+			pair.runQuery("SELECT")
+			f.getPrimary().InspectSessions(f.Context(), false)
+			f.getPrimary().GetDriver().(*session.Driver).Catalogs.RunDisconnected(func() {
+				require.NoError(f, f.execute(admin, fmt.Sprintf(define, step)))
+				pair.runQuery("SELECT run_step()")
+				require.NoError(f, f.execute(admin, empty))
+			})
+			f.handOff()
+			pair.runQuery(check)
+		}
+	})
+}

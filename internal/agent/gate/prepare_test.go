@@ -64,7 +64,7 @@ func TestPreparedHandoff(t *testing.T) {
 	startPostgresFixture(t, server).connectDirectly(resetSchema, "CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep_row()")
 	const update = "UPDATE t SET note = $1 RETURNING note || current_setting('work_mem')"
 
-	t.Run("an unchanged session needs no capture and no new server process", func(t *testing.T) {
+	t.Run("an unchanged session needs only a snapshot and no new server process", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		connection := f.connect("SET work_mem = '7MB'", "ALTER TABLE t ALTER note SET DEFAULT ''")
 		require.NoError(t, f.drain(testTimeout)) // This reads the catalog.
@@ -76,7 +76,8 @@ func TestPreparedHandoff(t *testing.T) {
 		require.NoError(t, f.execute(connection, "BEGIN; SET LOCAL work_mem = '9MB'; SELECT pg_advisory_xact_lock(1); COMMIT"))
 		f.queryText(connection, update, "b")
 		require.NoError(t, f.drain(testTimeout))
-		require.Equal(t, update, f.queryText(f.connectDirectly(), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", sourcePID))
+		// Any query of a full capture would follow that of the snapshot.
+		require.Contains(t, f.queryText(f.connectDirectly(), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", sourcePID), "ARRAY(SELECT prepare_time")
 		f.handOff()
 		require.Equal(t, "c7MB", f.queryText(connection, update, "c"))
 		require.True(t, f.hasBackendFromBefore(connection, preparedAt))

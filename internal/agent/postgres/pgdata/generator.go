@@ -19,6 +19,8 @@ const (
 	inverseOfFive, inverseOfNine = 0xcccccccccccccccd, 0x8e38e38e38e38e39
 	outputRotation               = 7
 
+	// maxNearDrawCount limits the searches that avoid the slower RecoverState.
+	maxNearDrawCount = 1 << 14
 	// IsSuccessorOf makes up to maxLinearDrawCount single steps, and then up to maxJumpCount jumps of jumpDrawCount steps.
 	maxLinearDrawCount = 1 << 22
 	jumpDrawCount      = 1 << 18
@@ -56,8 +58,8 @@ func solveState(firstWord, nextFirstWord uint64) GeneratorState {
 	return GeneratorState{firstWord, firstWord ^ sum ^ sum<<16 ^ sum<<32 ^ sum<<48}
 }
 
-// ApplyDraws returns the state after draws, if they are the next results of g.
-func (g GeneratorState) ApplyDraws(draws GeneratorDraws) (next GeneratorState, isMatch bool) {
+// applyDraws returns the state after draws, if they are the next results of g.
+func (g GeneratorState) applyDraws(draws GeneratorDraws) (next GeneratorState, isMatch bool) {
 	for _, draw := range draws {
 		if computeDraw(g[0]) != draw {
 			return GeneratorState{}, false
@@ -67,15 +69,25 @@ func (g GeneratorState) ApplyDraws(draws GeneratorDraws) (next GeneratorState, i
 	return g, true
 }
 
-// FollowsDraws reports whether draws are the last results before g.
+// FollowsDraws reports whether draws are among the last maxNearDrawCount results before g.
 func (g GeneratorState) FollowsDraws(draws GeneratorDraws) bool {
-	for range draws {
+	for range maxNearDrawCount {
 		sum := bits.RotateLeft64(g[1], -37)
 		g[0] = bits.RotateLeft64(g[0]^sum^sum<<16, -24)
 		g[1] = sum ^ g[0]
+		if _, isMatch := g.applyDraws(draws); isMatch {
+			return true
+		}
 	}
-	_, isMatch := g.ApplyDraws(draws)
-	return isMatch
+	return false
+}
+
+// FindDraws returns the state after draws, if they are among the next maxNearDrawCount results of g.
+func (g GeneratorState) FindDraws(draws GeneratorDraws) (next GeneratorState, isFound bool) {
+	for drawCount := 0; drawCount < maxNearDrawCount && !isFound; drawCount, g = drawCount+1, g.computeNext() {
+		next, isFound = g.applyDraws(draws)
+	}
+	return next, isFound
 }
 
 // RecoverState returns the state after the draws. isFound is false if they come from another generator.
@@ -107,7 +119,7 @@ func (d GeneratorDraws) RecoverState() (state GeneratorState, isFound bool) {
 func (d GeneratorDraws) searchPairs(firstWords, secondWords []uint64) (state GeneratorState, isFound bool) {
 	for _, first := range firstWords {
 		for _, second := range secondWords {
-			if state, isFound = solveState(first, second).ApplyDraws(d); isFound {
+			if state, isFound = solveState(first, second).applyDraws(d); isFound {
 				return state, true
 			}
 		}

@@ -22,7 +22,7 @@ func TestFourDrawsRevealTheGeneratorState(t *testing.T) {
 		actual, _ := draws.RecoverState()
 		require.Equal(t, expected, actual)
 		require.True(t, actual.FollowsDraws(draws))
-		require.False(t, actual.computeNext().FollowsDraws(draws))
+		require.False(t, zeroSeedState.FollowsDraws(draws))
 	}
 	_, isFound := GeneratorDraws{0.125, 0.25, 0.5, 0.75}.RecoverState()
 	require.False(t, isFound)

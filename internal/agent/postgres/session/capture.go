@@ -127,25 +127,44 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	if !s.state.Effects.ReadsSequenceValues && s.usage.ReadsSequenceValues(code) {
 		s.state.Effects.ReadsSequenceValues, s.encodedState = true, nil
 	}
+	s.usage.AddChange(sqlscan.ChangeAny) // A failure leaves the state incomplete.
+	if err := s.readChanges(server, code, change); err != nil {
+		return err
+	}
+	s.usage.MarkCaptured(code)
+	s.markStatementsAfterStoredCode()
+	return nil
+}
+
+// readChanges takes the change that the session's SQL shows.
+func (s *Session) readChanges(server io.ReadWriter, code *storedcode.Code, change sqlscan.Change) (err error) {
+	var changedNames []string
+	if s.hasRunRequests {
+		var observed sqlscan.Change
+		if observed, changedNames, err = s.compareSnapshot(server); err != nil {
+			return err
+		}
+		change = max(change, observed)
+	}
 	if len(s.state.Objects) > 0 && s.hasRunRequests {
 		change = sqlscan.ChangeAny
 	}
-	s.usage.AddChange(sqlscan.ChangeAny) // A failure leaves the state incomplete.
 	isCurrent := false
 	switch {
 	case change == sqlscan.ChangeNone:
 		isCurrent, err = s.updateNamedSettings(server, reloadableSettings)
 	case change == sqlscan.ChangeNamedSettings && s.process.realAddresses != nil && !s.mayHaveOverriddenDefault():
 		s.encodedState = nil
-		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, s.listSettingNames(code)))
+		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, changedNames, s.listSettingNames(code)))
 	}
 	if err == nil && !isCurrent {
 		s.encodedState = nil
-		err = s.readState(server, code)
+		return s.readState(server, code)
 	}
-	if err == nil {
-		s.usage.MarkCaptured(code)
-		s.markStatementsAfterStoredCode()
+	if previous := s.state.Modules; err == nil && s.hasRunRequests {
+		if err = s.captureModules(code); !slices.Equal(previous, s.state.Modules) {
+			s.encodedState = nil
+		}
 	}
 	return err
 }

@@ -38,13 +38,14 @@ type Driver struct {
 	// LogInLocally, if set, calls logIn with the path of a Unix socket on which role needs no password.
 	LogInLocally func(ctx context.Context, role string, logIn func(socketPath string) (processID int, err error)) error
 
-	surveys       coalesce.Group[survey]
-	defaultReads  coalesce.Group[[]scopedDefault]
-	settingReads  coalesce.Group[[]serverSetting]
-	limitReads    coalesce.Group[[]connectionLimit]
-	layouts       layoutCache
-	latestProcess atomic.Pointer[processOrigin]
-	preloaded     atomic.Pointer[postmasterLibraries]
+	surveys         coalesce.Group[survey]
+	defaultReads    coalesce.Group[[]scopedDefault]
+	settingReads    coalesce.Group[[]serverSetting]
+	limitReads      coalesce.Group[[]connectionLimit]
+	layouts         layoutCache
+	latestProcess   atomic.Pointer[processOrigin]
+	assignableNames atomic.Pointer[[]string]
+	preloaded       atomic.Pointer[postmasterLibraries]
 	// logins has a key for each login that the server has accepted.
 	logins sync.Map
 	// connectingRoles maps each *Session that waits for defaultReads to its role.

@@ -69,6 +69,7 @@ func (s *Session) checkGenerator(server io.ReadWriter, isCodeCurrent bool) error
 	case !s.hasUnreadableMemory && log.memoryState != pgdata.GeneratorState{}:
 		log.observeState(log.memoryState)
 	case !isCodeCurrent:
+		log.getUnseededState() // This keeps its recovery out of the hold.
 		return nil
 	case log.getUnseededState() != pgdata.GeneratorState{}:
 		draws, err := s.drawValues(server)
@@ -77,8 +78,8 @@ func (s *Session) checkGenerator(server io.ReadWriter, isCodeCurrent bool) error
 		} else if draws == (pgdata.GeneratorDraws{}) {
 			return newBlockingError("a random number generator that could not be checked")
 		}
-		state, isUnused := log.unseededState.ApplyDraws(draws)
-		if !isUnused {
+		state, isFound := log.unseededState.FindDraws(draws)
+		if !isFound {
 			state, _ = draws.RecoverState()
 		}
 		if log.observeState(state); log.isSeeded {
@@ -101,6 +102,7 @@ func (l *generatorLog) getUnseededState() pgdata.GeneratorState {
 }
 
 func (l *generatorLog) observeState(current pgdata.GeneratorState) {
-	l.isSeeded = !current.FollowsDraws(l.firstDraws) && !current.IsSuccessorOf(l.getUnseededState())
+	isNearStart := l.firstDraws != pgdata.GeneratorDraws{} && current.FollowsDraws(l.firstDraws)
+	l.isSeeded = !isNearStart && !current.IsSuccessorOf(l.getUnseededState())
 	l.unseededState, l.firstDraws = current, pgdata.GeneratorDraws{}
 }

@@ -186,7 +186,7 @@ func (state *sessionState) addTable(table, content captureRow, action sqlscan.Co
 	definition, name := string(table.value), pgx.Identifier{"pg_temp", table.name}.Sanitize()
 	switch {
 	case content.value != nil:
-		return cmp.Or(state.addObjectCommand(definition), state.addRows(name, string(content.value), content.detail, table.detail == "true"))
+		return cmp.Or(state.addObjectCommand(definition), state.addRows(name, content, table.detail == "true"))
 	case action == sqlscan.DeletesRows:
 		definition += deleteRowsClause
 	case action&sqlscan.DeletesRows != 0:

@@ -35,6 +35,8 @@ type serverProcess struct {
 	settingCount uint32
 	layout       *pgdata.SessionLayout
 	generator    generatorLog
+	// snapshot is that of the last capture after a request, or nil.
+	snapshot *stateSnapshot
 	// realAddresses has a key for each floating-point setting in the last listing. Its value is zero, or the result of locateRealSetting.
 	realAddresses map[string]uintptr
 	// The rest is as of the last ApplyState or Capture.
