@@ -97,3 +97,24 @@ Following Parse and Describe in the messages also removed the Describe of every 
 This made a suspicion urgent: where the server trusts the gate's address, a proxy could present a
 state for any user, with no password. Signing each state needs a key that six agents share. Instead, a state counts as proof only if
 an agent has sent it or its digest, and any other is checked like a login.
+
+## Trusting the SQL in the hold
+
+The hold read a session again only if its SQL, or code that the catalog reads had seen, could have changed it. Short-lived code could therefore set `work_mem` or
+a role, or run `LISTEN` or `PREPARE`, after an early capture, and the handoff lost that.
+
+`BenchmarkActiveSessionTransfer` has 300 prepared sessions that each call `random()` before the hold. The gate, the proxy, the clients and PostgreSQL 15 without fsync shared
+3 cores of a busy host. These are the milliseconds from the hold to the last capture, in three alternating runs:
+
+| Option | Prepared | Not prepared | Prepared, memory unreadable |
+|---|---|---|---|
+| cc449ca, which searched a million steps for a seed | 424, 450, 541 | 458, 482, 571 | 22, 21, 22 |
+| Trust the SQL, with the new checks of the seed | 20, 23, 22 | 127, 144, 121 | 188, 263, 224 |
+| List the whole state of every used session | 188, 346, 264 | 337, 490, 437 | 361, 569, 442 |
+| **Compare a snapshot: the values of about 200 settings, and the session's objects** | 53, 86, 73 | 449, 546, 511 | 202, 319, 274 |
+
+Listing everything would have removed the inference of changes, at four times the stall of the snapshot. A session without an earlier capture has no snapshot, and is listed whole.
+The search of SQL stays for what no state shows: the names of custom settings without the memory, `ON COMMIT` clauses, a backup, and a replication origin.
+
+Without the memory, the agent reads the catalog after each direct transaction with DDL, before its client gets the reply. That misses DDL that bypasses the agent, runs
+within a function, or is dropped by the same pipeline.

@@ -47,10 +47,10 @@ func (r *replica) createGateAndMaintainer() {
 			server.StartBarrier(confirmsCommit, r.supervisor.maintenance.(*maintenance.Maintainer).AddSlotDropWait(r.lease.AddCheck(finish)))
 		}
 		gateConfig.Loop, gateConfig.GetServerAddress = server.GetLoop(), server.GetServerAddress
-		r.connectRelays(server, gateConfig.StartBarrier)
+		driver := newPostgresDriver(server)
+		r.connectRelays(server, driver, gateConfig.StartBarrier)
 		gateConfig.StartBarrier = server.Subscriptions.AddChangeWait(gateConfig.StartBarrier)
 		gateConfig.AwaitFlushedLog = r.newChangeBarrier(server)
-		driver := newPostgresDriver(server)
 		driver.HasSharedHost = r.hasSharedHost
 		gateConfig.Driver = driver
 		r.readOnly = readOnlyServer{replica: r, requested: make(chan struct{}), newGateConfig: func() gate.Config {

@@ -111,7 +111,7 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 		}
 	})
 
-	t.Run("the return of a restored session reads nothing from its server", func(t *testing.T) {
+	t.Run("the return of a restored session reads only a snapshot from its server", func(t *testing.T) {
 		f := startTwoServerFixture(t, servers)
 		connection := f.connect()
 		require.NoError(t, f.execute(connection, "SET work_mem = '7MB'"))
@@ -119,7 +119,7 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 		const lastQuery = "SELECT pg_backend_pid()::text"
 		pid := f.queryText(connection, lastQuery)
 		f.prepareHandoff(1)
-		require.Equal(t, lastQuery, f.queryText(f.connectTo(servers[0].SocketURL), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", pid))
+		require.Contains(t, f.queryText(f.connectTo(servers[0].SocketURL), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", pid), snapshotQueryPart)
 		f.handOff()
 		require.Equal(t, "7MB", f.queryText(connection, "SHOW work_mem"))
 	})

@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // runWithAndWithoutMemory runs a second subtest in which the probe of the server's memory has failed permanently.
@@ -133,4 +134,18 @@ func TestStateFromCodeThatNoCatalogReadHasSeenIsRestoredAfterAPreparation(t *tes
 			pair.runQuery(check)
 		}
 	})
+}
+
+func TestACustomSettingFromObservedDirectDDLMovesWithoutTheMemory(t *testing.T) {
+	t.Parallel()
+	f := startUnreadableFixture(t, testserver.StartPostgres(t))
+	observe := f.getPrimary().GetDriver().(*session.Driver).NewDefinitionObserver("postgres", func() bool { return false })
+	pair := f.connectPair()
+	f.connectDirectly("CREATE VIEW tenant AS SELECT set_config('app.tenant', '7', false)")
+	observe(pgwire.ReplyCommandComplete, []byte("CREATE VIEW\x00"))
+	observe(pgwire.ReplyReadyForQuery, []byte("I"))
+	pair.runQuery("TABLE tenant")
+	f.connectDirectly("DROP VIEW tenant")
+	f.handOff()
+	pair.runQuery("SHOW app.tenant")
 }

@@ -58,6 +58,9 @@ func (f postgresFixture) hasBackendFromBefore(connection *pgx.Conn, serverTime s
 	return f.queryText(connection, "SELECT (backend_start < $1::text::timestamptz)::text FROM pg_stat_activity WHERE pid = pg_backend_pid()", serverTime) == "true"
 }
 
+// snapshotQueryPart identifies the first query of a capture. Those that list the whole state would follow it.
+const snapshotQueryPart = "ARRAY(SELECT prepare_time"
+
 func TestPreparedHandoff(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
@@ -76,8 +79,7 @@ func TestPreparedHandoff(t *testing.T) {
 		require.NoError(t, f.execute(connection, "BEGIN; SET LOCAL work_mem = '9MB'; SELECT pg_advisory_xact_lock(1); COMMIT"))
 		f.queryText(connection, update, "b")
 		require.NoError(t, f.drain(testTimeout))
-		// Any query of a full capture would follow that of the snapshot.
-		require.Contains(t, f.queryText(f.connectDirectly(), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", sourcePID), "ARRAY(SELECT prepare_time")
+		require.Contains(t, f.queryText(f.connectDirectly(), "SELECT query FROM pg_stat_activity WHERE pid::text = $1", sourcePID), snapshotQueryPart)
 		f.handOff()
 		require.Equal(t, "c7MB", f.queryText(connection, update, "c"))
 		require.True(t, f.hasBackendFromBefore(connection, preparedAt))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // createConnectionPair returns the proxy's end of a TCP connection, and its peer.
@@ -48,4 +50,16 @@ func TestACloseBehindManyReceiveWindowsArrives(t *testing.T) {
 	sendWindow(0)
 	(&session{client: client, input: eventloop.NewReader(client), readCount: new(atomic.Int64)}).pollBacklog(sendWindow)
 	require.True(t, client.HasInputEnded(), "the proxy has stopped reading after %d windows", sentCount)
+}
+
+func TestKnownBugASlowServerEndsTheUploadOfAHalfClosedClient(t *testing.T) {
+	client, sender := createConnectionPair(t)
+	gate, _ := createConnectionPair(t)
+	for !gate.IsCongested() || gate.GetUnsentSize() < maxReplaySize {
+		_, err := gate.Write(make([]byte, maxChunkSize))
+		require.NoError(t, err)
+	}
+	require.NoError(t, errors.Join(sender.(*net.TCPConn).CloseWrite(), gate.SetWriteDeadline(time.Now().Add(time.Minute))))
+	err := (&uploadMonitor{client: client, shared: new(sharedConnection)}).flushRequests(gate)
+	knownbug.Expect(t, "D86", errors.Is(err, errAbandoned), "backpressure counts as a delay of the request")
 }

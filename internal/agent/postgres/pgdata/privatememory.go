@@ -50,6 +50,9 @@ func (m privateMemory) readBytes(address uintptr, buffer []byte) error {
 	return newUnreadableError("process_vm_readv of process %d: %v", m, err)
 }
 
+// IsMemoryReadable reports whether this process may read the private memory of process pid.
+func IsMemoryReadable(pid int) bool { return privateMemory(pid).readBytes(0, []byte{0}) == nil }
+
 // listMappings returns the readable mappings of the executable file, or else those of the heap and the static variables.
 func (m privateMemory) listMappings(selectsExecutable bool) ([]*procfs.ProcMap, error) {
 	process, err := procfs.NewProc(int(m))

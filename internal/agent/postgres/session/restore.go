@@ -35,7 +35,7 @@ type serverProcess struct {
 	settingCount uint32
 	layout       *pgdata.SessionLayout
 	generator    generatorLog
-	// snapshot is that of the last capture after a request, or nil.
+	// snapshot is nil, or describes the process as of the last ApplyState or Capture.
 	snapshot *stateSnapshot
 	// realAddresses has a key for each floating-point setting in the last listing. Its value is zero, or the result of locateRealSetting.
 	realAddresses map[string]uintptr
@@ -143,6 +143,10 @@ func (s *Session) ApplyState(server io.ReadWriter, stage driver.Stage) error {
 	if s.process.stage == stage {
 		return nil
 	}
+	isNew := len(s.process.settings) == 0
+	if !slices.Equal(s.state.Settings, s.process.settings) || len(s.state.Channels) > 0 {
+		s.process.snapshot = nil
+	}
 	if err := s.applySettings(server); err != nil {
 		return fmt.Errorf("restore modules and settings: %w", err)
 	}
@@ -156,6 +160,13 @@ func (s *Session) ApplyState(server io.ReadWriter, stage driver.Stage) error {
 	}
 	if err := s.applyStatements(server, stage == driver.StageActive); err != nil {
 		return err
+	}
+	// With a snapshot, a rollback need not list the whole state. A prepared connection takes none inside the stall.
+	if s.process.snapshot == nil && (isNew || stage == driver.StagePrepared) {
+		var err error
+		if s.process.snapshot, err = s.takeSnapshot(server); err != nil {
+			return err
+		}
 	}
 	// An adopted connection proves the login only once it has worked. It may have been terminated.
 	s.process.stage, s.isVerified = stage, true

@@ -225,6 +225,9 @@ func (s *Session) applyStatements(server io.ReadWriter, isFinal bool) error {
 	missing := s.closeOutdatedStatements(&requests)
 	for _, added := range missing {
 		s.addParseTransaction(&requests, added, isFinal)
+		if added.IsSQL {
+			s.process.snapshot = nil
+		}
 	}
 	results, err := s.runBatch(server, &requests)
 	if err != nil {

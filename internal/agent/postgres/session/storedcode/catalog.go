@@ -102,6 +102,18 @@ func (s *CatalogSet) WatchCatalog(ctx context.Context, database string) *Catalog
 	return catalog
 }
 
+// SampleCatalog reads the Catalog of database, if it has one. It waits for at most waitTimeout.
+func (s *CatalogSet) SampleCatalog(database string) {
+	s.mutex.Lock()
+	catalog := s.catalogs[database]
+	s.mutex.Unlock()
+	if catalog != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+		defer cancel()
+		catalog.sampleCode(ctx)
+	}
+}
+
 // RunDisconnected calls run while no Catalog takes up one of the server's connection slots.
 func (s *CatalogSet) RunDisconnected(run func()) {
 	s.slotMutex.Lock()
