@@ -60,6 +60,7 @@ A search for false findings ran 570 passes on PostgreSQL 15 and 18, with and wit
 In the lab under `pgbench` at 200 transactions a second, one changed byte on each site's primary was found by the first pass, and both were copied within 30 s. None of 11,932 transactions failed.
 
 Passes share 16 MiB/s on each agent, which is 3% of a core, and twice that in reads. One over 2 TB therefore takes 33 hours, and resumes after a restart. The pause after a pass is 100 times its duration, up to 12 hours.
+The first pass follows 20 s after the agent's start, or 3 minutes for a new copy, which its source has just checked. That delay cut the reads in a minimal lab's first 30 s from 610 to 102 MB.
 
 **Not covered.** The time until the next pass, in which a damaged replica can win an election; a later pass replaces it, unless the page has been written since. Without checksums: the content of other indexes than B-trees,
 and changed tuples while only one peer answers. A file that is cut short on two replicas. Files other than relations, such as `pg_xact`, and databases that accept no connection.

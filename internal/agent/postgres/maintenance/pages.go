@@ -28,6 +28,8 @@ const (
 	maxPassPause     = 12 * time.Hour
 	fileEndInterval  = 30 * time.Second
 	goalPollInterval = 2 * time.Second
+	// emptyReplicaPause precedes the first pass of a new copy, whose source has just checked every page.
+	emptyReplicaPause = 3 * time.Minute
 	// pageDigestTimeout is how long a peer that does not answer delays a check, once in peerRetryDelay.
 	pageDigestTimeout = 5 * time.Second
 	peerRetryDelay    = time.Minute
@@ -37,7 +39,11 @@ var pageCheckLimiter = rate.NewLimiter(pageCheckByteRate, pageCheckByteRate)
 
 // checkPages runs one pass after another until ctx ends.
 func (m *Maintainer) checkPages(ctx context.Context) {
-	for pause := minPassPause; clock.Sleep(ctx, pause) == nil; {
+	pause := minPassPause
+	if m.Server.IsEmpty() {
+		pause = emptyReplicaPause
+	}
+	for clock.Sleep(ctx, pause) == nil {
 		if _, err := (pageReplica{m}).GetPosition(); err != nil || m.Server.HasDamagedPage() {
 			pause = minPassPause
 			continue
