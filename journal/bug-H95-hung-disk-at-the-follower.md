@@ -10,6 +10,8 @@
 
 **Test.** `TestAStandbyIsNotReadyWhileItsDiskHangs`, `TestAFollowerReplacesAPrimaryWhoseDiskHangs`, `TestOnlyTheReceiverAndTheStartupProcessCountAsADiskWait`.
 
-**Still open.** A primary that stops advancing for another reason is kept: `TestKnownBugAFollowerKeepsAPrimaryThatAnswersAndDoesNotAdvance`.
+**Any other cause.** A standby now announces itself as disconnected, and is unhealthy, once its position has stood for 10 s while its upstream's has advanced. Being behind is not
+enough: an idle primary's flush position can lie inside a record. The existing rule then replaces a follower's primary 5 s later, also among agents of cc449ca.
+`TestAFollowerReplacesAPrimaryThatAnswersAndDoesNotAdvance` tests it. A reader that delays the replay for 10 s has the same effect. Redis is not covered, since its positions have no order.
 
 **Cost.** An idle standby's processes are read from `/proc` at each poll.

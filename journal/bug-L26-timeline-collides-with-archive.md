@@ -12,8 +12,17 @@ other election asks for its own timeline, and abandons the promotion if the arch
 
 **Test.** `TestServersThatWereStartedByHand/drills`, `/relocated` and `/automatic`, `TestTheTimelinesOfTheArchiveAreFound`, `TestAPlaceholderDoesNotReplaceAnArchivedHistory`.
 
-**Cost.** The failover of a resource that archives waits up to 1 s for `restore_command`. Without that command nothing can read the archive, and the collision remains, as it does
-after PostgreSQL's own promotion.
+**Cost.** The failover of a resource that archives waits up to 1 s for `restore_command`.
 
-**Still open.** That case has no fix, since `archive_command` is the only access to the archive. It fails alike for an outage and for a collision, or overwrites the other file.
-`TestKnownBugAnArchivedTimelineIsNotFoundWithoutARestoreCommand` is the expected failure.
+## Without a `restore_command`
+
+`archive_command` fails alike for an outage and for a collision, so it cannot probe the archive. The adoption of a running primary and every forward handoff now fetch the
+file that the archiver has completed last, and are declined if they cannot. A handoff completes a segment first if nothing is archived or waiting. If the archiver
+has never succeeded, a command must only exist. A rollback, a failover and an evacuation are never blocked, and a server that is adopted while stopped is checked at its first handoff.
+
+A plain requirement would have declined the `cp %p /archive/%f` of PostgreSQL's manual, which works today. So a command that ends with such a path supplies its own inverse, under
+the same proof. That proof is too weak for a spool directory whose files are moved on later, such as Barman's `incoming`. `archive_command = true` keeps no archive, and is exempt.
+
+**Test.** `TestAnArchivedTimelineIsFoundWithoutARestoreCommand`, `TestAnArchiveMustReturnAFileUnlessItsFindingIsWaived`.
+
+**Cost.** One fetched file for each forward handoff, with writes flowing. Users of pgBackRest, Barman or a script must set `restore_command`.

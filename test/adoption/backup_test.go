@@ -16,8 +16,8 @@ import (
 
 // backupTool holds the scripts of one way to back up. N is the index of the primary, and PORT its port.
 type backupTool struct {
-	// archive runs in the data directory, with the estate's directory in ROOT, and a file's path and name as arguments.
-	setup, archive string
+	// archive and fetch run in the data directory, with the estate's directory in ROOT, and a file's path and name as arguments.
+	setup, archive, fetch string
 	// firstBackup precedes the adoption, and laterBackup follows each change of the primary.
 	firstBackup, laterBackup string
 	// Each of restores creates the directory restored, ready to recover to the end of the archive.
@@ -44,6 +44,7 @@ func testBaseBackupsRestore(e *estate) {
 		setup: "mkdir archive; touch conflicts",
 		archive: `if [ -e $ROOT/archive/$2 ]; then cmp $1 $ROOT/archive/$2 >> $ROOT/conflicts
 			else cp $1 $ROOT/archive/.$$; mv $ROOT/archive/.$$ $ROOT/archive/$2; fi`,
+		fetch:       "cp $ROOT/archive/$2 $1",
 		firstBackup: "pg_basebackup -h $PWD -p $PORT -c fast -N -D full; echo full > chain",
 		restores:    []string{"! grep . conflicts || exit; cp -a full restored" + prepareRecovery},
 	}
@@ -81,6 +82,7 @@ func testPgBackRestRestores(e *estate) {
 	e.restoreAcrossPromotions(backupTool{
 		setup:       `printf '%s\n' [global] repo1-path=$PWD/repository {lock,spool}-path=$PWD log-level-file=off compress-type=none start-fast=y > pgbackrest.conf`,
 		archive:     "pgbackrest --config=$ROOT/pgbackrest.conf --stanza=main --pg1-path=$PWD archive-push $1",
+		fetch:       "pgbackrest --config=$ROOT/pgbackrest.conf --stanza=main --pg1-path=$PWD archive-get $2 $1",
 		firstBackup: onPrimary + "stanza-create; " + onPrimary + "backup",
 		// After any promotion, pgBackRest requires a checkpoint on the new timeline.
 		laterBackup: "psql -h $PWD -p $PORT -c CHECKPOINT; " + onPrimary + "backup --type=incr",
@@ -100,6 +102,7 @@ func testBarmanRestores(e *estate) {
 	e.restoreAcrossPromotions(backupTool{
 		setup:       "mkdir -p barman/main/incoming",
 		archive:     "cp $1 $ROOT/barman/.$$; mv $ROOT/barman/.$$ $ROOT/barman/main/incoming/$2",
+		fetch:       "cp $ROOT/barman/main/incoming/$2 $1 || cp $(find $ROOT/barman/main/wals -name $2) $1",
 		firstBackup: backUp,
 		laterBackup: backUp,
 		restores:    []string{fmt.Sprintf(restore, "first"), fmt.Sprintf(restore, "last")},
@@ -116,6 +119,7 @@ func (e *estate) restoreAcrossPromotions(tool backupTool) {
 	e.runScriptOn(0, setupFunctions+`initdb -D data0 -U postgres --locale C --wal-segsize 1 --data-checksums --no-sync; accept_loopback data0
 		configure_address 0 data0/postgresql.conf; `+tool.setup+`
 		echo "ROOT=$PWD;" '`+tool.archive+`' > push; printf '%s\n' archive_mode=on "archive_command='sh -e $PWD/push %p %f'" >> data0/postgresql.conf
+		echo "ROOT=$PWD;" '`+tool.fetch+`' > fetch; echo "restore_command='sh -e $PWD/fetch %p %f'" >> data0/postgresql.conf
 		pg_ctl -D data0 -l log0 start; create_schema $PORT0; `+tool.firstBackup)
 	// The copies then begin after the backup.
 	e.mustQuery(e.getURL("postgres", 0), "CREATE TABLE later (); SELECT pg_switch_wal(); CHECKPOINT")

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,10 +10,9 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestKnownBugAnArchivedTimelineIsNotFoundWithoutARestoreCommand(t *testing.T) {
+func TestAnArchivedTimelineIsFoundWithoutARestoreCommand(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	e := newTestEngine(t, testserver.StartPostgres(t, "archive_mode=on", "archive_command=cp %p "+directory+"/%f"))
@@ -19,5 +20,22 @@ func TestKnownBugAnArchivedTimelineIsNotFoundWithoutARestoreCommand(t *testing.T
 	instancetest.WriteFile(t, "1\t0/3000000\tdrill\n", pgdata.GetHistoryPath(directory, 2))
 	timeline, err := e.FindArchivedTimeline(t.Context(), 0)
 	require.NoError(t, err)
-	knownbug.Expect(t, "L26", timeline == 0, "the next promotion takes timeline 2, which the archive has")
+	require.EqualValues(t, 2, timeline)
+}
+
+func TestAnArchiveMustReturnAFileUnlessItsFindingIsWaived(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "archive_mode=on", "archive_command=cp %p ../%f")
+	e := newTestEngine(t, server)
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	require.ErrorContains(t, e.CheckArchiveAccess(t.Context(), true), "has no restore_command")
+	runSQL("ALTER SYSTEM SET restore_command = 'cp ../%f %p'")
+	require.NoError(t, e.CheckArchiveAccess(t.Context(), true))
+	var name string
+	runSQL("DO $$ BEGIN WHILE (pg_stat_get_archiver()).archived_count = 0 LOOP PERFORM pg_sleep(0.01), pg_stat_clear_snapshot(); END LOOP; END $$")
+	require.NoError(t, runSQL().QueryRow(t.Context(), "SELECT last_archived_wal FROM pg_stat_archiver").Scan(&name))
+	require.NoError(t, os.Remove(filepath.Join(server.Directory, name)))
+	require.ErrorContains(t, e.CheckArchiveAccess(t.Context(), false), "has not returned the archived file "+name)
+	e.Resource.WaivedFindings = []string{"archive_unreadable"}
+	require.NoError(t, e.CheckArchiveAccess(t.Context(), false))
 }

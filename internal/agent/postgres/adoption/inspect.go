@@ -162,6 +162,9 @@ func (a *Adopter) inspectServer(ctx context.Context, inspection *api.Inspection)
 	if !isStandby {
 		inspection.Problems = append(inspection.Problems, a.findCronProblems(ctx, settings)...)
 		inspection.Problems = append(inspection.Problems, a.findLinkedFiles(settings)...)
+		if err := a.CheckArchiveAccess(ctx, false); err != nil {
+			inspection.Problems = append(inspection.Problems, err.Error())
+		}
 	}
 	inspection.Problems = slices.Concat(inspection.Problems, engine.FindManagers(ctx, inspection.PID),
 		a.findManagers(settings, applications), a.findUnportableIncludes(settings))

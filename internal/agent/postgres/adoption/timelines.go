@@ -37,7 +37,7 @@ func (a *Adopter) FindArchivedTimeline(ctx context.Context, known domain.Timelin
 
 // ReadArchivedFile runs the operator's restore_command for the file name. Its failure, or its absence, counts as the absence of the file.
 func (a *Adopter) ReadArchivedFile(ctx context.Context, name string) (content []byte, isFound bool, err error) {
-	template, err := a.Configuration.ReadRestoreCommand(ctx)
+	template, err := a.findRestoreCommand(ctx)
 	if err != nil || template == "" {
 		return nil, false, err
 	}

@@ -1,0 +1,93 @@
+package adoption
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/domain/preflight"
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+// firstArchivalTimeout limits the wait for the first archived file, and archiveFetchTimeout its fetch. Both fit into a preflight.
+const firstArchivalTimeout, archiveFetchTimeout = 3 * time.Second, 12 * time.Second
+
+var (
+	// discardingCommandPattern matches an archive_command that keeps no archive.
+	discardingCommandPattern = regexp.MustCompile(`^\s*(|:|cd \.|exit 0|(/usr)?(/bin/)?true)\s*$`)
+	// archivePathPattern matches the destination of an archive_command like those in PostgreSQL's manual.
+	archivePathPattern = regexp.MustCompile(`[\s>]["']?(/[\w./+@-]*/%f(\.gz)?)["']?\s*$`)
+)
+
+// deriveRestoreCommand returns "" unless archiveCommand ends with the local path of the file that it writes.
+func deriveRestoreCommand(archiveCommand string) string {
+	switch match := archivePathPattern.FindStringSubmatch(archiveCommand); {
+	case match == nil:
+		return ""
+	case match[2] != "":
+		return "gzip -dc < " + match[1] + " > %p"
+	default:
+		return "cp " + match[1] + " %p"
+	}
+}
+
+// findRestoreCommand returns "" if the server has no archive, or no way to read it.
+func (a *Adopter) findRestoreCommand(ctx context.Context) (string, error) {
+	if command, err := a.Configuration.ReadRestoreCommand(ctx); err != nil || command != "" {
+		return command, err
+	}
+	var archiveCommand string
+	// A server that does not answer leaves the archive unread. With archive_mode=off, the value is "(disabled)".
+	_ = a.Pool.QueryRow(ctx, "SELECT current_setting('archive_command')").Scan(&archiveCommand)
+	return deriveRestoreCommand(archiveCommand), nil
+}
+
+// CheckArchiveAccess returns the finding archive_unreadable unless a primary can fetch the file that it has archived last. A
+// promotion could otherwise take a timeline that a restored backup has archived. Until a file is archived, a command must exist.
+// With canWrite, the check completes a segment for that purpose.
+func (a *Adopter) CheckArchiveAccess(ctx context.Context, canWrite bool) error {
+	problem, err := a.findArchiveAccessProblem(ctx, canWrite)
+	if problem == "" {
+		return err
+	}
+	finding := domain.Finding{
+		Name: "archive_unreadable", Blocking: true, Message: problem + ", so a promotion could reuse a timeline of the WAL archive",
+		Remedy: "set a restore_command that reads the archive on every server, or waive this finding if no restored backup ever archives there",
+	}
+	return preflight.JoinBlocking(preflight.ApplyWaivers([]domain.Finding{finding}, a.ListWaivers()))
+}
+
+func (a *Adopter) findArchiveAccessProblem(ctx context.Context, canWrite bool) (problem string, err error) {
+	const query = `SELECT current_setting('archive_mode') <> 'off', current_setting('archive_library') <> '', current_setting('archive_command'),
+		coalesce(last_archived_wal, ''), EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready') FROM pg_stat_archiver`
+	var isArchiving, hasLibrary, hasBacklog bool
+	var archiveCommand, name string
+	readArchiver := func() error {
+		return a.Pool.QueryRow(ctx, query).Scan(&isArchiving, &hasLibrary, &archiveCommand, &name, &hasBacklog)
+	}
+	if err := readArchiver(); err != nil || !isArchiving || !hasLibrary && discardingCommandPattern.MatchString(archiveCommand) {
+		return "", err
+	}
+	if command, err := a.findRestoreCommand(ctx); err != nil {
+		return "", err
+	} else if command == "" {
+		return "the server archives its WAL and has no restore_command", nil
+	}
+	if name == "" && canWrite && !hasBacklog {
+		_, err = a.Pool.Exec(ctx, "SELECT pg_create_restore_point('siteshift archive check'), pg_switch_wal()")
+		for deadline := time.Now().Add(firstArchivalTimeout); err == nil && name == "" && time.Now().Before(deadline); err = readArchiver() {
+			_ = clock.Sleep(ctx, 50*time.Millisecond)
+		}
+	}
+	if err != nil || name == "" {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveFetchTimeout)
+	defer cancel()
+	if content, _, _ := a.ReadArchivedFile(ctx, name); len(content) == 0 {
+		return fmt.Sprintf("restore_command has not returned the archived file %s", name), nil
+	}
+	return "", nil
+}
