@@ -112,6 +112,8 @@ type SegmentRequest struct {
 	Resource string     `json:"resource"`
 	Name     string     `json:"name"`
 	Offset   domain.LSN `json:"offset"`
+	// AllowsIncomplete asks for the file as it is, even if the log ends in it.
+	AllowsIncomplete bool `json:"allows_incomplete,omitempty"`
 }
 
 // SegmentChunk has no content if the replica does not have the complete segment.

@@ -17,7 +17,12 @@ was on a full tmpfs. The site was writable after 4.3 s, and without the removal 
 
 **Cost.** The replica that is passed over needs a rewind. One that is over 128 MiB behind the last checkpoint of a winner with a full disk may need a copy.
 
-**Still open.** A replica that cannot open and alone has the longest log blocks an election that needs all three, until its disk has space,
-if it has no such WAL, has WAL summaries, is an unrecovered backup, or the full disk is not that of its WAL. The promises are the same
-if another disk is old and that log has the only copy of a saved write, so passing it over would lose that write (the second test).
-`TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica` is the expected failure.
+## The only longest log
+
+A replica that could not open, and alone had the longest log, still blocked an election that needs all three. Passing it over could lose the only copy of a saved write.
+A reserved file would help only against a full disk, and cost every replica its space. Instead, after two failed promotions the other replicas fetch the rest of its WAL from its
+agent before they promise, and then win the tie. They remember that peer from the previous election, since its promise completes the current one at once.
+
+**Test.** `TestTheLongestLogOnAFullDiskIsPassedToAReplicaThatCanOpen`, and the last step of `TestWALIsRetainedByNeedAndStandbysAreCopiedOneAtATime`, whose server fails on an invalid setting.
+
+**Limit.** Only WAL of the fetching replica's own timeline is passed on. A timeline that has opened is on a majority, so that fails only after a further fault, such as an old disk.

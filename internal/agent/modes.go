@@ -60,6 +60,9 @@ func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previo
 		s.engine.Reset()
 		return nil
 	case ownership.ModeFreeze:
+		if extender, canExtend := s.maintenance.(engine.LogExtender); canExtend && goal.Upstream != "" {
+			extender.ExtendLog(ctx, goal.Upstream, goal.MinPosition)
+		}
 		return s.freezeReplica(ctx, goal)
 	case ownership.ModeSeal:
 		s.sealedAt = time.Now()

@@ -10,7 +10,6 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 type promotionFault int
@@ -138,7 +137,7 @@ func TestTheOnlyCompleteReplicaWinsIfItHasTheLogOfAnIncompleteOne(t *testing.T) 
 	}
 }
 
-func TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica(t *testing.T) {
+func TestTheLongestLogOnAFullDiskIsPassedToAReplicaThatCanOpen(t *testing.T) {
 	s := newSimulation(1)
 	s.isCutFrom["north"] = true
 	primary := s.machines[0]
@@ -148,7 +147,7 @@ func TestKnownBugTheLongestLogOnAFullDiskBlocksAnElectionThatNeedsEveryReplica(t
 		m.crashServer()
 	}
 	isWritable := s.runUntil(20*time.Second, func() bool { return s.stores["north"].record.Primary != primary.name && s.findWritable() != nil })
-	knownbug.Expect(t, "H7", !isWritable, "no replica opens while the one with the longest log cannot")
+	require.True(t, isWritable)
 	primary.promotionFault = 0
 	s.requireOwner(t, "north")
 }

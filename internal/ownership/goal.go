@@ -30,7 +30,7 @@ func (n *Node) chooseGoal() Goal {
 	case n.isClosed():
 		return Goal{Mode: ModeStop}
 	case record.IsElecting():
-		return Goal{Mode: ModeFreeze, Epoch: record.Epoch}
+		return n.chooseElectionGoal()
 	case record.Primary != n.config.Agent:
 		return Goal{Mode: ModeFollow, Upstream: record.Primary}
 	case record.Role == RoleFollower && n.isDemotionDeferred():

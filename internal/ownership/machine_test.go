@@ -293,6 +293,11 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	default:
 		m.primaryEpoch = 0
 	}
+	if source := m.findMachine(goal.Upstream); goal.Mode == ownership.ModeFreeze && source != nil && getPosition(m.log).Timeline == goal.MinPosition.Timeline {
+		if log := source.log[:min(len(source.log), int(goal.MinPosition.LSN))]; getPosition(log) == goal.MinPosition && isPrefix(m.log, log) && m.canSend(source, m) {
+			m.replaceLog(log)
+		}
+	}
 	m.state.ReachedGoalID, m.state.Position, m.state.Empty = goal.ID, getPosition(m.log), len(m.log) == 0
 	if m.isRedis {
 		m.reportRedisState()

@@ -104,7 +104,7 @@ type Goal struct {
 	// Lossless is set when the server holds every write of the previous epoch, so that a cache may
 	// keep its contents.
 	Lossless bool
-	// MinPosition must be part of the log after a promotion.
+	// MinPosition must be part of the log after a promotion. In ModeFreeze, a shorter log is first extended to it from Upstream, if possible.
 	MinPosition domain.Position
 }
 

@@ -19,6 +19,7 @@ type promotionState struct {
 	failureCount int
 	// unopenedStarts holds the Promise.UnopenedStart of each timeline.
 	unopenedStarts map[domain.Timeline]domain.Position
+	logSource      logSource
 }
 
 // trackPromotion is called before next replaces the goal.

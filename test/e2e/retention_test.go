@@ -108,4 +108,18 @@ func TestWALIsRetainedByNeedAndStandbysAreCopiedOneAtATime(t *testing.T) {
 		return nil
 	})
 	waitForReplay("after_copies")
+
+	t.Log("the only longest log is passed on by a replica that cannot open")
+	primary, standbys = findServers()
+	for _, standby := range standbys {
+		runLabCommand(t, l, "pause", standby.Name)
+	}
+	overrunWAL(t, primary)
+	direct := labtest.ConnectPostgres(t, primary.SocketURL)
+	executeSQL(t, direct, "SET synchronous_commit = local; CREATE TABLE in_longest_log ()")
+	executeSQL(t, direct, "COPY (SELECT 'work_mem = invalid') TO PROGRAM 'cat >> postgresql.conf'")
+	for _, server := range append([]lab.Process{primary}, standbys...) {
+		runLabCommand(t, l, "kill", server.Name)
+	}
+	waitForStatement(t, l.GetURL(database, lab.North), "INSERT INTO in_longest_log DEFAULT VALUES")
 }

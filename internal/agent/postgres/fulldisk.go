@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 const (
@@ -59,4 +62,53 @@ func (e *Engine) removeOldestSegments(freeSize, retainedSize domain.LSN) error {
 		}
 	}
 	return nil
+}
+
+// ExtendLog continues the log up to end, if that is on its timeline. It stops the server, whose WAL receiver may have the last segment open.
+func (e *Engine) ExtendLog(ctx context.Context, end domain.Position, fetch SegmentFetcher) error {
+	if err := e.demoteServer(); err != nil || e.IsEmpty() {
+		return err
+	}
+	log, openErr := e.OpenLog()
+	logEnd, err := e.FindLogEnd()
+	if err := errors.Join(openErr, err); err != nil || logEnd.Timeline != end.Timeline || logEnd.LSN >= end.LSN {
+		return err
+	}
+	// Freeze must still notice a disk that has lost a part of its log.
+	if logEnd.Compare(e.highestPosition) < 0 {
+		return nil
+	}
+	slog.Info("fetching the WAL of the replica that cannot open", "resource", e.Resource.Name, "from", logEnd, "to", end)
+	for start := logEnd.LSN - logEnd.LSN%log.SegmentSize; start < end.LSN; start += log.SegmentSize {
+		segment := pgdata.Segment{Timeline: end.Timeline, Start: start}
+		err := e.fetchSegment(ctx, func(ctx context.Context, name string, size domain.LSN) ([]byte, error) {
+			content, err := fetch(ctx, name, size)
+			if err == nil {
+				e.KillServer()
+				clear(content[min(end.LSN-start, domain.LSN(len(content))):])
+			}
+			return content, err
+		}, log, segment, logEnd)
+		if start+log.SegmentSize > end.LSN {
+			// The segment is incomplete, and so not archived.
+			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(log.Directory, "archive_status", segment.FormatName(log.SegmentSize)+".done")))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadIncompleteSegment returns the next bytes at offset of the file of segment name, for the ExtendLog of another replica.
+func (e *Engine) ReadIncompleteSegment(name string, offset domain.LSN) ([]byte, error) {
+	log, err := e.OpenLog()
+	if err != nil || e.IsEmpty() {
+		return nil, err
+	}
+	segment, isSegment := pgdata.ParseSegmentName(name, log.SegmentSize)
+	if !isSegment {
+		return nil, fmt.Errorf("name is %q, expected that of a WAL segment", name)
+	}
+	return log.ReadFileChunk(segment, offset)
 }

@@ -52,7 +52,7 @@ func (e *Engine) fetchMissingWAL(ctx context.Context, logEnd domain.Position) (h
 	first := logEnd.LSN - logEnd.LSN%log.SegmentSize
 	for start := first; err == nil && start < logEnd.LSN+max(maxFetchSize, log.SegmentSize) && start+log.SegmentSize <= e.source.Position.LSN; start += log.SegmentSize {
 		timeline := e.source.History.FindPosition(e.source.Position.Timeline, start+log.SegmentSize).Timeline
-		err = e.fetchSegment(ctx, log, pgdata.Segment{Timeline: timeline, Start: start}, logEnd)
+		err = e.fetchSegment(ctx, e.FetchSegment, log, pgdata.Segment{Timeline: timeline, Start: start}, logEnd)
 	}
 	end, _ := e.FindLogEnd()
 	slog.Info("searched the other replicas and the archive for removed WAL", "resource", e.Resource.Name, "from", logEnd, "to", end, "stopped_by", err)
@@ -60,17 +60,18 @@ func (e *Engine) fetchMissingWAL(ctx context.Context, logEnd domain.Position) (h
 }
 
 // fetchSegment installs segment, unless its content is another system's or contradicts the log before logEnd.
-func (e *Engine) fetchSegment(ctx context.Context, log pgdata.Log, segment pgdata.Segment, logEnd domain.Position) error {
+func (e *Engine) fetchSegment(ctx context.Context, fetch SegmentFetcher, log pgdata.Log, segment pgdata.Segment, logEnd domain.Position) error {
 	name := segment.FormatName(log.SegmentSize)
 	if segment.Timeline != logEnd.Timeline && !files.IsPresent(pgdata.GetHistoryPath(log.Directory, segment.Timeline)) {
 		return fmt.Errorf("the history of timeline %d has not arrived", segment.Timeline)
 	}
-	content, err := e.FetchSegment(ctx, name, log.SegmentSize)
-	if err := errors.Join(err, durable.CheckFreeSpace(log.Directory)); err != nil {
+	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
+	content, err := fetch(ctx, name, log.SegmentSize)
+	if err := errors.Join(controlErr, err, durable.CheckFreeSpace(log.Directory)); err != nil {
 		return err
 	}
-	if systemID := pgdata.ParseSegmentSystemID(content); domain.LSN(len(content)) != log.SegmentSize || systemID != e.source.SystemID {
-		return fmt.Errorf("segment %s has %d bytes of system %d, expected %d of system %d", name, len(content), systemID, log.SegmentSize, e.source.SystemID)
+	if systemID := pgdata.ParseSegmentSystemID(content); domain.LSN(len(content)) != log.SegmentSize || systemID != control.SystemID {
+		return fmt.Errorf("segment %s has %d bytes of system %d, expected %d of system %d", name, len(content), systemID, log.SegmentSize, control.SystemID)
 	}
 	if segment.Start < logEnd.LSN {
 		own, err := os.ReadFile(log.GetPath(pgdata.Segment{Timeline: logEnd.Timeline, Start: segment.Start}))
@@ -81,10 +82,9 @@ func (e *Engine) fetchSegment(ctx context.Context, log pgdata.Log, segment pgdat
 	if err := durable.WriteFile(log.GetPath(segment), content); err != nil {
 		return err
 	}
-	// As after a WAL receiver, only archive_mode=always archives the segment again.
-	var archivesAlways bool
-	if e.Pool.QueryRow(ctx, "SELECT current_setting('archive_mode') = 'always'").Scan(&archivesAlways) != nil || archivesAlways {
-		return ctx.Err()
+	// As after a WAL receiver, only archive_mode=always, which has no archived position, archives the segment again.
+	if archived, err := e.Archive.MergePosition(domain.Position{}); archived == (domain.Position{}) {
+		return err
 	}
 	return os.WriteFile(filepath.Join(log.Directory, "archive_status", name+".done"), nil, 0o600)
 }

@@ -57,7 +57,8 @@ func (m *Maintainer) continueArchive(ctx context.Context) {
 // archivePeers implements archive.Peers.
 type archivePeers struct {
 	*Maintainer
-	announced domain.Position
+	announced        domain.Position
+	allowsIncomplete bool
 }
 
 func (p *archivePeers) ExchangePositions(ctx context.Context) (reachable []string, unreachableCount int) {
@@ -88,7 +89,7 @@ func (p *archivePeers) ExchangePositions(ctx context.Context) (reachable []strin
 func (p *archivePeers) ReadSegmentChunk(ctx context.Context, peer, name string, offset domain.LSN) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, segmentChunkTimeout)
 	defer cancel()
-	chunk, err := peers.Call(ctx, p.Peers, peer, rpc.ReadSegmentChunk, &api.SegmentRequest{Resource: p.Resource, Name: name, Offset: offset})
+	chunk, err := peers.Call(ctx, p.Peers, peer, rpc.ReadSegmentChunk, &api.SegmentRequest{Resource: p.Resource, Name: name, Offset: offset, AllowsIncomplete: p.allowsIncomplete})
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +112,10 @@ func (s Service) readSegmentChunk(ctx context.Context, request *api.SegmentReque
 	m, err := s.FindMaintainer(ctx, request.Resource)
 	if err != nil {
 		return nil, err
+	}
+	if request.AllowsIncomplete {
+		content, err := m.Server.ReadIncompleteSegment(request.Name, request.Offset)
+		return &api.SegmentChunk{Content: content}, err
 	}
 	wasPreserved := m.Server.HasPreservedWAL(request.Name)
 	content, err := m.Server.Archive.ReadRetainedChunk(request.Name, request.Offset)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/postgres/archive"
 	"siteshift.example/siteshift/internal/agent/postgres/retention"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -74,4 +75,17 @@ func (m *Maintainer) fetchRemovedSegment(ctx context.Context, name string, size 
 		err = errors.Join(fs.ErrNotExist, err)
 	}
 	return content, err
+}
+
+// ExtendLog implements engine.LogExtender. After a timeout, the next election continues the transfer.
+func (m *Maintainer) ExtendLog(ctx context.Context, agent string, end domain.Position) {
+	const timeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := m.Server.ExtendLog(ctx, end, func(ctx context.Context, name string, size domain.LSN) ([]byte, error) {
+		return archive.DownloadSegment(ctx, &archivePeers{Maintainer: m, allowsIncomplete: true}, agent, name, size)
+	})
+	if err != nil {
+		m.Logger.Warn("the WAL of the replica that cannot open is not fetched", "agent", agent, "error", err)
+	}
 }

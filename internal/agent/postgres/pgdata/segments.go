@@ -111,6 +111,11 @@ func (l Log) ReadSegmentChunk(name string, offset domain.LSN) ([]byte, error) {
 			return nil, err
 		}
 	}
+	return l.ReadFileChunk(segment, offset)
+}
+
+// ReadFileChunk is ReadSegmentChunk for a segment that may be incomplete.
+func (l Log) ReadFileChunk(segment Segment, offset domain.LSN) ([]byte, error) {
 	reader := l.NewReader(segment.Timeline)
 	defer reader.Close()
 	if !reader.loadPage(segment.Start) {
