@@ -83,7 +83,7 @@ type Maintainer struct {
 func New(config Config) *Maintainer {
 	m := &Maintainer{Config: config}
 	m.warmer = &prewarm.Warmer{ListBuffers: m.Server.ListBuffers, LoadBlocks: m.loadBlocksAtTarget}
-	m.Server.FetchSegment = m.fetchRemovedSegment
+	m.Server.FetchSegment, m.Server.Retention.RunCheckpoint = m.fetchRemovedSegment, m.runRemovingCheckpoint
 	m.getMirror = sync.OnceValue(m.newMirror)
 	m.Server.Pages = m.newPageChecker()
 	return m

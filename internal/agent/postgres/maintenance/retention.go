@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"siteshift.example/siteshift/internal/agent/postgres/archive"
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/retention"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -25,6 +28,14 @@ const (
 
 // retainWAL runs until ctx ends. A read replica is nobody's upstream.
 func (m *Maintainer) retainWAL(ctx context.Context) {
+	manager, isTemporary := m.Server.Retention, false
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retentionTimeout)
+		defer cancel()
+		if isTemporary {
+			_ = manager.SetTemporary(ctx, false)
+		}
+	}()
 	for clock.Sleep(ctx, clock.UntilTick(retentionInterval)) == nil {
 		state, resource := m.GetState(), m.Server.GetCurrentResource()
 		isServing := slices.Contains([]ownership.Mode{ownership.ModeAttach, ownership.ModeLead, ownership.ModeFollow}, state.Goal.Mode)
@@ -35,14 +46,29 @@ func (m *Maintainer) retainWAL(ctx context.Context) {
 			m.Server.Retention.ObserveReader(cmp.Or(peer.Agent, retention.OtherSite), peer.Position)
 		}
 		queryContext, cancel := context.WithTimeout(ctx, retentionTimeout)
-		err := m.Server.Retention.AdvanceSlot(queryContext, func(reader string) bool {
-			return reader == retention.OtherSite && !state.Tunnel.IsFinalized || resource.HasMember(reader) || resource.HasReadReplica(reader)
-		})
+		isTemporary = state.Goal.Mode == ownership.ModeAttach
+		err := manager.SetTemporary(queryContext, isTemporary)
+		if err == nil {
+			err = manager.AdvanceSlot(queryContext, func(reader string) bool {
+				return reader == retention.OtherSite && !state.Tunnel.IsFinalized || resource.HasMember(reader) || resource.HasReadReplica(reader)
+			})
+		}
 		cancel()
 		if err != nil {
 			m.Logger.Debug("the WAL retention slot is not advanced", "error", err)
 		}
 	}
+}
+
+// runRemovingCheckpoint is the retention.Manager's RunCheckpoint.
+func (m *Maintainer) runRemovingCheckpoint(ctx context.Context) error {
+	if m.GetState().Goal.Mode == ownership.ModeFollow {
+		return pageReplica{m}.RunCheckpoint(ctx)
+	}
+	return m.Server.WithConnection(ctx, m.Server.Port, instance.AdminDatabase, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, "CHECKPOINT")
+		return err
+	})
 }
 
 // fetchRemovedSegment takes a segment that the upstream has removed from a replica of this site, from the archive, or from the other site.

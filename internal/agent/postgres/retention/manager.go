@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/lag"
@@ -21,18 +23,27 @@ import (
 	"siteshift.example/siteshift/internal/platform/durable"
 )
 
-// checkpointRetryDelay separates the checkpoints that remove nothing, because another slot or the archiver needs the WAL.
-const checkpointRetryDelay = 5 * time.Minute
+// The delay after a checkpoint that removes nothing doubles, since another slot or the archiver may need the WAL.
+const minCheckpointDelay, maxCheckpointDelay = time.Second, 5 * time.Minute
+
+// querier is a connection or a pool.
+type querier interface {
+	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
+}
 
 // Manager retains the WAL of one server.
 type Manager struct {
-	server        *instance.Instance
-	readProgress  func(context.Context) (engine.Progress, pgdata.History, error)
-	readDiskSpace func(path string) (durable.DiskSpace, error)
-	statePath     string
-	status        atomic.Pointer[api.WALRetention]
-	slotLimit     atomic.Uint64
-	isThrottling  atomic.Bool
+	// RunCheckpoint removes the WAL that is released. A standby needs a new checkpoint of the owner for that.
+	RunCheckpoint func(context.Context) error
+
+	server          *instance.Instance
+	readProgress    func(context.Context) (engine.Progress, pgdata.History, error)
+	readDiskSpace   func(path string) (durable.DiskSpace, error)
+	statePath       string
+	status          atomic.Pointer[api.WALRetention]
+	slotLimit       atomic.Uint64
+	isThrottling    atomic.Bool
+	isCheckpointing atomic.Bool
 
 	mutex   sync.Mutex
 	readers map[string]domain.Position
@@ -43,6 +54,9 @@ type Manager struct {
 	// checkpointedLSN was the start of the oldest segment at checkpointedAt.
 	checkpointedLSN domain.LSN
 	checkpointedAt  time.Time
+	checkpointDelay time.Duration
+	// session is set while the slot is temporary.
+	session *pgx.Conn
 }
 
 // NewManager starts no work.
@@ -80,7 +94,8 @@ func (m *Manager) AdvanceSlot(ctx context.Context, isCurrent func(reader string)
 	result := computePlan(o)
 	status = m.buildStatus(o, result)
 	// The call also resets idle_replication_slot_timeout.
-	if _, err := m.server.Pool.Exec(ctx, "SELECT pg_replication_slot_advance($1, $2::text::pg_lsn)", slots.RetentionSlotName, max(result.restartLSN, slotLSN).String()); err != nil {
+	const query = "SELECT FROM pg_replication_slot_advance($1, $2::text::pg_lsn)"
+	if err := m.getSlotOwner().QueryRow(ctx, query, slots.RetentionSlotName, max(result.restartLSN, slotLSN).String()).Scan(); err != nil {
 		return err
 	}
 	if o.disk.FreeSize < getReserveSize(o.disk) && o.oldestLSN+getReleaseSize(o.disk) <= min(result.restartLSN, subtractClamped(o.endLSN, keepSize)) {
@@ -101,7 +116,7 @@ func (m *Manager) ensureSlot(ctx context.Context) (slotLSN, keepSize domain.LSN,
 	const query = `SELECT coalesce((SELECT restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'), 0)::int8,
 		pg_size_bytes(current_setting('wal_keep_size')), pg_size_bytes(current_setting('max_slot_wal_keep_size')),
 		(SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $1) < current_setting('max_replication_slots')::int`
-	const createQuery = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true)`
+	const createQuery = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true, $2)`
 	var maxSlotSize int64
 	var hasFreeSlot bool
 	pool := m.server.Pool
@@ -119,7 +134,7 @@ func (m *Manager) ensureSlot(ctx context.Context) (slotLSN, keepSize domain.LSN,
 	m.forgetPositions()
 	_, err = pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", slots.RetentionSlotName)
 	if err == nil {
-		err = pool.QueryRow(ctx, createQuery, slots.RetentionSlotName).Scan(&slotLSN)
+		err = m.getSlotOwner().QueryRow(ctx, createQuery, slots.RetentionSlotName, m.session != nil).Scan(&slotLSN)
 	}
 	return slotLSN, keepSize, err
 }
@@ -159,12 +174,42 @@ func (m *Manager) buildStatus(o observation, result plan) *api.WALRetention {
 	return status
 }
 
-// requestCheckpoint removes released WAL. The checkpoint goes on after ctx has ended.
+// requestCheckpoint calls RunCheckpoint in the background, unless that is running.
 func (m *Manager) requestCheckpoint(ctx context.Context, oldestLSN domain.LSN) {
-	if oldestLSN == m.checkpointedLSN && time.Since(m.checkpointedAt) < checkpointRetryDelay {
+	if oldestLSN != m.checkpointedLSN {
+		m.checkpointDelay = 0
+	}
+	if time.Since(m.checkpointedAt) < m.checkpointDelay || !m.isCheckpointing.CompareAndSwap(false, true) {
 		return
 	}
 	m.checkpointedLSN, m.checkpointedAt = oldestLSN, time.Now()
-	slog.Warn("requesting a checkpoint to remove WAL, since its disk is short of space", "resource", m.server.Resource.Name)
-	_, _ = m.server.Pool.Exec(ctx, "CHECKPOINT")
+	m.checkpointDelay = min(max(2*m.checkpointDelay, minCheckpointDelay), maxCheckpointDelay)
+	go func() {
+		defer m.isCheckpointing.Store(false)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxCheckpointDelay)
+		defer cancel()
+		err := m.RunCheckpoint(ctx)
+		slog.Warn("ran a checkpoint to remove WAL, since its disk is short of space", "resource", m.server.Resource.Name, "error", err)
+	}()
+}
+
+// SetTemporary decides whether the slot ends with the agent. It must on a primary that is being adopted, which still commits without
+// its agent. It must not run concurrently with AdvanceSlot.
+func (m *Manager) SetTemporary(ctx context.Context, isTemporary bool) (err error) {
+	if isTemporary && (m.session == nil || m.session.IsClosed()) {
+		m.session, err = m.server.Connector.ConnectHome(ctx)
+	} else if !isTemporary && m.session != nil {
+		// The end of the session drops the slot too, but only later.
+		_, _ = m.session.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE active_pid = pg_backend_pid()")
+		err = m.session.Close(ctx)
+		m.session = nil
+	}
+	return err
+}
+
+func (m *Manager) getSlotOwner() querier {
+	if m.session != nil {
+		return m.session
+	}
+	return m.server.Pool
 }

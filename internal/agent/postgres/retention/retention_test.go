@@ -64,6 +64,10 @@ func (f *fixture) restartAgent() {
 	manager.readDiskSpace = func(string) (durable.DiskSpace, error) {
 		return durable.DiskSpace{TotalSize: 2 * gibibyte, FreeSize: f.freeSize.Load()}, nil
 	}
+	manager.RunCheckpoint = func(ctx context.Context) error {
+		_, err := f.server.Pool.Exec(ctx, "CHECKPOINT")
+		return err
+	}
 	f.Manager = manager
 }
 
@@ -83,6 +87,7 @@ func (f *fixture) isRetained(position domain.Position, statements ...string) boo
 		f.runSQL("SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()")
 	}
 	require.NoError(f.t, f.AdvanceSlot(f.t.Context(), isAnyReader))
+	require.Eventually(f.t, func() bool { return !f.isCheckpointing.Load() }, time.Minute, time.Millisecond)
 	f.runSQL(statements...)
 	log, err := f.server.OpenLog()
 	require.NoError(f.t, err)
@@ -109,6 +114,18 @@ func TestAServerKeepsTheWALOfAnAbsentReaderUntilItsDiskIsShortOfSpace(t *testing
 	f.acknowledgeLog()
 	f.freeSize.Store(200 * mebibyte)
 	require.False(t, f.isRetained(position))
+}
+
+func TestTheSlotOfAPrimaryThatIsBeingAdoptedEndsWithItsAgent(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for _, expected := range []bool{true, true, false} {
+		require.NoError(t, f.SetTemporary(t.Context(), expected))
+		require.NoError(t, f.AdvanceSlot(t.Context(), isAnyReader))
+		var isTemporary bool
+		require.NoError(t, f.runSQL().QueryRow(t.Context(), "SELECT temporary FROM pg_replication_slots").Scan(&isTemporary))
+		require.Equal(t, expected, isTemporary)
+	}
 }
 
 func TestAServerWithoutAFreeSlotReportsThat(t *testing.T) {
