@@ -39,8 +39,8 @@ A file lists the readers that have had data, so a restarted agent retains WAL fo
 Writers are throttled by `SIGSTOP` for 200 ms at a time, since no setting slows a running `COPY` or index build. That happens only below the disk's reserve, when commits
 already wait behind the same WAL. It was tested against a real server with a simulated free size, not on a disk that really filled.
 
-A model tester found two faults in the first version. Standbys' WAL disks fell to 13 MB free, since `CHECKPOINT` on a standby removes nothing without a new checkpoint of the
-owner; they now ask for one. And a primary that is being adopted still commits if its agent stops, so its slot would have filled the disk; that slot is now temporary.
+A model tester found two faults in the first version. A standby's WAL disk filled, since `CHECKPOINT` on a standby removes nothing without a new checkpoint of the
+owner; the agent now removes released segments itself, and asks for a checkpoint only if that frees nothing. And a primary that is being adopted still commits if its agent stops, so its slot would have filled the disk; that slot is now temporary.
 
 With retention, both scripts pass with no copy for missing WAL. `VACUUM` wrote 353 MiB in 1.2 s with `wal_keep_size=64MB`, and the longest interval without a confirmed write
 was 3.6 s, while the script throttled the receivers (one run, four shared cores).

@@ -116,7 +116,7 @@ func TestWALIsRetainedByNeedAndStandbysAreCopiedOneAtATime(t *testing.T) {
 	}
 	overrunWAL(t, primary)
 	direct := labtest.ConnectPostgres(t, primary.SocketURL)
-	executeSQL(t, direct, "SET synchronous_commit = local; CREATE TABLE in_longest_log ()")
+	executeSQL(t, direct, "SET synchronous_commit = local; CREATE TABLE in_longest_log (); GRANT INSERT ON in_longest_log TO PUBLIC")
 	executeSQL(t, direct, "COPY (SELECT 'work_mem = invalid') TO PROGRAM 'cat >> postgresql.conf'")
 	for _, server := range append([]lab.Process{primary}, standbys...) {
 		runLabCommand(t, l, "kill", server.Name)

@@ -26,7 +26,7 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 	if err := e.checkTimelineIsUnused(ctx, domain.Timeline(goal.Epoch)); err != nil {
 		return err
 	}
-	e.freeSpaceForPromotion()
+	e.freeSpaceForStart()
 	if err := e.promoteStandby(ctx, goal); err != nil {
 		return err
 	}

@@ -22,16 +22,16 @@ const (
 	minRetainedSize = 128 << 20
 )
 
-// freeSpaceForPromotion removes the oldest WAL that only wal_keep_size retains, if the winner of an election has a full disk.
-// No other replica may be able to replace it. A failure leaves the promotion to report the lack of space.
-func (e *Engine) freeSpaceForPromotion() {
+// freeSpaceForStart removes the oldest WAL that is kept only for other replicas, if a server that must start or be promoted has a
+// full disk. A failure leaves the server to report the lack of space.
+func (e *Engine) freeSpaceForStart() {
 	var filesystem unix.Statfs_t
 	err := unix.Statfs(e.WALDirectory, &filesystem)
 	if err == nil {
 		err = e.removeOldestSegments(domain.LSN(filesystem.Bavail)*domain.LSN(filesystem.Bsize), minRetainedSize)
 	}
 	if err != nil {
-		slog.Warn("no WAL is removed for the promotion", "resource", e.Resource.Name, "error", err)
+		slog.Warn("no WAL is removed from the full disk", "resource", e.Resource.Name, "error", err)
 	}
 }
 
@@ -42,26 +42,43 @@ func (e *Engine) removeOldestSegments(freeSize, retainedSize domain.LSN) error {
 	if err != nil || freeSize >= promotionSegmentCount*log.SegmentSize {
 		return err
 	}
+	_, err = e.removeSegments(pgdata.NoLimit, promotionSegmentCount-int(freeSize/log.SegmentSize), retainedSize)
+	return err
+}
+
+// removeReleasedSegments is the retention.Manager's RemoveSegments.
+func (e *Engine) removeReleasedSegments(endLSN domain.LSN) (count int, err error) {
+	const maxCount = 256
+	return e.removeSegments(endLSN, maxCount, 0)
+}
+
+// removeSegments removes up to maxCount segments before endLSN, under the conditions of removeOldestSegments.
+func (e *Engine) removeSegments(endLSN domain.LSN, maxCount int, retainedSize domain.LSN) (count int, err error) {
+	log, err := e.OpenLog()
+	if err != nil {
+		return 0, err
+	}
 	// A base backup's recovery starts before its control file's checkpoint, and the WAL summarizer may lag behind that.
 	if summaries, _ := os.ReadDir(filepath.Join(log.Directory, "summaries")); len(summaries) > 0 || pgdata.IsUnrecoveredBackup(e.DataDirectory) {
-		return nil
+		return count, nil
 	}
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	slotLSN, slotErr := e.Slots.ReadMinRestartLSN()
 	segments, err := log.ListSegments()
 	if err := errors.Join(controlErr, slotErr, err); err != nil {
-		return err
+		return count, err
 	}
-	for _, segment := range segments[:min(len(segments), promotionSegmentCount-int(freeSize/log.SegmentSize))] {
-		if end := segment.Start + log.SegmentSize; end+retainedSize > control.RedoLSN || end > slotLSN || e.Archive.NeedsSegment(segment, log.SegmentSize) {
+	for _, segment := range segments[:min(len(segments), maxCount)] {
+		if end := segment.Start + log.SegmentSize; end+retainedSize > control.RedoLSN || end > min(slotLSN, endLSN) || e.Archive.NeedsSegment(segment, log.SegmentSize) {
 			break
 		}
-		slog.Warn("removing an old WAL segment, since the disk is too full for a promotion", "resource", e.Resource.Name, "path", log.GetPath(segment))
+		slog.Warn("removing an old WAL segment, since its disk is short of space", "resource", e.Resource.Name, "path", log.GetPath(segment))
 		if err := os.Remove(log.GetPath(segment)); err != nil {
-			return err
+			return count, err
 		}
+		count++
 	}
-	return nil
+	return count, nil
 }
 
 // ExtendLog continues the log up to end, if that is on its timeline. It stops the server, whose WAL receiver may have the last segment open.

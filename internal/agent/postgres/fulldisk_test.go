@@ -48,6 +48,18 @@ func TestAFullDiskLosesOnlyWALThatNoRecoverySlotOrArchiveNeeds(t *testing.T) {
 	require.NoError(t, e.checkReplayable(t.Context(), end))
 }
 
+func TestReleasedWALIsRemovedWithoutAFurtherCheckpoint(t *testing.T) {
+	t.Parallel()
+	e, finishSegment := startEngineWithBacklog(t, testserver.StartPostgres(t))
+	instancetest.OpenSession(t, e.Instance)("SELECT pg_create_physical_replication_slot('siteshift_wal_retention', true)")
+	released, retained := finishSegment(), finishSegment()
+	count, err := e.removeReleasedSegments(2 * 16 << 20)
+	require.NoError(t, err)
+	require.Equal(t, 1, count)
+	require.NoFileExists(t, filepath.Join(e.WALDirectory, released))
+	require.FileExists(t, filepath.Join(e.WALDirectory, retained))
+}
+
 func TestTheWinnerOfAnElectionRemovesItsOldestWALFromAFullDisk(t *testing.T) {
 	t.Parallel()
 	e, finishSegment := startEngineWithBacklog(t, testserver.StartPostgres(t, "wal_keep_size=1GB"))

@@ -121,6 +121,7 @@ func New(config engine.Config) (*Engine, error) {
 	if e.Retention, err = retention.NewManager(server, e.readProgressWithHistory); err != nil {
 		slog.Warn("no WAL is retained for the replicas that are absent now", "resource", e.Resource.Name, "error", err)
 	}
+	e.Retention.RemoveSegments = e.removeReleasedSegments
 	e.streams = &replication.Streams{
 		ObserveReadReplica: e.Retention.ObserveReader,
 		Downstreams:        e.Downstreams, OpenLog: e.OpenLog, ReadProgress: e.ReadProgress, CheckTimeline: e.checkTimeline,

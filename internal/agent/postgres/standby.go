@@ -65,6 +65,9 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		slog.Warn("restarting the standby, whose replay has stalled while the new primary waits for it", "resource", e.Resource.Name)
 		e.KillServer()
 	}
+	if e.Process.GetPID() == 0 {
+		e.freeSpaceForStart()
+	}
 	if err := e.startStandby(); err != nil {
 		return e.copyIfUnrepeatable(ctx, upstream, err)
 	}

@@ -33,7 +33,9 @@ type querier interface {
 
 // Manager retains the WAL of one server.
 type Manager struct {
-	// RunCheckpoint removes the WAL that is released. A standby needs a new checkpoint of the owner for that.
+	// RemoveSegments removes the segments before endLSN that precede the last checkpoint, and that no other slot or archiver needs.
+	RemoveSegments func(endLSN domain.LSN) (count int, err error)
+	// RunCheckpoint removes the rest of the released WAL. A standby needs a new checkpoint of the owner for that.
 	RunCheckpoint func(context.Context) error
 
 	server          *instance.Instance
@@ -98,10 +100,13 @@ func (m *Manager) AdvanceSlot(ctx context.Context, isCurrent func(reader string)
 	if err := m.getSlotOwner().QueryRow(ctx, query, slots.RetentionSlotName, max(result.restartLSN, slotLSN).String()).Scan(); err != nil {
 		return err
 	}
-	if o.disk.FreeSize < getReserveSize(o.disk) && o.oldestLSN+getReleaseSize(o.disk) <= min(result.restartLSN, subtractClamped(o.endLSN, keepSize)) {
-		m.requestCheckpoint(ctx, o.oldestLSN)
+	if releasedLSN := min(result.restartLSN, subtractClamped(o.endLSN, keepSize)); o.disk.FreeSize < getReserveSize(o.disk) {
+		var count int
+		if count, err = m.RemoveSegments(releasedLSN); count == 0 && o.oldestLSN+getReleaseSize(o.disk) <= releasedLSN {
+			m.requestCheckpoint(ctx, o.oldestLSN)
+		}
 	}
-	return m.storeReaders(o.readers)
+	return errors.Join(err, m.storeReaders(o.readers))
 }
 
 // getReleaseSize returns the removable WAL that justifies a checkpoint.

@@ -68,6 +68,7 @@ func (f *fixture) restartAgent() {
 		_, err := f.server.Pool.Exec(ctx, "CHECKPOINT")
 		return err
 	}
+	manager.RemoveSegments = func(domain.LSN) (int, error) { return 0, nil }
 	f.Manager = manager
 }
 

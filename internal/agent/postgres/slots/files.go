@@ -59,12 +59,12 @@ func (s *Server) readState(name string) (state []byte, restartLSN domain.LSN, er
 	return state, restartLSN, err
 }
 
-// ReadMinRestartLSN returns the lowest LSN that a slot needs after a restart of the server, or pgdata.NoLimit.
+// ReadMinRestartLSN returns the lowest LSN that a slot other than RetentionSlotName needs after a restart of the server, or pgdata.NoLimit.
 func (s *Server) ReadMinRestartLSN() (domain.LSN, error) {
 	minLSN := pgdata.NoLimit
 	entries, err := os.ReadDir(s.getSlotPath())
 	for _, entry := range entries {
-		if !namePattern.MatchString(entry.Name()) {
+		if !namePattern.MatchString(entry.Name()) || entry.Name() == RetentionSlotName {
 			continue
 		}
 		_, restartLSN, stateErr := s.readState(entry.Name())
