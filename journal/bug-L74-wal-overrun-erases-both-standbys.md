@@ -42,6 +42,8 @@ already wait behind the same WAL. It was tested against a real server with a sim
 A model tester found two faults in the first version. A standby's WAL disk filled, since `CHECKPOINT` on a standby removes nothing without a new checkpoint of the
 owner; the agent now removes released segments itself, and asks for a checkpoint only if that frees nothing. And a primary that is being adopted still commits if its agent stops, so its slot would have filled the disk; that slot is now temporary.
 
+With the link cut and 40 MB/s of WAL, a standby's volume of 1,950 MB then kept at least 493 MB free, and no write failed (one run).
+
 With retention, both scripts pass with no copy for missing WAL. `VACUUM` wrote 353 MiB in 1.2 s with `wal_keep_size=64MB`, and the longest interval without a confirmed write
 was 3.6 s, while the script throttled the receivers (one run, four shared cores).
 
