@@ -26,7 +26,7 @@ func TestSlotsFollowThePrimaryWithinASite(t *testing.T) {
 
 	t.Log("a commit is withheld while only the primary has it, although the read replica could acknowledge it")
 	primary := f.lab.WaitForPrimary(t, database)
-	direct := labtest.ConnectPostgres(t, primary.DirectURL)
+	direct := labtest.ConnectPostgres(t, primary.SocketURL)
 	signalStandbys := func(signal func(context.Context, string) error) {
 		for _, server := range f.listServers(lab.North) {
 			if server.Name != primary.Name {
