@@ -62,6 +62,9 @@ func TestAttachedClientsFollowTheWholeMigration(t *testing.T) {
 	runStep("detach", func() { f.lab.MustRunCommand(t, "detach", database) })
 	_, err := queryColumn[any](t.Context(), f.readOnlyURLs[lab.Ridge], "INSERT INTO payments VALUES (1)")
 	require.ErrorContains(t, err, "SQLSTATE 25006")
+	originNames, err := queryColumn[string](t.Context(), f.url, "SELECT roname FROM pg_replication_origin")
+	require.NoError(t, err)
+	require.Empty(t, originNames)
 
 	applications.stopAll()
 	consumers.waitForAllPayments()

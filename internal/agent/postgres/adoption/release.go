@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
+	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -106,7 +107,12 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 		err = a.startReleased(ctx, overrides)
 	}
 	if err == nil && order.IsPrimary {
-		err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(admin *pgx.Conn) error { return subscriptions.RestoreSubscriptions(ctx, admin) })
+		err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(admin *pgx.Conn) error {
+			if err := slots.RemoveOrigins(ctx, admin); err != nil {
+				slog.Warn("the unused rows for the logical slots remain in pg_replication_origin", "resource", a.Resource.Name, "error", err)
+			}
+			return subscriptions.RestoreSubscriptions(ctx, admin)
+		})
 	}
 	if err == nil && order.IsPrimary && isOriginalTopology {
 		// A slot retains WAL only once its standby has connected, since the detach may leave that stopped.

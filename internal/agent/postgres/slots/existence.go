@@ -21,6 +21,8 @@ const (
 	originPrefix = "siteshift slot "
 	// inheritedIncarnation is given to a slot whose marker release cc449ca has left empty.
 	inheritedIncarnation = "inherited"
+	// DROP SUBSCRIPTION can hold the lock on the origins while it waits for the reply to its drop of a slot in the same server.
+	beginQuery = "BEGIN; SET LOCAL lock_timeout = 200; SET LOCAL synchronous_commit = local"
 )
 
 func formatOriginName(name, incarnation string) string {
@@ -75,8 +77,6 @@ func (s *Server) HasPendingDrop() bool {
 // recordSlotsLocked makes the origins those of the replicated slots and of originals. It marks a new slot only once saveLog has returned,
 // so that every later primary has the origin of each copy.
 func (s *Server) recordSlotsLocked(ctx context.Context, originals []localSlot, saveLog func(context.Context) (domain.Position, error)) error {
-	// DROP SUBSCRIPTION can hold the lock on the origins while it waits for the reply to its drop of a slot in the same server.
-	const beginQuery = "BEGIN; SET LOCAL lock_timeout = 200; SET LOCAL synchronous_commit = local"
 	const query = `SELECT CASE WHEN roname IS NULL THEN pg_replication_origin_create(expected)::text ELSE pg_replication_origin_drop(roname)::text END
 		FROM (SELECT roname FROM pg_replication_origin WHERE starts_with(roname, $1)) AS origins FULL JOIN unnest($2::text[]) AS expected ON roname = expected
 		WHERE roname IS NULL OR expected IS NULL`
@@ -114,17 +114,21 @@ func (s *Server) recordSlotsLocked(ctx context.Context, originals []localSlot, s
 	return err
 }
 
-// removeOrigins removes the markers first, so that a later adoption does not take the slots for dropped ones.
-func (s *Server) removeOrigins(ctx context.Context, isRunning bool) (err error) {
+// removeMarkers keeps a later adoption from taking the slots of a primary without origins for dropped ones.
+func (s *Server) removeMarkers() (err error) {
 	s.recording.Lock()
 	defer s.recording.Unlock()
 	s.TrackDrops(false)
-	names := s.listReplicatedNames()
-	for _, name := range names {
+	for _, name := range s.listReplicatedNames() {
 		err = errors.Join(err, files.RemoveIfPresent(s.getSlotPath(name, markerFileName)), durable.SyncDirectory(s.getSlotPath(name)))
 	}
-	if err != nil || !isRunning || len(names) == 0 {
+	return err
+}
+
+// RemoveOrigins follows RemoveManagedSlots on a detached primary, once that runs.
+func RemoveOrigins(ctx context.Context, admin *pgx.Conn) error {
+	return pgx.BeginTxFunc(ctx, admin, pgx.TxOptions{BeginQuery: beginQuery}, func(transaction pgx.Tx) error {
+		_, err := transaction.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE starts_with(roname, $1)", originPrefix)
 		return err
-	}
-	return s.recordSlotsLocked(ctx, nil, func(context.Context) (domain.Position, error) { return domain.Position{}, nil })
+	})
 }

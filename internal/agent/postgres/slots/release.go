@@ -16,7 +16,7 @@ func (s *Server) RemoveManagedSlots(ctx context.Context, isPrimary, isRunning bo
 		names = append(names, s.listReplicatedNames()...)
 	}
 	if isPrimary {
-		err = s.removeOrigins(ctx, isRunning)
+		err = s.removeMarkers()
 	}
 	for _, name := range names {
 		switch _, statError := os.Stat(s.getSlotPath(name)); {

@@ -268,7 +268,10 @@ func TestTheSlotsOfTheLastReleaseKeepTheirCopiesAndADetachRemovesOnlyTheOrigins(
 	c.runRound()
 	c.promoteStandby()
 	require.Equal(t, map[string]string{"decoder": inheritedIncarnation}, c.standby.ReadIncarnations())
-	require.NoError(t, errors.Join(c.standby.RemoveManagedSlots(t.Context(), true, true), c.standby.DropUnrecordedSlots(t.Context())))
+	admin, err := c.standby.ConnectDatabase(t.Context(), "")
+	require.NoError(t, err)
+	defer admin.Close(t.Context())
+	require.NoError(t, errors.Join(c.standby.RemoveManagedSlots(t.Context(), true, true), RemoveOrigins(t.Context(), admin), c.standby.DropUnrecordedSlots(t.Context())))
 	require.Equal(t, []string{"decoder"}, c.standby.runSQL("SELECT slot_name::text FROM pg_replication_slots UNION SELECT roname FROM pg_replication_origin"))
 }
 
