@@ -47,7 +47,8 @@ func (c Coordinator) closeListeners(ctx context.Context, agents []inventory.Agen
 			_, err := rpc.CloseListener.CallNode(ctx, c.Client, c.getAddresses(agent), &api.CloseListenerRequest{Resource: resource, IncludesPrimary: includesPrimary})
 			// An agent of the previous release has closed direct access in pg_hba.conf.
 			if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
-				return fmt.Errorf("%s: the server still accepts clients past its agent: %w", agent.Name, err)
+				return fmt.Errorf("%s: direct access is closed, but the server keeps its own listeners; "+
+					"the next handoff closes them too, so give up no data for this: %w", agent.Name, err)
 			}
 		}
 	}
