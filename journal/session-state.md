@@ -113,7 +113,19 @@ a role, or run `LISTEN` or `PREPARE`, after an early capture, and the handoff lo
 | List the whole state of every used session | 188, 346, 264 | 337, 490, 437 | 361, 569, 442 |
 | **Compare a snapshot: the values of about 200 settings, and the session's objects** | 53, 86, 73 | 449, 546, 511 | 202, 319, 274 |
 
-Listing everything would have removed the inference of changes, at four times the stall of the snapshot. A session without an earlier capture has no snapshot, and is listed whole.
+Listing everything would have removed the inference of changes, at four times the stall of the snapshot. A session without a snapshot is listed whole, so a restore now
+takes one. The final code also checks the modules in the hold, and searches near states of the generator first. Three more alternating runs, with other load on the host:
+
+| Milliseconds | Capture, cc449ca | Capture, now | Resumption, cc449ca | Resumption, now |
+|---|---|---|---|---|
+| Prepared | 509, 413, 551 | 97, 92, 174 | 271, 206, 269 | 225, 243, 363 |
+| Not prepared | 517, 493, 671 | 136, 92, 128 | 753, 678, 1084 | 868, 627, 846 |
+| Prepared, memory unreadable | 22, 21, 30 | 139, 152, 176 | 289, 200, 326 | 306, 314, 338 |
+| One session with 50,000 temporary rows | 66, 51, 91 | 191, 175, 242 | 36, 29, 53 | 96, 89, 78 |
+| The same, with every third row deleted | 67, 39, 75 | 137, 143, 149 | 41, 20, 41 | 429, 398, 387 |
+
+cc449ca skipped its search for sessions that had not called `random()`. Its third row shows about what they took, so for 300 of those the capture has grown by 70 to 145 ms.
+
 The search of SQL stays for what no state shows: the names of custom settings without the memory, `ON COMMIT` clauses, a backup, and a replication origin.
 
 Without the memory, the agent reads the catalog after each direct transaction with DDL, before its client gets the reply. That misses DDL that bypasses the agent, runs
