@@ -183,6 +183,7 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 		inspection.Server, inspection.Problems = api.ServerUnknown, []string{api.IncompleteDetachBlocker}
 	default:
 		inspection = r.supervisor.engine.Inspect(ctx, primary)
+		inspection.Problems = append(r.findPatroniProblems(), inspection.Problems...)
 		if management.ForwardedEpoch != 0 {
 			for forwarding := range r.listGates(management.ForwardedEpoch) {
 				inspection.ForwardedSessionCount += forwarding.CountSessions()

@@ -25,6 +25,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/patroni"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/agent/rendezvous"
 	"siteshift.example/siteshift/internal/identity"
@@ -46,6 +47,7 @@ type agent struct {
 	rendezvous       rendezvous.Table
 	budget           *budget.Budget
 	hostMonitor      capacity.Monitor
+	patroniProcesses patroni.ProcessTable
 	backgroundStarts *rate.Limiter
 	// placementChanged wakes balancePrimaries.
 	placementChanged chan struct{}

@@ -158,6 +158,11 @@ func (r *replica) start(ctx, leave context.Context, running *sync.WaitGroup) {
 	}
 	running.Go(func() {
 		defer close(stopped)
+		var healthChecks sync.WaitGroup
+		defer healthChecks.Wait()
+		healthContext, stopHealthChecks := context.WithCancel(ctx)
+		defer stopHealthChecks()
+		healthChecks.Go(func() { r.servePatroniAPI(healthContext) })
 		r.run(ctx, leave.Done())
 	})
 }

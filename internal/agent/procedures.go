@@ -31,6 +31,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.OnboardReplica.Register(mux, a.onboardReplica)
 	rpc.CloseListener.Register(mux, a.closeListener)
 	rpc.ReadDirectAccess.Register(mux, a.readDirectAccess)
+	rpc.ReadMemberState.Register(mux, a.readMemberState)
 	rpc.MovePrimaries.Register(mux, a.movePrimaries)
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)
 	rpc.ReadRedisVersions.Register(mux, a.readRedisVersions)

@@ -39,6 +39,7 @@ type replica struct {
 	stop       func()
 	management *engine.ManagementFile
 	adoption   adoptionState
+	patroni    patroniState
 	isLeaving  atomic.Bool
 	lastRoute  routeFile
 	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.

@@ -17,6 +17,7 @@ type ClientTLS struct {
 func (inv *Inventory) resolveTLSPaths(directory string) {
 	for index, resource := range inv.Resources {
 		inv.Resources[index].ClientTLS = resource.ClientTLS.resolvePaths(directory)
+		inv.Resources[index].PatroniAPI = resource.PatroniAPI.resolvePaths(directory)
 	}
 	for index, proxy := range inv.Proxies {
 		inv.Proxies[index].IngressTLS, inv.Proxies[index].EgressTLS = proxy.IngressTLS.resolvePaths(directory), proxy.EgressTLS.resolvePaths(directory)

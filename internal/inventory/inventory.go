@@ -167,6 +167,8 @@ type Resource struct {
 	RefillRate int `yaml:"refill_rate,omitempty"`
 	// SentinelName is the name by which the clients of a Redis ask Sentinel for its primary.
 	SentinelName string `yaml:"sentinel_name,omitempty"`
+	// PatroniAPI is optional.
+	PatroniAPI *PatroniAPI `yaml:"patroni_api,omitempty"`
 	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
 	// default is postgres.
 	AdminUser string `yaml:"admin_user,omitempty"`

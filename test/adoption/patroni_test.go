@@ -3,11 +3,16 @@ package adoption
 import (
 	"fmt"
 	"net"
+	"net/http"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/test/labtest"
 )
+
+// The scripts use the same ports.
+const patroniPort, balancerPort = 24901, 24904
 
 // patroniFunctions take the index of a replica. start_member also takes the name of its cluster.
 const patroniFunctions = setupFunctions + `
@@ -30,13 +35,34 @@ END
   patroni patroni$1.yaml > patroni$1.log 2>&1 & echo $! > patroni$1.pid
 }
 has_exited() { [[ ! -e /proc/$(cat patroni$1.pid)/cwd ]]; }
-stop_member() { kill $(cat patroni$1.pid); wait_until has_exited $1; rm data$1/patroni.dynamic.json; }
+stop_member() { kill $(cat patroni$1.pid); wait_until has_exited $1; }
+stop_cluster() { patronictl -c patroni0.yaml pause --wait; stop_member 0 & stop_member 1; wait $!; rm data[01]/patroni.dynamic.json; }
+start_haproxy() {
+  cat > haproxy.cfg <<END
+global
+  maxconn 100
+listen primary
+  bind $HOST0:24904
+  timeout connect 1m
+  timeout check 1m
+  timeout client 10m
+  timeout server 10m
+  option log-health-checks
+  option httpchk OPTIONS /primary
+  default-server check port 24901 inter 500ms fastinter 3s downinter 500ms fall 10 rise 1 on-marked-down shutdown-sessions
+  server member0 $HOST0:$PORT0
+  server member1 $HOST1:$PORT1
+END
+  PATH=$PATH:/usr/sbin haproxy -db -f haproxy.cfg > haproxy.log 2>&1 &
+}
+has_check_result() { grep "Health check for server primary/member$1 " haproxy.log | tail -n 1 | grep "$2"; }
 has_role() { patronictl -c patroni$1.yaml list | grep "member$2 .* $3 "; }
 trap 'tail -n 20 patroni*.log' ERR
 `
 
 func testARoundTripFromPatroniToPatroni(e *estate) {
 	labtest.RequireTool(e, "patroni")
+	labtest.RequireTool(e, "haproxy")
 	if e.getMajorVersion() > 15 {
 		e.Skip("Debian 12's Patroni supports PostgreSQL only up to 15")
 	}
@@ -47,12 +73,32 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 	}
 	e.runScriptOn(leader, setupFunctions+"create_schema $PORT")
 	pid, proxied := e.readPID(leader), formatURL("app", e.getProxyAddress())
-	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "run `patronictl pause --wait`")
+	plan := e.runCommand(exitDeclined, "adopt")
+	require.Contains(e, plan, "run `patronictl pause --wait`")
+	require.NotContains(e, plan, "patroni_api: {")
+	north := fmt.Sprintf("LEADER=%d STANDBY=%d", leader, 1-leader) + patroniFunctions
+	e.runScript(north + "start_haproxy; wait_until has_check_result $LEADER succeeded; wait_until has_check_result $STANDBY DOWN")
 
-	e.runWhileWriting(e.getURL("app", leader), func() {
-		e.runScript(patroniFunctions + "patronictl -c patroni0.yaml pause --wait; stop_member 0 & stop_member 1; wait $!")
-		e.runCommand(0, "adopt", "--wait-for-seeding")
+	adoptFromPatroni := func(flags ...string) {
+		e.runScript(north + "stop_cluster")
+		e.waitForHealthyMembers("/primary", leader)
+		e.waitForHealthyMembers("/replica?lag=16MB", 1-leader)
+		e.runCommand(0, "adopt", flags...)
+		e.waitForHealthyMembers("/primary", leader)
+		e.runScript(north + "wait_until has_check_result $LEADER succeeded")
+	}
+	e.runWhileWriting(formatURL("app", replacePort(e.resource.Replicas[0].Address, balancerPort)), func() {
+		adoptFromPatroni()
+		e.runCommand(0, "detach")
+		e.waitForHealthyMembers("/primary", leader)
+		e.runScript(north + `start_member $LEADER north; wait_until grep 'the leader with the lock' patroni$LEADER.log
+			start_member $STANDBY north; wait_until grep 'PAUSE: no action' patroni$STANDBY.log
+			patronictl -c patroni0.yaml resume --wait; wait_until has_role 0 $STANDBY 'Sync Standby'; wait_until has_check_result $LEADER succeeded`)
+		adoptFromPatroni("--wait-for-seeding")
 	})
+	e.Log(e.runScript("grep 'Health check' haproxy.log"))
+	e.waitForHealthyMembers("/sync", 1-leader, 2)
+	e.waitForHealthyMembers("/replica?lag=16MB", 1-leader, 2, 3, 4, 5)
 	require.Equal(e, pid, e.readPID(leader))
 	e.onboardAfterDirectClients()
 
@@ -61,6 +107,7 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 	e.runWhileWriting(proxied, func() {
 		e.runCommand(0, "resource handoff", "--to", "ridge")
 		leader = e.waitUntilHealthy()
+		e.waitForHealthyMembers("/primary", leader)
 		standby = 3 + (leader+1)%3
 		members = fmt.Sprintf("LEADER=%d STANDBY=%d", leader, standby) + patroniFunctions
 		host, port, _ := net.SplitHostPort(e.resource.Replicas[leader].Address)
@@ -76,4 +123,32 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 	rowCount := e.mustQuery(proxied, "SELECT count(*) FROM entries")
 	e.runScript(members + `patronictl -c patroni$LEADER.yaml switchover --force; wait_until has_role $STANDBY $STANDBY Leader
 		port=PORT$STANDBY; test "$(psql -h $PWD -p ${!port} -Atc 'SELECT count(*) FROM entries')" = ` + rowCount)
+
+	e.Log("a primary without Patroni fails its health check once another server is promoted")
+	e.runScript(members + `wait_until has_role $STANDBY $LEADER 'Sync Standby'; patronictl -c patroni$STANDBY.yaml pause --wait
+		wait_until grep '"pause": true' data$STANDBY/patroni.dynamic.json; stop_member $LEADER & stop_member $STANDBY; wait $!`)
+	e.waitForHealthyMembers("/primary", standby)
+	e.runScript(members + "pg_ctl promote -D data$LEADER")
+	e.waitForHealthyMembers("/primary")
+}
+
+// waitForHealthyMembers waits until exactly the replicas with expectedIndexes answer path with status 200.
+func (e *estate) waitForHealthyMembers(path string, expectedIndexes ...int) {
+	e.Helper()
+	client := http.Client{Timeout: labtest.Timeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	labtest.WaitUntil(e, func() error {
+		var healthyIndexes []int
+		for index, replica := range e.resource.Replicas {
+			if response, err := client.Get("http://" + replacePort(replica.Address, patroniPort) + path); err == nil {
+				response.Body.Close()
+				if response.StatusCode == http.StatusOK {
+					healthyIndexes = append(healthyIndexes, index)
+				}
+			}
+		}
+		if !slices.Equal(healthyIndexes, expectedIndexes) {
+			return fmt.Errorf("the replicas %v pass %s, expected %v", healthyIndexes, path, expectedIndexes)
+		}
+		return nil
+	})
 }

@@ -30,7 +30,8 @@ const minWALSenderCount = 6
 
 // managerSteps maps the start of an application_name to the steps that release the server.
 var managerSteps = map[string]string{
-	"Patroni": "Patroni manages the server; run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, " +
+	"Patroni": "Patroni manages the server; apply patroni_api, so that the agents answer a load balancer's health checks, " +
+		"then run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, " +
 		"which leaves a paused cluster's servers running, then delete patroni.dynamic.json from each data directory",
 	"repmgr":       "repmgrd manages the server; run `repmgr service pause`, then `systemctl disable --now repmgrd` on every node",
 	"pgautofailov": "pg_auto_failover manages the server; stop pg_autoctl on every node and start the servers by hand",

@@ -1,0 +1,131 @@
+package patroni
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"go.yaml.in/yaml/v3"
+
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+const (
+	// StateFileName is the copy of the cluster's configuration that Patroni keeps in the data directory.
+	StateFileName = "patroni.dynamic.json"
+	// ScanInterval is well below the time that Patroni needs from its start to its bind, at whose failure it exits.
+	ScanInterval = 50 * time.Millisecond
+	// execWindow is the age up to which a process is expected to execute another program.
+	execWindow = 5 * time.Second
+	// clockTick is the unit of a start time in /proc.
+	clockTick = 10 * time.Millisecond
+)
+
+// commandPattern matches Patroni's command line, with or without an interpreter.
+var commandPattern = regexp.MustCompile(`^(\S*python[\d.]* (-\S+ )*)?(\S*/)?patroni(\.py)?( |$)`)
+
+// memberConfig is the part of Patroni's configuration that concerns the health checks.
+type memberConfig struct {
+	RestAPI struct {
+		Listen          string `yaml:"listen"`
+		CertificateFile string `yaml:"certfile"`
+	} `yaml:"restapi"`
+	PostgreSQL struct {
+		DataDirectory string `yaml:"data_dir"`
+	} `yaml:"postgresql"`
+	Tags map[string]string `yaml:"tags"`
+}
+
+// ProcessTable finds the Patroni processes of a host. It is safe for concurrent use.
+type ProcessTable struct {
+	mutex     sync.Mutex
+	scannedAt time.Time
+	// members and isOtherProgram are keyed by PID.
+	members        map[int]*memberConfig
+	isOtherProgram map[int]bool
+}
+
+// IsReleased reports whether no Patroni runs for dataDirectory, and the last one has left a paused cluster or no state.
+// After any other exit, the remaining members may promote a standby.
+func (t *ProcessTable) IsReleased(dataDirectory string) bool {
+	var dynamicConfig struct {
+		IsPaused bool `json:"pause"`
+	}
+	content, err := os.ReadFile(filepath.Join(dataDirectory, StateFileName))
+	_ = json.Unmarshal(content, &dynamicConfig) // An unreadable file shows no pause.
+	return (dynamicConfig.IsPaused || errors.Is(err, fs.ErrNotExist)) && t.findMember(dataDirectory) == nil
+}
+
+func (t *ProcessTable) findMember(dataDirectory string) *memberConfig {
+	calledAt := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if calledAt.Sub(t.scannedAt) > ScanInterval/2 {
+		t.scanLocked()
+	}
+	expected, _ := os.Stat(dataDirectory)
+	for pid, member := range t.members {
+		if actual, err := os.Stat(resolveProcessPath(pid, member.PostgreSQL.DataDirectory)); err == nil && os.SameFile(expected, actual) {
+			return member
+		}
+	}
+	return nil
+}
+
+func (t *ProcessTable) scanLocked() {
+	t.scannedAt = time.Now()
+	processes, _ := procfs.AllProcs()
+	members, isOtherProgram := map[int]*memberConfig{}, make(map[int]bool, len(processes))
+	for _, process := range processes {
+		if t.isOtherProgram[process.PID] {
+			isOtherProgram[process.PID] = true
+		} else if arguments, _ := process.CmdLine(); commandPattern.MatchString(strings.Join(arguments, " ")) {
+			if members[process.PID] = t.members[process.PID]; members[process.PID] == nil {
+				members[process.PID] = readMemberConfig(process, arguments[len(arguments)-1])
+			}
+		} else if stat, err := process.Stat(); err == nil {
+			isOtherProgram[process.PID] = clock.ReadBootTime()-time.Duration(stat.Starttime)*clockTick > execWindow
+		}
+	}
+	t.members, t.isOtherProgram = members, isOtherProgram
+}
+
+// resolveProcessPath returns a path to the file that process pid calls path.
+func resolveProcessPath(pid int, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return fmt.Sprintf("/proc/%d/cwd/%s", pid, path)
+}
+
+// readMemberConfig reads configPath, which is a file or a directory, and the environment. What is unreadable stays empty.
+func readMemberConfig(process procfs.Proc, configPath string) *memberConfig {
+	environment, _ := process.Environ()
+	variables := map[string]string{}
+	for _, entry := range environment {
+		name, value, _ := strings.Cut(entry, "=")
+		variables[name] = value
+	}
+	var config memberConfig
+	_ = yaml.Unmarshal([]byte(variables["PATRONI_CONFIGURATION"]), &config)
+	configPath = resolveProcessPath(process.PID, configPath)
+	fragmentPaths, _ := filepath.Glob(configPath + "/*.y*ml")
+	for _, path := range slices.Concat([]string{configPath}, fragmentPaths) {
+		content, _ := os.ReadFile(path)
+		_ = yaml.Unmarshal(content, &config)
+	}
+	config.RestAPI.Listen = cmp.Or(variables["PATRONI_RESTAPI_LISTEN"], config.RestAPI.Listen)
+	config.RestAPI.CertificateFile = cmp.Or(variables["PATRONI_RESTAPI_CERTFILE"], config.RestAPI.CertificateFile)
+	config.PostgreSQL.DataDirectory = cmp.Or(variables["PATRONI_POSTGRESQL_DATA_DIR"], config.PostgreSQL.DataDirectory)
+	return &config
+}

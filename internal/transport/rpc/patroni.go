@@ -1,0 +1,6 @@
+package rpc
+
+import "siteshift.example/siteshift/api"
+
+// ReadMemberState returns the state of the called replica's server, whether or not it is adopted.
+var ReadMemberState = NewUnary[api.MemberStateRequest, api.MemberState]("/siteshift.v1.Agent/ReadMemberState", Agent)
