@@ -18,7 +18,9 @@ The agent therefore answers the standby's `PSYNC` itself, and sends one transact
 |---|---|
 | The primary is dead when the offset is needed | Each standby samples its upstream's time when it connects, and every 5 s. |
 | The standby's own clock steps after the sample | The sample is kept on the boot clock. |
-| The agent has restarted, and the clock may have been set | A stored offset is applied only if it postpones expiry. |
+| The agent has restarted | The sample is stored with the boot ID. Without that, a model tester's crashes of all agents added 120 s each time. |
+| The host has rebooted, and its clock may have been set | A stored offset is applied only if it postpones expiry. |
+| The upstream has no estimate | The standby keeps its own. The first version dropped it, and a failover 1 s after a handoff shifted nothing. |
 | A second election must not shift again | The transaction stores the sum of all shifts in the data, and samples are of the primary's clock minus that sum. |
 | The other replicas need the shift | The script is in the successor's backlog, so they run it too, without a copy. |
 | A replica that is *ahead* would continue in the middle of the script | The injection uses a new replication ID. The agent rewrites a `PSYNC` from before it, since the promotion displaces the old ID. |

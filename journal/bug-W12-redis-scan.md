@@ -17,7 +17,7 @@ A cursor that passed through a script still missed elements. The gate cannot tel
 | Prefix each script with a wrapper | It runs, but the client's `EVALSHA` then gets `NOSCRIPT`, and a function library is stored data. |
 | Give all replicas one hash seed | Redis has no such setting. Valkey 9.1 has `hash-seed`, which made two servers agree on `SCAN`, but not on `SSCAN`. |
 
-The second attempt was completed. Code that names a scan, or calls a command that is not a literal, gets a local `redis` table on its first line, which applies the gate's tag. A cursor
+The second attempt was completed. Code that names a scan, or uses `call` other than with a literal command (a model tester found that an alias hid one), gets a local `redis` table on its first line, which applies the gate's tag. A cursor
 can thus pass between scripts, functions and commands. The gate translates digests in `EVALSHA`, `SCRIPT EXISTS` and the reply to `SCRIPT LOAD`. A new primary loads each such script with its
 own epoch and rewrites such function libraries, and a detach restores them. A script that was loaded directly needs no prefix: it is lost with its primary, and its untagged cursor starts again.
 

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	clockOffsetFileName = "siteshift-clock-offset"
+	clockOffsetFileName = "siteshift-clock.json"
 	clockSampleInterval = 5 * time.Second
 	// descriptionPart names no data, so the upstream only describes itself.
 	descriptionPart engine.CopyPart = "description"
@@ -35,7 +36,7 @@ func (c *dataClock) addSample(dataTime time.Time, requestedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	uncertainty := (clock.ReadBootTime() - requestedAt) / 2
-	bootTime := dataTime.Add(-requestedAt - uncertainty)
+	bootTime := dataTime.Round(0).Add(-requestedAt - uncertainty)
 	if uncertainty <= c.uncertainty || bootTime.Sub(c.bootTime).Abs() > uncertainty+c.uncertainty {
 		c.bootTime, c.uncertainty = bootTime, uncertainty
 	}
@@ -81,15 +82,20 @@ func (e *Engine) measureClockOffset(ctx context.Context) (offset, uncertainty ti
 	return serverTime.Sub(requestedAt) - delay, uncertainty + delay, true
 }
 
-// recordDataTime takes the data time of a description that was requested when the boot clock showed requestedAt.
+// recordDataTime takes a data time that was requested when the boot clock showed requestedAt. It ignores the zero time.
 func (e *Engine) recordDataTime(ctx context.Context, dataTime time.Time, requestedAt time.Duration) {
-	if dataTime.IsZero() {
-		e.dataClock.clearSamples() // an agent of cc449ca may have promoted its server without a shift
-		return
+	if !dataTime.IsZero() && ctx.Err() == nil {
+		e.dataClock.addSample(dataTime, requestedAt)
+		e.storeClock(ctx)
 	}
-	e.dataClock.addSample(dataTime, requestedAt)
-	offset, uncertainty, _ := e.measureClockOffset(ctx)
-	e.storeClockOffset(offset, uncertainty)
+}
+
+// trackOwnTime keeps the estimate of a primary current for its next promotion, until ctx ends.
+func (e *Engine) trackOwnTime(ctx context.Context) {
+	for clock.Sleep(ctx, clockSampleInterval) == nil {
+		requestedAt := clock.ReadBootTime()
+		e.recordDataTime(ctx, e.readDataTime(ctx, false), requestedAt)
+	}
 }
 
 // trackDataTime samples the data time of upstream until ctx ends. A failure keeps the last sample.
@@ -108,19 +114,44 @@ func (e *Engine) getClockOffsetPath() string {
 	return filepath.Join(e.Replica.DataDirectory, clockOffsetFileName)
 }
 
-// readClockOffset returns the last offset of an earlier run of the agent, or 0.
-func (e *Engine) readClockOffset() time.Duration {
-	content, _ := files.ReadIfPresent(e.getClockOffsetPath())
-	offset, _ := time.ParseDuration(content)
-	return offset
+// storedClock is the content of clockOffsetFileName. Only Offset outlives a reboot.
+type storedClock struct {
+	// Offset is the result of measureClockOffset.
+	Offset      time.Duration `json:"offset"`
+	BootID      string        `json:"boot_id"`
+	BootTime    time.Time     `json:"boot_time"`
+	Uncertainty time.Duration `json:"uncertainty"`
 }
 
-// storeClockOffset writes nothing on a host whose clock is right.
-func (e *Engine) storeClockOffset(offset, uncertainty time.Duration) {
-	if (offset - e.readClockOffset()).Abs() <= uncertainty+maxClockOffset/4 {
+// readStoredClock returns the zero value for a missing or damaged file.
+func (e *Engine) readStoredClock() (stored storedClock) {
+	content, _ := files.ReadIfPresent(e.getClockOffsetPath())
+	_ = json.Unmarshal([]byte(content), &stored)
+	return stored
+}
+
+// restoreClock continues the estimate of an earlier run of the agent.
+func (e *Engine) restoreClock() {
+	stored := e.readStoredClock()
+	if bootID, err := clock.ReadBootID(); err == nil && stored.BootID == bootID {
+		e.dataClock.bootTime, e.dataClock.uncertainty = stored.BootTime, stored.Uncertainty
+	}
+}
+
+// storeClock writes the estimate, if it has changed.
+func (e *Engine) storeClock(ctx context.Context) {
+	offset, uncertainty, isKnown := e.measureClockOffset(ctx)
+	bootID, _ := clock.ReadBootID()
+	e.dataClock.mutex.Lock()
+	next := storedClock{Offset: offset, BootID: bootID, BootTime: e.dataClock.bootTime, Uncertainty: e.dataClock.uncertainty}
+	e.dataClock.mutex.Unlock()
+	stored := e.readStoredClock()
+	difference := max((offset - stored.Offset).Abs(), next.BootTime.Sub(stored.BootTime).Abs(), stored.Uncertainty)
+	if !isKnown || ctx.Err() != nil || difference <= uncertainty+maxClockOffset/4 {
 		return
 	}
-	if err := durable.WriteFile(e.getClockOffsetPath(), []byte(offset.String())); err != nil {
+	content, _ := json.Marshal(next)
+	if err := durable.WriteFile(e.getClockOffsetPath(), content); err != nil {
 		slog.Warn("cannot store the offset of the wall clock", "resource", e.Resource.Name, "offset", offset, "error", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -75,20 +76,17 @@ func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error
 	}
 	offset, uncertainty, isMeasured := e.measureClockOffset(ctx)
 	if !isMeasured {
-		// The clock may have been set since, so a stored offset only ever postpones an expiry.
-		offset = max(e.readClockOffset(), totalShift)
+		// A reboot may have set the clock, so a stored offset only ever postpones an expiry.
+		offset = max(e.readStoredClock().Offset, totalShift)
 	}
 	if shift := (offset - totalShift).Round(time.Millisecond); keepsKeys && shift.Abs() > maxClockOffset+uncertainty {
 		slog.Warn("shifting all expiry times, since the wall clock differs from the last primary's", "resource", e.Resource.Name, "shift", shift)
 		if err := e.shiftExpiryTimes(ctx, shift, totalShift+shift); err != nil {
 			return fmt.Errorf("shift the expiry times by %s: %w", shift, err)
 		}
-		if totalShift, err = e.readTotalShift(ctx); err != nil {
-			return err
-		}
 	}
-	e.dataClock.clearSamples()
-	e.storeClockOffset(totalShift, 0)
+	requestedAt := clock.ReadBootTime()
+	e.recordDataTime(ctx, e.readDataTime(ctx, false), requestedAt)
 	return nil
 }
 

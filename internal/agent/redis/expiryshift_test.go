@@ -51,7 +51,7 @@ func TestPromotionTranslatesExpiryTimesOnEveryReplicaWithoutACopy(t *testing.T) 
 	}
 }
 
-func TestExpiryTimesAreTranslatedOnceAfterARestartOfAgentAndServer(t *testing.T) {
+func TestExpiryTimesAreTranslatedOnceAfterAReboot(t *testing.T) {
 	t.Parallel()
 	p, expiry := startDataPair(t, ""), time.Now().Add(time.Hour)
 	p.stopFollowing()
@@ -64,9 +64,24 @@ func TestExpiryTimesAreTranslatedOnceAfterARestartOfAgentAndServer(t *testing.T)
 	for index := range domain.Epoch(2) {
 		p.primary.Reset()
 		p.primary = restartAgent(t, p.primary, nil)
+		p.primary.dataClock.clearSamples()
 		p.promoteServer(ownership.FirstEpoch + 1 + index)
 		requireExpiry(t, p.primary.client, expiry.Add(2*time.Minute))
 	}
+}
+
+func TestRestartedAgentTranslatesExpiryTimesToAClockThatIsBehind(t *testing.T) {
+	t.Parallel()
+	p, expiry := startDataPair(t, ""), time.Now().Add(time.Hour)
+	require.NoError(t, p.primary.client.SetArgs(t.Context(), "lock", 1, goredis.SetArgs{ExpireAt: expiry}).Err())
+	p.standby.client.AddHook(clockOffsetHook{func() {}})
+	p.switchPrimary(ownership.FirstEpoch + 1)
+	p.stopFollowing()
+	p.standby.Reset()
+	p.primary = restartAgent(t, p.standby, nil)
+	p.primary.recordDataTime(t.Context(), time.Time{}, 0) // from an upstream without an estimate
+	p.promoteServer(ownership.FirstEpoch + 2)
+	requireExpiry(t, p.primary.client, expiry)
 }
 
 func TestShiftReachesKeysAndFieldsThatTheStandbyTakesForExpired(t *testing.T) {

@@ -94,6 +94,7 @@ func New(config engine.Config) (*Engine, error) {
 	e.observeListeners()
 	e.client, e.Driver.HoldsData = e.createClient(0), !config.Resource.Cache
 	e.Driver.AdminClient = e.client
+	e.restoreClock()
 	return e, nil
 }
 
@@ -221,6 +222,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 		e.expectSessions(ctx)
 	}
 	go e.watchConfiguration(ctx)
+	go e.trackOwnTime(ctx)
 	if e.Resource.Cache {
 		return nil
 	}

@@ -60,6 +60,7 @@ redis.register_function{function_name='named', callback=scan, flags={'no-writes'
 	requireReplies := func(cursor string, expected resp.Value) {
 		for _, command := range [][]string{
 			{"EVALSHA", digest, "0"}, {"EVAL", "return redis.call(unpack(ARGV))", "0", "SSCAN", "set"}, {"FCALL", "positional", "0"}, {"FCALL_RO", "named", "0"},
+			{"EVAL", "local run = redis.call return run(unpack(ARGV))", "0", "SSCAN", "set"},
 		} {
 			require.Equal(t, string(expected), string(scan(command, cursor)), command)
 		}

@@ -16,8 +16,8 @@ const prefixStart, prefixEnd = "--[[siteshift]] ", " --[[/siteshift]]"
 //go:embed cursorprefix.lua
 var cursorPrefixCode string
 
-// computedCallPattern matches a call whose command is not a literal.
-var computedCallPattern = regexp.MustCompile(`call\s*\(\s*[^'"\s]`)
+// computedCallPattern matches any use of call or pcall but one with a literal command, such as the definition of an alias.
+var computedCallPattern = regexp.MustCompile(`call\b\s*(?:[^\s(]|\(\s*[^'"\s])`)
 
 // CursorPrefix makes Lua code tag its cursors with one epoch. The zero value only removes an earlier prefix.
 type CursorPrefix struct {
