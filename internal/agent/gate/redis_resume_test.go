@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"strconv"
 	"strings"
@@ -122,4 +123,11 @@ func TestRedisInterruptedCommandOfAClientThatLeftTakesNoElement(t *testing.T) {
 	_, err := io.ReadAll(client)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, admin.LLen(ctx, "jobs").Val())
+}
+
+func TestRedisPipelinedCommandDoesNotWaitForTheBarrierOfABlockingOne(t *testing.T) {
+	f := startRedisFixture(t)
+	f.setBarrier(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	f.exchange(f.dial(f.getAddress()), "WAIT 0 0\r\nSET key 1\r\n", "")
+	require.Eventually(t, func() bool { return f.countKeys() == 1 }, testTimeout, time.Millisecond)
 }

@@ -29,6 +29,8 @@ type replyForwarder struct {
 	wait             func(context.Context) error
 	isBarrierPending atomic.Bool
 	finishBarrier    func(wait func(context.Context) error)
+	// isBatching is set while withheld waits for extendReply.
+	isBatching bool
 	// spool, unless nil, precedes withheld. The session's mutex guards isWithholding and isSpooling.
 	spool                     *replySpool
 	isWithholding, isSpooling bool
@@ -51,6 +53,8 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err
 		case err != nil:
 		case len(f.withheld) == 0:
 			err = f.err
+		case f.isBatching:
+			f.extendReply()
 		case f.wait != nil:
 			err = f.awaitBarrier()
 		case len(f.delays) > 0:
@@ -101,7 +105,7 @@ func (f *replyForwarder) handleServerInput() eventloop.Action {
 			f.scanReply()
 		case f.isBarrierPending.Load():
 			return eventloop.Suspend
-		case f.wait != nil || len(f.delays) > 0 || f.spool != nil || eventloop.Unwrap(f.session.proxy).IsCongested():
+		case f.isBatching || f.wait != nil || len(f.delays) > 0 || f.spool != nil || eventloop.Unwrap(f.session.proxy).IsCongested():
 			return eventloop.Stop
 		default:
 			f.releaseReply()
@@ -115,7 +119,8 @@ func (f *replyForwarder) scanReply() {
 	reply, revealsData := f.observeInput(f.server.reader.Bytes())
 	if f.err == nil {
 		f.readSize = readSize
-		f.withholdReply(reply, revealsData && len(reply) > 0)
+		f.isBatching = len(reply) > 0 && f.session.releaseQueuedRequest()
+		f.withholdReply(reply, revealsData && len(reply) > 0 && !f.isBatching)
 		if len(reply) == 0 {
 			f.releaseReply()
 		}
@@ -179,7 +184,10 @@ func (f *replyForwarder) finishReply() {
 func (f *replyForwarder) updateSessionLocked() {
 	s := f.session
 	s.isReplying = f.isWithholding || f.isSpooling
+	unblocker, canBlock := s.protocol.(driver.Unblocker)
+	staysQueued := s.awaitsReply && canBlock && unblocker.DelaysNextRequest()
 	s.observeReplyLocked()
+	s.awaitsReply = staysQueued
 	if !s.isSteady() {
 		s.wakeUp()
 	}
