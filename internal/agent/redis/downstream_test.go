@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -12,7 +13,9 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 )
 
-// interruptedUpstream calls interrupt once, after it has delivered 64 KiB.
+const interruptionOffset = 64 << 10
+
+// interruptedUpstream calls interrupt once it has delivered interruptionOffset bytes.
 type interruptedUpstream struct {
 	localUpstream
 	net.Conn
@@ -27,7 +30,7 @@ func (u *interruptedUpstream) Dial(ctx context.Context, isCopy bool) (_ net.Conn
 
 func (u *interruptedUpstream) Read(buffer []byte) (int, error) {
 	size, err := u.Conn.Read(buffer)
-	if u.readSize += size; u.readSize > 64<<10 {
+	if u.readSize += size; u.readSize > interruptionOffset {
 		u.interrupt()
 	}
 	return size, err
@@ -35,7 +38,9 @@ func (u *interruptedUpstream) Read(buffer []byte) (int, error) {
 
 func TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite(t *testing.T) {
 	t.Parallel()
-	ctx, p := t.Context(), startDataPair(t, "")
+	p := startDataPair(t, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
+	defer cancel()
 	p.stopFollowing()
 	restartServer(t, p.standby)
 	require.NoError(t, p.primary.setConfiguration(ctx, map[string]string{"rdbcompression": "no", backlogSizeName: "16kb"}))
@@ -47,8 +52,19 @@ func TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite(t *testing
 		close(copying)
 		<-changed
 	})}
-	go func() { followed <- p.standby.Follow(ctx, upstream) }()
-	<-copying
+	go func() {
+		var err error
+		// The first connection can be that of the server before its restart.
+		for upstream.readSize <= interruptionOffset && ctx.Err() == nil {
+			err = errors.Join(err, p.standby.Follow(ctx, upstream))
+		}
+		followed <- err
+	}()
+	select {
+	case <-copying:
+	case err := <-followed:
+		require.FailNow(t, "the copy has not begun", err)
+	}
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "timeout", "300").Err())
 	require.NoError(t, p.primary.publishConfiguration(ctx))
 	for range 100 {
