@@ -8,12 +8,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -125,10 +128,11 @@ func (e *Engine) CloseOwnListeners(ctx context.Context) error {
 	if err != nil || cmp.Or(current["tls-port"], "0") != "0" {
 		return err
 	}
+	info, infoErr := e.client.InfoMap(ctx, "server").Result()
 	host, err := engine.SelectPrivateHost(e.Replica)
-	err = errors.Join(err, e.Management.Update(func(m *engine.Management) {
+	err = errors.Join(err, infoErr, e.Management.Update(func(m *engine.Management) {
 		if m.Original != nil && m.Original.Process == id {
-			m.Original.Locations["bind"] = current["bind"]
+			m.Original.Locations["bind"], m.Original.Locations["config_file"] = current["bind"], info["Server"]["config_file"]
 		}
 	}))
 	if err != nil {
@@ -151,5 +155,23 @@ func (e *Engine) restoreOwnListeners(ctx context.Context, id engine.ProcessID) e
 		}
 	}
 	e.public.privateHost.Store(nil)
+	if original := e.Management.Get().Original; original != nil {
+		return restoreBindLine(original.Locations["config_file"], original.Locations["bind"])
+	}
 	return nil
+}
+
+var privateBindPattern = regexp.MustCompile(`(?m)^bind 127\.255\.\d+\.\d+$`)
+
+// restoreBindLine replaces the private address that CONFIG REWRITE has saved in the file at path, if there is one.
+func restoreBindLine(path, bind string) error {
+	content, err := files.ReadIfPresent(path)
+	if err != nil || !privateBindPattern.MatchString(content) {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteFile(path, []byte(privateBindPattern.ReplaceAllLiteralString(content, "bind "+bind))), os.Chmod(path, info.Mode().Perm()))
 }
