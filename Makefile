@@ -42,7 +42,7 @@ test: tools
 	$(MAKE) --no-print-directory --jobs 1 simulation-test package-test scale-test lab-tests
 
 simulation-test:
-	go test $(TEST_FLAGS) $$(go list ./internal/... ./spec/... | grep -E '$(CPU_BOUND_PACKAGES)')
+	GOGC=800 go test $(TEST_FLAGS) $$(go list ./internal/... ./spec/... | grep -E '$(CPU_BOUND_PACKAGES)')
 
 package-test: tools
 	go test $(TEST_FLAGS) $$(go list ./api/... ./cmd/... ./internal/... | grep -Ev '$(CPU_BOUND_PACKAGES)')

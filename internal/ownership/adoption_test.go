@@ -75,6 +75,7 @@ func TestAdoptionWaitsForEveryReplicaOfTheSite(t *testing.T) {
 }
 
 func TestWritesFromBeforeTheAdoptionSurviveRandomFaultsDuringIt(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/4; seed++ {
 		s, _ := newAdoption(seed, domain.Timeline(1+seed%3))
 		s.runFaultRounds(2)
@@ -85,6 +86,7 @@ func TestWritesFromBeforeTheAdoptionSurviveRandomFaultsDuringIt(t *testing.T) {
 }
 
 func TestADetachedResourceIsNeitherFailedOverNorHandedOff(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		s := newSimulation(seed)
 		primary := s.findWritable()

@@ -11,6 +11,7 @@ import (
 
 // The operator names the primary before the event, and its agent decides some time after it.
 func TestADetachKeepsOnlyAPrimaryThatHasEverySavedWrite(t *testing.T) {
+	t.Parallel()
 	events := []func(*machine){
 		func(m *machine) { m.orderHandoff(ownership.HandoffOrder{}) },
 		func(m *machine) { m.startSwitchover(t, true) },

@@ -94,6 +94,7 @@ func (m *machine) replaceDisk(log []logEntry, state diskState) {
 func buildStrayLog() []logEntry { return []logEntry{{timeline: 1}, {timeline: 1000, id: -1}} }
 
 func TestADefectiveDiskNeitherWinsNorBlocksAnElection(t *testing.T) {
+	t.Parallel()
 	for _, state := range []diskState{{isDamaged: true}, {isForeign: true}, {isIncomplete: true}} {
 		for seed := range uint64(12) {
 			s := newSimulation(seed)

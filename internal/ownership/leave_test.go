@@ -86,6 +86,7 @@ func TestASwitchoverReopensInTheSameEpochIfItsCheckFailsOrTheStoreIsDown(t *test
 }
 
 func TestSavedWritesSurviveFaultsDuringASwitchover(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		s := newSimulation(seed)
 		s.runFor(ownership.LeaseDuration)

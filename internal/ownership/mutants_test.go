@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
+	t.Parallel()
 	for rule, broken := range map[string]struct{ test, file, old, new string }{
 		"the target confirms the final position": {
 			"UnderRandomFaults", "target.go", "n.hasReplayed(position) && n.replica.MajorityLSN >= position.LSN && n.canSaveAfter(position)",

@@ -8,6 +8,7 @@ import (
 )
 
 func TestElectionsBackOffWhileTheOnlyCandidateIsTooSlowToRenewItsLease(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		s := newStoppedSimulation(seed)
 		s.machines[0].log, s.machines[0].receiveDelay = []logEntry{{timeline: 1}}, 600*time.Millisecond

@@ -65,6 +65,7 @@ func (s *simulation) runWithPartitions(roundCount int) {
 }
 
 func TestAReplacementInTwoStepsLosesNothingWhileTheReplacedAgentNeverLearnsOfIt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		s := newSimulation(seed)
 		removed := s.machines[s.random.IntN(len(s.machines))]

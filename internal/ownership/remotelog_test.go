@@ -10,6 +10,7 @@ import (
 )
 
 func TestASiteWithOldDisksWaitsWhileTheOtherSiteHoldsMore(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		s := newSimulation(seed)
 		north, oldDisk := s.machines[:3], s.savedLog

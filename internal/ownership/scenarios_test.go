@@ -127,6 +127,7 @@ func TestAFullCutAfterTheReleaseWaitsForAVerdictCarriedByHand(t *testing.T) {
 }
 
 func TestTheLossOfAnyOneAgentDuringAHandoffStaysWithinTheStallLimit(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(120) {
 		s := startHandoff(t, seed, isHolding)
 		s.runFor(s.drawDuration(200 * time.Millisecond))
@@ -226,6 +227,7 @@ func TestADrainThatEndsTooLateIsNotFollowedByASeal(t *testing.T) {
 }
 
 func TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinTwoAndAHalfSeconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(50) {
 		s := newSimulation(seed)
 		s.runFor(ownership.LeaseDuration + s.drawDuration(time.Second))

@@ -53,6 +53,7 @@ func TestAnAbortCancelsTheRunningTaskAndStartsNoOther(t *testing.T) {
 }
 
 func TestAPreparationLastsForAsLongAsItAdvancesUpToALimit(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(1)
 	source := s.findWritable()
 	source.hangingTask = ownership.TaskWarm

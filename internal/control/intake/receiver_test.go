@@ -63,6 +63,8 @@ func TestStockSDKExportsOverEitherProtocolWithOrWithoutGzip(t *testing.T) {
 		expected = append(expected, callgraph.Edge{From: service, To: "orders", CallCount: 1, SequentialCallCount: 1})
 	}
 	require.Equal(t, expected, node.buildGraph(t, &inventory.Inventory{}).Edges)
+	node.window.mutex.Lock()
+	defer node.window.mutex.Unlock()
 	require.Less(t, node.window.buckets[0].byteCount, maxSpanSize)
 }
 
