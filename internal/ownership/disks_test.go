@@ -32,7 +32,9 @@ type diskState struct {
 	// hasDiskFault is set from any of those, or an old or empty disk, until the replica has caught up.
 	hasDiskFault   bool
 	promotionFault promotionFault
-	discarded      domain.Position
+	// refusesLogTransfer stands for an agent that does not serve its log during an election.
+	refusesLogTransfer bool
+	discarded          domain.Position
 }
 
 func (d diskState) hasDefect() bool { return d.isDamaged || d.isForeign || d.isIncomplete }
@@ -173,19 +175,22 @@ func TestAWinnerThatCannotOpenIsReplaced(t *testing.T) {
 }
 
 func TestAWinnerThatCannotOpenIsNotReplacedByAShorterLog(t *testing.T) {
-	s := newSimulation(1)
-	s.isCutFrom["north"] = true
-	primary, restored, lagging := s.machines[0], s.machines[1], s.machines[2]
-	oldDisk := restored.log
-	lagging.isIsolated = true
-	s.runFor(time.Second)
-	lagging.isIsolated, primary.promotionFault = false, crashesOnNewTimeline
-	primary.crashServer()
-	restored.replaceDisk(oldDisk, diskState{})
-	s.runFor(20 * time.Second)
-	require.Empty(t, s.violation)
-	primary.promotionFault = 0
-	s.requireOwner(t, "north")
+	for _, refusesLogTransfer := range []bool{true, false} {
+		s := newSimulation(1)
+		s.isCutFrom["north"] = true
+		primary, restored, lagging := s.machines[0], s.machines[1], s.machines[2]
+		oldDisk := restored.log
+		primary.refusesLogTransfer = refusesLogTransfer
+		lagging.isIsolated = true
+		s.runFor(time.Second)
+		lagging.isIsolated, primary.promotionFault = false, crashesOnNewTimeline
+		primary.crashServer()
+		restored.replaceDisk(oldDisk, diskState{})
+		s.runFor(20 * time.Second)
+		require.Empty(t, s.violation)
+		primary.promotionFault = 0
+		s.requireOwner(t, "north")
+	}
 }
 
 // failOverWithoutStandby leaves a diverged former primary, a new primary and a standby that lacks saved writes and is cut off.

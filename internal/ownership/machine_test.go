@@ -294,7 +294,8 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 		m.primaryEpoch = 0
 	}
 	if source := m.findMachine(goal.Upstream); goal.Mode == ownership.ModeFreeze && source != nil && getPosition(m.log).Timeline == goal.MinPosition.Timeline {
-		if log := source.log[:min(len(source.log), int(goal.MinPosition.LSN))]; getPosition(log) == goal.MinPosition && isPrefix(m.log, log) && m.canSend(source, m) {
+		if log := source.log[:min(len(source.log), int(goal.MinPosition.LSN))]; getPosition(log) == goal.MinPosition && isPrefix(m.log, log) &&
+			m.canSend(source, m) && !source.refusesLogTransfer {
 			m.replaceLog(log)
 		}
 	}

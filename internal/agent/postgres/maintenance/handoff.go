@@ -70,7 +70,7 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 
 // checkFindings starts the recheck first, so that every change is seen by the one or the other.
 func (h *handoff) checkFindings(ctx context.Context) (err error) {
-	if !h.order.IsReturn {
+	if !h.order.IsReturn && h.Server.Agent.Site == h.Peers.Inventory.Get().SourceSite {
 		if err := h.Server.CheckArchiveAccess(ctx, !h.order.DryRun); err != nil {
 			return err
 		}
