@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -99,6 +100,8 @@ type Inspection struct {
 	RequiredFiles []string `json:"required_files,omitempty"`
 	// RequiredVariables names the environment variables that every copy of the server needs.
 	RequiredVariables []string `json:"required_variables,omitempty"`
+	// HasPatroni is set if the request has StopPatroni, and the replica has a member to stop.
+	HasPatroni bool `json:"has_patroni,omitempty"`
 	// Problems block the adoption. Each names its remedy.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -153,6 +156,8 @@ type InspectReplicaRequest struct {
 	Primary *Inspection `json:"primary,omitempty"`
 	// LogTails is keyed by agent. The agent of Primary compares each with its own log.
 	LogTails map[string]LogTail `json:"log_tails,omitempty"`
+	// StopPatroni is that of the AdoptRequest.
+	StopPatroni bool `json:"stop_patroni,omitempty"`
 }
 
 // AdoptRequest is the request of Adopt.
@@ -160,6 +165,8 @@ type AdoptRequest struct {
 	Resource     string `json:"resource"`
 	DryRun       bool   `json:"dry_run,omitempty"`
 	AllowRestart bool   `json:"allow_restart,omitempty"`
+	// StopPatroni pauses and stops the Patroni members of the replicas, once no other problem remains.
+	StopPatroni bool `json:"stop_patroni,omitempty"`
 }
 
 // AdoptionPlan is the response of Adopt. Nothing has changed if it has Problems.
@@ -193,6 +200,8 @@ type DetachRequest struct {
 	// TransactionTimeout is the wait for the transactions that the detach would close. It is then declined, unless TerminateSessions is set.
 	TransactionTimeout time.Duration `json:"transaction_timeout,omitempty"`
 	TerminateSessions  bool          `json:"terminate_sessions,omitempty"`
+	// StartPatroni hands the running servers of a PostgreSQL to Patroni after the detach.
+	StartPatroni bool `json:"start_patroni,omitempty"`
 }
 
 // DetachStep is a part of a detach.
@@ -251,6 +260,25 @@ type DetachResult struct {
 	Resource string            `json:"resource"`
 	Replicas []DetachedReplica `json:"replicas"`
 	Problem  string            `json:"problem,omitempty"`
+	// IsHandedBack and PatroniError are the outcome of StartPatroni.
+	IsHandedBack bool   `json:"handed_back,omitempty"`
+	PatroniError string `json:"patroni_error,omitempty"`
+}
+
+// GetPrimary needs a result without a Problem.
+func (r *DetachResult) GetPrimary() DetachedReplica {
+	return r.Replicas[slices.IndexFunc(r.Replicas, func(replica DetachedReplica) bool { return replica.Primary == replica.Agent })]
+}
+
+// FindFailedSite returns the site of an agent whose failure leaves the detach incomplete, or "".
+func (r *DetachResult) FindFailedSite() domain.Site {
+	for _, replica := range r.Replicas {
+		// The other site may be switched off for good. Its replicas can never become writable.
+		if replica.HasRefused || replica.Error != "" && replica.Site == r.GetPrimary().Site {
+			return replica.Site
+		}
+	}
+	return ""
 }
 
 // DirectAccess says whether clients may bypass the proxies.

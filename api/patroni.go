@@ -16,3 +16,24 @@ type MemberState struct {
 	// LSN is a primary's saved position or a standby's replay position.
 	LSN domain.LSN `json:"lsn,omitempty"`
 }
+
+// PatroniStep is a step of taking a member over from Patroni, or of handing it back. Each is idempotent.
+type PatroniStep string
+
+// The steps. An adoption runs the first two, and a detach the others.
+const (
+	// PatroniPause returns once the member has stored the pause of its cluster.
+	PatroniPause PatroniStep = "pause"
+	// PatroniStop ends the paused member's process, which leaves the server running, and deletes its state file.
+	PatroniStop PatroniStep = "stop"
+	// PatroniStart starts the member of a running server. On a primary it returns once that member is the leader.
+	PatroniStart PatroniStep = "start"
+	// PatroniResume ends the pause.
+	PatroniResume PatroniStep = "resume"
+)
+
+// PatroniStepRequest is the request of RunPatroniStep.
+type PatroniStepRequest struct {
+	Resource string      `json:"resource"`
+	Step     PatroniStep `json:"step"`
+}

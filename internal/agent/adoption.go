@@ -275,6 +275,9 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 	}
 	defer unlock()
 	inspection := r.inspectServer(ctx, request.Primary)
+	if request.StopPatroni {
+		r.planPatroniStop(ctx, &inspection)
+	}
 	record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
 	if err != nil && !inspection.Management.IsAdopted() {
 		inspection.Problems = append(inspection.Problems, err.Error())

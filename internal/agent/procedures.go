@@ -32,6 +32,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.CloseListener.Register(mux, a.closeListener)
 	rpc.ReadDirectAccess.Register(mux, a.readDirectAccess)
 	rpc.ReadMemberState.Register(mux, a.readMemberState)
+	rpc.RunPatroniStep.Register(mux, a.runPatroniStep)
 	rpc.MovePrimaries.Register(mux, a.movePrimaries)
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)
 	rpc.ReadRedisVersions.Register(mux, a.readRedisVersions)

@@ -54,6 +54,7 @@ func newAdoptCommand(output *printer) *cobra.Command {
 	command.Flags().BoolVar(&a.request.DryRun, "dry-run", false, "show the servers and the configuration diff, and change nothing")
 	command.Flags().BoolVar(&a.request.AllowRestart, "allow-restart", false, "restart a server if one of its settings needs that, and interrupt the proxies' sessions on a detached one")
 	command.Flags().BoolVar(&a.waitsForCopies, "wait-for-seeding", false, "also wait until the other site's replicas are healthy")
+	command.Flags().BoolVar(&a.request.StopPatroni, "stop-patroni", false, "first pause the Patroni cluster and stop its members, which leaves the servers running")
 	return command
 }
 
@@ -184,6 +185,9 @@ func (r adoptionReport) writeText(writer io.Writer) {
 			description += "; becomes a standby, and loses what the primary lacks"
 		case replica.Slot != "":
 			description += "; its slot " + replica.Slot + " is dropped"
+		}
+		if replica.HasPatroni {
+			description += "; its Patroni is paused and stopped first"
 		}
 		fmt.Fprintf(writer, "%s: %s\n", replica.Agent, description)
 		table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)

@@ -25,7 +25,10 @@ func newDetachCommand(output *printer) *cobra.Command {
 			if request.DryRun {
 				output.printProgress("this is a dry run; after a detach:")
 			}
-			return output.runForSelection(ctx, controls, selection, arguments, needsDetach, func(ctx context.Context, name string) (resourceReport, error) {
+			needsCommand := func(resource api.ResourceStatus) bool {
+				return needsDetach(resource) || request.StartPatroni && resource.GetUnmanagedState() == api.ManagementDetached
+			}
+			return output.runForSelection(ctx, controls, selection, arguments, needsCommand, func(ctx context.Context, name string) (resourceReport, error) {
 				return output.detachResource(ctx, controls, request, name)
 			})
 		}),
@@ -37,6 +40,7 @@ func newDetachCommand(output *printer) *cobra.Command {
 	command.Flags().DurationVar(&request.TransactionTimeout, "transaction-timeout", rollout.DefaultTransactionTimeout,
 		"how long to wait for the transactions that the detach would close, up to 10m")
 	command.Flags().BoolVar(&request.TerminateSessions, "terminate-sessions", false, "close the transactions that outlast that wait, instead of declining")
+	command.Flags().BoolVar(&request.StartPatroni, "start-patroni", false, "then run patroni_start_command for each running server, and resume the Patroni cluster")
 	return command
 }
 
@@ -65,21 +69,17 @@ func (p *printer) detachResource(ctx context.Context, controls *client.Client, r
 
 type detachReport struct{ *api.DetachResult }
 
-func (r detachReport) getPrimary() api.DetachedReplica {
-	return r.Replicas[slices.IndexFunc(r.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })]
-}
-
 func (r detachReport) checkCompletion() error {
-	for _, replica := range r.Replicas {
-		// The other site may be switched off for good. Its replicas can never become writable.
-		if replica.HasRefused || replica.Error != "" && replica.Site == r.getPrimary().Site {
-			return withExitCode(exitIncomplete, fmt.Errorf("an agent of site %s has failed; repeat the command once it works", replica.Site))
-		}
+	if site := r.FindFailedSite(); site != "" {
+		return withExitCode(exitIncomplete, fmt.Errorf("an agent of site %s has failed; repeat the command once it works", site))
+	}
+	if r.PatroniError != "" {
+		return withExitCode(exitIncomplete, errors.New(r.PatroniError))
 	}
 	return nil
 }
 
-func (r detachReport) summarizeResult() string { return describeDetachOutcome(r.getPrimary()) }
+func (r detachReport) summarizeResult() string { return describeDetachOutcome(r.GetPrimary()) }
 
 func describeDetachOutcome(replica api.DetachedReplica) string {
 	if replica.Address == "" {
@@ -99,5 +99,8 @@ func (r detachReport) writeText(writer io.Writer) {
 		case replica.Outcome != "":
 			fmt.Fprintln(writer, describeDetachOutcome(replica))
 		}
+	}
+	if r.IsHandedBack {
+		fmt.Fprintln(writer, "Patroni manages the running servers")
 	}
 }

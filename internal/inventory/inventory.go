@@ -169,6 +169,8 @@ type Resource struct {
 	SentinelName string `yaml:"sentinel_name,omitempty"`
 	// PatroniAPI is optional.
 	PatroniAPI *PatroniAPI `yaml:"patroni_api,omitempty"`
+	// PatroniStartCommand is a program and its arguments, with which an agent starts the Patroni of a detached server.
+	PatroniStartCommand []string `yaml:"patroni_start_command,omitempty"`
 	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
 	// default is postgres.
 	AdminUser string `yaml:"admin_user,omitempty"`

@@ -37,6 +37,13 @@ func (p *PatroniAPI) resolvePaths(directory string) *PatroniAPI {
 	return &resolved
 }
 
+func (v *validator) checkPatroni(field string, resource Resource) {
+	v.checkPatroniAPI(field+".patroni_api", resource)
+	if command := resource.PatroniStartCommand; len(command) > 0 && (command[0] == "" || resource.Kind != domain.KindPostgres) {
+		v.addProblem(field+".patroni_start_command", "is %q, expected a program and its arguments, and only for PostgreSQL", command)
+	}
+}
+
 func (v *validator) checkPatroniAPI(field string, resource Resource) {
 	config := resource.PatroniAPI
 	if config == nil {

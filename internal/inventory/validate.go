@@ -148,7 +148,7 @@ func (v *validator) checkResources() {
 		}
 		v.checkReplicas(field+".replicas", resource)
 		v.checkReadReplicas(field+".read_replicas", resource)
-		v.checkPatroniAPI(field+".patroni_api", resource)
+		v.checkPatroni(field, resource)
 	}
 }
 

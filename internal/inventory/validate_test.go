@@ -74,6 +74,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 		"Patroni API on a used port":   {"kind: postgres", "kind: postgres\n    patroni_api: {port: 5432}", "resources[0].patroni_api.port: is"},
 		"Patroni API on one host":      {"kind: postgres", "kind: postgres\n    patroni_api: {port: 8008, host: 10.1.0.1}", "resources[0].patroni_api.host: is"},
 		"Patroni tags of no replica":   {"kind: postgres", "kind: postgres\n    patroni_api: {port: 8008, tags: {db1: {}}}", `patroni_api.tags: names "db1"`},
+		"Patroni command of a Redis":   {"cache: true", "patroni_start_command: [start]", "resources[1].patroni_start_command: is"},
 		"refill rate without a cache":  {"cache: true", "refill_rate: 5", `resources[1].refill_rate: is 5`},
 		"PostgreSQL as a cache":        {"kind: redis", "kind: postgres", "resources[1].cache: applies only to a Redis"},
 		"graph node of two owners":     {"invoices", "checkout", `services[0].name: is "checkout", which resources[0].graph_nodes[1] already uses`},

@@ -58,7 +58,9 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restrictive", Kind: domain.KindPostgres}, testAServerWithRestrictiveDefaultsIsMovedAndVerified},
 		{inventory.Resource{Name: "unfinished", Kind: domain.KindPostgres}, testAnUnfinishedAdoptionNeverStopsThePrimary},
 		{inventory.Resource{Name: "relocated", Kind: domain.KindPostgres}, testAnAdoptionAtTheOtherSiteRaisesTheEpoch},
-		{inventory.Resource{Name: "patroni", Kind: domain.KindPostgres, PatroniAPI: &inventory.PatroniAPI{Port: patroniPort}}, testARoundTripFromPatroniToPatroni},
+		{inventory.Resource{
+			Name: "patroni", Kind: domain.KindPostgres, PatroniAPI: &inventory.PatroniAPI{Port: patroniPort}, PatroniStartCommand: []string{"bash", "-ec", patroniStartScript},
+		}, testARoundTripFromPatroniToPatroni},
 		{inventory.Resource{Name: "restored", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testTheMovedServerBehavesLikeTheAdoptedOne},
 		{inventory.Resource{Name: "restored-stopped", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testTheMovedServerBehavesLikeTheAdoptedOne},
 		{inventory.Resource{Name: "cron", Kind: domain.KindPostgres}, testJobsAndVariablesThatACopyWouldLoseAreDeclined},

@@ -14,6 +14,10 @@ import (
 // The scripts use the same ports.
 const patroniPort, balancerPort = 24901, 24904
 
+// patroniStartScript fails until the file start.env exists.
+const patroniStartScript = `cd "$SITESHIFT_DATA_DIRECTORY/.."; . ./start.env; name=patroni${SITESHIFT_DATA_DIRECTORY: -1}
+patroni $name.yaml > $name.log 2>&1 & echo $! > $name.pid`
+
 // patroniFunctions take the index of a replica. start_member also takes the name of its cluster.
 const patroniFunctions = setupFunctions + `
 wait_until() { until "$@"; do ((SECONDS < 280)) || { tail -n 20 patroni*.log; exit 1; }; sleep 0.1; done; }
@@ -79,22 +83,31 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 	north := fmt.Sprintf("LEADER=%d STANDBY=%d", leader, 1-leader) + patroniFunctions
 	e.runScript(north + "start_haproxy; wait_until has_check_result $LEADER succeeded; wait_until has_check_result $STANDBY DOWN")
 
-	adoptFromPatroni := func(flags ...string) {
-		e.runScript(north + "stop_cluster")
-		e.waitForHealthyMembers("/primary", leader)
-		e.waitForHealthyMembers("/replica?lag=16MB", 1-leader)
-		e.runCommand(0, "adopt", flags...)
+	waitForHealthChecks := func() {
 		e.waitForHealthyMembers("/primary", leader)
 		e.runScript(north + "wait_until has_check_result $LEADER succeeded")
 	}
 	e.runWhileWriting(formatURL("app", replacePort(e.resource.Replicas[0].Address, balancerPort)), func() {
-		adoptFromPatroni()
-		e.runCommand(0, "detach")
-		e.waitForHealthyMembers("/primary", leader)
-		e.runScript(north + `start_member $LEADER north; wait_until grep 'the leader with the lock' patroni$LEADER.log
-			start_member $STANDBY north; wait_until grep 'PAUSE: no action' patroni$STANDBY.log
-			patronictl -c patroni0.yaml resume --wait; wait_until has_role 0 $STANDBY 'Sync Standby'; wait_until has_check_result $LEADER succeeded`)
-		adoptFromPatroni("--wait-for-seeding")
+		e.runCommand(0, "adopt", "--stop-patroni", "--dry-run")
+		require.NotContains(e, e.runScript("cat data[01]/patroni.dynamic.json"), "pause")
+		e.runCommand(0, "adopt", "--stop-patroni")
+		e.runScript(north + "has_exited 0; has_exited 1")
+		waitForHealthChecks()
+
+		require.Contains(e, e.runCommand(exitIncomplete, "detach", "--start-patroni"), "start.env: No such file")
+		waitForHealthChecks()
+		e.runScript("declare -p PATH > start.env")
+		e.Log(e.runCommand(0, "detach", "--start-patroni"))
+		require.NotContains(e, e.runScript("cat data[01]/patroni.dynamic.json"), "pause")
+		e.runScript(north + "has_role 0 $LEADER Leader; wait_until has_role 0 $STANDBY 'Sync Standby'")
+		waitForHealthChecks()
+
+		e.Log("the manual steps work too")
+		e.runScript(north + "stop_cluster")
+		waitForHealthChecks()
+		e.waitForHealthyMembers("/replica?lag=16MB", 1-leader)
+		e.runCommand(0, "adopt", "--wait-for-seeding")
+		waitForHealthChecks()
 	})
 	e.Log(e.runScript("grep 'Health check' haproxy.log"))
 	e.waitForHealthyMembers("/sync", 1-leader, 2)

@@ -27,7 +27,7 @@ func FindProblems(config Config, dataDirectory string, listener *Listener) (prob
 	return problems
 }
 
-func compareConfigs(config Config, member *memberConfig) (problems []string) {
+func compareConfigs(config Config, member *memberProcess) (problems []string) {
 	if listen := member.RestAPI.Listen; !coversAddress(config.Address, listen) {
 		_, port, _ := net.SplitHostPort(listen)
 		remedy := "port: " + port

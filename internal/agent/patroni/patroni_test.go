@@ -129,6 +129,27 @@ func TestOnlyAPausedMemberReleasesItsAddressAtItsExit(t *testing.T) {
 	require.Eventually(t, func() bool { return table.IsReleased(directory) }, time.Minute, ScanInterval)
 }
 
+func TestOnlyAPausedMemberIsStoppedAndTheStepsCanBeRepeated(t *testing.T) {
+	controller := Controller{DataDirectory: t.TempDir()}
+	statePath := filepath.Join(controller.DataDirectory, StateFileName)
+	defer startMockPatroni(t, controller.DataDirectory, "")()
+	require.NoError(t, os.WriteFile(statePath, []byte(`{}`), 0o600))
+	require.ErrorContains(t, controller.StopMember(t.Context()), "shows no pause")
+	require.NotZero(t, controller.FindPID())
+
+	// The second pass follows an interruption between the exit and the removal of the file.
+	for range 2 {
+		require.NoError(t, os.WriteFile(statePath, []byte(`{"pause": true}`), 0o600))
+		require.NoError(t, controller.SetPaused(t.Context(), true))
+		require.NoError(t, controller.StopMember(t.Context()))
+		require.Zero(t, controller.FindPID())
+		require.NoFileExists(t, statePath)
+	}
+	require.NoError(t, controller.StopMember(t.Context()))
+	require.NoError(t, os.WriteFile(statePath, []byte(`{}`), 0o600))
+	require.ErrorContains(t, controller.CheckTakeover(), "shows no pause", "a member has crashed")
+}
+
 func TestTheInspectionNamesEachMissingSetting(t *testing.T) {
 	directory := t.TempDir()
 	defer startMockPatroni(t, directory, "restapi: {listen: '*:8008', certfile: a.pem}\ntags: {nosync: true, noloadbalance: false, zone: a}")()

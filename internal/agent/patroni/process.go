@@ -34,8 +34,12 @@ const (
 // commandPattern matches Patroni's command line, with or without an interpreter.
 var commandPattern = regexp.MustCompile(`^(\S*python[\d.]* (-\S+ )*)?(\S*/)?patroni(\.py)?( |$)`)
 
-// memberConfig is the part of Patroni's configuration that concerns the health checks.
-type memberConfig struct {
+// memberProcess is a running Patroni. The exported fields are from its configuration.
+type memberProcess struct {
+	pid                    int
+	arguments, environment []string
+
+	Name    string `yaml:"name"`
 	RestAPI struct {
 		Listen          string `yaml:"listen"`
 		CertificateFile string `yaml:"certfile"`
@@ -51,22 +55,33 @@ type ProcessTable struct {
 	mutex     sync.Mutex
 	scannedAt time.Time
 	// members and isOtherProgram are keyed by PID.
-	members        map[int]*memberConfig
+	members        map[int]*memberProcess
 	isOtherProgram map[int]bool
 }
 
 // IsReleased reports whether no Patroni runs for dataDirectory, and the last one has left a paused cluster or no state.
 // After any other exit, the remaining members may promote a standby.
 func (t *ProcessTable) IsReleased(dataDirectory string) bool {
+	isPresent, isPaused := readStateFile(dataDirectory)
+	return (isPaused || !isPresent) && t.findMember(dataDirectory) == nil
+}
+
+func readStateFile(dataDirectory string) (isPresent, isPaused bool) {
 	var dynamicConfig struct {
 		IsPaused bool `json:"pause"`
 	}
 	content, err := os.ReadFile(filepath.Join(dataDirectory, StateFileName))
 	_ = json.Unmarshal(content, &dynamicConfig) // An unreadable file shows no pause.
-	return (dynamicConfig.IsPaused || errors.Is(err, fs.ErrNotExist)) && t.findMember(dataDirectory) == nil
+	return !errors.Is(err, fs.ErrNotExist), dynamicConfig.IsPaused
 }
 
-func (t *ProcessTable) findMember(dataDirectory string) *memberConfig {
+// isOwnProcess keeps another user from choosing, by a command line, a program that the agent runs.
+func isOwnProcess(process procfs.Proc) bool {
+	status, err := process.NewStatus()
+	return err == nil && status.UIDs[0] == uint64(os.Getuid())
+}
+
+func (t *ProcessTable) findMember(dataDirectory string) *memberProcess {
 	calledAt := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -85,13 +100,13 @@ func (t *ProcessTable) findMember(dataDirectory string) *memberConfig {
 func (t *ProcessTable) scanLocked() {
 	t.scannedAt = time.Now()
 	processes, _ := procfs.AllProcs()
-	members, isOtherProgram := map[int]*memberConfig{}, make(map[int]bool, len(processes))
+	members, isOtherProgram := map[int]*memberProcess{}, make(map[int]bool, len(processes))
 	for _, process := range processes {
 		if t.isOtherProgram[process.PID] {
 			isOtherProgram[process.PID] = true
-		} else if arguments, _ := process.CmdLine(); commandPattern.MatchString(strings.Join(arguments, " ")) {
+		} else if arguments, _ := process.CmdLine(); commandPattern.MatchString(strings.Join(arguments, " ")) && isOwnProcess(process) {
 			if members[process.PID] = t.members[process.PID]; members[process.PID] == nil {
-				members[process.PID] = readMemberConfig(process, arguments[len(arguments)-1])
+				members[process.PID] = readMemberProcess(process, arguments)
 			}
 		} else if stat, err := process.Stat(); err == nil {
 			isOtherProgram[process.PID] = clock.ReadBootTime()-time.Duration(stat.Starttime)*clockTick > execWindow
@@ -108,22 +123,23 @@ func resolveProcessPath(pid int, path string) string {
 	return fmt.Sprintf("/proc/%d/cwd/%s", pid, path)
 }
 
-// readMemberConfig reads configPath, which is a file or a directory, and the environment. What is unreadable stays empty.
-func readMemberConfig(process procfs.Proc, configPath string) *memberConfig {
+// readMemberProcess reads the last of arguments, which is a file or a directory, and the environment. What is unreadable stays empty.
+func readMemberProcess(process procfs.Proc, arguments []string) *memberProcess {
 	environment, _ := process.Environ()
 	variables := map[string]string{}
 	for _, entry := range environment {
 		name, value, _ := strings.Cut(entry, "=")
 		variables[name] = value
 	}
-	var config memberConfig
+	config := memberProcess{pid: process.PID, arguments: arguments, environment: environment}
 	_ = yaml.Unmarshal([]byte(variables["PATRONI_CONFIGURATION"]), &config)
-	configPath = resolveProcessPath(process.PID, configPath)
+	configPath := resolveProcessPath(process.PID, arguments[len(arguments)-1])
 	fragmentPaths, _ := filepath.Glob(configPath + "/*.y*ml")
 	for _, path := range slices.Concat([]string{configPath}, fragmentPaths) {
 		content, _ := os.ReadFile(path)
 		_ = yaml.Unmarshal(content, &config)
 	}
+	config.Name = cmp.Or(variables["PATRONI_NAME"], config.Name)
 	config.RestAPI.Listen = cmp.Or(variables["PATRONI_RESTAPI_LISTEN"], config.RestAPI.Listen)
 	config.RestAPI.CertificateFile = cmp.Or(variables["PATRONI_RESTAPI_CERTFILE"], config.RestAPI.CertificateFile)
 	config.PostgreSQL.DataDirectory = cmp.Or(variables["PATRONI_POSTGRESQL_DATA_DIR"], config.PostgreSQL.DataDirectory)

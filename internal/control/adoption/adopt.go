@@ -28,19 +28,22 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 	}
 	request.Resource = resource.Name
 	agents = c.removeClosedAgents(agents)
-	replicas := c.inspectReplicas(ctx, agents, api.InspectReplicaRequest{Resource: resource.Name})
-	if comparison := buildComparison(resource.Name, replicas); comparison.Primary != nil {
-		replicas = c.inspectReplicas(ctx, agents, comparison)
-	}
-	plan := buildPlan(resource, replicas, request.AllowRestart)
-	if request.DryRun || len(plan.Problems) > 0 || !slices.ContainsFunc(replicas, func(replica api.Inspection) bool { return !replica.Management.IsAdopted() }) {
+	plan := c.planAdoption(ctx, resource, agents, *request)
+	if request.DryRun || len(plan.Problems) > 0 || !slices.ContainsFunc(plan.Replicas, func(replica api.Inspection) bool { return !replica.Management.IsAdopted() }) {
 		return &plan, nil
+	}
+	if slices.ContainsFunc(plan.Replicas, func(replica api.Inspection) bool { return replica.HasPatroni }) {
+		// A lost connection must not leave the servers without a manager.
+		ctx = context.WithoutCancel(ctx)
+		if plan, err = c.stopPatroni(ctx, resource, agents, plan.Primary, request.AllowRestart); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.RecordAction(ctx, resource.Name, fmt.Sprintf("adopt with running primary %q", plan.Primary)); err != nil {
 		return nil, err
 	}
 	order := api.AdoptReplicaRequest{AdoptRequest: *request, Primary: plan.Primary, IsFinalized: c.IsClosed(c.Inventory.Get().SourceSite)}
-	for _, replica := range replicas {
+	for _, replica := range plan.Replicas {
 		order.MinEpoch = max(order.MinEpoch, replica.HighestEpoch+1)
 		if replica.Slot != "" {
 			order.Slots = append(order.Slots, replica.Slot)
@@ -59,6 +62,15 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 		}
 	}
 	return &plan, nil
+}
+
+func (c Coordinator) planAdoption(ctx context.Context, resource inventory.Resource, agents []inventory.Agent, request api.AdoptRequest) api.AdoptionPlan {
+	replicas := c.inspectReplicas(ctx, agents, api.InspectReplicaRequest{Resource: resource.Name, StopPatroni: request.StopPatroni})
+	if comparison := buildComparison(resource.Name, replicas); comparison.Primary != nil {
+		comparison.StopPatroni = request.StopPatroni
+		replicas = c.inspectReplicas(ctx, agents, comparison)
+	}
+	return buildPlan(resource, replicas, request.AllowRestart)
 }
 
 // joinFailures returns connect.CodeDeadlineExceeded if the outcome at any agent is unknown.

@@ -33,7 +33,7 @@ type Coordinator struct {
 // RegisterProcedures serves rpc.Adopt, rpc.Detach and rpc.Onboard on mux.
 func (c Coordinator) RegisterProcedures(mux *http.ServeMux) {
 	rpc.Adopt.Register(mux, c.adoptResource)
-	rpc.Detach.Register(mux, c.detachResource)
+	rpc.Detach.Register(mux, c.detachAndHandBack)
 	rpc.Onboard.Register(mux, c.onboardResource)
 }
 

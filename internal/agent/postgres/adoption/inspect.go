@@ -28,11 +28,14 @@ import (
 // minWALSenderCount covers two local standbys and the other site, each with a second connection for a copy.
 const minWALSenderCount = 6
 
+// PatroniProblem is the problem of a server that Patroni manages.
+const PatroniProblem = "Patroni manages the server; apply patroni_api, so that the agents answer a load balancer's health checks, " +
+	"then pass --stop-patroni; or run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, " +
+	"which leaves a paused cluster's servers running, then delete patroni.dynamic.json from each data directory"
+
 // managerSteps maps the start of an application_name to the steps that release the server.
 var managerSteps = map[string]string{
-	"Patroni": "Patroni manages the server; apply patroni_api, so that the agents answer a load balancer's health checks, " +
-		"then run `patronictl pause --wait`, then `systemctl disable --now patroni` on every member, " +
-		"which leaves a paused cluster's servers running, then delete patroni.dynamic.json from each data directory",
+	"Patroni":      PatroniProblem,
 	"repmgr":       "repmgrd manages the server; run `repmgr service pause`, then `systemctl disable --now repmgrd` on every node",
 	"pgautofailov": "pg_auto_failover manages the server; stop pg_autoctl on every node and start the servers by hand",
 }
