@@ -30,3 +30,27 @@ With the call between the agents disabled, the test's last step did not pass.
 
 **Cost.** A scan took 3 ms with 735 processes on a busy host, which is 6% of a core. It runs only while a server with `patroni_api` is neither adopted nor under an unpaused Patroni.
 A process that runs for 5 s before it executes Patroni is not noticed, and that Patroni exits at its bind. Removing `patroni_api` frees the address then.
+
+## One command each way
+
+`adopt --stop-patroni` and `detach --start-patroni` keep no state. Each step looks at the member's process and `patroni.dynamic.json`, so a repeated command continues.
+
+- The agent runs the member's own `patronictl`, with its environment and configuration. A call to the REST API would have needed its password, certificates and allowlist in the inventory.
+  Only a process of the agent's user counts as a member, since its command line selects that program.
+- `patronictl pause --wait` exits with 0 even if a member has not applied the pause (`ctl.py`), and such a member stops its server at SIGTERM. So the agent signals only a member whose state file shows the pause.
+- Every other problem is checked before the pause, including a unit that would restart Patroni. The plan is made again after the stop, since the primary may have moved.
+- A Patroni that the agent started as its child would have no service. The start is therefore a command in the inventory, which only an administrator can change.
+- A hand-back starts no member unless the detached primary still runs as the primary.
+
+In one run with three members, a mock of etcd and HAProxy at `inter 3s fall 3`, `adopt --all --stop-patroni` took 10.7 s, `detach --all --start-patroni` 13.4 s and a second adoption 10.1 s.
+All 1,168 writes, each on a new connection, succeeded. Not tried: real systemd units, Patroni 4, and more than one resource in a command.
+
+## Not built: proxies that follow another manager
+
+A detached primary's gate already forwards without the barrier (`forwarding.go`), but only in the last epoch, and only on that server. A design for the general case:
+
+1. Each agent of an unmanaged resource opens its gate while `patroniMember.ReadState` says that its server is the only primary, and redirects otherwise.
+2. Proxies order routes by epoch, and a foreign failover has none. So that agent records itself in the site store with a new transition, which uses the next epoch and leaves the record detached.
+3. An adoption must keep that gate open until the first managed epoch, and then move the sessions as a handoff does. Today it closes them, which is why it needs `--allow-restart`.
+
+Step 2 changes the ownership protocol and needs its simulation.

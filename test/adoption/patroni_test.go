@@ -39,7 +39,7 @@ END
   patroni patroni$1.yaml > patroni$1.log 2>&1 & echo $! > patroni$1.pid
 }
 has_exited() { [[ ! -e /proc/$(cat patroni$1.pid)/cwd ]]; }
-stop_member() { kill $(cat patroni$1.pid); wait_until has_exited $1; }
+stop_member() { wait_until grep -q '"pause": true' data$1/patroni.dynamic.json; kill $(cat patroni$1.pid); wait_until has_exited $1; }
 stop_cluster() { patronictl -c patroni0.yaml pause --wait; stop_member 0 & stop_member 1; wait $!; rm data[01]/patroni.dynamic.json; }
 start_haproxy() {
   cat > haproxy.cfg <<END
@@ -139,7 +139,7 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 
 	e.Log("a primary without Patroni fails its health check once another server is promoted")
 	e.runScript(members + `wait_until has_role $STANDBY $LEADER 'Sync Standby'; patronictl -c patroni$STANDBY.yaml pause --wait
-		wait_until grep '"pause": true' data$STANDBY/patroni.dynamic.json; stop_member $LEADER & stop_member $STANDBY; wait $!`)
+		stop_member $LEADER & stop_member $STANDBY; wait $!`)
 	e.waitForHealthyMembers("/primary", standby)
 	e.runScript(members + "pg_ctl promote -D data$LEADER")
 	e.waitForHealthyMembers("/primary")
