@@ -38,3 +38,5 @@ Translating the stream continuously would avoid the stall, but needs a rewrite o
 | 500,000 | 8.0 s | 5.7 s | 6.6 s |
 
 - **Limit:** With both `EVAL` and `FCALL` disabled, or a command of the script such as `SCAN`, the agent logs an error and promotes without a shift.
+
+The translation holds writes for 5.7 to 8.0 s at 500,000 keys, which exceeds P4. That is open as T32.
