@@ -31,3 +31,5 @@ The conventions call a missing namespace one more namespace. Following that spli
 have it. A missing namespace now joins the only other one, with a warning. The graphs of all other recorded traces are the same as before.
 
 Tests: `internal/planner/callgraph/conventions_test.go`, `TestServicesKeepTheirNamespaces`.
+
+Cost: `siteshift graph` on 348,000 spans took 3.2 to 3.5 s instead of 2.5 to 3.0 s, in three alternating runs on a loaded host.
