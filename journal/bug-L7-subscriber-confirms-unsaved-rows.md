@@ -33,3 +33,27 @@ Still open: a fault before that reply, and up to 0.5 s for a statement inside a 
 | `PGHOSTADDR` for the whole server | The relay cannot learn the destination of `CREATE SUBSCRIPTION` or `dblink`. |
 | seccomp notifications for `connect` | Every child's connections would hang without the agent. |
 | A FIFO as the service file, so that each libpq connection waits for the agent | It would close the window, but `dblink`, `pg_cron` and the WAL receiver would hang uninterruptibly without the agent. |
+
+**A third attempt.** The goal: no worker reaches a publisher until its subscription is relayed. Three mechanisms were run once each against plain servers, without an agent.
+PostgreSQL 15 and 18 gave the same results. Each blocks a new worker, none is complete, and none is in the product.
+
+| Mechanism | What worked | What failed |
+|---|---|---|
+| Occupying all 10 replication origin states | `CREATE SUBSCRIPTION` succeeded, and the publisher had no connection after 1 s. | With one state freed for the apply worker, the table copy failed, and `disable_on_error` disabled the subscription. A user's `pg_replication_origin_advance` failed. After `ALTER SUBSCRIPTION ... CONNECTION` the worker connected with the new string, since it keeps its state. |
+| `SIGSTOP` for the launcher | No connection 1 s after a `CREATE SUBSCRIPTION` inside `DO`, or 2 s after `ALTER SUBSCRIPTION ... CONNECTION`. `pg_dump`, `VACUUM` and `DROP SUBSCRIPTION` succeeded. | `DROP DATABASE` blocked until 4 ms after `SIGCONT`. A fast `pg_ctl stop` reached its timeout of 3 s. |
+| `PGSERVICE` naming an empty service, and a write lease (`F_SETLEASE`) on `PGSERVICEFILE` | No connection 1.5 s after `ENABLE`. The row arrived 10 ms after the descriptor was closed, so unlike a FIFO it blocks nothing without the agent. | For the same reason it fails open when the agent exits. By reading: releasing the lease for one process releases it for all, `dblink` and `pg_cron` wait too, and an adopted server lacks the variables until it restarts. |
+
+**The best design so far** keeps the launcher stopped, because only that stays closed after the agent's exit and also covers `ALTER SUBSCRIPTION`. To let the launcher run, the agent would:
+
+1. Lock `pg_subscription` in `SHARE` mode, which excludes writers but not the launcher.
+2. Require that `pg_locks` has no client's lock on a subscription object. Step 1 succeeds beside an uncommitted `CREATE SUBSCRIPTION`, but one with a table holds such a lock (both measured).
+3. Relay every subscription, send `SIGCONT`, wait until the launcher is idle, send `SIGSTOP`, and unlock.
+
+It has four unsolved problems, the last three found by reading:
+
+- `DROP DATABASE`, a shutdown and the restart of a worker each wait for those steps, and without an agent they wait indefinitely. That would affect every database, with or without subscriptions.
+- A launcher that is stopped while it holds a lightweight lock blocks other backends. The agent must verify that the process stopped in its idle wait.
+- A promotion starts a new launcher before the agent can stop it, and a standby's catalog cannot be updated beforehand. A subscription that was saved but not yet relayed would connect then. The file lease could cover that interval.
+- The postmaster restarts a terminated launcher, which also runs unchecked.
+
+**For a fix.** `AddChangeWait` releases the reply even if relaying fails or exceeds `changeTimeout`, so the window can outlast the reply. `TestANewSubscriptionConfirmsNoUnsavedRow` starts no relay, and must start the guard before `CREATE SUBSCRIPTION`.
