@@ -167,11 +167,16 @@ func TestReplicaNeverPassesACommandThatItRejects(t *testing.T) {
 	defer follower.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	var hasReplicated atomic.Bool
 	follower.Go(func() {
 		defer cancel()
-		_ = p.standby.Follow(ctx, localUpstream{primary: p.primary})
+		// The first connection can be that of the server before its restart.
+		for !hasReplicated.Load() && ctx.Err() == nil {
+			_ = p.standby.Follow(ctx, localUpstream{primary: p.primary})
+		}
 	})
 	p.saveValue("second")
+	hasReplicated.Store(true)
 	require.NoError(t, p.primary.client.Move(t.Context(), "key", 5).Err())
 	_, err := p.primary.WriteMarker(ctx)
 	require.ErrorIs(t, err, context.Canceled)
