@@ -409,7 +409,7 @@ func TestStandbyIsPersistentAgainAfterAnInterruptedCopy(t *testing.T) {
 	restartServer(t, p.standby)
 	require.NoError(t, p.primary.client.Eval(t.Context(), "for i = 1, 100000 do redis.call('SET', i, 1) end return 1", nil).Err())
 	upstream := &narrowUpstream{localUpstream: localUpstream{primary: p.primary}}
-	clock.RunUntil(t.Context(), func() bool { return upstream.readSize.Load() > 32<<10 }, func(ctx context.Context) { _ = p.standby.Follow(ctx, upstream) })
+	clock.RunUntil(t.Context(), func() bool { return upstream.readSize.Load() > 32<<10 }, func(ctx context.Context) { followRepeatedly(ctx, p.standby, upstream) })
 	require.Eventually(t, func() bool {
 		fields := p.standby.client.InfoMap(t.Context(), "persistence").Val()["Persistence"]
 		return fields["loading"] == "0" && fields["async_loading"] == "0"

@@ -82,11 +82,7 @@ func startStandby(t *testing.T, primary *Engine, address string) (standby *Engin
 func followPrimary(t *testing.T, standby, primary *Engine) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var follower sync.WaitGroup
-	follower.Go(func() {
-		for clock.Sleep(ctx, startPollDelay) == nil {
-			_ = standby.Follow(ctx, localUpstream{primary: primary})
-		}
-	})
+	follower.Go(func() { followRepeatedly(ctx, standby, localUpstream{primary: primary}) })
 	stop = func() {
 		cancel()
 		follower.Wait()
@@ -148,4 +144,11 @@ func TestSnapshotIsNeverOverwrittenAndBecomesTheDataOfItsPrimary(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, ownership.FirstEpoch, position.Timeline)
 	require.Equal(t, "2", e.client.Get(ctx, "count").Val())
+}
+
+// followRepeatedly reconnects until ctx ends, as the supervisor does. The first connection can be that of a server before its restart.
+func followRepeatedly(ctx context.Context, standby *Engine, upstream engine.Upstream) {
+	for clock.Sleep(ctx, startPollDelay) == nil {
+		_ = standby.Follow(ctx, upstream)
+	}
 }
