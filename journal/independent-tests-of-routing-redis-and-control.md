@@ -22,6 +22,7 @@ Each find was repeated, or compared with a run without its trigger. "Repaired" m
 | L17, H94, H105 | Valkey on one standby; `CONFIG SET` five times a second during a copy of 30 MB; 400,000 pipelined transactions | Hold. A change still aborts a copy whose first byte has not been sent. |
 | W61 | Operators' tools, two addresses, a deposed primary, `detach` | `CONFIG REWRITE` **left the private address in the user's file**. Repaired. |
 | Sentinel | redis-py through an adoption and a detach | No error. After the detach it still names the proxy, whose sessions then make a second `adopt` decline. |
+| H117 | `adopt --stop-patroni` behind HAProxy, six health paths, then a killed primary | No write failed in the adoption, and none was lost. After the failover, 77 got a read-only error until HAProxy had followed. The hand-back was not tried. |
 | W44 | 10 KB to 30 MB to both engines, during cuts of 0.6 to 3 s and a paused agent; a hold of Redis | Holds. A long pipeline whose client half-closes is reset under load, as at cc449ca (D86). |
 | R30 | `BLPOP` in a pipeline, `CLIENT REPLY OFF`, `SUBSCRIBE`, `LISTEN` | Holds. A subscriber of a quiet channel is not counted. |
 
