@@ -50,6 +50,9 @@ func startCluster(t *testing.T, certificateLifetime time.Duration) *cluster {
 	}
 	_, _, err := enrolment.InitializeCluster(c.inv, "north")
 	require.NoError(t, err)
+	// Serve does not wait for its handlers, which write to the directory.
+	var handlers sync.RWMutex
+	t.Cleanup(handlers.Lock)
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
 	subjects := c.inv.ListSubjects()
@@ -64,7 +67,13 @@ func startCluster(t *testing.T, certificateLifetime time.Duration) *cluster {
 		if control, found := c.inv.FindControl(subject.Name); found {
 			mux := http.NewServeMux()
 			enrolment.RegisterProcedures(mux, inventory.NewLive(c.inv), control, self)
-			tasks.Go(func() { assert.NoError(t, rpc.Serve(t.Context(), listeners[control.Name], self, mux)) })
+			handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if handlers.TryRLock() {
+					defer handlers.RUnlock()
+					mux.ServeHTTP(writer, request)
+				}
+			})
+			tasks.Go(func() { assert.NoError(t, rpc.Serve(t.Context(), listeners[control.Name], self, handler)) })
 		}
 	}
 	return c

@@ -1,0 +1,26 @@
+# The time of CI
+
+**Problem.** CI took 2,253 s on 32 cores.
+
+Measured at cc449ca, once each, beside other load:
+
+| Part | Time |
+|---|---|
+| `test/`, with 10 lab slots | 666 s, and 4,890 slot-seconds. No test failed. |
+| `internal/` and `spec` together | 153 s, of which `ownership` took 134 s and `agent/redis` 78 s, both mostly in series |
+| `bench/` | 70 s |
+| The pgx suite; the trial test | 203 s; 83 s |
+
+A lab uses about 1.7 cores on average, so five slots needed at least 980 s and left most cores idle. Linking one executable for each package costs seconds in parallel, and stays.
+
+| Change | Gain by itself |
+|---|---|
+| A slot for every 3 cores, not 6 | The bound above falls from 980 to 490 s. Two cores still have one slot. |
+| One test of a package competes for a slot at a time | Not measured alone. The 32 waiters of `e2e` had starved the sequential fault tests, which then ran alone for the last 125 s. |
+| The pgx, trial and PostgreSQL 18 labs share the slots with `test/` | Not measured alone. They had run afterwards. |
+| Parallel tests in `ownership` and `agent/redis` | Not measured on an idle host. The latter exposed tests that could follow a killed server's connection. |
+
+The race detector is new. At the default parallelism it failed 22 tests, all by timeouts or by their clean-up after one. With 6 tests at a time, the gate's tests passed.
+Its only find so far was a test that read a trace window without its lock.
+
+Ten labs write up to 25 GB at once, at over 500 MB/s. The disk may therefore be the next limit.
