@@ -21,7 +21,7 @@ file that the archiver has completed last, and are declined if they cannot. A ha
 has never succeeded, a command must only exist. A rollback, a failover and an evacuation are never blocked, and a server that is adopted while stopped is checked at its first handoff.
 
 A plain requirement would have declined the `cp %p /archive/%f` of PostgreSQL's manual, which works today. So a command that ends with such a path supplies its own inverse, under
-the same proof. That proof is too weak for a spool directory whose files are moved on later, such as Barman's `incoming`. `archive_command = true` keeps no archive, and is exempt.
+the same proof. For Barman's `incoming`, its `wals` is read too. For any other spool directory the proof is too weak. `archive_command = true` keeps no archive, and is exempt.
 
 **Test.** `TestAnArchivedTimelineIsFoundWithoutARestoreCommand`, `TestAnArchiveMustReturnAFileUnlessItsFindingIsWaived`.
 

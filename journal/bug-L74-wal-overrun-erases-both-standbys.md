@@ -36,8 +36,9 @@ With the guard alone, the L74 script read 685 of 685 rows, but the copies still 
 None of the others was built. A reader's position only rises, since a restarted standby reports a lower one while it replays WAL that it has. A position beyond a fork counts as the fork.
 A file lists the readers that have had data, so a restarted agent retains WAL for an absent site, and not for one that was never seeded.
 
-Writers are throttled by `SIGSTOP` for 200 ms at a time, since no setting slows a running `COPY` or index build. That happens only below the disk's reserve, when commits
-already wait behind the same WAL. It was tested against a real server with a simulated free size, not on a disk that really filled.
+Writers are throttled by `SIGSTOP` for 200 ms at a time, since no setting slows a running `COPY` or index build. That happens only below 1 GiB of free space, when commits
+already wait behind the same WAL. The first threshold, 10% of the disk, throttled a `VACUUM` for over 60 s with 18 GB free. On a 900 MB volume with throttled
+receivers, a statement of 1.2 GB completed with at least 343 MB free (two runs). The less advanced standby was then copied.
 
 A model tester found two faults in the first version. A standby's WAL disk filled, since `CHECKPOINT` on a standby removes nothing without a new checkpoint of the
 owner; the agent now removes released segments itself, and asks for a checkpoint only if that frees nothing. And a primary that is being adopted still commits if its agent stops, so its slot would have filled the disk; that slot is now temporary.

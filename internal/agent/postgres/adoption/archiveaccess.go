@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -28,6 +29,10 @@ func deriveRestoreCommand(archiveCommand string) string {
 		return ""
 	case match[2] != "":
 		return "gzip -dc < " + match[1] + " > %p"
+	case strings.HasSuffix(match[1], "/incoming/%f"):
+		// Barman moves each file on to this directory, or to a subdirectory, and may compress it.
+		directory := strings.TrimSuffix(match[1], "incoming/%f") + "wals"
+		return "cp " + match[1] + " %p || gzip -dcf " + directory + "/%f > %p || gzip -dcf " + directory + "/*/%f > %p"
 	default:
 		return "cp " + match[1] + " %p"
 	}
@@ -61,7 +66,8 @@ func (a *Adopter) CheckArchiveAccess(ctx context.Context, canWrite bool) error {
 
 func (a *Adopter) findArchiveAccessProblem(ctx context.Context, canWrite bool) (problem string, err error) {
 	const query = `SELECT current_setting('archive_mode') <> 'off', current_setting('archive_library') <> '', current_setting('archive_command'),
-		coalesce(last_archived_wal, ''), EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready') FROM pg_stat_archiver`
+		regexp_replace(coalesce(last_archived_wal, ''), '\..*\.backup$', ''),
+		EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready') FROM pg_stat_archiver`
 	var isArchiving, hasLibrary, hasBacklog bool
 	var archiveCommand, name string
 	readArchiver := func() error {

@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	minReserveSize, maxReserveSize = 512 << 20, 32 << 30
+	minReserveSize, maxReserveSize = 512 << 20, 4 << 30
+	// throttleFreeSize is the free space below which writers may be throttled, unless the reserve is smaller.
+	throttleFreeSize = 1 << 30
 	// maxUnsavedSize is how far a primary that is short of space may be ahead of its most advanced standby.
 	maxUnsavedSize = 64 << 20
 	// cancelFreeSize is the free space below which throttled statements are cancelled, since a full WAL disk crashes the server.
@@ -75,7 +77,7 @@ func computePlan(o observation) plan {
 // getUnsavedLimit returns the size of unsaved WAL at which a primary's writers are throttled, or 0 if there is none.
 func getUnsavedLimit(disk durable.DiskSpace, slotLimit domain.LSN) domain.LSN {
 	limit := slotLimit / 4
-	if disk.FreeSize < getReserveSize(disk) && (limit == 0 || limit > maxUnsavedSize) {
+	if disk.FreeSize < min(getReserveSize(disk), throttleFreeSize) && (limit == 0 || limit > maxUnsavedSize) {
 		return maxUnsavedSize
 	}
 	return limit

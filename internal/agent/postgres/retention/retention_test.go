@@ -24,12 +24,13 @@ const mebibyte, gibibyte = 1 << 20, 1 << 30
 func TestWALIsKeptForTheLeastAdvancedReaderWhileTheDiskAllows(t *testing.T) {
 	o := observation{
 		endLSN: 50 * gibibyte, savedLSN: 40 * gibibyte, oldestLSN: 9 * gibibyte, segmentSize: 16 * mebibyte,
-		disk:    durable.DiskSpace{TotalSize: 100 * gibibyte, FreeSize: 13 * gibibyte},
+		disk:    durable.DiskSpace{TotalSize: 100 * gibibyte, FreeSize: 7 * gibibyte},
 		readers: map[string]domain.LSN{"overrun": 8 * gibibyte, OtherSite: 10 * gibibyte, "standby": 40 * gibibyte},
 	}
 	require.Equal(t, plan{restartLSN: 10*gibibyte - o.segmentSize, reader: OtherSite, readerLSN: 10 * gibibyte, remainingSize: 3 * gibibyte}, computePlan(o))
-	o.disk.FreeSize = 8 * gibibyte
+	o.disk.FreeSize = 2 * gibibyte
 	require.Equal(t, 11*gibibyte+o.segmentSize, computePlan(o).restartLSN, "the reserve lacks 2 GiB")
+	require.Zero(t, getUnsavedLimit(o.disk, 0), "no writer is throttled yet")
 	o.slotLimit = 40 * gibibyte
 	require.EqualValues(t, 30*gibibyte, computePlan(o).restartLSN)
 	o.oldestLSN, o.disk.FreeSize = 39*gibibyte, 0
