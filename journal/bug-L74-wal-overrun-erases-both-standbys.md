@@ -37,7 +37,7 @@ None of the others was built. A reader's position only rises, since a restarted 
 A file lists the readers that have had data, so a restarted agent retains WAL for an absent site, and not for one that was never seeded.
 
 Writers are throttled by `SIGSTOP` for 200 ms at a time, since no setting slows a running `COPY` or index build. That happens only below 1 GiB of free space, when commits
-already wait behind the same WAL. The first threshold, 10% of the disk, throttled a `VACUUM` for over 60 s with 18 GB free. On a 900 MB volume with throttled
+already wait behind the same WAL. The first threshold, 10% of the disk, would have throttled with 18 GB free. It was suspected of a timeout in the two scripts, which recurred without it. On a 900 MB volume with throttled
 receivers, a statement of 1.2 GB completed with at least 343 MB free (two runs). The less advanced standby was then copied.
 
 A model tester found two faults in the first version. A standby's WAL disk filled, since `CHECKPOINT` on a standby removes nothing without a new checkpoint of the
