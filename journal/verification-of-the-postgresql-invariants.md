@@ -41,6 +41,13 @@ Only read, or not examined: H7, H95, L7, L26, W2, W24, W44, W46, R30, D2, D54 an
 | The deposed primary | Stricter on replies. It no longer checks that the watchdog's stop is not counted as a crash. |
 | A tablespace created after a copy (W24) | Replaced by a rejection at the agent |
 | A follower beyond the retained WAL; slot lists; an old tablespace disk | Other set-up, the same assertions |
+| Three Redis tests that reconnect until their stream has begun | As strict |
+| The round trip from Patroni | Stricter; its writer now passes HAProxy |
+
+## Earlier reproductions
+
+With PostgreSQL 18 selected, 48 of 51 scripts passed, and none failed. The other three assume earlier behaviour. Those of L74 and H115 poll through a direct
+connection, which now waits at the barrier; both pass with the private address. That of S14 assumes that `onboard` leaves the primary on its host; it passes with an added `evacuate`.
 
 ## The upgrade test
 
