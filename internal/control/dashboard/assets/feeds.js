@@ -11,6 +11,7 @@ export class Feed {
   error;
   /** The time at which the request for value was sent. */
   updatedAt;
+  isStale = false;
   #timer;
   #isFetching = false;
 
@@ -19,8 +20,9 @@ export class Feed {
     document.addEventListener('visibilitychange', () => this.refresh());
   }
 
-  get isStale() {
-    return this.error !== undefined || Date.now() - this.updatedAt > this.intervalMilliseconds + staleMarginMilliseconds;
+  /** Reads the clock, once for each rendering, so that all parts of the page agree. */
+  updateStaleness() {
+    this.isStale = this.error !== undefined || Date.now() - this.updatedAt > this.intervalMilliseconds + staleMarginMilliseconds;
   }
 
   async refresh() {

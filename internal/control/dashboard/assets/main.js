@@ -38,6 +38,7 @@ function refreshFeeds() {
 }
 
 function renderPage() {
+  for (const feed of [status, audit, latency]) feed.updateStaleness();
   const [route, model] = [getRoute(), status.value];
   const view = views.find(({ name }) => name === route.view) ?? views[0];
   document.body.classList.toggle('stale', status.isStale);
