@@ -20,3 +20,10 @@ disconnect clients at each restart of an agent on a loaded site, and would still
 cut off answers for 10 s, and for longer if its agent is dead too or the client is allowed. Closing direct access removes these cases.
 
 **Since then.** [Private servers](private-servers.md) close these cases (`TestADirectClientSeesNeitherUnsavedNorStaleData`). The above applies only until an adopted server's first restart.
+
+## Two regressions
+
+One `detach` failed because the released server exited at its start. By reading, the periodic refresh could bind the address again between the close and that start.
+`TestARefreshAfterCloseLeavesTheAddressToTheReleasedServer` shows that race. The failed run's server log was not kept, so it is the likely cause, and not a proved one.
+
+`onboard` now needs a switchover within the site, which would empty unlogged tables and is therefore declined for them. That is open as D87.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"os"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -65,7 +66,8 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 	e.runCommand(0, "adopt", "--wait-for-seeding")
 	for _, fault := range []struct {
 		begin, end func(context.Context, string) error
-	}{{e.lab.KillProcess, e.lab.StartProcess}, {e.lab.PauseProcess, e.lab.ResumeProcess}} {
+		isPause    bool
+	}{{e.lab.KillProcess, e.lab.StartProcess, false}, {e.lab.PauseProcess, e.lab.ResumeProcess, true}} {
 		index := e.waitUntilHealthy()
 		reader, agent := labtest.ConnectPostgres(e, e.getURL("postgres", index)), e.resource.Replicas[index].Agent
 		require.NoError(e, fault.begin(e.Context(), agent))
@@ -77,6 +79,12 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 		})
 		require.NoError(e, fault.end(e.Context(), agent))
 		require.Error(e, reader.Ping(e.Context()), "the deposed primary answers again")
+		if fault.isPause {
+			e.waitUntilHealthy()
+			log, err := os.ReadFile(e.lab.GetProcess(e, agent).Log)
+			require.NoError(e, err)
+			require.NotContains(e, string(log), e.resource.Name+` error="the server exited`, "a crash would cost the replica its vote")
+		}
 	}
 	e.waitUntilHealthy()
 	e.runWhileWriting(formatURL("app", e.getProxyAddress()), e.onboardAfterDirectClients)

@@ -58,6 +58,8 @@ type Server struct {
 	// failures holds the last error of each optional address, which is logged once.
 	failures    map[string]string
 	refreshedAt time.Time
+	// isClosed is set from Close until the next PrepareStart, while the addresses belong to a released server.
+	isClosed bool
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -67,6 +69,7 @@ type Server struct {
 func (s *Server) PrepareStart() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isClosed = false
 	_, err := s.Access.WriteRuleCopy()
 	// For an adopted server, this path is a link to a public socket. The agent's own connections would reach its listener, whose logins wait for them.
 	err = errors.Join(err, files.RemoveIfPresent(s.GetSocketPath(s.Port)))
@@ -78,7 +81,7 @@ func (s *Server) PrepareStart() error {
 func (s *Server) RefreshListeners() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.IsPrivate() && (s.listeners == nil || time.Since(s.refreshedAt) >= refreshInterval) {
+	if s.IsPrivate() && !s.isClosed && (s.listeners == nil || time.Since(s.refreshedAt) >= refreshInterval) {
 		s.reportFailureLocked(s.Replica.Address, s.listenLocked())
 	}
 }
@@ -166,10 +169,11 @@ func (s *Server) serveListenerLocked(name string, listener net.Listener) {
 	go link.ServeConnections(s.ctx, listener, s.serveClient)
 }
 
-// Close frees the addresses and ends every connection. The server can be used again.
+// Close frees the addresses until the next PrepareStart, and ends every connection.
 func (s *Server) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isClosed = true
 	if s.listeners == nil {
 		return
 	}
