@@ -90,8 +90,8 @@ func (f *agentFleet) exchangeRecords(ctx context.Context, source inventory.Agent
 	if owner.Role != ownership.RoleOwner {
 		return &ownership.HandoffResult{Outcome: ownership.OutcomeDeclined, Reason: "the site is not the owner"}
 	}
-	arm := ownership.Arm{AttemptID: follower.Version, Epoch: max(owner.Epoch, owner.HighestUsedEpoch) + 1}
-	release := ownership.Release{Epoch: apply(target, ownership.Transition{Kind: ownership.ArmEpoch, Basis: follower, Arm: arm}).Arm.Epoch}
+	arm := ownership.EpochReservation{AttemptID: follower.Version, Epoch: max(owner.Epoch, owner.HighestUsedEpoch) + 1}
+	release := ownership.Release{Epoch: apply(target, ownership.Transition{Kind: ownership.ArmEpoch, Basis: follower, Reservation: arm}).Reservation.Epoch}
 	heldAt := time.Now()
 	owner = apply(source, read)
 	if apply(source, ownership.Transition{
@@ -99,9 +99,9 @@ func (f *agentFleet) exchangeRecords(ctx context.Context, source inventory.Agent
 	}).Role != ownership.RoleReleased {
 		return &ownership.HandoffResult{Outcome: ownership.OutcomeAborted, Reason: "the store rejected the release"}
 	}
-	verdict := apply(target, ownership.Transition{Kind: ownership.AcceptRelease, Basis: follower, Release: release}).Verdict
+	verdict := apply(target, ownership.Transition{Kind: ownership.AcceptRelease, Basis: follower, Release: release}).Decision
 	result := &ownership.HandoffResult{Outcome: ownership.OutcomeMoved, HoldDuration: time.Since(heldAt)}
-	apply(source, ownership.Transition{Kind: ownership.SettleRelease, Verdict: verdict})
+	apply(source, ownership.Transition{Kind: ownership.ApplyReleaseDecision, Decision: verdict})
 	return result
 }
 

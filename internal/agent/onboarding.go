@@ -145,7 +145,7 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, clientSampleTimeout)
 	defer cancel()
 	s, record := r.supervisor, r.getNodeStatus().Record
-	hasMoved := record.Verdict.Accepted || r.nodeConfig.IsSourceSite && record.Role == ownership.RoleFollower
+	hasMoved := record.Decision.Accepted || r.nodeConfig.IsSourceSite && record.Role == ownership.RoleFollower
 	// The reload makes every server process read the configuration, so it waits for the held transactions.
 	if hasMoved && r.management.Get().DirectAccess == "" && !r.gate.HasBacklog() {
 		if err := r.management.Update(func(m *engine.Management) { m.DirectAccess = cmp.Or(m.DirectAccess, api.DirectAccessClosed) }); err != nil {

@@ -209,17 +209,17 @@ func (c *testCluster) exchangeRecords(origin domain.Site, request *api.HandoffRe
 	if hook := c.beforeRelease.Load(); owner.Role != ownership.RoleOwner || hook != nil && !(*hook)() {
 		return ownership.OutcomeDeclined
 	}
-	arm := ownership.Arm{AttemptID: follower.Version, Epoch: max(owner.Epoch, owner.HighestUsedEpoch) + 1}
+	arm := ownership.EpochReservation{AttemptID: follower.Version, Epoch: max(owner.Epoch, owner.HighestUsedEpoch) + 1}
 	release := ownership.Release{
-		Epoch: c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.ArmEpoch, Basis: follower, Arm: arm}).Arm.Epoch,
+		Epoch: c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.ArmEpoch, Basis: follower, Reservation: arm}).Reservation.Epoch,
 	}
 	if c.applyTransition(origin, resource, ownership.Transition{
 		Kind: ownership.ReleaseOwnership, Basis: owner, Release: release, Generation: request.Order.Generation,
 	}).Role != ownership.RoleReleased {
 		return ownership.OutcomeAborted
 	}
-	verdict := c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.AcceptRelease, Basis: follower, Release: release}).Verdict
-	c.applyTransition(origin, resource, ownership.Transition{Kind: ownership.SettleRelease, Verdict: verdict})
+	verdict := c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.AcceptRelease, Basis: follower, Release: release}).Decision
+	c.applyTransition(origin, resource, ownership.Transition{Kind: ownership.ApplyReleaseDecision, Decision: verdict})
 	return ownership.OutcomeMoved
 }
 

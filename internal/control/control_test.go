@@ -82,7 +82,7 @@ func TestRollbackFencesARunningHandoff(t *testing.T) {
 
 	resume()
 	read := ownership.Transition{Kind: ownership.Read}
-	require.Eventually(t, func() bool { return c.applyTransition(ridge, "orders", read).Arm.Epoch > 0 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return c.applyTransition(ridge, "orders", read).Reservation.Epoch > 0 }, waitTimeout, pollInterval)
 	require.EqualValues(t, 2, c.applyTransition(north, "orders", read).Generation)
 	c.waitForShop(api.BatchPending, 0, north, bothSites...)
 }

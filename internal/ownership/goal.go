@@ -38,12 +38,12 @@ func (n *Node) chooseGoal() Goal {
 	case record.Role == RoleFollower:
 		return Goal{Mode: ModeFollow, Upstream: n.remoteRecord.GetRoute(n.config.RemoteSite).Agent}
 	case !n.isOwnerPrimary():
-		// The primary has restarted, perhaps on an old disk, and waits for an election or a verdict.
+		// The primary has restarted, perhaps on an old disk, and waits for an election or a decision.
 		return Goal{Mode: ModeFreeze}
 	case n.isSealed():
 		return Goal{Mode: ModeSeal, Epoch: record.Epoch}
 	default:
-		lossless := record.Verdict == Verdict{Epoch: record.Epoch, Accepted: true} || record.Incarnation == record.SealedIncarnation
+		lossless := record.Decision == ReleaseDecision{Epoch: record.Epoch, Accepted: true} || record.Incarnation == record.SealedIncarnation
 		return Goal{Mode: ModeLead, Epoch: record.Epoch, Lossless: lossless, MinPosition: record.MinPosition}
 	}
 }
@@ -84,7 +84,7 @@ func (n *Node) chooseGateGoal() GateGoal {
 // their timeline. The gate gets no lease, and so sends no reply, until the epoch marker is on a majority.
 func (n *Node) isOpeningEarly() bool {
 	return n.goal.Mode == ModeLead && n.replica.PromotedGoalID == n.goal.ID && !n.hasReached(ModeLead) &&
-		n.record.Verdict == Verdict{Epoch: n.record.Epoch, Accepted: true} && n.handoff == nil
+		n.record.Decision == ReleaseDecision{Epoch: n.record.Epoch, Accepted: true} && n.handoff == nil
 }
 
 func (n *Node) isOpen() bool { return n.hasReached(ModeLead) && n.chooseGateGoal().Mode == GateOpen }

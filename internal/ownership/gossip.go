@@ -10,9 +10,9 @@ import (
 const (
 	localHeartbeatInterval  = 200 * time.Millisecond
 	remoteHeartbeatInterval = time.Second
-	// verdictRepeatDuration is how long every node repeats a new verdict unasked. Afterwards the
+	// decisionRepeatDuration is how long every node repeats a new decision unasked. Afterwards the
 	// primary's heartbeat carries it.
-	verdictRepeatDuration = time.Second
+	decisionRepeatDuration = time.Second
 	// requestMaxAge is how long a handoff request counts without being repeated.
 	requestMaxAge = 500 * time.Millisecond
 )
@@ -82,7 +82,7 @@ func (n *Node) buildAnnouncement() Announcement {
 		announcement.Replayed = position
 	}
 	if position := n.findRemoteRequest().Position; n.canConfirm(position) &&
-		(n.record.Arm == Arm{} || position == n.gossip.requestedPosition && n.store.hasRead(n.gossip.confirmationTicket)) {
+		(n.record.Reservation == EpochReservation{} || position == n.gossip.requestedPosition && n.store.hasRead(n.gossip.confirmationTicket)) {
 		announcement.Confirmed = position
 	}
 	return announcement

@@ -76,7 +76,7 @@ type handoff struct {
 	lag          lagSample
 	request      HandoffRequest
 	readTicket   uint64
-	arm          Arm
+	arm          EpochReservation
 	release      Release
 	heldAt       time.Duration
 	// noticeTimeout is the attempt's GateGoal.NoticeTimeout. noticeDuration equals it until the gate holds.
@@ -237,7 +237,7 @@ func (n *Node) findAbortReason() string {
 
 func (n *Node) isReleaseOverdue() bool {
 	h := n.handoff
-	return n.now-h.heldAt >= h.arm.Timeout-releaseAllowance || n.remoteRecord.Verdict.Epoch >= h.arm.Epoch
+	return n.now-h.heldAt >= h.arm.Timeout-releaseAllowance || n.remoteRecord.Decision.Epoch >= h.arm.Epoch
 }
 
 // isConfirmed reports whether the other site's primary has confirmed position.

@@ -53,7 +53,7 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 			"ByAShorterLog", "promotion.go", "position.Compare(promise.UnopenedStart) >= 0", "true",
 		},
 		"a refused epoch is never accepted": {
-			"LateAcceptance", "transition.go", "r.Arm.Epoch != t.Release.Epoch || r.Arm.Incarnation != t.Incarnation", "false",
+			"LateAcceptance", "transition.go", "r.Reservation.Epoch != t.Release.Epoch || r.Reservation.Incarnation != t.Incarnation", "false",
 		},
 		"a promise waits out the lease": {
 			"WaitsOutTheLease", "lease.go", " || n.now < n.lease.grantExpiry", "",

@@ -200,11 +200,11 @@ func (n *Node) adoptRecord(record Record) {
 		n.lease.restartDeadline = 0
 		n.updateElectionBackoff(record)
 	}
-	if record.Arm != n.record.Arm {
+	if record.Reservation != n.record.Reservation {
 		n.armedAt = n.now
 	}
-	if record.Verdict != n.record.Verdict || record.Role != n.record.Role {
-		n.gossip.urgentUntil = n.now + verdictRepeatDuration
+	if record.Decision != n.record.Decision || record.Role != n.record.Role {
+		n.gossip.urgentUntil = n.now + decisionRepeatDuration
 	}
 	n.record = record
 }
@@ -289,8 +289,8 @@ func (n *Node) chooseTransition() *Transition {
 	case !n.record.isVerified():
 	case n.record.Detached && n.handoff == nil:
 	case n.record.Role == RoleReleased:
-		if verdict, decided := n.remoteRecord.findVerdict(n.record.Release); decided {
-			transition = &Transition{Kind: SettleRelease, Verdict: verdict}
+		if decision, decided := n.remoteRecord.findDecision(n.record.Release); decided {
+			transition = &Transition{Kind: ApplyReleaseDecision, Decision: decision}
 		}
 	case n.isClosed():
 		if !n.record.Closed {

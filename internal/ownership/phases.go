@@ -98,8 +98,8 @@ func (n *Node) runCatchUp(h *handoff) {
 // that the target refuses by itself if the release never arrives.
 func (n *Node) runArm(h *handoff) {
 	switch {
-	case n.remoteRecord.Arm.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
-		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Arm, n.now, 0
+	case n.remoteRecord.Reservation.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
+		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Reservation, n.now, 0
 		h.release = Release{Epoch: h.arm.Epoch, TargetVersion: n.remoteRecord.Version}
 		// The notice only saves latency, so it takes at most a quarter of the time before the seal.
 		h.noticeTimeout = min(n.config.NoticeTimeout, (h.arm.Timeout-releaseAllowance-sealAllowance)/4)
@@ -173,7 +173,7 @@ func (n *Node) runConfirm(h *handoff) {
 // runRelease waits for the record to show whether the release or its revocation won. A timeout
 // only switches from requesting the one to requesting the other.
 func (n *Node) runRelease(h *handoff) {
-	_, decided := n.remoteRecord.findVerdict(h.release)
+	_, decided := n.remoteRecord.findDecision(h.release)
 	switch {
 	case n.record.Role != RoleOwner:
 		n.enterPhase(phaseVerdict)
@@ -187,7 +187,7 @@ func (n *Node) runRelease(h *handoff) {
 }
 
 func (n *Node) runVerdict(h *handoff) {
-	verdict, decided := n.remoteRecord.findVerdict(h.release)
+	verdict, decided := n.remoteRecord.findDecision(h.release)
 	switch {
 	case n.record.Role == RoleFollower || decided && verdict.Accepted:
 		n.enterPhase(phasePromote)

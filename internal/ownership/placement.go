@@ -87,7 +87,7 @@ func (n *Node) DescribePlacement() (placement Placement) {
 
 // canYieldPrimary excludes Redis, whose promotion costs next to nothing, and whose new primary may need a copy.
 func (n *Node) canYieldPrimary() bool {
-	return n.config.HasWAL && n.record.Role == RoleFollower && n.record.Arm == Arm{} && n.handoff == nil && n.findOwnerRequest() == HandoffRequest{}
+	return n.config.HasWAL && n.record.Role == RoleFollower && n.record.Reservation == EpochReservation{} && n.handoff == nil && n.findOwnerRequest() == HandoffRequest{}
 }
 
 func (n *Node) chooseYield() *Transition {

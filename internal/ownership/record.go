@@ -19,7 +19,7 @@ type Role string
 const (
 	// RoleOwner accepts writes, or is electing the primary that will.
 	RoleOwner Role = "owner"
-	// RoleReleased has offered the resource to the other site and awaits its verdict.
+	// RoleReleased has offered the resource to the other site and awaits its decision.
 	RoleReleased Role = "released"
 	// RoleFollower replicates from the other site.
 	RoleFollower Role = "follower"
@@ -56,11 +56,11 @@ type Record struct {
 	SealedPosition domain.Position   `json:"sealed_position,omitzero"`
 	Generation     domain.Generation `json:"generation,omitempty"`
 	// HighestUsedEpoch is the highest epoch that a handoff has armed, aborted or decided here.
-	HighestUsedEpoch domain.Epoch `json:"burned_epoch,omitempty"`
-	Arm              Arm          `json:"arm,omitzero"`
-	Release          Release      `json:"release,omitzero"`
-	// Verdict is this site's latest decision on a release.
-	Verdict Verdict `json:"verdict,omitzero"`
+	HighestUsedEpoch domain.Epoch     `json:"burned_epoch,omitempty"`
+	Reservation      EpochReservation `json:"arm,omitzero"`
+	Release          Release          `json:"release,omitzero"`
+	// Decision is this site's latest decision on a release.
+	Decision ReleaseDecision `json:"verdict,omitzero"`
 	// Detached marks a resource that siteshift has given back. Its primary never changes again.
 	Detached bool `json:"detached,omitempty"`
 	// Finalized is set at the owner once the other site is closed. It is never cleared.
@@ -75,8 +75,8 @@ type Record struct {
 	Initialized bool `json:"initialized,omitempty"`
 }
 
-// Arm is a follower's undertaking to decide on the release of one epoch within a timeout.
-type Arm struct {
+// EpochReservation is a follower's undertaking to decide on the release of one epoch within a timeout.
+type EpochReservation struct {
 	AttemptID   uint64        `json:"attempt_id"`
 	Epoch       domain.Epoch  `json:"epoch"`
 	Incarnation Incarnation   `json:"incarnation"`
@@ -88,12 +88,12 @@ type Release struct {
 	Epoch    domain.Epoch    `json:"epoch"`
 	Position domain.Position `json:"position"`
 	// TargetVersion is the version of the follower's record that armed Epoch. No earlier record can
-	// hold the verdict.
+	// hold the decision.
 	TargetVersion uint64 `json:"target_version"`
 }
 
-// Verdict is a follower's final answer to the release of one epoch.
-type Verdict struct {
+// ReleaseDecision is a follower's final answer to the release of one epoch.
+type ReleaseDecision struct {
 	Epoch    domain.Epoch `json:"epoch"`
 	Accepted bool         `json:"accepted"`
 }
@@ -107,7 +107,7 @@ func NewRecord(isSourceSite bool) Record {
 }
 
 // GetRoute returns the route that the record of site implies, or the zero route if site is a
-// follower. A released site stays the route until the verdict, since its gate holds the sessions.
+// follower. A released site stays the route until the decision, since its gate holds the sessions.
 func (r Record) GetRoute(site domain.Site) domain.Route {
 	if r.Role != RoleOwner && r.Role != RoleReleased {
 		return domain.Route{}
@@ -118,22 +118,22 @@ func (r Record) GetRoute(site domain.Site) domain.Route {
 // IsElecting reports whether the site owns the resource and has no primary.
 func (r Record) IsElecting() bool { return r.Role == RoleOwner && r.Primary == "" }
 
-// getNextEpoch returns the lowest epoch above every epoch that the site has used or burned.
+// getNextEpoch returns the lowest epoch above every epoch that the site has used or reserved.
 func (r Record) getNextEpoch() domain.Epoch { return max(r.Epoch, r.HighestUsedEpoch) + 1 }
 
 // isVerified reports whether agents may act on the record.
 func (r Record) isVerified() bool { return r.Initialized && !r.Unverified }
 
-// findVerdict returns the verdict that r, a record of the other site, implies for release.
-func (r Record) findVerdict(release Release) (verdict Verdict, decided bool) {
+// findDecision returns the decision that r, a record of the other site, implies for release.
+func (r Record) findDecision(release Release) (decision ReleaseDecision, decided bool) {
 	epoch := release.Epoch
 	if r.Version < release.TargetVersion {
-		return verdict, false
+		return decision, false
 	}
 	if r.Role != RoleFollower && r.Epoch >= epoch {
-		return Verdict{Epoch: epoch, Accepted: true}, true
+		return ReleaseDecision{Epoch: epoch, Accepted: true}, true
 	}
-	return Verdict{Epoch: epoch}, r.Role == RoleFollower && r.Verdict.Epoch >= epoch
+	return ReleaseDecision{Epoch: epoch}, r.Role == RoleFollower && r.Decision.Epoch >= epoch
 }
 
 // hasSamePrimary reports whether both records name the same primary in the same epoch.

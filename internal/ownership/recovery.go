@@ -179,7 +179,7 @@ func (n *Node) decideOwnership(survey Recovery, ownEpoch domain.Epoch) (isOwner 
 			if n.outranksSite(survey, status.Recovery) {
 				return true, ""
 			}
-		case status.Recovery.Active || !remote.isVerified() || remote != n.remoteRecord || remote.Arm != Arm{}:
+		case status.Recovery.Active || !remote.isVerified() || remote != n.remoteRecord || remote.Reservation != EpochReservation{}:
 		case remote.Detached && remote.Role == RoleFollower && (status.Adopting || n.adoption.Primary != ""):
 			// A detach has undone the adoption, and the primary at that site stays writable.
 			return false, "the detach is incomplete; run it again"

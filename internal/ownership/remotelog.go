@@ -47,7 +47,7 @@ func (n *Node) compareWithOtherSite(winner Status, promises []Status) (blocker s
 		return a.Promise.RemoteLog.Position.Compare(b.Promise.RemoteLog.Position)
 	}).Promise.RemoteLog
 	// The other site's former primary may have unsaved records after the position that this site accepted.
-	isBeforeHandoff := n.config.HasWAL && n.record.Verdict.Accepted && remote.Position.Timeline <= n.record.MinPosition.Timeline
+	isBeforeHandoff := n.config.HasWAL && n.record.Decision.Accepted && remote.Position.Timeline <= n.record.MinPosition.Timeline
 	if !isBeforeHandoff && remote.Position.Compare(winner.Promise.Position) > 0 {
 		const format = "the logs of site %s end at %s, but %s has saved writes up to %s: two disks or more are old; " +
 			"bring back a current one, or replace a replica's data directory with a copy of that of %[3]s, which may lack the last saved writes"

@@ -29,11 +29,11 @@ func TestALateAcceptanceOfARefusedEpochChangesNothing(t *testing.T) {
 	s := startHandoff(t, 1, isReleased)
 	target := s.stores["ridge"].record
 	acceptance := ownership.Transition{
-		Kind: ownership.AcceptRelease, Basis: target, Release: s.stores["north"].record.Release, Incarnation: target.Arm.Incarnation,
+		Kind: ownership.AcceptRelease, Basis: target, Release: s.stores["north"].record.Release, Incarnation: target.Reservation.Incarnation,
 	}
 	// The agent's own acceptance is lost.
 	s.stores["ridge"].isDown = true
-	s.applyTransition("ridge", "test", ownership.Transition{Kind: ownership.RefuseRelease, Epoch: target.Arm.Epoch})
+	s.applyTransition("ridge", "test", ownership.Transition{Kind: ownership.RefuseRelease, Epoch: target.Reservation.Epoch})
 	s.runFor(2 * time.Second)
 	s.requireOwner(t, "north")
 	s.isCutFrom["north"], s.isCutFrom["ridge"] = true, true

@@ -29,7 +29,7 @@ func (n *Node) canConfirm(position domain.Position) bool {
 func (n *Node) needsCurrentPosition() bool {
 	position := n.findOwnerRequest().Position
 	isAwaited := !n.hasReplayed(position) || n.record.Primary == n.config.Agent && n.replica.MajorityLSN < position.LSN
-	return position != domain.Position{} && (n.record.Arm != Arm{} || isAwaited)
+	return position != domain.Position{} && (n.record.Reservation != EpochReservation{} || isAwaited)
 }
 
 // chooseTargetTransition arms, accepts or refuses at the follower. Any node may refuse, so that a
@@ -37,28 +37,28 @@ func (n *Node) needsCurrentPosition() bool {
 func (n *Node) chooseTargetTransition() *Transition {
 	record, release := n.record, n.remoteRecord.Release
 	isPrimary := record.Primary == n.config.Agent
-	isArmedHere := isPrimary && record.Arm.Incarnation == n.replica.Incarnation
-	if release.Epoch > max(record.Verdict.Epoch, record.Epoch) {
-		if isArmedHere && record.Arm.Epoch == release.Epoch && n.canConfirm(release.Position) && !n.leaving {
+	isArmedHere := isPrimary && record.Reservation.Incarnation == n.replica.Incarnation
+	if release.Epoch > max(record.Decision.Epoch, record.Epoch) {
+		if isArmedHere && record.Reservation.Epoch == release.Epoch && n.canConfirm(release.Position) && !n.leaving {
 			return &Transition{Kind: AcceptRelease, Release: release, Incarnation: n.replica.Incarnation}
 		}
-		if isPrimary && (!isArmedHere || record.Arm.Epoch != release.Epoch) {
+		if isPrimary && (!isArmedHere || record.Reservation.Epoch != release.Epoch) {
 			return &Transition{Kind: RefuseRelease, Epoch: release.Epoch}
 		}
 	}
-	if record.Arm != (Arm{}) && n.now-n.armedAt >= record.Arm.Timeout {
-		return &Transition{Kind: RefuseRelease, Epoch: record.Arm.Epoch}
+	if record.Reservation != (EpochReservation{}) && n.now-n.armedAt >= record.Reservation.Timeout {
+		return &Transition{Kind: RefuseRelease, Epoch: record.Reservation.Epoch}
 	}
 	request := n.findRemoteRequest()
 	// The source releases on a confirmation, and would then wait for a store that has died since the arm.
-	if record.Arm != (Arm{}) && request.Position != (domain.Position{}) && request.Position != n.gossip.requestedPosition {
+	if record.Reservation != (EpochReservation{}) && request.Position != (domain.Position{}) && request.Position != n.gossip.requestedPosition {
 		n.gossip.requestedPosition, n.gossip.confirmationTicket = request.Position, n.store.requestRead()
 	}
-	if request.AttemptID == record.Arm.AttemptID {
+	if request.AttemptID == record.Reservation.AttemptID {
 		n.lastArmedAttemptID = request.AttemptID
 	}
 	if request.ArmEpoch != 0 && request.AttemptID != n.lastArmedAttemptID && n.canConfirm(request.Position) && !n.leaving {
-		return &Transition{Kind: ArmEpoch, Arm: Arm{
+		return &Transition{Kind: ArmEpoch, Reservation: EpochReservation{
 			AttemptID: request.AttemptID, Epoch: request.ArmEpoch, Incarnation: n.replica.Incarnation, Timeout: request.ArmTimeout,
 		}}
 	}

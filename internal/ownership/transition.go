@@ -29,18 +29,18 @@ const (
 	StartElection TransitionKind = "start_election"
 	// Appoint ends an election, or replaces the primary of a follower.
 	Appoint TransitionKind = "appoint"
-	// ArmEpoch reserves an epoch of at least Arm.Epoch at a follower.
+	// ArmEpoch reserves an epoch of at least Reservation.Epoch at a follower.
 	ArmEpoch TransitionKind = "arm"
 	// ReleaseOwnership is the owner's commit point of a handoff.
 	ReleaseOwnership TransitionKind = "release"
-	// AbortRelease competes with ReleaseOwnership for the record, and burns Epoch.
+	// AbortRelease competes with ReleaseOwnership for the record, and marks Epoch as used.
 	AbortRelease TransitionKind = "abort"
 	// AcceptRelease makes the armed follower the owner.
 	AcceptRelease TransitionKind = "accept"
-	// RefuseRelease competes with AcceptRelease for the record, and burns Epoch.
+	// RefuseRelease competes with AcceptRelease for the record, and marks Epoch as used.
 	RefuseRelease TransitionKind = "refuse"
-	// SettleRelease applies the other site's verdict to a released record.
-	SettleRelease TransitionKind = "settle"
+	// ApplyReleaseDecision applies the other site's decision to a released record.
+	ApplyReleaseDecision TransitionKind = "settle"
 	// Verify replaces a new or restored record with Basis.
 	Verify TransitionKind = "verify"
 	// Detach is the commit point of giving a resource back.
@@ -59,9 +59,9 @@ type Transition struct {
 	Incarnation Incarnation       `json:"incarnation,omitempty"`
 	Generation  domain.Generation `json:"generation,omitempty"`
 	Position    domain.Position   `json:"position,omitzero"`
-	Arm         Arm               `json:"arm,omitzero"`
+	Reservation EpochReservation  `json:"arm,omitzero"`
 	Release     Release           `json:"release,omitzero"`
-	Verdict     Verdict           `json:"verdict,omitzero"`
+	Decision    ReleaseDecision   `json:"verdict,omitzero"`
 }
 
 // Apply returns the record after transition. If the transition is rejected, it returns the record
@@ -92,20 +92,20 @@ func (r Record) Apply(transition Transition) (Record, error) {
 }
 
 var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
-	RaiseGeneration:  (*Record).raiseGeneration,
-	Finalize:         (*Record).finalizeOwnership,
-	Close:            (*Record).closeFollower,
-	StartElection:    (*Record).startElection,
-	Appoint:          (*Record).appointPrimary,
-	ArmEpoch:         (*Record).armEpoch,
-	ReleaseOwnership: (*Record).releaseOwnership,
-	AbortRelease:     (*Record).abortRelease,
-	AcceptRelease:    (*Record).acceptRelease,
-	RefuseRelease:    (*Record).refuseRelease,
-	SettleRelease:    (*Record).settleRelease,
-	Verify:           (*Record).verifyRecord,
-	Detach:           (*Record).detachResource,
-	Reset:            (*Record).resetRecord,
+	RaiseGeneration:      (*Record).raiseGeneration,
+	Finalize:             (*Record).finalizeOwnership,
+	Close:                (*Record).closeFollower,
+	StartElection:        (*Record).startElection,
+	Appoint:              (*Record).appointPrimary,
+	ArmEpoch:             (*Record).armEpoch,
+	ReleaseOwnership:     (*Record).releaseOwnership,
+	AbortRelease:         (*Record).abortRelease,
+	AcceptRelease:        (*Record).acceptRelease,
+	RefuseRelease:        (*Record).refuseRelease,
+	ApplyReleaseDecision: (*Record).applyReleaseDecision,
+	Verify:               (*Record).verifyRecord,
+	Detach:               (*Record).detachResource,
+	Reset:                (*Record).resetRecord,
 }
 
 // checkBasis requires role, and the same epoch and primary as the requester saw.
@@ -162,15 +162,15 @@ func (r *Record) armEpoch(t Transition) error {
 	if err := r.checkBasis(RoleFollower, t.Basis); err != nil {
 		return err
 	}
-	if r.Arm.AttemptID == t.Arm.AttemptID {
+	if r.Reservation.AttemptID == t.Reservation.AttemptID {
 		return nil
 	}
-	if r.Arm != (Arm{}) {
-		r.Verdict = Verdict{Epoch: r.Arm.Epoch}
+	if r.Reservation != (EpochReservation{}) {
+		r.Decision = ReleaseDecision{Epoch: r.Reservation.Epoch}
 	}
-	r.Arm = t.Arm
-	r.Arm.Epoch = max(r.getNextEpoch(), t.Arm.Epoch)
-	r.HighestUsedEpoch = r.Arm.Epoch
+	r.Reservation = t.Reservation
+	r.Reservation.Epoch = max(r.getNextEpoch(), t.Reservation.Epoch)
+	r.HighestUsedEpoch = r.Reservation.Epoch
 	return nil
 }
 
@@ -203,33 +203,33 @@ func (r *Record) acceptRelease(t Transition) error {
 	if err := r.checkBasis(RoleFollower, t.Basis); err != nil {
 		return err
 	}
-	if r.Arm.Epoch != t.Release.Epoch || r.Arm.Incarnation != t.Incarnation {
+	if r.Reservation.Epoch != t.Release.Epoch || r.Reservation.Incarnation != t.Incarnation {
 		return fmt.Errorf("epoch %d is not armed by this incarnation of %q", t.Release.Epoch, r.Primary)
 	}
 	r.Role, r.Epoch, r.Incarnation, r.MinPosition = RoleOwner, t.Release.Epoch, t.Incarnation, t.Release.Position
-	r.Arm, r.Verdict = Arm{}, Verdict{Epoch: r.Epoch, Accepted: true}
+	r.Reservation, r.Decision = EpochReservation{}, ReleaseDecision{Epoch: r.Epoch, Accepted: true}
 	return nil
 }
 
 func (r *Record) refuseRelease(t Transition) error {
-	if r.Role != RoleFollower || t.Epoch <= r.Verdict.Epoch {
+	if r.Role != RoleFollower || t.Epoch <= r.Decision.Epoch {
 		return fmt.Errorf("epoch %d is already decided", t.Epoch)
 	}
-	if r.Arm.Epoch <= t.Epoch {
-		r.Arm = Arm{}
+	if r.Reservation.Epoch <= t.Epoch {
+		r.Reservation = EpochReservation{}
 	}
-	r.Verdict, r.HighestUsedEpoch = Verdict{Epoch: t.Epoch}, max(r.HighestUsedEpoch, t.Epoch)
+	r.Decision, r.HighestUsedEpoch = ReleaseDecision{Epoch: t.Epoch}, max(r.HighestUsedEpoch, t.Epoch)
 	return nil
 }
 
-func (r *Record) settleRelease(t Transition) error {
-	if r.Role != RoleReleased || r.Release.Epoch != t.Verdict.Epoch {
-		return fmt.Errorf("epoch %d is not released", t.Verdict.Epoch)
+func (r *Record) applyReleaseDecision(t Transition) error {
+	if r.Role != RoleReleased || r.Release.Epoch != t.Decision.Epoch {
+		return fmt.Errorf("epoch %d is not released", t.Decision.Epoch)
 	}
 	position := r.Release.Position
 	r.Release = Release{}
-	if t.Verdict.Accepted {
-		r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch
+	if t.Decision.Accepted {
+		r.Role, r.Epoch = RoleFollower, t.Decision.Epoch
 		r.SealedPosition = position
 	} else {
 		sealed := r.Incarnation

@@ -83,15 +83,15 @@ func (c *modelCluster) stepHandoff(h *modelHandoff) {
 	case stepDeliver:
 		c.deliverOrder(h)
 	case stepArm:
-		arm := ownership.Arm{AttemptID: c.random.Uint64(), Epoch: max(h.basis.Epoch, h.basis.HighestUsedEpoch) + 1}
+		arm := ownership.EpochReservation{AttemptID: c.random.Uint64(), Epoch: max(h.basis.Epoch, h.basis.HighestUsedEpoch) + 1}
 		switch {
 		case c.isCut || c.drawFault() || forcedOutcome == ownership.OutcomeDeclined || c.hasLongTransaction && h.order.Handoff.AwaitsTransactions ||
-			!c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.ArmEpoch, Basis: c.getRecord(destination, resource), Arm: arm}):
+			!c.applyTransition(destination, resource, ownership.Transition{Kind: ownership.ArmEpoch, Basis: c.getRecord(destination, resource), Reservation: arm}):
 			c.endHandoff(h, ownership.OutcomeDeclined)
 		case h.order.Handoff.DryRun:
 			c.endHandoff(h, ownership.OutcomeReady)
 		default:
-			h.step, h.release = stepHold, ownership.Release{Epoch: c.getRecord(destination, resource).Arm.Epoch}
+			h.step, h.release = stepHold, ownership.Release{Epoch: c.getRecord(destination, resource).Reservation.Epoch}
 		}
 	case stepHold:
 		c.addHold(h, min(tickInterval, h.order.Handoff.StallBudget-h.hold))
@@ -106,7 +106,7 @@ func (c *modelCluster) stepHandoff(h *modelHandoff) {
 			c.endHandoff(h, ownership.OutcomeAborted)
 		}
 	case stepDecide, stepSettle:
-		c.settleRelease(h)
+		c.applyReleaseDecision(h)
 	case stepEnded:
 	}
 }
@@ -129,8 +129,8 @@ func (c *modelCluster) deliverOrder(h *modelHandoff) {
 	}
 }
 
-// settleRelease has the destination decide, then the origin settle. Each needs the link.
-func (c *modelCluster) settleRelease(h *modelHandoff) {
+// applyReleaseDecision has the destination decide, then the origin settle. Each needs the link.
+func (c *modelCluster) applyReleaseDecision(h *modelHandoff) {
 	resource, destination := h.order.ID.Resource, c.inv.GetOtherSite(h.origin)
 	record := c.getRecord(destination, resource)
 	switch {
@@ -144,8 +144,8 @@ func (c *modelCluster) settleRelease(h *modelHandoff) {
 		}
 		h.step, h.basis = stepSettle, c.getRecord(destination, resource)
 	default:
-		verdict := ownership.Verdict{Epoch: h.release.Epoch, Accepted: h.basis.Role == ownership.RoleOwner}
-		c.applyTransition(h.origin, resource, ownership.Transition{Kind: ownership.SettleRelease, Verdict: verdict})
+		verdict := ownership.ReleaseDecision{Epoch: h.release.Epoch, Accepted: h.basis.Role == ownership.RoleOwner}
+		c.applyTransition(h.origin, resource, ownership.Transition{Kind: ownership.ApplyReleaseDecision, Decision: verdict})
 		c.endHandoff(h, map[bool]ownership.Outcome{true: ownership.OutcomeMoved, false: ownership.OutcomeAborted}[verdict.Accepted])
 	}
 }

@@ -120,7 +120,7 @@ func (c *change) hasNothingToReturn(operation *Operation, transfer *Transfer) bo
 	default:
 		// The destination's fence is not visible in a cut, but there is no order for it to stop.
 		return transfer.hasNoOrder() && c.isLinkDown() && c.Site != transfer.Destination &&
-			origin.Arm == ownership.Arm{} && origin.Generation >= operation.Generation
+			origin.Reservation == ownership.EpochReservation{} && origin.Generation >= operation.Generation
 	}
 }
 

@@ -42,7 +42,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 		{
 			scenario{name: "mutant/old_owner_keeps_its_epoch", run: runDirectWritesAcrossHandoffs},
 			[]mutant.Edit{
-				{File: "internal/ownership/transition.go", Old: "r.Role, r.Epoch = RoleFollower, t.Verdict.Epoch", New: "r.Role = RoleOwner"},
+				{File: "internal/ownership/transition.go", Old: "r.Role, r.Epoch = RoleFollower, t.Decision.Epoch", New: "r.Role = RoleOwner"},
 				{File: "internal/ownership/goal.go", Old: "n.handoff != nil && n.handoff.isSealed()", New: "n.handoff != nil && n.handoff.isSealed() && n.handoff.phase != phasePromote"},
 			},
 			history.RuleStaleEpoch,

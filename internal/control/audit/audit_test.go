@@ -83,7 +83,7 @@ func TestFailoverIsLoggedWithItsEpochsAndPositionAndAHandoffIsNoFailover(t *test
 
 	accepted := domain.Position{Timeline: 4, LSN: 0x9000}
 	entry = observeRecord(ownership.Record{
-		Role: ownership.RoleOwner, Epoch: 5, Primary: "data-2", LastPrimary: "data-1", MinPosition: accepted, Verdict: ownership.Verdict{Epoch: 5, Accepted: true},
+		Role: ownership.RoleOwner, Epoch: 5, Primary: "data-2", LastPrimary: "data-1", MinPosition: accepted, Decision: ownership.ReleaseDecision{Epoch: 5, Accepted: true},
 	})[0]
 	require.Equal(t, []any{api.AuditOwnership, accepted}, []any{entry.Kind, entry.Position})
 }

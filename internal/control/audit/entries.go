@@ -136,7 +136,7 @@ func describeRecordChange(site domain.Site, resource string, previous holder, re
 		Resource: resource, Site: site, Primary: record.Primary, PreviousEpoch: previous.Epoch, Epoch: record.Epoch,
 	}
 	// A site that accepts a resource keeps its follower's primary. Every other primary is elected.
-	isAccepted := record.Verdict == ownership.Verdict{Epoch: record.Epoch, Accepted: true}
+	isAccepted := record.Decision == ownership.ReleaseDecision{Epoch: record.Epoch, Accepted: true}
 	switch {
 	case record.Role == ownership.RoleReleased:
 		entry.PreviousEpoch, entry.Epoch, entry.Position = record.Epoch, record.Release.Epoch, record.Release.Position
