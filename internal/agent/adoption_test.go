@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +8,11 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestAClosedReplicationPortOfThePrimaryIsAProblemForTheAdoption(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	primary := inventory.Agent{Node: inventory.Node{Name: "first"}, Replication: inventory.Endpoint{Address: listener.Addr().String()}}

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestAStallAboveTheLimitOrStillGrowingAddsAWarning(t *testing.T) {
@@ -35,7 +35,7 @@ func TestTheStallIsReadByTheCurrentMembersOfAResource(t *testing.T) {
 	r.membership.setResource(inventory.Resource{Replicas: []inventory.Replica{{Agent: "replacement"}}})
 	mux := http.NewServeMux()
 	rpc.ReadStall.Register(mux, (&agent{replicas: map[string]*replica{"orders": r}}).readStall)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() {
 		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleAgent, "target", "ridge"), mux)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -19,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestStoreIsUnreachableOnlyAfterTheSilenceTimeout(t *testing.T) {
@@ -36,7 +36,7 @@ func TestStoreIsUnreachableOnlyAfterTheSilenceTimeout(t *testing.T) {
 
 // startNodeServer serves handler as the node called name of site north, and returns its address.
 func startNodeServer(t *testing.T, role identity.Role, name string, handler http.Handler) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() { _ = rpc.Serve(t.Context(), listener, identitytest.NewNode(role, name, "north"), handler) }()
 	return listener.Addr().String()

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
@@ -16,13 +15,14 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // serveOnlyRidge makes mux the API of ridge for an admin's commands. Every call to north fails.
 func serveOnlyRidge(t *testing.T, mux *http.ServeMux) *loopbackDeployment {
 	d, controls := &loopbackDeployment{t: t, directory: t.TempDir()}, map[domain.Site][]string{}
 	for site, handler := range map[domain.Site]*http.ServeMux{"north": http.NewServeMux(), "ridge": mux} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		controls[site] = []string{listener.Addr().String()}
 		go func() {

@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"testing"
 
@@ -13,11 +12,12 @@ import (
 	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // buildInventoryWithoutRidge returns an inventory in which every path to ridge leads to a listener that never answers.
 func (c *testCluster) buildInventoryWithoutRidge() *inventory.Inventory {
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	silent, err := loopback.Listen()
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = silent.Close() })
 	inv := &inventory.Inventory{

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestReportOmitsWhatTheControlNodeDoesNotNeed(t *testing.T) {
@@ -63,7 +63,7 @@ func TestCallCountsOfAFailedReportAreDeliveredOnce(t *testing.T) {
 		}
 		return &api.ReportReceipt{}, nil
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() {
 		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), mux)

@@ -30,6 +30,7 @@ import (
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/relay"
 	"siteshift.example/siteshift/internal/proxy/routing"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 const (
@@ -122,7 +123,7 @@ func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.C
 }
 
 func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	return listener
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // runSlowAction calls a control node that needs actionDuration, and that meanwhile delays every other answer by answerDelay.
@@ -36,7 +36,7 @@ func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) (ela
 		}
 		mux.ServeHTTP(writer, request)
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() {
 		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleControl, "control", "north"), handler)
@@ -61,7 +61,7 @@ func TestAnActionOutlastsTheSilenceTimeoutWhileItsControlNodeAnswersLate(t *test
 
 func TestAnActionEndsIfItsAgentFallsSilent(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() {
 		_ = rpc.Serve(t.Context(), listener, identitytest.NewNode(identity.RoleAgent, "agent", "north"),

@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestProxyAcknowledgesOnlyASavedVersion(t *testing.T) {
@@ -21,7 +22,7 @@ func TestProxyAcknowledgesOnlyASavedVersion(t *testing.T) {
 	require.NoError(t, err)
 	listeners := make([]net.Listener, len(inv.Controls))
 	for index := range listeners {
-		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+		listeners[index], err = loopback.Listen()
 		require.NoError(t, err)
 		inv.Controls[index].API.Address = listeners[index].Addr().String()
 	}

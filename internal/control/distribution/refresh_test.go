@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestRefreshInstallsTheCurrentVersionDespiteASilentControlNode(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRefreshInstallsTheCurrentVersionDespiteASilentControlNode(t *testing.T)
 	var listener net.Listener
 	for index, control := range inv.Controls {
 		if control.Site == inv.SourceSite {
-			listener, err = net.Listen("tcp", "127.0.0.1:0")
+			listener, err = loopback.Listen()
 			require.NoError(t, err)
 			defer listener.Close()
 			inv.Controls[index].API.Address = listener.Addr().String()

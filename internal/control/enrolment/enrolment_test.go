@@ -19,6 +19,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 const (
@@ -42,7 +43,7 @@ func startCluster(t *testing.T, certificateLifetime time.Duration) *cluster {
 	}}
 	listeners := map[string]net.Listener{}
 	for _, site := range []domain.Site{"north", "ridge"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		listeners[string(site)] = listener
 		c.inv.Controls = append(c.inv.Controls,
@@ -143,7 +144,7 @@ func TestInterruptedEnrolmentDoesNotUseTheTokenUp(t *testing.T) {
 }
 
 func startForeignControl(t *testing.T) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	untrustedNode := identitytest.InstallUntrustedNode(t, t.TempDir())
 	var server sync.WaitGroup

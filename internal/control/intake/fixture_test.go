@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/planner/callgraph"
 	"siteshift.example/siteshift/internal/planner/callgraph/tracetest"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // testNode is the part of a control node that receives and serves traffic.
@@ -29,7 +30,7 @@ type testNode struct {
 }
 
 func startServer(t *testing.T, serve func(context.Context, net.Listener) error) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	var server sync.WaitGroup
 	server.Go(func() { assert.NoError(t, serve(t.Context(), listener)) })

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func (s *testSite) writeBackup() (path string) {
@@ -176,7 +176,7 @@ func TestOnlyAnAdminsBackupHasTheInventory(t *testing.T) {
 	stores, _ := openStores(t, site)
 	_, err := stores[0].Client().Put(t.Context(), InventoryKey, "password")
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	stores[0].RegisterProcedures(mux)

@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestDrainedConnectionAcceptsFramesUntilTheClientHasReadItsResponse(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	clientSocket, err := net.Dial("tcp", listener.Addr().String())

@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestAnAbandonedChunkedUploadIsClosedWithoutAPendingRead(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

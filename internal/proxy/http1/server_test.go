@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
@@ -24,7 +26,7 @@ func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
 		"excess":       {"", long, long, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := loopback.Listen()
 			require.NoError(t, err)
 			defer listener.Close()
 			standard := &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: test.headerTimeout, IdleTimeout: test.idleTimeout}
@@ -46,7 +48,7 @@ func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
 
 // Some clients end a POST body with a line break that its Content-Length does not count.
 func TestAnEmptyLineBetweenRequestsIsIgnored(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	go NewServer(&http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute}, nil, 1).Serve(t.Context(), listener)

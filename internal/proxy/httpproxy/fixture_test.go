@@ -22,6 +22,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 	"siteshift.example/siteshift/internal/proxy/routing"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 const (
@@ -48,7 +49,7 @@ type siteProxy struct {
 }
 
 func openListener(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener

@@ -9,10 +9,11 @@ import (
 
 	"siteshift.example/siteshift/internal/proxy/http1"
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestPoolLearnsHowLongAnInstanceKeepsIdleConnections(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	// The test makes the sweeps itself.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestAnUnansweredCallMakesAnInstanceWithoutHealthPathDueForAProbe(t *testing.T) {
@@ -45,7 +47,7 @@ func (l *pausableListener) Accept() (net.Conn, error) {
 }
 
 func TestAPausedGRPCInstanceFailsItsProbeUntilItResumes(t *testing.T) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := loopback.Listen()
 	require.NoError(t, err)
 	listener, server := &pausableListener{Listener: socket, t: t}, grpc.NewServer()
 	go func() { _ = server.Serve(listener) }()
@@ -70,7 +72,7 @@ func TestAnHTTP1InstanceAtTheAddressOfAGRPCInstancePassesItsProbe(t *testing.T) 
 
 func TestAPausedGRPCInstanceFailsItsProbeAfterAHandshakeTimeout(t *testing.T) {
 	t.Parallel()
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := loopback.Listen()
 	require.NoError(t, err)
 	defer socket.Close()
 	instance := newUpstream(socket.Addr().String(), nil)

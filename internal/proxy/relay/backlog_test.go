@@ -12,11 +12,12 @@ import (
 
 	"siteshift.example/siteshift/internal/transport/eventloop"
 	"siteshift.example/siteshift/test/knownbug"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // createConnectionPair returns the proxy's end of a TCP connection, and its peer.
 func createConnectionPair(t *testing.T) (*eventloop.Conn, net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	peer, err := net.Dial("tcp", listener.Addr().String())

@@ -12,12 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 const testTimeout = time.Minute
 
 func connectSockets(t *testing.T) (dialed, accepted *Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	attach := func(socket net.Conn, err error) *Conn {

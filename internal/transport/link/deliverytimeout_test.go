@@ -1,17 +1,18 @@
 package link
 
 import (
-	"net"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestAStreamEndsOnceItsPeerHasTakenNoDataForTheTimeout(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	socket, err := Dial(t.Context(), []string{listener.Addr().String()})

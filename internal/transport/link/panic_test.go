@@ -9,10 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestPanicEndsOnlyItsConnection(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go link.ServeConnections(t.Context(), listener, func(context.Context, net.Conn) { panic("defect") })
 	for range 2 {

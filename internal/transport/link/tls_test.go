@@ -16,11 +16,12 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // startEchoServer admits proxies as server, or every client in cleartext if server is nil.
 func startEchoServer(t testing.TB, server *identity.Identity) (addresses []string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	if server != nil {
 		listener = link.AcceptPeers(listener, server, link.Policy{Roles: []identity.Role{identity.RoleProxy}, IsSiteLocal: true})
@@ -155,7 +156,7 @@ func BenchmarkTransport(b *testing.B) {
 
 func TestExpiryClosesTheConnectionsOfAPersonAndNotOfANode(t *testing.T) {
 	server := identitytest.NewNode(identity.RoleControl, "control-1", "north")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	addresses := serveEcho(t, link.AcceptPeers(listener, server, link.Policy{Roles: identity.Roles}))
 	connections := map[identity.Role]net.Conn{}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
 	"siteshift.example/siteshift/internal/transport/snapshot"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // drawSuccessor draws a snapshot that a control node could publish after previous.
@@ -88,7 +88,7 @@ func TestWatchMergesDeltasAndLeavesSilentControlNode(t *testing.T) {
 	})
 	var addresses []string
 	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		var server sync.WaitGroup
 		server.Go(func() {

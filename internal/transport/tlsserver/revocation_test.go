@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/test/loopback"
 )
 
 // issueCertificate returns a root if issuer is nil.
@@ -68,7 +69,7 @@ func acceptCertificate(t *testing.T, root, client *tls.Certificate, lists []byte
 		CertificateFile: rootFile, KeyFile: writeFile(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), ClientCAFile: rootFile, CRLFile: writeFile(lists),
 	})
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())
