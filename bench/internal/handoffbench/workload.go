@@ -1,8 +1,9 @@
-package main
+package handoffbench
 
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ type workloadOptions struct {
 	poolSize                 int
 	hotRowCount, branchCount int
 	connectionLifetime       time.Duration
+	isClosedLoop             bool
 	setsTenant               bool
 }
 
@@ -46,9 +48,14 @@ type write struct {
 type schedule struct {
 	rate float64
 	last time.Time
+	// isClosedLoop counts each interval from the call of takeArrival.
+	isClosedLoop bool
 }
 
 func (s *schedule) takeArrival() time.Time {
+	if s.isClosedLoop {
+		s.last = time.Now()
+	}
 	s.last = s.last.Add(time.Duration(rand.ExpFloat64() / s.rate * float64(time.Second)))
 	return s.last
 }
@@ -94,19 +101,19 @@ func createWorkload(ctx context.Context, urls []string, options workloadOptions)
 	return w, logins.Wait()
 }
 
-func (w *workload) start(ctx context.Context) {
+// start sends rate writes a second until pause. At an infinite rate, each session sends as soon as it has its reply.
+func (w *workload) start(ctx context.Context, rate float64) {
 	scheduleContext, stop := context.WithCancel(ctx)
 	w.stop = stop
 	var arrivals *schedule
 	for index, s := range w.sessions {
 		if index%w.options.poolSize == 0 {
 			share := float64(min(w.options.poolSize, len(w.sessions)-index)) / float64(len(w.sessions))
-			arrivals = &schedule{rate: share * w.options.rate, last: time.Now()}
+			arrivals = &schedule{rate: share * rate, last: time.Now(), isClosedLoop: w.options.isClosedLoop || math.IsInf(rate, 1)}
 		}
 		arrivals := arrivals
 		w.clients.Go(func() {
-			defer s.closeConnection(ctx)
-			for {
+			for scheduleContext.Err() == nil {
 				next := w.scheduleWrite(index, arrivals)
 				if clock.Sleep(scheduleContext, time.Until(next.intendedStart)) != nil {
 					return
@@ -152,10 +159,18 @@ func (w *workload) collectWrites(ctx context.Context, from, to time.Time) (selec
 	return selected, err
 }
 
-// stopAndCheck returns every write. It fails if the tables differ from the acknowledged writes.
-func (w *workload) stopAndCheck(ctx context.Context) ([]write, error) {
+// pause waits for the writes that have been sent, and drops the others. The sessions stay connected.
+func (w *workload) pause() {
 	w.stop()
 	w.clients.Wait()
+}
+
+// stopAndCheck returns every write. It fails if the tables differ from the acknowledged writes.
+func (w *workload) stopAndCheck(ctx context.Context) ([]write, error) {
+	w.pause()
+	for _, s := range w.sessions {
+		s.closeConnection(ctx)
+	}
 	var acknowledgedIDs []int64
 	for _, finished := range w.writes {
 		if finished.err == nil {

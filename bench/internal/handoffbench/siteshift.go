@@ -1,4 +1,4 @@
-package main
+package handoffbench
 
 import (
 	"context"
@@ -50,6 +50,9 @@ func startSiteshift(ctx context.Context, o options, directory string) (system, e
 func (s *siteshiftSystem) startLab(ctx context.Context, directory string) error {
 	executable, err := filepath.Abs(s.options.executable)
 	if err != nil {
+		return err
+	}
+	if executable, err = pinProcesses(ctx, s.options, executable, directory); err != nil {
 		return err
 	}
 	archiveRoot := filepath.Join(directory, "disks", "archive")
@@ -173,7 +176,10 @@ func (s siteshiftSystem) handOver(ctx context.Context, site domain.Site) (report
 	report.phases = collectPhases(result.Handoffs)
 	report.addReportedStalls(result.Handoffs)
 	if result.Outcome != "" {
-		report.commandError = result.GetError()
+		if exit, hasFailed := errors.AsType[*exec.ExitError](err); hasFailed {
+			report.exitCode = exit.ExitCode()
+		}
+		report.commandError, report.warnings = result.GetError(), result.Warnings
 		return report, nil
 	}
 	return report, err

@@ -1,4 +1,4 @@
-package main
+package handoffbench
 
 import (
 	"flag"
@@ -30,13 +30,14 @@ var shapeFlags = map[string]string{
 	"uncached":          largeFlags + "-rate 1000 -connections 200 -shared-buffers 256MB",
 	"short-connections": largeFlags + "-rate 1000 -connections 200 -connection-lifetime 5s",
 	"hot-rows":          "-scenario batch -rate 500 -connections 200 -tables 20 -hot-rows 4",
+	"sweep":             "-scenario batch -connections 200 -tables 20 -branches 20000 -warm-up 10s -max-wal-size 384MB -wal-keep-size 256MB",
 	"crash":             sessionsFlags + "-rate 5000 -scenario crash",
 }
 
 // parseFlags parses arguments on top of the flags of the shape that they name.
-func parseFlags(flags *flag.FlagSet, arguments []string) error {
+func parseFlags(flags *flag.FlagSet, defaultShape string, arguments []string) error {
 	names := slices.Sorted(maps.Keys(shapeFlags))
-	shape := flags.String("shape", "default", "a set of flags, which others override: "+strings.Join(names, ", "))
+	shape := flags.String("shape", defaultShape, "a set of flags, which others override: "+strings.Join(names, ", "))
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package main
+package handoffbench
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-func runBenchmark(ctx context.Context, o options) (err error) {
+func runBenchmark(ctx context.Context, o options, measure func(context.Context, system, []*workload, options) error) (err error) {
 	directory, err := os.MkdirTemp("", "siteshift-stall-")
 	if err != nil {
 		return err
@@ -41,13 +41,13 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		}
 		workloads = append(workloads, created)
 	}
-	return measureSystem(ctx, measured, workloads, o)
+	return measure(ctx, measured, workloads, o)
 }
 
 func measureSystem(ctx context.Context, measured system, workloads []*workload, o options) error {
 	start, results := time.Now(), newReport()
 	for _, created := range workloads {
-		created.start(ctx)
+		created.start(ctx, o.workload.rate)
 	}
 	err := runHandoffs(ctx, measured, workloads, results, o)
 	var writes []write
