@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -88,6 +87,6 @@ func (s *session) isTerminating() bool {
 	input, _ := s.input.Peek(s.input.Buffered())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	terminator, isTerminator := s.protocol.(driver.Terminator)
-	return isTerminator && terminator.IsTermination(input)
+	terminator := s.protocol.Terminator
+	return terminator != nil && terminator.IsTermination(input)
 }

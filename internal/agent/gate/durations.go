@@ -3,8 +3,6 @@ package gate
 import (
 	"sync"
 	"time"
-
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 const (
@@ -25,7 +23,7 @@ type durationTracker struct {
 	deferredKeys map[uint64]bool
 	awaited      map[*session]bool
 	startHold    func()
-	gap          gapState
+	gap          quiescenceState
 }
 
 type openTransaction struct {
@@ -34,7 +32,7 @@ type openTransaction struct {
 }
 
 func newDurationTracker() *durationTracker {
-	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}, gap: gapState{histories: map[historyKey]history{}}}
+	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}, gap: quiescenceState{histories: map[historyKey]history{}}}
 }
 
 // defersTransactionLocked reports whether input starts a transaction that has to wait: for its turn
@@ -45,7 +43,7 @@ func (s *session) defersTransactionLocked(input []byte) bool {
 		return false
 	}
 	tracker.endTransaction(s)
-	return !backlog.tryAdmitSession(s) || tracker != nil && !tracker.tryBeginTransaction(s, s.protocol.(driver.Preparer).ComputeTransactionKey(input))
+	return !backlog.tryAdmitSession(s) || tracker != nil && !tracker.tryBeginTransaction(s, s.protocol.Preparer.ComputeTransactionKey(input))
 }
 
 // observeReplyLocked follows each reply that has been released.

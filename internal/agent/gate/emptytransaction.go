@@ -2,8 +2,6 @@ package gate
 
 import (
 	"time"
-
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 // emptyTransactionTimeout is how long a gate that needs a transaction boundary lets a client continue an empty transaction.
@@ -11,7 +9,7 @@ const emptyTransactionTimeout = 100 * time.Millisecond
 
 // getEmptyTransactionDeadlineLocked returns the zero time unless the session is idle in an empty transaction.
 func (s *session) getEmptyTransactionDeadlineLocked() time.Time {
-	if ender, canEnd := s.protocol.(driver.EmptyTransactionEnder); canEnd && s.isActive && !s.isReplying && ender.HasEmptyTransaction() {
+	if ender := s.protocol.EmptyTransactionEnder; ender != nil && s.state == stateActive && !s.isReplying && ender.HasEmptyTransaction() {
 		return s.pace.repliedAt.Add(emptyTransactionTimeout)
 	}
 	return time.Time{}
@@ -27,7 +25,7 @@ func (s *session) endEmptyTransaction() bool {
 	var request []byte
 	s.mutex.Lock()
 	if s.hasExpiredEmptyTransactionLocked() {
-		request = s.protocol.(driver.EmptyTransactionEnder).EndEmptyTransaction()
+		request = s.protocol.EmptyTransactionEnder.EndEmptyTransaction()
 	}
 	s.mutex.Unlock()
 	if request != nil {

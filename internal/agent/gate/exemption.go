@@ -1,14 +1,12 @@
 package gate
 
-import "siteshift.example/siteshift/internal/agent/gate/driver"
-
 // A lock can outlast its transaction. A drain that held its holder would wait for the lock's waiters in vain.
 
 // tryExemptFromHold reports whether the parked session may start its next transaction, for which the drain then waits.
 func (s *session) tryExemptFromHold(current *status) bool {
-	holder, canHoldLocks := s.protocol.(driver.LockHolder)
+	holder := s.protocol.LockHolder
 	_, needsLogin := s.findLogin()
-	if !canHoldLocks || s.server == nil && !needsLogin || current.epoch != s.route.Epoch {
+	if holder == nil || s.server == nil && !needsLogin || current.epoch != s.route.Epoch {
 		return false
 	}
 	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.

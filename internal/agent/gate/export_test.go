@@ -43,7 +43,7 @@ func (g *Gate) HasActiveSession() bool {
 	return slices.ContainsFunc(g.listSessions(), func(s *session) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.isActive
+		return s.state == stateActive
 	})
 }
 
@@ -87,4 +87,4 @@ func (g *Gate) HasAnswered(requestSize int) bool {
 }
 
 // GetSentSize returns the progress that LimitPreparation sees.
-func (m *Mirror) GetSentSize() int64 { return m.sentSize.Load() }
+func (m *SessionReplicator) GetSentSize() int64 { return m.sentSize.Load() }

@@ -26,8 +26,8 @@ const (
 var ErrLongTransaction = errors.New("a long transaction is still open; " +
 	"end it, run it on a read replica, raise --transaction-timeout, or add --terminate-sessions")
 
-// gapState is the part of a durationTracker that finds or makes a time without long transactions.
-type gapState struct {
+// quiescenceState is the part of a durationTracker that finds or makes a time without long transactions.
+type quiescenceState struct {
 	histories map[historyKey]history
 	// deferredSince is zero unless transactions that would block a hold are kept from starting.
 	deferredSince    time.Time
@@ -48,7 +48,7 @@ type history struct {
 	blockingDuration time.Duration
 }
 
-func (g *gapState) recordRun(s *session, transaction openTransaction) {
+func (g *quiescenceState) recordRun(s *session, transaction openTransaction) {
 	duration := time.Since(transaction.startedAt)
 	for _, key := range []historyKey{{s.connectedAt, transaction.key}, {key: transaction.key}} {
 		runs, isKnown := g.histories[key]
@@ -64,7 +64,7 @@ func (g *gapState) recordRun(s *session, transaction openTransaction) {
 }
 
 // predictDuration returns 0 for a transaction that is not expected to block a hold.
-func (g *gapState) predictDuration(s *session, key uint64) (duration time.Duration, isKnown bool) {
+func (g *quiescenceState) predictDuration(s *session, key uint64) (duration time.Duration, isKnown bool) {
 	runs, isKnown := g.histories[historyKey{s.connectedAt, key}]
 	if !isKnown {
 		runs, isKnown = g.histories[historyKey{key: key}]
@@ -75,21 +75,21 @@ func (g *gapState) predictDuration(s *session, key uint64) (duration time.Durati
 	return runs.blockingDuration, true
 }
 
-func (g *gapState) tryDeferTransaction(s *session, key uint64) bool {
+func (g *quiescenceState) tryDeferTransaction(s *session, key uint64) bool {
 	duration, _ := g.predictDuration(s, key)
 	isDeferred := duration > 0 && !g.deferredSince.IsZero() && g.getRemainingDeferral() > 0
 	g.hasDeferred = g.hasDeferred || isDeferred
 	return isDeferred
 }
 
-func (g *gapState) getRemainingDeferral() time.Duration {
+func (g *quiescenceState) getRemainingDeferral() time.Duration {
 	if g.deferredSince.IsZero() {
 		return maxDeferral - g.deferredDuration
 	}
 	return maxDeferral - g.deferredDuration - time.Since(g.deferredSince)
 }
 
-func (g *gapState) endDeferral() {
+func (g *quiescenceState) endDeferral() {
 	g.deferredDuration = maxDeferral - g.getRemainingDeferral()
 	g.deferredSince = time.Time{}
 }

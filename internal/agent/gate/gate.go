@@ -92,12 +92,13 @@ func (s *status) getRoute(dialed domain.Route) domain.Route {
 // Gate guards one resource's local server. Its methods are safe for concurrent use, and only
 // WaitDrained blocks.
 type Gate struct {
-	config        Config
-	traits        driver.Traits
-	status        atomic.Pointer[status]
-	refill        atomic.Pointer[refill]
-	getOwnAddress func() netip.Addr
-	preparationID uint64
+	config          Config
+	traits          driver.Traits
+	capturePreparer driver.CapturePreparer
+	status          atomic.Pointer[status]
+	refill          atomic.Pointer[refill]
+	getOwnAddress   func() netip.Addr
+	preparationID   uint64
 	// serverPorts has a key for the local port of each open TCP connection to the server.
 	serverPorts  sync.Map
 	prepared     preparedServers
@@ -139,7 +140,7 @@ func New(config Config) *Gate {
 	}
 	gate := &Gate{config: config, sessions: map[*session]struct{}{}, watchers: map[net.Conn]struct{}{}, drainChanged: make(chan struct{})}
 	if config.Driver != nil {
-		gate.traits = config.Driver.GetTraits()
+		gate.traits, gate.capturePreparer = config.Driver.GetTraits(), config.Driver.GetCapturePreparer()
 	}
 	gate.prepared.entries, gate.preparationID = map[string]*preparedServer{}, rand.Uint64()
 	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return link.FindSourceAddress(config.BackendAddress) })

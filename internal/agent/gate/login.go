@@ -28,8 +28,8 @@ func describeClient(client gatewire.Client, proxy net.Addr) gatewire.Client {
 
 // findLogin returns the session's protocol if that has yet to log in.
 func (s *session) findLogin() (login driver.Authenticator, isPending bool) {
-	login, needsLogin := s.protocol.(driver.Authenticator)
-	return login, needsLogin && !login.IsLoggedIn()
+	login = s.protocol.Authenticator
+	return login, login != nil && !login.IsLoggedIn()
 }
 
 // continueLogin handles the next message of a login. The session stays parked between the
@@ -72,7 +72,7 @@ func (s *session) continueLogin(login driver.Authenticator, current *status) err
 		return s.writeReply(step.Challenge)
 	}
 	s.loginTimer.Stop()
-	if streamer, canStream := login.(driver.ChangeStreamer); canStream && streamer.IsChangeStream() {
+	if streamer := s.protocol.ChangeStreamer; streamer != nil && streamer.IsChangeStream() {
 		return s.serveChangeStream()
 	}
 	s.stateErr = errNotCaptured
@@ -83,7 +83,7 @@ func (s *session) continueLogin(login driver.Authenticator, current *status) err
 // isTransientError reports whether a login or a restore that has failed with err may succeed later, or at another server.
 func (s *session) isTransientError(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
-	classifier, canClassify := s.protocol.(driver.ErrorClassifier)
+	classifier := s.protocol.ErrorClassifier
 	return isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, driver.ErrServerUnavailable) ||
-		canClassify && classifier.IsTransientError(err)
+		classifier != nil && classifier.IsTransientError(err)
 }

@@ -12,8 +12,8 @@ const (
 	maxPaceSampleCount = 2048
 )
 
-// paceMeter averages the round trips of one session. The session's mutex guards it.
-type paceMeter struct {
+// roundTripMeter averages the round trips of one session. The session's mutex guards it.
+type roundTripMeter struct {
 	gatewire.Pace
 	// previousPace lacks the latest sample.
 	previousPace gatewire.Pace
@@ -23,7 +23,7 @@ type paceMeter struct {
 }
 
 // observeRequest takes each part of a request. For the first part after a reply, it returns the time since that reply.
-func (p *paceMeter) observeRequest(heldSince time.Time) (pause time.Duration, followsReply bool) {
+func (p *roundTripMeter) observeRequest(heldSince time.Time) (pause time.Duration, followsReply bool) {
 	followsReply = !p.repliedAt.IsZero() && !p.requestedAt.IsZero()
 	if !followsReply && !p.requestedAt.IsZero() {
 		return 0, false
@@ -46,7 +46,7 @@ func (p *paceMeter) observeRequest(heldSince time.Time) (pause time.Duration, fo
 // estimateClientWait returns how long a request has waited inside its client, behind one that took previousWait.
 // A client with a queue pauses less than usual, and its requests were due one Interval apart. A client that sends at
 // a fixed time after each reply has no queue, and never pauses less. It discards the sample of a request in a backlog.
-func (p *paceMeter) estimateClientWait(previousWait, pause time.Duration) time.Duration {
+func (p *roundTripMeter) estimateClientWait(previousWait, pause time.Duration) time.Duration {
 	if !isOpenLoop(p.Pace) || pause >= p.Pause*3/4 {
 		return 0
 	}

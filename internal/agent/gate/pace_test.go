@@ -16,7 +16,7 @@ func simulateSession(slowLatency time.Duration, getDueTime func(dueAt, repliedAt
 
 // simulateSessionOfAge is simulateSession for round trips that become slow at age.
 func simulateSessionOfAge(age, slowLatency time.Duration, getDueTime func(dueAt, repliedAt time.Time) time.Time) (actual, estimated time.Duration) {
-	var pace paceMeter
+	var pace roundTripMeter
 	var wait time.Duration
 	now := time.Now()
 	slowAt := now.Add(age)

@@ -11,11 +11,11 @@ import (
 func TestAPreparationContinuesWhileItSendsMuchState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 10 * time.Second
-		mirror, startedAt, reportCount := new(Mirror), time.Now(), 0
-		ctx, cancel := mirror.LimitPreparation(t.Context(), timeout, func() { reportCount++ })
+		replicator, startedAt, reportCount := new(SessionReplicator), time.Now(), 0
+		ctx, cancel := replicator.LimitPreparation(t.Context(), timeout, func() { reportCount++ })
 		defer cancel()
 		for _, size := range []int64{minProgressSize, minProgressSize, minProgressSize - 1} {
-			mirror.sentSize.Add(size)
+			replicator.sentSize.Add(size)
 			time.Sleep(timeout)
 			synctest.Wait()
 		}

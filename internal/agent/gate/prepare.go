@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
@@ -48,7 +47,7 @@ func (g *Gate) listSessions() []*session {
 
 // prepareFirstCapture precedes a round of inspectState over sessions.
 func (g *Gate) prepareFirstCapture(ctx context.Context, sessions []*session) {
-	if preparer, sharesReads := g.config.Driver.(driver.CapturePreparer); sharesReads && len(sessions) > 0 {
+	if preparer := g.capturePreparer; preparer != nil && len(sessions) > 0 {
 		preparer.PrepareFirstCapture(ctx)
 	}
 }
@@ -78,7 +77,7 @@ func (s *session) inspectState(ctx context.Context, report *handoffReport, isEar
 		defer func() { s.encodedState, s.stateErr = nil, errNotCaptured }()
 		var err error
 		if isEarly {
-			preparer := s.protocol.(driver.Preparer)
+			preparer := s.protocol.Preparer
 			err = s.captureState(preparer.CaptureEarly)
 			result.id, result.definitionKey = preparer.GetID(), preparer.GetDefinitionKey()
 		}

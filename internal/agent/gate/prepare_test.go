@@ -35,7 +35,7 @@ func (f *fixture) prepareHandoffTo(target *gate.Gate, expectedCount int) {
 // prepareOnce returns the number of sessions that it has prepared.
 func (f *fixture) prepareOnce(target *gate.Gate) int {
 	var preparedCount atomic.Int32
-	assert.NoError(f, f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+	assert.NoError(f, f.getPrimary().NewSessionReplicator(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 		preparedCount.Add(1)
 		return &api.SessionResult{}, target.PrepareServer(request)
 	}).Synchronize(f.Context()))
@@ -202,10 +202,10 @@ func TestAPreparationThatHasSentLargeStatementsReportsProgress(t *testing.T) {
 	_, err := f.connect().Prepare(t.Context(), "large", "SELECT 1 -- "+strings.Repeat("x", 100<<10))
 	require.NoError(t, err)
 	var sentSize atomic.Int64
-	mirror := f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+	replicator := f.getPrimary().NewSessionReplicator(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 		sentSize.Add(int64(len(request.State)))
 		return &api.SessionResult{}, nil
 	})
-	require.Eventually(t, func() bool { return mirror.Synchronize(t.Context()) == nil && sentSize.Load() > 0 }, testTimeout, time.Millisecond)
-	require.Equal(t, sentSize.Load(), mirror.GetSentSize())
+	require.Eventually(t, func() bool { return replicator.Synchronize(t.Context()) == nil && sentSize.Load() > 0 }, testTimeout, time.Millisecond)
+	require.Equal(t, sentSize.Load(), replicator.GetSentSize())
 }

@@ -62,7 +62,7 @@ type preparedServer struct {
 	baseKey string
 }
 
-// PrepareServer applies a state from a Mirror to a connection to the local standby, which becomes
+// PrepareServer applies a state from a SessionReplicator to a connection to the local standby, which becomes
 // writable with the promotion. It closes the connections of any other preparation.
 func (g *Gate) PrepareServer(request *api.SessionRequest) error {
 	if g.status.Load().mode != modeRedirecting {
@@ -84,7 +84,7 @@ func (g *Gate) PrepareServer(request *api.SessionRequest) error {
 func (g *Gate) ListPreparedIDs() (ids [][]byte) {
 	for _, entry := range g.prepared.listEntries() {
 		entry.mutex.Lock()
-		if placeholder := entry.placeholder; placeholder != nil && isServerAlive(placeholder.protocol.(driver.Preparer), placeholder.server) {
+		if placeholder := entry.placeholder; placeholder != nil && isServerAlive(placeholder.protocol.Preparer, placeholder.server) {
 			ids = append(ids, []byte(entry.id))
 		}
 		entry.mutex.Unlock()
@@ -96,7 +96,7 @@ func (g *Gate) newPlaceholder(state []byte) (placeholder *session, err error) {
 	placeholder = &session{gate: g, encodedState: state}
 	placeholder.ctx, placeholder.stop = context.WithCancelCause(context.Background())
 	endpoints := driver.Endpoints{GateAddress: g.getOwnAddress(), IsFromAgent: func() bool { return true }}
-	placeholder.protocol, err = g.config.Driver.NewSession(placeholder.ctx, endpoints, state)
+	placeholder.protocol, err = resolveProtocol(g.config.Driver.NewSession(placeholder.ctx, endpoints, state))
 	if err != nil || placeholder.getID() == "" {
 		placeholder.stop(nil)
 		return nil, errors.Join(errors.New("the state is not that of a session which has logged in"), err)
@@ -106,7 +106,7 @@ func (g *Gate) newPlaceholder(state []byte) (placeholder *session, err error) {
 
 // getID is empty unless the session is a driver.Preparer and has logged in.
 func (s *session) getID() string {
-	if preparer, canPrepare := s.protocol.(driver.Preparer); canPrepare {
+	if preparer := s.protocol.Preparer; preparer != nil {
 		return preparer.GetID()
 	}
 	return ""
@@ -129,7 +129,7 @@ func (g *Gate) prepareServer(sent api.ReservedSession, stage driver.Stage) (err 
 		next.stop(nil)
 		return nil // The state has been overtaken by the final one.
 	}
-	preparer := next.protocol.(driver.Preparer)
+	preparer := next.protocol.Preparer
 	if !next.adoptServer(entry.placeholder) || preparer.ApplyState(next.server, stage) != nil {
 		_, err = preparer.Connect(next.newDialer(g.status.Load()))
 		if err == nil {
@@ -172,8 +172,8 @@ func (s *session) adoptServer(previous *session) bool {
 		return false
 	}
 	defer previous.stop(errRedirected)
-	preparer := s.protocol.(driver.Preparer)
-	if preparer.AdoptServer(previous.protocol.(driver.Preparer)) != nil {
+	preparer := s.protocol.Preparer
+	if preparer.AdoptServer(previous.protocol.Preparer) != nil {
 		return false
 	}
 	server := previous.server
@@ -329,8 +329,8 @@ func (p *preparedServers) closeOneServer() bool {
 
 // connectServer gives the session a server connection with its state up to stage.
 func (s *session) connectServer(current *status, stage driver.Stage) error {
-	preparer, canPrepare := s.protocol.(driver.Preparer)
-	if !canPrepare {
+	preparer := s.protocol.Preparer
+	if preparer == nil {
 		return s.protocol.Restore(s.newDialer(current))
 	}
 	return s.connectWithinLimits(func() error { return s.claimOrConnect(preparer, current, stage) })

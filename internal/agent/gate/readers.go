@@ -3,8 +3,6 @@ package gate
 import (
 	"context"
 	"log/slog"
-
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 // ReturnReadersForDump returns each session that yields to a dump to its proxy, unless it cannot move. It waits for
@@ -13,9 +11,9 @@ func (g *Gate) ReturnReadersForDump(ctx context.Context) {
 	var pending []chan struct{}
 	for _, s := range g.listSessions() {
 		s.mutex.Lock()
-		reader, isReader := s.protocol.(driver.StandbyReader)
+		reader := s.protocol.StandbyReader
 		s.mutex.Unlock()
-		if !isReader || !reader.YieldsToDump() {
+		if reader == nil || !reader.YieldsToDump() {
 			continue
 		}
 		done := make(chan struct{})
@@ -41,7 +39,7 @@ func (s *session) returnReaderIfMovable(current *status) error {
 	if err := s.captureState(s.protocol.Capture); err != nil {
 		return err
 	}
-	if !s.hasMovableServer() || s.needsReservation.Load() || !s.protocol.(driver.StandbyReader).CanLogInAgain() {
+	if !s.hasMovableServer() || s.needsReservation.Load() || !s.protocol.StandbyReader.CanLogInAgain() {
 		slog.Info("a reader cannot leave a read replica on which a dump starts", "resource", s.gate.config.Resource, "is_captured", s.stateErr == nil)
 		return nil
 	}
@@ -53,7 +51,7 @@ func (g *Gate) AbortBlockedReaders() {
 	g.abortSessions(func(s *session) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		reader, isReader := s.protocol.(driver.StandbyReader)
-		return isReader && s.isInFlightLocked() && reader.IsWaitingForLock()
+		reader := s.protocol.StandbyReader
+		return reader != nil && s.isInFlightLocked() && reader.IsWaitingForLock()
 	})
 }

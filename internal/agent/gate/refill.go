@@ -166,7 +166,7 @@ func (s *session) isDelayedLocked(limit *refill, input []byte, offset uint64) bo
 			wait.batchEnd = offset + uint64(len(input))
 		}
 		wait.checkCount++
-		access, keys := s.protocol.(driver.KeyPeeker).PeekKeys(input)
+		access, keys := s.protocol.KeyPeeker.PeekKeys(input)
 		ticket, filled := limit.issueTicket(access, keys, wait.deadline)
 		wait.ticket, wait.filled = ticket, append(wait.filled, filled...)
 	}

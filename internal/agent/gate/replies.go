@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -68,7 +67,7 @@ func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isActive {
+	if s.state != stateActive {
 		return nil
 	}
 	return err
@@ -135,20 +134,20 @@ func (f *replyForwarder) observeInput(reply []byte) (_ []byte, revealsData bool)
 	s := f.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isActive {
+	if s.state != stateActive {
 		f.err = errParked
 		return nil, false
 	}
 	s.isReplying, f.isWithholding = true, true
 	revealsData, f.err = s.protocol.ScanReplies(reply)
-	if rewriter, rewrites := s.protocol.(driver.ReplyRewriter); rewrites {
+	if rewriter := s.protocol.ReplyRewriter; rewriter != nil {
 		reply = rewriter.TakeRewrittenReplies(reply)
 	}
-	if delayer, canDelay := s.protocol.(driver.ReplyDelayer); canDelay {
+	if delayer := s.protocol.ReplyDelayer; delayer != nil {
 		f.delays = append(f.delays, delayer.TakeReplyDelays()...)
 	}
-	reporter, reportsCommits := s.protocol.(driver.CommitReporter)
-	f.confirmsCommit = reportsCommits && reporter.TakeCommitConfirmation()
+	reporter := s.protocol.CommitReporter
+	f.confirmsCommit = reporter != nil && reporter.TakeCommitConfirmation()
 	if len(s.refill.filled) > 0 {
 		s.finishFillsLocked()
 	}
@@ -184,8 +183,8 @@ func (f *replyForwarder) finishReply() {
 func (f *replyForwarder) updateSessionLocked() {
 	s := f.session
 	s.isReplying = f.isWithholding || f.isSpooling
-	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	staysQueued := s.awaitsReply && canBlock && unblocker.DelaysNextRequest()
+	unblocker := s.protocol.Unblocker
+	staysQueued := s.awaitsReply && unblocker != nil && unblocker.DelaysNextRequest()
 	s.observeReplyLocked()
 	s.awaitsReply = staysQueued
 	if !s.isSteady() {

@@ -3,8 +3,6 @@ package gate
 import (
 	"slices"
 	"time"
-
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 const (
@@ -17,7 +15,7 @@ const (
 
 // releaseQueuedRequest reports whether a Redis request has waited for a reply, and has it evaluated again.
 func (s *session) releaseQueuedRequest() (wasQueued bool) {
-	if _, canBlock := s.protocol.(driver.Unblocker); !canBlock {
+	if s.protocol.Unblocker == nil {
 		return false
 	}
 	s.mutex.Lock()

@@ -187,7 +187,7 @@ func (r *handoffReport) setEntry(s *session, effect domain.SessionEffect, reason
 }
 
 func (s *session) describeProtocol() driver.Description {
-	if describer, canDescribe := s.protocol.(driver.Describer); canDescribe {
+	if describer := s.protocol.Describer; describer != nil {
 		return describer.Describe()
 	}
 	return driver.Description{}

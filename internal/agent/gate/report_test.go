@@ -41,11 +41,11 @@ func TestReportsNameTheSessionsThatBlockOrAreClosed(t *testing.T) {
 	source.BeginHandoff(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*observationTime)
 	defer cancel()
-	mirror := source.NewMirror(func(context.Context, *api.SessionRequest) (*api.SessionResult, error) {
+	replicator := source.NewSessionReplicator(func(context.Context, *api.SessionRequest) (*api.SessionResult, error) {
 		return &api.SessionResult{}, nil
 	})
-	require.NoError(t, mirror.Synchronize(t.Context()))
-	require.ErrorIs(t, mirror.AwaitUnblocked(ctx), gate.ErrBlocked)
+	require.NoError(t, replicator.Synchronize(t.Context()))
+	require.ErrorIs(t, replicator.AwaitUnblocked(ctx), gate.ErrBlocked)
 	require.Error(t, f.drain(observationTime))
 	source.Open(f.epoch)
 	require.Equal(t, expected, listEffects(source.EndHandoff(false)))

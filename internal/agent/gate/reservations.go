@@ -150,7 +150,7 @@ func (s *session) captureFinalState() ([]byte, error) {
 		return nil, nil
 	}
 	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
-	if err := s.protocol.(driver.Preparer).PingServer(s.server); err != nil {
+	if err := s.protocol.Preparer.PingServer(s.server); err != nil {
 		return nil, s.failIdleSession(fmt.Errorf("read the last notifications: %w", err))
 	}
 	err := s.captureState(s.protocol.Capture)
@@ -161,7 +161,7 @@ func (s *session) captureFinalState() ([]byte, error) {
 func (g *Gate) captureUnclaimed() (reserved []api.ReservedSession) {
 	var mutex sync.Mutex
 	g.updateReserved(func(entry *preparedServer, placeholder *session) (err error) {
-		if err := placeholder.protocol.(driver.Preparer).PingServer(placeholder.server); err != nil {
+		if err := placeholder.protocol.Preparer.PingServer(placeholder.server); err != nil {
 			return err
 		}
 		placeholder.encodedState, err = placeholder.protocol.Capture(placeholder.server)
@@ -221,7 +221,7 @@ func (g *Gate) ReserveServers(reservations api.Reservations) error {
 func (g *Gate) releaseReservations() {
 	g.updateReserved(func(entry *preparedServer, placeholder *session) error {
 		entry.isReserved.Store(false)
-		return placeholder.protocol.(driver.Preparer).ApplyState(placeholder.server, driver.StagePrepared)
+		return placeholder.protocol.Preparer.ApplyState(placeholder.server, driver.StagePrepared)
 	})
 }
 
@@ -238,7 +238,7 @@ func (g *Gate) releaseSupersededReservations(epoch domain.Epoch) {
 // those that a restart of the server has taken from held sessions.
 func (g *Gate) activateReservations(sessions []*session) {
 	g.updateReserved(func(_ *preparedServer, placeholder *session) error {
-		return placeholder.protocol.(driver.Preparer).ApplyState(placeholder.server, driver.StageActive)
+		return placeholder.protocol.Preparer.ApplyState(placeholder.server, driver.StageActive)
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), serverTimeout)
 	defer cancel()
@@ -268,5 +268,5 @@ func (s *session) claimReservation(placeholder *session) error {
 	if !s.adoptServer(placeholder) || err != nil {
 		return errors.Join(errNotReserved, err)
 	}
-	return protocol.(driver.Preparer).ApplyState(s.server, driver.StageActive)
+	return protocol.Preparer.ApplyState(s.server, driver.StageActive)
 }

@@ -109,7 +109,7 @@ func (s *session) abortIfInFlight() bool {
 	s.stop(errAborted)
 	s.gate.report.Load().setEntry(s, domain.SessionClosed, s.describeActivity())
 	_ = s.server.SetDeadline(gatewire.ExpiredDeadline) // no admitted request is written after this returns
-	if canceler, canCancel := s.protocol.(driver.Canceler); canCancel {
+	if canceler := s.protocol.Canceler; canceler != nil {
 		// PostgreSQL does not notice a closed connection while it runs a query.
 		go s.gate.sendCancelRequest(context.WithoutCancel(s.ctx), canceler.EncodeCancelRequest())
 	}
@@ -122,7 +122,7 @@ func (g *Gate) cancelQuery(ctx context.Context, key []byte) {
 	g.mutex.Lock()
 	for s := range g.sessions {
 		s.mutex.Lock()
-		if canceler, canCancel := s.protocol.(driver.Canceler); canCancel && s.isInFlightLocked() && canceler.MatchesCancelKey(key) {
+		if canceler := s.protocol.Canceler; canceler != nil && s.isInFlightLocked() && canceler.MatchesCancelKey(key) {
 			request = canceler.EncodeCancelRequest()
 		}
 		s.mutex.Unlock()

@@ -71,8 +71,6 @@ type session struct {
 	heldSince time.Time
 	// wasHeld is set once the next request has waited for more than a connection or a reply.
 	wasHeld bool
-	// isQueued is set while the next request waits for the reply to an earlier one, as it would in the server.
-	isQueued bool
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status
 	// isUnconfirmed is set while the next request waits for a heartbeat. unconfirmedAt is the start of that wait, or the end of the last one.
@@ -86,9 +84,9 @@ type session struct {
 	refill               refillWait
 
 	mutex    sync.Mutex
-	protocol driver.Session
+	protocol protocol
 	server   *serverConnection
-	isActive bool
+	state    sessionState
 	// isReplying is true from the read of a reply to the end of its write.
 	isReplying  bool
 	repliesDone chan struct{}
@@ -96,7 +94,7 @@ type session struct {
 	awaitsReply bool
 	// baseState is the last one that the proxy has been sent.
 	baseState *gatewire.BaseState
-	pace      paceMeter
+	pace      roundTripMeter
 }
 
 func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *proxyConnection, hello gatewire.Hello) (err error) {
@@ -107,7 +105,7 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 		gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, input: eventloop.NewReader(proxy),
 		wakeup: make(chan struct{}, 1), heldSince: time.Now().Add(-hello.HeldFor), encodedState: hello.State,
 		client: describeClient(hello.Client, proxy.RemoteAddr()), connectedAt: time.Now().Add(-hello.Client.Age),
-		connection: connection, taskSlot: make(chan struct{}, 1), wasHeld: hello.WasHeld, pace: paceMeter{Pace: hello.Pace},
+		connection: connection, taskSlot: make(chan struct{}, 1), wasHeld: hello.WasHeld, pace: roundTripMeter{Pace: hello.Pace},
 	}
 	if hello.ReconnectsAtOnce {
 		s.heldSince, s.hasArrivedIdle = time.Time{}, true
@@ -149,21 +147,25 @@ func (s *session) signalWakeup() {
 	}
 }
 
+// run is the loop that owns the session: no other goroutine changes its state.
 func (s *session) run() error {
 	err := s.awaitEpoch()
 	for err == nil && s.ctx.Err() == nil {
 		current := s.gate.status.Load()
-		isAdmitted := current.admitsEpoch(s.route.Epoch)
-		switch {
-		case s.isClosing.Load() && s.tryPark():
+		demands := sessionDemands{isClosing: s.isClosing.Load(), hasTask: s.task.Load() != nil, isAdmitted: current.admitsEpoch(s.route.Epoch)}
+		if demands.needsParking() {
+			s.tryPark()
+		}
+		switch selectStep(s.state, demands) {
+		case stepReturnToProxy:
 			err = s.returnToProxy(current)
-		case s.task.Load() != nil && s.tryPark():
+		case stepRunTask:
 			err = s.runTask(current)
-		case !isAdmitted && s.tryPark():
+		case stepServeParked:
 			err = s.serveParked(current)
-		case !s.isActive:
+		case stepActivate:
 			err = s.activate(current)
-		default:
+		case stepForward:
 			err = s.forwardRequests()
 		}
 	}
@@ -172,7 +174,7 @@ func (s *session) run() error {
 
 // forwardRequests sends the admissible buffered requests to the server, or waits for some.
 func (s *session) forwardRequests() error {
-	consumedCount, isHeld, err := s.sendRequests()
+	consumedCount, reason, err := s.sendRequests()
 	if eventloop.Unwrap(s.server.Conn).Flush() != nil {
 		// The reply goroutine still has to deliver the server's reason for closing.
 		return s.awaitServerClose()
@@ -184,18 +186,8 @@ func (s *session) forwardRequests() error {
 		return err
 	case s.gate.status.Load().mode == modeHolding && s.unblockCommand():
 		return nil
-	case s.isQueued:
-		s.awaitBlockedReply()
-		return nil
-	case s.refill.hasTicket:
-		s.wasHeld = true
-		s.awaitTicket()
-		return nil
-	case isHeld:
-		if s.heldSince.IsZero() {
-			s.heldSince = time.Now()
-		}
-		s.awaitAdmission()
+	case reason != waitNone:
+		s.awaitRelease(reason)
 		return nil
 	case s.endEmptyTransaction():
 		return nil
@@ -218,14 +210,36 @@ func (s *session) rejectRequest(reason error) error {
 	return errors.Join(reason, s.writeReply(s.protocol.EncodeRequestError(reason.Error())))
 }
 
-func (s *session) awaitAdmission() {
-	var poll <-chan time.Time
-	if s.isUnconfirmed {
-		poll = time.After(confirmationPollInterval)
+// awaitRelease returns once the next request, which waits for reason, has to be evaluated again.
+func (s *session) awaitRelease(reason waitReason) {
+	switch reason {
+	case waitEarlierReply:
+		s.awaitBlockedReply()
+	case waitRefill:
+		s.wasHeld = true
+		s.awaitTicket()
+	case waitConfirmation:
+		s.beginHeldWait()
+		s.awaitWakeup(time.After(confirmationPollInterval))
+	default:
+		s.beginHeldWait()
+		s.awaitWakeup(nil)
 	}
+}
+
+func (s *session) beginHeldWait() {
+	if s.heldSince.IsZero() {
+		s.heldSince = time.Now()
+	}
+}
+
+// awaitWakeup reports whether wakeUp was called before timeout, which may be nil.
+func (s *session) awaitWakeup(timeout <-chan time.Time) (isWoken bool) {
 	select {
 	case <-s.wakeup:
-	case <-poll:
+		return true
+	case <-timeout:
+		return false
 	}
 }
 
@@ -246,41 +260,31 @@ func (s *session) forwardSteadily() eventloop.Action {
 }
 
 // sendRequests does not block. The server's Flush reports a failed write.
-func (s *session) sendRequests() (consumedCount int, isHeld bool, err error) {
-	consumedCount, isHeld = s.admitRequests()
+func (s *session) sendRequests() (consumedCount int, reason waitReason, err error) {
+	consumedCount, reason = s.admitRequests()
 	if consumedCount > 0 || len(s.output) > 0 {
 		s.heldSince, s.wasHeld = time.Time{}, false
 		s.encodedState, s.stateErr = nil, errNotCaptured
 		_, _ = s.server.Write(s.output)
 		s.reportProgress(consumedCount)
 	}
-	return consumedCount, isHeld, s.requestErr
+	return consumedCount, reason, s.requestErr
 }
 
 // admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
 // concurrent abortIfInFlight either finds the request in flight or precedes a check that holds it.
-func (s *session) admitRequests() (consumedCount int, isHeld bool) {
+func (s *session) admitRequests() (consumedCount int, reason waitReason) {
 	input, _ := s.input.Peek(min(s.input.Buffered(), resp.MaxInspectedSize))
-	s.output, s.isQueued = s.output[:0], false
+	s.output = s.output[:0]
 	if len(input) > 0 && s.awaitsConfirmation() {
-		return 0, true
+		return 0, waitConfirmation
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current, limit, meter := s.gate.status.Load(), s.gate.refill.Load(), s.gate.waits.running.Load()
-	if limit == nil || !current.admitsEpoch(s.route.Epoch) || s.isClosing.Load() {
-		limit, s.refill.hasTicket = nil, false
-	}
+	current, meter := s.gate.status.Load(), s.gate.waits.running.Load()
 	s.resumeRequestLocked(current)
-	for consumedCount < len(input) && s.requestErr == nil && !s.queueRequestLocked(input[consumedCount:]) {
-		isHeld = !current.admitsEpoch(s.route.Epoch) && (current.mode != modeHolding || !s.protocol.NeedsRequest()) && s.exemptStatus != current
-		s.exemptStatus = nil
-		isHeld = isHeld || s.isClosing.Load() && !s.protocol.NeedsRequest() || s.defersTransactionLocked(input[consumedCount:])
-		if isHeld {
-			s.wasHeld = true
-			break
-		}
-		if limit != nil && s.isDelayedLocked(limit, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)) {
+	for consumedCount < len(input) && s.requestErr == nil {
+		if reason = s.findWaitReasonLocked(current, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)); reason != waitNone {
 			break
 		}
 		meter.observeRequestLocked(s, input[consumedCount:])
@@ -288,7 +292,7 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 		meter.ignoreBlockingCommandLocked(s)
 		s.output, consumedCount = append(s.output, output...), consumedCount+size
 		if errors.Is(err, driver.ErrReplyPending) {
-			isHeld, s.awaitsReply, err = true, true, nil
+			reason, s.awaitsReply, err = waitPendingReply, true, nil
 		}
 		s.requestErr = err
 		if size == 0 {
@@ -297,7 +301,28 @@ func (s *session) admitRequests() (consumedCount int, isHeld bool) {
 	}
 	s.input.Discard(consumedCount)
 	s.consumedCount.Add(uint64(consumedCount))
-	return consumedCount, isHeld
+	return consumedCount, reason
+}
+
+// findWaitReasonLocked decides on the request at the start of input, which is at offset in the session's stream.
+func (s *session) findWaitReasonLocked(current *status, input []byte, offset uint64) waitReason {
+	limit, isAdmitted, isClosing := s.gate.refill.Load(), current.admitsEpoch(s.route.Epoch), s.isClosing.Load()
+	if limit == nil || !isAdmitted || isClosing {
+		limit, s.refill.hasTicket = nil, false
+	}
+	if s.queueRequestLocked() {
+		return waitEarlierReply
+	}
+	isExempt := s.exemptStatus == current || current.mode == modeHolding && s.protocol.NeedsRequest()
+	s.exemptStatus = nil
+	switch {
+	case !isAdmitted && !isExempt, isClosing && !s.protocol.NeedsRequest(), s.defersTransactionLocked(input):
+		s.wasHeld = true
+		return waitAdmission
+	case limit != nil && s.isDelayedLocked(limit, input, offset):
+		return waitRefill
+	}
+	return waitNone
 }
 
 // awaitInput returns once more input is buffered or wakeUp has been called.
@@ -309,7 +334,7 @@ func (s *session) awaitInput() error {
 // awaitInputOrExpiry is awaitInput, but also returns when a transaction that the gate waits for expires.
 func (s *session) awaitInputOrExpiry() error {
 	var idleTime time.Time
-	if expirer, canExpire := s.protocol.(driver.Expirer); canExpire && !s.isSteady() {
+	if expirer := s.protocol.Expirer; expirer != nil && !s.isSteady() {
 		s.mutex.Lock()
 		if !s.isReplying {
 			idleTime = expirer.GetIdleTime()
@@ -348,14 +373,4 @@ func (s *session) reportProgress(addedCount int) {
 
 func (s *session) writeReply(reply []byte) error {
 	return gatewire.WriteFrame(s.proxy, gatewire.FrameReply, s.consumedCount.Load(), reply)
-}
-
-func (s *session) isInFlightLocked() bool {
-	return s.isActive && (s.isReplying || !s.protocol.IsIdle())
-}
-
-func (g *Gate) newProtocol(ctx context.Context, client gatewire.Client, epoch domain.Epoch, encodedState []byte) (driver.Session, error) {
-	endpoints := driver.Endpoints{Client: client, GateAddress: g.getOwnAddress(), Epoch: epoch}
-	endpoints.IsFromAgent = func() bool { return g.isFromAgent(encodedState) }
-	return g.config.Driver.NewSession(ctx, endpoints, encodedState)
 }

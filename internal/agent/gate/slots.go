@@ -69,8 +69,8 @@ func (l *slotLedger) beginLogin(s *session, key []byte) (keptKeys [][]byte) {
 
 // connectWithinLimits calls connect, but delays a new login that could take the slot of an expected session.
 func (s *session) connectWithinLimits(connect func() error) error {
-	user, hasLimits := s.protocol.(driver.SlotUser)
-	if !hasLimits {
+	user := s.protocol.SlotUser
+	if user == nil {
 		return connect()
 	}
 	var keptKeys [][]byte

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
 
@@ -45,7 +44,7 @@ type replySpool struct {
 // awaitProxy returns once the proxy can take the withheld reply, or that has been spooled.
 func (f *replyForwarder) awaitProxy() error {
 	s := f.session
-	if _, delaysRequests := s.protocol.(driver.Unblocker); !delaysRequests {
+	if s.protocol.Unblocker == nil {
 		return eventloop.Unwrap(s.proxy).Flush()
 	}
 	if f.spool == nil {

@@ -28,6 +28,9 @@ var errStreamInterrupted = errors.New("the change stream was closed by a hold or
 // serveChangeStream relays a logical replication connection after its login. Its position is in the slot, so it has no
 // state to transfer: no drain waits for it, any hold closes it, and its client reconnects.
 func (s *session) serveChangeStream() error {
+	s.mutex.Lock()
+	s.changeStateLocked(eventStreamAccepted)
+	s.mutex.Unlock()
 	g := s.gate
 	g.changeStreams.Store(s, nil)
 	defer g.changeStreams.Delete(s)

@@ -10,8 +10,8 @@ import (
 
 // isSubscribed needs a parked session.
 func (s *session) isSubscribed() bool {
-	subscriber, canSubscribe := s.protocol.(driver.Subscriber)
-	return canSubscribe && subscriber.IsSubscribed()
+	subscriber := s.protocol.Subscriber
+	return subscriber != nil && subscriber.IsSubscribed()
 }
 
 // restoreSubscriber connects a session that may never send another request.
@@ -35,7 +35,7 @@ func (s *session) forwardFinalMessages() error {
 		return errors.New("subscriptions move only in a handoff")
 	}
 	_ = s.server.SetDeadline(time.Now().Add(serverTimeout))
-	messages, err := s.protocol.(driver.Subscriber).ReadFinalMessages(s.server)
+	messages, err := s.protocol.Subscriber.ReadFinalMessages(s.server)
 	if err != nil {
 		return fmt.Errorf("read the last messages of the subscriptions: %w", err)
 	}

@@ -56,22 +56,6 @@ func (s *session) awaitEpoch() error {
 	return nil
 }
 
-// tryPark stops the reply goroutine unless the session is in flight. Whatever the server sends
-// afterwards, such as a shutdown notice, stays unread.
-func (s *session) tryPark() bool {
-	s.mutex.Lock()
-	wasActive, isInFlight := s.isActive, s.isInFlightLocked()
-	if wasActive && !isInFlight {
-		s.isActive = false
-	}
-	s.mutex.Unlock()
-	if wasActive && !isInFlight {
-		_ = s.server.SetReadDeadline(gatewire.ExpiredDeadline)
-		<-s.repliesDone
-	}
-	return !isInFlight
-}
-
 // serveParked takes the next step for an idle session that the gate does not admit.
 func (s *session) serveParked(current *status) error {
 	if s.ctx.Err() != nil {
@@ -85,12 +69,12 @@ func (s *session) serveParked(current *status) error {
 		return s.captureState(s.protocol.Capture)
 	}
 	if current.mode != modeHolding {
-		if loader, canLoad := s.protocol.(driver.ScriptLoader); canLoad && s.stateErr == nil {
+		if loader := s.protocol.ScriptLoader; loader != nil && s.stateErr == nil {
 			s.stateErr = loader.CheckScripts()
 		}
 		if current.mode == modeOpen && s.stateErr == nil {
 			s.retainServer()
-		} else if releaser, canRelease := s.protocol.(driver.LockReleaser); canRelease && s.hasMovableServer() {
+		} else if releaser := s.protocol.LockReleaser; releaser != nil && s.hasMovableServer() {
 			s.sendFinalRequest(releaser.EncodeLockRelease())
 		}
 		return s.redirect(current.getRoute(s.route))
@@ -109,9 +93,7 @@ func (s *session) serveParked(current *status) error {
 		return s.awaitHeldInput()
 	}
 	s.wasHeld = true
-	if s.heldSince.IsZero() {
-		s.heldSince = time.Now()
-	}
+	s.beginHeldWait()
 	if s.tryExemptFromHold(current) {
 		return s.forwardExemptRequest(current)
 	}
@@ -138,8 +120,8 @@ func (s *session) sendFinalRequest(request []byte) {
 
 // canFollowFailover reports whether a parked session can move without a hold.
 func (s *session) canFollowFailover() bool {
-	loader, canLoad := s.protocol.(driver.ScriptLoader)
-	return s.gate.traits.CapturesWithoutServer && (!canLoad || !loader.HasLoadedScript())
+	loader := s.protocol.ScriptLoader
+	return s.gate.traits.CapturesWithoutServer && (loader == nil || !loader.HasLoadedScript())
 }
 
 // awaitHeldInput keeps a session with a reservation after its client has left, so that it is redirected and
@@ -158,8 +140,8 @@ func (s *session) awaitHeldInput() error {
 func (s *session) captureState(capture func(server io.ReadWriter) ([]byte, error)) error {
 	s.encodedState, s.stateErr = capture(timedExchanges{s.server})
 	s.isCaptureStale = false
-	preparer, canPrepare := s.protocol.(driver.Preparer)
-	needsReservation := s.stateErr == nil && canPrepare && preparer.NeedsReservation()
+	preparer := s.protocol.Preparer
+	needsReservation := s.stateErr == nil && preparer != nil && preparer.NeedsReservation()
 	if needsReservation && !s.client.CanReconnectAtOnce {
 		s.encodedState, s.stateErr = nil, &gatewire.ImmovableError{Reason: "locks or subscriptions, and a proxy that is too old to move them", IsBlocking: true}
 	}
@@ -193,7 +175,7 @@ func (s *session) returnToProxy(current *status) error {
 // the restore out of the write stall. A failure only postpones the restore until the gate opens.
 func (s *session) restoreEarly(current *status) {
 	s.hasTriedEarlyRestore = true
-	if _, isPending := s.findLogin(); isPending || !s.gate.traits.KeepsConnections || s.protocol.(driver.Preparer).NeedsReservation() {
+	if _, isPending := s.findLogin(); isPending || !s.gate.traits.KeepsConnections || s.protocol.Preparer.NeedsReservation() {
 		return
 	}
 	if err := s.connectServer(current, driver.StagePrepared); err == nil {
@@ -209,7 +191,7 @@ func (s *session) checkServer(current *status) error {
 		return err
 	}
 	s.server.isProvisional = false
-	if preparer := s.protocol.(driver.Preparer); isServerAlive(preparer, s.server) && preparer.ApplyState(s.server, driver.StageActive) == nil {
+	if preparer := s.protocol.Preparer; isServerAlive(preparer, s.server) && preparer.ApplyState(s.server, driver.StageActive) == nil {
 		return nil
 	}
 	return s.detachServer()
@@ -277,21 +259,22 @@ func (s *session) activate(current *status) error {
 
 // connectsWithoutRequest is true if the session has a prepared connection to claim, or ought to have one.
 func (s *session) connectsWithoutRequest() bool {
-	preparer, canPrepare := s.protocol.(driver.Preparer)
-	return s.hasInterruptedRequest() || canPrepare && (preparer.NeedsReservation() || s.gate.prepared.findEntry(preparer.GetID()) != nil)
+	preparer := s.protocol.Preparer
+	return s.hasInterruptedRequest() || preparer != nil && (preparer.NeedsReservation() || s.gate.prepared.findEntry(preparer.GetID()) != nil)
 }
 
 // startReplies makes the session active.
 func (s *session) startReplies() {
 	// These captures become outdated without a request: by a notification, or by a cause outside the session.
-	if preparer, canPrepare := s.protocol.(driver.Preparer); s.stateErr != nil || canPrepare && preparer.NeedsReservation() {
+	if preparer := s.protocol.Preparer; s.stateErr != nil || preparer != nil && preparer.NeedsReservation() {
 		s.encodedState, s.stateErr = nil, errNotCaptured
 	}
 	s.isCaptureStale = !s.gate.traits.CapturesWithoutServer
 	_ = s.server.SetDeadline(time.Time{})
 	server, deferred, done := s.server, s.protocol.TakeDeferredReplies(), make(chan struct{})
 	s.mutex.Lock()
-	s.isActive, s.isReplying, s.repliesDone = true, len(deferred) > 0, done
+	s.changeStateLocked(eventServerReady)
+	s.isReplying, s.repliesDone = len(deferred) > 0, done
 	s.mutex.Unlock()
 	go func() {
 		defer close(done)

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"time"
 
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
 
@@ -21,8 +20,8 @@ const (
 // unblockCommand ends the wait of a blocking Redis command or for a subscriber, which would otherwise prevent
 // the drain. It reports whether the session has such a wait.
 func (s *session) unblockCommand() bool {
-	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	if !canBlock {
+	unblocker := s.protocol.Unblocker
+	if unblocker == nil {
 		return false
 	}
 	s.mutex.Lock()
@@ -46,8 +45,8 @@ func (s *session) unblockCommand() bool {
 // drainSubscriber parks a session that has only messages in flight, or closes it if its client does not keep up
 // with them. It reports whether the session was in that state.
 func (s *session) drainSubscriber() (hasWaited bool) {
-	subscriber, canSubscribe := s.protocol.(driver.Subscriber)
-	for startedAt := time.Now(); canSubscribe && s.ctx.Err() == nil && s.gate.status.Load().mode == modeHolding; hasWaited = true {
+	subscriber := s.protocol.Subscriber
+	for startedAt := time.Now(); subscriber != nil && s.ctx.Err() == nil && s.gate.status.Load().mode == modeHolding; hasWaited = true {
 		s.mutex.Lock()
 		hasOnlyMessages := subscriber.IsReceivingOnlyMessages()
 		s.mutex.Unlock()
@@ -69,15 +68,15 @@ func (s *session) drainSubscriber() (hasWaited bool) {
 func (s *session) isInterruptible() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	subscriber, canSubscribe := s.protocol.(driver.Subscriber)
-	return canBlock && unblocker.PrepareInterruption("") != nil || canSubscribe && subscriber.IsReceivingOnlyMessages()
+	unblocker := s.protocol.Unblocker
+	subscriber := s.protocol.Subscriber
+	return unblocker != nil && unblocker.PrepareInterruption("") != nil || subscriber != nil && subscriber.IsReceivingOnlyMessages()
 }
 
 // hasInterruptedRequest needs a parked session or s.mutex.
 func (s *session) hasInterruptedRequest() bool {
-	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	return canBlock && unblocker.HasInterruptedRequest()
+	unblocker := s.protocol.Unblocker
+	return unblocker != nil && unblocker.HasInterruptedRequest()
 }
 
 // resumeRequestLocked adds a request that a hold has interrupted to s.output, if current admits it. It drops that
@@ -88,25 +87,25 @@ func (s *session) resumeRequestLocked(current *status) {
 	case eventloop.Unwrap(s.proxy).HasInputEnded():
 		s.requestErr = errAbandoned
 	default:
-		s.output = append(s.output, s.protocol.(driver.Unblocker).ResumeRequest()...)
+		s.output = append(s.output, s.protocol.Unblocker.ResumeRequest()...)
 	}
 }
 
 // refreshInterruptedRequest precedes a redirect, so that the hold counts toward the request's timeout.
 func (s *session) refreshInterruptedRequest() (err error) {
 	if s.hasInterruptedRequest() {
-		s.encodedState, err = s.protocol.(driver.Unblocker).RefreshCapture()
+		s.encodedState, err = s.protocol.Unblocker.RefreshCapture()
 	}
 	return err
 }
 
 // queueRequestLocked reports whether the next request has to wait for the reply to an earlier one. The server learns that a
 // client has left only from the end of its input, so such a client's requests pass.
-func (s *session) queueRequestLocked([]byte) bool {
-	unblocker, canBlock := s.protocol.(driver.Unblocker)
-	s.isQueued = (s.needsBoundaryLocked() || canBlock && unblocker.DelaysNextRequest()) && !eventloop.Unwrap(s.proxy).HasInputEnded()
-	s.awaitsReply = s.awaitsReply || s.isQueued
-	return s.isQueued
+func (s *session) queueRequestLocked() bool {
+	unblocker := s.protocol.Unblocker
+	isQueued := (s.needsBoundaryLocked() || unblocker != nil && unblocker.DelaysNextRequest()) && !eventloop.Unwrap(s.proxy).HasInputEnded()
+	s.awaitsReply = s.awaitsReply || isQueued
+	return isQueued
 }
 
 func (s *session) awaitBlockedReply() {

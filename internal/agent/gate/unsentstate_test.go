@@ -22,14 +22,14 @@ func reportsUnsentState(t *testing.T, sessionCount, statementSize int) (isReport
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	mirror := f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+	replicator := f.getPrimary().NewSessionReplicator(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 		if len(request.State) > 0 {
 			cancel()
 		}
 		return &api.SessionResult{}, ctx.Err()
 	})
-	require.Eventually(t, func() bool { return mirror.Synchronize(ctx) != nil && ctx.Err() != nil }, testTimeout, time.Millisecond)
-	return mirror.HasUnsentState(ctx)
+	require.Eventually(t, func() bool { return replicator.Synchronize(ctx) != nil && ctx.Err() != nil }, testTimeout, time.Millisecond)
+	return replicator.HasUnsentState(ctx)
 }
 
 func TestAPreparationThatEndsWithMuchUnansweredStateReportsIt(t *testing.T) {

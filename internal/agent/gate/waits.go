@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
 const (
@@ -154,7 +152,7 @@ func (m *waitMeter) observeRequestLocked(s *session, input []byte) {
 	}
 	var key uint64
 	isIdle := s.protocol.IsIdle()
-	if preparer, hasKeys := s.protocol.(driver.Preparer); hasKeys && isIdle {
+	if preparer := s.protocol.Preparer; preparer != nil && isIdle {
 		key = preparer.ComputeTransactionKey(input)
 	}
 	m.mutex.Lock()
@@ -181,7 +179,7 @@ func (m *waitMeter) ignoreBlockingCommandLocked(s *session) {
 	if m == nil {
 		return
 	}
-	if unblocker, canBlock := s.protocol.(driver.Unblocker); s.protocol.IsIdle() || canBlock && unblocker.PrepareInterruption("") != nil {
+	if unblocker := s.protocol.Unblocker; s.protocol.IsIdle() || unblocker != nil && unblocker.PrepareInterruption("") != nil {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		delete(m.requests, s)

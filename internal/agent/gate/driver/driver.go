@@ -1,5 +1,5 @@
 // Package driver defines what the gate needs from a database engine. An engine implements Driver and
-// Session, and those of the optional interfaces that its protocol has a use for.
+// Session, and lists the optional interfaces that its protocol has a use for in Capabilities.
 package driver
 
 import (
@@ -19,6 +19,8 @@ type Driver interface {
 	// ends with the session.
 	NewSession(ctx context.Context, endpoints Endpoints, encodedState []byte) (Session, error)
 	GetTraits() Traits
+	// GetCapturePreparer returns nil if the sessions share no reads.
+	GetCapturePreparer() CapturePreparer
 	// RedactError returns the text of err for a log. A server's message can quote the client's values, so
 	// only its code remains.
 	RedactError(err error) string
@@ -73,6 +75,8 @@ var ErrReplyPending = errors.New("the request waits for a reply")
 // Session follows one client's requests and replies. The gate never calls its methods concurrently, and
 // only those that take a server or a Dialer perform I/O.
 type Session interface {
+	// GetCapabilities is called once for each session. A wrapper that overrides the method of a capability must override this too.
+	GetCapabilities() Capabilities
 	// ScanRequest consumes at most one request from the non-empty input, and returns the bytes for
 	// the server. It consumes nothing if it needs more input.
 	ScanRequest(input []byte) (consumedCount int, output []byte, err error)

@@ -66,11 +66,11 @@ type Maintainer struct {
 	// isCopyChecked is set once this host has passed the checks for a copy.
 	isCopyChecked atomic.Bool
 	// takeoverEnd is the reading of clock.ReadBootTime until which blocking readers are ended.
-	takeoverEnd atomic.Int64
-	forecast    handoffForecast
-	warmer      *prewarm.Warmer
-	getMirror   func() *gate.Mirror
-	pageRelay   pageRelay
+	takeoverEnd          atomic.Int64
+	forecast             handoffForecast
+	warmer               *prewarm.Warmer
+	getSessionReplicator func() *gate.SessionReplicator
+	pageRelay            pageRelay
 	// lastArchivedTimeline is where the next search of the WAL archive continues.
 	lastArchivedTimeline atomic.Uint64
 	// digestRetryTimes maps a peer that has not answered to the time.Time before which no page digests are requested from it.
@@ -84,7 +84,7 @@ func New(config Config) *Maintainer {
 	m := &Maintainer{Config: config}
 	m.warmer = &prewarm.Warmer{ListBuffers: m.Server.ListBuffers, LoadBlocks: m.loadBlocksAtTarget}
 	m.Server.FetchSegment, m.Server.Retention.RunCheckpoint = m.fetchRemovedSegment, m.runRemovingCheckpoint
-	m.getMirror = sync.OnceValue(m.newMirror)
+	m.getSessionReplicator = sync.OnceValue(m.newSessionReplicator)
 	m.Server.Pages = m.newPageChecker()
 	return m
 }

@@ -25,19 +25,19 @@ const (
 // prepareSessions has the replica that a handoff would promote open the sessions' server connections, and keeps
 // those current until lifetime ends. It fails if a session blocks the handoff, or if a cutover would send much state inside its stall.
 func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
-	mirror := h.getMirror()
-	ctx, cancel := mirror.LimitPreparation(ctx, sessionPreparationTimeout, func() { h.reportProgress("") })
+	replicator := h.getSessionReplicator()
+	ctx, cancel := replicator.LimitPreparation(ctx, sessionPreparationTimeout, func() { h.reportProgress("") })
 	defer cancel()
-	if err := mirror.Synchronize(ctx); err != nil {
-		if !h.order.IsReturn && ctx.Err() != nil && mirror.HasUnsentState(ctx) {
+	if err := replicator.Synchronize(ctx); err != nil {
+		if !h.order.IsReturn && ctx.Err() != nil && replicator.HasUnsentState(ctx) {
 			return errors.New("the sessions' state has not reached the other site in time; check the link and that site's primary, and repeat the command")
 		}
 		h.Logger.Info("some sessions have no connection at the other site yet", "error", err)
 	}
-	if err := mirror.AwaitUnblocked(ctx); err != nil {
+	if err := replicator.AwaitUnblocked(ctx); err != nil {
 		return err
 	}
-	go mirror.Run(lifetime)
+	go replicator.Run(lifetime)
 	return nil
 }
 
@@ -45,13 +45,15 @@ func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
 func (m *Maintainer) keepSessionsPrepared(ctx context.Context) {
 	for clock.Sleep(ctx, sessionMaintenanceInterval) == nil {
 		if _, isStreaming := m.Server.Downstreams.GetRemoteReplay(); isStreaming && m.isHandoffExpected() && !m.Gate.HasBacklog() {
-			m.runUntilHandoff(ctx, "sessions", func(ctx context.Context) error { return m.getMirror().Maintain(ctx, minMaintainedSessionAge) })
+			m.runUntilHandoff(ctx, "sessions", func(ctx context.Context) error {
+				return m.getSessionReplicator().Maintain(ctx, minMaintainedSessionAge)
+			})
 		}
 	}
 }
 
-func (m *Maintainer) newMirror() *gate.Mirror {
-	return m.Gate.NewMirror(func(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+func (m *Maintainer) newSessionReplicator() *gate.SessionReplicator {
+	return m.Gate.NewSessionReplicator(func(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 		request.IsUrgent = budget.IsUrgent(ctx)
 		return peers.Call(ctx, m.Peers, m.GetState().Tunnel.RemotePrimary, rpc.PrepareSession, request)
 	})

@@ -11,15 +11,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
-	// mirrorInterval separates the rounds of a Mirror. A session in use is captured again after half of its
+	// replicationInterval separates the rounds of a SessionReplicator. A session in use is captured again after half of its
 	// age, so that a new one is followed closely while it prepares its statements.
-	mirrorInterval     = 100 * time.Millisecond
-	maxCaptureInterval = 2 * time.Second
+	replicationInterval = 100 * time.Millisecond
+	maxCaptureInterval  = 2 * time.Second
 	// renewalInterval keeps an unchanged session's connection from expiring.
 	renewalInterval = preparedLifetime / 2
 	// A preparation that sends minProgressSize bytes within its timeout goes on, but not until its first connections expire.
@@ -36,10 +35,10 @@ const (
 // ErrBlocked is the error of a handoff whose report names the sessions that it has waited for.
 var ErrBlocked = errors.New("a session has state that cannot move; end it, or add --terminate-sessions")
 
-// Mirror takes the transfer of the sessions out of the write stall. While writes flow, it captures each session
+// SessionReplicator takes the transfer of the sessions out of the write stall. While writes flow, it captures each session
 // between two transactions, and keeps a connection with that state at the next primary. The hold then reads and
-// sends only what has changed since. A Mirror serves any number of handoffs, and is safe for concurrent use.
-type Mirror struct {
+// sends only what has changed since. A SessionReplicator serves any number of handoffs, and is safe for concurrent use.
+type SessionReplicator struct {
 	gate *Gate
 	send func(context.Context, *api.SessionRequest) (*api.SessionResult, error)
 	// mutex is held for a whole round.
@@ -68,51 +67,51 @@ type sessionCopy struct {
 	isCaptured, isBlocking bool
 }
 
-// NewMirror returns a Mirror whose send should reach the next primary's PrepareServer and ListPreparedIDs.
-func (g *Gate) NewMirror(send func(context.Context, *api.SessionRequest) (*api.SessionResult, error)) *Mirror {
-	return &Mirror{gate: g, send: send, copies: map[context.Context]*sessionCopy{}, congestionChecks: rate.Sometimes{Interval: congestionCheckInterval}}
+// NewSessionReplicator returns a SessionReplicator whose send should reach the next primary's PrepareServer and ListPreparedIDs.
+func (g *Gate) NewSessionReplicator(send func(context.Context, *api.SessionRequest) (*api.SessionResult, error)) *SessionReplicator {
+	return &SessionReplicator{gate: g, send: send, copies: map[context.Context]*sessionCopy{}, congestionChecks: rate.Sometimes{Interval: congestionCheckInterval}}
 }
 
 // Maintain runs one round while a handoff is only expected. It skips the sessions younger than minAge, and
 // captures each of the others once in renewalInterval.
-func (m *Mirror) Maintain(ctx context.Context, minAge time.Duration) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.resetLostCopies(ctx); err != nil {
+func (r *SessionReplicator) Maintain(ctx context.Context, minAge time.Duration) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.resetLostCopies(ctx); err != nil {
 		return err
 	}
-	sessions, err := m.listDueSessions(ctx, func(copied *sessionCopy, s *session) bool {
+	sessions, err := r.listDueSessions(ctx, func(copied *sessionCopy, s *session) bool {
 		return time.Since(s.connectedAt) >= minAge && (!copied.isCaptured || time.Since(copied.capturedAt) >= renewalInterval)
 	})
 	if err != nil {
 		return err
 	}
 	return runConcurrently(ctx, maintenanceConcurrency, len(sessions), func(ctx context.Context, index int) error {
-		return m.updateCopy(ctx, sessions[index], maintenanceBackoff)
+		return r.updateCopy(ctx, sessions[index], maintenanceBackoff)
 	})
 }
 
 // Synchronize runs the first round of a handoff, which captures every session. A failure costs only time.
-func (m *Mirror) Synchronize(ctx context.Context) error {
-	m.gate.durations.CompareAndSwap(nil, newDurationTracker())
-	m.mutex.Lock()
-	for _, copied := range m.copies {
+func (r *SessionReplicator) Synchronize(ctx context.Context) error {
+	r.gate.durations.CompareAndSwap(nil, newDurationTracker())
+	r.mutex.Lock()
+	for _, copied := range r.copies {
 		copied.capturedAt, copied.isBlocking = time.Time{}, false
 	}
-	err := m.resetLostCopies(ctx)
-	m.mutex.Unlock()
-	return errors.Join(err, m.Update(ctx))
+	err := r.resetLostCopies(ctx)
+	r.mutex.Unlock()
+	return errors.Join(err, r.Update(ctx))
 }
 
-// LimitPreparation returns a context that ends after the first timeout in which the Mirror has sent little, and calls
+// LimitPreparation returns a context that ends after the first timeout in which the SessionReplicator has sent little, and calls
 // reportProgress after each other. State that is left unsent crosses the link inside the write stall.
-func (m *Mirror) LimitPreparation(ctx context.Context, timeout time.Duration, reportProgress func()) (context.Context, context.CancelFunc) {
+func (r *SessionReplicator) LimitPreparation(ctx context.Context, timeout time.Duration, reportProgress func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDuration)
-	m.sentSize.Store(0)
-	m.abandonedSize.Store(0)
+	r.sentSize.Store(0)
+	r.abandonedSize.Store(0)
 	go func() {
 		defer cancel()
-		for clock.Sleep(ctx, timeout) == nil && m.sentSize.Swap(0) >= minProgressSize {
+		for clock.Sleep(ctx, timeout) == nil && r.sentSize.Swap(0) >= minProgressSize {
 			reportProgress()
 		}
 	}()
@@ -120,29 +119,29 @@ func (m *Mirror) LimitPreparation(ctx context.Context, timeout time.Duration, re
 }
 
 // HasUnsentState reports whether the context of LimitPreparation has ended a round that had much state left to send.
-func (m *Mirror) HasUnsentState(preparation context.Context) bool {
-	return errors.Is(preparation.Err(), context.DeadlineExceeded) || m.abandonedSize.Load() >= minProgressSize
+func (r *SessionReplicator) HasUnsentState(preparation context.Context) bool {
+	return errors.Is(preparation.Err(), context.DeadlineExceeded) || r.abandonedSize.Load() >= minProgressSize
 }
 
 // Update runs a further round of a handoff.
-func (m *Mirror) Update(ctx context.Context) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	sessions, err := m.listDueSessions(ctx, (*sessionCopy).isDue)
+func (r *SessionReplicator) Update(ctx context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sessions, err := r.listDueSessions(ctx, (*sessionCopy).isDue)
 	if err != nil {
 		return err
 	}
-	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return m.updateCopy(ctx, sessions[index], handoffBackoff) })
+	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index], handoffBackoff) })
 	if ctx.Err() != nil {
-		m.abandonedSize.Add(m.estimateUnreachedSize(sessions))
+		r.abandonedSize.Add(r.estimateUnreachedSize(sessions))
 	}
 	return err
 }
 
 // estimateUnreachedSize gives each session that has no copy, and that a cancelled round has not captured, the median size of the others.
-func (m *Mirror) estimateUnreachedSize(sessions []*session) (size int64) {
+func (r *SessionReplicator) estimateUnreachedSize(sessions []*session) (size int64) {
 	var knownSizes []int
-	for _, copied := range m.copies {
+	for _, copied := range r.copies {
 		if copied.stateSize > 0 {
 			knownSizes = append(knownSizes, copied.stateSize)
 		}
@@ -152,7 +151,7 @@ func (m *Mirror) estimateUnreachedSize(sessions []*session) (size int64) {
 	}
 	slices.Sort(knownSizes)
 	for _, s := range sessions {
-		if copied := m.copies[s.ctx]; s.ctx.Err() == nil && copied.sentAt.IsZero() && (copied.capturedAt.IsZero() || !copied.isCaptured) {
+		if copied := r.copies[s.ctx]; s.ctx.Err() == nil && copied.sentAt.IsZero() && (copied.capturedAt.IsZero() || !copied.isCaptured) {
 			size += int64(knownSizes[(len(knownSizes)-1)/2])
 		}
 	}
@@ -160,27 +159,27 @@ func (m *Mirror) estimateUnreachedSize(sessions []*session) (size int64) {
 }
 
 // AwaitUnblocked runs rounds until no session's state blocks the handoff. It returns ErrBlocked if ctx ends first.
-func (m *Mirror) AwaitUnblocked(ctx context.Context) error {
-	for m.isBlocked() {
-		if clock.Sleep(ctx, mirrorInterval) != nil {
+func (r *SessionReplicator) AwaitUnblocked(ctx context.Context) error {
+	for r.isBlocked() {
+		if clock.Sleep(ctx, replicationInterval) != nil {
 			return ErrBlocked
 		}
-		_ = m.Update(ctx)
+		_ = r.Update(ctx)
 	}
 	return nil
 }
 
-func (m *Mirror) isBlocked() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.gate.listSessions(), func(s *session) bool { return m.copies[s.ctx] != nil && m.copies[s.ctx].isBlocking })
+func (r *SessionReplicator) isBlocked() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.gate.listSessions(), func(s *session) bool { return r.copies[s.ctx] != nil && r.copies[s.ctx].isBlocking })
 }
 
 // Run runs rounds until ctx ends, except during a hold.
-func (m *Mirror) Run(ctx context.Context) {
-	for clock.Sleep(ctx, mirrorInterval) == nil {
-		if m.gate.status.Load().mode == modeOpen {
-			_ = m.Update(ctx)
+func (r *SessionReplicator) Run(ctx context.Context) {
+	for clock.Sleep(ctx, replicationInterval) == nil {
+		if r.gate.status.Load().mode == modeOpen {
+			_ = r.Update(ctx)
 		}
 	}
 }
@@ -192,24 +191,24 @@ func (c *sessionCopy) isDue(s *session) bool {
 }
 
 // sendRequest uses one PreparationID for each epoch, so that a retry reuses the connections.
-func (m *Mirror) sendRequest(ctx context.Context, request api.SessionRequest) (*api.SessionResult, error) {
-	request.Resource, request.PreparationID = m.gate.config.Resource, m.gate.preparationID+uint64(m.gate.status.Load().epoch)
-	return m.send(ctx, &request)
+func (r *SessionReplicator) sendRequest(ctx context.Context, request api.SessionRequest) (*api.SessionResult, error) {
+	request.Resource, request.PreparationID = r.gate.config.Resource, r.gate.preparationID+uint64(r.gate.status.Load().epoch)
+	return r.send(ctx, &request)
 }
 
 // resetLostCopies makes the sessions due whose connections have expired or ended, or are at a former target.
-func (m *Mirror) resetLostCopies(ctx context.Context) error {
-	if len(m.copies) == 0 {
+func (r *SessionReplicator) resetLostCopies(ctx context.Context) error {
+	if len(r.copies) == 0 {
 		return nil
 	}
-	result, err := m.sendRequest(ctx, api.SessionRequest{ListsPrepared: true})
+	result, err := r.sendRequest(ctx, api.SessionRequest{ListsPrepared: true})
 	isPrepared := map[string]bool{}
 	if err == nil {
 		for _, id := range result.PreparedIDs {
 			isPrepared[string(id)] = true
 		}
 	}
-	for _, copied := range m.copies {
+	for _, copied := range r.copies {
 		if !isPrepared[copied.id] && !copied.sentAt.IsZero() {
 			copied.capturedAt, copied.sentAt = time.Time{}, time.Time{}
 		}
@@ -217,34 +216,34 @@ func (m *Mirror) resetLostCopies(ctx context.Context) error {
 	return err
 }
 
-func (m *Mirror) listDueSessions(ctx context.Context, isDue func(*sessionCopy, *session) bool) ([]*session, error) {
+func (r *SessionReplicator) listDueSessions(ctx context.Context, isDue func(*sessionCopy, *session) bool) ([]*session, error) {
 	// The target must not need more connections than this server has had at one time.
-	sessions := m.gate.listSessions()
-	m.gate.prepareFirstCapture(ctx, sessions)
-	if err := m.removeEnded(ctx); err != nil {
+	sessions := r.gate.listSessions()
+	r.gate.prepareFirstCapture(ctx, sessions)
+	if err := r.removeEnded(ctx); err != nil {
 		return nil, err
 	}
 	for _, s := range sessions {
-		if m.copies[s.ctx] == nil {
-			m.copies[s.ctx] = &sessionCopy{}
+		if r.copies[s.ctx] == nil {
+			r.copies[s.ctx] = &sessionCopy{}
 		}
 	}
-	return slices.DeleteFunc(sessions, func(s *session) bool { return !isDue(m.copies[s.ctx], s) }), nil
+	return slices.DeleteFunc(sessions, func(s *session) bool { return !isDue(r.copies[s.ctx], s) }), nil
 }
 
-func (m *Mirror) removeEnded(ctx context.Context) (err error) {
+func (r *SessionReplicator) removeEnded(ctx context.Context) (err error) {
 	var request api.SessionRequest
-	for lifetime, copied := range m.copies {
+	for lifetime, copied := range r.copies {
 		if lifetime.Err() == nil {
 			continue
 		}
-		delete(m.copies, lifetime)
+		delete(r.copies, lifetime)
 		if copied.id != "" && !errors.Is(context.Cause(lifetime), errRedirected) {
 			request.EndedIDs = append(request.EndedIDs, []byte(copied.id))
 		}
 	}
 	if len(request.EndedIDs) > 0 {
-		_, err = m.sendRequest(ctx, request)
+		_, err = r.sendRequest(ctx, request)
 	}
 	return err
 }
@@ -261,16 +260,16 @@ func (g *Gate) countUnansweredSessions() (count int) {
 }
 
 // isServerCongested repeats its answer for congestionCheckInterval, since it visits every session.
-func (m *Mirror) isServerCongested() bool {
-	m.congestionChecks.Do(func() { m.isCongested.Store(m.gate.countUnansweredSessions() >= maxBacklogConcurrency) })
-	return m.isCongested.Load()
+func (r *SessionReplicator) isServerCongested() bool {
+	r.congestionChecks.Do(func() { r.isCongested.Store(r.gate.countUnansweredSessions() >= maxBacklogConcurrency) })
+	return r.isCongested.Load()
 }
 
-func (m *Mirror) updateCopy(ctx context.Context, s *session, backoff time.Duration) error {
-	if m.isServerCongested() && clock.Sleep(ctx, backoff) != nil {
+func (r *SessionReplicator) updateCopy(ctx context.Context, s *session, backoff time.Duration) error {
+	if r.isServerCongested() && clock.Sleep(ctx, backoff) != nil {
 		return ctx.Err()
 	}
-	copied, report, consumedCount := m.copies[s.ctx], m.gate.report.Load(), s.consumedCount.Load()
+	copied, report, consumedCount := r.copies[s.ctx], r.gate.report.Load(), s.consumedCount.Load()
 	result, isCaptured := s.inspectState(ctx, report, true)
 	copied.capturedAt, copied.isCaptured = time.Now(), isCaptured
 	if !isCaptured {
@@ -281,9 +280,9 @@ func (m *Mirror) updateCopy(ctx context.Context, s *session, backoff time.Durati
 		return nil
 	}
 	copied.id, copied.sentAt, copied.stateSize = result.id, time.Time{}, len(result.state)
-	answer, err := m.sendRequest(ctx, api.SessionRequest{State: result.state})
+	answer, err := r.sendRequest(ctx, api.SessionRequest{State: result.state})
 	if err != nil && ctx.Err() != nil {
-		m.abandonedSize.Add(int64(len(result.state)))
+		r.abandonedSize.Add(int64(len(result.state)))
 	}
 	if err != nil || answer.HasFailed {
 		return err // A later round sends a failed session again.
@@ -291,13 +290,13 @@ func (m *Mirror) updateCopy(ctx context.Context, s *session, backoff time.Durati
 	copied.definitionKey, copied.sentAt = result.definitionKey, copied.capturedAt
 	s.shareBaseState(result.state)
 	s.awaitBaseStateSent(ctx)
-	m.sentSize.Add(int64(len(result.state)))
+	r.sentSize.Add(int64(len(result.state)))
 	return nil
 }
 
 // CaptureIdleSessions should shortly precede a hold, which then reads only the sessions that have been used since.
 func (g *Gate) CaptureIdleSessions(ctx context.Context) {
-	if preparer, sharesReads := g.config.Driver.(driver.CapturePreparer); sharesReads {
+	if preparer := g.capturePreparer; preparer != nil {
 		preparer.PrepareCaptures()
 	}
 	ctx, cancel := context.WithTimeout(ctx, boundaryTimeout)

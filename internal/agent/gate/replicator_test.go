@@ -23,7 +23,7 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 	t.Run("new, changed and ended ones", func(t *testing.T) {
 		f := startTwoServerFixture(t, servers)
 		var sentCount atomic.Int32
-		mirror := f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+		replicator := f.getPrimary().NewSessionReplicator(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 			if sentCount.Add(1) == 1 {
 				return &api.SessionResult{HasFailed: true}, nil
 			}
@@ -31,7 +31,7 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 		})
 		target := f.connectTo(servers[0].SocketURL)
 		updateUntil := func(condition func() bool) {
-			require.Eventually(t, func() bool { return mirror.Update(t.Context()) == nil && condition() }, testTimeout, 10*time.Millisecond)
+			require.Eventually(t, func() bool { return replicator.Update(t.Context()) == nil && condition() }, testTimeout, 10*time.Millisecond)
 		}
 		countCopies := func() string {
 			return f.queryText(target, "SELECT count(*)::text FROM pg_stat_activity WHERE application_name = 'client'")
@@ -62,7 +62,7 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 	t.Run("a handoff sends only the sessions that the target lacks", func(t *testing.T) {
 		f := startTwoServerFixture(t, servers)
 		var sentCount atomic.Int32
-		mirror := f.getPrimary().NewMirror(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+		replicator := f.getPrimary().NewSessionReplicator(func(_ context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 			if request.State != nil {
 				sentCount.Add(1)
 			}
@@ -71,15 +71,15 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 		})
 		connection := f.connect()
 		f.queryText(connection, setTenant, "first")
-		require.NoError(t, mirror.Maintain(t.Context(), time.Hour))
+		require.NoError(t, replicator.Maintain(t.Context(), time.Hour))
 		require.Zero(t, sentCount.Load(), "the session is younger than minAge")
-		require.Eventually(t, func() bool { return mirror.Maintain(t.Context(), 0) == nil && sentCount.Load() == 1 }, testTimeout, 10*time.Millisecond)
-		require.NoError(t, mirror.Synchronize(t.Context()))
+		require.Eventually(t, func() bool { return replicator.Maintain(t.Context(), 0) == nil && sentCount.Load() == 1 }, testTimeout, 10*time.Millisecond)
+		require.NoError(t, replicator.Synchronize(t.Context()))
 		require.EqualValues(t, 1, sentCount.Load())
 
 		const terminateCopy = "SELECT pg_terminate_backend(pid, 60000)::text FROM pg_stat_activity WHERE client_port = $1"
 		f.queryText(f.connectTo(servers[0].SocketURL), terminateCopy, f.gates[0].ListServerPorts()[0])
-		require.Eventually(t, func() bool { return mirror.Synchronize(t.Context()) == nil && sentCount.Load() == 2 }, testTimeout, 10*time.Millisecond)
+		require.Eventually(t, func() bool { return replicator.Synchronize(t.Context()) == nil && sentCount.Load() == 2 }, testTimeout, 10*time.Millisecond)
 		require.Len(t, f.gates[0].ListPreparedIDs(), 1)
 		f.handOff()
 		require.Equal(t, "first", f.queryText(connection, "SHOW app.tenant"))
