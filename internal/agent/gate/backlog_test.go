@@ -11,7 +11,7 @@ import (
 )
 
 func createQueuedSession(age time.Duration) *session {
-	return &session{wakeup: make(chan struct{}, 1), heldSince: time.Now().Add(-age)}
+	return &session{sessionSignals: sessionSignals{wakeup: make(chan struct{}, 1)}, pendingRequest: pendingRequest{heldSince: time.Now().Add(-age)}}
 }
 
 // startFullBacklog returns a gate whose queue has admitted running, each after a second. The host is saturated, except

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -90,47 +89,14 @@ func (s *status) getRoute(dialed domain.Route) domain.Route {
 }
 
 // Gate guards one resource's local server. Its methods are safe for concurrent use, and only
-// WaitDrained blocks.
+// WaitDrained blocks. The fields of its four parts are all the state that sessions share.
 type Gate struct {
-	config          Config
-	traits          driver.Traits
-	capturePreparer driver.CapturePreparer
-	status          atomic.Pointer[status]
-	refill          atomic.Pointer[refill]
-	getOwnAddress   func() netip.Addr
-	preparationID   uint64
-	// serverPorts has a key for the local port of each open TCP connection to the server.
-	serverPorts  sync.Map
-	prepared     preparedServers
-	reservations reservationState
-	nesting      nestingResolver
-	// report is set from BeginHandoff to EndHandoff.
-	report  atomic.Pointer[handoffReport]
-	backlog atomic.Pointer[backlogQueue]
-	// durations is set from PrepareHandoff until the handoff ends.
-	durations atomic.Pointer[durationTracker]
-	waits     waitMeters
-	// changeStreams is the set of each *session that has left sessions for serveChangeStream.
-	changeStreams sync.Map
-
-	mutex    sync.Mutex
-	sessions map[*session]struct{}
-	// undrained holds the sessions that have not yet parked under the current hold.
-	undrained map[*session]struct{}
-	// drainingStatus is the first status of the last hold that has interrupted an open epoch.
-	drainingStatus *status
-	// drainChanged is closed and replaced when the status changes or undrained becomes empty.
-	drainChanged chan struct{}
-	// watchers are the proxies that receive notices, and unacknowledged those that the announced
-	// hold waits for.
-	watchers, unacknowledged map[net.Conn]struct{}
-	lastHoldID               uint64
-	handoffTarget            string
-	// orderCount is the number of BeginHandoff calls without an EndHandoff.
-	orderCount int
-	// silentSweepCounts maps a relay to the number of sweeps since its last heartbeat. It is nil while
-	// no sweep is scheduled.
-	silentSweepCounts map[string]int
+	config Config
+	traits driver.Traits
+	serverDialer
+	admissionState
+	holdCoordinator
+	transferState
 }
 
 // New returns a gate that redirects to the zero route.
@@ -138,13 +104,15 @@ func New(config Config) *Gate {
 	if config.Loop == nil {
 		config.Loop = eventloop.GetResourceLoop(config.Resource)
 	}
-	gate := &Gate{config: config, sessions: map[*session]struct{}{}, watchers: map[net.Conn]struct{}{}, drainChanged: make(chan struct{})}
+	gate := &Gate{config: config}
 	if config.Driver != nil {
 		gate.traits, gate.capturePreparer = config.Driver.GetTraits(), config.Driver.GetCapturePreparer()
 	}
-	gate.prepared.entries, gate.preparationID = map[string]*preparedServer{}, rand.Uint64()
+	gate.dialConfig = &gate.config
 	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return link.FindSourceAddress(config.BackendAddress) })
+	gate.sessions, gate.watchers, gate.drainChanged = map[*session]struct{}{}, map[net.Conn]struct{}{}, make(chan struct{})
 	gate.status.Store(&status{})
+	gate.prepared.entries, gate.preparationID = map[string]*preparedServer{}, rand.Uint64()
 	return gate
 }
 
@@ -269,22 +237,6 @@ func (g *Gate) updateStatus(update func(next *status)) {
 	}
 }
 
-func (g *Gate) signalDrainChangeLocked() {
-	close(g.drainChanged)
-	g.drainChanged = make(chan struct{})
-}
-
-// abortSessions closes the selected sessions if they are in flight.
-func (g *Gate) abortSessions(isSelected func(*session) bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for session := range g.sessions {
-		if isSelected(session) {
-			session.abortIfInFlight()
-		}
-	}
-}
-
 // ReturnSessions returns each session to its proxy once it is idle.
 func (g *Gate) ReturnSessions() { g.returnSelectedSessions(func(*session) bool { return true }) }
 
@@ -317,22 +269,4 @@ func (g *Gate) removeSession(s *session) {
 	delete(g.sessions, s)
 	g.durations.Load().endTransaction(s)
 	g.markDrainedLocked(s)
-}
-
-// markDrained records that s has parked, unless the status has changed since s observed it.
-func (g *Gate) markDrained(s *session, observed *status) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.status.Load() == observed {
-		g.markDrainedLocked(s)
-	}
-}
-
-func (g *Gate) markDrainedLocked(s *session) {
-	if _, isUndrained := g.undrained[s]; isUndrained {
-		delete(g.undrained, s)
-		if len(g.undrained) == 0 {
-			g.signalDrainChangeLocked()
-		}
-	}
 }

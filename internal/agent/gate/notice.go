@@ -29,23 +29,6 @@ func (g *Gate) HoldAfterNotice(epoch domain.Epoch, timeout time.Duration) {
 	})
 }
 
-// WaitHolding returns once the notice of HoldAfterNotice has ended.
-func (g *Gate) WaitHolding(ctx context.Context) error {
-	for {
-		g.mutex.Lock()
-		current, changed := g.status.Load(), g.drainChanged
-		g.mutex.Unlock()
-		if current.mode != modeOpen || current.holdID == 0 {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 func (g *Gate) expireNotice(holdID uint64) {
 	g.updateStatus(func(next *status) {
 		if next.holdID == holdID {

@@ -2,8 +2,6 @@ package gate
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,12 +35,6 @@ func runConcurrently(ctx context.Context, workerCount, count int, run func(ctx c
 		return err
 	}
 	return ctx.Err()
-}
-
-func (g *Gate) listSessions() []*session {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return slices.Collect(maps.Keys(g.sessions))
 }
 
 // prepareFirstCapture precedes a round of inspectState over sessions.

@@ -93,7 +93,7 @@ func (g *Gate) ListPreparedIDs() (ids [][]byte) {
 }
 
 func (g *Gate) newPlaceholder(state []byte) (placeholder *session, err error) {
-	placeholder = &session{gate: g, encodedState: state}
+	placeholder = &session{sessionIdentity: sessionIdentity{gate: g}, capturedState: capturedState{encodedState: state}}
 	placeholder.ctx, placeholder.stop = context.WithCancelCause(context.Background())
 	endpoints := driver.Endpoints{GateAddress: g.getOwnAddress(), IsFromAgent: func() bool { return true }}
 	placeholder.protocol, err = resolveProtocol(g.config.Driver.NewSession(placeholder.ctx, endpoints, state))

@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -19,6 +21,14 @@ const (
 	serverTimeout = 2 * time.Second
 )
 
+// serverDialer opens the connections over which a gate forwards requests.
+type serverDialer struct {
+	dialConfig    *Config
+	getOwnAddress func() netip.Addr
+	// serverPorts has a key for the local port of each open TCP connection to the server.
+	serverPorts sync.Map
+}
+
 // serverConnection is a buffered connection to the local server.
 type serverConnection struct {
 	net.Conn
@@ -32,40 +42,40 @@ type serverConnection struct {
 }
 
 // dialServer opens a connection that closes when ctx ends, with a deadline of serverTimeout.
-func (g *Gate) dialServer(ctx context.Context) (*serverConnection, error) {
-	return g.dialAddress(ctx, "")
+func (d *serverDialer) dialServer(ctx context.Context) (*serverConnection, error) {
+	return d.dialAddress(ctx, "")
 }
 
 // openSocket connects to socketPath, or by TCP if that is empty.
-func (g *Gate) openSocket(ctx context.Context, socketPath string) (net.Conn, error) {
+func (d *serverDialer) openSocket(ctx context.Context, socketPath string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	switch {
 	case socketPath != "":
 		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
-	case g.config.GetServerAddress != nil:
-		return link.DialFrom(ctx, g.getOwnAddress(), g.config.GetServerAddress())
+	case d.dialConfig.GetServerAddress != nil:
+		return link.DialFrom(ctx, d.getOwnAddress(), d.dialConfig.GetServerAddress())
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", g.config.BackendAddress)
+	return new(net.Dialer).DialContext(ctx, "tcp", d.dialConfig.BackendAddress)
 }
 
-func (g *Gate) dialAddress(ctx context.Context, socketPath string) (*serverConnection, error) {
-	connection, err := g.openSocket(ctx, socketPath)
+func (d *serverDialer) dialAddress(ctx context.Context, socketPath string) (*serverConnection, error) {
+	connection, err := d.openSocket(ctx, socketPath)
 	if err == nil {
-		connection, err = g.config.Loop.Attach(connection)
+		connection, err = d.dialConfig.Loop.Attach(connection)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if g.config.ObserveDial != nil && socketPath == "" {
-		g.config.ObserveDial(connection.LocalAddr())
+	if d.dialConfig.ObserveDial != nil && socketPath == "" {
+		d.dialConfig.ObserveDial(connection.LocalAddr())
 	}
 	_ = connection.SetDeadline(time.Now().Add(serverTimeout))
 	server := &serverConnection{Conn: connection, reader: eventloop.NewReader(connection), closeSocket: func() { _ = connection.Close() }}
 	if local, isTCP := connection.LocalAddr().(*net.TCPAddr); isTCP {
-		g.serverPorts.Store(local.Port, server)
+		d.serverPorts.Store(local.Port, server)
 		server.closeSocket = func() {
-			g.serverPorts.CompareAndDelete(local.Port, server)
+			d.serverPorts.CompareAndDelete(local.Port, server)
 			_ = connection.Close()
 		}
 	}
@@ -75,8 +85,8 @@ func (g *Gate) dialAddress(ctx context.Context, socketPath string) (*serverConne
 
 // ListServerPorts returns the local ports of the gate's connections to the server. On a standby, those run only
 // the short transactions of a preparation.
-func (g *Gate) ListServerPorts() (ports []int) {
-	for port := range g.serverPorts.Range {
+func (d *serverDialer) ListServerPorts() (ports []int) {
+	for port := range d.serverPorts.Range {
 		ports = append(ports, port.(int))
 	}
 	return ports
@@ -134,8 +144,8 @@ func (g *Gate) cancelQuery(ctx context.Context, key []byte) {
 }
 
 // sendCancelRequest returns once the server has handled request. Cancellation is best effort.
-func (g *Gate) sendCancelRequest(ctx context.Context, request []byte) {
-	server, err := g.dialServer(ctx)
+func (d *serverDialer) sendCancelRequest(ctx context.Context, request []byte) {
+	server, err := d.dialServer(ctx)
 	if err != nil {
 		return
 	}

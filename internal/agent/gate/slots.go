@@ -104,9 +104,6 @@ func (l *slotLedger) endLogin(s *session) {
 
 // awaitClaims returns the error after which the proxy offers a new login again.
 func (s *session) awaitClaims() error {
-	select {
-	case <-s.wakeup:
-	case <-time.After(fullServerRetryDelay):
-	}
+	s.awaitWakeup(time.After(fullServerRetryDelay))
 	return fmt.Errorf("%w: its free connection slots are kept for sessions that have moved", driver.ErrServerUnavailable)
 }

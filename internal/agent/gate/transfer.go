@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -30,6 +31,33 @@ const (
 )
 
 var errNotCaptured = errors.New("its state was not captured before the server stopped being the primary")
+
+// transferState is what a gate keeps to send its sessions to the next primary, and to receive those of the previous one.
+type transferState struct {
+	// capturePreparer may be nil.
+	capturePreparer driver.CapturePreparer
+	preparationID   uint64
+	prepared        preparedServers
+	reservations    reservationState
+	// report is set from BeginHandoff to EndHandoff.
+	report atomic.Pointer[handoffReport]
+
+	// holdCoordinator.mutex guards these. orderCount is the number of BeginHandoff calls without an EndHandoff.
+	handoffTarget string
+	orderCount    int
+}
+
+// capturedState is the transferable state of a session. Only the session's loop uses it.
+type capturedState struct {
+	// encodedState is valid unless stateErr says why there is none.
+	encodedState []byte
+	stateErr     error
+	// isCaptureStale is set once a reload or a changed default can have outdated encodedState.
+	isCaptureStale bool
+	// hasArrivedIdle is set if the proxy has continued the session without a request.
+	hasArrivedIdle       bool
+	hasTriedEarlyRestore bool
+}
 
 // awaitEpoch returns nil once the gate is open or holding in the epoch of a new session, and
 // otherwise redirects the session.

@@ -1,0 +1,115 @@
+package gate
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/internal/transport/eventloop"
+)
+
+// admissionState decides when a request of an admitted session starts, and measures its wait.
+type admissionState struct {
+	refill  atomic.Pointer[refill]
+	backlog atomic.Pointer[backlogQueue]
+	// durations is set from PrepareHandoff until the handoff ends.
+	durations atomic.Pointer[durationTracker]
+	waits     waitMeters
+}
+
+// pendingRequest is the input of a session that has not reached the server. Only the session's loop uses it.
+type pendingRequest struct {
+	input  *eventloop.Reader
+	output []byte
+	// requestErr is why the protocol has rejected the next request.
+	requestErr error
+	// heldSince is when the next request began to wait, or zero.
+	heldSince time.Time
+	// wasHeld is set once the next request has waited for more than a connection or a reply.
+	wasHeld bool
+	// exemptStatus is the hold that does not apply to the next request.
+	exemptStatus *status
+	// isUnconfirmed is set while the next request waits for a heartbeat. unconfirmedAt is the start of that wait, or the end of the last one.
+	isUnconfirmed bool
+	unconfirmedAt time.Time
+	refill        refillWait
+}
+
+// admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
+// concurrent abortIfInFlight either finds the request in flight or precedes a check that holds it.
+func (s *session) admitRequests() (consumedCount int, reason waitReason) {
+	input, _ := s.input.Peek(min(s.input.Buffered(), resp.MaxInspectedSize))
+	s.output = s.output[:0]
+	if len(input) > 0 && s.awaitsConfirmation() {
+		return 0, waitConfirmation
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current, meter := s.gate.status.Load(), s.gate.waits.running.Load()
+	s.resumeRequestLocked(current)
+	for consumedCount < len(input) && s.requestErr == nil {
+		if reason = s.findWaitReasonLocked(current, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)); reason != waitNone {
+			break
+		}
+		meter.observeRequestLocked(s, input[consumedCount:])
+		size, output, err := s.protocol.ScanRequest(input[consumedCount:])
+		meter.ignoreBlockingCommandLocked(s)
+		s.output, consumedCount = append(s.output, output...), consumedCount+size
+		if errors.Is(err, driver.ErrReplyPending) {
+			reason, s.awaitsReply, err = waitPendingReply, true, nil
+		}
+		s.requestErr = err
+		if size == 0 {
+			break
+		}
+	}
+	s.input.Discard(consumedCount)
+	s.consumedCount.Add(uint64(consumedCount))
+	return consumedCount, reason
+}
+
+// findWaitReasonLocked decides on the request at the start of input, which is at offset in the session's stream.
+func (s *session) findWaitReasonLocked(current *status, input []byte, offset uint64) waitReason {
+	limit, isAdmitted, isClosing := s.gate.refill.Load(), current.admitsEpoch(s.route.Epoch), s.isClosing.Load()
+	if limit == nil || !isAdmitted || isClosing {
+		limit, s.refill.hasTicket = nil, false
+	}
+	if s.queueRequestLocked() {
+		return waitEarlierReply
+	}
+	isExempt := s.exemptStatus == current || current.mode == modeHolding && s.protocol.NeedsRequest()
+	s.exemptStatus = nil
+	switch {
+	case !isAdmitted && !isExempt, isClosing && !s.protocol.NeedsRequest(), s.defersTransactionLocked(input):
+		s.wasHeld = true
+		return waitAdmission
+	case limit != nil && s.isDelayedLocked(limit, input, offset):
+		return waitRefill
+	}
+	return waitNone
+}
+
+// awaitRelease returns once the next request, which waits for reason, has to be evaluated again.
+func (s *session) awaitRelease(reason waitReason) {
+	switch reason {
+	case waitEarlierReply:
+		s.awaitBlockedReply()
+	case waitRefill:
+		s.wasHeld = true
+		s.awaitTicket()
+	case waitConfirmation:
+		s.beginHeldWait()
+		s.awaitWakeup(time.After(confirmationPollInterval))
+	default:
+		s.beginHeldWait()
+		s.awaitWakeup(nil)
+	}
+}
+
+func (s *session) beginHeldWait() {
+	if s.heldSince.IsZero() {
+		s.heldSince = time.Now()
+	}
+}
