@@ -99,6 +99,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			require.NoError(t, l.StartProcess(t.Context(), process.Name))
 		}
 	}
+	l.RequireHealthy(t)
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
 			// These stop or kill agents, which all resources share.

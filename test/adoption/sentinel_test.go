@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/google/renameio/v2"
 	goredis "github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -63,7 +63,8 @@ func testSentinelClientsFollowAnAdoptionUnchanged(e *estate) {
 	next.Proxies[proxyIndex].SentinelAddress = address.String()
 	content, err := yaml.Marshal(&next)
 	require.NoError(e, err)
-	require.NoError(e, os.WriteFile(e.lab.GetInventoryPath(), content, 0o644))
+	// The other scenarios make the agents read this file.
+	require.NoError(e, renameio.WriteFile(e.lab.GetInventoryPath(), content, 0o644))
 	require.NoError(e, e.lab.StopProcess(ctx, proxy.Name))
 	require.NoError(e, e.lab.StartProcess(ctx, proxy.Name))
 	waitForPrimary(e.resource.Replicas[0].Address)

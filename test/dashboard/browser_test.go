@@ -29,7 +29,11 @@ type page struct {
 
 // openPage starts a browser. An exception or a violation of the content security policy fails the test.
 func openPage(t *testing.T, url string) page {
-	ctx, cancel := chromedp.NewContext(context.Background())
+	// By default, the browser has only 20 s to start.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(labtest.Timeout))
+	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(cancelAllocator)
+	ctx, cancel := chromedp.NewContext(allocator)
 	var console sync.WaitGroup
 	t.Cleanup(func() {
 		cancel()

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -35,12 +36,10 @@ type apiServer struct {
 	kill               func()
 }
 
-func allocateAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", "198.19.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
+var allocatedPortCount atomic.Int32
+
+// allocateAddress returns a port of the test's own network namespace, which is below the ephemeral ones.
+func allocateAddress() string { return fmt.Sprint("198.19.0.1:", 19000+allocatedPortCount.Add(1)) }
 
 func startAPIServer(t testing.TB) *apiServer {
 	labtest.RequireTool(t, "kube-apiserver")
@@ -48,8 +47,8 @@ func startAPIServer(t testing.TB) *apiServer {
 		require.Empty(t, os.Getenv("CI"), "cannot create a network namespace")
 		t.Skip("creating a network namespace needs root, unshare and ip")
 	}
-	s := &apiServer{t: t, address: allocateAddress(t), directory: labtest.CreateSharedDirectory(t), authority: testserver.NewAuthority(t)}
-	clientURL, peerURL := "http://"+allocateAddress(t), "http://"+allocateAddress(t)
+	s := &apiServer{t: t, address: allocateAddress(), directory: labtest.CreateSharedDirectory(t), authority: testserver.NewAuthority(t)}
+	clientURL, peerURL := "http://"+allocateAddress(), "http://"+allocateAddress()
 	s.startProcess("etcd", "--data-dir="+filepath.Join(s.directory, "etcd"), "--listen-client-urls="+clientURL, "--advertise-client-urls="+clientURL,
 		"--listen-peer-urls="+peerURL, "--unsafe-no-fsync")
 	host, port, _ := net.SplitHostPort(s.address)

@@ -175,6 +175,7 @@ func TestRollingReplacementAndAnAPIServerOutageFailNoCall(t *testing.T) {
 			if control.Site == lab.North {
 				require.NoError(t, l.StopProcess(t.Context(), control.Name))
 				require.NoError(t, l.StartProcess(t.Context(), control.Name))
+				l.RequireHealthy(t)
 			}
 		}
 		waitForInstances(`:8080 .*:8080\] \(the watch has failed.*connection refused`)

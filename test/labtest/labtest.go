@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
@@ -222,12 +223,18 @@ func (l *Lab) WaitForPrimary(t testing.TB, resource string) (primary lab.Process
 	return primary
 }
 
-// RequireHealthy waits until every resource has one primary and only healthy replicas.
+// RequireHealthy waits until every resource has one primary and only healthy replicas, and until the control nodes, which decide
+// on commands, have noticed each healed link and each restarted node or instance.
 func (l *Lab) RequireHealthy(t testing.TB) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	require.NoError(t, l.WaitUntilHealthy(ctx))
+	require.NoError(t, clock.WaitUntil(ctx, 10*pollInterval, func() error {
+		if err := l.WaitUntilHealthy(ctx); err != nil {
+			return err
+		}
+		return l.checkControlViews(ctx)
+	}))
 }
 
 // WaitUntil calls check on the test's goroutine until it returns nil.
