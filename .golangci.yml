@@ -1,10 +1,25 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, depguard, errorlint, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, depguard, errorlint, forbidigo, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
+    forbidigo:
+      forbid:
+        - {pattern: '^domain\.Kind[A-Z][a-z]+(SQL)?$', msg: read a field of the kind's descriptor}
     depguard:
       rules:
+        engines:
+          list-mode: lax
+          files:
+            - "**/internal/agent/**"
+            - "!$test"
+            - "!**/agent/{postgres,redis}/**"
+            - "!**/agent/{postgres,redis}*.go"
+            # The features that only PostgreSQL has.
+            - "!**/agent/{directaccess,patroni,patronicontrol,readonly,verify}.go"
+          deny:
+            - {pkg: "siteshift.example/siteshift/internal/agent/postgres", desc: only a kind's binding imports its engine}
+            - {pkg: "siteshift.example/siteshift/internal/agent/redis", desc: only a kind's binding imports its engine}
         product:
           list-mode: lax
           files: ["**/internal/**", "!**/internal/lab/**", "!**/internal/cli/**", "!**/instancetest/**", "!**/bench/**", "!**/test/**", "!$test"]
@@ -53,6 +68,8 @@ linters:
             - {pkg: "siteshift.example/siteshift/internal/cli", desc: a role imports no other role}
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - {linters: [forbidigo], path: '_test\.go$|^(bench|test|internal/lab|internal/agent/(postgres|redis))/|^internal/(agent/engines|proxy/kinds)\.go$'}
 formatters:
   enable: [gofmt, goimports]
   settings:

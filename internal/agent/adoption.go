@@ -14,7 +14,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
@@ -55,8 +54,9 @@ func (r *replica) openManagement() (err error) {
 	if r.management, err = engine.OpenManagementFile(r.config.Kind, r.placement); err != nil {
 		return err
 	}
-	// adoptAutomatically needs the other agents, and only PostgreSQL's data needs its check.
-	hasLog := files.IsPresent(filepath.Join(r.placement.DataDirectory, "PG_VERSION"))
+	// adoptAutomatically needs the other agents, and only a replica with a log needs its check.
+	marker := r.config.Kind.GetDescriptor().DataMarkerName
+	hasLog := marker != "" && files.IsPresent(filepath.Join(r.placement.DataDirectory, marker))
 	if r.config.AutoAdopt && r.management.Get().GetState() == api.ManagementObserved && !hasLog {
 		return r.management.Update(func(m *engine.Management) { m.IsAdopted = true })
 	}
@@ -113,7 +113,7 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 			isExpected = record.Initialized && !record.Detached
 		}
 		if inspection := r.inspectServer(ctx, nil); isExpected && inspection.Server == api.ServerEmpty && len(inspection.Problems) == 0 {
-			_, err := r.resetArchive(ctx, false)
+			_, err := r.binding.resetArchive(ctx, false)
 			if err == nil {
 				err = r.management.Update(func(m *engine.Management) { m.IsAdopted = true })
 			}
@@ -175,10 +175,7 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 	switch state := management.GetState(); {
 	case state.IsAdopted():
 		inspection.AdoptedPrimary, inspection.PID = management.Adoption.Primary, r.supervisor.process.GetPID()
-		if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres {
-			server.DescribeData(&inspection)
-			inspection.IsManagedPrimary = r.getNodeStatus().Writable || inspection.AdoptedPrimary == r.agent.config.Name
-		}
+		r.binding.describeAdopted(&inspection)
 	case management.IsAdopted:
 		inspection.Server, inspection.Problems = api.ServerUnknown, []string{api.IncompleteDetachBlocker}
 	default:
@@ -292,8 +289,8 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 		if err := a.checkReplicationPath(ctx, request.Primary.Agent); err != nil && !inspection.Management.IsAdopted() {
 			inspection.Problems = append(inspection.Problems, err.Error())
 		}
-		if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres && (inspection.Server == api.ServerPrimary || inspection.IsManagedPrimary) {
-			inspection.Problems = append(inspection.Problems, server.FindDivergedLogs(request.LogTails)...)
+		if inspection.Server == api.ServerPrimary || inspection.IsManagedPrimary {
+			inspection.Problems = append(inspection.Problems, r.binding.findDivergedLogs(request)...)
 		}
 	}
 	return &inspection, nil
@@ -349,7 +346,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	if isPrimary && record.Initialized {
 		return fmt.Errorf("the site store has a record of epoch %d, so this primary may be outdated; detach the resource first, or stop the server", record.Epoch)
 	}
-	archivedTimeline, err := r.resetArchive(ctx, isPrimary)
+	archivedTimeline, err := r.binding.resetArchive(ctx, isPrimary)
 	if err != nil {
 		return err
 	}
@@ -384,20 +381,6 @@ func (r *replica) resetRecord(ctx context.Context, hasPlainPrimary bool) (owners
 		}
 	}
 	return r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Reset})
-}
-
-// resetArchive forgets the WAL archive of an earlier adoption. On a primary, it returns the last timeline of the archive if that is beyond its own.
-func (r *replica) resetArchive(ctx context.Context, isPrimary bool) (archivedTimeline domain.Timeline, err error) {
-	server, isPostgres := r.supervisor.engine.(*postgres.Engine)
-	if !isPostgres {
-		return 0, nil
-	}
-	if isPrimary {
-		if archivedTimeline, err = server.FindArchivedTimeline(ctx, 0); err != nil {
-			return 0, err
-		}
-	}
-	return archivedTimeline, server.Archive.ResetState(archivedTimeline)
 }
 
 // submitUntilAnswered returns the record after transition, accepted or not.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -32,7 +32,7 @@ func TestANewPrimaryDefersItsBackgroundWorkWhileAnotherResourceMoves(t *testing.
 func TestAFormerPrimaryRestartsAfterOtherHoldsUnlessItIsOrderedBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		other := &replica{supervisor: &supervisor{}}
-		s := &supervisor{traits: engine.Traits{IsHandoffExpensive: true}, agent: &agent{replicas: map[string]*replica{"other": other}}}
+		s := &supervisor{traits: serverTraits{Capabilities: domain.Capabilities{IsHandoffExpensive: true}}, agent: &agent{replicas: map[string]*replica{"other": other}}}
 		measureDelay := func() time.Duration {
 			s.sealedAt = time.Now()
 			s.awaitOtherHolds(t.Context())

@@ -8,7 +8,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
-	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
@@ -24,10 +23,9 @@ const (
 
 // prepareClients runs a step of a detach that precedes every durable change. Its error names the sessions that would be closed.
 func (r *replica) prepareClients(ctx context.Context, order engine.ReleaseOrder) error {
-	server, isPostgres := r.supervisor.engine.(*postgres.Engine)
 	r.readOnly.setDetaching(order.Preparation != api.DetachCancel)
 	r.requestStep()
-	if !isPostgres || order.Preparation != api.DetachAwaitSessions {
+	if !r.config.Kind.GetDescriptor().HasReadOnlyAccess || order.Preparation != api.DetachAwaitSessions {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(order.TransactionTimeout, drainRetryDelay))
@@ -35,7 +33,7 @@ func (r *replica) prepareClients(ctx context.Context, order engine.ReleaseOrder)
 	switch {
 	case !order.IsPrimary:
 		return r.readOnly.returnSessions(ctx)
-	case server.NeedsRestartForRelease():
+	case r.binding.needsRestartForRelease():
 		return r.awaitGap(ctx)
 	default:
 		return nil

@@ -11,8 +11,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/direct"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session"
-	"siteshift.example/siteshift/internal/agent/redis"
-	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
@@ -52,64 +50,38 @@ func (r *replica) newBlockingBarrier(server *postgres.Engine, startBarrier barri
 }
 
 // updateSubscriptions relays those of a primary, also through a seal, which may be aborted.
-func (r *replica) updateSubscriptions(ctx context.Context) error {
-	switch server, isPostgres := r.supervisor.engine.(*postgres.Engine); {
-	case isPostgres && r.supervisor.isLeading():
-		return server.Subscriptions.RouteSubscriptions(ctx)
-	case isPostgres && !r.isOwnerPrimary():
-		server.Subscriptions.Close()
+func (b postgresBinding) updateSubscriptions(ctx context.Context) error {
+	switch {
+	case b.supervisor.isLeading():
+		return b.server.Subscriptions.RouteSubscriptions(ctx)
+	case !b.isOwnerPrimary():
+		b.server.Subscriptions.Close()
 	}
 	return nil
 }
 
-// isLeading reports whether the server's epoch marker is saved, and no seal has begun since. A sealed
-// primary can still have its lease while the other site writes.
-func (s *supervisor) isLeading() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.goal.Mode == ownership.ModeLead && s.report.ReachedGoalID == s.goal.ID
-}
+func (b postgresBinding) needsWatchdog() bool { return !b.isPrivate() }
 
-// hasPrivateServer reports whether the direct clients pass through the agent.
-func (r *replica) hasPrivateServer() bool {
-	server, canBePrivate := r.supervisor.engine.(interface{ IsPrivate() bool })
-	return canBePrivate && server.IsPrivate()
-}
+func (b postgresBinding) isPrivate() bool { return b.server.IsPrivate() }
 
-func (r *replica) refreshListeners() {
-	switch server := r.supervisor.engine.(type) {
-	case *postgres.Engine:
-		server.Direct.RefreshListeners()
-	case *redis.Engine:
-		_ = server.RefreshListeners() // The next call repeats it, and the server's next start reports it.
+func (b postgresBinding) refreshListeners() { b.server.Direct.RefreshListeners() }
+
+func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary bool) error {
+	switch management := b.management.Get(); {
+	case b.isPrivate() || b.server.IsEmpty():
+		return nil
+	case management.GetState() != api.ManagementManaged && management.Adoption.Primary == b.agent.config.Name:
+		return errors.New("the adoption is not complete")
+	case !b.isOwnerPrimary():
+		return b.restartStandby(ctx, b.server)
+	case !includesPrimary:
+		return nil
 	}
-}
-
-func (a *agent) closeListener(ctx context.Context, request *api.CloseListenerRequest) (*api.Empty, error) {
-	return &api.Empty{}, a.changeReplica(ctx, request.Resource, func(ctx context.Context, r *replica) error {
-		if server, isRedis := r.supervisor.engine.(*redis.Engine); isRedis {
-			return r.closeRedisListeners(ctx, server)
-		}
-		server, isPostgres := r.supervisor.engine.(*postgres.Engine)
-		switch {
-		case !isPostgres || server.IsPrivate() || server.IsEmpty():
-			return nil
-		case r.management.Get().GetState() != api.ManagementManaged && r.management.Get().Adoption.Primary == a.config.Name:
-			return errors.New("the adoption is not complete")
-		case !r.isOwnerPrimary():
-			return r.restartStandby(ctx, server)
-		case !request.IncludesPrimary:
-			return nil
-		}
-		r.logger.Info("moving the primary to close its own listeners")
-		r.gate.BeginHandoff(true)
-		_, err := r.runSwitchover(ctx, false)
-		r.gate.EndHandoff(err == nil)
-		if err != nil {
-			return err
-		}
-		return r.awaitPrivateStandby(ctx)
-	})
+	b.logger.Info("moving the primary to close its own listeners")
+	if _, _, err := b.runReportedSwitchover(ctx, false); err != nil {
+		return err
+	}
+	return b.awaitPrivateStandby(ctx)
 }
 
 func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) error {
@@ -124,38 +96,9 @@ func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) e
 
 func (r *replica) awaitPrivateStandby(ctx context.Context) error {
 	return clock.WaitUntil(ctx, startingPollInterval, func() error {
-		if isPrivate, report := r.hasPrivateServer(), r.supervisor.getReport(); !isPrivate || !report.isStreaming || !r.getNodeStatus().Ready {
+		if isPrivate, report := r.binding.isPrivate(), r.supervisor.getReport(); !isPrivate || !report.isStreaming || !r.getNodeStatus().Ready {
 			return fmt.Errorf("the standby has not returned from its restart: %s", report.blocker)
 		}
 		return nil
 	})
-}
-
-func (r *replica) buildRedisHooks(startBarrier barrierStarter) *redis.DirectHooks {
-	return &redis.DirectHooks{
-		IsStreaming: func() bool { return r.supervisor.getReport().isStreaming },
-		AwaitBarrier: func(ctx context.Context) error {
-			if !r.supervisor.isLeading() {
-				return lease.ErrNotPrimary
-			}
-			return lease.AwaitBarrier(ctx, startBarrier)
-		},
-	}
-}
-
-// closeRedisListeners also ends the direct connections that the server has accepted itself.
-func (r *replica) closeRedisListeners(ctx context.Context, server *redis.Engine) error {
-	if server.IsPrivate() {
-		return nil
-	}
-	if err := server.CloseOwnListeners(ctx); err != nil || !server.IsPrivate() {
-		return err
-	}
-	connections, err := server.ListConnections(ctx)
-	for _, connection := range connections {
-		if !r.supervisor.directClients.IsGateAddress(connection.Address) {
-			err = errors.Join(err, server.TerminateConnection(ctx, connection))
-		}
-	}
-	return err
 }

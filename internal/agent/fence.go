@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"siteshift.example/siteshift/internal/agent/fence"
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -20,7 +19,7 @@ func (a *agent) buildFenceOrder() (order fence.Order) {
 		s.mutex.Lock()
 		goal := s.goal
 		s.mutex.Unlock()
-		if r.config.Kind != domain.KindPostgres || r.hasPrivateServer() || goal.Mode != ownership.ModeLead && goal.Mode != ownership.ModeSeal {
+		if !r.binding.needsWatchdog() || goal.Mode != ownership.ModeLead && goal.Mode != ownership.ModeSeal {
 			continue
 		}
 		if id := s.process.GetID(); id.PID != 0 {

@@ -33,7 +33,7 @@ var errNotStandby = errors.New("the server runs as a primary, expected a standby
 func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previousMode ownership.Mode) error {
 	// Streams outlive the steps of a handoff that keep the server running, and nothing else.
 	keepsStreams := goal.Mode == ownership.ModeSeal || previousMode == ownership.ModeFollow && goal.Mode != ownership.ModeFreeze ||
-		goal.Mode == ownership.ModeLead && (previousMode == ownership.ModeAttach || previousMode == ownership.ModeSeal && s.traits.HasOrderedLog)
+		goal.Mode == ownership.ModeLead && (previousMode == ownership.ModeAttach || previousMode == ownership.ModeSeal && s.traits.HasOrderedLog())
 	if !keepsStreams {
 		s.downstreams.Reset()
 	}
@@ -99,7 +99,7 @@ func (s *supervisor) reportMeasurement(ctx context.Context, goal ownership.Goal,
 			report.blocker = "its data counts as lost: " + defect.Error()
 		}
 		// The log may hold what the replay has not reached, or not reported, when the upstream fails.
-		hasReceivedTarget := s.traits.HasOrderedLog && report.catchUpTarget != domain.Position{} && position.Compare(report.catchUpTarget) >= 0
+		hasReceivedTarget := s.traits.HasOrderedLog() && report.catchUpTarget != domain.Position{} && position.Compare(report.catchUpTarget) >= 0
 		report.CaughtUp = canVote && (report.CaughtUp || hasReceivedTarget || goal.Mode == ownership.ModeLead || goal.Mode == ownership.ModeAttach)
 	})
 	return nil
@@ -213,13 +213,13 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 				return
 			}
 			report.ReachedGoalID, report.Position, report.MajorityLSN = goal.ID, progress.Position, progress.MajorityLSN
-			hasCaughtUp := progress.IsSynchronized || s.traits.HasOrderedLog && progress.Position.Compare(report.streamTarget) >= 0
+			hasCaughtUp := progress.IsSynchronized || s.traits.HasOrderedLog() && progress.Position.Compare(report.streamTarget) >= 0
 			if report.streamTarget != (domain.Position{}) && hasCaughtUp {
 				if !report.isStreaming && report.Restart == ownership.RestartRunning {
 					report.Restart = ""
 				}
 				report.CaughtUp, report.isStreaming, report.blocker, report.Rebuild = true, true, "", ownership.Rebuild{}
-				report.CaughtUpLocally = !s.isCache && !upstream{supervisor: s, goal: goal}.IsRemote()
+				report.CaughtUpLocally = !s.traits.IsCache() && !upstream{supervisor: s, goal: goal}.IsRemote()
 			}
 			// Such a standby votes, but a handoff should go to one that can prepare the sessions.
 			if progress.RefusesConnections {

@@ -27,7 +27,7 @@ func (primaryEngine) ReadProgress(context.Context) (engine.Progress, error) {
 
 func TestAFollowerThatAnswersAsAPrimaryIsRestartedUnlessItAwaitsItsDemotion(t *testing.T) {
 	directory := t.TempDir()
-	s := &supervisor{engine: primaryEngine{}, isCache: true, logger: slog.New(slog.DiscardHandler), onChange: func() {}, cancelGoal: func() {}}
+	s := &supervisor{engine: primaryEngine{}, logger: slog.New(slog.DiscardHandler), onChange: func() {}, cancelGoal: func() {}}
 	s.process = engine.NewProcess(directory, filepath.Join(directory, "server.log"), func() {})
 	s.process.SetOwned(true)
 	require.NoError(t, s.process.Start("sleep", []string{"60"}))
@@ -106,7 +106,7 @@ func TestAStandbyVotesOnceItsIntactLogHasWhatItsUpstreamHadEvenIfItsReplayLags(t
 		{position: domain.Position{Timeline: 2, LSN: 100}}: false,
 		{position: target, defect: errors.New("damaged")}:  false,
 	} {
-		s := &supervisor{engine: server, traits: engine.Traits{HasOrderedLog: true}, onChange: func() {}, cancelSealWatch: func() {}}
+		s := &supervisor{engine: server, onChange: func() {}, cancelSealWatch: func() {}}
 		upstream{supervisor: s}.ReportStreaming(target)
 		require.NoError(t, s.pursueGoal(t.Context(), ownership.Goal{Mode: ownership.ModeFreeze}, ownership.ModeFollow))
 		require.Equal(t, expected, s.getReport().CaughtUp)

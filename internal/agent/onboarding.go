@@ -12,7 +12,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -73,11 +72,8 @@ func (r *replica) monitorClients(ctx context.Context) {
 	var task sync.WaitGroup
 	defer task.Wait()
 	task.Go(func() { r.learnDirectAccess(ctx) })
-	if server, isPostgres := r.supervisor.engine.(*postgres.Engine); isPostgres {
-		task.Go(func() { server.Access.WatchRules(ctx) })
-	}
 	var lastFailure string
-	for r.refreshListeners(); clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil; r.refreshListeners() {
+	for r.binding.refreshListeners(); clock.Sleep(ctx, clock.UntilTick(clientSampleInterval)) == nil; r.binding.refreshListeners() {
 		status, isAdopting := r.getNodeStatus(), r.management.Get().Adoption.Primary != ""
 		r.observeLease(status, isAdopting)
 		if !status.Ready && !isAdopting {
@@ -91,7 +87,7 @@ func (r *replica) monitorClients(ctx context.Context) {
 }
 
 func (r *replica) observeLease(status ownership.Status, isAdopting bool) {
-	if record := status.Record; status.Leased || isAdopting || r.hasPrivateServer() ||
+	if record := status.Record; status.Leased || isAdopting || r.binding.isPrivate() ||
 		record.Detached || record.Role != ownership.RoleOwner || record.Primary != r.agent.config.Name {
 		r.unleasedSampleCount.Store(0)
 	} else if r.unleasedSampleCount.Add(1) == maxUnleasedSampleCount {
@@ -160,7 +156,7 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 	s.directClients.SetClosed(isClosed)
 	err := s.engine.EnforceSettings(ctx, isClosed)
 	s.sampleMutex.Unlock()
-	return errors.Join(err, r.updateSubscriptions(ctx), s.sampleClients(ctx))
+	return errors.Join(err, r.binding.updateSubscriptions(ctx), s.sampleClients(ctx))
 }
 
 func (a *agent) onboardReplica(ctx context.Context, request *api.OnboardRequest) (*api.OnboardResult, error) {

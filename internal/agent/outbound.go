@@ -135,7 +135,7 @@ func (s *supervisor) getReplicationStatus() *api.ReplicationStatus {
 	timeline, asOf, o := s.getReport().Position.Timeline, time.Now(), &s.outbound
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if remote := o.remoteStatus.Position; !s.traits.HasOrderedLog {
+	if remote := o.remoteStatus.Position; !s.traits.HasOrderedLog() {
 		asOf, isStreaming = asOf.Add(-statusPositionAge), s.downstreams.HasRemoteStream() && remote.Timeline == timeline
 		if remote.Timeline == timeline {
 			replayedLSN = remote.LSN

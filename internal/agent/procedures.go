@@ -9,7 +9,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/peers"
-	"siteshift.example/siteshift/internal/agent/postgres/maintenance"
 	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -37,7 +36,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)
 	rpc.ReadRedisVersions.Register(mux, a.readRedisVersions)
 	relayUpdateRecordProcedure.Register(mux, a.relayUpdateRecord)
-	maintenance.Service{FindMaintainer: a.findMaintainer}.RegisterProcedures(mux)
+	a.registerPostgresProcedures(mux)
 	monitoring.RegisterEndpoints(mux, a)
 	return mux
 }

@@ -14,8 +14,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/lease"
-	"siteshift.example/siteshift/internal/agent/redis"
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -30,6 +28,7 @@ type replica struct {
 	gate       *gate.Gate
 	readOnly   readOnlyServer
 	supervisor *supervisor
+	binding    engineBinding
 	lease      lease.Holder
 	config     inventory.Resource
 	placement  inventory.Replica
@@ -63,15 +62,12 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		Agent: a.config.Name, Site: a.config.Site, RemoteSite: inv.GetOtherSite(a.config.Site),
 		IsSourceSite: a.config.Site == inv.SourceSite, Seed: rand.Uint64(), StartTime: time.Now(), NoticeTimeout: gatewire.NoticeTimeout,
 	}
-	config.IsRankedByMarker, config.FirstAgent = resource.IsRedisWithData(), inv.ListReplicaAgents(resource, config.Site)[0].Name
-	config.HasWAL, config.IsReadReplica = resource.Kind == domain.KindPostgres, resource.HasReadReplica(a.config.Name)
-	if config.IsRankedByMarker {
-		config.GetDurableRank = redis.GetDurableRank
-	}
+	config.Capabilities, config.FirstAgent = resource.GetCapabilities(), inv.ListReplicaAgents(resource, config.Site)[0].Name
+	config.IsReadReplica = resource.HasReadReplica(a.config.Name)
 	config.LocalPeers, config.RemotePeers = listPeers(inv, resource, a.config)
 	r := &replica{
 		agent: a, resource: resource.Name, logger: slog.With("resource", resource.Name),
-		wake: make(chan struct{}, 1), node: ownership.NewNode(config, clock.ReadBootTime()), cancelDrain: func() {},
+		wake: make(chan struct{}, 1), cancelDrain: func() {},
 		config: resource, placement: placement, nodeConfig: config,
 	}
 	r.membership.setResource(resource)
@@ -84,12 +80,11 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		LocalPeers: listStandbyNames(resource, config.LocalPeers), Management: r.management, IsLeaving: r.isLeaving.Load,
 	}
 	engineConfig.Budget = a.budget
-	r.supervisor, err = newSupervisor(a, engineConfig, r.logger, r.requestStep)
-	if err != nil {
+	r.supervisor = newSupervisor(a, &engineConfig, r.logger, r.requestStep)
+	r.lease.GetMajorityLSN = r.supervisor.downstreams.GetMajorityLSN
+	if err := r.bindEngine(engineConfig); err != nil {
 		return nil, err
 	}
-	r.lease.GetMajorityLSN = r.supervisor.downstreams.GetMajorityLSN
-	r.createGateAndMaintainer()
 	return r, nil
 }
 
@@ -186,7 +181,7 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 	r.openRouteFile(ctx, &tasks)
 	tasks.Go(func() { r.supervisor.run(ctx) })
 	tasks.Go(func() { r.monitorClients(ctx) })
-	tasks.Go(func() { r.yieldDamagedPrimary(ctx) })
+	tasks.Go(func() { r.binding.watchServer(ctx) })
 	tasks.Go(func() { r.readOnly.trackLag(ctx) })
 	defer r.readOnly.stopServing(ctx)
 	ticker := time.NewTicker(ownership.TickInterval)

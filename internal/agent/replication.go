@@ -57,7 +57,7 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 			return nil, engine.Description{}, fmt.Errorf("upstream %s refused: %s", upstreamName, reply.Error)
 		}
 		if upstream.Site != a.config.Site && hello.CopyPart == "" && !hello.IsProbe && !hello.IsVerification {
-			if a.findResource(hello.Resource).Kind == domain.KindRedis {
+			if a.findResource(hello.Resource).Kind.GetDescriptor().NeedsStreamTimeout {
 				// After a failure the kernel's longer timeout applies.
 				_ = connection.(*link.Connection).SetDeliveryTimeout(redisStreamTimeout)
 			}

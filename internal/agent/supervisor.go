@@ -26,8 +26,7 @@ const (
 type supervisor struct {
 	agent         *agent
 	resource      string
-	traits        engine.Traits
-	isCache       bool
+	traits        serverTraits
 	logger        *slog.Logger
 	engine        engine.Engine
 	process       *engine.Process
@@ -58,6 +57,11 @@ type supervisor struct {
 	report        serverReport
 }
 
+type serverTraits struct {
+	domain.Capabilities
+	engine.Traits
+}
+
 type serverReport struct {
 	ownership.ReplicaState
 	// streamTarget is the upstream's position at the start of the current stream.
@@ -71,9 +75,10 @@ type serverReport struct {
 	keyCount      uint64
 }
 
-func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange func()) (s *supervisor, err error) {
-	s = &supervisor{
-		agent: a, resource: config.Resource.Name, isCache: config.Resource.Cache, logger: logger, onChange: onChange,
+// newSupervisor completes config, with which the caller must create the engine.
+func newSupervisor(a *agent, config *engine.Config, logger *slog.Logger, onChange func()) *supervisor {
+	s := &supervisor{
+		agent: a, resource: config.Resource.Name, logger: logger, onChange: onChange,
 		goalChanged: make(chan struct{}, 1), trackingChanged: make(chan struct{}, 1), cancelGoal: func() {}, cancelSealWatch: func() {},
 		peerTailsChanged: make(chan struct{}, 1),
 	}
@@ -83,12 +88,7 @@ func newSupervisor(a *agent, config engine.Config, logger *slog.Logger, onChange
 	config.Process, config.Downstreams = s.process, &s.downstreams
 	s.directClients.SetAllowed(config.Resource.AllowedDirectClients)
 	s.management = config.Management
-	s.engine, err = newEngine(config)
-	if err != nil {
-		return nil, err
-	}
-	s.traits = s.engine.GetTraits()
-	return s, nil
+	return s
 }
 
 func (s *supervisor) getReport() serverReport {
@@ -96,7 +96,7 @@ func (s *supervisor) getReport() serverReport {
 	defer s.mutex.Unlock()
 	report := s.report
 	// A cache is emptied by an election, so none of its replicas can be behind.
-	report.CaughtUp = report.CaughtUp || s.isCache
+	report.CaughtUp = report.CaughtUp || s.traits.IsCache()
 	if report.isStreaming && s.tunnelPolicy.IsStalled {
 		report.isStreaming, report.blocker = false, "its replay has not advanced from "+report.Position.String()+" for over "+ownership.ReplayStallTimeout.String()
 	}
@@ -214,4 +214,12 @@ func (s *supervisor) run(ctx context.Context) {
 // getSavedPosition returns the end of the part of a primary's log that is on a majority.
 func (s *supervisor) getSavedPosition() domain.Position {
 	return domain.Position{Timeline: s.getReport().Position.Timeline, LSN: s.downstreams.GetMajorityLSN()}
+}
+
+// isLeading reports whether the server's epoch marker is saved, and no seal has begun since. A sealed
+// primary can still have its lease while the other site writes.
+func (s *supervisor) isLeading() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.goal.Mode == ownership.ModeLead && s.report.ReachedGoalID == s.goal.ID
 }

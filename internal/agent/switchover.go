@@ -35,9 +35,7 @@ func (a *agent) movePrimaries(ctx context.Context, request *api.EvacuateRequest)
 			primary.Sessions, err = r.inspectSwitchover(ctx, request.TerminateSessions)
 		} else if !result.HasProblem() {
 			err = a.changeReplica(ctx, r.resource, func(ctx context.Context, r *replica) (err error) {
-				r.gate.BeginHandoff(!request.TerminateSessions)
-				primary.Successor, err = r.runSwitchover(ctx, request.TerminateSessions)
-				primary.Sessions = r.gate.EndHandoff(err == nil)
+				primary.Successor, primary.Sessions, err = r.runReportedSwitchover(ctx, request.TerminateSessions)
 				return err
 			})
 		}
@@ -68,6 +66,22 @@ func (r *replica) inspectSwitchover(ctx context.Context, terminatesSessions bool
 		return result.Sessions, errors.New("a session would not let the primary drain; end it, or add --terminate-sessions")
 	}
 	return result.Sessions, nil
+}
+
+// runReportedSwitchover is runSwitchover, and also returns the sessions that it has affected. It must run in changeReplica.
+func (r *replica) runReportedSwitchover(ctx context.Context, terminatesSessions bool) (successor string, sessions []domain.SessionReport, err error) {
+	r.gate.BeginHandoff(!terminatesSessions)
+	successor, err = r.runSwitchover(ctx, terminatesSessions)
+	return successor, r.gate.EndHandoff(err == nil), err
+}
+
+// movePrimary passes the primary to a standby of this site without an operator. It closes a session that does not drain.
+func (r *replica) movePrimary(ctx context.Context, cause string) error {
+	r.logger.Warn("moving the primary", "cause", cause)
+	return r.agent.changeReplica(ctx, r.resource, func(ctx context.Context, r *replica) error {
+		_, _, err := r.runReportedSwitchover(ctx, true)
+		return err
+	})
 }
 
 // runSwitchover passes the primary to a standby of this site, and returns the agent of that standby.

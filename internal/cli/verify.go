@@ -16,7 +16,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
-	"siteshift.example/siteshift/internal/domain"
 )
 
 func newVerifyCommand(output *printer) *cobra.Command {
@@ -26,10 +25,10 @@ func newVerifyCommand(output *printer) *cobra.Command {
 		Use:   "verify [RESOURCE... | --batch BATCH | --all]",
 		Short: "Compare each PostgreSQL's data at both sites in one snapshot, while writes continue",
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
-			if err := checkPostgresResources(ctx, controls, arguments); err != nil {
+			if err := checkVerifiable(ctx, controls, arguments); err != nil {
 				return nil, err
 			}
-			names, err := selection.listNames(ctx, controls, arguments, isPostgresResource)
+			names, err := selection.listNames(ctx, controls, arguments, isVerifiable)
 			if err != nil {
 				return nil, err
 			}
@@ -53,17 +52,17 @@ func newVerifyCommand(output *printer) *cobra.Command {
 	return command
 }
 
-func isPostgresResource(resource api.ResourceStatus) bool {
-	return resource.Kind == domain.KindPostgres
+func isVerifiable(resource api.ResourceStatus) bool {
+	return resource.Kind.GetDescriptor().CanVerify
 }
 
-func checkPostgresResources(ctx context.Context, controls *client.Client, names []string) error {
+func checkVerifiable(ctx context.Context, controls *client.Client, names []string) error {
 	status, err := controls.QueryStatus(ctx, api.GetStatusRequest{})
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool { return resource.Name == name && isPostgresResource(resource) }) {
+		if !slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool { return resource.Name == name && isVerifiable(resource) }) {
 			return fmt.Errorf("%q is not a PostgreSQL resource", name)
 		}
 	}

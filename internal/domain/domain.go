@@ -34,7 +34,7 @@ func ParseLSN(text string) (LSN, error) {
 // the primary that wrote it.
 type Timeline uint64
 
-// Position is the end of a replica's log.
+// Position is the end of a replica's log. Package agent/engine states what an engine must guarantee of its positions.
 type Position struct {
 	Timeline Timeline `json:"timeline"`
 	LSN      LSN      `json:"lsn"`
@@ -54,15 +54,6 @@ func (p Position) String() string { return fmt.Sprintf("%s on timeline %d", p.LS
 
 // Weight is the percentage of sessions that a batch serves at the target site, from 0 to 100.
 type Weight int
-
-// ResourceKind names the server that stores a resource.
-type ResourceKind string
-
-// The resource kinds.
-const (
-	KindPostgres ResourceKind = "postgres"
-	KindRedis    ResourceKind = "redis"
-)
 
 // Route names the agent whose gate serves a resource in one epoch. Agent is empty while the site
 // elects a primary.

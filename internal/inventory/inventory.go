@@ -213,8 +213,8 @@ type DirectClient struct {
 	Application string `yaml:"application,omitempty"`
 }
 
-// IsRedisWithData reports whether the resource is a Redis that is not a cache.
-func (r Resource) IsRedisWithData() bool { return r.Kind == domain.KindRedis && !r.Cache }
+// GetCapabilities returns those of the resource's servers.
+func (r Resource) GetCapabilities() domain.Capabilities { return r.Kind.GetCapabilities(r.Cache) }
 
 // Replica is one server process of a resource.
 type Replica struct {

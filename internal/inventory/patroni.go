@@ -6,8 +6,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-
-	"siteshift.example/siteshift/internal/domain"
 )
 
 // PatroniAPI makes the agents of a PostgreSQL answer the health checks of Patroni's REST API.
@@ -39,7 +37,7 @@ func (p *PatroniAPI) resolvePaths(directory string) *PatroniAPI {
 
 func (v *validator) checkPatroni(field string, resource Resource) {
 	v.checkPatroniAPI(field+".patroni_api", resource)
-	if command := resource.PatroniStartCommand; len(command) > 0 && (command[0] == "" || resource.Kind != domain.KindPostgres) {
+	if command := resource.PatroniStartCommand; len(command) > 0 && (command[0] == "" || !resource.Kind.GetDescriptor().HasPatroni) {
 		v.addProblem(field+".patroni_start_command", "is %q, expected a program and its arguments, and only for PostgreSQL", command)
 	}
 }
@@ -50,8 +48,8 @@ func (v *validator) checkPatroniAPI(field string, resource Resource) {
 		return
 	}
 	switch address := config.GetAddress(Replica{}); {
-	case resource.Kind != domain.KindPostgres:
-		v.addProblem(field, "applies only to PostgreSQL, but %q is a Redis", resource.Name)
+	case !resource.Kind.GetDescriptor().HasPatroni:
+		v.addProblem(field, "applies only to PostgreSQL, but %q is a %s", resource.Name, resource.Kind.GetDescriptor().Name)
 	case config.Port < 1 || config.Port > 65535:
 		v.addProblem(field+".port", "is %d, expected 1 to 65535", config.Port)
 	case v.checkValue(field+".host", config.Host, isWildcard(address) || isLoopback(address), "a wildcard or loopback address"):

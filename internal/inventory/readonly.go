@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 )
 
@@ -30,8 +29,8 @@ func (p Proxy) GetReadOnlyAddress(resource Resource) string {
 func (r Resource) GetMaxReadLag() time.Duration { return cmp.Or(r.MaxReadLag, defaultMaxReadLag) }
 
 func (v *validator) checkReadOnlyResource(field string, resource Resource) {
-	address := resource.ReadOnlyAddress
-	if address != "" && v.checkValue(field+".read_only_address", address, resource.Kind == domain.KindPostgres, "none for a Redis") {
+	address, kind := resource.ReadOnlyAddress, resource.Kind.GetDescriptor()
+	if address != "" && v.checkValue(field+".read_only_address", address, kind.HasReadOnlyAccess, "none for a "+kind.Name) {
 		v.checkProxyAddress(field+".read_only_address", address)
 	}
 	v.checkValue(field+".max_read_lag", resource.MaxReadLag.String(), resource.GetMaxReadLag() >= minMaxReadLag, fmt.Sprint("at least ", minMaxReadLag))
@@ -39,7 +38,7 @@ func (v *validator) checkReadOnlyResource(field string, resource Resource) {
 
 func (v *validator) checkReadOnlyAddresses(field string, proxy Proxy) {
 	for _, name := range slices.Sorted(maps.Keys(proxy.ReadOnlyAddresses)) {
-		if resource, _ := v.inv.findResourceByName(name); resource.Kind != domain.KindPostgres {
+		if resource, _ := v.inv.findResourceByName(name); !resource.Kind.GetDescriptor().HasReadOnlyAccess {
 			v.addProblem(field, "names %q, which is not a PostgreSQL in resources", name)
 		}
 		v.checkListenAddress(field+"."+name, proxy.ReadOnlyAddresses[name], proxy.Name, proxy.Site)
@@ -63,8 +62,8 @@ func (r Resource) IsServerAgent(subject identity.Subject) bool {
 func (r Resource) ListServers() []Replica { return slices.Concat(r.Replicas, r.ReadReplicas) }
 
 func (v *validator) checkReadReplicas(listField string, resource Resource) {
-	if len(resource.ReadReplicas) > 0 && resource.Kind != domain.KindPostgres {
-		v.addProblem(listField, "applies only to PostgreSQL, but %q is a Redis", resource.Name)
+	if len(resource.ReadReplicas) > 0 && !resource.Kind.GetDescriptor().HasReadOnlyAccess {
+		v.addProblem(listField, "applies only to PostgreSQL, but %q is a %s", resource.Name, resource.Kind.GetDescriptor().Name)
 	}
 	v.checkServers(listField, resource, resource.ReadReplicas)
 	for index, replica := range resource.ReadReplicas {

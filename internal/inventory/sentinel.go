@@ -3,8 +3,6 @@ package inventory
 import (
 	"strings"
 	"unicode"
-
-	"siteshift.example/siteshift/internal/domain"
 )
 
 // GetSentinelTLS returns the client_tls of the first resource with a sentinel_name, which the Sentinel listeners use too.
@@ -20,7 +18,7 @@ func (inv *Inventory) GetSentinelTLS() *ClientTLS {
 func (v *validator) checkSentinelName(field string, resource Resource) {
 	switch name := resource.SentinelName; {
 	case name == "":
-	case resource.Kind != domain.KindRedis || strings.ContainsFunc(name, unicode.IsSpace):
+	case !resource.Kind.GetDescriptor().HasSentinel || strings.ContainsFunc(name, unicode.IsSpace):
 		v.addProblem(field, "is %q, expected a name without spaces, and only for a Redis", name)
 	case (resource.ClientTLS == nil) != (v.inv.GetSentinelTLS() == nil):
 		v.addProblem(field, "needs client_tls on all resources with a sentinel_name or on none, since they share a listener")

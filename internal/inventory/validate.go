@@ -128,12 +128,12 @@ func (v *validator) checkResources() {
 			}
 		}
 		switch {
-		case resource.Kind != domain.KindPostgres && resource.Kind != domain.KindRedis:
-			v.addProblem(field+".kind", "is %q, expected %q or %q", resource.Kind, domain.KindPostgres, domain.KindRedis)
+		case !slices.Contains(domain.ListKinds(), resource.Kind):
+			v.addProblem(field+".kind", "is %q, expected %s", resource.Kind, strings.ReplaceAll(strings.Trim(fmt.Sprintf("%q", domain.ListKinds()), "[]"), " ", " or "))
 		case resource.RefillRate < 0 || resource.RefillRate > 0 && !resource.Cache:
 			v.addProblem(field+".refill_rate", "is %d, expected a positive number, and only for a cache", resource.RefillRate)
-		case resource.Kind == domain.KindPostgres && resource.Cache:
-			v.addProblem(field+".cache", "applies only to a Redis, but %q is a PostgreSQL instance", resource.Name)
+		case resource.Cache && !resource.Kind.GetDescriptor().CanBeCache:
+			v.addProblem(field+".cache", "applies only to a Redis, but %q is a %s instance", resource.Name, resource.Kind.GetDescriptor().Name)
 		}
 		for _, name := range slices.Sorted(maps.Keys(resource.Settings)) {
 			v.checkIdentifier(field+".settings", name)
@@ -173,7 +173,7 @@ func (v *validator) checkServers(listField string, resource Resource, replicas [
 		if v.checkDirectory(field+".data_directory", replica.DataDirectory) {
 			v.checkUnique(field+".data_directory", "directories of "+replica.Agent, filepath.Clean(replica.DataDirectory))
 		}
-		if agent, _ := v.inv.FindAgent(replica.Agent); resource.Kind == domain.KindPostgres && filepath.IsAbs(replica.DataDirectory) {
+		if agent, _ := v.inv.FindAgent(replica.Agent); resource.Kind.GetDescriptor().ReplacesDataDirectory && filepath.IsAbs(replica.DataDirectory) {
 			sockets := filepath.Join(cmp.Or(agent.SocketDirectory, agent.StateDirectory), resource.Name)
 			v.checkValue(field+".data_directory", replica.DataDirectory, !isNested(replica.DataDirectory, sockets+"/socket"),
 				"a directory that does not contain the agent's sockets, which are in "+sockets)
@@ -181,7 +181,7 @@ func (v *validator) checkServers(listField string, resource Resource, replicas [
 		// A copy empties these directories.
 		for _, directory := range [][2]string{{".wal_directory", replica.WALDirectory}, {".tablespace_directory", replica.TablespaceDirectory}} {
 			key, path := field+directory[0], directory[1]
-			if path != "" && v.checkDirectory(key, path) && v.checkValue(key, path, resource.Kind == domain.KindPostgres, "none for a Redis") {
+			if path != "" && v.checkDirectory(key, path) && v.checkValue(key, path, resource.Kind.GetDescriptor().HasLogDirectory, "none for a "+resource.Kind.GetDescriptor().Name) {
 				v.checkUnique(key, "directories of "+replica.Agent, filepath.Clean(path))
 				v.checkValue(key, path, !isNested(path, replica.DataDirectory) && !isNested(replica.DataDirectory, path),
 					"a directory that neither contains data_directory nor lies in it")

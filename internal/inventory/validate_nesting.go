@@ -3,8 +3,6 @@ package inventory
 import (
 	"fmt"
 	"path/filepath"
-
-	"siteshift.example/siteshift/internal/domain"
 )
 
 // checkNestedDirectories rejects a replica inside the data directory of a PostgreSQL, whose copies and rewinds would move it.
@@ -13,7 +11,7 @@ func (v *validator) checkNestedDirectories() {
 	owners := map[location]string{}
 	for _, resource := range v.inv.Resources {
 		for _, server := range resource.ListServers() {
-			if resource.Kind == domain.KindPostgres {
+			if resource.Kind.GetDescriptor().ReplacesDataDirectory {
 				owners[location{server.Agent, filepath.Clean(server.DataDirectory)}] = resource.Name
 			}
 		}

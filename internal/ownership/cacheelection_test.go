@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 func TestTheCacheReplicaWithTheLatestConfigurationWins(t *testing.T) {
 	for _, latest := range []string{"b", "c"} {
-		node := NewNode(Config{Agent: "a", LocalPeers: []string{"b", "c"}}, 0)
+		node := NewNode(Config{Capabilities: domain.KindRedis.GetCapabilities(true), Agent: "a", LocalPeers: []string{"b", "c"}}, 0)
 		node.record.Epoch = 5
 		for _, agent := range node.config.LocalPeers {
 			status := Status{Agent: agent}

@@ -92,7 +92,7 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 // hasMinPosition reports whether a promised log holds what the site accepted in the last handoff. The
 // promise of a cache carries no position, and a rank by marker is not comparable with one.
 func (n *Node) hasMinPosition(position domain.Position) bool {
-	return position == domain.Position{} || n.config.IsRankedByMarker || position.Compare(n.record.MinPosition) >= 0
+	return position == domain.Position{} || n.config.Ranking == domain.RankByMarker || position.Compare(n.record.MinPosition) >= 0
 }
 
 func (n *Node) listMissingAgents(present []Status) []string {

@@ -8,7 +8,7 @@ const FirstEpoch = firstEpoch
 // opensEmpty reports whether promises are those of a new Redis that holds data. It has confirmed nothing
 // yet, so this is the only election that an empty replica may win.
 func (n *Node) opensEmpty(promises []Status) bool {
-	return n.config.IsRankedByMarker && n.record.Epoch == max(firstEpoch, n.record.ReadoptionEpoch) && n.record.LastPrimary == "" &&
+	return n.config.StartsEmpty && n.record.Epoch == max(firstEpoch, n.record.ReadoptionEpoch) && n.record.LastPrimary == "" &&
 		len(promises) == n.getReplicaCount() && !slices.ContainsFunc(promises, func(status Status) bool { return !status.Promise.Empty })
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 func TestEmptyRedisOpensOnlyInItsFirstElection(t *testing.T) {
@@ -19,7 +21,7 @@ func TestEmptyRedisOpensOnlyInItsFirstElection(t *testing.T) {
 		"snapshot":         {Record{Epoch: firstEpoch}, []Status{empty, filled, empty}, false},
 		"three lost disks": {Record{Epoch: firstEpoch + 1, LastPrimary: "a"}, []Status{empty, empty, empty}, false},
 	} {
-		node := NewNode(Config{Agent: "b", LocalPeers: []string{"a", "c"}, IsRankedByMarker: true}, 0)
+		node := NewNode(Config{Agent: "b", LocalPeers: []string{"a", "c"}, Capabilities: domain.KindRedis.GetCapabilities(false)}, 0)
 		node.record = test.record
 		require.Equal(t, test.expected, node.opensEmpty(test.promises), name)
 	}

@@ -107,7 +107,7 @@ func (n *Node) collectMessages() []Message {
 		recipients = append(recipients, n.lease.grantee)
 	}
 	n.lease.grantUnsent = false
-	isRemoteSender := isUrgent || n.record.Primary == n.config.Agent || n.holdsData() && n.record.IsElecting() || n.isRemoteElecting()
+	isRemoteSender := isUrgent || n.record.Primary == n.config.Agent || !n.config.IsCache() && n.record.IsElecting() || n.isRemoteElecting()
 	if isRemoteSender && n.gossip.remote.markIfDue(status.Announcement, n.now, remoteInterval) {
 		recipients = append(recipients, n.config.RemotePeers...)
 	}
@@ -127,4 +127,4 @@ func (n *Node) isRemoteWaiting() bool {
 		})
 }
 
-func (n *Node) isRemoteElecting() bool { return n.holdsData() && n.remoteRecord.IsElecting() }
+func (n *Node) isRemoteElecting() bool { return !n.config.IsCache() && n.remoteRecord.IsElecting() }

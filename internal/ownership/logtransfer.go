@@ -19,7 +19,7 @@ func (n *Node) chooseElectionGoal() Goal {
 	for _, agent := range n.config.LocalPeers {
 		promise := n.peers[agent].Promise
 		position := cmp.Or(promise.UnopenedStart, promise.Position)
-		if n.config.HasWAL && promise.Epoch == n.record.Epoch && promise.FailedPromotionCount >= maxFailedPromotionCount && position.Compare(source.position) > 0 {
+		if n.config.CanFetchLog && promise.Epoch == n.record.Epoch && promise.FailedPromotionCount >= maxFailedPromotionCount && position.Compare(source.position) > 0 {
 			*source = logSource{agent: agent, position: position}
 		}
 	}

@@ -101,10 +101,13 @@ func (m *machine) startAgent() {
 	config.NoticeTimeout, config.FirstAgent = m.noticeTimeout, m.firstAgent
 	config.LocalPeers, config.RemotePeers = m.listPeers()
 	config.RemoteSite = m.findMachine(config.RemotePeers[0]).site
-	config.Adoption, config.HasWAL = m.adoption, !m.isCache
+	config.Adoption, config.Capabilities = m.adoption, domain.KindPostgres.GetCapabilities(false)
+	if m.isCache {
+		config.Capabilities = domain.KindRedis.GetCapabilities(true)
+	}
 	config.IsFinalized, config.IsReadReplica = m.isFinalized, slices.Contains(m.readReplicas, m)
 	if m.isRedis {
-		config.HasWAL, config.IsRankedByMarker, config.GetDurableRank = false, true, redis.GetDurableRank
+		config.Capabilities, config.GetDurableRank = domain.KindRedis.GetCapabilities(false), redis.GetDurableRank
 	}
 	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
 	m.node.ObserveStoredRoute(m.lastRoute)

@@ -38,7 +38,7 @@ func TestTheSimulationFailsWithoutEachSafetyRule(t *testing.T) {
 			"DefectiveDisk", "promises.go", "len(systemCounts) > 1 &&", "false &&",
 		},
 		"a timeline above every epoch does not vote": {
-			"NoEpochHasReached", "promises.go", "n.config.HasWAL &&", "false &&",
+			"NoEpochHasReached", "promises.go", "n.config.HasOrderedLog() &&", "false &&",
 		},
 		"no majority position outlives its timeline": {
 			"AbandonedFragment", "../agent/engine/downstreams.go", "d.timeline != 0 && timeline > d.timeline", "false",

@@ -18,6 +18,7 @@ const (
 
 // Config identifies a node and its peers, which are the agents with a replica of the same resource.
 type Config struct {
+	domain.Capabilities
 	Agent            string
 	Site, RemoteSite domain.Site
 	// IsSourceSite breaks the tie when neither site has a record or any data.
@@ -25,13 +26,8 @@ type Config struct {
 	// IsFinalized is set if an earlier run of the agent has seen TunnelPolicy.IsFinalized. A site that
 	// loses its store then recovers without the other site.
 	IsFinalized bool
-	// IsRankedByMarker marks a Redis that holds data. It starts empty, and its promises are not positions of its stream.
-	IsRankedByMarker bool
 	// GetDurableRank, if set, returns the part of a promised position that a restart of the server keeps.
 	GetDurableRank func(domain.Position) domain.Position
-	// HasWAL marks replicas that acknowledge a log before they replay it, and whose replay positions are
-	// ordered across timelines.
-	HasWAL bool
 	// IsReadReplica marks a replica that is no peer of the others. Its LocalPeers are all voters of its site.
 	IsReadReplica bool
 	// NoticeTimeout limits GateGoal.NoticeTimeout.
@@ -267,12 +263,12 @@ func (n *Node) GetStatus() Status {
 		Agent: n.config.Agent, Sequence: n.gossip.sequence, SentAt: n.now, Position: n.replica.Position,
 		Grant: n.lease.grant, SavedRank: n.replica.SavedRank, HostLoad: n.placement.hostLoad, Announcement: n.buildAnnouncement(),
 	}
-	if n.config.HasWAL && n.record.Primary == n.config.Agent {
+	if n.config.HasOrderedLog() && n.record.Primary == n.config.Agent {
 		status.SitePosition = n.findSitePosition()
 	}
 	if request := n.findRemoteRequest(); request != (HandoffRequest{}) {
 		status.Obstacle = n.describeSaveBlocker(request.Position)
-		if n.config.HasWAL {
+		if n.config.ReplaysLate {
 			status.StandbyLSN = n.getStandbyPosition().LSN
 		}
 	}

@@ -159,7 +159,7 @@ type ReplicaState struct {
 	CaughtUpLocally bool
 	// Disconnected is set in ModeFollow while the last attempt to connect to the upstream has failed.
 	Disconnected bool
-	// SavedRank is set in ModeFollow without Config.HasWAL. It is a position of ModeFreeze that the replica
+	// SavedRank is set in ModeFollow with domain.RankByMarker. It is a position of ModeFreeze that the replica
 	// holds, and that the owner has saved.
 	SavedRank domain.Position
 	// Damaged is set while the replica has a damaged page.

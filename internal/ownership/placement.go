@@ -85,9 +85,9 @@ func (n *Node) DescribePlacement() (placement Placement) {
 	return placement
 }
 
-// canYieldPrimary excludes Redis, whose promotion costs next to nothing, and whose new primary may need a copy.
+// canYieldPrimary excludes a server whose promotion costs next to nothing. The new primary of a Redis may also need a copy.
 func (n *Node) canYieldPrimary() bool {
-	return n.config.HasWAL && n.record.Role == RoleFollower && n.record.Reservation == EpochReservation{} && n.handoff == nil && n.findOwnerRequest() == HandoffRequest{}
+	return n.config.IsHandoffExpensive && n.record.Role == RoleFollower && n.record.Reservation == EpochReservation{} && n.handoff == nil && n.findOwnerRequest() == HandoffRequest{}
 }
 
 func (n *Node) chooseYield() *Transition {

@@ -20,7 +20,7 @@ const BacklogTimeout = StallLimit
 func (n *Node) predictStall(h *handoff) time.Duration {
 	lag := n.now - h.sampledAt
 	stall := lag + (confirmationsPerStall-1)*min(lag, maxLag) + h.taskResult.ClientDelay
-	if n.config.HasWAL {
+	if n.config.IsHandoffExpensive {
 		stall += promotionDuration
 	}
 	return stall

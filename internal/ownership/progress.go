@@ -28,7 +28,7 @@ type stallState struct {
 // can replay, so the upstream must have advanced meanwhile, or be waiting for a position in a handoff.
 func (n *Node) checkStall() {
 	position, upstream := n.replica.Position, n.peers[n.goal.Upstream]
-	isBehind := n.config.HasWAL && n.goal.Mode == ModeFollow && position != domain.Position{} && n.replica.Rebuild.Phase != RebuildRequested &&
+	isBehind := n.config.HasOrderedLog() && n.goal.Mode == ModeFollow && position != domain.Position{} && n.replica.Rebuild.Phase != RebuildRequested &&
 		n.now-upstream.receivedAt < 3*remoteHeartbeatInterval && upstream.Position.Compare(position) > 0
 	if !isBehind || position != n.stall.position {
 		n.stall = stallState{position: position, upstreamPosition: upstream.Position, startedAt: n.now}

@@ -38,7 +38,7 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 		return !isAhead(status.Promise) && (!status.Promise.Empty || status.isUnderRepair())
 	})
 	isStray := func(promise Promise) bool {
-		return n.config.HasWAL && n.record.LastPrimary != "" && len(expected) >= n.getMajorityCount() && isAhead(promise)
+		return n.config.HasOrderedLog() && n.record.LastPrimary != "" && len(expected) >= n.getMajorityCount() && isAhead(promise)
 	}
 	hasCompleteReplica := slices.ContainsFunc(given, func(status Status) bool {
 		return !status.Promise.Empty && !status.Promise.Incomplete && !isDisputed(status.Promise) && !isStray(status.Promise)

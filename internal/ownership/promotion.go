@@ -34,7 +34,7 @@ func (n *Node) trackPromotion(next Goal) {
 		if state.unopenedStarts == nil {
 			state.unopenedStarts = map[domain.Timeline]domain.Position{}
 		}
-		if n.config.HasWAL {
+		if n.config.HasOrderedLog() {
 			state.unopenedStarts[domain.Timeline(n.goal.Epoch)] = state.start
 		}
 	case next.Mode != ModeLead:

@@ -31,7 +31,7 @@ func (n *Node) getStandbyPosition() (position domain.Position) {
 // canSaveAfter reports whether this replica, if promoted at position, could save a write at once. A standby
 // acknowledges nothing on the new timeline until it has replayed all of the old one. A cache needs only a peer that grants its lease.
 func (n *Node) canSaveAfter(position domain.Position) bool {
-	return !n.replica.DiskFull && (!n.config.HasWAL && n.hasLease() || n.config.HasWAL && n.getStandbyPosition().Covers(position))
+	return !n.replica.DiskFull && (!n.config.ReplaysLate && n.hasLease() || n.config.ReplaysLate && n.getStandbyPosition().Covers(position))
 }
 
 // describeSaveBlocker tells the other site why canSaveAfter is false for a position that this replica has replayed.
@@ -41,7 +41,7 @@ func (n *Node) describeSaveBlocker(position domain.Position) string {
 		return ""
 	case n.replica.DiskFull:
 		return fmt.Sprintf("the disk of %s is nearly full", n.config.Agent)
-	case !n.config.HasWAL:
+	case !n.config.ReplaysLate:
 		return fmt.Sprintf("it could answer no request without a lease from one of %v", n.config.LocalPeers)
 	}
 	obstacle := fmt.Sprintf("it could save no write until one of %v has replayed that too", n.config.LocalPeers)

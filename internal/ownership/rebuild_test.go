@@ -17,7 +17,7 @@ type standbyFixture struct {
 }
 
 func newStandbyFixture(role ownership.Role, state ownership.ReplicaState) *standbyFixture {
-	node := ownership.NewNode(ownership.Config{Agent: "b", Site: "north", LocalPeers: []string{"a", "c"}, HasWAL: true}, 0)
+	node := ownership.NewNode(ownership.Config{Agent: "b", Site: "north", LocalPeers: []string{"a", "c"}, Capabilities: domain.KindPostgres.GetCapabilities(false)}, 0)
 	node.ObserveTransition(0, ownership.Record{Version: 1, Initialized: true, Role: role, Epoch: 1, Primary: "a"})
 	node.ObserveReplica(state)
 	return &standbyFixture{node: node}

@@ -21,12 +21,9 @@ func (s Status) hasFollowerPosition() bool {
 	return s.Record.Role == RoleFollower && s.Ready && !s.Recovery.Active
 }
 
-// holdsData is false for a cache.
-func (n *Node) holdsData() bool { return n.config.HasWAL || n.config.IsRankedByMarker }
-
 func (n *Node) observeRemoteLog(status Status) {
 	position := status.SavedRank
-	if n.config.HasWAL {
+	if n.config.HasOrderedLog() {
 		// Only saved WAL crosses the link.
 		position = status.Position
 	}
@@ -40,14 +37,14 @@ func (n *Node) observeRemoteLog(status Status) {
 // may lack the last saved writes itself, so the election waits for the operator.
 func (n *Node) compareWithOtherSite(winner Status, promises []Status) (blocker string) {
 	isFirstElection := n.record.Epoch == firstEpoch
-	if !n.holdsData() || n.isFinalized() || isFirstElection {
+	if n.config.IsCache() || n.isFinalized() || isFirstElection {
 		return ""
 	}
 	remote := slices.MaxFunc(promises, func(a, b Status) int {
 		return a.Promise.RemoteLog.Position.Compare(b.Promise.RemoteLog.Position)
 	}).Promise.RemoteLog
 	// The other site's former primary may have unsaved records after the position that this site accepted.
-	isBeforeHandoff := n.config.HasWAL && n.record.Decision.Accepted && remote.Position.Timeline <= n.record.MinPosition.Timeline
+	isBeforeHandoff := n.config.HasOrderedLog() && n.record.Decision.Accepted && remote.Position.Timeline <= n.record.MinPosition.Timeline
 	if !isBeforeHandoff && remote.Position.Compare(winner.Promise.Position) > 0 {
 		const format = "the logs of site %s end at %s, but %s has saved writes up to %s: two disks or more are old; " +
 			"bring back a current one, or replace a replica's data directory with a copy of that of %[3]s, which may lack the last saved writes"

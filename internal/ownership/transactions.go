@@ -23,5 +23,5 @@ func (n *Node) runGap(h *handoff) {
 }
 
 func (n *Node) hasAwaitedTransactions(h *handoff, kind TaskKind) bool {
-	return !h.order.AwaitsTransactions || !n.config.HasWAL || h.runTask(kind) || n.now-h.phaseAt >= TransactionWait+responseTimeout
+	return !h.order.AwaitsTransactions || !n.config.HasLongTransactions || h.runTask(kind) || n.now-h.phaseAt >= TransactionWait+responseTimeout
 }

@@ -15,15 +15,12 @@ import (
 	"strings"
 	"sync"
 
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/handover"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
-	"siteshift.example/siteshift/internal/proxy/pgproxy"
-	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/relay"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
@@ -161,10 +158,7 @@ func (s *server) listEndpoints(inv *inventory.Inventory, node inventory.Proxy) (
 
 // prepareResource binds the socket on which a predecessor passes on its sessions.
 func (s *server) prepareResource(resource inventory.Resource, gateName string) (serveFunc, error) {
-	serveResource := pgproxy.Serve
-	if resource.Kind == domain.KindRedis {
-		serveResource = redisproxy.Serve
-	}
+	serveResource := protocolServers[resource.Kind]
 	clientTLS, err := clienttls.NewServer(resource.ClientTLS)
 	if err != nil {
 		return nil, fmt.Errorf("client_tls of %s: %w", resource.Name, err)

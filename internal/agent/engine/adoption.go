@@ -136,7 +136,7 @@ type ManagementFile struct {
 // directory, which copies and rewinds replace, and inside that of a Redis.
 func OpenManagementFile(kind domain.ResourceKind, replica inventory.Replica) (*ManagementFile, error) {
 	file := &ManagementFile{path: filepath.Clean(replica.DataDirectory) + ".siteshift.json"}
-	if kind == domain.KindRedis {
+	if !kind.GetDescriptor().ReplacesDataDirectory {
 		file.path = filepath.Join(replica.DataDirectory, "siteshift.json")
 	}
 	content, err := os.ReadFile(file.path)

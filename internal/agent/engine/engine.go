@@ -98,12 +98,8 @@ type Engine interface {
 	ServeDownstream(ctx context.Context, connection net.Conn, downstream *Downstream) error
 }
 
-// Traits are the differences between engines that the agent must allow for.
+// Traits are the properties of one replica that its domain.Capabilities cannot state.
 type Traits struct {
-	// HasOrderedLog is set if positions on different timelines can be compared, and a stream reports its receiver's replay.
-	HasOrderedLog bool
-	// IsHandoffExpensive is set if a seal, a promotion and a former primary's recovery load their hosts.
-	IsHandoffExpensive bool
 	// StorageDirectories must have free space for the server to be promoted.
 	StorageDirectories []string
 	// CommitDirectory, if set, is flushed by each commit.

@@ -153,9 +153,7 @@ func New(config engine.Config) (*Engine, error) {
 
 // GetTraits implements engine.Engine. The log may have a disk of its own.
 func (e *Engine) GetTraits() engine.Traits {
-	return engine.Traits{
-		HasOrderedLog: true, IsHandoffExpensive: true, StorageDirectories: []string{e.DataDirectory, e.WALDirectory}, CommitDirectory: e.WALDirectory,
-	}
+	return engine.Traits{StorageDirectories: []string{e.DataDirectory, e.WALDirectory}, CommitDirectory: e.WALDirectory}
 }
 
 func (e *Engine) clearPrimaryState() {

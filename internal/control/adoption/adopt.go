@@ -229,16 +229,16 @@ func buildPlan(resource inventory.Resource, replicas []api.Inspection, allowsRes
 	case len(managed) > 0 && hasNewPrimary:
 		addProblem("%s has a running primary, but %s still manage the resource; complete its detach, or stop that server", primaries[0], strings.Join(managed, ", "))
 	case len(managed) > 0 && !detach.isInEffect:
-	case hasNewPrimary && resource.Kind == domain.KindRedis && !resource.Cache && detach.isPrimaryStopped:
+	case hasNewPrimary && resource.Kind.GetDescriptor().StartsAsPrimary && !resource.Cache && detach.isPrimaryStopped:
 		// Any copy of a Redis starts as a primary, and no log shows which is newer.
 		addProblem("the detached primary on %s is stopped, and may have writes that the running primary lacks; "+
 			"start it instead, or as a standby if it is outdated", detach.primary)
 	case len(primaries) == 1:
 		plan.Primary = primaries[0]
 	case len(plan.Problems) > 0:
-	case hasStandby || len(holders) > 1 || resource.Kind == domain.KindRedis && len(holders) > 0:
+	case hasStandby || len(holders) > 1 || resource.Kind.GetDescriptor().StartsAsPrimary && len(holders) > 0:
 		addProblem("no replica has a running primary, and %s hold data; start the primary, or add its host to the replicas", strings.Join(holders, ", "))
-	case len(holders)+len(managed) == 0 && resource.Kind == domain.KindPostgres:
+	case len(holders)+len(managed) == 0 && !resource.Kind.GetCapabilities(false).StartsEmpty:
 		addProblem("no replica holds data; correct data_directory, or run initdb in one")
 	}
 	return plan

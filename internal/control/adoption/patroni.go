@@ -12,7 +12,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -68,7 +67,7 @@ func (c Coordinator) stopPatroni(ctx context.Context, resource inventory.Resourc
 // detachAndHandBack starts Patroni only after a complete detach. The flag has no effect on a Redis, so that it can apply to a batch.
 func (c Coordinator) detachAndHandBack(ctx context.Context, request *api.DetachRequest) (*api.DetachResult, error) {
 	resource, agents, err := c.listAgents(request.Resource)
-	if err != nil || !request.StartPatroni || resource.Kind != domain.KindPostgres {
+	if err != nil || !request.StartPatroni || !resource.Kind.GetDescriptor().HasPatroni {
 		return c.detachResource(ctx, request)
 	}
 	if len(resource.PatroniStartCommand) == 0 {

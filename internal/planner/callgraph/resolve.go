@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 )
 
@@ -116,7 +115,7 @@ func (r *resolver) findStoreNode(store endpoint) (node Node, found bool) {
 
 // GetResourceKind returns the kind of the nodes of resource.
 func GetResourceKind(resource inventory.Resource) NodeKind {
-	if resource.Kind == domain.KindRedis {
+	if resource.Kind.GetDescriptor().CanBeCache {
 		return KindCache
 	}
 	return KindDatabase
