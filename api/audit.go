@@ -54,6 +54,20 @@ const (
 	AuditFailover   AuditKind = "failover"
 	AuditOwnership  AuditKind = "ownership"
 	AuditCredential AuditKind = "credential"
+	// AuditGap tells the audit webhook that the log has dropped entries which it had not accepted.
+	AuditGap AuditKind = "gap"
+)
+
+// Notice classifies the entries that the owners of a batch or a resource are told of.
+type Notice string
+
+// The notices.
+const (
+	// NoticeStep is a change of weight, and NoticeResult the end of a command that had an effect.
+	NoticeStep              Notice = "step"
+	NoticeResult            Notice = "result"
+	NoticeAutomaticRollback Notice = "automatic_rollback"
+	NoticeFailover          Notice = "failover"
 )
 
 // AuditEntry is one entry of the audit log.
@@ -62,6 +76,8 @@ type AuditEntry struct {
 	ID   string    `json:"id"`
 	Time time.Time `json:"time"`
 	Kind AuditKind `json:"kind"`
+	// Notice is empty for the details of a step. Where it is set, Site is empty or the site that tells the owners.
+	Notice Notice `json:"notice,omitempty"`
 	Attribution
 	Message   string `json:"message"`
 	CommandID string `json:"command_id,omitempty"`

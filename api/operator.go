@@ -68,6 +68,8 @@ type Command struct {
 	StartsJobs bool `json:"starts_jobs,omitempty"`
 	// AcceptsOutage lets a rollback run although it would make working calls fail.
 	AcceptsOutage bool `json:"accepts_outage,omitempty"`
+	// OverridesFreeze lets the command's steps start during a freeze and outside the change windows. It needs a Reason.
+	OverridesFreeze bool `json:"overrides_freeze,omitempty"`
 	// IsAcceptedElsewhere is set by the client once one site has accepted a rollback, which shows that the source site is alive.
 	IsAcceptedElsewhere bool `json:"is_accepted_elsewhere,omitempty"`
 	// ConfirmedResources, unless nil, lists the only resources that a rollback may hand over.
@@ -197,6 +199,9 @@ type Event struct {
 	Message     string         `json:"message"`
 	Handoff     *HandoffReport `json:"handoff,omitempty"`
 	Analysis    *Analysis      `json:"analysis,omitempty"`
+	// Notice is set if the owners of the operation's batch are told of the event. Site has then written it.
+	Notice Notice      `json:"notice,omitempty"`
+	Site   domain.Site `json:"site,omitempty"`
 	// Attribution is set if it differs from that of the operation.
 	Attribution
 }

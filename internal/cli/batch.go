@@ -21,6 +21,7 @@ func newBatchCommand(output *printer) *cobra.Command {
 	advanceOrder := &api.Command{Kind: api.CommandAdvance}
 	advance := newBatchStepCommand(output, advanceOrder, "Raise a batch's weight stage by stage; 100 hands over its resources", "the next stage", "5", "20", "100")
 	addSkipAnalysisFlag(advance, advanceOrder)
+	addOverrideFreezeFlag(advance, advanceOrder)
 	addTerminateSessionsFlag(advance, advanceOrder)
 	addTransactionTimeoutFlag(advance, advanceOrder)
 	rollbackOrder := &api.Command{Kind: api.CommandRollback}

@@ -31,6 +31,7 @@ func newFinalizeCommand(output *printer) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks, and change nothing")
+	addOverrideFreezeFlag(command, &order)
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	command.Flags().StringArrayVar(&order.MovedMembers, "moved", nil, "confirm that this member, which siteshift does not manage, no longer needs the source site; repeatable")
 	return command

@@ -26,6 +26,7 @@ func newMigrateCommand(output *printer) *cobra.Command {
 	}
 	addSkipAnalysisFlag(command, &order)
 	addDryRunFlag(command, &order)
+	addOverrideFreezeFlag(command, &order)
 	addTerminateSessionsFlag(command, &order)
 	addTransactionTimeoutFlag(command, &order)
 	command.AddCommand(

@@ -175,3 +175,7 @@ func addTransactionTimeoutFlag(command *cobra.Command, order *api.Command) {
 func addDryRunFlag(command *cobra.Command, order *api.Command) {
 	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks and the preparation, predict the stall and the latency, and change nothing")
 }
+
+func addOverrideFreezeFlag(command *cobra.Command, order *api.Command) {
+	command.Flags().BoolVar(&order.OverridesFreeze, "override-freeze", false, "run during a freeze or outside the change windows; needs --reason, which the audit log keeps")
+}

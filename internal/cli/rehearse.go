@@ -48,6 +48,7 @@ func newRehearseCommand(output *printer) *cobra.Command {
 		}),
 	}
 	addMeasurementFlag(command, &order.Duration, 0, "how long the site refuses traffic")
+	addOverrideFreezeFlag(command, &order)
 	stop := output.newPlainCommand(api.CommandEndRehearsal, "End the running rehearsal")
 	stop.Use = "stop"
 	command.AddCommand(stop)

@@ -22,6 +22,7 @@ func newResourceCommand(output *printer) *cobra.Command {
 	}
 	addDestinationFlag(handoff, &order)
 	addDryRunFlag(handoff, &order)
+	addOverrideFreezeFlag(handoff, &order)
 	addTerminateSessionsFlag(handoff, &order)
 	addTransactionTimeoutFlag(handoff, &order)
 	return newCommandGroup("resource", "Hand over one database or cache", handoff)

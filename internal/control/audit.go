@@ -38,7 +38,7 @@ func (n *node) attributeCommand(ctx context.Context, request *api.SubmitCommandR
 	if command.Kind == api.CommandMoveControl && command.Force && n.getInventory().Security.RequireApproval && !caller.HasRole(rpc.Admin) {
 		return rpc.DenyCaller(ctx, "force a move, which cannot wait for an approval and therefore needs role %s", rpc.Admin)
 	}
-	if !caller.HasRole(rpc.Operator) {
+	if !caller.HasRole(rpc.Team) {
 		return rpc.DenyCaller(ctx, "give a command of its own")
 	}
 	if err := api.CheckReason(command.Reason); err != nil {

@@ -72,6 +72,7 @@ func (n *node) collectMetrics(ctx context.Context, scrape monitoring.Scrape) {
 	if !isLeader {
 		return
 	}
+	n.collectWebhookMetrics(scrape)
 	// IsForwarded selects this site's own view. A node without a quorum has none, and is not ready.
 	status, err := n.getStatus(ctx, &api.GetStatusRequest{IsForwarded: true, IncludeAuditLog: true})
 	if err != nil {

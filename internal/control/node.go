@@ -22,6 +22,7 @@ import (
 	"siteshift.example/siteshift/internal/control/distribution"
 	"siteshift.example/siteshift/internal/control/enrolment"
 	"siteshift.example/siteshift/internal/control/intake"
+	"siteshift.example/siteshift/internal/control/notify"
 	"siteshift.example/siteshift/internal/control/reports"
 	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/control/view"
@@ -64,6 +65,8 @@ type node struct {
 	watchers      trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
+	// dispatcher is nil unless the node is the leader.
+	dispatcher atomic.Pointer[notify.Dispatcher]
 }
 
 // Run runs the control node called name until ctx ends.

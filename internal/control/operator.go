@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/control/view"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
@@ -23,13 +24,20 @@ func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequ
 	if err := n.attributeCommand(ctx, request); err != nil {
 		return nil, err
 	}
-	if _, err := n.views.ReadCurrent(ctx); err != nil {
+	current, err := n.views.ReadCurrent(ctx)
+	if err != nil {
 		return nil, err
+	}
+	// The control node that forwards a command has checked it.
+	if caller := rpc.GetCaller(ctx); caller.Role != identity.RoleControl {
+		if denial := n.getMachine().CheckPermission(current.State, caller.Subject, request.Command); denial != "" {
+			return nil, rpc.DenyCaller(ctx, "%s", denial)
+		}
 	}
 	if progress := n.checkRollback(ctx, request.Command); progress != nil {
 		return progress, nil
 	}
-	err := n.updateState(ctx, func(current *view.View) (rollout.SiteState, error) {
+	err = n.updateState(ctx, func(current *view.View) (rollout.SiteState, error) {
 		next, err := n.getMachine().Submit(current.State, request.Command, n.buildObservation(current))
 		switch {
 		case errors.Is(err, rollout.ErrNotWriter):

@@ -28,6 +28,9 @@ const (
 	RoleViewer   Role = "viewer"
 	RoleOperator Role = "operator"
 	RoleAdmin    Role = "admin"
+	// RoleTeam also moves the batches of its teams, and RoleOnCall also stops or reverses anything. Both lie between RoleViewer and RoleOperator.
+	RoleTeam   Role = "team"
+	RoleOnCall Role = "on-call"
 	// RoleExporter sends traces.
 	RoleExporter Role = "exporter"
 	// RoleRegistrar registers service instances.
@@ -39,10 +42,10 @@ const (
 )
 
 // Roles lists the roles that a credential can have.
-var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleOperator, RoleAdmin, RoleExporter, RoleRegistrar, RoleMonitor}
+var Roles = []Role{RoleControl, RoleAgent, RoleProxy, RoleViewer, RoleTeam, RoleOnCall, RoleOperator, RoleAdmin, RoleExporter, RoleRegistrar, RoleMonitor}
 
 // rankedRoles lists the roles that each include the ones before them.
-var rankedRoles = []Role{RoleMonitor, RoleViewer, RoleOperator, RoleAdmin}
+var rankedRoles = []Role{RoleMonitor, RoleViewer, RoleTeam, RoleOnCall, RoleOperator, RoleAdmin}
 
 // IsNode reports whether the role is that of a siteshift server.
 func (r Role) IsNode() bool { return r == RoleControl || r == RoleAgent || r == RoleProxy }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Calendar holds the dates and waits from which `plan calendar` schedules the batches.
+// Calendar holds the dates and waits from which `plan calendar` schedules the batches, and the times at which they may advance.
 type Calendar struct {
 	// Start is the day on which seeding begins. The default is the current time.
 	Start Date `yaml:"start,omitempty"`
@@ -14,9 +14,12 @@ type Calendar struct {
 	Deadline Date `yaml:"deadline,omitempty"`
 	// Soak is the time for which a batch stays at each weight. The default is that of the analysis.
 	Soak time.Duration `yaml:"soak,omitempty"`
-	// No weight changes during Freezes or on FrozenWeekdays.
-	Freezes        []Freeze  `yaml:"freezes,omitempty"`
-	FrozenWeekdays []Weekday `yaml:"frozen_weekdays,omitempty"`
+	// No step starts during Freezes, on FrozenWeekdays or, if there are Windows, outside them.
+	Freezes        []Freeze       `yaml:"freezes,omitempty"`
+	FrozenWeekdays []Weekday      `yaml:"frozen_weekdays,omitempty"`
+	Windows        []ChangeWindow `yaml:"windows,omitempty"`
+	// TimeZone is the IANA name of the zone of those three. The default is UTC.
+	TimeZone string `yaml:"time_zone,omitempty"`
 }
 
 // Freeze is a range of days that includes both ends.

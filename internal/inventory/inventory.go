@@ -32,6 +32,7 @@ type Inventory struct {
 	Analysis   Analysis    `yaml:"analysis,omitempty"`
 	Hooks      []Hook      `yaml:"hooks,omitempty"`
 	Jobs       []Job       `yaml:"jobs,omitempty"`
+	Teams      []Team      `yaml:"teams,omitempty"`
 	Security   Security    `yaml:"security,omitempty"`
 	// KubernetesClusters supply the instances that Service.Kubernetes names.
 	KubernetesClusters []KubernetesCluster `yaml:"kubernetes_clusters,omitempty"`

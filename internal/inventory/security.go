@@ -29,6 +29,8 @@ type Security struct {
 	// mistaken or stolen credential cannot move the estate. It is off because it needs two people on
 	// duty; turn it on where change control demands them. See journal/credentials-and-audit.md.
 	RequireApproval bool `yaml:"require_approval,omitempty"`
+	// AuditWebhook receives every entry of the audit log.
+	AuditWebhook Webhook `yaml:"audit_webhook,omitempty"`
 }
 
 // GetCredentialDirectory returns the directory of the credential called name.

@@ -72,6 +72,8 @@ func (v *validator) checkDeployment() {
 	v.checkAnalysis()
 	v.checkHooks()
 	v.checkJobs()
+	v.checkCalendar()
+	v.checkTeams()
 	v.checkLink()
 	v.checkRouting()
 }

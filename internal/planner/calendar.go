@@ -104,7 +104,7 @@ func (m *Model) SchedulePlan(plan domain.Plan, movedCount int, now time.Time) (*
 func (m *Model) newScheduler(plan domain.Plan) (*scheduler, error) {
 	planning := m.inventory.Planning
 	r, err := m.newReplayer(plan)
-	if err := errors.Join(err, checkCalendar(planning.Calendar)); err != nil {
+	if err := errors.Join(err, planning.Calendar.Check()); err != nil {
 		return nil, err
 	}
 	if unsized := r.listUnsizedDatabases(); len(unsized) > 0 {
@@ -133,21 +133,6 @@ func (m *Model) newScheduler(plan domain.Plan) (*scheduler, error) {
 	return s, nil
 }
 
-func checkCalendar(settings inventory.Calendar) error {
-	for index, freeze := range settings.Freezes {
-		if freeze.From == 0 || freeze.Through < freeze.From {
-			return fmt.Errorf("planning.calendar.freezes[%d] needs the dates from and through, in this order", index)
-		}
-	}
-	if settings.Soak < 0 {
-		return fmt.Errorf("planning.calendar.soak is %v, expected a positive duration", settings.Soak)
-	}
-	if len(slices.Compact(slices.Sorted(slices.Values(settings.FrozenWeekdays)))) == 7 {
-		return errors.New("planning.calendar.frozen_weekdays lists every day, expected at most six")
-	}
-	return nil
-}
-
 // addBatches copies one batch at a time, in plan order, and moves each once it is copied and the previous one has
 // soaked. A store is replicated from the start of its copy, and after its move for a rollback.
 func (s *scheduler) addBatches(calendar *Calendar, plan domain.Plan, movedCount int) error {
@@ -174,7 +159,8 @@ func (s *scheduler) addBatches(calendar *Calendar, plan domain.Plan, movedCount 
 		seedingEnd = scheduled.SeedingEnd
 		scheduled.End = slices.MaxFunc([]time.Time{seedingEnd, calendar.End}, time.Time.Compare)
 		for _, weight := range calendar.Stages {
-			stepTime := s.skipFreezes(scheduled.End)
+			opening, _ := s.settings.FindOpening(scheduled.End)
+			stepTime := opening.UTC()
 			scheduled.StepTimes = append(scheduled.StepTimes, stepTime)
 			scheduled.End = stepTime.Add(s.getSoak(weight))
 		}
@@ -220,17 +206,6 @@ func (s *scheduler) computeCopyDuration(byteCount int64, replicationRate, callRa
 			float64(replicationRate)/1e6, float64(callRate)/1e6, link.Bandwidth, byteCount)
 	}
 	return time.Duration(seconds * float64(time.Second)).Round(time.Second), nil
-}
-
-// skipFreezes returns the first time from earliest on at which a weight may change.
-func (s *scheduler) skipFreezes(earliest time.Time) time.Time {
-	isInFreeze := func(freeze inventory.Freeze) bool {
-		return !earliest.Before(freeze.From.GetStart()) && earliest.Before(freeze.Through.GetEnd())
-	}
-	for slices.ContainsFunc(s.settings.Freezes, isInFreeze) || slices.Contains(s.settings.FrozenWeekdays, inventory.Weekday(earliest.Weekday())) {
-		earliest = earliest.Truncate(24*time.Hour).AddDate(0, 0, 1)
-	}
-	return earliest
 }
 
 // addDegradedPeriods omits the routes that have recovered before start.

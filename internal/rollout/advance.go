@@ -26,6 +26,7 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.state.ConfirmedVersion = operation.RoutedVersion
 	}
 	switch {
+	case (operation.Command.Kind != api.CommandAdvance || operation.Command.DryRun) && c.stopOnFreeze(operation):
 	case operation.Command.Kind == api.CommandFinalize && c.Site == c.Inventory.TargetSite && c.isLinkDown():
 		// The source site may be gone already.
 		c.startFinalize(operation)
@@ -102,6 +103,7 @@ func (c *change) startNextStage(operation *Operation) {
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d", command.Batch, batch.Weight))
 	case c.state.Mode == api.ModePaused:
 		c.enterPhase(operation, PhasePaused)
+	case c.stopOnFreeze(operation):
 	case c.needsDriftCheck(operation):
 		c.enterPhase(operation, PhaseDriftCheck)
 	case c.enterHooksIfDue(operation, c.getHookLevel(next)-1):
@@ -131,7 +133,7 @@ func (c *change) setBatch(operation *Operation, batch Batch) {
 	if previous := c.state.Batches[name].Weight; previous != batch.Weight {
 		operation.HasEffect, operation.HasChangedWeight = true, true
 		delete(c.state.Trials, name)
-		c.logEvent(operation, "changed the weight of batch %s from %d to %d", name, previous, batch.Weight)
+		c.markNotice(c.logEvent(operation, "changed the weight of batch %s from %d to %d", name, previous, batch.Weight), api.NoticeStep)
 	}
 	if previous := c.state.Batches[name]; batch.Weight > previous.Weight {
 		batch.RaisedRoutingVersion = c.getNextRoutingVersion()
@@ -211,8 +213,11 @@ func (c *change) stepRouting(operation *Operation) {
 	}
 }
 
-func addWarning(operation *Operation, warning string) {
-	if !slices.Contains(operation.Result.Warnings, warning) {
+// addWarning reports whether the warning is new.
+func addWarning(operation *Operation, warning string) bool {
+	isNew := !slices.Contains(operation.Result.Warnings, warning)
+	if isNew {
 		operation.Result.Warnings = append(operation.Result.Warnings, warning)
 	}
+	return isNew
 }

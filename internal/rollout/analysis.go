@@ -310,6 +310,7 @@ func (c *change) concludeAnalysis(operation *Operation, analysis api.Analysis, t
 
 // startAutomaticRollback keeps cause in the batch, so that status shows it until the next attempt.
 func (c *change) startAutomaticRollback(operation *Operation, cause string) {
+	c.markNotice(c.logEvent(operation, "rolling back automatically: %s", cause), api.NoticeAutomaticRollback)
 	c.startRollback(operation, 0)
 	result, advance := &operation.Result, operation.Command
 	if advance.Kind != api.CommandAdvance {

@@ -169,7 +169,15 @@ func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcom
 			c.state.Batches[operation.Command.Batch] = batch
 		}
 	}
-	operation.FinishSequence = c.logEvent(operation, "%s: %s", outcome, reason).Sequence
+	event := c.logEvent(operation, "%s: %s", outcome, reason)
+	if operation.FinishSequence = event.Sequence; operation.HasEffect && !operation.Command.DryRun {
+		c.markNotice(event, api.NoticeResult)
+	}
+}
+
+// markNotice has this site tell the owners of event.
+func (c *change) markNotice(event *api.Event, notice api.Notice) {
+	event.Notice, event.Site = notice, c.Site
 }
 
 // logEvent appends to the audit log, and returns the new event.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -66,6 +67,9 @@ func (m Machine) checkCommand(command *api.Command) error {
 	}
 	if command.StartsJobs && !command.Force {
 		return errors.New("--start-jobs needs --force")
+	}
+	if command.OverridesFreeze && strings.TrimSpace(command.Reason) == "" {
+		return errors.New("--override-freeze needs --reason")
 	}
 	if command.Kind == api.CommandRollback && command.Weight == nil {
 		command.Weight = new(domain.Weight(0))
@@ -299,7 +303,8 @@ func (c *change) submitMove(command api.Command) {
 func (c *change) attachCommand(command api.Command, isEquivalent func(running api.Command) bool) bool {
 	for _, running := range c.state.listRunning() {
 		other := running.Command
-		hasSameOptions := other.DryRun == command.DryRun && other.SkipAnalysis == command.SkipAnalysis && other.TerminateSessions == command.TerminateSessions
+		hasSameOptions := other.DryRun == command.DryRun && other.SkipAnalysis == command.SkipAnalysis && other.TerminateSessions == command.TerminateSessions &&
+			other.OverridesFreeze == command.OverridesFreeze
 		if other.Kind == command.Kind && hasSameOptions && isEquivalent(other) {
 			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
 			c.logEvent(running, "received %s again", describeCommand(command)).Attribution = command.Attribution
@@ -384,6 +389,9 @@ func describeCommand(command api.Command) string {
 	}
 	if command.SkipAnalysis {
 		line += " --skip-analysis"
+	}
+	if command.OverridesFreeze {
+		line += " --override-freeze"
 	}
 	return "`siteshift " + line + "`"
 }

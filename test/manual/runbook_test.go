@@ -139,6 +139,7 @@ var incidents = []incident{
 		symptom: `link DOWN`, expectedOutput: `control nodes that are down.*ridge-control-1, ridge-control-2`,
 	},
 	{heading: "SiteshiftCredentialExpiring", expectedOutput: `credential renew\nNAME .*\n.* active `},
+	{heading: "SiteshiftWebhookFailing", expectedOutput: `command .*changed the weight of batch checkout`},
 }
 
 func TestIncidentRunbookAnswersEachIncident(t *testing.T) {

@@ -97,3 +97,10 @@ groups:
         annotations:
           summary: "The credential of {{ $labels.holder }} expires within 7 days."
           runbook: docs/operations/incidents.md#siteshiftcredentialexpiring
+
+      - alert: SiteshiftWebhookFailing
+        expr: max by (site, destination) (siteshift_webhook_failing_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "The webhook of {{ $labels.destination }} does not accept the requests of site {{ $labels.site }}."
+          runbook: docs/operations/incidents.md#siteshiftwebhookfailing

@@ -69,7 +69,8 @@ func (c *cursor) collectLocalRollbacks(observation Observation) (entries []api.A
 		c.LocalRollbackIDs = append(c.LocalRollbackIDs, command.ID)
 		if !slices.Contains(logged, command.ID) {
 			entries = append(entries, api.AuditEntry{
-				ID: computeID(command.ID), Time: observation.Time, Kind: api.AuditCommand, Attribution: command.Attribution, CommandID: command.ID, Batch: command.Batch,
+				ID: computeID(command.ID), Time: observation.Time, Kind: api.AuditCommand, Notice: api.NoticeStep,
+				Attribution: command.Attribution, CommandID: command.ID, Batch: command.Batch,
 				Message: fmt.Sprintf("lowered the weight of batch %s to %d outside the home site of the migration state", command.Batch, *command.Weight),
 			})
 		}
@@ -85,7 +86,7 @@ func (c *cursor) collectEvents(state rollout.State) (entries []api.AuditEntry) {
 		if entry.ID == c.LastEventID {
 			break
 		}
-		entry.Actor, entry.Handoff, entry.Analysis = systemActor, event.Handoff, event.Analysis
+		entry.Actor, entry.Handoff, entry.Analysis, entry.Notice, entry.Site = systemActor, event.Handoff, event.Analysis, event.Notice, event.Site
 		if index := slices.IndexFunc(state.Operations, func(operation rollout.Operation) bool { return operation.Command.ID == event.OperationID }); index >= 0 {
 			command := state.Operations[index].Command
 			entry.Attribution, entry.Batch, entry.Resource = cmp.Or(event.Attribution, command.Attribution, entry.Attribution), command.Batch, command.Resource
@@ -153,7 +154,7 @@ func describeRecordChange(site domain.Site, resource string, previous holder, re
 		entry.Message = fmt.Sprintf("%s was elected the primary of %s at %s, for epoch %d", record.Primary, resource, entry.Position, record.Epoch)
 	}
 	if record.Role == ownership.RoleOwner && !isAccepted && record.LastPrimary != "" && record.SealedIncarnation == 0 {
-		entry.Kind, entry.Reason = api.AuditFailover, "primary "+record.LastPrimary+" failed or stepped down"
+		entry.Kind, entry.Notice, entry.Reason = api.AuditFailover, api.NoticeFailover, "primary "+record.LastPrimary+" failed or stepped down"
 	}
 	return entry
 }

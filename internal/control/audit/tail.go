@@ -27,3 +27,9 @@ func (l Log) ReadTail(ctx context.Context, offset int64) (entries []api.AuditEnt
 	entries, err = l.readPages(ctx, formatPageKey(offset), clientv3.WithRange(formatPageKey(nextOffset)))
 	return entries, nextOffset, nextOffset < current.ByteCount, err
 }
+
+// ReadBounds returns the offsets of the oldest entry that ReadTail still returns, and of the end of the log.
+func (l Log) ReadBounds(ctx context.Context) (start, end int64, err error) {
+	current, _, err := l.readHead(ctx)
+	return max(current.ByteCount-l.MaxByteCount, 0), current.ByteCount, err
+}

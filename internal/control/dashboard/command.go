@@ -49,7 +49,7 @@ func (h *handler) authorizeCommand(ctx context.Context) error {
 	switch caller := h.backend.GetCaller(ctx); {
 	case h.IsReadOnly:
 		return connect.NewError(connect.CodePermissionDenied, errors.New("the dashboard was started with --read-only"))
-	case !caller.HasRole(rpc.Operator):
+	case !caller.HasRole(rpc.Team):
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not give commands, which needs role %s", caller, rpc.Operator))
 	}
 	return nil

@@ -2,10 +2,8 @@ package external
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -31,12 +29,7 @@ func ExecuteAction(ctx context.Context, action inventory.Action, call rollout.Ho
 	if action.URL == "" {
 		return runHookCommand(ctx, action.Command, call)
 	}
-	body, err := json.Marshal(call)
-	if err != nil {
-		return err
-	}
-	_, err = postRequest(ctx, action.URL, action.TokenFile, http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {call.IdempotencyKey}}, body)
-	return err
+	return PostWebhook(ctx, inventory.Webhook{URL: action.URL, TokenFile: action.TokenFile}, call.IdempotencyKey, call)
 }
 
 func runHookCommand(ctx context.Context, arguments []string, call rollout.HookCall) error {

@@ -1,4 +1,4 @@
-// Package external calls what the inventory names outside the cluster: hooks and Prometheus.
+// Package external calls what the inventory names outside the cluster: hooks, webhooks and Prometheus.
 package external
 
 import (

@@ -15,12 +15,13 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 )
 
-// The callers that a procedure can admit. Viewer also admits operators and admins, and Operator admins.
+// The callers that a procedure can admit. From Viewer on, each also admits those after it.
 const (
 	Control  = identity.RoleControl
 	Agent    = identity.RoleAgent
 	Proxy    = identity.RoleProxy
 	Viewer   = identity.RoleViewer
+	Team     = identity.RoleTeam
 	Operator = identity.RoleOperator
 	Admin    = identity.RoleAdmin
 )
@@ -73,7 +74,7 @@ func (p Procedure) RegisterHandler(mux *http.ServeMux, handler http.Handler) {
 			WriteError(writer, request, DenyCaller(request.Context(), "call %s, which needs a role of %v", p.Path, p.Callers))
 			return
 		}
-		if caller.HasRole(Operator) && !(identity.Subject{Role: Viewer}).HasRole(p.Callers...) {
+		if caller.HasRole(Team) && !(identity.Subject{Role: Viewer}).HasRole(p.Callers...) {
 			slog.Info("privileged call", "procedure", p.Path, "actor", caller.Name)
 		}
 		if reason, _ := url.PathUnescape(request.Header.Get(reasonHeader)); reason != "" {

@@ -6,7 +6,7 @@ import "siteshift.example/siteshift/api"
 // state forwards commands and status requests while the link is up.
 var (
 	// SubmitCommand stores a command and returns its progress. It is idempotent by Command.ID.
-	SubmitCommand = NewUnary[api.SubmitCommandRequest, api.Progress]("/siteshift.v1.Operator/SubmitCommand", Operator, Control)
+	SubmitCommand = NewUnary[api.SubmitCommandRequest, api.Progress]("/siteshift.v1.Operator/SubmitCommand", Team, Control)
 	// GetProgress returns the progress of a submitted command.
 	GetProgress = NewUnary[api.GetProgressRequest, api.Progress]("/siteshift.v1.Operator/GetProgress", Viewer)
 	// GetStatus returns the state of every batch and resource.

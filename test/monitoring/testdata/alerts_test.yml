@@ -96,3 +96,14 @@ tests:
       - expr: max by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples: [{labels: '{alertname="SiteshiftControlQuorumLost"}', value: 1}]
+
+  - name: a webhook alerts after five minutes of failures
+    interval: 15s
+    input_series:
+      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="payments"}', values: 315}
+      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="search"}', values: 30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15s
+        exp_samples:
+          - {labels: '{alertname="SiteshiftWebhookFailing", site="north", destination="payments"}', value: 1}

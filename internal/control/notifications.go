@@ -1,0 +1,33 @@
+package control
+
+import (
+	"context"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/audit"
+	"siteshift.example/siteshift/internal/control/notify"
+	"siteshift.example/siteshift/internal/monitoring"
+)
+
+var webhookFailureMetric = monitoring.NewGauge("webhook_failing_seconds", "Time for which the leader's deliveries to a webhook have been failing.", "destination")
+
+// deliverNotifications sends the audit log to the inventory's webhooks, until ctx ends.
+func (l *leader) deliverNotifications(ctx context.Context) {
+	dispatcher := &notify.Dispatcher{Log: l.getAuditLog(), GetSources: func() notify.Sources {
+		return notify.Sources{
+			Site: l.self.Site, Inventory: l.getInventory(), Plan: l.views.GetLatest().State.Migration.Plan,
+			ListCredentialEntries: func() []api.AuditEntry { return audit.ListCredentialEntries(l.credential.GetTrust()) },
+		}
+	}}
+	l.dispatcher.Store(dispatcher)
+	defer l.dispatcher.Store(nil)
+	dispatcher.Run(ctx)
+}
+
+func (n *node) collectWebhookMetrics(scrape monitoring.Scrape) {
+	if dispatcher := n.dispatcher.Load(); dispatcher != nil {
+		for destination, duration := range dispatcher.MeasureFailures() {
+			scrape.AddValue(webhookFailureMetric, duration.Seconds(), destination)
+		}
+	}
+}

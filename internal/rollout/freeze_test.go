@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/inventory"
+)
+
+func (c *modelCluster) freezeToday() {
+	today := inventory.Date(c.now.Truncate(24 * time.Hour).Unix())
+	c.inv.Planning.Calendar.Freezes = []inventory.Freeze{{From: today, Through: today}}
+}
+
+func TestFreezeDeclinesEveryStepForwardAndDelaysNoReturn(t *testing.T) {
+	c := startCluster(t, 1)
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", fullWeight))
+	c.requireOutcome(api.CommandDone, buildAdvance("accounts", fullWeight))
+	c.freezeToday()
+	requireFrozen := func(command api.Command) {
+		result := c.requireOutcome(api.CommandDeclined, command)
+		require.Equal(t, "no step starts while a freeze lasts from 2001-09-09 through 2001-09-09", result.Reason)
+		require.Contains(t, result.NextAction, "from Monday 2001-09-10 00:00 UTC on")
+	}
+	requireFrozen(api.Command{Kind: api.CommandRehearse, Duration: time.Minute})
+	requireFrozen(api.Command{Kind: api.CommandFinalize})
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandHandoff, Resource: "orders", Site: north})
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	requireFrozen(api.Command{Kind: api.CommandHandoff, Resource: "orders", Site: ridge})
+	requireFrozen(buildAdvance("shop", 5))
+	dryRun := buildAdvance("shop", fullWeight)
+	dryRun.DryRun = true
+	require.Contains(t, c.requireOutcome(api.CommandDone, dryRun).Warnings, "the command would be declined now, because a freeze lasts from 2001-09-09 through 2001-09-09")
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestAdvanceStopsWhenItsWindowClosesAndAFailedAnalysisStillRollsBack(t *testing.T) {
+	for _, expected := range []api.CommandOutcome{api.CommandIncomplete, api.CommandAborted} {
+		c := startCluster(t, 1)
+		commandID := c.submitCommand(north, buildAdvance("shop", fullWeight))
+		c.runUntil("the batch is at 20", func() bool { return c.sites[north].state.GetWeights()["shop"] == 20 })
+		c.inv.Planning.Calendar.Windows = []inventory.ChangeWindow{{From: 0, Until: 60}}
+		if expected == api.CommandAborted {
+			c.trafficPerTick.Target.ErrorCount = 5
+		}
+		result := c.waitForResult(commandID)
+		require.Equal(t, expected, result.Outcome, result.Reason)
+		if expected == api.CommandAborted {
+			c.requireShop(api.BatchPending, 0, north)
+		} else {
+			require.Equal(t, "no step starts while no change window is open", result.Reason)
+			c.requireShop(api.BatchShifting, 20, north)
+		}
+	}
+}
+
+func TestOverrideNeedsAReasonAndIsLogged(t *testing.T) {
+	c := startCluster(t, 1)
+	c.freezeToday()
+	command := buildAdvance("shop", fullWeight)
+	command.OverridesFreeze = true
+	_, err := c.trySubmit(north, command)
+	require.EqualError(t, err, "--override-freeze needs --reason")
+	command.Reason = "INC-7"
+	c.requireOutcome(api.CommandDone, command)
+	overrides := slices.DeleteFunc(slices.Clone(c.sites[north].state.Migration.AuditLog), func(event api.Event) bool {
+		return event.Message != "--override-freeze applies, because a freeze lasts from 2001-09-09 through 2001-09-09"
+	})
+	require.Len(t, overrides, 1)
+	c.requireShop(api.BatchMoved, fullWeight, ridge)
+}
