@@ -76,7 +76,8 @@ func TestARetriedDrainEndsUnderSteadyNestedTransactions(t *testing.T) {
 				})
 			}
 			// No attempt lasts long enough to count as failed by itself.
-			for attemptCount, deadline := 0, time.Now().Add(testTimeout); ; attemptCount++ {
+			const maxAttemptCount = 50
+			for attemptCount := 0; ; attemptCount++ {
 				expected := commitCount.Load() + 10*int64(test.workerCount)
 				require.Eventually(t, func() bool { return commitCount.Load() >= expected }, testTimeout, time.Millisecond)
 				err := f.drain(150 * time.Millisecond << min(attemptCount, 2))
@@ -85,7 +86,7 @@ func TestARetriedDrainEndsUnderSteadyNestedTransactions(t *testing.T) {
 					t.Log("attempts:", attemptCount+1)
 					return
 				}
-				require.True(t, time.Now().Before(deadline), "%d drains have failed", attemptCount+1)
+				require.Less(t, attemptCount+1, maxAttemptCount, "each drain has failed")
 			}
 		})
 	}

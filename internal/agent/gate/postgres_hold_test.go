@@ -16,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/stopwatch"
 )
 
 func TestPostgresWritesApplyExactlyOnceAcrossHandoffs(t *testing.T) {
@@ -154,12 +155,12 @@ func TestPostgresFencing(t *testing.T) {
 		f, countRows := start(t)
 		connection := f.connect()
 		require.NoError(t, f.drain(testTimeout))
-		started := time.Now()
+		getElapsed := stopwatch.Start(t)
 		result := runAsync(func() error { return f.execute(connection, insert) })
 		requirePending(t, result)
 		f.getPrimary().Redirect(domain.Route{Epoch: f.epoch + 1})
 		requireSQLState(t, <-result, "57P03")
-		require.Less(t, time.Since(started), 5*time.Second)
+		require.Less(t, getElapsed(), 5*time.Second)
 		require.Equal(t, "0", countRows())
 	})
 

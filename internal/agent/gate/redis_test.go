@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/test/stopwatch"
 )
 
 type redisFixture struct {
@@ -295,9 +296,9 @@ func TestHeldRequestTimesOutAtTheGate(t *testing.T) {
 	client := f.dial(f.getAddress())
 	f.exchange(client, "PING\r\n", "+PONG\r\n")
 	require.NoError(t, f.drain(testTimeout))
-	started := time.Now()
+	getElapsed := stopwatch.Start(t)
 	f.exchange(client, "SET key 1\r\n", "-TRYAGAIN")
-	require.Less(t, time.Since(started), 5*time.Second)
+	require.Less(t, getElapsed(), 5*time.Second)
 	require.Zero(t, f.countKeys())
 }
 

@@ -16,22 +16,23 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 	"siteshift.example/siteshift/test/loopback"
+	"siteshift.example/siteshift/test/stopwatch"
 )
 
 // runSlowAction calls a control node that needs actionDuration, and that meanwhile delays every other answer by answerDelay.
 func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) (elapsed time.Duration, err error) {
 	t.Parallel()
-	var startedAt atomic.Pointer[time.Time]
+	var getElapsed atomic.Pointer[func() time.Duration]
 	mux := http.NewServeMux()
 	rpc.GetStatus.Register(mux, func(context.Context, *api.GetStatusRequest) (*api.Status, error) {
 		return &api.Status{IsLinkUp: true}, nil
 	})
 	rpc.Evacuate.Register(mux, func(ctx context.Context, _ *api.EvacuateRequest) (*api.Evacuation, error) {
-		startedAt.Store(new(time.Now()))
+		getElapsed.Store(new(stopwatch.Start(t)))
 		return &api.Evacuation{}, clock.Sleep(ctx, actionDuration)
 	})
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if startedAt.Load() != nil {
+		if getElapsed.Load() != nil {
 			_ = clock.Sleep(t.Context(), answerDelay)
 		}
 		mux.ServeHTTP(writer, request)
@@ -44,8 +45,8 @@ func runSlowAction(t *testing.T, actionDuration, answerDelay time.Duration) (ela
 	operator := New(map[domain.Site][]string{"north": {listener.Addr().String()}}, identitytest.NewUser(identity.RoleAdmin))
 	defer operator.Close()
 	_, err = CallWithoutTimeout(t.Context(), operator, rpc.Evacuate, &api.EvacuateRequest{})
-	require.NotNil(t, startedAt.Load(), "the action has not reached the control node: %v", err)
-	return time.Since(*startedAt.Load()), err
+	require.NotNil(t, getElapsed.Load(), "the action has not reached the control node: %v", err)
+	return (*getElapsed.Load())(), err
 }
 
 func TestAnActionEndsIfItsControlNodeFallsSilent(t *testing.T) {

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 
@@ -21,18 +22,21 @@ func TestTheStartOfAnAgentDoesNotCountAsANewEpoch(t *testing.T) {
 		"new epoch":      {[]ownership.TunnelPolicy{{DialEpoch: 1}, {DialEpoch: 2}}, true},
 		"overdue marker": {[]ownership.TunnelPolicy{{DialEpoch: 2, IsMarkerOverdue: true}}, true},
 	} {
-		ctx, cancel := context.WithCancel(t.Context())
-		policies := testCase.policies
-		m := &Maintainer{Config: Config{Server: &postgres.Engine{Instance: &instance.Instance{}}, GetState: func() (state State) {
-			if state.Tunnel = policies[0]; len(policies) > 1 {
-				policies = policies[1:]
-			} else {
-				cancel()
-			}
-			return state
-		}}}
-		m.Run(ctx)
-		cancel()
-		assert.Equal(t, testCase.isTakeover, m.takeoverEnd.Load() != 0, name)
+		// The other tasks also call GetState, but first after 1 s of the bubble's clock.
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			policies := testCase.policies
+			m := &Maintainer{Config: Config{Server: &postgres.Engine{Instance: &instance.Instance{}}, GetState: func() (state State) {
+				if state.Tunnel = policies[0]; len(policies) > 1 {
+					policies = policies[1:]
+				} else {
+					cancel()
+				}
+				return state
+			}}}
+			m.Run(ctx)
+			cancel()
+			assert.Equal(t, testCase.isTakeover, m.takeoverEnd.Load() != 0, name)
+		})
 	}
 }
