@@ -27,7 +27,7 @@ linters:
             - {pkg: "siteshift.example/siteshift/internal/lab", desc: only the command line imports the lab}
         pure-cores:
           list-mode: lax
-          files: ["**/api/*.go", "**/internal/planner/*.go", "**/internal/agent/liveness/**", "**/internal/agent/postgres/repair/**", "**/internal/ownership/**", "**/internal/rollout/**", "**/internal/domain/**", "!$test"]
+          files: ["**/api/*.go", "**/internal/planner/*.go", "**/internal/agent/{health,liveness,supervision}/**", "**/internal/agent/postgres/repair/**", "**/internal/ownership/**", "**/internal/rollout/**", "**/internal/domain/**", "!$test"]
           deny:
             - {pkg: "os", desc: messages and pure cores perform no I/O}
             - {pkg: "net", desc: messages and pure cores perform no I/O}

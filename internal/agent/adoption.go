@@ -14,6 +14,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
@@ -403,5 +404,5 @@ func (s *supervisor) forgetServer() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.goal, s.resumedGoal, s.tunnelPolicy = ownership.Goal{}, ownership.Goal{}, ownership.TunnelPolicy{}
-	s.report = serverReport{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}}
+	s.report = supervision.Report{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}}
 }

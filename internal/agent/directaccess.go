@@ -85,10 +85,10 @@ func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary boo
 }
 
 func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) error {
-	if report := r.supervisor.getReport(); !report.isStreaming && server.Process.GetPID() == 0 {
+	if report := r.supervisor.getReport(); !report.IsStreaming && server.Process.GetPID() == 0 {
 		return nil
-	} else if !report.isStreaming {
-		return fmt.Errorf("the standby is not healthy: %s", report.blocker)
+	} else if !report.IsStreaming {
+		return fmt.Errorf("the standby is not healthy: %s", report.Blocker)
 	}
 	server.Configuration.RequestRestart()
 	return r.awaitPrivateStandby(ctx)
@@ -96,8 +96,8 @@ func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) e
 
 func (r *replica) awaitPrivateStandby(ctx context.Context) error {
 	return clock.WaitUntil(ctx, startingPollInterval, func() error {
-		if isPrivate, report := r.binding.isPrivate(), r.supervisor.getReport(); !isPrivate || !report.isStreaming || !r.getNodeStatus().Ready {
-			return fmt.Errorf("the standby has not returned from its restart: %s", report.blocker)
+		if isPrivate, report := r.binding.isPrivate(), r.supervisor.getReport(); !isPrivate || !report.IsStreaming || !r.getNodeStatus().Ready {
+			return fmt.Errorf("the standby has not returned from its restart: %s", report.Blocker)
 		}
 		return nil
 	})

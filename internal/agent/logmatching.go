@@ -5,6 +5,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -25,7 +26,7 @@ func (s *supervisor) freezeReplica(ctx context.Context, goal ownership.Goal) err
 			if err != nil {
 				return err
 			}
-			s.updateReport(goal, func(report *serverReport) { report.Comparison = comparison })
+			s.updateReport(goal, func(report *supervision.Report) { report.Comparison = comparison })
 		}
 		select {
 		case <-s.peerTailsChanged:

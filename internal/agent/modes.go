@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/liveness"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -30,20 +30,7 @@ const (
 var errNotStandby = errors.New("the server runs as a primary, expected a standby")
 
 // pursueGoal reaches goal and maintains it until ctx ends. An error ends the incarnation.
-func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal, previousMode ownership.Mode) error {
-	// Streams outlive the steps of a handoff that keep the server running, and nothing else.
-	keepsStreams := goal.Mode == ownership.ModeSeal || previousMode == ownership.ModeFollow && goal.Mode != ownership.ModeFreeze ||
-		goal.Mode == ownership.ModeLead && (previousMode == ownership.ModeAttach || previousMode == ownership.ModeSeal && s.traits.HasOrderedLog())
-	if !keepsStreams {
-		s.downstreams.Reset()
-	}
-	if goal.Mode != ownership.ModeFollow {
-		// A site that has kept the resource may need this replica for its next write.
-		s.sealedAt = time.Time{}
-	}
-	if goal.Mode != ownership.ModeLead {
-		s.cancelSealWatch()
-	}
+func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal) error {
 	switch goal.Mode {
 	case ownership.ModeFollow:
 		s.awaitOtherHolds(ctx)
@@ -83,32 +70,24 @@ func (s *supervisor) reportMeasurement(ctx context.Context, goal ownership.Goal,
 	if err != nil {
 		return err
 	}
-	isFrozen := goal.Mode == ownership.ModeFreeze
-	var data ownership.DataState
-	var defect error
-	if inspector, canInspect := s.engine.(engine.Inspector); canInspect && isFrozen {
-		data, defect = inspector.GetDataState()
-	}
-	isEmpty, isDiskFull := isFrozen && (s.engine.IsEmpty() || defect != nil), isFrozen && s.isDiskFull()
-	unproven, canBeUnproven := s.engine.(engine.Unproven)
-	canVote := !isEmpty && (goal.Mode != ownership.ModeFreeze || !canBeUnproven || !unproven.IsUnproven())
-	s.updateReport(goal, func(report *serverReport) {
-		report.ReachedGoalID, report.Position, report.Empty, report.blocker = goal.ID, position, isEmpty, ""
-		report.DataState, report.DiskFull = data, isDiskFull
-		if defect != nil {
-			report.blocker = "its data counts as lost: " + defect.Error()
+	measurement := supervision.Measurement{Position: position}
+	if goal.Mode == ownership.ModeFreeze {
+		if inspector, canInspect := s.engine.(engine.Inspector); canInspect {
+			measurement.Data, measurement.Defect = inspector.GetDataState()
 		}
-		// The log may hold what the replay has not reached, or not reported, when the upstream fails.
-		hasReceivedTarget := s.traits.HasOrderedLog() && report.catchUpTarget != domain.Position{} && position.Compare(report.catchUpTarget) >= 0
-		report.CaughtUp = canVote && (report.CaughtUp || hasReceivedTarget || goal.Mode == ownership.ModeLead || goal.Mode == ownership.ModeAttach)
-	})
+		unproven, canBeUnproven := s.engine.(engine.Unproven)
+		measurement.IsEmpty, measurement.IsDiskFull, measurement.IsUnproven = s.engine.IsEmpty(), s.isDiskFull(), canBeUnproven && unproven.IsUnproven()
+	}
+	s.updateReport(goal, func(report *supervision.Report) { report.ObserveMeasurement(s.traits.Capabilities, goal, measurement) })
 	return nil
 }
 
 // attachPrimary serves the site's standbys until the primary's commits wait for them. A failure is
 // retried, since the end of an incarnation must not stop a server that the agent does not own yet.
 func (s *supervisor) attachPrimary(ctx context.Context, goal ownership.Goal) error {
-	setBlocker := func(blocker string) { s.updateReport(goal, func(report *serverReport) { report.blocker = blocker }) }
+	setBlocker := func(blocker string) {
+		s.updateReport(goal, func(report *supervision.Report) { report.Blocker = blocker })
+	}
 	for {
 		err := s.engine.AttachPrimary(ctx)
 		if err == nil {
@@ -123,7 +102,7 @@ func (s *supervisor) attachPrimary(ctx context.Context, goal ownership.Goal) err
 			return nil
 		}
 		setBlocker(err.Error())
-		if err := clock.Sleep(ctx, restartDelay); err != nil {
+		if err := clock.Sleep(ctx, supervision.RestartDelay); err != nil {
 			return err
 		}
 	}
@@ -147,16 +126,14 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 		if err == nil {
 			err = s.engine.Follow(ctx, upstream{supervisor: s, goal: goal})
 		}
-		blockerPrefix := "replication has stopped: "
+		var blocker string
 		if err != nil && s.engine.IsEmpty() {
-			blockerPrefix = "waiting for a copy: "
+			blocker = "waiting for a copy: " + err.Error()
+		} else if err != nil {
+			blocker = "replication has stopped: " + err.Error()
 		}
-		s.updateReport(goal, func(report *serverReport) {
-			report.streamTarget, report.isStreaming, report.needsOperator = domain.Position{}, false, errors.Is(err, engine.ErrNeedsOperator)
-			if err != nil {
-				report.blocker = blockerPrefix + err.Error()
-				report.Rebuild.RecordFailure()
-			}
+		s.updateReport(goal, func(report *supervision.Report) {
+			report.ObserveStreamEnd(blocker, errors.Is(err, engine.ErrNeedsOperator))
 		})
 		if ctx.Err() != nil || errors.Is(err, engine.ErrDiskChanged) {
 			return err
@@ -179,13 +156,13 @@ func (s *supervisor) followUpstream(ctx context.Context, goal ownership.Goal) er
 	}
 }
 
-// pollStandby reports the replay position. The goal counts as reached while the standby answers.
+// pollStandby feeds a supervision.Standby until ctx ends.
 func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
-	var isDiskFull, wasDiskHung bool
-	var diskCheckedAt, advancedAt time.Time
-	var previous domain.Position
-	var diskWait diskWaitTimer
-	for ctx.Err() == nil {
+	standby := supervision.Standby{Capabilities: s.traits.Capabilities, GoalID: goal.ID}
+	monitor, canMonitor := s.engine.(engine.ReplayMonitor)
+	var isDiskFull bool
+	var diskCheckedAt time.Time
+	for startedAt := time.Now(); ctx.Err() == nil; {
 		progress, err := s.readStandbyProgress(ctx)
 		if errors.Is(err, errNotStandby) {
 			s.endIncarnation(err)
@@ -194,70 +171,33 @@ func (s *supervisor) pollStandby(ctx context.Context, goal ownership.Goal) {
 		if time.Since(diskCheckedAt) >= diskCheckInterval {
 			isDiskFull, diskCheckedAt = s.isDiskFull(), time.Now()
 		}
-		if progress.Position != previous {
-			previous, advancedAt = progress.Position, time.Now()
+		now, poll := time.Since(startedAt), supervision.StandbyPoll{Progress: progress, HasFailed: err != nil, IsDiskFull: isDiskFull}
+		if canMonitor && standby.NeedsDiagnosis(now, progress) {
+			poll.IsReplaySuspended, poll.DiskWait = monitor.IsReplaySuspended(progress.Position.LSN), monitor.SampleDiskWait()
 		}
-		// The agent itself suspends a recovery for moments, to pace it.
-		monitor, canMonitor := s.engine.(engine.ReplayMonitor)
-		isSuspended := canMonitor && progress.IsStandby && time.Since(advancedAt) >= liveness.FrozenTimeout && monitor.IsReplaySuspended(progress.Position.LSN)
-		isDiskHung := canMonitor && progress.IsStandby && time.Since(advancedAt) >= liveness.FrozenTimeout && diskWait.observeActivity(monitor.SampleDiskWait())
-		interval := startingPollInterval
-		s.updateReport(goal, func(report *serverReport) {
-			report.ReachedGoalID, report.keyCount = 0, progress.KeyCount
-			report.DiskFull, report.SavedRank = progress.IsStandby && isDiskFull, progress.SavedRank
-			// Such a standby still answers, but another must take the stream from the other site.
-			if isDiskHung || wasDiskHung {
-				report.Disconnected = isDiskHung
-			}
-			if err != nil || !progress.IsStandby || report.needsOperator {
-				return
-			}
-			report.ReachedGoalID, report.Position, report.MajorityLSN = goal.ID, progress.Position, progress.MajorityLSN
-			hasCaughtUp := progress.IsSynchronized || s.traits.HasOrderedLog() && progress.Position.Compare(report.streamTarget) >= 0
-			if report.streamTarget != (domain.Position{}) && hasCaughtUp {
-				if !report.isStreaming && report.Restart == ownership.RestartRunning {
-					report.Restart = ""
-				}
-				report.CaughtUp, report.isStreaming, report.blocker, report.Rebuild = true, true, "", ownership.Rebuild{}
-				report.CaughtUpLocally = !s.traits.IsCache() && !upstream{supervisor: s, goal: goal}.IsRemote()
-			}
-			// Such a standby votes, but a handoff should go to one that can prepare the sessions.
-			if progress.RefusesConnections {
-				report.ReachedGoalID, report.blocker = 0, progress.RefusalReason
-			}
-			if s.trackPosition && !progress.RefusesConnections {
-				interval = trackingPollInterval
-			} else if report.isStreaming || report.streamTarget == (domain.Position{}) {
-				interval = clock.UntilTick(idlePollInterval)
-			}
-			if isSuspended {
-				report.isStreaming, report.blocker = false, "its startup process is suspended"
-			}
-			if isDiskHung {
-				report.ReachedGoalID, report.isStreaming, report.blocker = 0, false, "its replication waits for a disk that does not answer"
-			}
+		poll.IsUpstreamLocal = goal.Upstream != "" && !upstream{supervisor: s, goal: goal}.IsRemote()
+		var rate supervision.PollRate
+		s.updateReport(goal, func(report *supervision.Report) {
+			poll.IsTracked = s.trackPosition
+			rate = standby.Step(now, poll, report)
 		})
-		wasDiskHung = isDiskHung
 		select {
-		case <-time.After(interval):
+		case <-time.After(getPollInterval(rate)):
 		case <-s.trackingChanged:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// diskWaitTimer times a process that waits for the disk and does no work.
-type diskWaitTimer struct {
-	activity  liveness.Activity
-	startedAt time.Time
-}
-
-// observeActivity reports whether the wait has lasted for liveness.FlushTimeout.
-func (t *diskWaitTimer) observeActivity(activity liveness.Activity) (isHung bool) {
-	if activity != t.activity {
-		t.activity, t.startedAt = activity, time.Now()
+func getPollInterval(rate supervision.PollRate) time.Duration {
+	switch rate {
+	case supervision.PollTracking:
+		return trackingPollInterval
+	case supervision.PollIdle:
+		return clock.UntilTick(idlePollInterval)
+	default:
+		return startingPollInterval
 	}
-	return activity.IsWaitingForDisk && time.Since(t.startedAt) >= liveness.FlushTimeout
 }
 
 // readStandbyProgress returns errNotStandby for a server that answers as a primary although the engine has started
@@ -266,7 +206,7 @@ func (s *supervisor) readStandbyProgress(ctx context.Context) (engine.Progress, 
 	if s.process.GetPID() == 0 {
 		return engine.Progress{}, nil
 	}
-	isStarted := s.getReport().streamTarget != domain.Position{}
+	isStarted := s.getReport().StreamTarget != domain.Position{}
 	ctx, cancel := context.WithTimeout(ctx, ownership.LeaseDuration)
 	defer cancel()
 	progress, err := s.engine.ReadProgress(ctx)

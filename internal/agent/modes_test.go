@@ -14,6 +14,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/liveness"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -41,7 +42,7 @@ func TestAFollowerThatAnswersAsAPrimaryIsRestartedUnlessItAwaitsItsDemotion(t *t
 	defer cancel()
 	s.pollStandby(ctx, goal)
 	require.NotEqual(t, goal.Incarnation, s.getReport().Incarnation)
-	require.Equal(t, errNotStandby.Error(), s.getReport().blocker)
+	require.Equal(t, errNotStandby.Error(), s.getReport().Blocker)
 }
 
 // diskBoundEngine is a standby whose replay waits for the disk at a constant position.
@@ -108,17 +109,17 @@ func TestAStandbyVotesOnceItsIntactLogHasWhatItsUpstreamHadEvenIfItsReplayLags(t
 	} {
 		s := &supervisor{engine: server, onChange: func() {}, cancelSealWatch: func() {}}
 		upstream{supervisor: s}.ReportStreaming(target)
-		require.NoError(t, s.pursueGoal(t.Context(), ownership.Goal{Mode: ownership.ModeFreeze}, ownership.ModeFollow))
+		require.NoError(t, s.pursueGoal(t.Context(), ownership.Goal{Mode: ownership.ModeFreeze}))
 		require.Equal(t, expected, s.getReport().CaughtUp)
 		require.Equal(t, server.defect != nil, s.getReport().Empty)
 	}
 }
 
 func TestAStandbyDoesNotCountAsStreamingWhileItsUpstreamCatchesUp(t *testing.T) {
-	s := &supervisor{report: serverReport{isStreaming: true}}
+	s := &supervisor{report: supervision.Report{IsStreaming: true}}
 	for _, isCatchingUp := range []bool{true, false} {
 		s.applyOutput(ownership.Output{Tunnel: ownership.TunnelPolicy{IsUpstreamCatchingUp: isCatchingUp}})
-		require.Equal(t, !isCatchingUp, s.getReport().isStreaming)
+		require.Equal(t, !isCatchingUp, s.getReport().IsStreaming)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/maintenance"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
@@ -18,7 +19,7 @@ const (
 func (r *replica) yieldDamagedPrimary(ctx context.Context, maintainer *maintenance.Maintainer) {
 	for clock.Sleep(ctx, clock.UntilTick(damagePollInterval)) == nil {
 		isDamaged := maintainer.Server.HasDamagedPage()
-		r.supervisor.updateReport(maintainer.GetState().Goal, func(report *serverReport) { report.Damaged = isDamaged })
+		r.supervisor.updateReport(maintainer.GetState().Goal, func(report *supervision.Report) { report.Damaged = isDamaged })
 		if !r.isOwnerPrimary() || !maintainer.IsDamagedBesideIntactPeer(ctx) {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/liveness"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -31,8 +32,8 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 			group.Go(func() error { return watcher.WatchCommits(ctx, liveness.FlushTimeout) })
 		}
 		s.downstreams.Admit(true, false)
-		s.updateReport(goal, func(report *serverReport) {
-			report.PromotedGoalID, report.blocker = goal.ID, "the epoch marker needs a standby of this site"
+		s.updateReport(goal, func(report *supervision.Report) {
+			report.PromotedGoalID, report.Blocker = goal.ID, "the epoch marker needs a standby of this site"
 		})
 		if err := s.reportMeasurement(ctx, goal, s.engine.WriteMarker); err != nil {
 			return err
@@ -45,7 +46,7 @@ func (s *supervisor) leadEpoch(ctx context.Context, goal ownership.Goal) error {
 	if errors.Is(err, engine.ErrReplayStalled) || errors.Is(err, engine.ErrEpochInUse) {
 		// The incarnation goes on, so the next election does not need every replica.
 		s.logger.Warn("abandoning the promotion", "epoch", goal.Epoch, "error", err)
-		s.updateReport(goal, func(report *serverReport) { report.AbandonedGoalID, report.blocker = goal.ID, err.Error() })
+		s.updateReport(goal, func(report *supervision.Report) { report.AbandonedGoalID, report.Blocker = goal.ID, err.Error() })
 		return nil
 	}
 	return err
@@ -82,7 +83,9 @@ func (s *supervisor) startSealWatch(ctx context.Context) {
 func (s *supervisor) reportPrimaryProgress(ctx context.Context, goal ownership.Goal) error {
 	return pollPrimary(ctx, func(ctx context.Context) error {
 		if progress, err := s.engine.ReadProgress(ctx); err == nil {
-			s.updateReport(goal, func(report *serverReport) { report.Position, report.keyCount = progress.Position, progress.KeyCount })
+			s.updateReport(goal, func(report *supervision.Report) {
+				report.Position, report.KeyCount = progress.Position, progress.KeyCount
+			})
 			s.outbound.observePosition(progress.Position)
 		}
 		return nil

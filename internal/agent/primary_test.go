@@ -43,7 +43,7 @@ func TestAServerThatFreezesDuringItsSealFailsWithoutAReopeningAndASealedOneDoesN
 			onChange: func() {}, cancelGoal: func() {}, cancelSealWatch: func() {},
 		}
 		ctx, abortSeal := context.WithTimeout(t.Context(), time.Second)
-		err := s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeSeal}, ownership.ModeLead)
+		err := s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeSeal})
 		abortSeal()
 		require.Equal(t, finishesSeal, err == nil)
 		hasFailed := func() bool { return s.getReport().Incarnation != 0 }
@@ -72,11 +72,11 @@ func TestAnAgentThatExitsDoesNotLeaveASealedPrimarySuspended(t *testing.T) {
 	a, process := &agent{}, startSuspendedProcess(t)
 	a.keepsStandbys.Store(true)
 	s := &supervisor{agent: a, engine: silentEngine{finishesSeal: true}, process: process, onChange: func() {}, cancelSealWatch: func() {}}
-	require.NoError(t, s.pursueGoal(t.Context(), ownership.Goal{Mode: ownership.ModeSeal}, ownership.ModeLead))
+	require.NoError(t, s.pursueGoal(t.Context(), ownership.Goal{Mode: ownership.ModeSeal}))
 	r := &replica{agent: a, supervisor: s, previous: ownership.Output{Goal: ownership.Goal{Mode: ownership.ModeFollow}}}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, s.pursueGoal(ctx, r.previous.Goal, ownership.ModeSeal), context.Canceled)
+	require.ErrorIs(t, s.pursueGoal(ctx, r.previous.Goal), context.Canceled)
 	pid := process.GetPID()
 	r.leaveServer(t.Context())
 	process.Kill("sleep")
@@ -101,5 +101,5 @@ func TestAPrimaryWhoseFlushHangsEndsItsIncarnation(t *testing.T) {
 	s := &supervisor{engine: hungEngine{}, process: &engine.Process{}, onChange: func() {}}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	require.ErrorIs(t, s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeLead}, ownership.ModeFreeze), errFlushHangs)
+	require.ErrorIs(t, s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeLead}), errFlushHangs)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -18,10 +19,10 @@ const backupRetryDelay = 2 * time.Second
 func (u upstream) AwaitRebuild(ctx context.Context, request engine.RebuildRequest) (err error) {
 	s := u.supervisor
 	rebuild := ownership.Rebuild{Phase: ownership.RebuildRequested, Position: request.Position, IsAcknowledged: request.IsAcknowledged}
-	s.updateReport(u.goal, func(report *serverReport) { report.Rebuild = rebuild })
+	s.updateReport(u.goal, func(report *supervision.Report) { report.Rebuild = rebuild })
 	defer func() {
 		if err != nil {
-			s.updateReport(u.goal, func(report *serverReport) { report.Rebuild = ownership.Rebuild{} })
+			s.updateReport(u.goal, func(report *supervision.Report) { report.Rebuild = ownership.Rebuild{} })
 		}
 	}()
 	for hasBackup := false; ; {
@@ -37,8 +38,8 @@ func (u upstream) AwaitRebuild(ctx context.Context, request engine.RebuildReques
 			}
 		}
 		if decision.Blocker != "" {
-			s.updateReport(u.goal, func(report *serverReport) {
-				report.blocker = "it needs a rewind or a copy, and keeps its data because " + decision.Blocker
+			s.updateReport(u.goal, func(report *supervision.Report) {
+				report.Blocker = "it needs a rewind or a copy, and keeps its data because " + decision.Blocker
 			})
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {

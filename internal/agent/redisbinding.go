@@ -55,13 +55,13 @@ func (b redisBinding) refreshListeners() {
 func (redisBinding) updateSubscriptions(context.Context) error                   { return nil }
 func (redisBinding) watchServer(context.Context)                                 {}
 func (redisBinding) describeAdopted(*api.Inspection)                             {}
-func (redisBinding) findDivergedLogs(*api.InspectReplicaRequest) []string               { return nil }
+func (redisBinding) findDivergedLogs(*api.InspectReplicaRequest) []string        { return nil }
 func (redisBinding) resetArchive(context.Context, bool) (domain.Timeline, error) { return 0, nil }
 func (redisBinding) needsRestartForRelease() bool                                { return false }
 
 func (r *replica) buildRedisHooks(startBarrier barrierStarter) *redis.DirectHooks {
 	return &redis.DirectHooks{
-		IsStreaming: func() bool { return r.supervisor.getReport().isStreaming },
+		IsStreaming: func() bool { return r.supervisor.getReport().IsStreaming },
 		AwaitBarrier: func(ctx context.Context) error {
 			if !r.supervisor.isLeading() {
 				return lease.ErrNotPrimary

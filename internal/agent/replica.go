@@ -162,8 +162,8 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 	clients, _ := r.supervisor.directClients.ListClients(time.Now())
 	return api.ReplicaStatus{
 		Resource: r.resource, Agent: r.agent.config.Name, Site: r.agent.config.Site, Management: state, PID: r.supervisor.process.GetPID(),
-		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.isStreaming,
-		Position: report.Position, KeyCount: report.keyCount, Blocker: strings.Trim(blocker+"; "+report.blocker, "; "),
+		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.IsStreaming,
+		Position: report.Position, KeyCount: report.KeyCount, Blocker: strings.Trim(blocker+"; "+report.Blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(),
 		WALRetention:       r.supervisor.getWALRetention(),

@@ -11,14 +11,10 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/directclients"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
-)
-
-const (
-	// restartDelay slows the loop of a server that fails at each start.
-	restartDelay = 200 * time.Millisecond
 )
 
 // supervisor drives one server toward the node's goal, and begins a new incarnation whenever the
@@ -40,9 +36,9 @@ type supervisor struct {
 	sampleMutex sync.Mutex
 	// resumedGoal is zero unless the node starts with the primary of the agent's previous run.
 	resumedGoal ownership.Goal
-	// sealedAt and cancelSealWatch belong to the run loop. sealedAt is set until the sealed server is reopened or demoted.
-	sealedAt        time.Time
-	cancelSealWatch context.CancelFunc
+	// lastResetAt, sealedAt and cancelSealWatch belong to the run loop. sealedAt is set until the sealed server is reopened or demoted.
+	lastResetAt, sealedAt time.Time
+	cancelSealWatch       context.CancelFunc
 	// isFinalizationPending belongs to applyOutput. It is set while the write of Management.IsFinalized fails.
 	isFinalizationPending bool
 	// goalChanged wakes the run loop, trackingChanged the position poller, and peerTailsChanged freezeReplica.
@@ -54,25 +50,12 @@ type supervisor struct {
 	tunnelPolicy  ownership.TunnelPolicy
 	trackPosition bool
 	peerTails     ownership.PeerTails
-	report        serverReport
+	report        supervision.Report
 }
 
 type serverTraits struct {
 	domain.Capabilities
 	engine.Traits
-}
-
-type serverReport struct {
-	ownership.ReplicaState
-	// streamTarget is the upstream's position at the start of the current stream.
-	streamTarget domain.Position
-	// catchUpTarget is the streamTarget of the last stream since the replica's data was replaced.
-	catchUpTarget domain.Position
-	// isStreaming is set once the current stream has reached streamTarget.
-	isStreaming   bool
-	needsOperator bool
-	blocker       string
-	keyCount      uint64
 }
 
 // newSupervisor completes config, with which the caller must create the engine.
@@ -91,17 +74,17 @@ func newSupervisor(a *agent, config *engine.Config, logger *slog.Logger, onChang
 	return s
 }
 
-func (s *supervisor) getReport() serverReport {
+func (s *supervisor) getReport() supervision.Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.report
 	// A cache is emptied by an election, so none of its replicas can be behind.
 	report.CaughtUp = report.CaughtUp || s.traits.IsCache()
-	if report.isStreaming && s.tunnelPolicy.IsStalled {
-		report.isStreaming, report.blocker = false, "its replay has not advanced from "+report.Position.String()+" for over "+ownership.ReplayStallTimeout.String()
+	if report.IsStreaming && s.tunnelPolicy.IsStalled {
+		report.IsStreaming, report.Blocker = false, "its replay has not advanced from "+report.Position.String()+" for over "+ownership.ReplayStallTimeout.String()
 	}
-	if report.isStreaming && s.tunnelPolicy.IsUpstreamCatchingUp {
-		report.isStreaming, report.blocker = false, "its upstream "+s.goal.Upstream+" is catching up"
+	if report.IsStreaming && s.tunnelPolicy.IsUpstreamCatchingUp {
+		report.IsStreaming, report.Blocker = false, "its upstream "+s.goal.Upstream+" is catching up"
 	}
 	return report
 }
@@ -142,7 +125,7 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 }
 
 // updateReport changes the report, unless the incarnation of goal has ended.
-func (s *supervisor) updateReport(goal ownership.Goal, update func(*serverReport)) {
+func (s *supervisor) updateReport(goal ownership.Goal, update func(*supervision.Report)) {
 	s.mutex.Lock()
 	previous := s.report
 	if goal.Incarnation == previous.Incarnation {
@@ -159,7 +142,7 @@ func (s *supervisor) updateReport(goal ownership.Goal, update func(*serverReport
 func (s *supervisor) endIncarnation(cause error) {
 	s.logger.Warn("the server has failed", "error", cause)
 	s.mutex.Lock()
-	s.report = serverReport{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}, blocker: cause.Error()}
+	s.report = supervision.Report{ReplicaState: ownership.ReplicaState{Incarnation: ownership.Incarnation(rand.Uint64())}, Blocker: cause.Error()}
 	s.cancelGoal()
 	s.mutex.Unlock()
 	s.onChange()
@@ -172,8 +155,7 @@ func (s *supervisor) run(ctx context.Context) {
 	var task sync.WaitGroup
 	defer task.Wait()
 	task.Go(func() { s.maintenance.Run(ctx) })
-	previous := s.resumedGoal
-	var lastResetAt time.Time
+	sequencer := supervision.Sequencer{Capabilities: s.traits.Capabilities, Previous: s.resumedGoal}
 	for {
 		select {
 		case <-s.goalChanged:
@@ -182,32 +164,47 @@ func (s *supervisor) run(ctx context.Context) {
 		}
 		goalContext, cancel := context.WithCancel(ctx)
 		s.mutex.Lock()
-		goal := s.goal
-		isCurrent := goal.Incarnation == s.report.Incarnation && goal != previous
+		observation := supervision.Observation{Goal: s.goal, Incarnation: s.report.Incarnation}
 		s.cancelGoal = cancel
 		s.mutex.Unlock()
-		if isCurrent {
-			s.process.SetOwned(goal.Mode != ownership.ModeAttach)
-			wasAttached := previous.Mode == ownership.ModeAttach && goal.Incarnation == previous.Incarnation
-			switch {
-			case wasAttached && goal.Mode == ownership.ModeLead:
-				s.engine.AssumeEpoch(goal.Epoch)
-			case goal.Mode == ownership.ModeAttach:
-			case previous.Mode == "" && s.engine.ReattachStandby(ctx):
+		s.runActions(ctx, goalContext, &sequencer, observation)
+		cancel()
+	}
+}
+
+// runActions carries out one step of sequencer. Only the last action ends with goalContext.
+func (s *supervisor) runActions(ctx, goalContext context.Context, sequencer *supervision.Sequencer, observation supervision.Observation) {
+	goal := observation.Goal
+	for _, action := range sequencer.Step(observation) {
+		switch action {
+		case supervision.OwnServer, supervision.DisownServer:
+			s.process.SetOwned(action == supervision.OwnServer)
+		case supervision.ProbeStandby:
+			observation.Probe = supervision.NoStandby
+			if s.engine.ReattachStandby(ctx) {
+				observation.Probe = supervision.StandbyAttached
 				s.logger.Info("attached to the running standby", "pid", s.process.GetPID())
-			case wasAttached || goal.Incarnation != previous.Incarnation:
-				s.downstreams.Reset()
-				s.engine.Reset()
-				_ = clock.Sleep(ctx, time.Until(lastResetAt.Add(restartDelay)))
-				previous, lastResetAt = ownership.Goal{}, time.Now()
 			}
+			s.runActions(ctx, goalContext, sequencer, observation)
+		case supervision.AssumeEpoch:
+			s.engine.AssumeEpoch(goal.Epoch)
+		case supervision.ResetStreams:
+			s.downstreams.Reset()
+		case supervision.ResetServer:
+			s.engine.Reset()
+		case supervision.AwaitRestart:
+			_ = clock.Sleep(ctx, time.Until(s.lastResetAt.Add(supervision.RestartDelay)))
+			s.lastResetAt = time.Now()
+		case supervision.ForgetSeal:
+			s.sealedAt = time.Time{}
+		case supervision.EndSealWatch:
+			s.cancelSealWatch()
+		case supervision.PursueGoal:
 			s.logger.Info("server goal changed", "mode", goal.Mode, "epoch", goal.Epoch, "upstream", goal.Upstream)
-			if err := s.pursueGoal(goalContext, goal, previous.Mode); err != nil && goalContext.Err() == nil {
+			if err := s.pursueGoal(goalContext, goal); err != nil && goalContext.Err() == nil {
 				s.endIncarnation(err)
 			}
-			previous = goal
 		}
-		cancel()
 	}
 }
 

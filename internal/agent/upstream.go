@@ -6,6 +6,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -31,7 +32,7 @@ func (u upstream) Dial(ctx context.Context, isCopy bool) (net.Conn, engine.Descr
 	s := u.supervisor
 	connection, description, err := s.agent.dialUpstream(ctx, u.goal.Upstream,
 		replicationHello{Resource: s.resource, Epoch: s.getTunnelPolicy().DialEpoch, IsCopy: isCopy})
-	s.updateReport(u.goal, func(report *serverReport) { report.Disconnected = err != nil && ctx.Err() == nil })
+	s.updateReport(u.goal, func(report *supervision.Report) { report.Disconnected = err != nil && ctx.Err() == nil })
 	return connection, description, err
 }
 
@@ -56,25 +57,18 @@ func (u upstream) RunCheckpoint(ctx context.Context) error {
 }
 
 func (u upstream) ReportStreaming(position domain.Position) {
-	u.supervisor.updateReport(u.goal, func(report *serverReport) {
-		report.streamTarget, report.needsOperator, report.blocker = position, false, "catching up to "+position.String()
-		report.catchUpTarget = position
-	})
+	u.supervisor.updateReport(u.goal, func(report *supervision.Report) { report.ObserveStreamStart(position) })
 	sendSignal(u.supervisor.trackingChanged)
 }
 
 func (u upstream) ReportRebuild() {
-	u.supervisor.updateReport(u.goal, func(report *serverReport) {
-		report.CaughtUp, report.Position, report.blocker = false, domain.Position{}, "being copied from "+u.goal.Upstream
-		report.catchUpTarget = domain.Position{}
-		report.Rebuild = ownership.Rebuild{Phase: ownership.RebuildRunning, FailureCount: report.Rebuild.FailureCount}
-	})
+	u.supervisor.updateReport(u.goal, func(report *supervision.Report) { report.ObserveRebuild(u.goal.Upstream) })
 }
 
 // AwaitRestart implements engine.RestartScheduler.
 func (u upstream) AwaitRestart(ctx context.Context) error {
 	setPhase := func(phase ownership.RestartPhase) {
-		u.supervisor.updateReport(u.goal, func(report *serverReport) { report.Restart = phase })
+		u.supervisor.updateReport(u.goal, func(report *supervision.Report) { report.Restart = phase })
 	}
 	setPhase(ownership.RestartRequested)
 	u.supervisor.logger.Info("the standby restarts once another can acknowledge the commits")

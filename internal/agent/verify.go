@@ -27,7 +27,7 @@ func (a *agent) admitVerifier(peer identity.Peer, resource string) (*postgres.En
 		return nil, fmt.Errorf("%s holds no replica of resource %q", peer.Subject, resource)
 	}
 	replica, server, err := a.findPostgres(resource)
-	if err == nil && !replica.supervisor.getReport().isStreaming {
+	if err == nil && !replica.supervisor.getReport().IsStreaming {
 		err = errors.New("it is not a streaming standby")
 	}
 	return server, err

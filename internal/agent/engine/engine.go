@@ -1,6 +1,3 @@
-// Package engine defines what an agent needs from the server behind a replica, and holds the parts
-// that the PostgreSQL and Redis engines share: the child process and the registry of downstream
-// replication connections.
 package engine
 
 import (
@@ -13,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/liveness"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -107,24 +105,7 @@ type Traits struct {
 }
 
 // Progress is the position of a running server.
-type Progress struct {
-	IsStandby bool
-	// RefusesConnections is set by a standby that replicates and can be promoted, but answers no query.
-	RefusesConnections bool
-	// RefusalReason explains RefusesConnections.
-	RefusalReason string
-	// Position is a standby's replay position or a primary's flush position.
-	Position domain.Position
-	// MajorityLSN is the highest LSN that needs no further replica of this site to be safe.
-	MajorityLSN domain.LSN
-	// IsSynchronized is set by a Redis whose replication link is up. Its timelines have no order, so
-	// its position cannot tell.
-	IsSynchronized bool
-	// SavedRank is a rank in an election that the data of a Redis standby shows to be saved at the owner.
-	SavedRank domain.Position
-	// KeyCount is the number of keys in a Redis.
-	KeyCount uint64
-}
+type Progress = supervision.Progress
 
 // Description identifies an upstream's log.
 type Description struct {
