@@ -19,5 +19,7 @@ The test runs in a network namespace of its own, because the API server rejects 
 fails, and not how soon the traffic leaves. No container ran: the API server only validated the manifests, strictly and against the restricted pod security standard.
 
 A model tester replaced a pod each second with a fixed grace of 1 s: no call failed, also with each control node killed, but 2 of 1,450 did while the leader was paused.
-Renaming a cluster emptied its services until the first list, so removed sources now stay until every new one has answered. Two applies right after a change of a cluster
-waited 9 s for the control nodes; the cause was not found.
+Renaming a cluster emptied its services until the first list, so removed sources now stay until every new one has answered.
+
+An apply that added or changed a cluster took 9.2 to 10.4 s in 25 of 25 runs. The first guess was a stale acknowledgement of the inventory, but the time passed before the version was stored:
+each of the three control nodes checked its access with a watch that named no version, which the API server answered after 3 s. With version `0`, three applies took 0.26 to 0.41 s.

@@ -60,7 +60,8 @@ func CheckAccess(ctx context.Context, cluster inventory.KubernetesCluster) error
 	if err != nil {
 		return wrapError(cluster, err)
 	}
-	events, err := source.WatchWithContext(ctx, metav1.ListOptions{})
+	// Without a version, the API server waits up to 3 s for its cache to become current. "0" accepts any version.
+	events, err := source.WatchWithContext(ctx, metav1.ListOptions{ResourceVersion: "0"})
 	if err == nil {
 		events.Stop()
 	}
