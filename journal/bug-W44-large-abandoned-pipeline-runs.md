@@ -40,3 +40,34 @@ The pipeline still ran if the gate that had its first 2 MiB opened after a hold,
 | **Delay the echo of an urgent heartbeat** | Chosen. One exchange serves all sessions of a connection, and a gate of cc449ca already sends it after a cut. |
 
 A regular echo can be 250 ms away, so the gate prompts for it. The close after 2 s of silence is deleted, so a client that still waits now survives a long cut.
+
+## The remainder: size, send buffer and network speed
+
+Three constants let the pipeline run: 64 MiB in the proxy, a send buffer of 17 MiB, and 100 ms for that buffer to arrive. The section above and the first
+list describe the mechanism that this one replaces.
+
+At the proxy, a closed client on a slow network and a live one that keeps sending are the same byte stream, so no wait of a fixed length separates them.
+
+| Option | Result |
+|---|---|
+| A byte of TCP urgent data, which a closed socket answers with a reset | Rejected. A firewall that clears the flag would put the byte into the reply stream. |
+| Ask the kernel for the peer's socket (`sock_diag`) | Rejected. It is exact, but only for a client on the proxy's host. |
+| Read until the input pauses, and otherwise refuse | Rejected. A multiplexing client never pauses, and would be closed at each handoff. |
+| Short segments as proof of an empty send queue | Rejected. A window splits segments too. |
+| **Read ahead for as long as the delay has lasted** | Chosen. |
+
+**Invariant:** a delayed request starts only once the proxy has read all that a server on a direct connection would have received by the end of the delay. A backlog that
+built up during a delay of D drains in at most D, whatever the network's speed. Only time in which the socket is empty counts, plus 1 ms for each MiB. The check ends
+sooner at the close, after 250 ms without input, or after 256 MiB. A check without room in the spool closes the session. After 0.5 s of a stall the proxy already reads up
+to 64 MiB, and that time counts, so a long election does not double the wait of a client that streams.
+
+The exchange is now one for each session, with two multiplexer frames that overtake a full window. The proxy reports a backlog, the gate sends a check with its delay,
+and the proxy answers. A session without a backlog exchanges nothing. This deletes the delayed echo, its prompts, the registry of uploads, the gate's size threshold, the
+proxy's own check before a new primary, and the rule for the continuation of a request. One slow check no longer delays the other sessions of its connection.
+
+- **Evidence:** With a send buffer of 100 MiB (pipelines of 140 to 168 MiB), and with 12 MiB behind a relay of 13 MB/s, nothing ran after an aborted hold, a handoff, a slow
+  promotion or a cut: 8 of 8 cases. Before, it ran in all 8.
+- **Tests:** `TestAnAbandonedPipelineInALargeSendBufferDoesNotStart`, `TestACloseBehindALargeSendBufferOnASlowNetworkArrives`.
+- **Cost:** By the constants, a client with over 2 MiB held waits up to 250 ms longer if it has sent everything, and up to 0.5 s if it keeps sending. One that also fills the
+  64 MiB waits for up to the rest of the delay again, or for 256 MiB. The input is in an unlinked file, where it was in memory.
+- **Limits:** A send buffer above 256 MiB. A close that would not yet have reached a direct server either. An agent of cc449ca sends no check.

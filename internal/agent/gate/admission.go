@@ -31,10 +31,8 @@ type pendingRequest struct {
 	wasHeld bool
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status
-	// isUnconfirmed is set while the next request waits for a heartbeat. unconfirmedAt is the start of that wait, or the end of the last one.
-	isUnconfirmed bool
-	unconfirmedAt time.Time
-	refill        refillWait
+	confirmation confirmation
+	refill       refillWait
 }
 
 // admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a

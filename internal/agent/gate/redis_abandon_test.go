@@ -1,22 +1,30 @@
 package gate_test
 
 import (
+	"io"
+	"net"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/internal/transport/rawsocket"
 )
 
 var largeCommand = resp.EncodeCommand("SET", "key", strings.Repeat("v", 64<<10))
 
 // abandonPipeline calls interrupt, writes until a timeout, closes the connection, and calls resume.
 func (f redisFixture) abandonPipeline(interrupt, resume func()) {
-	abandoning := f.dial(f.getAddress())
+	f.abandonPipelineOf(f.dial(f.getAddress()), interrupt, resume)
+}
+
+func (f redisFixture) abandonPipelineOf(abandoning net.Conn, interrupt, resume func()) {
 	f.exchange(abandoning, "PING\r\n", "+PONG\r\n")
 	interrupt()
 	for err := error(nil); err == nil; {
@@ -125,4 +133,35 @@ func TestALargePipelineOfAWaitingClientRuns(t *testing.T) {
 		f := startRedisFixture(t)
 		f.completePipeline(gatewire.SilenceTimeout+detectedCutDuration, f.requestCut.Lock, f.requestCut.Unlock)
 	})
+}
+
+func TestASlowServerReceivesTheWholeUploadOfAHalfClosedClient(t *testing.T) {
+	const commandCount = 400
+	f := startRedisFixture(t)
+	client := f.dial(f.getAddress())
+	f.exchange(client, "PING\r\n", "+PONG\r\n")
+	f.getPrimary().ExtendConfirmationAge(testTimeout)
+	const busyScript = `local function now() local t = redis.call('TIME') return t[1] + t[2] / 1e6 end
+		local start = now() while now() - start < 1.5 do end`
+	_, err := client.Write(resp.EncodeCommand("EVAL", busyScript, "0"))
+	for index := 0; index < commandCount && err == nil; index++ {
+		_, err = client.Write(resp.EncodeCommand("SET", strconv.Itoa(index), strings.Repeat("v", 64<<10)))
+	}
+	require.NoError(t, err)
+	gatewire.CloseWrite(client)
+	_, err = io.Copy(io.Discard, client)
+	require.NoError(t, err)
+	require.EqualValues(t, commandCount, f.countKeys())
+}
+
+func TestAnAbandonedPipelineInALargeSendBufferDoesNotStart(t *testing.T) {
+	f := startRedisFixture(t)
+	abandoning := f.dial(f.getAddress())
+	require.NoError(t, rawsocket.Control(abandoning, func(descriptor int) {
+		// The kernel doubles the size. Without root, the buffer keeps its default.
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 16<<20)
+	}))
+	steps := f.listInterruptions()["an aborted hold"]
+	f.abandonPipelineOf(abandoning, steps[0], steps[1])
+	require.Zero(t, f.countKeys())
 }

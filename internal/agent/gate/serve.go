@@ -80,7 +80,7 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 	shared = new(proxyConnection)
 	shared.confirmedAt.Store(new(time.Now()))
 	multiplexer := eventloop.NewMultiplexer(proxy)
-	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, 0, nil)
+	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, gatewire.FeatureCloseChecks, nil)
 	err := multiplexer.Serve(func(stream *eventloop.Conn) { d.serveProxy(ctx, stream, shared) })
 	slog.Debug("shared connection ended", "address", proxy.RemoteAddr(), "reason", err)
 	return nil

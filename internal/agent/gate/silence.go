@@ -15,15 +15,12 @@ const maxSilentSweepCount = int(gatewire.SilenceTimeout / gatewire.HeartbeatInte
 // serveHeartbeats exchanges heartbeats with one relay until their stream ends.
 func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello gatewire.Hello) {
 	defer proxy.Close()
-	if hello.AcceptsPrompts {
-		shared.heartbeatStream.Store(&proxy)
-	}
 	var reporter unansweredReporter
 	// The rest of what an outage has delayed arrives right after the end of this stream.
 	defer time.AfterFunc(gatewire.HeartbeatInterval, func() { shared.confirmedAt.Store(nil) })
 	for {
 		sentAt, heartbeat := time.Now(), []byte{gatewire.HeartbeatRegular}
-		if shared.needsUrgentHeartbeat.Swap(false) || shared.isStale() {
+		if shared.isStale() {
 			heartbeat[0] = gatewire.HeartbeatUrgent
 		}
 		if _, err := proxy.Write(heartbeat); err != nil {

@@ -125,7 +125,7 @@ func (s *session) serveParked(current *status) error {
 	if s.tryExemptFromHold(current) {
 		return s.forwardExemptRequest(current)
 	}
-	s.isUnconfirmed, s.unconfirmedAt = false, time.Time{} // The client can still leave during the hold.
+	s.confirmation.stage = confirmationNone // The client can still leave during the hold.
 	if current.isPromoting && s.server == nil && !s.hasTriedEarlyRestore {
 		s.restoreEarly(current)
 		return nil

@@ -66,8 +66,6 @@ type Hello struct {
 	Client    Client       `json:"client,omitzero"`
 	// WasHeld is set if the request that follows has waited at the proxy or at another gate.
 	WasHeld bool `json:"was_held,omitempty"`
-	// AcceptsPrompts is set by a relay that understands HeartbeatPrompt.
-	AcceptsPrompts bool `json:"accepts_prompts,omitempty"`
 	Transfer
 }
 

@@ -16,9 +16,6 @@ const (
 // The values of a heartbeat.
 const (
 	HeartbeatRegular = 0
-	// HeartbeatUrgent asks for an early echo, for which requests are waiting. The relay first passes on the closes of its
-	// clients, also those that are behind input which the gate has not taken.
+	// HeartbeatUrgent asks for an early echo, for which requests are waiting.
 	HeartbeatUrgent = 1
-	// HeartbeatPrompt has no echo. It asks a relay with Hello.AcceptsPrompts to send a pending one at once.
-	HeartbeatPrompt = 2
 )

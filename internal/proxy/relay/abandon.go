@@ -1,8 +1,9 @@
 package relay
 
 import (
+	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,27 +15,17 @@ import (
 
 const (
 	closePollInterval = 20 * time.Millisecond
-	// maxFlushDuration is how long the gate may take no input before the request counts as delayed.
-	maxFlushDuration = 100 * time.Millisecond
-	// continuationTimeout is the longest pause between two reads of input that has waited in the client's socket.
-	continuationTimeout = 100 * time.Millisecond
-	// minContinuedSize is the least size of a read after which more such input is expected.
-	minContinuedSize = 16 << 10
-	// minBacklogSize is the unread input from which a client's close may be unable to arrive. It exceeds a TLS record.
-	minBacklogSize = 32 << 10
-	// maxClientBufferSize exceeds the send buffer of a client's socket: 4 MiB by default, and often 16 MiB on a tuned host.
-	maxClientBufferSize = 17 << 20
-	// maxSpoolSize limits the input that repeated calls of readBacklog buffer.
-	maxSpoolSize = 64 << 20
-	// maxCheckDuration limits checkUploads, so that the gate does not take the proxy for silent.
-	maxCheckDuration = gatewire.SilenceTimeout / 2
-	// backlogPollInterval separates the checks of readBacklog for more input.
-	backlogPollInterval = time.Millisecond
-	// maxBacklogStep is the most that one wait takes from continuationTimeout, so that a pause of this process does not use it up.
-	maxBacklogStep = continuationTimeout / 10
+	// maxUncheckedFlushDuration is how long a gate without gatewire.FeatureCloseChecks may take no input before the request counts as delayed.
+	maxUncheckedFlushDuration = 100 * time.Millisecond
+	// minCheckDuration is the least delay that a check makes up for.
+	minCheckDuration = 20 * time.Millisecond
 )
 
-var errAbandoned = errors.New("the client closed its connection while its request was waiting")
+var (
+	errAbandoned         = errors.New("the client closed its connection while its request was waiting")
+	errUploadInterrupted = errors.New("the session has left the gate")
+	chunkBuffers         = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
+)
 
 // getInputAge returns the time since the client's last bytes arrived, which includes a pause of this process.
 func (s *session) getInputAge() (age time.Duration) {
@@ -46,152 +37,118 @@ func (s *session) getInputAge() (age time.Duration) {
 	return age
 }
 
-// hasBacklog reports whether a close may be waiting in the client's kernel, behind input that the socket has no room for.
-func hasBacklog(client *eventloop.Conn) bool { return getUnreadSize(client) >= minBacklogSize }
-
-func getUnreadSize(client *eventloop.Conn) (size int) {
-	_ = rawsocket.Control(client, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ) })
-	return size
-}
-
-// readBacklog spools a backlog in s.input, so that a close behind it arrives. A client that sends more than the sockets
-// can have buffered was still connected at the call. It waits for at most continuationTimeout.
-func (s *session) readBacklog() { s.pollBacklog(time.Sleep) }
-
-// pollBacklog implements readBacklog. The input arrives one receive window at a time, so a wait that ends with a
-// backlog is charged only backlogPollInterval, however late this process was scheduled.
-func (s *session) pollBacklog(sleep func(time.Duration)) {
-	client := eventloop.Unwrap(s.client)
-	if !hasBacklog(client) {
-		return
-	}
-	remaining, sizeLimit := continuationTimeout, min(s.input.Buffered()+getUnreadSize(client)+maxClientBufferSize, maxSpoolSize)
-	chargeWait := func(duration time.Duration) {
-		if hasBacklog(client) {
-			duration = backlogPollInterval
-		}
-		remaining -= min(duration, maxBacklogStep)
-	}
-	for remaining > 0 && s.input.Buffered() < sizeLimit && !client.HasInputEnded() {
-		if !hasBacklog(client) {
-			startedAt := time.Now()
-			sleep(backlogPollInterval)
-			chargeWait(time.Since(startedAt))
-		}
-		// Even a small rest can keep the window closed. The deadline is for an incomplete TLS record.
-		if getUnreadSize(client) > 0 {
-			_ = s.client.SetReadDeadline(time.Now().Add(maxBacklogStep))
-			if _, err := s.input.Peek(s.input.Buffered() + 1); err != nil {
-				chargeWait(maxBacklogStep)
-			}
-			_ = s.client.SetReadDeadline(time.Time{})
-		}
-	}
-}
-
-// uploadMonitor finds a client that has left while a hold or an interruption kept its request in the proxy. The gate cannot, since
-// the close would follow the request, and heartbeats overtake both.
+// uploadMonitor is the proxy's side of gatewire.CloseCheck for one stream. The gate alone decides whether a close cancels a request.
 type uploadMonitor struct {
-	client      *eventloop.Conn
-	shared      *sharedConnection
-	readBacklog func()
-	// consumedCount is that of the gate's last frame.
-	consumedCount *atomic.Uint64
-	// isRegistered is set once the upload is large enough to be among sharedConnection.uploads.
-	isRegistered bool
-	// needsCheck is set by checkUploads, until a close of the client would have arrived.
-	needsCheck, isFlushing atomic.Bool
-	// delayedUntil is when further input no longer counts as the rest of a delayed request. It may be zero.
-	delayedUntil time.Time
+	// ctx ends with the stream.
+	ctx   context.Context
+	spool *inputSpool
+	gate  *eventloop.Conn
+	// gateHasChecks is unset for a gate without gatewire.FeatureCloseChecks.
+	gateHasChecks bool
+	// signaled has an element after a signal from the gate.
+	signaled        chan struct{}
+	report          gatewire.CloseReport
+	hasAnnouncedEnd bool
 }
 
-func (s *session) newUploadMonitor(shared *sharedConnection, consumedCount *atomic.Uint64) *uploadMonitor {
-	monitor := &uploadMonitor{client: eventloop.Unwrap(s.client), shared: shared, readBacklog: s.readBacklog, consumedCount: consumedCount}
-	if s.unsent.Len() > 0 && time.Since(s.heldSince) > gatewire.AbandonAge {
-		monitor.expectContinuation()
-	}
-	return monitor
+// newUploadMonitor calls resumeInput, on a new goroutine, when a check arrives.
+func newUploadMonitor(ctx context.Context, spool *inputSpool, gate *eventloop.Conn, gateHasChecks bool, resumeInput func()) *uploadMonitor {
+	m := &uploadMonitor{ctx: ctx, spool: spool, gate: gate, gateHasChecks: gateHasChecks, signaled: make(chan struct{}, 1)}
+	gate.ObserveSignals(func() {
+		select {
+		case m.signaled <- struct{}{}:
+		default:
+		}
+		go resumeInput()
+	})
+	return m
 }
 
-func (m *uploadMonitor) register() {
-	if !m.isRegistered {
-		m.isRegistered = true
-		m.shared.uploads.Store(m, nil)
+// reportBacklog precedes input behind which a close may be hidden.
+func (m *uploadMonitor) reportBacklog() {
+	if m.gateHasChecks && !m.report.HasBacklog {
+		m.report.HasBacklog = true
+		m.gate.SendSignal(m.report.EncodeSignal())
 	}
 }
 
-func (m *uploadMonitor) unregister() { m.shared.uploads.Delete(m) }
-
-func (m *uploadMonitor) expectContinuation() { m.delayedUntil = time.Now().Add(continuationTimeout) }
-
-func (m *uploadMonitor) isDelayed() bool {
-	return !m.delayedUntil.IsZero() && time.Now().Before(m.delayedUntil)
+func (m *uploadMonitor) hasPendingCheck() bool {
+	return gatewire.DecodeCloseCheck(m.gate.GetSignal()).ID != m.report.CheckID
 }
 
-// isAbandoned precedes the forwarding of size bytes.
-func (m *uploadMonitor) isAbandoned(size int) bool {
-	if size >= minContinuedSize {
-		m.register()
+// answerCheck reads the input that the delay has kept unread. It fails rather than confirm a client whose close it may have missed.
+func (m *uploadMonitor) answerCheck() error {
+	check := gatewire.DecodeCloseCheck(m.gate.GetSignal())
+	if check.ID == m.report.CheckID {
+		return nil
 	}
-	if !m.isDelayed() {
-		return false
+	hasBacklog := m.gate.IsCongested() || m.spool.hasBacklog()
+	if hasBacklog {
+		duration, isCanceled := max(minCheckDuration, check.Delay-m.spool.coveredDuration), func() bool { return m.ctx.Err() != nil }
+		if err := m.spool.readAhead(duration, maxClientBufferSize, isCanceled, time.Sleep); err != nil {
+			return err
+		}
 	}
-	if size >= minContinuedSize {
-		m.expectContinuation()
-	}
-	return m.client.HasInputEnded()
+	m.announceEnd()
+	m.spool.coveredDuration, m.report = 0, gatewire.CloseReport{CheckID: check.ID, HasBacklog: hasBacklog}
+	m.gate.SendSignal(m.report.EncodeSignal())
+	return nil
 }
 
-// flushRequests is gate.Flush, but can also fail with errAbandoned.
-func (m *uploadMonitor) flushRequests(gate *eventloop.Conn) error {
-	if !gate.IsCongested() {
-		return gate.Flush()
+// announceEnd passes on a close that has arrived, ahead of the input before it.
+func (m *uploadMonitor) announceEnd() {
+	if m.gateHasChecks && !m.hasAnnouncedEnd && m.spool.hasInputEnded() {
+		m.hasAnnouncedEnd = true
+		m.gate.AnnounceEnd()
 	}
-	m.register()
-	m.isFlushing.Store(true)
-	defer m.isFlushing.Store(false)
+}
+
+// flushRequests is gate.Flush, which also answers checks. It returns errUploadInterrupted if the stream has ended. Any other error ends the session.
+func (m *uploadMonitor) flushRequests() error {
+	if !m.gate.IsCongested() {
+		if m.gate.Flush() != nil {
+			return errUploadInterrupted
+		}
+		return m.answerCheck()
+	}
+	m.reportBacklog()
 	result, startedAt := make(chan error, 1), time.Now()
-	go func() { result <- gate.Flush() }()
-	for isDelayed := m.isDelayed(); ; isDelayed = isDelayed || time.Since(startedAt) > maxFlushDuration {
-		isChecking := isDelayed && m.needsCheck.Load()
-		if isChecking {
-			m.readBacklog()
-		}
-		if isDelayed && m.client.HasInputEnded() {
-			_ = gate.Close() // This precedes the echo that waits for the check.
-			return errAbandoned
-		}
-		if isChecking {
-			m.needsCheck.Store(false)
+	go func() { result <- m.gate.Flush() }()
+	for {
+		pollInterval, err := m.serveStalledUpload(time.Since(startedAt))
+		if err != nil {
+			return err
 		}
 		select {
 		case err := <-result:
-			if isDelayed {
-				m.expectContinuation()
+			if err != nil {
+				return errUploadInterrupted
 			}
-			return err
-		case <-time.After(closePollInterval):
+			if time.Since(startedAt) > gatewire.AbandonAge {
+				m.spool.coveredDuration = 0 // The next delay may be another one.
+			}
+			return m.answerCheck()
+		case <-m.signaled:
+		case <-time.After(pollInterval):
 		}
 	}
 }
 
-// checkUploads precedes the echo of an urgent heartbeat. It returns once each upload that waits for the gate has either found
-// its client connected or closed its stream.
-func (c *sharedConnection) checkUploads() {
-	consumedCounts := map[*uploadMonitor]uint64{}
-	for key := range c.uploads.Range {
-		upload := key.(*uploadMonitor)
-		consumedCounts[upload] = upload.consumedCount.Load()
-		upload.needsCheck.Store(true)
+// serveStalledUpload takes one step for an upload of which the gate has taken nothing for stallDuration.
+func (m *uploadMonitor) serveStalledUpload(stallDuration time.Duration) (pollInterval time.Duration, err error) {
+	if err := m.answerCheck(); err != nil {
+		return 0, err
 	}
-	for deadline := time.Now().Add(maxCheckDuration); len(consumedCounts) > 0; time.Sleep(backlogPollInterval) {
-		for upload, initialCount := range consumedCounts {
-			_, isRunning := c.uploads.Load(upload)
-			isWaiting := upload.consumedCount.Load() == initialCount && (upload.isFlushing.Load() || hasBacklog(upload.client))
-			if !isRunning || !isWaiting || !upload.needsCheck.Load() || time.Now().After(deadline) {
-				upload.needsCheck.Store(false)
-				delete(consumedCounts, upload)
-			}
-		}
+	hasRead := false
+	if stallDuration > gatewire.AbandonAge {
+		hasRead, err = m.spool.readDuringDelay(closePollInterval)
 	}
+	m.announceEnd()
+	switch {
+	case !m.gateHasChecks && stallDuration > maxUncheckedFlushDuration && m.spool.hasInputEnded():
+		return 0, errAbandoned
+	case hasRead:
+		return 0, err
+	}
+	return closePollInterval, err
 }

@@ -1,17 +1,17 @@
 package relay
 
 import (
-	"errors"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
 	"net"
-	"sync/atomic"
+	"runtime"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/transport/eventloop"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/loopback"
 )
 
@@ -29,38 +29,102 @@ func createConnectionPair(t *testing.T) (*eventloop.Conn, net.Conn) {
 	return eventloop.Unwrap(accepted), peer
 }
 
-func sendBacklog(t *testing.T, client *eventloop.Conn, sender net.Conn) {
-	_, err := sender.Write(make([]byte, minBacklogSize))
-	assert.NoError(t, err)
-	assert.Eventually(t, func() bool { return hasBacklog(client) }, time.Minute, time.Millisecond)
+// sendInput returns once the proxy's socket has input.
+func sendInput(t *testing.T, client *eventloop.Conn, sender net.Conn, input []byte) {
+	_, err := sender.Write(input)
+	require.NoError(t, err)
+	require.Eventually(t, (&inputSpool{Conn: client}).hasBacklog, time.Minute, time.Millisecond)
 }
 
-func TestACloseBehindManyReceiveWindowsArrives(t *testing.T) {
-	const windowCount = 40
+func createSpool(t *testing.T) (*inputSpool, net.Conn) {
 	client, sender := createConnectionPair(t)
-	sentCount := 0
-	// Like the kernel of a client that has closed, the sender continues only once the proxy has read the last window.
+	spool := &inputSpool{Conn: client}
+	t.Cleanup(spool.discardContent)
+	return spool, sender
+}
+
+func isNeverCanceled() bool { return false }
+
+// Like the kernel of a client that has closed, the sender continues only once the proxy has read the last window.
+func TestACloseBehindALargeSendBufferOnASlowNetworkArrives(t *testing.T) {
+	const windowCount = 80 << 20 / minBacklogSize
+	spool, sender := createSpool(t)
+	random, expected, sentCount := rand.NewChaCha8([32]byte{}), crc32.NewIEEE(), 0
 	sendWindow := func(time.Duration) {
-		if sentCount++; sentCount <= windowCount {
-			sendBacklog(t, client, sender)
+		if sentCount++; sentCount > windowCount {
+			_ = sender.Close()
+			require.Eventually(t, spool.hasInputEnded, time.Minute, time.Millisecond)
 			return
 		}
-		require.NoError(t, sender.Close())
-		require.Eventually(t, client.HasInputEnded, time.Minute, time.Millisecond)
-	}
-	sendWindow(0)
-	(&session{client: client, input: eventloop.NewReader(client), readCount: new(atomic.Int64)}).pollBacklog(sendWindow)
-	require.True(t, client.HasInputEnded(), "the proxy has stopped reading after %d windows", sentCount)
-}
-
-func TestKnownBugASlowServerEndsTheUploadOfAHalfClosedClient(t *testing.T) {
-	client, sender := createConnectionPair(t)
-	gate, _ := createConnectionPair(t)
-	for !gate.IsCongested() || gate.GetUnsentSize() < maxReplaySize {
-		_, err := gate.Write(make([]byte, maxChunkSize))
+		_, err := io.CopyN(io.MultiWriter(sender, expected), random, minBacklogSize)
 		require.NoError(t, err)
 	}
-	require.NoError(t, errors.Join(sender.(*net.TCPConn).CloseWrite(), gate.SetWriteDeadline(time.Now().Add(time.Minute))))
-	err := (&uploadMonitor{client: client, shared: new(sharedConnection)}).flushRequests(gate)
-	knownbug.Expect(t, "D86", errors.Is(err, errAbandoned), "backpressure counts as a delay of the request")
+	require.NoError(t, spool.readAhead(time.Hour, maxClientBufferSize, isNeverCanceled, func(duration time.Duration) {
+		if spool.writeOffset == int64(sentCount)*minBacklogSize {
+			sendWindow(duration)
+		}
+		awaitEvent(t, spool)
+	}))
+	require.True(t, spool.hasInputEnded(), "the proxy has stopped reading after %d windows", sentCount)
+	actual := crc32.NewIEEE()
+	_, err := io.Copy(actual, spool)
+	require.NoError(t, err)
+	require.Equal(t, expected.Sum32(), actual.Sum32())
+	require.Nil(t, spool.file)
+}
+
+// awaitEvent returns once the event loop has seen the input that was sent last, of which it spools one byte.
+func awaitEvent(t *testing.T, spool *inputSpool) {
+	for deadline := time.Now().Add(time.Minute); !spool.hasInputEnded(); runtime.Gosched() {
+		size, err := spool.spoolChunk(make([]byte, 1))
+		require.NoError(t, err)
+		require.True(t, time.Now().Before(deadline))
+		if size > 0 {
+			return
+		}
+	}
+}
+
+func TestACheckOfAClientThatKeepsSendingEndsAfterTheDelay(t *testing.T) {
+	const delay = time.Second
+	spool, sender := createSpool(t)
+	pollCount := 0
+	require.NoError(t, spool.readAhead(delay, maxClientBufferSize, isNeverCanceled, func(time.Duration) {
+		pollCount++
+		_, err := sender.Write([]byte("PING\r\n"))
+		require.NoError(t, err)
+		awaitEvent(t, spool)
+	}))
+	require.False(t, spool.hasInputEnded())
+	require.LessOrEqual(t, pollCount, int(delay/backlogPollInterval))
+	require.GreaterOrEqual(t, pollCount, int(delay/maxBacklogStep))
+}
+
+func TestACheckOfAClientThatHasSentEverythingEndsEarly(t *testing.T) {
+	spool, _ := createSpool(t)
+	pollCount := 0
+	require.NoError(t, spool.readAhead(time.Hour, maxClientBufferSize, isNeverCanceled, func(time.Duration) { pollCount++ }))
+	require.LessOrEqual(t, pollCount, int(quietTimeout/backlogPollInterval))
+}
+
+func TestACheckWithoutRoomFailsRatherThanConfirmsTheClient(t *testing.T) {
+	spool, sender := createSpool(t)
+	sendInput(t, eventloop.Unwrap(spool), sender, make([]byte, minBacklogSize))
+	require.True(t, spoolCapacity.TryAcquire(maxSpooledSize))
+	defer spoolCapacity.Release(maxSpooledSize)
+	require.ErrorIs(t, spool.readAhead(time.Second, maxClientBufferSize, isNeverCanceled, time.Sleep), errSpoolFull)
+	hasRead, err := spool.readDuringDelay(time.Second)
+	require.NoError(t, err, "a session that only waits loses nothing")
+	require.False(t, hasRead)
+}
+
+func TestOnlyAGateWithoutChecksLosesTheStalledUploadOfAHalfClosedClient(t *testing.T) {
+	for gateHasChecks, expected := range map[bool]error{true: nil, false: errAbandoned} {
+		spool, sender := createSpool(t)
+		gate, _ := createConnectionPair(t)
+		require.NoError(t, sender.(*net.TCPConn).CloseWrite())
+		require.Eventually(t, spool.hasInputEnded, time.Minute, time.Millisecond)
+		_, err := newUploadMonitor(t.Context(), spool, gate, gateHasChecks, nil).serveStalledUpload(time.Hour)
+		require.Equal(t, expected, err)
+	}
 }

@@ -43,7 +43,7 @@ func (r *Relay) discoverRoute() {
 
 func (q *routeQuerier) queryRouteLocked(gate *gateClient) (err error) {
 	if q.multiplexer == nil || !q.idleTimer.Stop() {
-		q.multiplexer, err = gate.startMultiplexer()
+		q.multiplexer, _, err = gate.startMultiplexer()
 	}
 	if err != nil {
 		return err
@@ -88,6 +88,6 @@ func (g *gateClient) isSilent() bool {
 }
 
 func (c *sharedConnection) isSilentFor(duration time.Duration) bool {
-	heardAt := c.heardAt.Load()
-	return heardAt == nil || time.Since(*heardAt) > duration
+	lastReceivedAt := c.lastReceivedAt.Load()
+	return lastReceivedAt == nil || time.Since(*lastReceivedAt) > duration
 }

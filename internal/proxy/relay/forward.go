@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
@@ -47,56 +48,60 @@ func (s *session) takeRequests() {
 	}
 }
 
-// uploadRequests returns an error only if the client's connection has failed, or has ended behind a delayed request. After a failed write,
-// a redirect may still be waiting to be read.
-func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor) error {
-	defer monitor.unregister()
-	output := eventloop.Unwrap(gate)
-	writeErr := gatewire.WriteHello(gate, hello, s.unsent.Bytes())
-	forwardInput := func() eventloop.Action {
-		if s.input.Buffered() == 0 {
-			return eventloop.ReadMore
-		}
-		// A refusing proxy closes its clients asynchronously, and must forward nothing until then.
-		s.isRefused = s.isRefused || s.Table.Refusal.IsActive()
-		if s.isRefused {
-			s.readCount.Add(1)
-			s.input.Discard(s.input.Buffered())
-			return eventloop.ReadMore
-		}
-		for s.input.Buffered() > 0 {
-			if monitor.isAbandoned(s.input.Buffered()) {
-				writeErr = errAbandoned
-				return eventloop.Stop
-			}
-			s.unsent.discardUpTo(monitor.consumedCount.Load())
-			_, writeErr = gate.Write(s.peekChunk())
-			s.takeRequests()
-			if writeErr != nil || output.IsCongested() {
-				return eventloop.Stop
-			}
-		}
-		return eventloop.ReadMore
+// uploadRequests returns an error only if the session has to end. After a failed write, a redirect may still be waiting to be read.
+func (s *session) uploadRequests(gate net.Conn, hello gatewire.Hello, monitor *uploadMonitor, consumedCount *atomic.Uint64) (err error) {
+	if s.unsent.Len()+s.input.Buffered() >= minBacklogSize || hello.WasHeld && s.spool.hasBacklog() {
+		monitor.reportBacklog()
 	}
-	for writeErr == nil {
-		if writeErr = monitor.flushRequests(output); writeErr != nil {
+	_ = gatewire.WriteHello(gate, hello, s.unsent.Bytes()) // flushRequests reports a failure.
+	forwardInput := func() eventloop.Action { return s.forwardInput(monitor, consumedCount.Load()) }
+	for err == nil {
+		if err = monitor.flushRequests(); err != nil {
 			break
 		}
-		switch err := s.input.Consume(forwardInput); {
-		case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
-			gatewire.CloseWrite(gate)
-			return nil
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return nil
-		case err != nil:
-			return err
+		if s.spool.getSize() == 0 {
+			err = s.input.Consume(forwardInput)
+		} else if _, err = s.input.Peek(1); err == nil { // The event loop must not wait for the disk.
+			forwardInput()
 		}
 	}
-	if errors.Is(writeErr, errAbandoned) {
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
+		gatewire.CloseWrite(gate)
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, errUploadInterrupted):
+	default:
+		if !errors.Is(err, net.ErrClosed) {
+			slog.Info("closing a session whose requests cannot be forwarded", "resource", s.Resource, "error", err)
+		}
 		_ = gate.Close()
-		return writeErr
+		return err
 	}
 	return nil
+}
+
+// forwardInput does not block.
+func (s *session) forwardInput(monitor *uploadMonitor, consumedCount uint64) eventloop.Action {
+	if s.input.Buffered() >= minBacklogSize {
+		monitor.reportBacklog()
+	}
+	// A refusing proxy closes its clients asynchronously, and must forward nothing until then.
+	s.isRefused = s.isRefused || s.input.Buffered() > 0 && s.Table.Refusal.IsActive()
+	if s.isRefused && s.input.Buffered() > 0 {
+		s.readCount.Add(1)
+		s.input.Discard(s.input.Buffered())
+	}
+	for s.input.Buffered() > 0 {
+		s.unsent.discardUpTo(consumedCount)
+		_, err := monitor.gate.Write(s.peekChunk())
+		s.takeRequests()
+		if err != nil || monitor.gate.IsCongested() {
+			return eventloop.Stop
+		}
+	}
+	if monitor.hasPendingCheck() {
+		return eventloop.Stop
+	}
+	return eventloop.ReadMore
 }
 
 func (s *session) downloadReplies(gate net.Conn, routeChanged <-chan struct{}, consumedCount *atomic.Uint64, hasAnswered *atomic.Bool) (redirect gatewire.Redirect, err error) {

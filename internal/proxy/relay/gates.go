@@ -44,12 +44,12 @@ type gateClient struct {
 // sharedConnection is one attempt to connect to a gate.
 type sharedConnection struct {
 	// dialed is closed once multiplexer or err is set.
-	dialed      chan struct{}
-	multiplexer *eventloop.Multiplexer
-	err         error
-	heardAt     atomic.Pointer[time.Time]
-	// uploads is the set of each *uploadMonitor whose client's close may be behind unread input.
-	uploads sync.Map
+	dialed         chan struct{}
+	multiplexer    *eventloop.Multiplexer
+	err            error
+	lastReceivedAt atomic.Pointer[time.Time]
+	// hasCloseChecks is set with multiplexer.
+	hasCloseChecks bool
 }
 
 // prepareConnection starts to connect, unless there is a connection.
@@ -105,8 +105,8 @@ func (g *gateClient) dialGate(ctx context.Context) (net.Conn, error) {
 // whose heartbeat is overdue. Open sessions keep that one, since it may recover.
 func (g *gateClient) maintainConnection(shared *sharedConnection) {
 	nextAttempt := time.Now().Add(gatewire.HeartbeatInterval)
-	shared.multiplexer, shared.err = g.startMultiplexer()
-	shared.heardAt.Store(new(time.Now()))
+	shared.multiplexer, shared.hasCloseChecks, shared.err = g.startMultiplexer()
+	shared.lastReceivedAt.Store(new(time.Now()))
 	close(shared.dialed)
 	retire := sync.OnceFunc(func() {
 		g.mutex.Lock()
@@ -125,11 +125,11 @@ func (g *gateClient) maintainConnection(shared *sharedConnection) {
 	retire()
 }
 
-func (g *gateClient) startMultiplexer() (*eventloop.Multiplexer, error) {
+func (g *gateClient) startMultiplexer() (_ *eventloop.Multiplexer, hasCloseChecks bool, err error) {
 	r := g.relay
 	gate, err := g.dialGate(r.ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var answer gatewire.Frame
 	_ = gate.SetDeadline(time.Now().Add(queryTimeout + r.LatencyAllowance))
@@ -142,7 +142,7 @@ func (g *gateClient) startMultiplexer() (*eventloop.Multiplexer, error) {
 	}
 	if err != nil {
 		_ = gate.Close()
-		return nil, err
+		return nil, false, err
 	}
 	_ = gate.SetDeadline(time.Time{})
 	multiplexer := eventloop.NewMultiplexer(gate)
@@ -150,7 +150,7 @@ func (g *gateClient) startMultiplexer() (*eventloop.Multiplexer, error) {
 		defer context.AfterFunc(r.ctx, func() { _ = gate.Close() })()
 		_ = multiplexer.Serve(nil) // Each session reports the end of its stream.
 	})
-	return multiplexer, nil
+	return multiplexer, answer.ConsumedCount&gatewire.FeatureCloseChecks != 0, nil
 }
 
 func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
@@ -160,10 +160,10 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 		return
 	}
 	defer gate.Close()
-	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id, AcceptsPrompts: true}, nil)
+	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id}, nil)
 	isRetired := false
 	for heartbeat := []byte{0}; err == nil && r.ctx.Err() == nil && g.wasUsedWithin(unusedTimeout); _, err = gate.Write(heartbeat) {
-		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded) || err == nil && heartbeat[0] == gatewire.HeartbeatPrompt; {
+		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
 			if isRetired && shared.multiplexer.CountStreams() <= 1 {
 				return
 			}
@@ -177,16 +177,16 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 		if err != nil {
 			return
 		}
-		shared.heardAt.Store(new(time.Now()))
+		shared.lastReceivedAt.Store(new(time.Now()))
 		// Even an urgent echo waits, so that a proxy which was paused first passes on the closes of its clients.
+		// The echoes of all connections share one wakeup of the process.
+		pause := max(retryInterval, clock.UntilTick(gatewire.HeartbeatInterval))
 		if heartbeat[0] == gatewire.HeartbeatUrgent {
-			time.Sleep(retryInterval)
-			shared.checkUploads()
-			continue
+			pause = retryInterval
 		}
-		// This read is a pause that ends with a prompt or with the connection. The echoes of all connections share one wakeup of the process.
-		_ = gate.SetReadDeadline(time.Now().Add(max(retryInterval, clock.UntilTick(gatewire.HeartbeatInterval))))
-		if _, err := gate.Read(heartbeat); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		// The gate sends nothing before the echo, so this read is a pause that ends with the connection.
+		_ = gate.SetReadDeadline(time.Now().Add(pause))
+		if _, err := gate.Read(heartbeat); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}

@@ -66,8 +66,11 @@ func (s *session) sendToSuccessor() error {
 	if s.Handover == nil || !isSocket {
 		return errors.ErrUnsupported
 	}
-	if size := s.unsent.Len() + s.input.Buffered(); size > maxReplaySize {
+	if size := s.unsent.Len() + s.input.Buffered() + int(s.spool.getSize()); size > maxReplaySize {
 		return fmt.Errorf("%d bytes of requests exceed the limit of %d bytes", size, maxReplaySize)
+	}
+	if _, err := s.input.Peek(s.input.Buffered() + int(s.spool.getSize())); err != nil {
+		return err
 	}
 	for s.input.Buffered() > 0 {
 		s.takeRequests()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ var errOutcomeUnknown = errors.New("connection to the gate ended")
 type session struct {
 	*Relay
 	client net.Conn
+	// input reads spool, which reads client.
+	spool  *inputSpool
 	input  *eventloop.Reader
 	unsent replayBuffer
 	state  []byte
@@ -41,12 +44,8 @@ type session struct {
 	baseState *gatewire.BaseState
 	// heldSince is when the first request in unsent began to wait.
 	heldSince time.Time
-	// unconsumedSince is heldSince as of the last progress. Each redirect moves heldSince by its time in transit.
-	unconsumedSince time.Time
 	// wasHeld is set once an attempt to deliver that request has ended.
 	wasHeld bool
-	// lastRoute is that of the last attempt that has opened a stream.
-	lastRoute domain.Route
 	// startupSize is the size of the startup packet until a gate answers it, and then zero.
 	startupSize int
 	clientName  string
@@ -74,13 +73,14 @@ func (r *Relay) RunSession(client net.Conn, startup []byte, clientName string) {
 }
 
 func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
+	spool := &inputSpool{Conn: client}
+	defer spool.discardContent()
 	s := &session{
-		Relay: r, client: client, input: eventloop.NewReader(client),
+		Relay: r, client: client, spool: spool, input: eventloop.NewReader(spool),
 		state: moved.State, heldSince: time.Now().Add(-moved.HeldFor), startupSize: moved.StartupSize, reconnectsAtOnce: moved.ReconnectsAtOnce,
 		clientName: moved.ClientName, wasHeld: moved.HeldFor > 0,
 	}
 	s.readCount = r.Table.Edges.GetCounter(client.RemoteAddr().String(), moved.ClientName, strings.TrimSuffix(r.Resource, inventory.ReadOnlySuffix))
-	s.unconsumedSince = s.heldSince
 	s.connectedAt = time.Now().Add(-moved.Age)
 	s.stripeIndex = r.stripes.addSession()
 	defer r.stripes.removeSession(s.stripeIndex)
@@ -152,7 +152,7 @@ func (s *session) awaitRequest(ctx context.Context) error {
 	})
 	_, err := s.input.Peek(1)
 	s.takeRequests()
-	s.heldSince, s.unconsumedSince, s.wasHeld = time.Now(), time.Now(), false
+	s.heldSince, s.wasHeld = time.Now(), false
 	if stopWatching() {
 		return err
 	}
@@ -181,11 +181,8 @@ func (s *session) attemptRoute() error {
 	case <-changed:
 	default:
 		s.discoverRoute()
-		select {
-		case <-changed:
-		case <-time.After(retryInterval):
-		case <-s.ctx.Done():
-			return s.ctx.Err()
+		if err := s.awaitRetry(changed); err != nil {
+			return err
 		}
 	}
 	if time.Since(s.heldSince) < gatewire.HoldTimeout {
@@ -194,6 +191,20 @@ func (s *session) attemptRoute() error {
 	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.Resource, gatewire.HoldTimeout, failure)
 	s.writeError(err.Error())
 	return err
+}
+
+func (s *session) awaitRetry(routeChanged <-chan struct{}) error {
+	if time.Since(s.heldSince) > gatewire.AbandonAge {
+		if hasRead, err := s.spool.readDuringDelay(retryInterval); hasRead {
+			return cmp.Or(err, s.ctx.Err())
+		}
+	}
+	select {
+	case <-routeChanged:
+	case <-time.After(retryInterval):
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err()
 }
 
 // runAtGate returns why the session left the gate. Unless that is errOutcomeUnknown, s.unsent and
@@ -228,13 +239,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
-	// Repeated attempts at one route would use up maxSpoolSize while the client still waits.
-	isDelayed := s.unsent.Len() > 0 && time.Since(s.unconsumedSince) > gatewire.AbandonAge
-	if isDelayed && route != s.lastRoute && !s.isRefused && !s.Table.Refusal.IsActive() {
-		s.readBacklog()
-	}
-	s.lastRoute = route
-	if eventloop.Unwrap(s.client).HasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {
+	if s.spool.hasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {
 		// The gate still has to hear of the close, in order to release the session's locks.
 		s.unsent.Discard(s.unsent.Len())
 		s.isRefused = true
@@ -248,9 +253,12 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	hello.OmitSuffix(s.baseState)
 	s.baseState = nil
 	var consumedCount atomic.Uint64
+	var uploadErr error
 	s.unsent.offset = 0
 	workers.Go(func() {
-		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, s.newUploadMonitor(shared, &consumedCount)) }); err != nil {
+		monitor := newUploadMonitor(ctx, s.spool, eventloop.Unwrap(gate), shared.hasCloseChecks, s.input.Resume)
+		if err := panics.Catch(func() error { return s.uploadRequests(gate, hello, monitor, &consumedCount) }); err != nil {
+			uploadErr = err
 			cancel()
 		}
 	})
@@ -261,6 +269,8 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	_ = s.client.SetReadDeadline(time.Time{})
 
 	switch {
+	case uploadErr != nil:
+		return fmt.Errorf("%w: %w", errOutcomeUnknown, uploadErr)
 	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load() && s.unsent.offset == 0 && s.unsent.Len() == s.startupSize:
 		return fmt.Errorf("the gate of %s closed the connection", route.Agent)
 	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load():
@@ -275,9 +285,6 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	s.pace = redirect.Pace
 	s.state, s.heldSince = redirect.State, time.Now().Add(-redirect.HeldFor)
 	s.reconnectsAtOnce, s.reconnectAfter = redirect.ReconnectsAtOnce, redirect.ReconnectAfter
-	if consumedCount.Load() > 0 || !hasRequest {
-		s.unconsumedSince = s.heldSince
-	}
 	if consumedCount.Load() > 0 {
 		s.startupSize = 0
 	}

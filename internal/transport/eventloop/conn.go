@@ -30,6 +30,7 @@ type Conn struct {
 	localAddress, remoteAddress net.Addr
 	transport                   transport
 	loop                        atomic.Pointer[Loop]
+	signal                      atomic.Uint32
 
 	mutex         sync.Mutex
 	input, output direction
@@ -41,6 +42,7 @@ type Conn struct {
 	// isCorked makes Write collect its bytes in unsent.
 	isCorked, isOutputEnded bool
 	writeErr                error
+	notifySignal            func()
 }
 
 // direction holds the goroutines that wait to read or to flush, and their deadline.

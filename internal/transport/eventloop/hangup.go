@@ -11,7 +11,7 @@ func (c *Conn) HasInputEnded() (hasEnded bool) {
 	if s, isStream := c.transport.(*stream); isStream {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return s.isInputEnded
+		return s.isInputEnded || s.isEndAnnounced
 	}
 	err := rawsocket.Control(c, func(descriptor int) { hasEnded = rawsocket.HasEvent(descriptor, unix.POLLRDHUP) })
 	return hasEnded || err != nil

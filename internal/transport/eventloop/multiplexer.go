@@ -37,6 +37,9 @@ const (
 	// frameEnd follows the sender's last data. After frameClose, the sender does not read either.
 	frameEnd
 	frameClose
+	// frameSignal has its value in place of a size. frameEndAhead announces a frameEnd.
+	frameSignal
+	frameEndAhead
 )
 
 // Multiplexer carries streams over one connection. One side opens them, and the other accepts them. The
@@ -117,7 +120,7 @@ func (m *Multiplexer) receiveFrames(handlers *sync.WaitGroup, handle func(*Conn)
 			end += size
 		}
 		switch {
-		case kind < frameOpen || kind > frameClose || end > frameHeaderSize+maxPayloadSize || kind == frameOpen && handle == nil:
+		case kind < frameOpen || kind > frameEndAhead || end > frameHeaderSize+maxPayloadSize || kind == frameOpen && handle == nil:
 			return fmt.Errorf("unexpected frame of kind %d and size %d", kind, size)
 		case len(input) < end:
 			return nil

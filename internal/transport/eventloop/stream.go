@@ -25,8 +25,8 @@ type stream struct {
 	input Queue
 	chain chainDetector
 	// credit is the number of bytes that may be sent, and readCount that of the bytes read since the last frameCredit.
-	credit, readCount           int
-	isInputEnded, hasPeerClosed bool
+	credit, readCount                           int
+	isInputEnded, isEndAnnounced, hasPeerClosed bool
 	// isBlocked belongs to the multiplexer's mutex.
 	isBlocked bool
 }
@@ -48,6 +48,15 @@ func (s *stream) receiveFrame(kind frameKind, size int, payload []byte) error {
 	case frameCredit:
 		s.credit += size
 		s.conn.sendUnsentLocked()
+		return nil
+	case frameSignal:
+		s.conn.signal.Store(uint32(size))
+		if s.conn.notifySignal != nil {
+			s.conn.notifySignal()
+		}
+		return nil
+	case frameEndAhead:
+		s.isEndAnnounced = true
 		return nil
 	default:
 		s.isInputEnded, s.hasPeerClosed = true, kind == frameClose
