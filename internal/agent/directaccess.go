@@ -53,7 +53,7 @@ func (r *replica) newBlockingBarrier(server *postgres.Engine, startBarrier barri
 func (b postgresBinding) updateSubscriptions(ctx context.Context) error {
 	switch {
 	case b.supervisor.isLeading():
-		return b.server.Subscriptions.RouteSubscriptions(ctx)
+		return errors.Join(b.server.Subscriptions.RouteSubscriptions(ctx), b.server.Subscriptions.CheckTriggers(ctx))
 	case !b.isOwnerPrimary():
 		b.server.Subscriptions.Close()
 	}

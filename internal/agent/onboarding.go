@@ -156,7 +156,7 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 	s.directClients.SetClosed(isClosed)
 	err := s.engine.EnforceSettings(ctx, isClosed)
 	s.sampleMutex.Unlock()
-	return errors.Join(err, r.binding.updateSubscriptions(ctx), s.sampleClients(ctx))
+	return errors.Join(err, s.sampleClients(ctx), r.binding.updateSubscriptions(ctx))
 }
 
 func (a *agent) onboardReplica(ctx context.Context, request *api.OnboardRequest) (*api.OnboardResult, error) {

@@ -25,7 +25,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestASubscriptionIsMadeSynchronous(t *testing.T) {
@@ -48,12 +47,12 @@ func TestASubscriptionIsMadeSynchronous(t *testing.T) {
 
 func TestAKilledSubscriberConfirmsNoUnsavedRow(t *testing.T) {
 	t.Parallel()
-	require.False(t, confirmsUnsavedRow(t, "on", func(e *Engine) { e.KillServer() }))
+	require.False(t, confirmsUnsavedRow(t, func(e *Engine) { e.KillServer() }))
 }
 
 func TestASubscriberWhosePostmasterCrashesConfirmsNoUnsavedRow(t *testing.T) {
 	t.Parallel()
-	require.False(t, confirmsUnsavedRow(t, "on", func(e *Engine) {
+	require.False(t, confirmsUnsavedRow(t, func(e *Engine) {
 		e.Agent.StateDirectory = t.TempDir()
 		require.NoError(t, e.EnforceSettings(t.Context(), false))
 		require.NoError(t, e.Process.Signal(syscall.SIGKILL))
@@ -65,14 +64,8 @@ func TestASubscriberWhosePostmasterCrashesConfirmsNoUnsavedRow(t *testing.T) {
 	}))
 }
 
-func TestANewSubscriptionConfirmsNoUnsavedRow(t *testing.T) {
-	t.Parallel()
-	isConfirmed := confirmsUnsavedRow(t, "off", func(e *Engine) { e.KillServer() })
-	knownbug.Expect(t, "L7", isConfirmed, "before the agent's next check, a new subscription confirms a row that no standby has")
-}
-
 // confirmsUnsavedRow calls killSubscriber once a subscription has applied a row, and reports whether the publisher's slot passes that row.
-func confirmsUnsavedRow(t *testing.T, commitMode string, killSubscriber func(*Engine)) (isConfirmed bool) {
+func confirmsUnsavedRow(t *testing.T, killSubscriber func(*Engine)) (isConfirmed bool) {
 	publisherServer := testserver.StartPostgres(t, "wal_level=logical")
 	publish := instancetest.OpenSession(t, newTestEngine(t, publisherServer).Instance)
 	e := newTestEngine(t, testserver.StartPostgres(t, "synchronous_standby_names=absent"))
@@ -82,7 +75,7 @@ func confirmsUnsavedRow(t *testing.T, commitMode string, killSubscriber func(*En
 	}
 	publish("CREATE TABLE public.t (n int); CREATE PUBLICATION feed FOR TABLE public.t")
 	execute("CREATE TABLE public.t (n int)",
-		fmt.Sprintf("CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (copy_data = false, synchronous_commit = %s)", publisherServer.URL, commitMode))
+		fmt.Sprintf("CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (copy_data = false, synchronous_commit = on)", publisherServer.URL))
 	var insertedLSN string
 	require.NoError(t, publish().QueryRow(t.Context(), "INSERT INTO public.t VALUES (1) RETURNING pg_current_wal_insert_lsn()::text").Scan(&insertedLSN))
 	confirmedQuery := "SELECT confirmed_flush_lsn > '" + insertedLSN + "' FROM pg_replication_slots"

@@ -14,8 +14,9 @@ import (
 
 const (
 	// timelineCheckTimeout limits how long an archive that does not answer delays a failover.
-	timelineCheckTimeout  = time.Second
-	sequenceRepairTimeout = 5 * time.Second
+	timelineCheckTimeout        = time.Second
+	sequenceRepairTimeout       = 5 * time.Second
+	subscriptionTakeoverTimeout = time.Minute
 )
 
 // promoteWithChecks is promoteStandby with the steps that a planned move takes before it holds writes, and a failover could not.
@@ -27,11 +28,15 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 		return err
 	}
 	e.freeSpaceForStart()
+	isNewlyAdopted := e.Management.Get().Lineage.SystemID == 0
 	if err := e.promoteStandby(ctx, goal); err != nil {
 		return err
 	}
 	if err := e.checkFilesAfterElection(ctx); err != nil {
 		return err
+	}
+	if isNewlyAdopted {
+		e.takeOverSubscriptions(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, sequenceRepairTimeout)
 	defer cancel()
@@ -39,6 +44,14 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 		slog.Warn("a new unlogged sequence may be unreadable; if so, create it again", "resource", e.Resource.Name, "error", err)
 	}
 	return nil
+}
+
+func (e *Engine) takeOverSubscriptions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, subscriptionTakeoverTimeout)
+	defer cancel()
+	if err := e.Subscriptions.TakeOver(ctx); err != nil {
+		slog.Warn("cannot take over the logical subscriptions yet", "resource", e.Resource.Name, "error", err)
+	}
 }
 
 // checkTimelineIsUnused returns engine.ErrEpochInUse if a restored backup has archived timeline.

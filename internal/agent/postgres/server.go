@@ -140,7 +140,7 @@ func New(config engine.Config) (*Engine, error) {
 	e.Checker = &handoffcheck.Checker{Instance: server, Configuration: e.Configuration, Archive: e.Archive, Slots: e.Slots, Unlogged: e.Unlogged}
 	e.Adopter = &adoption.Adopter{
 		Instance: server, Configuration: e.Configuration, Access: e.Access, Direct: e.Direct, Slots: e.Slots,
-		Subscriptions: &subscriptions.Relay{Resource: e.Resource.Name, Pool: e.Pool},
+		Subscriptions: &subscriptions.Relay{Resource: e.Resource.Name, Pool: e.Pool, ConnectDatabase: e.ConnectDatabase},
 		ReadProgress:  e.ReadProgress, ListenForReceiver: e.listenForReceiver,
 		OnRelease: func() {
 			e.clearPrimaryState()

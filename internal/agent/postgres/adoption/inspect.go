@@ -189,7 +189,9 @@ func (a *Adopter) inspectServer(ctx context.Context, inspection *api.Inspection)
 	settingChanges, settingError := a.listChanges(ctx, settings)
 	subscriptionChanges, err := a.listSubscriptionChanges(ctx)
 	inspection.Changes = slices.Concat(settingChanges, subscriptionChanges)
-	return errors.Join(settingError, err)
+	subscriptionProblems, subscriptionError := a.Subscriptions.ListProblems(ctx)
+	inspection.Problems = append(inspection.Problems, subscriptionProblems...)
+	return errors.Join(settingError, err, subscriptionError)
 }
 
 const codeTooManyConnections = "53300"

@@ -55,6 +55,9 @@ func (a *Adopter) EnableQuorum(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := a.Subscriptions.TakeOver(ctx); err != nil {
+		return err
+	}
 	// Nothing advances these slots any more, so they would keep WAL without limit.
 	_, err := a.Pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "+
 		"WHERE slot_name = ANY($1) AND slot_type = 'physical' AND NOT active", a.Management.Get().Original.Slots)

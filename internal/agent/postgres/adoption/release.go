@@ -30,6 +30,11 @@ const startPollInterval = 5 * time.Millisecond
 // Release implements engine.Adopter. A server that still runs as the adoption found it needs only a
 // reload. Any other has the agent's settings on its command line, and loses them by a restart.
 func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (string, error) {
+	if order.Step == api.DetachConfirm {
+		if err := a.Subscriptions.RemoveTriggers(ctx); err != nil {
+			slog.Warn("an event trigger remains, but has no effect", "resource", a.Resource.Name, "error", err)
+		}
+	}
 	if order.Step == api.DetachConfirm && a.Management.Get().ClearedQuorum != "" {
 		return a.restoreQuorum(ctx, order.StandbyUpstream != "")
 	} else if order.Step == api.DetachConfirm {

@@ -10,9 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 )
 
-const isAsynchronousSQL = "lower(subsynccommit) NOT IN ('on', 'true', 'yes', '1', 'remote_apply')"
+const isAsynchronousSQL = "lower(subsynccommit) NOT IN ('on', 'true', 'yes', '1', 'remote_apply') AND NOT starts_with(subsynccommit, '" + subscriptions.BlockedPrefix + "')"
 
 // subscription is a logical subscription. Its worker bypasses the gate, and must not confirm rows to the publisher that a failover discards.
 type subscription struct {
@@ -30,8 +31,8 @@ func (a *Adopter) listAsynchronousSubscriptions(ctx context.Context) (asynchrono
 }
 
 func (a *Adopter) listSubscriptionChanges(ctx context.Context) (changes []api.SettingChange, err error) {
-	subscriptions, _, err := a.listAsynchronousSubscriptions(ctx)
-	for _, found := range subscriptions {
+	asynchronous, _, err := a.listAsynchronousSubscriptions(ctx)
+	for _, found := range asynchronous {
 		name := fmt.Sprintf("synchronous_commit of subscription %s.%s", found.Database, found.Name)
 		changes = append(changes, api.SettingChange{Name: name, Current: found.CommitMode, Required: "on", Effect: api.EffectReload})
 	}
@@ -42,15 +43,15 @@ func (a *Adopter) listSubscriptionChanges(ctx context.Context) (changes []api.Se
 // The update has the effect of ALTER SUBSCRIPTION, which an event trigger could reject.
 func (a *Adopter) enforceSynchronousSubscriptions(ctx context.Context) error {
 	const statement = `UPDATE pg_subscription SET subsynccommit = 'on' WHERE oid IN (SELECT oid FROM pg_subscription WHERE ` + isAsynchronousSQL + ` FOR UPDATE SKIP LOCKED)`
-	subscriptions, totalCount, err := a.listAsynchronousSubscriptions(ctx)
+	asynchronous, totalCount, err := a.listAsynchronousSubscriptions(ctx)
 	// Until the adoption is complete, no agent would end the processes of a crashed server.
 	if totalCount > 0 && a.Management.Get().Adoption.Primary == "" {
 		err = a.HoldPostmasterPipe()
 	}
-	if len(subscriptions) == 0 {
+	if len(asynchronous) == 0 {
 		return err
 	}
-	slog.Info("setting synchronous_commit of subscriptions to on", "resource", a.Resource.Name, "subscriptions", subscriptions)
+	slog.Info("setting synchronous_commit of subscriptions to on", "resource", a.Resource.Name, "subscriptions", asynchronous)
 	_, updateErr := a.Pool.Exec(ctx, statement)
 	return errors.Join(err, updateErr)
 }

@@ -24,8 +24,8 @@ func (r *Relay) ObserveReply(hasChange *bool, kind byte, body []byte) {
 	}
 }
 
-// AddChangeWait returns a barrier that first relays the subscriptions after such a change. A confirmed subscription
-// is then relayed, and startBarrier covers the rows that its first worker has applied.
+// AddChangeWait returns a barrier that first relays the subscriptions after such a change. Its worker
+// then starts without waiting for the periodic call. Safety does not depend on that.
 func (r *Relay) AddChangeWait(startBarrier func(bool, lease.BarrierCallback)) func(bool, lease.BarrierCallback) {
 	return func(confirmsCommit bool, finish lease.BarrierCallback) {
 		observedCount := r.changes.observedCount.Load()

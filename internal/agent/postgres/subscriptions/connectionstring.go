@@ -15,6 +15,9 @@ import (
 // relayMarker begins the parameters that the relay has appended. The next hostaddr overrides it.
 const relayMarker = "hostaddr=siteshift"
 
+// validSuffixPattern matches only what addRelay appends.
+const validSuffixPattern = `[ ?&]` + relayMarker + `[ &]hostaddr=127\.255\.[0-9.]+((,|%2C)127\.255\.[0-9.]+)*([ &]port=[0-9,%C]+)?([ &]sslmode=disable)?$`
+
 var relayPattern = regexp.MustCompile(`[ ?&]` + relayMarker + `[ &].*$`)
 
 // endpoint is one host of a connection string, or the directory of a Unix socket.
@@ -46,13 +49,24 @@ func appendParameters(connectionString string, parameters ...string) string {
 	return connectionString
 }
 
+// completeLastValue quotes an empty value at the end of a connection string, which would take the next parameter for its own.
+func completeLastValue(connectionString string) string {
+	if !strings.HasSuffix(strings.TrimSpace(connectionString), "=") {
+		return connectionString
+	}
+	if _, _, err := parseEndpoints(connectionString); err == nil {
+		return connectionString
+	}
+	return connectionString + "''"
+}
+
 // parseEndpoints returns the servers that libpq would try, and the password, which may come from a file.
 func parseEndpoints(connectionString string) (endpoints []endpoint, password string, err error) {
 	// The worker reads the TLS files, by paths that may be relative to the data directory.
 	config, err := pgconn.ParseConfig(appendParameters(connectionString, "probe=on", "sslmode=disable", "sslrootcert=", "sslcert=", "sslkey=", "sslnegotiation=postgres"))
 	// A string that ends in an empty value would take the next parameter for that. The parser's error can quote the password.
 	if err != nil || config.RuntimeParams["probe"] != "on" {
-		return nil, "", errors.New("the agent cannot parse its connection string")
+		return nil, "", errors.New("the agent cannot parse its connection string, or find its service")
 	}
 	endpoints = []endpoint{{config.Host, config.Port}}
 	for _, fallback := range config.Fallbacks {

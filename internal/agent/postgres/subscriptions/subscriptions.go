@@ -4,9 +4,13 @@
 //
 // The relay appends hostaddr to each connection string in pg_subscription. The host name and the port stay, so TLS, Kerberos and
 // the password file work as before. The catalog is the only state: a successor binds the addresses that it finds there.
+//
+// No committed subscription can start a worker that bypasses the relay. An event trigger blocks each new or redirected one within its
+// own transaction, and the agent unblocks it by the update that relays it. That needs no running agent, and holds through a failover.
 package subscriptions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +19,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -33,11 +38,16 @@ const (
 type Relay struct {
 	Resource string
 	Pool     *pgxpool.Pool
+	// ConnectDatabase opens a superuser's connection.
+	ConnectDatabase func(ctx context.Context, database string) (*pgx.Conn, error)
 	// AwaitBarrier returns nil once all that the primary had made visible before the call is saved, and its lease is valid.
 	AwaitBarrier func(context.Context) error
 
 	changes  changeCounter
 	routings coalesce.Group[struct{}]
+
+	triggerMutex     sync.Mutex
+	nextTriggerCheck atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	listeners map[route]*routeListener
@@ -52,14 +62,32 @@ type route struct {
 type subscription struct {
 	ID                     uint32
 	Name, ConnectionString string
+	IsBlocked              bool
 }
 
 func (r *Relay) listSubscriptions(ctx context.Context) ([]subscription, error) {
-	rows, _ := r.Pool.Query(ctx, "SELECT oid, subname::text, subconninfo FROM pg_subscription ORDER BY oid")
+	rows, _ := r.Pool.Query(ctx, "SELECT oid, subname::text, subconninfo, starts_with(subsynccommit, $1) FROM pg_subscription ORDER BY oid", BlockedPrefix)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[subscription])
 }
 
-// RouteSubscriptions makes every subscription of the primary connect through the relay.
+// ListProblems names the subscriptions that RouteSubscriptions would block.
+func (r *Relay) ListProblems(ctx context.Context) (problems []string, err error) {
+	all, err := r.listSubscriptions(ctx)
+	for _, found := range all {
+		if _, _, err := parseEndpoints(completeLastValue(removeRelay(found.ConnectionString))); err != nil {
+			problems = append(problems, fmt.Sprintf("subscription %q cannot be relayed: %v", found.Name, err))
+		}
+	}
+	return problems, err
+}
+
+// TakeOver precedes the first epoch marker of a primary that may not have had an agent. That marker then saves the triggers, and
+// all rows that a worker has confirmed without the relay.
+func (r *Relay) TakeOver(ctx context.Context) error {
+	return errors.Join(r.InstallTriggers(ctx), r.RouteSubscriptions(ctx))
+}
+
+// RouteSubscriptions makes every subscription of the primary connect through the relay, and blocks each that cannot.
 func (r *Relay) RouteSubscriptions(ctx context.Context) error {
 	_, err := r.routings.Run(ctx, func() (struct{}, error) { return struct{}{}, r.routeAll(ctx) })
 	return err
@@ -75,10 +103,11 @@ func (r *Relay) routeAll(ctx context.Context) error {
 	defer r.mutex.Unlock()
 	isUsed := map[route]bool{}
 	for _, found := range all {
-		routes, routeErr := r.routeSubscriptionLocked(ctx, found)
+		relayed, routes, routeErr := r.bindSubscriptionLocked(found)
 		if routeErr != nil {
-			err = errors.Join(err, fmt.Errorf("subscription %q is not relayed: %w", found.Name, routeErr))
+			err = errors.Join(err, fmt.Errorf("subscription %q is blocked, since it cannot be relayed: %w", found.Name, routeErr))
 		}
+		err = errors.Join(err, r.updateSubscription(ctx, found, subscription{ConnectionString: cmp.Or(relayed, found.ConnectionString), IsBlocked: routeErr != nil}))
 		for _, used := range routes {
 			isUsed[used] = true
 		}
@@ -87,11 +116,12 @@ func (r *Relay) routeAll(ctx context.Context) error {
 	return err
 }
 
-func (r *Relay) routeSubscriptionLocked(ctx context.Context, found subscription) (routes []route, err error) {
-	original := removeRelay(found.ConnectionString)
+// bindSubscriptionLocked returns the connection string that leads through the routes.
+func (r *Relay) bindSubscriptionLocked(found subscription) (relayed string, routes []route, err error) {
+	original := completeLastValue(removeRelay(found.ConnectionString))
 	publishers, password, err := parseEndpoints(original)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	// An invalid suffix is replaced.
 	stored, _, _ := parseEndpoints(found.ConnectionString)
@@ -106,26 +136,34 @@ func (r *Relay) routeSubscriptionLocked(ctx context.Context, found subscription)
 		}
 		bound, err := r.bindRouteLocked(candidates, publisher)
 		if err != nil {
-			return routes, err
+			return "", routes, err
 		}
 		routes = append(routes, bound)
 	}
-	relayed := addRelay(original, routes)
-	if relayed == found.ConnectionString {
-		return routes, nil
-	}
+	relayed = addRelay(original, routes)
 	if _, relayedPassword, _ := parseEndpoints(relayed); relayedPassword != password {
-		return nil, errors.New("the publisher's port is not free on this host; write * as the port in the password file")
+		return "", nil, errors.New("the publisher's port is not free on this host; write * as the port in the password file")
 	}
-	// The update has the effect of ALTER SUBSCRIPTION, which an event trigger could reject.
-	const update = `UPDATE pg_subscription SET subconninfo = $3
+	return relayed, routes, nil
+}
+
+// updateSubscription has the effect of ALTER SUBSCRIPTION, which an event trigger could reject. It skips a row that has changed since the query.
+func (r *Relay) updateSubscription(ctx context.Context, found, expected subscription) error {
+	if expected.ConnectionString == found.ConnectionString && expected.IsBlocked == found.IsBlocked {
+		return nil
+	}
+	const update = `UPDATE pg_subscription SET subconninfo = $3, subsynccommit = CASE WHEN $4 THEN $5 ELSE '' END || replace(subsynccommit, $5, '')
 		WHERE oid IN (SELECT oid FROM pg_subscription WHERE oid = $1 AND subconninfo = $2 FOR UPDATE SKIP LOCKED)`
-	if result, err := r.Pool.Exec(ctx, update, found.ID, found.ConnectionString, relayed); err != nil || result.RowsAffected() == 0 {
-		return routes, err
+	result, err := r.Pool.Exec(ctx, update, found.ID, found.ConnectionString, expected.ConnectionString, expected.IsBlocked, BlockedPrefix)
+	if err != nil || result.RowsAffected() == 0 {
+		return err
 	}
-	slog.Info("relaying a subscription", "resource", r.Resource, "subscription", found.Name)
+	slog.Info("updated a subscription", "resource", r.Resource, "subscription", found.Name, "is_relayed", !expected.IsBlocked)
+	if found.IsBlocked {
+		return nil
+	}
 	// A worker would notice the update only after its next confirmation.
-	return routes, r.terminateWorkers(ctx, &found.ID)
+	return r.terminateWorkers(ctx, &found.ID)
 }
 
 // terminateWorkers returns once the workers of one subscription, or with nil of all, have exited.
@@ -187,6 +225,8 @@ func (r *Relay) Close() {
 
 // RestoreSubscriptions gives the subscriptions of a detached primary their own connection strings back.
 func RestoreSubscriptions(ctx context.Context, admin *pgx.Conn) error {
-	_, err := admin.Exec(ctx, "UPDATE pg_subscription SET subconninfo = regexp_replace(subconninfo, $1, '') WHERE subconninfo ~ $1", relayPattern.String())
+	const update = `UPDATE pg_subscription SET subconninfo = regexp_replace(subconninfo, $1, ''), subsynccommit = replace(subsynccommit, $2, '')
+		WHERE subconninfo ~ $1 OR starts_with(subsynccommit, $2)`
+	_, err := admin.Exec(ctx, update, relayPattern.String(), BlockedPrefix)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
+	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -60,8 +61,10 @@ parts(catalog, oid, relation, type, condition, tree) AS MATERIALIZED (
 objects(catalog, oid, name, kind, condition, tree) AS MATERIALIZED (
 	SELECT catalog, parts.oid, coalesce(relname, typname), CASE type WHEN 0 THEN 'relation' ELSE 'type' END, condition, tree
 		FROM parts LEFT JOIN pg_class ON pg_class.oid = relation LEFT JOIN pg_type ON pg_type.oid = type
-	UNION ALL SELECT tableoid, oid, proname, CASE WHEN proargtypes[0] >= 16384 THEN 'attribute' ELSE 'function' END, 0, NULL FROM pg_proc WHERE oid >= 16384
+	UNION ALL SELECT tableoid, oid, proname, CASE WHEN proargtypes[0] >= 16384 THEN 'attribute' ELSE 'function' END, 0, NULL FROM pg_proc
+		WHERE oid >= 16384 AND (pronamespace, proname) <> ('pg_catalog'::regnamespace, '` + subscriptions.TriggerName + `')
 	UNION ALL SELECT tableoid, oid, evtname, 'implicit', 2 * (evtevent <> 'login')::int, NULL FROM pg_event_trigger
+		WHERE evtname <> '` + subscriptions.TriggerName + `'
 	UNION ALL SELECT tableoid, oid, oprname, 'implicit', 0, ':funcid ' || oprcode::oid || ' ' FROM pg_operator WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'cast', 'implicit', 0, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'operator class', 'implicit', 0, NULL FROM pg_amproc WHERE oid >= 16384)
