@@ -24,4 +24,9 @@ own epoch and rewrites such function libraries, and a detach restores them. A sc
 A tag from the address of a Lua table would need no rewrite for each epoch, but would repeat on hosts without address randomization.
 
 - **Test:** `TestLuaCursorsCarryTheEpoch`, and the scan in a script of the test above.
-- **Cost:** An error of such a script names the server's digest and line 1. One that the limits of the script cache have evicted returns `NOSCRIPT`. A script over 1 MiB gets no prefix.
+- **Cost:** An error of such a script names the server's digest and line 1. One that the limits of the script cache have evicted returns `NOSCRIPT`.
+
+Code over 1 MiB at first got no prefix, since the gate did not buffer it. A higher limit would only have moved the bug. It now buffers the first MiB, adds the prefix without looking
+for a scan, and computes both digests as the rest passes. A command that is concatenated from literals, and a script of a connection that has run `MONITOR`, get the prefix too.
+
+- **Test:** `TestCursorsOfLargeAndComputedLuaCodeCarryTheEpoch`.

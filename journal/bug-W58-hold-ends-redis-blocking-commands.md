@@ -18,5 +18,12 @@
 - **Test:** `redis_resume_test.go` of the gate.
 - **Cost:** A pipeline takes one round trip between the gate and the server for each blocking command. In the first version each also took a barrier: 500 took 1.5 to 2.5 s on a Redis with
   data, instead of 0.02 s. Their replies now share one for up to 20 ms. With a simulated barrier of 3 ms, 500 take 5 or 6 barriers and 0.09 s. An unsatisfiable `WAIT` lengthens a drain by up to
-  100 ms. Workers on one list may wait in another order afterwards. A blocking command over 1 MiB gets an `UNBLOCKED` error. A RESP3 connection with subscriptions gets
-  no `SPUBLISH`, since it is restored before the promotion, so its `WAIT` can count a replica that lags.
+  100 ms. Workers on one list may wait in another order afterwards. A blocking command over 1 MiB gets an `UNBLOCKED` error.
+
+## Subscribers
+
+A connection with subscriptions is restored before the promotion, when `SPUBLISH` advances no offset, so its `WAIT` counted a replica that lagged. The gate now inserts the `SPUBLISH`
+before that connection's first `WAIT`, `MULTI` or `MONITOR`, and drops the reply. It runs as the session's own user: switching to the default user in a pipeline would leave the client
+with that user if its own password had changed. If any connection's `SPUBLISH` is refused, its next count closes it.
+
+- **Test:** `TestRedisWaitOfAMovedSubscriberCountsOnlyReplicasWithItsWrite`, which needs Valkey or Redis 7.2 to fail, and `offset_test.go`.

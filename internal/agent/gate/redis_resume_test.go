@@ -12,6 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/gate"
+	redissession "siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
@@ -130,4 +132,23 @@ func TestRedisPipelinedCommandDoesNotWaitForTheBarrierOfABlockingOne(t *testing.
 	f.setBarrier(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 	f.exchange(f.dial(f.getAddress()), "WAIT 0 0\r\nSET key 1\r\n", "")
 	require.Eventually(t, func() bool { return f.countKeys() == 1 }, testTimeout, time.Millisecond)
+}
+
+func TestRedisWaitOfAMovedSubscriberCountsOnlyReplicasWithItsWrite(t *testing.T) {
+	var sessions redissession.Driver
+	ctx, f := t.Context(), startConfiguredRedisFixture(t, gate.Config{Driver: &sessions}, "--repl-diskless-sync-delay", "0")
+	server := testserver.StartRedis(t, "--replicaof", f.server.Host, strconv.Itoa(f.server.Port))
+	replica, client := f.connect(redis.Options{Addr: server.Address}), f.dial(f.getAddress())
+	_, err := io.WriteString(client, "HELLO 3\r\n")
+	require.NoError(t, err)
+	_, err = resp.ReadValue(bufio.NewReader(client))
+	require.NoError(t, err)
+	f.exchange(client, "SUBSCRIBE a\r\nSET key 0\r\nWAIT 1 0\r\n", ">3\r\n$9\r\nsubscribe\r\n$1\r\na\r\n:1\r\n+OK\r\n:1\r\n")
+	require.NoError(t, replica.Do(ctx, "CLIENT", "PAUSE", 600000, "WRITE").Err())
+	f.exchange(client, "SET key 1\r\n", "+OK\r\n")
+	go sessions.Subscribers.AdmitSubscribers(ctx, f.epoch+1, sessions.Subscribers.ListIDs())
+	f.handOff()
+	f.exchange(client, "WAIT 1 50\r\n", ":0\r\n")
+	require.NoError(t, replica.ClientUnpause(ctx).Err())
+	f.exchange(client, "WAIT 1 0\r\n", ":1\r\n")
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,23 @@ redis.register_function{function_name='named', callback=scan, flags={'no-writes'
 
 	require.NoError(t, p.primary.rewriteLibraries(ctx, session.CursorPrefix{}))
 	require.Contains(t, string(p.runInSession(1000, []string{"FUNCTION", "LIST", "WITHCODE"})), strconv.Itoa(len(library))+"\r\n"+library)
+}
+
+func TestCursorsOfLargeAndComputedLuaCodeCarryTheEpoch(t *testing.T) {
+	t.Parallel()
+	body := "--" + strings.Repeat("x", 2<<20) + "\nlocal function scan(_, arguments) return redis.call('SSCAN', 'set', arguments[1]) end\n"
+	script, library := body+"return scan(KEYS, ARGV)", "#!lua name=shop\n"+body+"redis.register_function('scan', scan)"
+	p, digest := startDataPair(t, ""), session.HashScript(script)
+	require.NoError(t, p.primary.client.Eval(t.Context(), "for i = 1, 9000 do redis.call('SREM', 'set', 'e' .. i % 1000) redis.call('SADD', 'set', 'e' .. i % 1000) end return 1", nil).Err())
+	cursor := p.runInSession(1000, []string{"SSCAN", "set", "0"}).ListElements()[0].GetText()
+	p.switchPrimary(ownership.FirstEpoch + 1)
+	expected := string(p.runInSession(1000, []string{"SSCAN", "set", "0"}))
+	for _, partSize := range []int{4099, 4 << 20} {
+		require.Equal(t, digest, p.runInSession(partSize, []string{"FUNCTION", "LOAD", "REPLACE", library}, []string{"SCRIPT", "LOAD", script}).GetText())
+		for index, command := range [][]string{
+			{"EVALSHA", digest}, {"EVAL", script}, {"FCALL", "scan"}, {"EVAL", "return redis.call('SSC' .. 'AN', 'set', ARGV[1])"},
+		} {
+			require.Equal(t, expected, string(p.runInSession(partSize, append(command, "0", cursor))), "command %d", index)
+		}
+	}
 }

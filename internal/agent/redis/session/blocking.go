@@ -54,7 +54,7 @@ func (s *Session) collectBlockingCommand(part []byte) {
 	}
 }
 
-func (c *blockingCommand) countsAcknowledgements() bool { return strings.HasPrefix(c.name, "WAIT") }
+func (c *blockingCommand) countsAcknowledgements() bool { return countsAcknowledgements(c.name) }
 
 // findTimeout returns the index of the timeout among the arguments and its unit. The index is 0 if the command cannot block.
 func (c *blockingCommand) findTimeout() (index int, unit time.Duration) {
@@ -180,5 +180,5 @@ func (s *Session) ResumeRequest() []byte {
 	request := s.interrupted.encodeRemainder()
 	s.observeCommand(command{name: s.interrupted.name, effect: effectBlock}, nil, request)
 	s.blocking, s.interrupted = s.interrupted, nil
-	return request
+	return s.prependInsertedCommand(request)
 }

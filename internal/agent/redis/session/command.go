@@ -30,6 +30,8 @@ const (
 	effectAbortedExec
 	// effectClientID returns the ID of the server connection.
 	effectClientID
+	// effectOffset is the gate's own command, from prepareOffset.
+	effectOffset
 	// The effects from here on need all of the command's arguments.
 
 	// effectConfigure sets connection state that repeating the command restores.

@@ -38,16 +38,6 @@ type Driver struct {
 	sessionsByClientID sync.Map
 }
 
-var _ interface {
-	driver.Describer
-	driver.Expirer
-	driver.Unblocker
-	driver.ReplyRewriter
-	driver.ScriptLoader
-	driver.Subscriber
-	driver.KeyPeeker
-} = (*Session)(nil)
-
 // NewSession implements driver.Driver.
 func (d *Driver) NewSession(ctx context.Context, endpoints driver.Endpoints, encodedState []byte) (driver.Session, error) {
 	return d.createSession(ctx, endpoints, encodedState)

@@ -13,6 +13,10 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 	s.output, s.isRewritten, s.hasScannedReply = nil, s.isCollecting, false
 	rest := input
 	for len(rest) > 0 && !s.isUntracked {
+		if !s.replies.IsInValue() && s.mayCountTooMany(rest[0]) {
+			s.output, s.isRewritten = nil, true
+			return true, errOutdatedOffset
+		}
 		if !s.replies.IsInValue() && s.needsWholeReply(rest[0]) {
 			s.isCollecting = true
 			if !s.isRewritten {
@@ -67,7 +71,7 @@ func (s *Session) needsWholeReply(marker byte) bool {
 		return true
 	}
 	switch s.getAwaitedCommand().effect {
-	case effectScan, effectAbortedExec, effectSubscription, effectReplyMode, effectClientID, effectHello:
+	case effectScan, effectAbortedExec, effectSubscription, effectReplyMode, effectClientID, effectHello, effectOffset:
 		return true
 	case effectScript:
 		return resp.IsErrorMarker(marker) || len(s.getAwaitedCommand().arguments) > 1 || s.isSubscribedInRESP2()
@@ -90,6 +94,9 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 		}
 	case marker == resp.MarkerPush:
 		return whole
+	case command.effect == effectOffset:
+		s.finishOffsetCommand(hasFailed)
+		return nil
 	case hasFailed && s.transaction.isInMulti:
 		s.transaction.observeQueueError(whole.GetText())
 	case (command.effect == effectClientID || command.effect == effectHello) && !hasFailed && !s.transaction.isInMulti:
@@ -137,6 +144,7 @@ func (s *Session) isRESP3() bool {
 func (s *Session) applyCommand(command command) {
 	switch {
 	case command.effect == effectNone:
+	case command.effect == effectScript && command.arguments[0] == "" && len(command.arguments) > 1: // a largeScript
 	case command.effect == effectScript:
 		s.driver.Scripts.AddScript(command.arguments[0])
 	case command.effect == effectReset:

@@ -11,6 +11,7 @@ import (
 const (
 	commandFunctionLoad = "FUNCTION LOAD"
 	commandScriptExists = "SCRIPT EXISTS"
+	commandScriptLoad   = "SCRIPT LOAD"
 )
 
 // countScriptArguments returns how many of the arguments after the name of command can be Lua code or a digest.
@@ -26,16 +27,20 @@ func countScriptArguments(command command) int {
 
 // collectScriptArgument buffers a part of such an argument, and returns the bytes for the server once it is complete.
 func (s *Session) collectScriptArgument(part []byte) []byte {
+	if s.largeScript != nil {
+		s.continueLargeScript(part)
+		return part
+	}
 	encoded := part
 	if len(s.encodedArgument) > 0 || s.skipCount > 0 {
 		s.encodedArgument = append(s.encodedArgument, part...)
 		encoded = s.encodedArgument
 	}
-	if len(encoded)+s.skipCount > maxScriptSize {
-		if s.scriptCommandName != commandFunctionLoad {
-			s.driver.Scripts.isIncomplete.Store(true)
+	if len(encoded) > maxScriptSize {
+		if s.encodedArgument = nil; s.scriptCommandName == commandFunctionLoad || commandEffects[s.scriptCommandName] == effectScript {
+			return s.beginLargeScript(encoded)
 		}
-		s.scriptArgumentCount, s.encodedArgument = 0, nil
+		s.scriptArgumentCount = 0
 		return encoded
 	}
 	if s.skipCount > 0 {
@@ -63,10 +68,11 @@ func (s *Session) translateScriptArgument(argument []byte) string {
 // observeScript records a script once the server has compiled it. The arguments of its command are the script and,
 // if the reply has to be translated, the server's digest and the client's.
 func (s *Session) observeScript(script []byte) (translated string) {
-	if s.isUntracked {
-		return string(script)
+	if s.isUntracked { // no reply is matched, and SCRIPT LOAD returns the server's digest
+		s.driver.Scripts.AddScript(string(script))
+		return s.driver.Scripts.getPrefix().RewriteScript(string(script))
 	}
-	returnsDigest := s.scriptCommandName == "SCRIPT LOAD"
+	returnsDigest := s.scriptCommandName == commandScriptLoad
 	translated, isKnown := s.driver.Scripts.findText(script)
 	if isKnown && !returnsDigest {
 		return translated

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -16,8 +17,13 @@ const prefixStart, prefixEnd = "--[[siteshift]] ", " --[[/siteshift]]"
 //go:embed cursorprefix.lua
 var cursorPrefixCode string
 
-// computedCallPattern matches any use of call or pcall but one with a literal command, such as the definition of an alias.
-var computedCallPattern = regexp.MustCompile(`call\b\s*(?:[^\s(]|\(\s*[^'"\s])`)
+// callPattern matches each use of call or pcall, and captures its command if that is one plain literal.
+var callPattern = regexp.MustCompile(`call\b(\s*\(\s*(?:'[\w.|-]+'|"[\w.|-]+")\s*[,)])?`)
+
+// hasComputedCall also reports the definition of an alias.
+func hasComputedCall(code string) bool {
+	return slices.ContainsFunc(callPattern.FindAllStringSubmatchIndex(code, -1), func(match []int) bool { return match[2] < 0 })
+}
 
 // CursorPrefix makes Lua code tag its cursors with one epoch. The zero value only removes an earlier prefix.
 type CursorPrefix struct {
@@ -26,12 +32,13 @@ type CursorPrefix struct {
 }
 
 // RewriteScript returns the text that the server is given for a script.
-func (p CursorPrefix) RewriteScript(code string) string { return p.rewriteCode(code, false) }
+func (p CursorPrefix) RewriteScript(code string) string { return p.rewriteCode(code, false, false) }
 
 // RewriteLibrary returns the code that the server is given for a function library.
-func (p CursorPrefix) RewriteLibrary(code string) string { return p.rewriteCode(code, true) }
+func (p CursorPrefix) RewriteLibrary(code string) string { return p.rewriteCode(code, true, false) }
 
-func (p CursorPrefix) rewriteCode(code string, isLibrary bool) string {
+// rewriteCode takes only the head of the code if isPartial.
+func (p CursorPrefix) rewriteCode(code string, isLibrary, isPartial bool) string {
 	var shebang string
 	if strings.HasPrefix(code, "#!") {
 		if shebang = code[:strings.IndexByte(code, '\n')+1]; !strings.HasPrefix(strings.ToLower(shebang), "#!lua") {
@@ -43,7 +50,7 @@ func (p CursorPrefix) rewriteCode(code string, isLibrary bool) string {
 		body = rest
 	}
 	var cursorIndexes strings.Builder
-	mayScan, upperCaseBody := computedCallPattern.MatchString(body), strings.ToUpper(body)
+	mayScan, upperCaseBody := isPartial || hasComputedCall(body), strings.ToUpper(body)
 	for _, name := range []string{"SCAN", "HSCAN", "SSCAN", "ZSCAN"} {
 		currentName := p.Renames.GetCurrentName(name)
 		fmt.Fprintf(&cursorIndexes, "[%q]=%d,", currentName, getCursorIndex(name)+1)

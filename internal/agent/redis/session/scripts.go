@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"fmt"
@@ -26,8 +27,10 @@ type ScriptCache struct {
 	prefix CursorPrefix
 	// texts and digests map those of the clients to those of the server, which differ for a script with a prefix.
 	texts, digests map[string]string
-	scripts        []string
-	totalSize      int
+	// largeDigests is digests for each largeScript.
+	largeDigests map[string]string
+	scripts      []string
+	totalSize    int
 	// isIncomplete is set once a script has been evicted, or has exceeded maxScriptSize.
 	isIncomplete atomic.Bool
 }
@@ -62,6 +65,9 @@ func (c *ScriptCache) SetPrefix(prefix CursorPrefix) (changed []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isFirst := c.prefix.Epoch == 0
+	if prefix.Epoch != c.prefix.Epoch {
+		c.largeDigests = nil
+	}
 	c.prefix = prefix
 	for script, previous := range c.texts {
 		if !isFirst && previous == script {
@@ -81,7 +87,7 @@ func HashScript(script string) string { return fmt.Sprintf("%x", sha1.Sum([]byte
 func (c *ScriptCache) ClearScripts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.texts, c.digests, c.scripts, c.totalSize = nil, nil, nil, 0
+	c.texts, c.digests, c.largeDigests, c.scripts, c.totalSize = nil, nil, nil, nil, 0
 	c.isIncomplete.Store(false)
 }
 
@@ -109,7 +115,7 @@ func (c *ScriptCache) findText(script []byte) (text string, isKnown bool) {
 func (c *ScriptCache) TranslateDigest(digest string) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.digests[digest]
+	return cmp.Or(c.digests[digest], c.largeDigests[digest])
 }
 
 // needsUnknownScript reports whether the client relies on a script that the server has and the cache lacks. It asks

@@ -56,6 +56,9 @@ type Session struct {
 	// blocking is unanswered, and interrupted waits for ResumeRequest.
 	blocking, interrupted *blockingCommand
 	replyMode             replyMode
+	offset                offsetState
+	// insertedCommand is the gate's own, which precedes the command that is being scanned.
+	insertedCommand []byte
 	// hasScannedReply is set if the last ScanReplies has answered a command.
 	hasScannedReply bool
 	transaction     transaction
@@ -82,6 +85,7 @@ type Session struct {
 	scriptArgumentCount int
 	scriptCommandName   string
 	encodedArgument     []byte
+	largeScript         *largeScript
 	// unknownDigests name the scripts that the client has relied on while the ScriptCache lacked them.
 	unknownDigests map[string]bool
 }
@@ -149,7 +153,14 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 		err = nil
 	}
 	s.collectBlockingCommand(output)
-	return consumedCount, output, err
+	return consumedCount, s.prependInsertedCommand(output), err
+}
+
+func (s *Session) prependInsertedCommand(output []byte) []byte {
+	if s.insertedCommand != nil {
+		output, s.insertedCommand = append(s.insertedCommand, output...), nil
+	}
+	return output
 }
 
 // scanArguments passes over the rest of the current command without buffering it, or over one script argument.
@@ -220,6 +231,7 @@ func (s *Session) scanInlineCommand(input []byte) (int, []byte, error) {
 
 // observeCommand records a command, and returns the bytes to send for encoded, which holds its leading arguments.
 func (s *Session) observeCommand(command command, leading [][]byte, encoded []byte) []byte {
+	s.insertedCommand = s.prepareOffset(command)
 	command.sequence = s.sentCount
 	s.sentCount++
 	if command.name != "PING" && command.effect != effectSubscription {

@@ -163,22 +163,8 @@ func (s *Session) Restore(dial driver.Dialer) error {
 // TakeDeferredReplies returns nil, since Capture reads nothing.
 func (s *Session) TakeDeferredReplies() []byte { return nil }
 
-// listOffsetCommands returns commands after which WAIT and WAITAOF on a new connection cover the writes of the
-// session's earlier ones. They run as the default user, whom the session's own AUTH then replaces. No pattern
-// subscription matches a shard channel. A subscriber is restored while the server may be sealed, and gets none.
-func (s *Session) listOffsetCommands() [][]byte {
-	if !s.hasMoved && s.sentCount == 0 || len(s.state.Subscriptions) > 0 {
-		return nil
-	}
-	commands := [][]byte{s.encodeCommand("SPUBLISH", "siteshift", "")}
-	if s.state.Commands[commandAuth] != nil {
-		commands = slices.Insert(commands, 0, s.encodeCommand(commandAuth, "default", s.driver.AdminClient.Options().Password))
-	}
-	return commands
-}
-
 // runCommands sends the gate's own commands in one write, and returns the first error reply to any but the
-// first optionalCount. The server must send nothing but the replies.
+// first optionalCount, which are those of listOffsetCommands. The server must send nothing but the replies.
 func (s *Session) runCommands(server io.ReadWriter, commands [][]byte, optionalCount int) error {
 	if len(commands) == 0 {
 		return nil
@@ -194,6 +180,9 @@ func (s *Session) runCommands(server io.ReadWriter, commands [][]byte, optionalC
 		}
 		if resp.IsErrorMarker(reply[0]) && index >= optionalCount {
 			return resp.ServerError(reply.GetText())
+		}
+		if index == optionalCount-1 && !resp.IsErrorMarker(reply[0]) {
+			s.offset = offsetCurrent
 		}
 		if reply[0] == '%' { // HELLO 3
 			s.recordClientID(reply)
