@@ -7,5 +7,10 @@
 - **Details:** Redis keeps its connections and its unsaved writes at a demotion, so a direct connection ends then, and a former primary admits none until it has caught up. Refusing at every such standby failed a test with an empty one. A remote client is relayed
   from an address that is not loopback, for `protected-mode`. The reply to a lone `AUTH` skips the barrier, or `SCRIPT KILL` could not follow it.
 - **Found later:** A model tester ran `CONFIG REWRITE`, which saved the private address in the operator's file. `detach` restores that line.
-- **Not covered:** A server with a TLS port or an IPv6 address keeps its own listeners, and any server its `unixsocket`.
-- **Test:** `checkDirectReadOfADeposedRedis`, which showed the stale read before the fix, and `runUnsavedRedisWrite`.
+- **TLS:** `bind` covers `tls-port` too, and the barrier needs no parsing, so the agent relays that port's bytes without a key. It follows `CONFIG SET tls-port`. While a script blocks the barrier,
+  a handshake waits too, so `SCRIPT KILL` needs the plain port.
+- **IPv6:** The private address stays IPv4, since `::1` is the only IPv6 loopback address and local clients use it. The gate then connects from a loopback address, which `enable-debug-command local` and its like
+  would trust. The agent starts such a server with `no`, and `onboard` refuses a running one. On a host without another IPv4 address, a remote direct client is refused if a loopback address would gain it anything.
+  Only `::1` was tested.
+- **Not covered:** A server keeps its `unixsocket`.
+- **Test:** `checkDirectReadOfADeposedRedis`, which showed the stale read before the fix, `runUnsavedRedisWrite`, and `direct_test.go`.

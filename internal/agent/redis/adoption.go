@@ -129,8 +129,12 @@ func (e *Engine) AssumeEpoch(epoch domain.Epoch) {
 // EnforceSettings implements engine.Adopter. CONFIG SET overrides a command line too, so an attached
 // Redis is no different from one that the agent has started. Terminating its clients closes direct access.
 // The gate rejects a change of durabilitySettings, but a direct client can make one. As the periodic
-// check of every replica, it also updates the checksums.
+// check of every replica, it also updates the checksums and the listeners.
 func (e *Engine) EnforceSettings(ctx context.Context, _ bool) error {
+	return errors.Join(e.observeTLSPort(ctx), e.enforceDurability(ctx))
+}
+
+func (e *Engine) enforceDurability(ctx context.Context) error {
 	if e.Resource.Cache || !e.persistence.isConfirmed() {
 		return nil
 	}

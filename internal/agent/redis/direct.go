@@ -43,17 +43,20 @@ func (e *Engine) observeTerm() *serverTerm {
 	return term
 }
 
-func (e *Engine) serveDirectClient(ctx context.Context, client net.Conn) {
+func (e *Engine) serveDirectClient(ctx context.Context, client net.Conn, port publicPort) {
 	term := e.observeTerm()
 	if !term.isPrimary.Load() && !term.hasCaughtUp.Load() && e.mayHoldUnsavedWrites(ctx) {
-		_, _ = io.WriteString(client, "-LOADING siteshift: the replica has not caught up; an administrator can connect to "+e.GetServerAddress()+"\r\n")
+		if !port.hasTLS {
+			_, _ = io.WriteString(client, "-LOADING siteshift: the replica has not caught up; an administrator can connect to "+e.GetServerAddress()+"\r\n")
+		}
 		return
 	}
 	source, isFound := chooseSourceAddress(client)
-	if !isFound {
+	if !isFound && e.trustsLoopback(ctx) {
 		return
 	}
-	server, err := link.DialFrom(ctx, source, e.GetServerAddress())
+	host, _, _ := net.SplitHostPort(e.GetServerAddress())
+	server, err := link.DialFrom(ctx, source, net.JoinHostPort(host, port.number))
 	if err != nil {
 		return
 	}
@@ -97,6 +100,13 @@ func chooseSourceAddress(client net.Conn) (source netip.Addr, isFound bool) {
 	candidates = append([]netip.Addr{client.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()}, candidates...)
 	index := slices.IndexFunc(candidates, func(address netip.Addr) bool { return address.Is4() && !address.IsLoopback() })
 	return candidates[max(index, 0)], index >= 0
+}
+
+// trustsLoopback reports whether the server may give a client more for its loopback address.
+func (e *Engine) trustsLoopback(ctx context.Context) bool {
+	current, err := e.client.ConfigGet(ctx, "*").Result()
+	isProtected := current["protected-mode"] == "yes" && e.getPassword() == ""
+	return err != nil || isProtected || slices.ContainsFunc(localPrivilegeNames, func(name string) bool { return current[name] == "local" })
 }
 
 // requestWriter notes whether a client has sent anything but AUTH.

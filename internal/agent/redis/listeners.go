@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,14 +21,24 @@ import (
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
+const tlsPortName = "tls-port"
+
 // publicListeners are the addresses that the agent binds in place of a private server, which listens only on privateHost.
 type publicListeners struct {
 	// privateHost is nil for a server with its own listeners.
 	privateHost atomic.Pointer[string]
+	// tlsPort is the server's last known value of tlsPortName.
+	tlsPort atomic.Pointer[string]
 
 	mutex sync.Mutex
-	// bound has the function that closes each address and its connections.
-	bound map[string]func()
+	// bound has, for each port, the function that closes its listeners and their connections.
+	bound map[publicPort]func()
+}
+
+// publicPort is a port of the server. The agent relays TLS without terminating it.
+type publicPort struct {
+	number string
+	hasTLS bool
 }
 
 // GetServerAddress returns the TCP address on which the server itself listens.
@@ -50,14 +61,27 @@ func (e *Engine) observeListeners() {
 	e.public.privateHost.Store(e.FindPrivateHost(pid))
 }
 
-// canBePrivate excludes an IPv6 address, whose gate would then connect from a loopback address and have a local client's privileges.
-func (e *Engine) canBePrivate() bool {
-	return e.Direct != nil && link.FindSourceAddress(e.Replica.Address).Is4() && cmp.Or(e.Resource.Settings["tls-port"], "0") == "0"
+// localPrivilegeNames are the settings whose value "local" trusts each client with a loopback address.
+var localPrivilegeNames = []string{"enable-debug-command", "enable-module-command", "enable-protected-configs"}
+
+// listLocalPrivileges returns those of settings that every remote client would gain from a private server. The private
+// address is IPv4, so the gate of a replica with an IPv6 address reaches it from a loopback address.
+func (e *Engine) listLocalPrivileges(settings map[string]string) []string {
+	names := slices.DeleteFunc(slices.Clone(localPrivilegeNames), func(name string) bool { return !strings.EqualFold(settings[name], "local") })
+	if len(names) == 0 || e.Direct == nil || !e.hasRemoteIPv6Address() {
+		return nil
+	}
+	return names
+}
+
+func (e *Engine) hasRemoteIPv6Address() bool {
+	address := link.FindSourceAddress(e.Replica.Address)
+	return address.Is6() && !address.IsLoopback()
 }
 
 // prepareListeners precedes each start.
 func (e *Engine) prepareListeners() error {
-	if !e.canBePrivate() {
+	if e.Direct == nil {
 		return nil
 	}
 	host, err := engine.SelectPrivateHost(e.Replica)
@@ -65,6 +89,7 @@ func (e *Engine) prepareListeners() error {
 		return err
 	}
 	e.public.privateHost.Store(&host)
+	e.public.tlsPort.Store(new(e.Resource.Settings[tlsPortName]))
 	return e.RefreshListeners()
 }
 
@@ -77,32 +102,76 @@ func (e *Engine) getPublicBind(id engine.ProcessID) string {
 	return host
 }
 
-// RefreshListeners binds those addresses of a private server that are not bound yet. It fails only if none is bound.
+// RefreshListeners binds those ports of a private server that are not bound yet. It fails only if a port has no address.
 func (e *Engine) RefreshListeners() (err error) {
 	e.observeTerm()
 	e.public.mutex.Lock()
 	defer e.public.mutex.Unlock()
-	if !e.IsPrivate() || len(e.public.bound) > 0 {
+	if !e.IsPrivate() {
 		return nil
 	}
-	e.public.bound = map[string]func(){}
-	ownHost, port, _ := net.SplitHostPort(e.Replica.Address)
+	_, number, _ := net.SplitHostPort(e.Replica.Address)
+	ports := []publicPort{{number: number}}
+	if number := e.public.tlsPort.Load(); number != nil && cmp.Or(*number, "0") != "0" {
+		ports = append(ports, publicPort{number: *number, hasTLS: true})
+	}
+	previous := e.public.bound
+	e.public.bound = map[publicPort]func(){}
+	for port, closePort := range previous {
+		if slices.Contains(ports, port) {
+			e.public.bound[port] = closePort
+		} else {
+			closePort()
+		}
+	}
+	for _, port := range ports {
+		if e.public.bound[port] == nil {
+			err = errors.Join(err, e.bindPortLocked(port))
+		}
+	}
+	return err
+}
+
+func (e *Engine) bindPortLocked(port publicPort) (err error) {
+	var listeners []net.Listener
+	ownHost, _, _ := net.SplitHostPort(e.Replica.Address)
 	for host := range strings.FieldsSeq(ownHost + " " + e.getPublicBind(e.Process.GetID())) {
 		addresses, resolveErr := engine.ResolveListenHost(strings.Replace(strings.TrimPrefix(host, "-"), "::*", "::", 1))
 		err = errors.Join(err, resolveErr)
 		for _, address := range addresses {
-			listener, listenErr := net.Listen("tcp", net.JoinHostPort(address.Unmap().String(), port))
+			listener, listenErr := net.Listen("tcp", net.JoinHostPort(address.Unmap().String(), port.number))
 			if err = errors.Join(err, listenErr); listenErr == nil {
-				ctx, cancel := context.WithCancel(context.Background())
-				e.public.bound[listener.Addr().String()] = func() { cancel(); _ = listener.Close() }
-				go link.ServeConnections(ctx, listener, e.serveDirectClient)
+				listeners = append(listeners, listener)
 			}
 		}
 	}
-	if len(e.public.bound) > 0 {
+	if len(listeners) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	for _, listener := range listeners {
+		go link.ServeConnections(ctx, listener, func(ctx context.Context, client net.Conn) { e.serveDirectClient(ctx, client, port) })
+	}
+	e.public.bound[port] = func() {
+		cancel()
+		for _, listener := range listeners {
+			_ = listener.Close()
+		}
+	}
+	return nil
+}
+
+// observeTLSPort follows the TLS port of a private server, which an adopted one has in its own file, and CONFIG SET can change.
+func (e *Engine) observeTLSPort(ctx context.Context) error {
+	if !e.IsPrivate() {
 		return nil
 	}
-	return err
+	current, err := e.client.ConfigGet(ctx, tlsPortName).Result()
+	if err != nil {
+		return err
+	}
+	e.public.tlsPort.Store(new(current[tlsPortName]))
+	return e.RefreshListeners()
 }
 
 func (p *publicListeners) closeAllLocked() {
@@ -118,16 +187,21 @@ func (p *publicListeners) closeAll() {
 	p.closeAllLocked()
 }
 
-// CloseOwnListeners makes a running server private, and keeps its connections. It leaves a server with a TLS port as it is.
+// CloseOwnListeners makes a running server private, and keeps its connections.
 func (e *Engine) CloseOwnListeners(ctx context.Context) error {
 	id := e.Process.GetID()
-	if e.IsPrivate() || !e.canBePrivate() || id.PID == 0 {
+	if e.IsPrivate() || e.Direct == nil || id.PID == 0 {
 		return nil
 	}
 	current, err := e.client.ConfigGet(ctx, "*").Result()
-	if err != nil || cmp.Or(current["tls-port"], "0") != "0" {
+	if err != nil {
 		return err
 	}
+	if names := e.listLocalPrivileges(current); len(names) > 0 {
+		return fmt.Errorf("%s is local, which behind the agent would include the remote clients of an IPv6 address; "+
+			"run evacuate if this is the primary, and stop the server, which the agent then starts without that privilege", strings.Join(names, ", "))
+	}
+	e.public.tlsPort.Store(new(current[tlsPortName]))
 	info, infoErr := e.client.InfoMap(ctx, "server").Result()
 	host, err := engine.SelectPrivateHost(e.Replica)
 	err = errors.Join(err, infoErr, e.Management.Update(func(m *engine.Management) {

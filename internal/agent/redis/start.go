@@ -52,6 +52,11 @@ func (e *Engine) buildSettings() map[string]string {
 	if !e.Resource.Cache {
 		maps.Copy(settings, durabilitySettings)
 	}
+	if stored := e.carried.stored.Load(); stored != nil && e.IsPrivate() {
+		for _, name := range slices.Concat(e.listLocalPrivileges(settings), e.listLocalPrivileges(stored.Settings), e.listLocalPrivileges(stored.StartSettings)) {
+			settings[name] = "no"
+		}
+	}
 	return settings
 }
 
