@@ -37,6 +37,21 @@ Translating the stream continuously would avoid the stall, but needs a rewrite o
 | 100 | 0.99 s | 0.09 s | 0.04 s |
 | 500,000 | 8.0 s | 5.7 s | 6.6 s |
 
-- **Limit:** With both `EVAL` and `FCALL` disabled, or a command of the script such as `SCAN`, the agent logs an error and promotes without a shift.
+
+## Disabled commands
+
+With `SCAN` disabled, or both `EVAL` and `FCALL`, the agent at first logged an error and promoted without a shift.
+
+| Option | Verdict |
+|---|---|
+| `KEYS` in place of `SCAN` | Not used: as far as a model knows Redis 7.0, it hides expired keys even from the primary's connection. Not tried. |
+| Give a disabled command a secret name | An adopted server lacks that name, and would exit at the script. |
+| Read the keys from a snapshot | Needs a parser for every type of every version. |
+| Refuse the promotion | Chosen. It applies only if the offset exceeds 500 ms, a key has an expiry time, and a command that those keys need is disabled. |
+
+The refusal ends the promotion as a stalled replay does, so another replica with the same data can win. A handoff, a rollback too, is declined before its hold.
+
+- **Test:** `TestAServerThatCannotTranslateItsExpiryTimesRefusesThePromotion`.
+- **Cost:** If the only replica with every write has such a clock, the resource waits until it is synchronized or `redis_expiry_translation` is waived.
 
 The translation holds writes for 5.7 to 8.0 s at 500,000 keys, which exceeds P4. That is open as T32.

@@ -29,11 +29,28 @@ type redisMaintenance struct {
 func (m redisMaintenance) StartHandoff(_ context.Context, order ownership.HandoffOrder, _ func(string)) engine.TaskRunner {
 	return func(ctx context.Context, kind ownership.TaskKind) error {
 		a := m.supervisor.agent
-		if kind != ownership.TaskCheck || order.IsReturn || a.config.Site != a.inventory.Get().SourceSite {
+		switch {
+		case kind != ownership.TaskCheck:
 			return nil
+		case order.IsReturn || a.config.Site != a.inventory.Get().SourceSite:
+			return m.checkReturn(ctx)
 		}
 		return m.checkTargetVersions(ctx)
 	}
+}
+
+// checkReturn declines only a handoff after which the other site's primary would refuse its promotion.
+func (m redisMaintenance) checkReturn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, targetVersionTimeout)
+	defer cancel()
+	if m.server.CanShiftExpiryTimes(ctx) {
+		return nil
+	}
+	name, requestedAt := m.supervisor.getTunnelPolicy().RemotePrimary, m.server.ReadTime(ctx)
+	if versions, err := m.readPeerVersions(ctx, name); err == nil {
+		return m.server.CheckTranslation(ctx, name, requestedAt, versions.Time)
+	}
+	return nil
 }
 
 // checkTargetVersions needs the answer of the other site's primary.

@@ -28,15 +28,35 @@ func (e *Engine) ReadTime(ctx context.Context) time.Time {
 // avoids the stall of translateExpiryTimes.
 func (e *Engine) CheckPeerClock(ctx context.Context, agent string, requestedAt, peerTime time.Time) error {
 	if slices.Contains(e.ListWaivers(), clockOffsetWaiver) {
+		return e.CheckTranslation(ctx, agent, requestedAt, peerTime)
+	}
+	if offset := e.describeClockOffset(ctx, agent, requestedAt, peerTime); offset != "" {
+		return fmt.Errorf("%s, so keys would expire at the wrong time; synchronize the clocks to within %s, or add %s to waived_findings",
+			offset, maxClockOffset, clockOffsetWaiver)
+	}
+	return nil
+}
+
+// CheckTranslation is CheckPeerClock for a change that accepts an offset. It returns an error only if the promotion would fail.
+func (e *Engine) CheckTranslation(ctx context.Context, agent string, requestedAt, peerTime time.Time) error {
+	offset := e.describeClockOffset(ctx, agent, requestedAt, peerTime)
+	if offset == "" || slices.Contains(e.ListWaivers(), translationWaiver) {
 		return nil
 	}
+	if _, err := e.planShift(ctx); err != nil {
+		return fmt.Errorf("%s: %w", offset, err)
+	}
+	return nil
+}
+
+// describeClockOffset returns "" unless peerTime proves an offset over maxClockOffset.
+func (e *Engine) describeClockOffset(ctx context.Context, agent string, requestedAt, peerTime time.Time) string {
 	offset, direction := peerTime.Sub(e.ReadTime(ctx)), "ahead of"
 	if peerTime.Before(requestedAt) {
 		offset, direction = requestedAt.Sub(peerTime), "behind"
 	}
 	if offset <= maxClockOffset {
-		return nil
+		return ""
 	}
-	return fmt.Errorf("the wall clock of the Redis on %s is %s %s the primary's, so keys would expire at the wrong time; "+
-		"synchronize the clocks to within %s, or add %s to waived_findings", agent, offset.Round(time.Millisecond), direction, maxClockOffset, clockOffsetWaiver)
+	return fmt.Sprintf("the wall clock of the Redis on %s is %s %s the primary's", agent, offset.Round(time.Millisecond), direction)
 }

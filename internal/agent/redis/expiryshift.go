@@ -5,18 +5,17 @@ import (
 	"crypto/rand"
 	_ "embed"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
@@ -29,11 +28,14 @@ import (
 //go:embed expiryshift.lua
 var expiryShiftScript string
 
-var (
-	expiryShiftCommands  = []string{"SELECT", "SCAN", "PEXPIRETIME", "PEXPIREAT", "TYPE", "HKEYS", "HPEXPIRETIME", "HPEXPIREAT"}
-	expiringFieldPattern = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
-	errInjectionEnded    = errors.New("the connection for the injection has ended")
-)
+const refusalDelay = time.Second
+
+var errInjectionEnded = errors.New("the connection for the injection has ended")
+
+// refusalError ends a promotion that has changed nothing. As after a stalled replay, the server keeps running, and another election follows.
+type refusalError struct{ error }
+
+func (refusalError) Is(target error) bool { return target == engine.ErrReplayStalled }
 
 // streamFork is where the agent has continued the stream of oldID under newID. Under the same ID, a replica that is
 // ahead would be given a part of the script.
@@ -81,7 +83,14 @@ func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error
 	}
 	if shift := (offset - totalShift).Round(time.Millisecond); keepsKeys && shift.Abs() > maxClockOffset+uncertainty {
 		slog.Warn("shifting all expiry times, since the wall clock differs from the last primary's", "resource", e.Resource.Name, "shift", shift)
-		if err := e.shiftExpiryTimes(ctx, shift, totalShift+shift); err != nil {
+		switch err := e.shiftExpiryTimes(ctx, shift, totalShift+shift); {
+		case errors.Is(err, errDisabledCommand) && slices.Contains(e.ListWaivers(), translationWaiver):
+			slog.Error("the expiry times stay as they are", "resource", e.Resource.Name, "waiver", translationWaiver, "error", err)
+		case errors.Is(err, errDisabledCommand):
+			// The delay limits the rate of elections while no replica can be promoted.
+			_ = clock.Sleep(ctx, refusalDelay)
+			return refusalError{fmt.Errorf("the clock is %s off the last primary's, and %w", shift, err)}
+		case err != nil:
 			return fmt.Errorf("shift the expiry times by %s: %w", shift, err)
 		}
 	}
@@ -91,39 +100,6 @@ func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error
 }
 
 func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Duration) error {
-	renames, names, databases := e.Driver.Renames.Load(), map[string]string{}, map[string]bool{}
-	callName := "EVAL"
-	if renames.GetCurrentName(callName) == "" {
-		callName = "FCALL"
-	}
-	for _, name := range append([]string{callName}, expiryShiftCommands...) {
-		if names[name] = renames.GetCurrentName(name); names[name] == "" {
-			slog.Error("cannot shift the expiry times without a disabled command", "resource", e.Resource.Name, "command", name)
-			return nil
-		}
-	}
-	sections, err := e.client.InfoMap(ctx, "keyspace").Result()
-	if err != nil {
-		return err
-	}
-	for name, counts := range sections["Keyspace"] {
-		if hasExpiringFields := expiringFieldPattern.MatchString(counts); hasExpiringFields || !strings.Contains(counts, "expires=0,") {
-			databases[strings.TrimPrefix(name, "db")] = hasExpiringFields
-		}
-	}
-	encodedNames, _ := json.Marshal(names)
-	encodedDatabases, _ := json.Marshal(databases)
-	encodeLoad := func(code string) []byte {
-		return resp.EncodeCommand(renames.GetCurrentName("FUNCTION"), "LOAD", "REPLACE", code)
-	}
-	transaction, callee := resp.EncodeCommand("MULTI"), expiryShiftScript
-	if callName == "FCALL" {
-		code := fmt.Sprintf("#!lua name=%[1]s\nredis.register_function('%[1]s', function(_, ARGV) %s end)", clockLibrary, expiryShiftScript)
-		transaction, callee = append(transaction, encodeLoad(code)...), clockLibrary
-	}
-	transaction = slices.Concat(transaction,
-		resp.EncodeCommand(names[callName], callee, "0", strconv.FormatInt(shift.Milliseconds(), 10), string(encodedNames), string(encodedDatabases)),
-		encodeLoad(encodeLibrary(clockLibrary, []string{totalShift.String()})), resp.EncodeCommand("EXEC"))
 	for {
 		// The server connects only after it has closed its previous connection, so nothing from that can run later.
 		connection, err := e.tunnelListener.AwaitConnection(ctx)
@@ -134,6 +110,11 @@ func (e *Engine) shiftExpiryTimes(ctx context.Context, shift, totalShift time.Du
 		if err != nil || appliedShift == totalShift {
 			return errors.Join(err, connection.Close())
 		}
+		plan, err := e.planShift(ctx)
+		if err != nil {
+			return errors.Join(err, connection.Close())
+		}
+		transaction := plan.encodeTransaction(e.Driver.Renames.Load().GetCurrentName("FUNCTION"), shift, totalShift)
 		slog.Debug("the injection has ended", "resource", e.Resource.Name, "reason", e.injectTransaction(ctx, connection, transaction))
 	}
 }

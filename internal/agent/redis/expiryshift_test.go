@@ -10,6 +10,7 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -111,4 +112,32 @@ func testShiftOfExpiredKeys(t *testing.T, renames [][]string) {
 	require.NoError(t, p.standby.shiftExpiryTimes(ctx, time.Hour, time.Hour))
 	require.Equal(t, "held", p.standby.client.Get(ctx, "lock").Val())
 	require.Equal(t, canExpireFields, p.standby.client.HExists(ctx, "hash", "field").Val())
+}
+
+func TestAServerThatCannotTranslateItsExpiryTimesRefusesThePromotion(t *testing.T) {
+	t.Parallel()
+	for _, renames := range [][][]string{{{"SCAN", ""}}, {{"EVAL", ""}, {"FCALL", ""}}} {
+		ctx, p, expiry := t.Context(), startDataPair(t, ""), time.Now().Add(time.Hour)
+		p.primary.Resource.WaivedFindings = []string{clockOffsetWaiver}
+		checkClock := func() error {
+			p.primary.Driver.Renames.Store(session.NewRenames(renames))
+			return p.primary.CheckPeerClock(ctx, "peer", time.Now(), time.Now().Add(time.Hour))
+		}
+		require.NoError(t, checkClock(), "no key expires")
+		require.NoError(t, p.primary.client.SetArgs(ctx, "lock", 1, goredis.SetArgs{ExpireAt: expiry}).Err())
+		require.ErrorIs(t, checkClock(), errDisabledCommand)
+		p.writeMarker()
+		p.stopFollowing()
+
+		p.primary = p.standby
+		p.primary.client.AddHook(clockOffsetHook{func() {}})
+		p.primary.Driver.Renames.Store(session.NewRenames(renames))
+		err := p.primary.Promote(ctx, ownership.Goal{Epoch: ownership.FirstEpoch + 1})
+		require.ErrorIs(t, err, engine.ErrReplayStalled)
+		require.ErrorContains(t, err, translationWaiver)
+		require.ErrorContains(t, p.primary.client.Del(ctx, "lock").Err(), "READONLY")
+		p.primary.Resource.WaivedFindings = []string{translationWaiver}
+		p.promoteServer(ownership.FirstEpoch + 2)
+		requireExpiry(t, p.primary.client, expiry)
+	}
 }
