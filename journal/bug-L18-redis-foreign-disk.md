@@ -16,4 +16,15 @@ any with this resource's, or foreign, and ranks below it. Such markers keep thei
 Keys without any marker had to move below them too, or a stray snapshot would have won over that cluster's data.
 
 - **Test:** `TestDataWithoutAnOriginKeepsItsOrderBelowTheOwnData`.
-- **Limit:** If d60c6e8 wrote *all* replicas' files last, nothing in them tells a foreign one from the others. That ends with the first election.
+
+## If d60c6e8 wrote every replica's files last
+
+No file then names its resource, and neither the record's epoch nor the author's name tells two clusters apart, since both repeat. At most one disk is
+assumed to be wrong, so a second replica is evidence. Requiring equal markers would have blocked most clusters that stopped under load, where the primary is a marker ahead. The append-only file
+still has the earlier markers, so a promise carries the digests of the last 30, and the winner must contain another replica's last one. Otherwise the election
+waits for an operator. A seed of a new resource needs no second copy.
+
+- **Test:** `TestDataWithoutAnOriginWinsOnlyIfItContinuesAnotherReplica`, `TestDataWithoutAnOriginPromisesItsLastMarkers`.
+- **Cost:** A genuine primary that is over 15 s of writes, or a rewrite of its file, ahead of both standbys needs the waiver `redis_origin`.
+- **Assumption:** Two clusters have no marker in common, which is the same epoch, author's name, count and byte offset. They can if one has never been written to. Its files then show nothing
+  that a lagging replica of the other would not.

@@ -83,6 +83,9 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	if blocker := n.compareWithDiscardedLogs(winner.Promise.Position, underRepair); blocker != "" {
 		return winner, blocker
 	}
+	if blocker := n.checkMarkerHistory(winner, voters); blocker != "" {
+		return winner, blocker
+	}
 	if needsAllReplicas {
 		return winner, n.compareWithOtherSite(winner, promises)
 	}

@@ -26,3 +26,26 @@ func TestEmptyRedisOpensOnlyInItsFirstElection(t *testing.T) {
 		require.Equal(t, test.expected, node.opensEmpty(test.promises), name)
 	}
 }
+
+func TestDataWithoutAnOriginWinsOnlyIfItContinuesAnotherReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		histories [3]MarkerHistory
+		isBlocked bool
+	}{
+		"equal":                 {[3]MarkerHistory{"m1 m2", "m1 m2", "m1 m2"}, false},
+		"lagging standbys":      {[3]MarkerHistory{"m1 m2 m3", "m1 m2", "m1"}, false},
+		"foreign loser":         {[3]MarkerHistory{"m1 m2", "f1", "m2"}, false},
+		"foreign winner":        {[3]MarkerHistory{"f1 f2", "m1 m2", "m1 m2"}, true},
+		"same first marker":     {[3]MarkerHistory{"m1 f2", "m1 m2", "m1 m2"}, true},
+		"origin, or the waiver": {[3]MarkerHistory{"", "m1", "m1"}, false},
+	} {
+		node := NewNode(Config{Agent: "d", LocalPeers: []string{"a", "b"}}, 0)
+		node.record = Record{Epoch: firstEpoch + 1, LastPrimary: "a"}
+		var voters []Status
+		for index, history := range test.histories {
+			voters = append(voters, Status{Agent: "abd"[index : index+1]})
+			voters[index].Promise.MarkerHistory = history
+		}
+		require.Equal(t, test.isBlocked, node.checkMarkerHistory(voters[0], voters) != "", name)
+	}
+}

@@ -186,5 +186,6 @@ type DataState struct {
 	TailChecksum uint32        `json:"tail_checksum,omitempty"`
 	Comparison   LogComparison `json:"comparison,omitzero"`
 	// ConfigurationVersion orders the replicas of a cache, whose winner passes its users and settings to all.
-	ConfigurationVersion uint64 `json:"configuration_version,omitempty"`
+	ConfigurationVersion uint64        `json:"configuration_version,omitempty"`
+	MarkerHistory        MarkerHistory `json:"marker_history,omitempty"`
 }

@@ -59,14 +59,19 @@ func (e *Engine) loadValues(ctx context.Context, library string) (values []strin
 	if index < 0 {
 		return nil, err
 	}
-	_, list, _ := strings.Cut(libraries[index].Code, "return {")
+	return decodeLibrary(libraries[index].Code), nil
+}
+
+// decodeLibrary reverses encodeLibrary.
+func decodeLibrary(code string) (values []string) {
+	_, list, _ := strings.Cut(code, "return {")
 	for element := range strings.SplitSeq(list, "',") {
 		encoded, isString := strings.CutPrefix(element, "'")
 		if decoded, err := base64.StdEncoding.DecodeString(encoded); isString && err == nil {
 			values = append(values, string(decoded))
 		}
 	}
-	return values, nil
+	return values
 }
 
 // publishScripts passes the scripts that the server still has to its replicas, unless they have them.

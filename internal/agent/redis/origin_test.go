@@ -2,6 +2,7 @@ package redis
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,26 @@ func TestDataWithoutAnOriginKeepsItsOrderBelowTheOwnData(t *testing.T) {
 	for index, rank := range ascending[1:] {
 		require.Positive(t, rank.Compare(ascending[index]), "index %d", index)
 	}
+}
+
+func TestDataWithoutAnOriginPromisesItsLastMarkers(t *testing.T) {
+	t.Parallel()
+	p := startDataPair(t, "own")
+	readHistory := func(e *Engine) []string {
+		restartServer(t, e)
+		state, _ := e.GetDataState()
+		return strings.Fields(string(state.MarkerHistory))
+	}
+	p.stopFollowing()
+	require.Empty(t, readHistory(p.standby))
+	var expected []string
+	for count := range 2 * maxMarkerHistoryLength {
+		encoded := fmt.Sprintf(markerFormat, 8, count, 100*count, false, "peer")
+		require.NoError(t, p.primary.client.Set(t.Context(), "key", strings.Repeat("x", 9000), 0).Err())
+		require.NoError(t, p.primary.storeValues(t.Context(), markerLibrary, []string{encoded}))
+		expected = append(expected, hashMarker([]byte(encoded)))
+	}
+	require.Equal(t, expected[maxMarkerHistoryLength-1:], readHistory(p.primary))
+	p.primary.Resource.WaivedFindings = []string{originWaiver}
+	require.Empty(t, readHistory(p.primary))
 }

@@ -54,10 +54,11 @@ type Engine struct {
 	isLoadUnconfirmed atomic.Bool
 	// ownAddresses has a key for the local address of each recent connection from dialServer.
 	ownAddresses sync.Map
-	// defect, isEmpty and isUnproven are results of the last Freeze.
-	defect     atomic.Pointer[error]
-	isUnproven atomic.Bool
-	isEmpty    atomic.Bool
+	// defect, markerHistory, isEmpty and isUnproven are results of the last Freeze.
+	defect        atomic.Pointer[error]
+	markerHistory atomic.Pointer[ownership.MarkerHistory]
+	isUnproven    atomic.Bool
+	isEmpty       atomic.Bool
 	// isAdopting is set while an attached primary confirms writes without a majority.
 	isAdopting  atomic.Bool
 	covered     atomic.Pointer[coveredPosition]
@@ -190,6 +191,7 @@ func (e *Engine) relayUpstream(ctx context.Context, upstream engine.Upstream, re
 func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	e.defect.Store(nil)
 	e.isEmpty.Store(false)
+	e.markerHistory.Store(nil)
 	// Files without a stored configuration may be a seed, and the resource must not open empty in their place.
 	if err := e.ensureReplica(ctx); errors.Is(err, errDamagedFiles) && e.carried.get().FormatVersion != 0 || errors.Is(err, errOtherRelease) {
 		e.defect.Store(&err)
@@ -207,6 +209,7 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	found, position, err := e.measureData(ctx)
 	e.isUnproven.Store(!found.isSynchronous || e.isForeign(found))
 	e.isEmpty.Store(position == domain.Position{})
+	e.markerHistory.Store(new(e.readMarkerHistory(found)))
 	return position, err
 }
 
@@ -314,6 +317,9 @@ func (e *Engine) IsEmpty() bool { return e.isEmpty.Load() }
 func (e *Engine) GetDataState() (state ownership.DataState, defect error) {
 	if stored := e.carried.get(); e.Resource.Cache && stored.FormatVersion != 0 {
 		state.ConfigurationVersion = stored.Version + 1
+	}
+	if history := e.markerHistory.Load(); history != nil {
+		state.MarkerHistory = *history
 	}
 	if found := e.defect.Load(); found != nil {
 		defect = *found
