@@ -31,6 +31,8 @@ var (
 	replicaCountMetric = monitoring.NewGauge("resource_replicas", "Replicas that the inventory places at this site.", "resource")
 	healthyCountMetric = monitoring.NewGauge("resource_healthy_replicas", "Healthy replicas at this site.", "resource")
 	holdMetric         = monitoring.NewGauge("resource_last_hold_seconds", "Time for which the resource's most recent handoff held writes.", "resource")
+
+	webhookFailureMetric = monitoring.NewGauge("webhook_failing_seconds", "Time for which the leader's deliveries to a webhook have been failing.", "destination")
 )
 
 // nodeMonitor implements monitoring.Node, also while the node has no store member.

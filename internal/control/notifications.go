@@ -9,8 +9,6 @@ import (
 	"siteshift.example/siteshift/internal/monitoring"
 )
 
-var webhookFailureMetric = monitoring.NewGauge("webhook_failing_seconds", "Time for which the leader's deliveries to a webhook have been failing.", "destination")
-
 // deliverNotifications sends the audit log to the inventory's webhooks, until ctx ends.
 func (l *leader) deliverNotifications(ctx context.Context) {
 	dispatcher := &notify.Dispatcher{Log: l.getAuditLog(), GetSources: func() notify.Sources {
