@@ -78,6 +78,8 @@ type CallSample struct {
 	CallCount    uint64 `json:"call_count"`
 	ErrorCount   uint64 `json:"error_count,omitempty"`
 	OverdueCount uint64 `json:"overdue_count,omitempty"`
+	// ShedCount is the number of further calls, which no instance has received.
+	ShedCount uint64 `json:"shed_count,omitempty"`
 	// OutcomeCounts has an entry for each outcome other than OutcomeSuccess, errors included.
 	OutcomeCounts map[Outcome]uint64 `json:"outcome_counts,omitempty"`
 	// LatencyCounts is a histogram of the calls without an error. See GetLatencyBound.
@@ -106,6 +108,10 @@ const UnjudgedLatency time.Duration = -1
 
 // RecordCall adds one call.
 func (s *CallSample) RecordCall(outcome Outcome, latency time.Duration) {
+	if outcome == OutcomeShed {
+		s.ShedCount++
+		return
+	}
 	s.CallCount++
 	if outcome != OutcomeSuccess {
 		s.addOutcomes(outcome, 1)
@@ -146,6 +152,7 @@ func AddSamples(first, second CallSample) CallSample {
 	}
 	sum := CallSample{CallCount: first.CallCount + second.CallCount, ErrorCount: first.ErrorCount + second.ErrorCount, LatencyCounts: counts}
 	sum.OverdueCount, sum.OutcomeCounts = first.OverdueCount+second.OverdueCount, maps.Clone(first.OutcomeCounts)
+	sum.ShedCount = first.ShedCount + second.ShedCount
 	for outcome, count := range second.OutcomeCounts {
 		sum.addOutcomes(outcome, count)
 	}

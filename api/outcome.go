@@ -18,6 +18,8 @@ const (
 	OutcomeAbandoned Outcome = "unfinished body"
 	// OutcomeNoReply is a TCP connection whose client has sent bytes, and has received none when it leaves or after OverdueAge.
 	OutcomeNoReply Outcome = "no reply"
+	// OutcomeShed is a call that a proxy has refused under overload. It counts only in CallSample.ShedCount.
+	OutcomeShed Outcome = "shed"
 
 	GRPCOutcomePrefix = "gRPC "
 )

@@ -32,6 +32,7 @@ type host struct {
 	transport, certificatePath string
 	loopback                   toolchain.LoopbackRange
 	claim                      net.Listener
+	isOverloaded               bool
 	portCount                  int
 	// proxyCores and otherCores are disjoint.
 	proxyCores, otherCores []string
@@ -98,10 +99,16 @@ func (h *host) startChild(ctx context.Context, cores []string, address string, a
 	return 0, fmt.Errorf("%s is not listening on %s: %w: %.2000s", arguments[0], address, ctx.Err(), output)
 }
 
-func (h *host) close() error {
-	for _, child := range h.children {
+// stopChildren stops all but the first keptCount.
+func (h *host) stopChildren(keptCount int) {
+	for _, child := range h.children[keptCount:] {
 		_ = child.Process.Kill() // It may have exited.
 		_ = child.Wait()         // It reports the signal.
 	}
+	h.children = h.children[:keptCount]
+}
+
+func (h *host) close() error {
+	h.stopChildren(0)
 	return errors.Join(h.claim.Close(), os.RemoveAll(h.directory))
 }

@@ -1,6 +1,6 @@
 // Command http measures what one HTTP hop costs through a siteshift proxy that holds the routes of a
-// full estate, beside HAProxy, httputil.ReverseProxy and a relay that only copies bytes. Every
-// response is checked.
+// full estate, beside HAProxy, httputil.ReverseProxy and a relay that only copies bytes. With -overloads it
+// measures the goodput of an overloaded service instead. Every response is checked.
 package main
 
 import (
@@ -17,9 +17,11 @@ import (
 )
 
 type options struct {
-	executables, systems, workloads, transport string
-	proxyCoreCount, runCount                   int
-	duration                                   time.Duration
+	executables, systems, workloads, transport, overloads string
+	usesGRPC                                              bool
+	proxyCount                                            int
+	proxyCoreCount, runCount                              int
+	duration                                              time.Duration
 }
 
 func main() {
@@ -31,6 +33,9 @@ func main() {
 	flag.IntVar(&o.runCount, "runs", 3, "alternating runs of each system")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "duration of one run")
 	flag.StringVar(&o.transport, "transport", transportHTTP, "http, tls for mutual TLS on both sides, or tcp")
+	flag.StringVar(&o.overloads, "overloads", "", "instead of the workloads, overload one service with these multiples of its capacity, separated by commas")
+	flag.IntVar(&o.proxyCount, "proxies", 1, "proxies that share the overloaded service")
+	flag.BoolVar(&o.usesGRPC, "grpc", false, "overload it with gRPC calls")
 	certificatePath := flag.String("certificate", "", "the TLS file of a child process")
 	role := flag.String("role", "", "run as a child process of the benchmark")
 	flag.Parse()
@@ -72,8 +77,8 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if err != nil {
 		return err
 	}
-	if o.runCount < 1 || o.duration <= 0 {
-		return fmt.Errorf("-runs is %d and -duration is %s, expected positive values", o.runCount, o.duration)
+	if o.runCount < 1 || o.proxyCount < 1 || o.duration <= 0 {
+		return fmt.Errorf("-runs is %d, -proxies is %d and -duration is %s, expected positive values", o.runCount, o.proxyCount, o.duration)
 	}
 	if !slices.Contains([]string{transportHTTP, transportTLS, transportTCP}, o.transport) {
 		return fmt.Errorf("-transport is %q, expected http, tls or tcp", o.transport)
@@ -84,6 +89,9 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, host.close()) }()
+	if host.isOverloaded = o.overloads != ""; host.isOverloaded {
+		return runOverloads(ctx, host, o)
+	}
 	config, err := loadTLSConfig(host.certificatePath)
 	if err != nil {
 		return err

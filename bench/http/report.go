@@ -44,11 +44,19 @@ func printMemory(moment string, systems []system) {
 		if !s.isSiteshift && s.name != haproxyName {
 			continue
 		}
-		if process, err := procfs.NewProc(s.processIDs[0]); err == nil {
-			if status, err := process.NewStatus(); err == nil {
-				fmt.Printf("Memory of %s %s: %.1f MB resident, %.1f MB of it anonymous, peak %.1f MB\n",
-					s.name, moment, float64(status.VmRSS)/1e6, float64(status.RssAnon)/1e6, float64(status.VmHWM)/1e6)
-			}
-		}
+		status := readStatus(s)
+		fmt.Printf("Memory of %s %s: %.1f MB resident, %.1f MB of it anonymous, peak %.1f MB\n",
+			s.name, moment, float64(status.VmRSS)/1e6, float64(status.RssAnon)/1e6, float64(status.VmHWM)/1e6)
 	}
+}
+
+// readStatus returns zeros if s has no running process.
+func readStatus(s system) (status procfs.ProcStatus) {
+	if len(s.processIDs) == 0 {
+		return status
+	}
+	if process, err := procfs.NewProc(s.processIDs[0]); err == nil {
+		status, _ = process.NewStatus()
+	}
+	return status
 }

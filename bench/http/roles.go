@@ -18,6 +18,7 @@ import (
 // The roles in which the benchmark runs itself as a child process.
 const (
 	instanceRole     = "instance"
+	limitedRole      = "limited"
 	relayRole        = "relay"
 	reverseProxyRole = "reverseproxy"
 )
@@ -38,12 +39,14 @@ func serveRole(role, certificatePath string, addresses []string) error {
 			go func() { failures <- serveHTTP(address, config, http.HandlerFunc(serveInstanceRequest)) }()
 		}
 		return <-failures
+	case limitedRole:
+		return serveHTTP(addresses[0], nil, newLimitedInstance())
 	case relayRole:
 		return serveRelay(addresses[0], addresses[1])
 	case reverseProxyRole:
 		return serveHTTP(addresses[0], nil, newReverseProxy(addresses[1:]))
 	default:
-		return fmt.Errorf("-role is %q, expected %s, %s or %s", role, instanceRole, relayRole, reverseProxyRole)
+		return fmt.Errorf("-role is %q, expected %s, %s, %s or %s", role, instanceRole, limitedRole, relayRole, reverseProxyRole)
 	}
 }
 

@@ -79,6 +79,7 @@ defaults
   timeout connect 1s
   timeout client 20m
   timeout server 20m
+  timeout queue 100ms
 frontend egress
   bind %s %s
   use_backend grpc if { req.hdr(content-type) -m beg application/grpc }
@@ -115,6 +116,10 @@ func (h *host) buildHAProxyConfig(address string, instances []string) string {
 		common := fmt.Sprintf("ssl crt %s ca-file %[1]s verify required", h.certificatePath)
 		bindOptions, serverOptions = common+" alpn h2,http/1.1", common+" verifyhost "+serverName
 		grpcOptions = serverOptions + " alpn h2"
+	}
+	if h.isOverloaded {
+		limit := fmt.Sprint(" maxconn ", haproxyLimit)
+		serverOptions, grpcOptions = serverOptions+limit, grpcOptions+limit
 	}
 	fmt.Fprintf(&config, haproxyConfig, len(h.proxyCores), address, bindOptions)
 	addBackend("grpc", grpcOptions)

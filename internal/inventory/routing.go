@@ -21,6 +21,9 @@ const (
 	minDNSInterval  = time.Second
 )
 
+// AllOperations is the entry of ServiceRouting.CriticalOperations that matches every call.
+const AllOperations = "all"
+
 // AffinityMode selects the affinity rules that proxies follow.
 type AffinityMode string
 
@@ -71,6 +74,8 @@ type ServiceRouting struct {
 	DNS map[domain.Site][]string `yaml:"dns,omitempty"`
 	// SafeOperations have no side effect, so their pinned calls may be mirrored to the target site.
 	SafeOperations []string `yaml:"safe_operations,omitempty"`
+	// CriticalOperations are shed last under overload, as are the calls that they cause. AllOperations matches every call.
+	CriticalOperations []string `yaml:"critical_operations,omitempty"`
 	// TrialPercent replaces Analysis.TrialPercent for the pinned operations of this service.
 	TrialPercent float64      `yaml:"trial_percent,omitempty"`
 	CloseStreams StreamPolicy `yaml:"close_streams,omitempty"`
@@ -130,6 +135,10 @@ func (v *validator) checkServiceRouting(field string, routing ServiceRouting) {
 	for index, operation := range routing.SafeOperations {
 		v.checkValue(fmt.Sprintf("%s.safe_operations[%d]", field, index), operation,
 			operationPattern.MatchString(operation), `a method and a route template, such as "GET /orders/{id}"`)
+	}
+	for index, operation := range routing.CriticalOperations {
+		v.checkValue(fmt.Sprintf("%s.critical_operations[%d]", field, index), operation,
+			operation == AllOperations || operationPattern.MatchString(operation), `a method and a route template, such as "POST /checkout/{id}", or "all"`)
 	}
 	v.checkTrialPercent(field+".trial_percent", routing.TrialPercent)
 	v.checkValue(field+".close_streams", string(routing.CloseStreams),

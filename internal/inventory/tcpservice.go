@@ -41,6 +41,8 @@ func (v *validator) checkTCPServices() {
 		case service.IsHTTP():
 		case len(service.SafeOperations) > 0:
 			v.addProblem(field+".safe_operations", "applies only to protocol http")
+		case len(service.CriticalOperations) > 0:
+			v.addProblem(field+".critical_operations", "applies only to protocol http")
 		case service.Protocol == ProtocolTLSPassthrough && service.HealthPath != "" && service.TLS == nil:
 			v.addProblem(field+".health_path", "needs tls, with which the proxies make the health check")
 		case slices.Contains(slices.Collect(maps.Values(v.inv.Ingress.Routes)), service.Name):

@@ -20,6 +20,10 @@ var (
 	latencyMetric        = monitoring.NewCounter("proxy_call_seconds_total", "Sum of the latencies of those calls.", "batch", "serving_site")
 	pinnedMetric         = monitoring.NewCounter("proxy_pinned_calls_total", "Calls that owner affinity sent to another site than their bucket.", "batch")
 	spilloverMetric      = monitoring.NewCounter("proxy_spillover_calls_total", "Calls that went to the other site for lack of a healthy instance.", "batch")
+
+	shedMetric  = monitoring.NewCounter("proxy_shed_calls_total", "Calls that were refused under overload. It never restarts.", "service", "priority")
+	limitMetric = monitoring.NewGauge("proxy_concurrency_limit", "Limit of the open ordinary calls to a service, or 0 without one.", "service")
+	queueMetric = monitoring.NewGauge("proxy_queued_calls", "Calls that wait for that limit.", "service")
 )
 
 // proxyMonitor implements monitoring.Node.
@@ -43,6 +47,12 @@ func (m proxyMonitor) CheckReadiness() error {
 func (m proxyMonitor) CollectMetrics(_ context.Context, scrape monitoring.Scrape) {
 	report := m.httpProxy.BuildReport()
 	scrape.AddValue(routingVersionMetric, float64(report.RoutingVersion))
+	for _, status := range m.httpProxy.ListOverloads() {
+		scrape.AddValue(shedMetric, float64(status.ShedCount), status.Service, "ordinary")
+		scrape.AddValue(shedMetric, float64(status.CriticalShedCount), status.Service, "critical")
+		scrape.AddValue(limitMetric, float64(status.Limit), status.Service)
+		scrape.AddValue(queueMetric, float64(status.QueuedCount), status.Service)
+	}
 	for batch, traffic := range report.Traffic {
 		scrape.AddValue(pinnedMetric, float64(traffic.PinnedCount), batch)
 		scrape.AddValue(spilloverMetric, float64(traffic.SpilloverCount), batch)

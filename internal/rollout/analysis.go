@@ -179,7 +179,7 @@ func (c *change) analyzeBatch(operation *Operation) (api.Analysis, canary.TrialR
 	}
 	analysis.Checks = slices.Concat(evidence, []api.Check{
 		canary.CompareErrors(strata, limits), canary.CompareOutcomes(strata, limits), canary.CompareOperations(operations, limits),
-		latency, canary.CompareOverdueCalls(strata), canary.CheckFallbacks(strata),
+		latency, canary.CompareOverdueCalls(strata), canary.CheckFallbacks(strata), canary.CompareShedding(strata, limits),
 		buildCheck("capacity", "the target site has enough healthy instances", c.findCapacityProblems(name, c.Inventory.TargetSite, weight)),
 	}, c.checkHealth(operation), c.checkQueries(operation))
 	for _, analysis.Verdict = range []api.Verdict{api.VerdictFail, api.VerdictInsufficientData} {

@@ -42,8 +42,10 @@ type cluster struct {
 // TestLab shares one lab, so its parts run in order.
 func TestLab(t *testing.T) {
 	c := cluster{targets: map[string]monitoring.Target{}}
+	slowService := startSlowService(t)
 	c.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
 		c.inv, inv.Security.CertificateLifetime = inv, 24*time.Hour
+		inv.Services = append(inv.Services, slowService)
 	}})
 	for _, target := range monitoring.ListTargets(c.inv) {
 		c.targets[target.Name] = target
@@ -143,6 +145,10 @@ func (c cluster) testAlerts(t *testing.T) {
 	require.NoError(t, c.StartProcess(t.Context(), "north-agent-3"))
 	c.RequireHealthy(t)
 	server.waitForSeriesCount(t, otherAlerts, 0)
+
+	stopOverload := c.overloadSlowService(t)
+	server.waitForAlert(t, "SiteshiftServiceOverloaded", `site="north", service="`+slowServiceName+`"`)
+	stopOverload()
 
 	agent := c.cutLinkDuringRelease(t, estate.PaymentsDatabase)
 	options, err := redis.ParseURL(c.GetURL(estate.CatalogCache, lab.North))

@@ -63,6 +63,14 @@ groups:
           summary: "{{ $labels.kind }}{{ with $labels.batch }} in batch {{ . }}{{ end }}. `siteshift status` gives the next action."
           runbook: docs/operations/incidents.md#siteshiftproblem
 
+      - alert: SiteshiftServiceOverloaded
+        expr: sum by (site, service) (rate(siteshift_proxy_shed_calls_total[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The proxies of site {{ $labels.site }} shed {{ $value | humanize }} calls a second to {{ $labels.service }}."
+          runbook: docs/operations/incidents.md#siteshiftserviceoverloaded
+
       - alert: SiteshiftLinkDown
         expr: max by (site) (siteshift_link_up) == 0
         for: 1m

@@ -18,6 +18,7 @@ const (
 	resourceKey   = baggagePrefix + "resource"
 	trialKey      = baggagePrefix + "trial"
 	mirrorKey     = baggagePrefix + "mirror"
+	criticalKey   = baggagePrefix + "critical"
 
 	// W3C Baggage lets a propagator drop whatever exceeds these limits, and some then drop all of it.
 	maxBaggageSize        = 8192
@@ -35,6 +36,8 @@ type baggage struct {
 	resource string
 	// isMirror is set on a mirror and on the calls that it causes.
 	isMirror bool
+	// isCritical is set on a call of a critical operation and on the calls that it causes.
+	isCritical bool
 	// foreignMembers are the members that do not belong to siteshift, verbatim.
 	foreignMembers []string
 }
@@ -60,6 +63,8 @@ func parseBaggage(header http.Header) baggage {
 				parsed.trialRank = routing.TrialRank(rank)
 			case key == mirrorKey:
 				parsed.isMirror = true
+			case key == criticalKey:
+				parsed.isCritical = true
 			case key == batchKey:
 				parsed.batch = decodeBaggageText(value)
 			case key == serviceKey:
@@ -72,6 +77,11 @@ func parseBaggage(header http.Header) baggage {
 		}
 	}
 	return parsed
+}
+
+// hasCriticalMember spares most calls of a peer the parsing.
+func hasCriticalMember(header http.Header) bool {
+	return strings.Contains(header.Get(baggageHeader), criticalKey) && parseBaggage(header).isCritical
 }
 
 func decodeBaggageText(text string) string {
@@ -97,6 +107,9 @@ func (b baggage) writeHeader(header http.Header) {
 	}
 	if b.isMirror {
 		addMember(mirrorKey+"=", "true")
+	}
+	if b.isCritical {
+		addMember(criticalKey+"=", "true")
 	}
 	if b.batch != "" {
 		addMember(batchKey+"=", url.PathEscape(b.batch))

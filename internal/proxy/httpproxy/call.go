@@ -9,6 +9,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/proxy/fallback"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
+	"siteshift.example/siteshift/internal/proxy/overload"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -48,6 +49,9 @@ type call struct {
 	request *http.Request
 	// isRetry is set while the call uses the retry budget, which each attempt after the first needs.
 	hasFailedAttempt, isRetry bool
+	// ticket is the call's entry in the admissionQueue of its service.
+	ticket overload.Ticket
+	isShed bool
 	// isStream is set if the call is in the proxy's streamTable.
 	isStream bool
 
@@ -167,6 +171,7 @@ func (p *Proxy) steerCall(request *http.Request, c *call) *routingState {
 	if c.baggage.service == "" {
 		c.baggage.trialRank = p.state.Load().steering.DrawTrialRank(c.steered)
 	}
+	c.baggage.isCritical = c.baggage.isCritical || p.state.Load().steering.IsCritical(c.steered)
 	c.baggage.service, c.steered.TrialRank = c.service.Name, c.baggage.trialRank
 	for arrivedAt := (time.Time{}); ; {
 		state := p.state.Load()
@@ -207,6 +212,13 @@ func (p *Proxy) drawBucket(request *http.Request, c *call) {
 // calls, whose store calls cross the link on purpose.
 func (p *Proxy) finishCall(c *call, state *routingState, outcome api.Outcome, latency time.Duration) {
 	if c.baggage.isMirror {
+		return
+	}
+	if c.isShed {
+		// It says nothing about the instances, so it opens no breaker and counts in no trial.
+		if counters := state.traffic[c.decision.Batch]; counters != nil && !c.decision.IsTrial {
+			counters.strata.recordCall(c, c.steered.Method, c.servingSite == p.inv.TargetSite, api.OutcomeShed, latency)
+		}
 		return
 	}
 	if c.decision.Resource != "" {

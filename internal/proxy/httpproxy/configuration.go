@@ -67,7 +67,7 @@ func (s *service) applyDefinition(definition inventory.Service) *service {
 		addresses = append(addresses, instance.address)
 	}
 	successor := newService(definition, addresses)
-	successor.bodyProfiles = s.bodyProfiles
+	successor.bodyProfiles, successor.admission = s.bodyProfiles, s.admission
 	if s.hasSameConnections(successor) {
 		successor.instances.Store(s.instances.Load())
 	}

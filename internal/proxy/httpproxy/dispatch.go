@@ -51,7 +51,7 @@ type attemptOptions struct {
 }
 
 func (c *call) canRetry(err error) bool {
-	return errors.Is(err, errNotSent) && !errors.Is(err, errRetryBudget) && c.body.isIntact()
+	return errors.Is(err, errNotSent) && !errors.Is(err, errRetryBudget) && !errors.Is(err, errShed) && c.body.isIntact()
 }
 
 func (c *call) finishDispatch() {
@@ -70,14 +70,19 @@ func (p *Proxy) getUpstreamGroup(service *service, site domain.Site) upstreamGro
 
 // sendToSite tries the upstreams that lead to site until one may have received the request.
 func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*http.Response, error) {
-	isRemote := site != p.node.Site
-	if isRemote {
-		defer deletePeerHeaders(c.request.Header)
-		setPeerHeaders(c.request.Header, c.service.Name, c.caller, options.hasFallback)
-	}
 	if c.body.abortCall != nil && c.origin != originPeer {
 		p.addStream(c, site, c.body.abortCall)
 	}
+	if site == p.node.Site {
+		return p.sendAdmitted(c, options)
+	}
+	defer deletePeerHeaders(c.request.Header)
+	setPeerHeaders(c.request.Header, c.service.Name, c.caller, options.hasFallback)
+	return p.tryUpstreams(c, site, options)
+}
+
+func (p *Proxy) tryUpstreams(c *call, site domain.Site, options attemptOptions) (*http.Response, error) {
+	isRemote := site != p.node.Site
 	lastError, group := errNotSent, p.getUpstreamGroup(c.service, site)
 	var preferred *upstream
 	if c.privateConnection = c.privatePool.takeConnection(c, group); c.privateConnection != nil {
@@ -102,6 +107,10 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 			// The peer is healthy and has no instance. Other peers know the same instances.
 			_ = response.Body.Close()
 			return nil, errNotSent
+		}
+		if err == nil && isRemote && response.Header.Get(shedHeader) != "" {
+			_ = response.Body.Close()
+			return nil, errShed
 		}
 		if !c.canRetry(err) {
 			return response, err

@@ -103,7 +103,7 @@ func isHopByHopName(name string) bool {
 	switch name {
 	case "Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade",
 		// The proxy answers "Expect: 100-continue" itself.
-		"Expect", serviceHeader, fallbackHeader, notSentHeader:
+		"Expect", serviceHeader, fallbackHeader, notSentHeader, shedHeader:
 		return true
 	}
 	return isCallerName(name)
@@ -182,6 +182,9 @@ func (c *call) writeResponse(isBodyDue bool) error {
 	if endsUpload(c.response.StatusCode) || c.response.Close {
 		c.closeIfUploading()
 	}
+	if c.request.ProtoMajor == 1 && areDescriptorsScarce.Load() {
+		header.Set("Connection", "close")
+	}
 	c.writeHead(c.response.StatusCode)
 	if !isBodyDue {
 		_ = flush() // The next write repeats the error.
@@ -204,12 +207,20 @@ func (c *call) closeIfUploading() {
 	}
 }
 
+func (c *call) writeGRPCUnavailable(cause error) {
+	maps.Copy(c.writer.Header(), newUnavailableStatus(cause))
+	c.writer.Header().Set("Content-Type", "application/grpc")
+}
+
 func (c *call) writeDispatchError(err error) {
 	c.closeIfUploading()
 	switch hasMoved := errors.Is(context.Cause(c.request.Context()), errServiceMoved); {
 	case hasMoved && isGRPC(c.request.Header):
-		maps.Copy(c.writer.Header(), newUnavailableStatus(errServiceMoved))
-		c.writer.Header().Set("Content-Type", "application/grpc")
+		c.writeGRPCUnavailable(errServiceMoved)
+		return
+	case errors.Is(err, errShed):
+		c.isShed = true
+		c.writeShedResponse(err)
 		return
 	case hasMoved && c.request.Method == http.MethodGet:
 		// An EventSource reconnects after an empty stream, but not after an error status.

@@ -37,6 +37,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 	request := c.request.Clone(ctx)
 	mirror.request = request
 	mirror.baggage.isMirror, mirror.baggage.resource, mirror.baggage.trialRank = true, "", 0
+	mirror.baggage.isCritical = false
 	mirror.baggage.writeHeader(request.Header)
 	// A sampled mirror would double the operation's calls in the trace.
 	if parent := request.Header.Get(traceparentHeader); len(parent) > len("00") {
@@ -49,7 +50,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		startTime, outcome := time.Now(), api.OutcomeReset
 		response, err := p.dispatchRequest(mirror)
 		latency := time.Since(startTime)
-		if errors.Is(err, errNotSent) {
+		if errors.Is(err, errNotSent) || errors.Is(err, errShed) {
 			return
 		} else if err == nil {
 			outcome = readMirrorOutcome(response)

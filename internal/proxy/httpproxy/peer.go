@@ -23,6 +23,8 @@ const (
 	fallbackHeader = "Siteshift-Fallback"
 	// notSentHeader marks the response to a call that reached no instance.
 	notSentHeader = "Siteshift-Not-Sent"
+	// shedHeader marks the response to a shed call. It excludes notSentHeader, on which a sender of any version spills over.
+	shedHeader = "Siteshift-Shed"
 )
 
 // preferredPeerCount is the number of the other site's proxies that one proxy keeps connections to
@@ -107,7 +109,9 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	caller := cmp.Or(request.Header[serviceHeader][1:]...)
-	p.serveCall(writer, request, serviceName, call{origin: originPeer, caller: caller, callerHasFallback: request.Header.Get(fallbackHeader) != ""})
+	p.serveCall(writer, request, serviceName, call{
+		origin: originPeer, caller: caller, callerHasFallback: request.Header.Get(fallbackHeader) != "", baggage: baggage{isCritical: hasCriticalMember(request.Header)},
+	})
 }
 
 func setPeerHeaders(header http.Header, serviceName, caller string, hasFallback bool) {

@@ -25,10 +25,11 @@ type service struct {
 	// retry, a spill-over or a mirror.
 	openCount, retryCount, spilloverCount, mirrorCount atomic.Int32
 	bodyProfiles                                       *bodyProfileTable
+	admission                                          *admissionQueue
 }
 
 func newService(definition inventory.Service, addresses []string) *service {
-	s := &service{Service: definition, bodyProfiles: &bodyProfileTable{profiles: map[string]*bodyProfile{}}}
+	s := &service{Service: definition, admission: &admissionQueue{}, bodyProfiles: &bodyProfileTable{profiles: map[string]*bodyProfile{}}}
 	s.instances.Store(new([]*upstream))
 	s.setInstances(addresses)
 	return s

@@ -87,7 +87,7 @@ func (s *strataCounters) recordCall(c *call, method string, isAtTarget bool, out
 		latency = api.UnjudgedLatency
 	}
 	s.getSampleLocked(key, isAtTarget, startedAt).RecordCall(outcome, latency)
-	if c.breakerRole != roleNone && !isAtTarget && fallback.FindFailureKind(outcome) == fallback.NoFailure {
+	if c.breakerRole != roleNone && !isAtTarget && !c.isShed && fallback.FindFailureKind(outcome) == fallback.NoFailure {
 		s.windows[key].open.FallbackCount++
 	}
 	if c.decision.EntersBatch && !key.isPinned {

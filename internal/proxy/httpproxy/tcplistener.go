@@ -27,14 +27,14 @@ var refusalLog = rate.Sometimes{Interval: 10 * time.Second}
 
 // ServeTCP passes each connection to handler as a CONNECT to the service. It drains and aborts as Serve does.
 func ServeTCP(ctx context.Context, listener net.Listener, serviceName string, handler http.HandlerFunc) {
-	link.ServeConnections(ctx, listener, func(ctx context.Context, socket net.Conn) {
+	link.ServeConnections(ctx, budgetedListener{listener}, func(ctx context.Context, socket net.Conn) {
 		serveSocket(ctx, &prefixedSocket{Conn: link.NewRawSocket(socket)}, serviceName, handler)
 	})
 }
 
 // ServePassthrough is ServeTCP for the service that each client's SNI names.
 func (p *Proxy) ServePassthrough(ctx context.Context, listener net.Listener, handler http.HandlerFunc) {
-	link.ServeConnections(ctx, listener, func(ctx context.Context, socket net.Conn) {
+	link.ServeConnections(ctx, budgetedListener{listener}, func(ctx context.Context, socket net.Conn) {
 		serverName, input := readServerName(socket)
 		if service := p.findService(serverName); service != nil && service.Protocol == inventory.ProtocolTLSPassthrough {
 			serveSocket(ctx, &prefixedSocket{link.NewRawSocket(socket), input}, service.Name, handler)

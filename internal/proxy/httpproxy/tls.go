@@ -36,12 +36,12 @@ type tlsListener struct {
 
 // AcceptIngress returns the listener for ServeIngress, which applies ingress_tls.
 func (p *Proxy) AcceptIngress(listener net.Listener) net.Listener {
-	return tlsListener{listener, p, originIngress}
+	return tlsListener{budgetedListener{listener}, p, originIngress}
 }
 
 // AcceptEgress returns the listener for ServeEgress, which applies egress_tls.
 func (p *Proxy) AcceptEgress(listener net.Listener) net.Listener {
-	return tlsListener{listener, p, originEgress}
+	return tlsListener{budgetedListener{listener}, p, originEgress}
 }
 
 func (l tlsListener) Accept() (net.Conn, error) {

@@ -66,8 +66,8 @@ func (p *Proxy) serveTunnel(writer http.ResponseWriter, request *http.Request, c
 		}
 	}
 	if err != nil {
-		recordOutcome(api.OutcomeReset, 0)
 		c.writeDispatchError(err)
+		recordOutcome(api.OutcomeReset, 0)
 		return
 	}
 	defer response.Body.Close()
@@ -112,13 +112,13 @@ func (u *upstream) openTunnel(c *call) (*http.Response, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
-		if response.StatusCode != http.StatusOK && response.Header.Get(notSentHeader) == "" {
+		if response.StatusCode != http.StatusOK && response.Header.Get(notSentHeader) == "" && response.Header.Get(shedHeader) == "" {
 			_ = response.Body.Close()
 			return nil, fmt.Errorf("%w: the peer answered CONNECT with status %d", errNotSent, response.StatusCode)
 		}
 		return response, nil
 	}
-	socket, err := u.dialSocket(c.request.Context())
+	socket, err := u.dialForCall(c.request.Context())
 	if err == nil && c.service.Protocol != inventory.ProtocolTLSPassthrough {
 		socket, err = u.secureConnection(c.request.Context(), socket, nil)
 	}

@@ -43,6 +43,7 @@ func (c *call) relayUpgradedConnection() {
 	defer client.Close()
 	head := *c.response
 	delete(head.Header, notSentHeader)
+	delete(head.Header, shedHeader)
 	http1.RestoreSpellings(head.Header)
 	head.Body, head.Close = nil, false
 	if head.Write(buffers) != nil || buffers.Flush() != nil {

@@ -79,6 +79,8 @@ type upstream struct {
 	hasAnswered atomic.Bool
 	// unansweredSince is the start of the first call since the last response, or 0.
 	unansweredSince atomic.Int64
+	// lastSuccessTime is that of an instance's last response below status 500.
+	lastSuccessTime atomic.Int64
 	// lastProbeTime is negative before the first probe.
 	lastProbeTime atomic.Int64
 	failureCount  atomic.Int32
@@ -97,7 +99,21 @@ func newUpstream(address string, credential *identity.Identity) *upstream {
 }
 
 func (u *upstream) connectHTTP1(ctx context.Context) (net.Conn, error) {
-	return u.dialConnection(ctx, servicetls.ProtocolHTTP1)
+	socket, err := u.dialForCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return u.secureConnection(ctx, socket, []string{servicetls.ProtocolHTTP1})
+}
+
+// dialForCall is dialSocket within the descriptor budget.
+func (u *upstream) dialForCall(ctx context.Context) (net.Conn, error) {
+	socket, err := u.dialSocket(ctx)
+	if err == nil && measureDescriptors(socket) == descriptorsReserved {
+		_ = socket.Close()
+		return nil, errDescriptorBudget
+	}
+	return socket, err
 }
 
 func (u *upstream) connectHTTP2() (*h2c.ClientConnection, error) {
@@ -189,7 +205,7 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 	if c.body.stream == nil {
 		u.latency.recordCall(startTime, getUptime())
 	}
-	if !u.isPeer && request.Context().Err() == nil && !errors.Is(err, errNotSent) {
+	if !u.isPeer && request.Context().Err() == nil && !errors.Is(err, errNotSent) && !errors.Is(err, errShed) {
 		u.recordOutcome(err != nil || response.StatusCode >= http.StatusInternalServerError)
 	}
 	if u.isPeer && err == nil && response.StatusCode == http.StatusSwitchingProtocols {
@@ -224,6 +240,7 @@ func (u *upstream) sendRequest(request httpmessage.Outbound) (*http.Response, er
 
 func (u *upstream) recordOutcome(isFailure bool) {
 	if !isFailure {
+		u.lastSuccessTime.Store(getUptime())
 		if u.failureCount.Load() != 0 {
 			u.failureCount.Store(0)
 		}
@@ -269,7 +286,18 @@ func (u *upstream) startProbe() {
 	}()
 }
 
+// probeHealth excuses a late answer of an instance that has served a call meanwhile. Its health check waits in the same
+// queue as its calls, and an ejection would only overload the others.
 func (u *upstream) probeHealth() error {
+	startTime := getUptime()
+	err := u.sendProbe()
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errNotSent) && u.lastSuccessTime.Load() > startTime+int64(probeTimeout/2) {
+		return nil
+	}
+	return err
+}
+
+func (u *upstream) sendProbe() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	if u.probeRequest == nil {
@@ -317,7 +345,7 @@ func (u *upstream) probeConnection(ctx context.Context) error {
 // setEjection ejects the upstream for cause, or readmits it if cause is nil.
 func (u *upstream) setEjection(cause error) {
 	// An overloaded proxy would otherwise eject every instance, spill its calls over the link, and report them as missing capacity.
-	if errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) {
+	if errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) || errors.Is(cause, errShed) {
 		return
 	}
 	switch wasEjected := u.isEjected.Swap(cause != nil); {

@@ -73,11 +73,11 @@ type Steering struct {
 }
 
 type servicePolicy struct {
-	batch           string
-	runsAtBothSites bool
-	rules           []affinityRule
-	safeOperations  []operationPattern
-	trialLimit      TrialRank
+	batch                              string
+	runsAtBothSites                    bool
+	rules                              []affinityRule
+	safeOperations, criticalOperations []operationPattern
+	trialLimit                         TrialRank
 }
 
 // NewSteering compiles the plan and weights of snapshot for a proxy at site. Owner affinity reads
@@ -106,6 +106,12 @@ func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snaps
 		policy.trialLimit = convertToTrialRank(inv.GetTrialPercent(service))
 		for _, operation := range service.SafeOperations {
 			policy.safeOperations = append(policy.safeOperations, newOperationPattern(operation))
+		}
+		for _, operation := range service.CriticalOperations {
+			if operation == inventory.AllOperations {
+				operation = ""
+			}
+			policy.criticalOperations = append(policy.criticalOperations, newOperationPattern(operation))
 		}
 		s.services[service.Name] = policy
 	}
@@ -155,6 +161,11 @@ func (s *Steering) indexTrials() {
 			}
 		}
 	}
+}
+
+// IsCritical reports whether call matches the critical_operations of its service.
+func (s *Steering) IsCritical(call Call) bool {
+	return findMatch(s.services[call.Service].criticalOperations, call) >= 0
 }
 
 // ListReturnTimes returns the future times at which decisions change without a new snapshot.

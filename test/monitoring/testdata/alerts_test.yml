@@ -18,6 +18,16 @@ tests:
           - {labels: '{alertname="SiteshiftBatchNotReversible", batch="checkout"}', value: 1}
           - {labels: '{alertname="SiteshiftBatchSplit", batch="checkout"}', value: 1}
 
+  - name: shedding alerts while it lasts, and not after one burst
+    interval: 15s
+    input_series:
+      - {series: 'siteshift_proxy_shed_calls_total{site="north", service="search", priority="ordinary"}', values: 0+100x8}
+      - {series: 'siteshift_proxy_shed_calls_total{site="north", service="orders", priority="ordinary"}', values: 0 100x7}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 75s
+        exp_samples: [{labels: '{alertname="SiteshiftServiceOverloaded", site="north", service="search"}', value: 1}]
+
   - name: a release alerts if two scrapes see it
     interval: 15s
     input_series:

@@ -1,0 +1,151 @@
+package httpproxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
+	"siteshift.example/siteshift/internal/proxy/overload"
+)
+
+// errShed marks a call that no instance has received, and that must not be tried elsewhere: a retry would add to the
+// overload, and a spill-over would carry it across the link.
+var errShed = errors.New("the service is overloaded")
+
+// admissionQueue applies an overload.Limiter to the calls that this proxy sends to the instances of one service.
+type admissionQueue struct {
+	mutex   sync.Mutex
+	limiter overload.Limiter
+	// isTicking is set while a goroutine advances limiter.
+	isTicking bool
+	// isShedding is the last state that was logged.
+	isShedding bool
+
+	shedCount, criticalShedCount atomic.Uint64
+}
+
+// sendAdmitted sends c to the instances of this site once its service has room for it.
+func (p *Proxy) sendAdmitted(c *call, options attemptOptions) (response *http.Response, err error) {
+	queue := c.service.admission
+	// These calls stay open by design.
+	if !c.isTunnel && c.request.Header["Upgrade"] == nil && !acceptsOnlyEvents(c.request.Header) {
+		err = queue.awaitAdmission(c)
+		defer func() { queue.finishCall(c, err) }()
+	}
+	if err == nil {
+		response, err = p.tryUpstreams(c, p.node.Site, options)
+	}
+	if errors.Is(err, errShed) && c.ticket.IsCritical {
+		queue.criticalShedCount.Add(1)
+	} else if errors.Is(err, errShed) {
+		queue.shedCount.Add(1)
+	}
+	return response, err
+}
+
+func (q *admissionQueue) awaitAdmission(c *call) error {
+	var buffer [maxOperationNameLength]byte
+	name := appendOperationName(buffer[:0], c.request.Method, httpmessage.GetEncodedPath(c.request))
+	c.ticket.IsCritical = c.baggage.isCritical
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.limiter.Admit(&c.ticket, name, time.Now())
+	if c.ticket.State == overload.Queued {
+		q.waitLocked(c.request.Context(), &c.ticket, c.service.Name)
+	}
+	switch c.ticket.State {
+	case overload.Admitted:
+		return nil
+	case overload.Shed:
+		return errShed
+	default:
+		return c.request.Context().Err()
+	}
+}
+
+// waitLocked releases the mutex until ticket is decided or ctx ends.
+func (q *admissionQueue) waitLocked(ctx context.Context, ticket *overload.Ticket, serviceName string) {
+	decided := make(chan struct{})
+	ticket.OnDecision = func() { close(decided) }
+	if !q.isTicking {
+		q.isTicking = true
+		go q.advanceLimiter(serviceName)
+	}
+	q.mutex.Unlock()
+	defer q.mutex.Lock()
+	select {
+	case <-decided:
+	case <-ctx.Done():
+	}
+}
+
+// advanceLimiter runs until the limiter is back in mode Unlimited.
+func (q *admissionQueue) advanceLimiter(serviceName string) {
+	for isTicking := true; isTicking; {
+		time.Sleep(overload.TickInterval)
+		q.mutex.Lock()
+		q.limiter.Advance(time.Now())
+		mode := q.limiter.GetStatus().Mode
+		isTicking = mode != overload.Unlimited
+		startsShedding := mode == overload.Shedding && !q.isShedding
+		q.isTicking, q.isShedding = isTicking, isTicking && (q.isShedding || startsShedding)
+		q.mutex.Unlock()
+		if startsShedding {
+			slog.Warn("a service is overloaded; excess calls are shed", "service", serviceName)
+		}
+	}
+}
+
+func (q *admissionQueue) finishCall(c *call, err error) {
+	result := overload.Answered
+	if err != nil && c.request.Context().Err() != nil {
+		result = overload.Abandoned
+	} else if err != nil {
+		result = overload.Failed
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if c.ticket.State != overload.Shed {
+		q.limiter.Finish(&c.ticket, result, time.Now())
+	}
+}
+
+// writeShedResponse gives gRPC a status, so that its clients' retry policies apply.
+func (c *call) writeShedResponse(cause error) {
+	header := c.writer.Header()
+	if c.origin == originPeer {
+		header.Set(shedHeader, "true")
+	} else if isGRPC(c.request.Header) {
+		c.writeGRPCUnavailable(cause)
+		return
+	}
+	header.Set("Retry-After", "1")
+	writeError(c.writer, http.StatusServiceUnavailable, "service %q: %v; the request was not sent", c.service.Name, cause)
+}
+
+// OverloadStatus describes a service that has been limited.
+type OverloadStatus struct {
+	overload.Status
+	Service                      string
+	ShedCount, CriticalShedCount uint64
+}
+
+// ListOverloads omits the services that are unlimited and have never had a call shed.
+func (p *Proxy) ListOverloads() (overloads []OverloadStatus) {
+	for _, s := range p.configuration.Load().services {
+		q := s.admission
+		q.mutex.Lock()
+		q.limiter.Advance(time.Now())
+		status := OverloadStatus{q.limiter.GetStatus(), s.Name, q.shedCount.Load(), q.criticalShedCount.Load()}
+		q.mutex.Unlock()
+		if status != (OverloadStatus{Service: s.Name}) {
+			overloads = append(overloads, status)
+		}
+	}
+	return overloads
+}

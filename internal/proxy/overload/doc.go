@@ -1,0 +1,19 @@
+// Package overload decides which calls a proxy sends to a service that cannot answer them all. It performs no I/O and
+// reads no clock. The caller serializes the methods of a Limiter, ends each ticket that is not shed with Finish, and calls
+// Advance every TickInterval while calls are queued.
+//
+// A Limiter has three modes, and needs new evidence for each step:
+//
+//   - Unlimited. Every call starts at once.
+//   - Queueing. Calls beyond an adaptive concurrency limit wait in the proxy, where they cost the service nothing. It starts when
+//     latency keeps rising while more calls arrive than the service has lately been able to answer, or when clients give up on
+//     calls that are normally answered. A hold, a pause, a slower dependency and a single burst show neither.
+//   - Shedding. A call that has waited briefly is refused. It starts when the service has stayed saturated, and either clients
+//     give up or the queue holds seconds of work.
+//
+// The limit keeps the lower quartile of the latency at a target. Critical calls have a limit of their own with twice that
+// target, so they also displace the ordinary calls of other proxies. The target follows the latency without a queue, which
+// one proxy cannot measure while others fill the queue. All therefore probe it at the same instants of the wall clock.
+//
+// Operations that are answered at once, or that often wait for long as long polls do, are neither measured nor limited.
+package overload

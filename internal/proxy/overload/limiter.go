@@ -1,0 +1,342 @@
+package overload
+
+import (
+	"time"
+)
+
+const (
+	// TickInterval is the resolution of the queue's timeouts.
+	TickInterval = 20 * time.Millisecond
+	// MaxQueueLength limits the queued calls of one service in any mode.
+	MaxQueueLength = 4096
+
+	// minStreakLength is the number of windows in a row that must show a symptom.
+	minStreakLength = 3
+	// minOverloadCallCount is the fewest open calls that count as a queue.
+	minOverloadCallCount = 16
+	// A burst may queue burstDuration of the service's work. That is at least minBurstLength calls, unless they wait for maxBurstWait.
+	burstDuration  = 2 * time.Second
+	minBurstLength = 256
+	maxBurstWait   = 5 * time.Second
+
+	// Shedding ends sheddingMemory after the last shed call, and queueing queueingMemory after the last queued one.
+	sheddingMemory = time.Second
+	queueingMemory = 5 * time.Second
+	// A limit that has brought no answer for maxSilence has no queue to drain.
+	maxSilence = 15 * time.Second
+)
+
+// Mode says what a Limiter does with excess calls.
+type Mode uint8
+
+// The modes.
+const (
+	Unlimited Mode = iota
+	Queueing
+	Shedding
+)
+
+// Limiter admits the calls of one proxy to one service. Its zero value is ready for use.
+type Limiter struct {
+	// UsesGradient selects the latency-gradient controller.
+	UsesGradient bool
+
+	mode Mode
+	// controller is nil in mode Unlimited.
+	controller controller
+	operations map[string]*operation
+	// open omits the calls that have lasted too long to be in the service's queue.
+	open, queue, criticalQueue ticketList
+
+	window      window
+	throughput  throughputMeter
+	lastLatency time.Duration
+	// symptoms are windows with rising latency in mode Unlimited, and otherwise windows at the target latency.
+	symptoms, collapses streak
+	// areClientsLeaving is set from when clients give up until the queue is empty. The newest call then starts first.
+	areClientsLeaving                        bool
+	lastQueuedAt, lastShedAt, lastAnsweredAt time.Time
+}
+
+// Status is a Limiter's state, for metrics.
+type Status struct {
+	Mode Mode
+	// Limit is that of ordinary calls, or 0 in mode Unlimited.
+	Limit       int
+	QueuedCount int
+}
+
+// GetStatus returns the state after the last call of another method.
+func (l *Limiter) GetStatus() Status {
+	status := Status{Mode: l.mode, QueuedCount: l.queue.length + l.criticalQueue.length}
+	if l.controller != nil {
+		status.Limit = int(l.controller.getLimit(false))
+	}
+	return status
+}
+
+// Admit sets the state of t, a call of the named operation.
+func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
+	l.Advance(now)
+	t.operation, t.arrivedAt, t.probe = l.findOperation(operationName, now), now, nil
+	t.class = t.operation.getClass()
+	if t.class == classLong {
+		t.State, t.startedAt = Admitted, now
+		return
+	}
+	l.window.arrivalCount++
+	if l.mode == Unlimited || t.class == classFast || l.hasRoom(t.IsCritical) {
+		l.startCall(t, now)
+		return
+	}
+	if l.queue.length+l.criticalQueue.length >= MaxQueueLength {
+		if l.queue.length == 0 {
+			t.State = Shed
+			return
+		}
+		l.shedCall(l.queue.oldest, now)
+	}
+	t.State, l.lastQueuedAt = Queued, now
+	if t.IsCritical {
+		l.criticalQueue.pushTicket(t)
+	} else {
+		l.queue.pushTicket(t)
+	}
+}
+
+func (l *Limiter) findOperation(name []byte, now time.Time) *operation {
+	if l.operations == nil {
+		l.operations = map[string]*operation{"": {}}
+		l.window.startedAt, l.throughput.countedSince = now, now
+	}
+	found := l.operations[string(name)]
+	switch {
+	case found != nil:
+		return found
+	case len(l.operations) > maxOperationCount:
+		return l.operations[""]
+	}
+	found = &operation{}
+	l.operations[string(name)] = found
+	return found
+}
+
+func (l *Limiter) hasRoom(isCritical bool) bool {
+	return float64(l.open.length+1) <= l.controller.getLimit(isCritical)
+}
+
+func (l *Limiter) startCall(t *Ticket, now time.Time) {
+	l.open.pushTicket(t)
+	t.State, t.startedAt, t.concurrency = Admitted, now, l.open.length
+	if l.controller != nil && t.class != classFast {
+		l.controller.recordStart(t, now)
+	}
+}
+
+func (l *Limiter) shedCall(t *Ticket, now time.Time) {
+	t.unlink()
+	t.State, l.lastShedAt = Shed, now
+	t.OnDecision()
+}
+
+// Finish ends an admitted or queued call.
+func (l *Limiter) Finish(t *Ticket, result Result, now time.Time) {
+	t.unlink()
+	if t.State == Queued {
+		l.window.leftCount++
+	} else if result != Failed {
+		l.recordCall(t, result, now)
+	}
+	t.State = Idle
+	l.reviewWindow(now)
+	l.Advance(now)
+}
+
+func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
+	latency := now.Sub(t.startedAt)
+	t.operation.recordSpeed(latency, result)
+	if l.mode == Unlimited && l.symptoms.windowCount < minStreakLength-1 || t.class == classLong {
+		t.operation.recordProfile(latency, result, now)
+	}
+	switch {
+	case t.class == classLong:
+	case result == Abandoned && t.class != classIrregular && latency > computeTarget(t.operation.baseline):
+		l.window.abandonedCount++
+		l.window.lastAbandonedAge = latency
+	case result == Abandoned:
+		l.window.leftCount++
+	default:
+		l.window.answerCount++
+		l.throughput.recordAnswer(now)
+		if t.probe != nil && l.controller != nil {
+			l.controller.recordProbe(t, latency)
+		} else if t.class != classFast || latency >= fastLatency {
+			l.window.addSample(t, latency)
+			l.lastAnsweredAt = now
+		}
+	}
+}
+
+func (l *Limiter) reviewWindow(now time.Time) {
+	latency := l.lastLatency
+	if l.mode != Unlimited {
+		latency = min(latency, l.controller.getTarget())
+	}
+	if now.Sub(l.window.startedAt) < max(minWindowAge, latency/4) {
+		return
+	}
+	l.areClientsLeaving = l.areClientsLeaving || l.mode != Unlimited && l.window.areClientsLeaving()
+	if count := l.window.countEndedCalls(); count >= minWindowCallCount {
+		l.closeWindow(now)
+	} else if count == 0 && l.mode == Unlimited {
+		l.symptoms, l.collapses, l.lastLatency = streak{}, streak{}, 0
+		l.window.reset(now)
+	}
+}
+
+func (l *Limiter) closeWindow(now time.Time) {
+	w := &l.window
+	defer w.reset(now)
+	l.collapses.addWindow(w, w.isCollapsed())
+	if w.isCollapsed() {
+		l.symptoms = streak{}
+		if l.mode != Unlimited {
+			l.controller.recordCollapse()
+		} else if l.collapses.windowCount >= minStreakLength {
+			l.startQueueing(l.findBaseline(), minLimit, now)
+			l.areClientsLeaving = true
+		}
+		return
+	}
+	latency, concurrency := findLowerQuartile(w.latencies), float64(w.concurrencySum)/float64(len(w.latencies))
+	if l.mode == Unlimited {
+		l.detectQueue(latency, concurrency, now)
+		return
+	}
+	o := observation{latency: latency, concurrency: concurrency, isStarved: float64(w.answerCount) < l.throughput.getPeak()/2*now.Sub(w.startedAt).Seconds()}
+	if w.abandonedCount > len(w.latencies)/8 {
+		o.clientTimeout = w.lastAbandonedAge
+	}
+	l.controller.recordWindow(o)
+	l.lastLatency = latency
+	l.symptoms.addWindow(w, latency > l.controller.getTarget()*3/4 && l.lastQueuedAt.After(w.startedAt))
+	if l.mode == Queueing && l.symptoms.hasDeficit() && (l.areClientsLeaving || l.exceedsBurst(now)) {
+		l.mode, l.lastShedAt = Shedding, now
+	}
+}
+
+// findBaseline returns the usual latency of the open calls.
+func (l *Limiter) findBaseline() time.Duration {
+	baselines := l.window.baselines
+	for t := l.open.newest; t != nil && len(baselines) < maxWindowSampleCount; t = t.previous {
+		baselines = append(baselines, t.operation.baseline)
+	}
+	if len(baselines) == 0 {
+		return 0
+	}
+	return findLowerQuartile(baselines)
+}
+
+// areCallsInOrder reports whether few open calls have been overtaken by those with latency. That holds in a queue, but not
+// among long polls, whose events end them in any order.
+func (l *Limiter) areCallsInOrder(latency time.Duration, now time.Time) bool {
+	var youngerCount, overtakenCount int
+	for t := l.open.newest; t != nil && now.Sub(t.startedAt) < 4*latency; t = t.previous {
+		if age := now.Sub(t.startedAt); age < latency {
+			youngerCount++
+		} else if age > latency*3/2 {
+			overtakenCount++
+		}
+	}
+	return 4*overtakenCount < youngerCount
+}
+
+// detectQueue takes a window of mode Unlimited.
+func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now time.Time) {
+	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now))
+	l.lastLatency = latency
+	if !l.symptoms.hasDeficit() || !l.symptoms.exceedsRate(l.throughput.getPeak(), now) {
+		return
+	}
+	baseline := l.findBaseline()
+	if target := computeTarget(baseline); latency > target*3/2 && l.open.length >= minOverloadCallCount {
+		l.startQueueing(baseline, concurrency*float64(target)/float64(latency)+minLimit, now)
+	}
+}
+
+func (l *Limiter) startQueueing(baseline time.Duration, limit float64, now time.Time) {
+	newController := newQueueDelayController
+	if l.UsesGradient {
+		newController = newGradientController
+	}
+	l.mode, l.controller = Queueing, newController(baseline, limit, now)
+	l.symptoms, l.lastQueuedAt, l.lastAnsweredAt = streak{}, now, now
+}
+
+// exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.
+func (l *Limiter) exceedsBurst(now time.Time) bool {
+	peak, oldest := l.throughput.getPeak(), l.queue.oldest
+	if oldest == nil {
+		oldest = l.criticalQueue.oldest
+	}
+	if oldest == nil || !l.symptoms.exceedsRate(peak, now) {
+		return false
+	}
+	rate := max(peak, float64(l.symptoms.answerCount)/now.Sub(l.symptoms.startedAt).Seconds())
+	length := float64(l.queue.length + l.criticalQueue.length)
+	return length >= min(max(rate*burstDuration.Seconds(), minBurstLength), MaxQueueLength) || now.Sub(oldest.arrivedAt) > maxBurstWait
+}
+
+// Advance admits and sheds the queued calls that are due.
+func (l *Limiter) Advance(now time.Time) {
+	if l.mode == Unlimited {
+		return
+	}
+	l.controller.advance(now)
+	target := l.controller.getTarget()
+	for t := l.open.oldest; t != nil && now.Sub(t.startedAt) > computeLongLatency(target); t = l.open.oldest {
+		t.unlink()
+	}
+	if l.mode == Shedding {
+		l.shedExpiredCalls(&l.queue, l.getQueueTimeout(false), now)
+		l.shedExpiredCalls(&l.criticalQueue, burstDuration+l.getQueueTimeout(true), now)
+		if now.Sub(l.lastShedAt) > max(sheddingMemory, 2*target) {
+			l.mode, l.symptoms, l.areClientsLeaving = Queueing, streak{}, false
+		}
+	}
+	if now.Sub(l.lastQueuedAt) > queueingMemory && l.GetStatus().QueuedCount == 0 || now.Sub(l.lastAnsweredAt) > maxSilence+target {
+		l.mode, l.controller, l.symptoms, l.collapses = Unlimited, nil, streak{}, streak{}
+		l.areClientsLeaving = false
+	}
+	l.startQueuedCalls(&l.criticalQueue, true, now)
+	l.startQueuedCalls(&l.queue, false, now)
+	if l.GetStatus().QueuedCount == 0 && now.Sub(l.lastQueuedAt) > sheddingMemory {
+		l.areClientsLeaving = false
+	}
+}
+
+// getQueueTimeout returns the wait after which newer calls overtake a call. That of a critical call outlasts a probe.
+func (l *Limiter) getQueueTimeout(isCritical bool) time.Duration {
+	if isCritical {
+		return 2 * criticalFactor * l.controller.getTarget()
+	}
+	return l.controller.getTarget() / 2
+}
+
+func (l *Limiter) shedExpiredCalls(queue *ticketList, timeout time.Duration, now time.Time) {
+	for t := queue.oldest; t != nil && now.Sub(t.arrivedAt) > timeout; t = queue.oldest {
+		l.shedCall(t, now)
+	}
+}
+
+func (l *Limiter) startQueuedCalls(queue *ticketList, isCritical bool, now time.Time) {
+	for queue.length > 0 && (l.mode == Unlimited || l.hasRoom(isCritical)) {
+		t := queue.oldest
+		if (l.areClientsLeaving || l.mode == Shedding) && now.Sub(t.arrivedAt) > l.getQueueTimeout(isCritical) {
+			t = queue.newest
+		}
+		t.unlink()
+		l.startCall(t, now)
+		t.OnDecision()
+	}
+}

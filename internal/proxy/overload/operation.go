@@ -1,0 +1,100 @@
+package overload
+
+import "time"
+
+const (
+	// maxOperationCount limits the profiles of one service. Further operations share one.
+	maxOperationCount = 128
+
+	// An operation is fast after fastCallCount calls in a row within fastLatency.
+	fastLatency   = 20 * time.Millisecond
+	fastCallCount = 8
+
+	// A profile takes its first minProfileCount calls, and then one in each profileInterval, so that its memory of
+	// maxProfileCount calls outlasts a hold at any rate.
+	profileInterval = 50 * time.Millisecond
+	minProfileCount = 10
+	maxProfileCount = 600
+	// A call is long if it is abandoned, or lasts for longFactor times the usual latency, within these bounds.
+	longFactor     = 4
+	minLongLatency = time.Second
+	maxLongLatency = 20 * time.Second
+	// These shares of long calls separate the classes.
+	maxRegularShare   = 0.1
+	maxIrregularShare = 0.25
+	// baselineStep moves the baseline up, and three times as much moves it down, so it settles at the lower quartile.
+	baselineStep = 0.02
+)
+
+// operationClass says what the calls of an operation reveal about the service's queue.
+type operationClass uint8
+
+const (
+	// The latency of a classIrregular call counts, but not that its client gives up. New operations have this class.
+	classIrregular operationClass = iota
+	classRegular
+	// classFast calls wait in no queue.
+	classFast
+	// classLong calls wait for events.
+	classLong
+)
+
+// operation is the profile of one method and path.
+type operation struct {
+	baseline     time.Duration
+	longShare    float64
+	profileCount int
+	profiledAt   time.Time
+	fastCount    int
+}
+
+func (o *operation) getClass() operationClass {
+	switch {
+	case o.profileCount >= minProfileCount && o.longShare > maxIrregularShare:
+		return classLong
+	case o.fastCount >= fastCallCount:
+		return classFast
+	case o.profileCount >= minProfileCount && o.longShare <= maxRegularShare:
+		return classRegular
+	default:
+		return classIrregular
+	}
+}
+
+func (o *operation) recordSpeed(latency time.Duration, result Result) {
+	if latency >= fastLatency {
+		o.fastCount = 0
+	} else if result == Answered {
+		o.fastCount = min(o.fastCount+1, fastCallCount)
+	}
+}
+
+// recordProfile takes a call that has ended while the service had no known queue.
+func (o *operation) recordProfile(latency time.Duration, result Result, now time.Time) {
+	if o.profileCount >= minProfileCount && now.Sub(o.profiledAt) < max(profileInterval, o.baseline/8) {
+		return
+	}
+	o.profiledAt, o.profileCount = now, min(o.profileCount+1, maxProfileCount)
+	switch {
+	case result != Answered:
+	case o.baseline == 0:
+		o.baseline = latency
+	case latency > o.baseline:
+		o.baseline = scaleDuration(o.baseline, 1+baselineStep)
+	default:
+		o.baseline = scaleDuration(o.baseline, 1-3*baselineStep)
+	}
+	weight := 1 / float64(o.profileCount)
+	o.longShare *= 1 - weight
+	if result != Answered || latency > computeLongLatency(o.baseline) {
+		o.longShare += weight
+	}
+}
+
+func computeLongLatency(usual time.Duration) time.Duration {
+	return min(max(longFactor*usual, minLongLatency), maxLongLatency)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
