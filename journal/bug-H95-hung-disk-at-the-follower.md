@@ -15,3 +15,7 @@ enough: an idle primary's flush position can lie inside a record. The existing r
 `TestAFollowerReplacesAPrimaryThatAnswersAndDoesNotAdvance` tests it. A reader that delays the replay for 10 s has the same effect. Redis is not covered, since its positions have no order.
 
 **Cost.** An idle standby's processes are read from `/proc` at each poll.
+
+**A livelock that this caused.** A model tester wrote one record of 35 MB across a link of 8 Mbit/s. The replay stood still for over 15 s, so the follower replaced its primary, and each
+successor fetched the record from its start. Received bytes now count as progress while the standby has replayed every complete record. A paused replay still counts as stalled, since
+the next complete record ends that state. `TestAFollowerKeepsAPrimaryWhileItReceivesOneLongRecord` tests it.

@@ -207,7 +207,9 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 // runStep steps the node, and carries out its output in the order that package ownership requires.
 func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.Output {
 	r.mutex.Lock()
-	r.node.ObserveReplica(r.supervisor.getReport().ReplicaState)
+	report := r.supervisor.getReport()
+	r.node.ObserveReplica(report.ReplicaState)
+	r.node.ObservePartialRecord(clock.ReadBootTime(), report.PartialLSN)
 	output := r.node.Step(clock.ReadBootTime())
 	r.lease.Publish(output.Lease)
 	r.lastRoute.queueWrite(r.node.GetLastRoute())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -33,6 +34,22 @@ func TestAFollowerReplacesAPrimaryThatAnswersAndDoesNotAdvance(t *testing.T) {
 	successor := s.findMachine(s.stores["ridge"].record.Primary)
 	require.Greater(t, successor.state.Position.LSN, hung.state.Position.LSN)
 	require.False(t, successor.output.Tunnel.IsStalled)
+}
+
+func TestAFollowerKeepsAPrimaryWhileItReceivesOneLongRecord(t *testing.T) {
+	s := newSimulation(1)
+	receiver := s.findMachine(s.stores["ridge"].record.Primary)
+	receiver.pausedReplayLength = len(receiver.log)
+	for _, isReceiving := range []bool{true, false} {
+		for index := range 60 {
+			s.machines[0].state.Position = getPosition(s.machines[0].log)
+			if isReceiving {
+				receiver.node.ObservePartialRecord(s.now, domain.LSN(index+1))
+			}
+			s.runFor(500 * time.Millisecond)
+		}
+		require.Equal(t, isReceiving, receiver.name == s.stores["ridge"].record.Primary)
+	}
 }
 
 func TestAFollowerReplacesAPrimaryWhoseDiskHangs(t *testing.T) {

@@ -22,6 +22,16 @@ type stallState struct {
 	position, upstreamPosition domain.Position
 	startedAt                  time.Duration
 	isStalled                  bool
+	// partialLSN is the furthest that the standby has received the record after position.
+	partialLSN domain.LSN
+}
+
+// ObservePartialRecord passes the end of what a standby has received, while it has replayed every complete record. One record can
+// take longer than ReplayStallTimeout on the link, and a successor would have to fetch it from its start.
+func (n *Node) ObservePartialRecord(now time.Duration, receivedLSN domain.LSN) {
+	if receivedLSN > n.stall.partialLSN {
+		n.stall.partialLSN, n.stall.startedAt, n.stall.isStalled = receivedLSN, now, false
+	}
 }
 
 // checkStall times a standby that does not advance. An idle primary's position may lie inside a record, which no standby

@@ -61,6 +61,9 @@ func (e *Engine) readProgressWithHistory(ctx context.Context) (progress engine.P
 	}
 	progress.Position = ancestors.FindPosition(timeline, lsn)
 	e.Downstreams.AdvanceTimeline(progress.Position.Timeline)
+	if flushed := e.streams.GetFlushedPosition(); progress.IsStandby && flushed.LSN > lsn && domain.LSN(e.streams.VerifiedLSN.Load()) <= lsn {
+		progress.PartialLSN = flushed.LSN
+	}
 	progress.MajorityLSN = e.Downstreams.GetMajorityLSN()
 	return progress, ancestors, err
 }

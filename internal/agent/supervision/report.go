@@ -16,7 +16,9 @@ type Report struct {
 	IsStreaming   bool
 	NeedsOperator bool
 	Blocker       string
-	KeyCount      uint64
+	// KeyCount and PartialLSN are those of Progress.
+	KeyCount   uint64
+	PartialLSN domain.LSN
 }
 
 // Measurement is the end of the log of a server that has reached a goal. Only ownership.ModeFreeze has more than Position.

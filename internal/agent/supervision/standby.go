@@ -17,6 +17,8 @@ type Progress struct {
 	RefusalReason string
 	// Position is a standby's replay position or a primary's flush position.
 	Position domain.Position
+	// PartialLSN is the end of what a standby has received, if it has replayed every complete record of that.
+	PartialLSN domain.LSN
 	// MajorityLSN is the highest LSN that needs no further replica of this site to be safe.
 	MajorityLSN domain.LSN
 	// IsSynchronized is set while the replication link is up, by a standby without domain.Capabilities.HasOrderedLog.
@@ -78,7 +80,7 @@ func (s *Standby) Step(now time.Duration, poll StandbyPoll, report *Report) Poll
 		s.position, s.advancedAt = progress.Position, now
 	}
 	isDiskHung := isDiagnosed && s.isDiskHung(now, poll.DiskWait)
-	report.ReachedGoalID, report.KeyCount = 0, progress.KeyCount
+	report.ReachedGoalID, report.KeyCount, report.PartialLSN = 0, progress.KeyCount, progress.PartialLSN
 	report.DiskFull, report.SavedRank = progress.IsStandby && poll.IsDiskFull, progress.SavedRank
 	// Such a standby still answers, but another must take the stream from the other site.
 	if isDiskHung || s.wasDiskHung {
