@@ -78,7 +78,7 @@ func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary boo
 		return nil
 	}
 	b.logger.Info("moving the primary to close its own listeners")
-	if _, _, err := b.runReportedSwitchover(ctx, false); err != nil {
+	if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
 		return err
 	}
 	return b.awaitPrivateStandby(ctx)

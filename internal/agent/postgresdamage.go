@@ -23,7 +23,7 @@ func (r *replica) yieldDamagedPrimary(ctx context.Context, maintainer *maintenan
 		if !r.isOwnerPrimary() || !maintainer.IsDamagedBesideIntactPeer(ctx) {
 			continue
 		}
-		if err := r.movePrimary(ctx, "it has a damaged page"); err != nil {
+		if err := r.movePrimary(ctx, "it has a damaged page", ""); err != nil {
 			r.logger.Error("the primary has a damaged page, and cannot pass its role to a standby", "error", err)
 		}
 		_ = clock.Sleep(ctx, yieldRetryDelay)

@@ -22,6 +22,12 @@ const (
 
 var errSwitchoverUnsettled = errors.New("the election continues")
 
+type switchoverOrder struct {
+	terminatesSessions bool
+	// successor, if set, is the preferred agent.
+	successor string
+}
+
 // movePrimaries serves rpc.MovePrimaries. It moves one primary at a time, and stops at the first failure.
 func (a *agent) movePrimaries(ctx context.Context, request *api.EvacuateRequest) (*api.Evacuation, error) {
 	result := &api.Evacuation{Agent: a.config.Name, Primaries: []api.EvacuatedPrimary{}}
@@ -35,7 +41,7 @@ func (a *agent) movePrimaries(ctx context.Context, request *api.EvacuateRequest)
 			primary.Sessions, err = r.inspectSwitchover(ctx, request.TerminateSessions)
 		} else if !result.HasProblem() {
 			err = a.changeReplica(ctx, r.resource, func(ctx context.Context, r *replica) (err error) {
-				primary.Successor, primary.Sessions, err = r.runReportedSwitchover(ctx, request.TerminateSessions)
+				primary.Successor, primary.Sessions, err = r.runReportedSwitchover(ctx, switchoverOrder{terminatesSessions: request.TerminateSessions})
 				return err
 			})
 		}
@@ -69,23 +75,24 @@ func (r *replica) inspectSwitchover(ctx context.Context, terminatesSessions bool
 }
 
 // runReportedSwitchover is runSwitchover, and also returns the sessions that it has affected. It must run in changeReplica.
-func (r *replica) runReportedSwitchover(ctx context.Context, terminatesSessions bool) (successor string, sessions []domain.SessionReport, err error) {
-	r.gate.BeginHandoff(!terminatesSessions)
-	successor, err = r.runSwitchover(ctx, terminatesSessions)
+func (r *replica) runReportedSwitchover(ctx context.Context, order switchoverOrder) (successor string, sessions []domain.SessionReport, err error) {
+	r.gate.BeginHandoff(!order.terminatesSessions)
+	successor, err = r.runSwitchover(ctx, order)
 	return successor, r.gate.EndHandoff(err == nil), err
 }
 
 // movePrimary passes the primary to a standby of this site without an operator. It closes a session that does not drain.
-func (r *replica) movePrimary(ctx context.Context, cause string) error {
-	r.logger.Warn("moving the primary", "cause", cause)
+// successor may be empty. With budget.WithUrgency, the move does not wait for a checkpoint.
+func (r *replica) movePrimary(ctx context.Context, cause, successor string) error {
+	r.logger.Warn("moving the primary", "cause", cause, "successor", successor)
 	return r.agent.changeReplica(ctx, r.resource, func(ctx context.Context, r *replica) error {
-		_, _, err := r.runReportedSwitchover(ctx, true)
+		_, _, err := r.runReportedSwitchover(ctx, switchoverOrder{terminatesSessions: true, successor: successor})
 		return err
 	})
 }
 
 // runSwitchover passes the primary to a standby of this site, and returns the agent of that standby.
-func (r *replica) runSwitchover(ctx context.Context, terminatesSessions bool) (successor string, err error) {
+func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (successor string, err error) {
 	if err := r.checkSwitchover(ctx); err != nil {
 		return "", err
 	}
@@ -95,7 +102,7 @@ func (r *replica) runSwitchover(ctx context.Context, terminatesSessions bool) (s
 	if err := r.supervisor.engine.Preflight(ctx); err != nil {
 		return "", err
 	}
-	if !terminatesSessions {
+	if !order.terminatesSessions {
 		gapContext, cancel := context.WithTimeout(ctx, switchoverGapTimeout)
 		defer cancel()
 		if err := r.gate.AwaitRestartGap(gapContext); err != nil {
@@ -108,7 +115,11 @@ func (r *replica) runSwitchover(ctx context.Context, terminatesSessions bool) (s
 	}
 	r.isLeaving.Store(true)
 	defer r.isLeaving.Store(false)
-	r.updateNode(func(node *ownership.Node, now time.Duration) { err = node.StartSwitchover(now, terminatesSessions) })
+	r.updateNode(func(node *ownership.Node, now time.Duration) {
+		if err = node.StartSwitchover(now, order.terminatesSessions); err == nil {
+			node.PreferSuccessor(order.successor)
+		}
+	})
 	if err != nil {
 		return "", err
 	}

@@ -13,6 +13,8 @@ const (
 	BalanceInterval = 500 * time.Millisecond
 	// emptyHostLoad tells a host without primaries from one that reports no load.
 	emptyHostLoad Load = 1
+	// SlowHostLoad is added to the load of a slow host, so that elections, switchovers and balancers avoid it.
+	SlowHostLoad Load = 1000
 	// A move discards the warm buffers of a replica. The receiving host must therefore stay below the previous load of
 	// this one by minLoadGain, and by minLoadGainShare of that load.
 	minLoadGain      Load = 1.25
@@ -25,6 +27,8 @@ type Balancer struct {
 	// sentLoads is what each agent has been given since the statuses were last known to be current.
 	sentLoads   map[string]Load
 	lastMovedAt time.Duration
+	// IsHostSlow is set by the caller before PlanMoves.
+	IsHostSlow bool
 }
 
 // PlanMoves takes the placements of all replicas of the host by resource. It returns the arguments of
@@ -35,6 +39,9 @@ func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement)
 		b.sentLoads = map[string]Load{}
 	}
 	hostLoad, successors = emptyHostLoad, map[string]string{}
+	if b.IsHostSlow {
+		hostLoad += SlowHostLoad
+	}
 	resources := slices.SortedFunc(maps.Keys(placements), func(x, y string) int {
 		first, second := placements[x], placements[y]
 		return cmp.Or(compareBools(second.IsRecovering, first.IsRecovering), cmp.Compare(second.Load, first.Load), cmp.Compare(x, y))

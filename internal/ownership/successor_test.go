@@ -29,6 +29,34 @@ func TestAPrimaryThatSwitchesOverPassesOnItsDutiesWithoutWaitingOutTheLease(t *t
 	require.Less(t, s.longestStall, ownership.LeaseDuration/2)
 }
 
+func TestASwitchoverGoesToThePreferredSuccessorUnlessThatIsLate(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		for _, index := range []int{1, 2} {
+			s := newSimulation(1)
+			s.runFor(ownership.LeaseDuration)
+			primary, preferred, other := s.machines[0], s.machines[index], s.machines[3-index]
+			require.ElementsMatch(t, []string{preferred.name, other.name}, primary.node.ListSuccessors())
+			primary.startSwitchover(t, true)
+			primary.node.PreferSuccessor(preferred.name)
+			preferred.isIsolated = isLate
+			s.runFor(ownership.StallLimit)
+			require.Equal(t, map[bool]string{false: preferred.name, true: other.name}[isLate], s.stores["north"].record.Primary)
+			require.Less(t, s.longestStall, ownership.StallLimit)
+		}
+	}
+}
+
+func TestAFollowersPrimaryLeavesASlowHostAndDoesNotReturn(t *testing.T) {
+	s := newSimulation(1)
+	slow := s.findMachine(s.stores["ridge"].record.Primary)
+	slow.balancer.IsHostSlow = true
+	s.runFor(ownership.StallLimit)
+	successor := s.stores["ridge"].record.Primary
+	require.NotEqual(t, slow.name, successor)
+	s.runFor(ownership.StallLimit)
+	require.Equal(t, successor, s.stores["ridge"].record.Primary)
+}
+
 func TestADamagedPrimaryPassesItsDutiesOnlyToAnIntactStandbyWithItsWholeLog(t *testing.T) {
 	for seed := range uint64(4) {
 		s := newSimulation(seed)

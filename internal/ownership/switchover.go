@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,9 @@ import (
 // switchoverTimeout is how long a switchover may hold writes without a successor. The rest of StallLimit
 // is for reopening the primary.
 const switchoverTimeout = StallLimit / 2
+
+// preferenceTimeout leaves a switchover the time to choose another successor than the preferred one.
+const preferenceTimeout = switchoverTimeout - LeaseDuration/2
 
 // switchover is the progress of a planned change of the primary within its site. The primary drains and
 // seals as in a handoff, so that its sessions survive. It starts an election only once a standby has its
@@ -19,6 +23,8 @@ type switchover struct {
 	startedAt time.Duration
 	// terminatesSessions ends a drain after leaveDrainTimeout.
 	terminatesSessions bool
+	// preferredAgent, if set, is the only possible successor until preferenceTimeout.
+	preferredAgent string
 	// isChecked allows the seal.
 	isChecked bool
 	// storeTicket shows that the site store has answered since the seal.
@@ -40,17 +46,34 @@ func (n *Node) StartSwitchover(now time.Duration, terminatesSessions bool) error
 
 // CheckSwitchover returns the reason that StartSwitchover would fail.
 func (n *Node) CheckSwitchover() error {
-	isCandidate := func(status Status) bool { return status.Ready && !status.Disconnected && !status.Leaving }
 	switch {
 	case n.handoff != nil:
 		return fmt.Errorf("agent %s is running a handoff", n.config.Agent)
 	case !n.isOpen() || !n.hasLease() || n.record.Detached || n.isLeavingOrSwitchingOver():
 		return fmt.Errorf("agent %s is not the writable primary", n.config.Agent)
-	case !slices.ContainsFunc(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration), isCandidate):
+	case !slices.ContainsFunc(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration), Status.isReplicating):
 		return fmt.Errorf("none of %v has a standby that replicates", n.config.LocalPeers)
 	}
 	return nil
 }
+
+func (s Status) isReplicating() bool { return s.Ready && !s.Disconnected && !s.Leaving }
+
+// ListSuccessors returns the agents to which a switchover could pass the primary now.
+func (n *Node) ListSuccessors() (agents []string) {
+	if n.CheckSwitchover() != nil {
+		return nil
+	}
+	for _, status := range n.listRecentStatuses(n.config.LocalPeers, LeaseDuration) {
+		if status.isReplicating() && !status.Damaged && !status.DiskFull {
+			agents = append(agents, status.Agent)
+		}
+	}
+	return agents
+}
+
+// PreferSuccessor follows StartSwitchover, which then passes the primary to agent unless that one is late.
+func (n *Node) PreferSuccessor(agent string) { n.switchover.preferredAgent = agent }
 
 // IsSwitchingOver is true from StartSwitchover until it is aborted or the election has ended.
 func (n *Node) IsSwitchingOver() bool { return n.switchover.basis != Record{} }
@@ -108,8 +131,10 @@ func (n *Node) advanceSwitchover() {
 
 // findSuccessor returns the least loaded standby that has replayed the sealed log, or 0.
 func (n *Node) findSuccessor() Incarnation {
+	s := &n.switchover
 	for _, status := range slices.SortedFunc(slices.Values(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)), compareHostLoads) {
-		if status.Ready && !status.Leaving && !status.Damaged && status.Position.Covers(n.replica.Position) {
+		isAllowed := cmp.Or(s.preferredAgent, status.Agent) == status.Agent || n.now-s.startedAt >= preferenceTimeout
+		if isAllowed && status.Ready && !status.Leaving && !status.Damaged && status.Position.Covers(n.replica.Position) {
 			return status.Incarnation
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -71,7 +72,9 @@ func (m *Maintainer) FlushBuffers(ctx context.Context) error {
 	if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil {
 		return err
 	}
-	if !hasSequence {
+	if !hasSequence && budget.IsUrgent(ctx) {
+		return nil
+	} else if !hasSequence {
 		return m.Server.GetCheckpoints().FlushBuffers(ctx)
 	}
 	err = m.Server.GetCheckpoints().RunCheckpoint(ctx)
