@@ -1,0 +1,87 @@
+package conformance
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/redis/go-redis/v9"
+
+	"siteshift.example/siteshift/internal/domain"
+)
+
+// subjects has the lab's resource and a client for each kind.
+var subjects = map[domain.ResourceKind]subject{
+	domain.KindPostgres: {resource: "orders-db", connect: connectPostgres},
+	domain.KindRedis:    {resource: "catalog-cache", connect: connectRedis},
+}
+
+type subject struct {
+	resource string
+	connect  func(ctx context.Context, url string) (setClient, error)
+}
+
+// setClient stores a set of integers, over one connection that it never reopens.
+type setClient interface {
+	createSet(ctx context.Context) error
+	addMember(ctx context.Context, member int) error
+	listMembers(ctx context.Context) ([]int, error)
+	close()
+}
+
+type postgresClient struct{ connection *pgx.Conn }
+
+func connectPostgres(ctx context.Context, url string) (setClient, error) {
+	connection, err := pgx.Connect(ctx, url)
+	return postgresClient{connection}, err
+}
+
+func (c postgresClient) createSet(ctx context.Context) error {
+	_, err := c.connection.Exec(ctx, "CREATE TABLE IF NOT EXISTS public.members (member int PRIMARY KEY)")
+	return err
+}
+
+func (c postgresClient) addMember(ctx context.Context, member int) error {
+	_, err := c.connection.Exec(ctx, "INSERT INTO public.members VALUES ($1) ON CONFLICT DO NOTHING", member)
+	return err
+}
+
+func (c postgresClient) listMembers(ctx context.Context) ([]int, error) {
+	rows, _ := c.connection.Query(ctx, "SELECT member FROM public.members")
+	return pgx.CollectRows(rows, pgx.RowTo[int])
+}
+
+func (c postgresClient) close() { _ = c.connection.PgConn().Conn().Close() }
+
+type redisClient struct {
+	pool       *redis.Client
+	connection *redis.Conn
+}
+
+func connectRedis(ctx context.Context, url string) (setClient, error) {
+	options, err := redis.ParseURL(url)
+	if err != nil {
+		return nil, err
+	}
+	options.MaxRetries, options.ReadTimeout, options.ContextTimeoutEnabled = -1, -1, true
+	pool := redis.NewClient(options)
+	client := redisClient{pool, pool.Conn()}
+	if err := client.connection.Ping(ctx).Err(); err != nil {
+		return nil, errors.Join(err, pool.Close())
+	}
+	return client, nil
+}
+
+func (redisClient) createSet(context.Context) error { return nil }
+
+func (c redisClient) addMember(ctx context.Context, member int) error {
+	return c.connection.SAdd(ctx, "members", member).Err()
+}
+
+func (c redisClient) listMembers(ctx context.Context) (members []int, err error) {
+	reply := c.connection.SMembers(ctx, "members")
+	err = errors.Join(reply.Err(), reply.ScanSlice(&members))
+	return members, err
+}
+
+func (c redisClient) close() { _ = c.pool.Close() }
