@@ -26,3 +26,21 @@ the same proof. For Barman's `incoming`, its `wals` is read too. For any other s
 **Test.** `TestAnArchivedTimelineIsFoundWithoutARestoreCommand`, `TestAnArchiveMustReturnAFileUnlessItsFindingIsWaived`.
 
 **Cost.** One fetched file for each forward handoff, with writes flowing. Users of pgBackRest, Barman or a script must set `restore_command`.
+
+## A spool directory
+
+A spool passes that proof while its last file waits there, although a restore's history file has moved on. The derived command now needs evidence that files stay:
+
+- The history file of the server's own timeline T is there. A restore can take T+1 only after that file was archived, so a spool that empties oldest first, or wholly, still has T+1 too.
+- Or the directory has at least as many entries as `pg_stat_archiver` counts, so none has left.
+
+Otherwise the adoption or the forward handoff is declined, with the same remedy. That also declines an archive at timeline 1 from which `pg_archivecleanup` has removed segments: it has the same contents as a spool.
+
+**Test.** `TestAnArchiveDirectoryThatLosesFilesNeedsARestoreCommand`.
+
+**What no fix can cover** is a history file that the archive has and that reading it does not show. That is a spool which was emptied only before the archiver's counters began or after the last check, or
+a `restore_command` that misses a file in transit. Proof: take two runs that differ only in k such restores, which take the timelines T+1 to T+k. The agent has three ways to learn of them.
+The server's state is equal in both runs, because a restore never contacts it. Reading the archive gives equal results, by the premise. Writing does too, because a spool accepts any name. So the agent
+acts alike in both. Whichever timeline it takes collides for some k, and if it takes none, it also refuses every failover in the run without restores. Stock PostgreSQL has the same limit. It is among the assumptions.
+
+`servers/sealed-segment-differs.sh` archives through a script and has no `restore_command`, so its handoffs are declined. Probing with `archive_command` itself cannot replace that: a command that overwrites would destroy the restore's history file, and report success.

@@ -39,3 +39,22 @@ func TestAnArchiveMustReturnAFileUnlessItsFindingIsWaived(t *testing.T) {
 	e.Resource.WaivedFindings = []string{"archive_unreadable"}
 	require.NoError(t, e.CheckArchiveAccess(t.Context(), false))
 }
+
+func TestAnArchiveDirectoryThatLosesFilesNeedsARestoreCommand(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t, "archive_mode=on")
+	e := newTestEngine(t, server)
+	runSQL := instancetest.OpenSession(t, e.Instance)
+	spool := filepath.Join(server.Directory, "spool")
+	runSQL("COPY (SELECT) TO PROGRAM 'mkdir "+spool+"'", "ALTER SYSTEM SET archive_command = 'cp %p "+spool+"/%f'", "SELECT pg_reload_conf()",
+		"SELECT pg_create_restore_point('first'), pg_switch_wal()", "SELECT pg_create_restore_point('second'), pg_switch_wal()")
+	waitForRow(t, runSQL(), "SELECT FROM pg_stat_archiver WHERE archived_count >= 2 AND current_setting('archive_command') <> ''")
+	require.NoError(t, e.CheckArchiveAccess(t.Context(), false))
+
+	entries, err := os.ReadDir(spool)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(spool, entries[0].Name())))
+	require.ErrorContains(t, e.CheckArchiveAccess(t.Context(), false), "keeps only 1 of the 2 files")
+	runSQL("ALTER SYSTEM SET restore_command = 'cp " + spool + "/%f %p'")
+	require.NoError(t, e.CheckArchiveAccess(t.Context(), false))
+}

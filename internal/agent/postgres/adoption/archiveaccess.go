@@ -3,17 +3,23 @@ package adoption
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // firstArchivalTimeout limits the wait for the first archived file, and archiveFetchTimeout its fetch. Both fit into a preflight.
 const firstArchivalTimeout, archiveFetchTimeout = 3 * time.Second, 12 * time.Second
+
+const barmanPathSuffix = "/incoming/%f"
 
 var (
 	// discardingCommandPattern matches an archive_command that keeps no archive.
@@ -29,9 +35,9 @@ func deriveRestoreCommand(archiveCommand string) string {
 		return ""
 	case match[2] != "":
 		return "gzip -dc < " + match[1] + " > %p"
-	case strings.HasSuffix(match[1], "/incoming/%f"):
+	case strings.HasSuffix(match[1], barmanPathSuffix):
 		// Barman moves each file on to this directory, or to a subdirectory, and may compress it.
-		directory := strings.TrimSuffix(match[1], "incoming/%f") + "wals"
+		directory := strings.TrimSuffix(match[1], barmanPathSuffix) + "/wals"
 		return "cp " + match[1] + " %p || gzip -dcf " + directory + "/%f > %p || gzip -dcf " + directory + "/*/%f > %p"
 	default:
 		return "cp " + match[1] + " %p"
@@ -67,11 +73,12 @@ func (a *Adopter) CheckArchiveAccess(ctx context.Context, canWrite bool) error {
 func (a *Adopter) findArchiveAccessProblem(ctx context.Context, canWrite bool) (problem string, err error) {
 	const query = `SELECT current_setting('archive_mode') <> 'off', current_setting('archive_library') <> '', current_setting('archive_command'),
 		regexp_replace(coalesce(last_archived_wal, ''), '\..*\.backup$', ''),
-		EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready') FROM pg_stat_archiver`
+		EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready'), archived_count FROM pg_stat_archiver`
 	var isArchiving, hasLibrary, hasBacklog bool
 	var archiveCommand, name string
+	var archivedCount int
 	readArchiver := func() error {
-		return a.Pool.QueryRow(ctx, query).Scan(&isArchiving, &hasLibrary, &archiveCommand, &name, &hasBacklog)
+		return a.Pool.QueryRow(ctx, query).Scan(&isArchiving, &hasLibrary, &archiveCommand, &name, &hasBacklog, &archivedCount)
 	}
 	if err := readArchiver(); err != nil || !isArchiving || !hasLibrary && discardingCommandPattern.MatchString(archiveCommand) {
 		return "", err
@@ -94,6 +101,30 @@ func (a *Adopter) findArchiveAccessProblem(ctx context.Context, canWrite bool) (
 	defer cancel()
 	if content, _, _ := a.ReadArchivedFile(ctx, name); len(content) == 0 {
 		return fmt.Sprintf("restore_command has not returned the archived file %s", name), nil
+	}
+	if command, err := a.Configuration.ReadRestoreCommand(ctx); err != nil || command != "" {
+		return "", err
+	}
+	return a.findRetentionProblem(archiveCommand, archivedCount)
+}
+
+// findRetentionProblem detects a destination of archiveCommand that may be a spool, which loses a restore's history file too. Such a
+// file is younger than the history of the server's own timeline, so it is still there if that is. Otherwise, no file may have left.
+func (a *Adopter) findRetentionProblem(archiveCommand string, archivedCount int) (problem string, err error) {
+	match := archivePathPattern.FindStringSubmatch(archiveCommand)
+	if match == nil {
+		return "", nil
+	}
+	directory := filepath.Dir(match[1])
+	if strings.HasSuffix(match[1], barmanPathSuffix) && files.IsPresent(filepath.Join(directory, "..", "wals")) {
+		return "", nil
+	}
+	timeline, _, err := pgdata.ReadNewestHistory(a.WALDirectory)
+	if err != nil || files.IsPresent(pgdata.GetHistoryPath(directory, timeline)+match[2]) {
+		return "", err
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) < archivedCount {
+		return fmt.Sprintf("the server has no restore_command, and %s keeps only %d of the %d files that it has archived", directory, len(entries), archivedCount), nil
 	}
 	return "", nil
 }
