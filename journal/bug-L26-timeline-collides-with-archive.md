@@ -43,4 +43,4 @@ a `restore_command` that misses a file in transit. Proof: take two runs that dif
 The server's state is equal in both runs, because a restore never contacts it. Reading the archive gives equal results, by the premise. Writing does too, because a spool accepts any name. So the agent
 acts alike in both. Whichever timeline it takes collides for some k, and if it takes none, it also refuses every failover in the run without restores. Stock PostgreSQL has the same limit. It is among the assumptions.
 
-`servers/sealed-segment-differs.sh` archives through a script and has no `restore_command`, so its handoffs are declined. Probing with `archive_command` itself cannot replace that: a command that overwrites would destroy the restore's history file, and report success.
+`servers/sealed-segment-differs.sh` archives through a script and has no `restore_command`, so its handoffs are declined. With one, its 14 handoffs pass. Probing with `archive_command` itself cannot replace that: a command that overwrites would destroy the restore's history file, and report success.

@@ -24,3 +24,22 @@ Without the memory, the check draws from the client's sequence, which only a see
 seed it has missed is closed at once, even by a dry run, since the draws cannot be undone.
 
 Not covered: without the memory, a role that may not call `random()` is judged by its SQL alone. A login trigger that seeds, and that the catalog reads have not yet seen, loses four values.
+
+## Custom settings without the memory
+
+SQL cannot list a session's custom settings, so without the memory their names must come from the code. The agent read the catalog after a direct client's `CREATE` or `ALTER`. That missed DDL inside
+a function, on the private socket, and on the primary of a read-only session.
+
+**Fix.** An event trigger stores each new definition in the transaction that creates it, and every read of the catalog also reads that log. A used session whose login precedes the log is closed. The observer of direct clients is gone.
+The trigger is installed only where the memory is denied, or Yama would deny it to the agent's next run.
+
+| Option, by reading | Obstacle |
+|---|---|
+| Close every used session | It is the default on Ubuntu after each restart of an agent. |
+| Close a moved session at its first read of a name that the capture has not asked for | Short-lived code can also be the reader. |
+| The catalogs' counters in `pg_stat_sys_tables` | A busy process does not flush them, and they cannot tell a temporary table from a view. |
+| Search the WAL for rows of the catalogs | It must parse full-page images and compressed values to dismiss temporary tables. |
+| Log the statement's text, to files or to a table | Files do not reach the standbys. A table is published by `FOR ALL TABLES`, and a text with several statements can hold a password. |
+| **Log the deparsed definitions in `pg_description`** | Chosen. They are public anyway, and no dump or publication has rows with `objoid` 0. |
+
+**Test.** `TestACustomSettingFromCodeThatNoCatalogReadHasSeenMoves`, with seven kinds of code and a computed name; `TestWithoutTheMemoryASessionThatPrecedesTheDefinitionLogIsClosed`.

@@ -9,26 +9,21 @@ import (
 	"siteshift.example/siteshift/internal/agent/lease"
 	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/agent/postgres/direct"
-	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 // connectRelays gives the direct clients and the subscriptions of server the gate's startBarrier.
-func (r *replica) connectRelays(server *postgres.Engine, driver *session.Driver, startBarrier barrierStarter) {
+func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierStarter) {
 	awaitWorkerBarrier := r.newBlockingBarrier(server, startBarrier)
 	server.Subscriptions.AwaitBarrier = func(ctx context.Context) error { return awaitWorkerBarrier(ctx, false) }
 	server.Direct.Hooks = direct.Hooks{
 		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
 		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
 		IsDetached:   r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
-		NewReplyObserver: func(database string) func(byte, []byte) {
+		NewReplyObserver: func() func(byte, []byte) {
 			var hasChange bool
-			observeDefinitions := driver.NewDefinitionObserver(database, func() bool { return pgdata.IsMemoryReadable(server.Process.GetPID()) })
-			return func(kind byte, body []byte) {
-				server.Subscriptions.ObserveReply(&hasChange, kind, body)
-				observeDefinitions(kind, body)
-			}
+			return func(kind byte, body []byte) { server.Subscriptions.ObserveReply(&hasChange, kind, body) }
 		},
 	}
 }
@@ -53,7 +48,7 @@ func (r *replica) newBlockingBarrier(server *postgres.Engine, startBarrier barri
 func (b postgresBinding) updateSubscriptions(ctx context.Context) error {
 	switch {
 	case b.supervisor.isLeading():
-		return errors.Join(b.server.Subscriptions.RouteSubscriptions(ctx), b.server.Subscriptions.CheckTriggers(ctx))
+		return errors.Join(b.server.Subscriptions.RouteSubscriptions(ctx), b.server.CheckTriggers(ctx))
 	case !b.isOwnerPrimary():
 		b.server.Subscriptions.Close()
 	}

@@ -46,7 +46,7 @@ func (b postgresBinding) configureGate(config *gate.Config) {
 	}
 	config.Loop, config.GetServerAddress = server.GetLoop(), server.GetServerAddress
 	driver := newPostgresDriver(server)
-	r.connectRelays(server, driver, config.StartBarrier)
+	r.connectRelays(server, config.StartBarrier)
 	config.StartBarrier = server.Subscriptions.AddChangeWait(config.StartBarrier)
 	config.AwaitFlushedLog = r.newChangeBarrier(server)
 	driver.HasSharedHost = r.hasSharedHost
@@ -111,7 +111,7 @@ func newPostgresDriver(server *postgres.Engine) *session.Driver {
 		ReadPolicy: server.Access.ReadPolicy, QueryAsAdmin: server.Pool.Query, LogInLocally: server.Access.LogInLocally,
 		ObserveSubscriptions: server.Subscriptions.ObserveReply,
 		Catalogs: &storedcode.CatalogSet{
-			Connect: server.ConnectDatabase,
+			Connect: server.ConnectDatabase, NeedsLog: server.NeedsDefinitionLog, InstallLog: server.InstallDefinitionLog,
 			GetStatelessCode: func() storedcode.StatelessCode {
 				resource := server.GetCurrentResource()
 				return storedcode.StatelessCode{Functions: resource.StatelessFunctions, Modules: resource.StatelessModules}

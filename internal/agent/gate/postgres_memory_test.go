@@ -9,13 +9,15 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/postgres/eventtrigger"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session"
+	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // runWithAndWithoutMemory runs a second subtest in which the probe of the server's memory has failed permanently.
@@ -29,7 +31,14 @@ func startUnreadableFixture(t testing.TB, server *testserver.Postgres) postgresF
 	f, driver := postgresFixture{server: server, fixture: startFixture(t, config)}, config.Driver.(*session.Driver)
 	connect := driver.Catalogs.Connect
 	driver.Catalogs.Connect = func(context.Context, string) (*pgx.Conn, error) { return nil, pgdata.ErrUnreadableMemory }
-	_, err := driver.FindLayout(t.Context(), int(f.connectDirectly().PgConn().PID()), "postgres")
+	admin, err := pgxpool.New(t.Context(), server.SocketURL)
+	require.NoError(t, err)
+	t.Cleanup(admin.Close)
+	installer := &eventtrigger.Installer{Pool: admin, ConnectDatabase: connect}
+	driver.Catalogs.NeedsLog = func() bool { return false }
+	driver.Catalogs.InstallLog = func(ctx context.Context) error { return installer.InstallTriggers(ctx, storedcode.LogTrigger) }
+	require.NoError(t, driver.Catalogs.InstallLog(t.Context()))
+	_, err = driver.FindLayout(t.Context(), int(f.connectDirectly().PgConn().PID()), "postgres")
 	require.ErrorIs(t, err, pgdata.ErrUnreadableMemory)
 	driver.Catalogs.Connect = connect
 	return f
@@ -46,14 +55,14 @@ func (f postgresFixture) requireAnnouncedClose(reason string, connections ...*pg
 	}
 }
 
-// runUnseenView makes pairs evaluate expression in a view that no read of the catalog sees.
+// runUnseenView makes pairs evaluate expression in a view that no read of the catalog or of the definition log sees.
 func (f postgresFixture) runUnseenView(expression string, pairs ...sessionPair) {
 	f.getPrimary().GetDriver().(*session.Driver).Catalogs.RunDisconnected(func() {
 		admin := f.connectDirectly("CREATE VIEW unseen AS SELECT (" + expression + ")::text AS value")
 		for _, pair := range pairs {
 			pair.runQuery("TABLE unseen")
 		}
-		require.NoError(f, f.execute(admin, "DROP VIEW unseen"))
+		require.NoError(f, f.execute(admin, "DROP VIEW unseen; "+storedcode.LogTrigger.Cleanup))
 	})
 }
 
@@ -136,16 +145,53 @@ func TestStateFromCodeThatNoCatalogReadHasSeenIsRestoredAfterAPreparation(t *tes
 	})
 }
 
-func TestACustomSettingFromObservedDirectDDLMovesWithoutTheMemory(t *testing.T) {
+func TestACustomSettingFromCodeThatNoCatalogReadHasSeenMoves(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutMemory(t, testserver.StartPostgres(t), func(f postgresFixture, isReadable bool) {
+		const assign = "set_config('app.tenant%d', '7', false)"
+		admin := f.connectDirectly()
+		runUnseenCode := func(pair sessionPair, definition, use string) {
+			f.getPrimary().GetDriver().(*session.Driver).Catalogs.RunDisconnected(func() {
+				require.NoError(f, f.execute(admin, "DO $outer$ BEGIN EXECUTE $code$CREATE SCHEMA unseen; SET LOCAL search_path = unseen; "+definition+"$code$; END $outer$"))
+				pair.runQuery(use)
+				require.NoError(f, f.execute(admin, "DROP SCHEMA unseen CASCADE"))
+			})
+		}
+		for index, code := range []struct{ definition, use string }{
+			{"CREATE VIEW v AS SELECT " + assign, "TABLE unseen.v"},
+			{"CREATE FUNCTION abs(text) RETURNS text RETURN " + assign, "SELECT unseen.abs('')"},
+			{"CREATE TABLE t (n text); ALTER TABLE t ALTER n SET DEFAULT " + assign, "INSERT INTO unseen.t DEFAULT VALUES"},
+			{"CREATE TABLE t (n text CHECK (" + assign + " <> ''))", "INSERT INTO unseen.t DEFAULT VALUES"},
+			{"CREATE TABLE t (n text); CREATE RULE r AS ON INSERT TO t DO ALSO SELECT " + assign, "INSERT INTO unseen.t DEFAULT VALUES"},
+			{"CREATE DOMAIN d text; ALTER DOMAIN d ADD CHECK (" + assign + " <> '')", "SELECT ''::unseen.d"},
+			{`CREATE TABLE t (n text); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN SET app.tenant%d = 7; RETURN NEW; END$$;
+				CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f()`, "INSERT INTO unseen.t DEFAULT VALUES"},
+		} {
+			pair := f.connectPair()
+			runUnseenCode(pair, fmt.Sprintf(code.definition, index), code.use)
+			f.handOff()
+			pair.runQuery(fmt.Sprintf("SHOW app.tenant%d", index))
+		}
+
+		pair, bystander := f.connectPair(), f.connectPair("SELECT")
+		runUnseenCode(pair, "CREATE VIEW computed AS SELECT set_config('app.' || current_user, '7', false)", "TABLE unseen.computed")
+		if isReadable {
+			f.handOff()
+			pair.runQuery("SELECT current_setting('app.' || current_user)")
+		} else {
+			f.requireAnnouncedClose("computed", pair.proxied)
+		}
+		bystander.runQuery("SELECT")
+	})
+}
+
+func TestWithoutTheMemoryASessionThatPrecedesTheDefinitionLogIsClosed(t *testing.T) {
 	t.Parallel()
 	f := startUnreadableFixture(t, testserver.StartPostgres(t))
-	observe := f.getPrimary().GetDriver().(*session.Driver).NewDefinitionObserver("postgres", func() bool { return false })
-	pair := f.connectPair()
-	f.connectDirectly("CREATE VIEW tenant AS SELECT set_config('app.tenant', '7', false)")
-	observe(pgwire.ReplyCommandComplete, []byte("CREATE VIEW\x00"))
-	observe(pgwire.ReplyReadyForQuery, []byte("I"))
-	pair.runQuery("TABLE tenant")
-	f.connectDirectly("DROP VIEW tenant")
-	f.handOff()
-	pair.runQuery("SHOW app.tenant")
+	admin := f.connectDirectly("ALTER EVENT TRIGGER " + storedcode.LogTriggerName + " DISABLE")
+	early := f.connect("SELECT")
+	require.NoError(f, f.execute(admin, "ALTER EVENT TRIGGER "+storedcode.LogTriggerName+" ENABLE ALWAYS"))
+	late := f.connectPair("CREATE TEMP TABLE staging AS SELECT 1")
+	f.requireAnnouncedClose("definition log", early)
+	late.runQuery("TABLE staging")
 }

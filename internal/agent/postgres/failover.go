@@ -14,9 +14,9 @@ import (
 
 const (
 	// timelineCheckTimeout limits how long an archive that does not answer delays a failover.
-	timelineCheckTimeout        = time.Second
-	sequenceRepairTimeout       = 5 * time.Second
-	subscriptionTakeoverTimeout = time.Minute
+	timelineCheckTimeout  = time.Second
+	sequenceRepairTimeout = 5 * time.Second
+	takeoverTimeout       = time.Minute
 )
 
 // promoteWithChecks is promoteStandby with the steps that a planned move takes before it holds writes, and a failover could not.
@@ -36,7 +36,7 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 		return err
 	}
 	if isNewlyAdopted {
-		e.takeOverSubscriptions(ctx)
+		e.takeOverStoppedServer(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, sequenceRepairTimeout)
 	defer cancel()
@@ -46,11 +46,11 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 	return nil
 }
 
-func (e *Engine) takeOverSubscriptions(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, subscriptionTakeoverTimeout)
+func (e *Engine) takeOverStoppedServer(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
 	defer cancel()
-	if err := e.Subscriptions.TakeOver(ctx); err != nil {
-		slog.Warn("cannot take over the logical subscriptions yet", "resource", e.Resource.Name, "error", err)
+	if err := e.TakeOverDatabases(ctx); err != nil {
+		slog.Warn("cannot install the event triggers or relay the subscriptions yet", "resource", e.Resource.Name, "error", err)
 	}
 }
 

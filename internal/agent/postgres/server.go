@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/archive"
 	"siteshift.example/siteshift/internal/agent/postgres/barrier"
 	"siteshift.example/siteshift/internal/agent/postgres/direct"
+	"siteshift.example/siteshift/internal/agent/postgres/eventtrigger"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/pagecheck"
@@ -140,7 +141,8 @@ func New(config engine.Config) (*Engine, error) {
 	e.Checker = &handoffcheck.Checker{Instance: server, Configuration: e.Configuration, Archive: e.Archive, Slots: e.Slots, Unlogged: e.Unlogged}
 	e.Adopter = &adoption.Adopter{
 		Instance: server, Configuration: e.Configuration, Access: e.Access, Direct: e.Direct, Slots: e.Slots,
-		Subscriptions: &subscriptions.Relay{Resource: e.Resource.Name, Pool: e.Pool, ConnectDatabase: e.ConnectDatabase},
+		Subscriptions: &subscriptions.Relay{Resource: e.Resource.Name, Pool: e.Pool},
+		Triggers:      &eventtrigger.Installer{Pool: e.Pool, ConnectDatabase: e.ConnectDatabase, Condition: adoption.ManagedServerCondition},
 		ReadProgress:  e.ReadProgress, ListenForReceiver: e.listenForReceiver,
 		OnRelease: func() {
 			e.clearPrimaryState()

@@ -16,7 +16,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/postgres/eventtrigger"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
+	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 	"siteshift.example/siteshift/internal/lab/testserver"
 )
@@ -41,7 +43,7 @@ func TestANewSubscriptionConfirmsNoUnsavedRow(t *testing.T) {
 	e.Agent.StateDirectory = t.TempDir()
 	attachTestPrimary(t, e)
 	waitForRow(t, execute(), "SELECT WHERE current_setting('primary_conninfo') <> ''")
-	require.NoError(t, e.Subscriptions.TakeOver(t.Context()))
+	require.NoError(t, e.TakeOverDatabases(t.Context()))
 	defer e.Subscriptions.Close()
 	var isSaved atomic.Bool
 	e.Subscriptions.AwaitBarrier = func(context.Context) error {
@@ -100,7 +102,7 @@ func TestASubscriptionThatCannotBeRelayedIsBlockedUntilTheDetach(t *testing.T) {
 	require.True(t, hasRow(t, execute(), "SELECT FROM pg_subscription WHERE subsynccommit = 'remote_apply'"))
 }
 
-func TestTheSubscriptionTriggersAreNotDumpedAndLeaveNothingBehind(t *testing.T) {
+func TestTheEventTriggersAreNotDumpedAndLeaveNothingBehind(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
 	e := newTestEngine(t, server)
@@ -117,24 +119,24 @@ func TestTheSubscriptionTriggersAreNotDumpedAndLeaveNothingBehind(t *testing.T) 
 		require.True(t, hasRow(t, execute(), fmt.Sprintf(`SELECT FROM pg_shdepend WHERE classid = 'pg_event_trigger'::regclass HAVING count(*) = %d
 			AND NOT EXISTS (TABLE pg_replication_origin) AND (SELECT count(*) FROM pg_database WHERE NOT datallowconn) = 2`, expected)))
 	}
-	originalDump := dumpServer()
+	originalDump, triggers := dumpServer(), []eventtrigger.Trigger{subscriptions.GuardTrigger, storedcode.LogTrigger}
 	execute("SELECT pg_replication_origin_create('siteshift_opened_database_' || oid) FROM pg_database WHERE datname = 'template0'",
 		"ALTER DATABASE template0 ALLOW_CONNECTIONS true") // An earlier agent has crashed at this point.
-	require.NoError(t, e.Subscriptions.InstallTriggers(t.Context()))
-	requireTriggerCount(4)
+	require.NoError(t, e.Triggers.InstallTriggers(t.Context(), triggers...))
+	requireTriggerCount(8)
 	require.Equal(t, originalDump, dumpServer())
 
 	execute("CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false, slot_name = NONE)")
 	require.True(t, hasRow(t, execute(), "SELECT FROM pg_subscription WHERE subsynccommit = 'off'"), "a server without an agent blocks nothing")
 	execute("DROP SUBSCRIPTION feed")
-	require.NoError(t, e.Subscriptions.RemoveTriggers(t.Context()))
+	require.NoError(t, e.Triggers.RemoveTriggers(t.Context(), triggers...))
 	requireTriggerCount(0)
 	require.False(t, hasRow(t, execute(), "SELECT FROM pg_proc WHERE proname ~ 'siteshift'"))
 	require.Equal(t, originalDump, dumpServer())
 
-	require.NoError(t, e.Subscriptions.InstallTriggers(t.Context()))
+	require.NoError(t, e.Triggers.InstallTriggers(t.Context(), triggers...))
 	execute("DROP EXTENSION plpgsql CASCADE")
-	requireTriggerCount(3)
-	require.NoError(t, e.Subscriptions.CheckTriggers(t.Context()))
-	requireTriggerCount(4)
+	requireTriggerCount(6)
+	require.NoError(t, e.Triggers.CheckTriggers(t.Context(), func() []eventtrigger.Trigger { return triggers }))
+	requireTriggerCount(8)
 }

@@ -21,6 +21,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/access"
 	"siteshift.example/siteshift/internal/agent/postgres/direct"
+	"siteshift.example/siteshift/internal/agent/postgres/eventtrigger"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
@@ -47,6 +48,7 @@ type Adopter struct {
 	Access        *access.Control
 	Direct        *direct.Server
 	Subscriptions *subscriptions.Relay
+	Triggers      *eventtrigger.Installer
 	Slots         *slots.Server
 	ReadProgress  func(context.Context) (engine.Progress, error)
 	// ListenForReceiver opens the socket that a standby's WAL receiver connects to.

@@ -55,7 +55,7 @@ func (a *Adopter) EnableQuorum(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := a.Subscriptions.TakeOver(ctx); err != nil {
+	if err := a.TakeOverDatabases(ctx); err != nil {
 		return err
 	}
 	// Nothing advances these slots any more, so they would keep WAL without limit.

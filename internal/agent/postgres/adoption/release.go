@@ -31,7 +31,7 @@ const startPollInterval = 5 * time.Millisecond
 // reload. Any other has the agent's settings on its command line, and loses them by a restart.
 func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (string, error) {
 	if order.Step == api.DetachConfirm {
-		if err := a.Subscriptions.RemoveTriggers(ctx); err != nil {
+		if err := a.Triggers.RemoveTriggers(ctx, allTriggers...); err != nil {
 			slog.Warn("an event trigger remains, but has no effect", "resource", a.Resource.Name, "error", err)
 		}
 	}

@@ -47,7 +47,7 @@ func startFixture(t *testing.T) *fixture {
 	f.Server = &direct.Server{Instance: local, Access: &access.Control{Instance: local, Configuration: &serverconfig.Configuration{Instance: local}}}
 	f.Hooks = direct.Hooks{
 		IsDetached: func() bool { return false }, IsUserRefused: func(user string) bool { return user == "closed" }, CheckPassword: session.CheckPassword,
-		NewReplyObserver: func(string) func(byte, []byte) { return func(byte, []byte) {} },
+		NewReplyObserver: func() func(byte, []byte) { return func(byte, []byte) {} },
 		AwaitBarrier: func(context.Context, bool) error {
 			if f.isUnsaved.Load() {
 				f.failureCount.Add(1)

@@ -194,7 +194,7 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 		}
 		_ = server.(interface{ CloseWrite() error }).CloseWrite()
 	}()
-	replies := &replyObserver{source: server, observe: c.NewReplyObserver(c.database)}
+	replies := &replyObserver{source: server, observe: c.NewReplyObserver()}
 	return engine.CopyAfterBarrier(ctx, c.client, io.MultiReader(bytes.NewReader(greeting), replies), c.awaitRelease)
 }
 

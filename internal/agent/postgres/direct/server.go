@@ -38,7 +38,7 @@ type Hooks struct {
 	// IsUserRefused reports whether direct access is closed to every application of user.
 	IsUserRefused func(user string) bool
 	// NewReplyObserver returns a function that gets each CommandComplete and ReadyForQuery of one connection, before its barrier.
-	NewReplyObserver func(database string) func(kind byte, body []byte)
+	NewReplyObserver func() func(kind byte, body []byte)
 	// CheckPassword runs the exchange of a password method against secret, a pg_authid.rolpassword.
 	CheckPassword func(client net.Conn, user, method, secret string, channelBinding []byte) error
 }

@@ -118,6 +118,9 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 		return &gatewire.ImmovableError{Reason: "state from stored code that could not be read: " + s.driver.RedactError(err), IsBlocking: true}
 	}
 	change, hiddenState := s.usage.FindEffects(code)
+	if s.hasUnreadableMemory && !s.usage.IsLogged(code) {
+		hiddenState = cmp.Or(hiddenState, "custom settings that cannot be listed, since its memory is unreadable and the definition log began after its login")
+	}
 	if reason := cmp.Or(s.state.Effects.HiddenState, hiddenState); reason != "" {
 		return &gatewire.ImmovableError{Reason: reason}
 	}

@@ -49,7 +49,7 @@ SELECT 'immovable', 'other than plain tables, such as ' || pg_describe_object(cl
 	WHERE objid NOT IN (SELECT oid FROM tables)
 UNION ALL SELECT 'immovable', 'of ' || pg_size_pretty(sum(pg_table_size(oid))), '', '' FROM tables HAVING sum(pg_table_size(oid)) > $1
 UNION ALL SELECT 'immovable', 'whose creation would fire event trigger ' || evtname, '', '' FROM pg_event_trigger
-	WHERE EXISTS (TABLE tables) AND evtenabled <> 'D' AND evtevent IN ('ddl_command_start', 'ddl_command_end')
+	WHERE EXISTS (TABLE tables) AND evtenabled <> 'D' AND evtname <> '` + storedcode.LogTriggerName + `' AND evtevent IN ('ddl_command_start', 'ddl_command_end')
 		AND coalesce(evttags && '{CREATE TABLE,ALTER TABLE,CREATE INDEX}', true)
 UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', relname, (
 	SELECT string_agg(concat(quote_ident(attname), ' ', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation,

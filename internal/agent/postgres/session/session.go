@@ -183,12 +183,8 @@ func (s *Session) TakeDeferredReplies() []byte {
 // Describe implements driver.Describer.
 func (s *Session) Describe() driver.Description {
 	description := driver.Description{User: s.state.Credential.User, Application: cmp.Or(s.process.application, s.application)}
-	const sequenceLoss = "currval and lastval do not follow; a call before the next nextval closes the session"
-	switch effects := s.state.Effects; {
-	case s.hasUnreadableMemory:
-		description.Interruption = sequenceLoss + "; its memory is unreadable, so a custom setting from short-lived code would be lost"
-	case effects.ReadsSequenceValues || !effects.HasNoSequenceValues:
-		description.Interruption = sequenceLoss
+	if effects := s.state.Effects; effects.ReadsSequenceValues || !effects.HasNoSequenceValues {
+		description.Interruption = "currval and lastval do not follow; a call before the next nextval closes the session"
 	}
 	if s.mayRenumberRows {
 		description.Interruption = strings.TrimSuffix("temporary rows may be renumbered; a use of ctid then closes the session; "+description.Interruption, "; ")

@@ -119,7 +119,10 @@ func (d *Driver) startProbe(postmasterPID int, database string) *layoutProbe {
 	go func() {
 		defer close(probe.done)
 		defer panics.Recover(func(err error) { probe.err = err })
-		probe.layout, probe.err = d.runProbe(postmasterPID, database)
+		if probe.layout, probe.err = d.runProbe(postmasterPID, database); errors.Is(probe.err, pgdata.ErrUnreadableMemory) {
+			d.Catalogs.RequireLog()
+			slog.Warn("custom settings are found only by their names in SQL and stored code", "error", probe.err)
+		}
 	}()
 	return probe
 }
@@ -132,11 +135,7 @@ func (d *Driver) runProbe(postmasterPID int, database string) (*pgdata.SessionLa
 		return nil, err
 	}
 	defer connection.Close(ctx)
-	layout, err := pgdata.FindSessionLayout(ctx, connection, postmasterPID)
-	if errors.Is(err, pgdata.ErrUnreadableMemory) {
-		slog.Warn("custom settings are found only by their names in SQL and stored code", "error", err)
-	}
-	return layout, err
+	return pgdata.FindSessionLayout(ctx, connection, postmasterPID)
 }
 
 // awaitProbe returns once the latest probe, if any, has ended.
@@ -150,7 +149,7 @@ func (c *layoutCache) awaitProbe() {
 }
 
 // observeUnlistedState finds the custom settings, the seed and the sequence values of the server process in its memory, since
-// the code that has left them may be gone. Without that memory, Describe announces what a handoff may lose.
+// the code that has left them may be gone. Without that memory, the definition log has the names.
 func (s *Session) observeUnlistedState() error {
 	if !s.hasRunRequests {
 		return nil
@@ -164,7 +163,7 @@ func (s *Session) observeUnlistedState() error {
 		return newBlockingError("custom settings that could not be listed: %s", s.driver.RedactError(err))
 	}
 	// Such code can also have changed a value.
-	if slices.ContainsFunc(s.state.Settings, func(captured setting) bool { return !storedcode.IsBuiltinSetting(captured.Name) }) {
+	if s.hasUnreadableMemory || slices.ContainsFunc(s.state.Settings, func(captured setting) bool { return !storedcode.IsBuiltinSetting(captured.Name) }) {
 		s.usage.AddChange(sqlscan.ChangeNamedSettings)
 	}
 	return nil

@@ -5,7 +5,7 @@
 // The relay appends hostaddr to each connection string in pg_subscription. The host name and the port stay, so TLS, Kerberos and
 // the password file work as before. The catalog is the only state: a successor binds the addresses that it finds there.
 //
-// No committed subscription can start a worker that bypasses the relay. An event trigger blocks each new or redirected one within its
+// No committed subscription can start a worker that bypasses the relay. GuardTrigger blocks each new or redirected one within its
 // own transaction, and the agent unblocks it by the update that relays it. That needs no running agent, and holds through a failover.
 package subscriptions
 
@@ -19,7 +19,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -38,16 +37,11 @@ const (
 type Relay struct {
 	Resource string
 	Pool     *pgxpool.Pool
-	// ConnectDatabase opens a superuser's connection.
-	ConnectDatabase func(ctx context.Context, database string) (*pgx.Conn, error)
 	// AwaitBarrier returns nil once all that the primary had made visible before the call is saved, and its lease is valid.
 	AwaitBarrier func(context.Context) error
 
 	changes  changeCounter
 	routings coalesce.Group[struct{}]
-
-	triggerMutex     sync.Mutex
-	nextTriggerCheck atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	listeners map[route]*routeListener
@@ -79,12 +73,6 @@ func (r *Relay) ListProblems(ctx context.Context) (problems []string, err error)
 		}
 	}
 	return problems, err
-}
-
-// TakeOver precedes the first epoch marker of a primary that may not have had an agent. That marker then saves the triggers, and
-// all rows that a worker has confirmed without the relay.
-func (r *Relay) TakeOver(ctx context.Context) error {
-	return errors.Join(r.InstallTriggers(ctx), r.RouteSubscriptions(ctx))
 }
 
 // RouteSubscriptions makes every subscription of the primary connect through the relay, and blocks each that cannot.

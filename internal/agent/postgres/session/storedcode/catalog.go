@@ -42,6 +42,12 @@ type CatalogSet struct {
 	Connect func(ctx context.Context, database string) (*pgx.Conn, error)
 	// GetStatelessCode, unless nil, returns the current declarations.
 	GetStatelessCode func() StatelessCode
+	// InstallLog, unless nil, installs LogTrigger on a primary. A login calls it if NeedsLog returns true.
+	InstallLog func(context.Context) error
+	NeedsLog   func() bool
+
+	isLogRequired atomic.Bool
+	installations coalesce.Group[struct{}]
 
 	mutex    sync.Mutex
 	catalogs map[string]*Catalog
@@ -74,6 +80,8 @@ type Catalog struct {
 	// These are the results of catalogVersionQuery for definitions. version ends with the StatelessCode that was applied to them.
 	version, horizon string
 	definitions      []*sqlscan.Summary
+	// logKeys are those of the records that the last read has found in the definition log.
+	logKeys []string
 }
 
 // WatchCatalog keeps the Catalog of database current until ctx ends. It waits for the first read.
@@ -96,22 +104,12 @@ func (s *CatalogSet) WatchCatalog(ctx context.Context, database string) *Catalog
 		defer s.mutex.Unlock()
 		catalog.sessionCount--
 	})
-	if _, err := catalog.ReadCode(true); err != nil {
+	if code, err := catalog.ReadCode(true); err != nil {
 		slog.Warn("a new session may be closed at the next handoff", "database", database, "error", err)
+	} else {
+		catalog.startLog(code)
 	}
 	return catalog
-}
-
-// SampleCatalog reads the Catalog of database, if it has one. It waits for at most waitTimeout.
-func (s *CatalogSet) SampleCatalog(database string) {
-	s.mutex.Lock()
-	catalog := s.catalogs[database]
-	s.mutex.Unlock()
-	if catalog != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
-		defer cancel()
-		catalog.sampleCode(ctx)
-	}
 }
 
 // RunDisconnected calls run while no Catalog takes up one of the server's connection slots.
@@ -293,12 +291,22 @@ func (c *Catalog) updateCodeLocked(ctx context.Context) error {
 		}
 		c.definitions, libraries = current, currentLibraries
 	}
-	c.horizon = horizon
+	log, err := readLog(ctx, c.connection, c.set, c.logKeys)
+	if err != nil {
+		return err
+	}
+	wasLogged := !code.loggedSince.IsZero()
+	if !log.isActive {
+		code.loggedSince = time.Time{}
+	} else if !wasLogged {
+		code.loggedSince = time.Now()
+	}
+	c.horizon, c.logKeys = horizon, log.keys
 	c.set.mutex.Lock()
-	observed := c.observed
+	observed := slices.Concat(c.observed, log.added)
 	c.observed = nil
 	c.set.mutex.Unlock()
-	if version == c.version && len(observed) == 0 {
+	if version == c.version && len(observed) == 0 && wasLogged == log.isActive {
 		return nil
 	}
 	code = code.addDefinitions(c.definitions, slices.Concat(previous, observed), stateless.Functions, time.Now())

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"siteshift.example/siteshift/internal/agent/postgres/eventtrigger"
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
-	"siteshift.example/siteshift/internal/agent/postgres/subscriptions"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -30,10 +30,11 @@ WHERE oid >= 16384 AND relation NOT IN (SELECT oid FROM pg_class WHERE relpersis
 // additionsQuery reports whether a catalog of catalogVersionQuery has a row from transaction $1 or a later one. It
 // is several times faster, and misses only removals, which give no session new state.
 var additionsQuery = func() string {
-	var conditions []string
+	const isRecentSQL = "age(xmin) <= (SELECT age($1::text::xid)) AND age(xmin) >= 0"
+	conditions := []string{"EXISTS (SELECT FROM pg_description WHERE objoid = 0 AND " + isRecentSQL + ")"}
 	for catalog := range strings.FieldsSeq(`pg_proc pg_class pg_rewrite pg_trigger pg_policy pg_attrdef pg_constraint pg_inherits pg_type
 		pg_event_trigger pg_statistic_ext pg_operator pg_cast pg_amproc pg_depend`) {
-		conditions = append(conditions, "EXISTS (SELECT FROM "+catalog+" WHERE age(xmin) <= (SELECT age($1::text::xid)) AND age(xmin) >= 0)")
+		conditions = append(conditions, "EXISTS (SELECT FROM "+catalog+" WHERE "+isRecentSQL+")")
 	}
 	return "SELECT " + strings.Join(conditions, " OR ")
 }()
@@ -62,9 +63,9 @@ objects(catalog, oid, name, kind, condition, tree) AS MATERIALIZED (
 	SELECT catalog, parts.oid, coalesce(relname, typname), CASE type WHEN 0 THEN 'relation' ELSE 'type' END, condition, tree
 		FROM parts LEFT JOIN pg_class ON pg_class.oid = relation LEFT JOIN pg_type ON pg_type.oid = type
 	UNION ALL SELECT tableoid, oid, proname, CASE WHEN proargtypes[0] >= 16384 THEN 'attribute' ELSE 'function' END, 0, NULL FROM pg_proc
-		WHERE oid >= 16384 AND (pronamespace, proname) <> ('pg_catalog'::regnamespace, '` + subscriptions.TriggerName + `')
+		WHERE oid >= 16384 AND NOT (pronamespace = 'pg_catalog'::regnamespace AND starts_with(proname, '` + eventtrigger.NamePrefix + `'))
 	UNION ALL SELECT tableoid, oid, evtname, 'implicit', 2 * (evtevent <> 'login')::int, NULL FROM pg_event_trigger
-		WHERE evtname <> '` + subscriptions.TriggerName + `'
+		WHERE NOT starts_with(evtname, '` + eventtrigger.NamePrefix + `')
 	UNION ALL SELECT tableoid, oid, oprname, 'implicit', 0, ':funcid ' || oprcode::oid || ' ' FROM pg_operator WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'cast', 'implicit', 0, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384
 	UNION ALL SELECT tableoid, oid, 'operator class', 'implicit', 0, NULL FROM pg_amproc WHERE oid >= 16384)

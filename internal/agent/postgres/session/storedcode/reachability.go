@@ -119,7 +119,9 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 type Code struct {
 	// knownSince is the start of the first successful read.
 	knownSince time.Time
-	effects    map[entryPoint]codeEffect
+	// loggedSince is the end of the first read that has found the definition log active. It is zero while that is not.
+	loggedSince time.Time
+	effects     map[entryPoint]codeEffect
 	// entriesByName indexes the keys of effects.
 	entriesByName map[sqlscan.Name][]entryPoint
 	// sequenceEntries are the keys of kind effectSequenceRead.
