@@ -30,6 +30,8 @@ const (
 	exitIncomplete   = 5
 	password         = "secret"
 	portsPerScenario = 10
+	// maxConcurrentScenarioCount keeps the load near that of one lab slot, since each scenario copies and runs six servers.
+	maxConcurrentScenarioCount = 4
 )
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
@@ -100,12 +102,15 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		}
 	}
 	l.RequireHealthy(t)
+	runningScenarios := make(chan struct{}, maxConcurrentScenarioCount)
 	for _, scenario := range scenarios {
 		t.Run(scenario.resource.Name, func(t *testing.T) {
 			// These stop or kill agents, which all resources share.
 			if !slices.Contains([]string{"automatic", "debian", "fenced", "missed", "restrictive", "stopped", "unfinished"}, scenario.resource.Name) {
 				t.Parallel()
 			}
+			runningScenarios <- struct{}{}
+			defer func() { <-runningScenarios }()
 			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}
 			require.NoError(t, os.Mkdir(e.directory, 0o755))
 			require.NoError(t, l.GetAccount().GrantOwnership(e.directory))

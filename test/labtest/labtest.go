@@ -113,6 +113,10 @@ func CreateDirectory(t testing.TB) string {
 			return
 		}
 		t.Logf("the lab's logs are in %s", filepath.Join(directory, "logs"))
+		serverLogs, _ := filepath.Glob(filepath.Join(directory, "disks", "*-agent-*", "*.log"))
+		for _, path := range serverLogs {
+			require.NoError(t, os.Rename(path, filepath.Join(directory, "logs", filepath.Base(filepath.Dir(path))+"."+filepath.Base(path))))
+		}
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, "disks")))
 	})
 	TakeDownAtCleanup(t, directory)
