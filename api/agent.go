@@ -50,6 +50,8 @@ type ReplicaStatus struct {
 	Findings []domain.Finding `json:"findings,omitempty"`
 	// Replication is set on the owner's primary only.
 	Replication *ReplicationStatus `json:"replication,omitempty"`
+	// Load is set on the writable replica only.
+	Load *ResourceLoad `json:"load,omitempty"`
 	// WALRetention is set on a running PostgreSQL that votes.
 	WALRetention *WALRetention `json:"wal_retention,omitempty"`
 }

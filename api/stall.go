@@ -1,12 +1,38 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
 
 // StallRequest is the request of ReadStall and of ReadHostLoad.
 type StallRequest struct {
 	Resource string `json:"resource"`
 	// ShortKinds identifies the kinds of request that the previous primary has answered quickly.
 	ShortKinds []uint64 `json:"short_kinds,omitempty"`
+	// Drain is set if the handoff would be undone for a backlog that diverges.
+	Drain *DrainWatch `json:"drain,omitempty"`
+}
+
+// DrainWatch describes a cutover to its new primary.
+type DrainWatch struct {
+	Generation domain.Generation `json:"generation"`
+	Source     HostLoad          `json:"source"`
+	// FirstReplyTimeout is the time in which a request is expected.
+	FirstReplyTimeout time.Duration `json:"first_reply_timeout,omitempty"`
+}
+
+// ResourceLoad describes how the clients of a resource fare.
+type ResourceLoad struct {
+	// Delay is the 90th percentile, over the sessions in use, of the latest request's wait. It includes the estimated queue inside
+	// the client, and omits the run time of a request that is slow by itself.
+	Delay time.Duration `json:"delay"`
+	// Headroom is the unused share of the host's processors or of the sessions' time, whichever is lower. It is 0 in a backlog.
+	Headroom   float64 `json:"headroom"`
+	HasBacklog bool    `json:"backlog,omitempty"`
+	// SaturationDuration is how long the clients have sent without a pause. Delay is then a lower bound.
+	SaturationDuration time.Duration `json:"saturation_duration,omitempty"`
 }
 
 // HostLoad describes the capacity of a replica's host.
@@ -26,4 +52,8 @@ type StallResponse struct {
 	Stall time.Duration `json:"stall"`
 	// IsGrowing is set if the measurement has ended before the peak of the backlog.
 	IsGrowing bool `json:"is_growing,omitempty"`
+	// IsDiverging and CanContinue answer a DrainWatch. The one says that the server is too slow for its clients, and the other
+	// that a backlog is left, which a further call would follow.
+	IsDiverging bool `json:"is_diverging,omitempty"`
+	CanContinue bool `json:"can_continue,omitempty"`
 }

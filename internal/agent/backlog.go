@@ -44,7 +44,7 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *ba
 			}
 			previousAt, previousTime := sampledAt, serverTime
 			sampledAt, serverTime = time.Now(), s.readServerTime()
-			move := capacity.Move{ServerCoreCount: max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds(), Demand: g.MeasureDemand()}
+			move := capacity.Move{ServerCoreCount: max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds(), Demand: g.GetLoad()}
 			move.Source, move.Target = s.describeHosts(ctx)
 			f.mutex.Lock()
 			f.delay, f.cause = move.PredictBacklog()

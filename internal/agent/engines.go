@@ -62,8 +62,9 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 	r.node = ownership.NewNode(r.nodeConfig, clock.ReadBootTime())
 	gateConfig := gate.Config{
 		Resource: r.resource, Agent: r.agent.config.Name, BackendAddress: r.placement.Address,
-		RefillRate:  r.config.RefillRate,
-		ObserveDial: s.directClients.ObserveGateDial,
+		RefillRate:   r.config.RefillRate,
+		ObserveDial:  s.directClients.ObserveGateDial,
+		GetPathDelay: r.agent.getPathDelay,
 		StartBarrier: func(confirmsCommit bool, finish lease.BarrierCallback) {
 			server.StartBarrier(confirmsCommit, r.lease.AddCheck(finish))
 		},

@@ -69,8 +69,12 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 	taskContext, cancel := context.WithCancel(run.lifetime)
 	run.cancelTask = cancel
 	goroutines.Go(func() {
+		r.gate.LimitDeferral(task.DeferralLimit)
 		position, err := run.runTask(taskContext, task.Kind)
-		result := ownership.TaskResult{ID: task.ID, Position: position, HasLongTransaction: errors.Is(err, gate.ErrLongTransaction)}
+		result := ownership.TaskResult{
+			ID: task.ID, Position: position, Deferral: r.gate.GetDeferral(),
+			HasLongTransaction: errors.Is(err, gate.ErrLongTransaction), IsOverloaded: errors.Is(err, errOverloaded),
+		}
 		if task.Kind == ownership.TaskSample {
 			result.ClientDelay, result.DelayCause = run.predictClientDelay()
 		}
@@ -84,7 +88,9 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (position domain.Position, err error) {
 	switch kind {
 	case ownership.TaskCheck:
-		err = h.checkDirectClients(ctx)
+		if err = h.checkDirectClients(ctx); err == nil {
+			err = h.awaitHeadroom(ctx)
+		}
 	case ownership.TaskAdmit:
 		h.admitHandoff(ctx)
 	case ownership.TaskCheckpoint:
@@ -95,7 +101,7 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 		h.backlog.awaitPrediction()
 	case ownership.TaskWarm, ownership.TaskRecheckDrained, ownership.TaskRecheckSealed:
 	case ownership.TaskAwaitTransactions, ownership.TaskAwaitGap:
-		return position, h.awaitTransactions(ctx, kind)
+		return position, runWhile(ctx, h.checkLoad, func(ctx context.Context) error { return h.awaitTransactions(ctx, kind) })
 	default:
 		err = fmt.Errorf("unknown task kind %q", kind)
 	}
@@ -119,11 +125,14 @@ func (r *replica) runReportedHandoff(ctx context.Context, order ownership.Handof
 	ended, reported := r.startHandoff(order), make(chan ownership.HandoffResult, 1)
 	go func() {
 		result := <-ended
-		if order.DryRun {
+		if order.DryRun && !result.IsOverloaded {
 			r.inspectSessions(ctx, order, &result)
-		} else {
+		} else if !order.DryRun {
 			result.Sessions = r.gate.EndHandoff(result.Outcome == ownership.OutcomeMoved)
 			result.Warning = r.supervisor.maintenance.DescribeHandoffLoss(context.WithoutCancel(ctx))
+		}
+		if result.IsOverloaded && result.Outcome == ownership.OutcomeDeclined {
+			result.Sessions = nil // Every session of an overloaded server is in flight.
 		}
 		for _, report := range result.Sessions {
 			r.logger.Info("handoff session report", "is_dry_run", order.DryRun, "report", report.String())

@@ -17,6 +17,9 @@ var (
 	writableMetric      = monitoring.NewGauge("replica_writable", "1 if the replica's gate is open.", "resource")
 	releaseMetric       = monitoring.NewGauge("replica_release_open", "1 while the site has released the resource and awaits the verdict.", "resource")
 	stallMetric         = monitoring.NewGauge("replica_stall_seconds", "Longest wait of a request around the latest handoff or promotion.", "resource")
+	delayMetric         = monitoring.NewGauge("resource_delay_seconds", "Wait of the primary's requests, with the estimated queues inside the clients; 90th percentile of the sessions.", "resource")
+	headroomMetric      = monitoring.NewGauge("resource_headroom_ratio", "Unused share of the primary's processors or of its sessions' time, whichever is lower; 0 in a backlog.", "resource")
+	backlogMetric       = monitoring.NewGauge("resource_backlog", "1 while requests queue inside the primary's clients.", "resource")
 	copyCountMetric     = monitoring.NewGauge("replica_copies", "Running and queued copies that the replica sends.", "resource")
 	streamingMetric     = monitoring.NewGauge("replication_streaming", "1 while the primary streams to the other site.", "resource")
 	lagMetric           = monitoring.NewGauge("replication_lag_seconds", "Age of the oldest write that the other site has not replayed.", "resource")
@@ -66,6 +69,11 @@ func collectReplicaMetrics(scrape monitoring.Scrape, status api.ReplicaStatus, r
 	scrape.AddFlag(writableMetric, status.Writable, status.Resource)
 	scrape.AddFlag(releaseMetric, record.Role == ownership.RoleReleased, status.Resource)
 	scrape.AddValue(copyCountMetric, float64(len(status.Copies)), status.Resource)
+	if load := status.Load; load != nil {
+		scrape.AddValue(delayMetric, load.Delay.Seconds(), status.Resource)
+		scrape.AddValue(headroomMetric, load.Headroom, status.Resource)
+		scrape.AddFlag(backlogMetric, load.HasBacklog, status.Resource)
+	}
 	if replication := status.Replication; replication != nil && !record.Finalized {
 		scrape.AddFlag(streamingMetric, replication.IsStreaming, status.Resource)
 		scrape.AddValue(lagMetric, replication.Lag.Seconds(), status.Resource)

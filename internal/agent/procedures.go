@@ -52,12 +52,13 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 		earlierStall = replica.gate.GetRunningWaits().Longest
 	}
 	if !request.Order.DryRun {
-		defer time.AfterFunc(stallWindow, replica.gate.MeasureWaits())
+		defer replica.stopAfterBacklog(replica.gate.MeasureWaits())
 	}
+	load := replica.gate.GetLoad()
 	select {
 	case result := <-replica.runReportedHandoff(ctx, request.Order):
 		if !request.Order.DryRun {
-			recordStall(&result, replica.measureStall(ctx, result), earlierStall)
+			recordStall(&result, replica.measureStall(ctx, request.Order, result, load), earlierStall)
 		}
 		return &result, nil
 	case <-ctx.Done():

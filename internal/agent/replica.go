@@ -165,9 +165,9 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.IsStreaming,
 		Position: report.Position, KeyCount: report.KeyCount, Blocker: strings.Trim(blocker+"; "+report.Blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
-		IsStoreUnreachable: r.agent.store.isUnreachable(),
-		WALRetention:       r.supervisor.getWALRetention(),
-		HasBlockingClient:  slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
+		IsStoreUnreachable: r.agent.store.isUnreachable(), Load: r.describeLoad(status.Writable),
+		WALRetention:      r.supervisor.getWALRetention(),
+		HasBlockingClient: slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
 	}
 }
 
@@ -263,7 +263,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 func (r *replica) applyGateGoal(ctx context.Context, tasks *sync.WaitGroup, goal ownership.GateGoal) {
 	previous := r.previous.Gate
 	if previous.Mode == ownership.GateRedirect && goal.Mode != ownership.GateRedirect {
-		time.AfterFunc(stallWindow, r.gate.MeasureWaits())
+		r.stopAfterBacklog(r.gate.MeasureWaits())
 	}
 	if goal.Mode != previous.Mode || goal.Route != previous.Route {
 		r.logger.Info("gate changed", "mode", goal.Mode, "epoch", goal.Route.Epoch, "primary", goal.Route.Agent)

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -9,25 +8,45 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
+	"siteshift.example/siteshift/internal/agent/demand"
 	"siteshift.example/siteshift/internal/agent/peers"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
 const (
-	// stallWindow is how long a gate still times its requests after a handoff or a promotion.
+	// stallWindow is how long a gate still times its requests after a handoff or a promotion, unless a backlog lasts.
 	stallWindow         = capacity.Window
 	backlogPollInterval = 10 * time.Millisecond
+	loadPollInterval    = 100 * time.Millisecond
+	// A new primary has to answer one request, unless none arrives in firstReplyIntervalCount mean intervals or maxFirstReplyTimeout.
+	firstReplyIntervalCount = 4
+	maxFirstReplyTimeout    = time.Second
 )
+
+// stopAfterBacklog calls stop after stallWindow, or when the backlog has drained.
+func (r *replica) stopAfterBacklog(stop func()) {
+	deadline := time.Now().Add(ownership.DrainTimeout + stallWindow)
+	var check func()
+	check = func() {
+		if r.gate.GetLoad().HasBacklog() && time.Now().Before(deadline) {
+			time.AfterFunc(time.Second, check)
+		} else {
+			stop()
+		}
+	}
+	time.AfterFunc(stallWindow, check)
+}
 
 // recordStall sets the Stall of result, and adds a warning if that is above the limit or only a lower bound.
 func recordStall(result *ownership.HandoffResult, measurement api.StallResponse, earlierStall time.Duration) {
-	result.Stall = max(earlierStall, measurement.Stall)
+	result.Stall, result.IsDiverging = max(earlierStall, measurement.Stall), measurement.IsDiverging
 	var warning string
 	switch stall := result.Stall.Round(time.Millisecond); {
-	case measurement.IsGrowing:
-		warning = fmt.Sprintf("a request waited %s, and the backlog was still growing %s after the hold; check the load of the primary's host", stall, ownership.BacklogTimeout)
+	case measurement.IsGrowing && !measurement.IsDiverging:
+		warning = fmt.Sprintf("a request waited %s, and the backlog was still growing when the measurement ended; check the load of the primary's host", stall)
 	case stall > ownership.StallLimit:
 		warning = fmt.Sprintf("a request waited %s, expected at most %s", stall, ownership.StallLimit)
 	default:
@@ -36,34 +55,85 @@ func recordStall(result *ownership.HandoffResult, measurement api.StallResponse,
 	result.Warning = strings.TrimPrefix(result.Warning+"; "+warning, "; ")
 }
 
-// measureStall returns the longest wait of a request since the start of the handoff that has ended with result.
-func (r *replica) measureStall(ctx context.Context, result ownership.HandoffResult) api.StallResponse {
+// measureStall returns the longest wait of a request since the start of order, which has ended with result. load preceded the order.
+func (r *replica) measureStall(ctx context.Context, order ownership.HandoffOrder, result ownership.HandoffResult, load demand.Status) api.StallResponse {
 	ownStall := r.gate.GetWaits().Longest
 	switch result.Outcome {
 	case ownership.OutcomeMoved:
-		ctx, cancel := context.WithTimeout(ctx, ownership.BacklogTimeout+peers.OptionalCallTimeout/2)
-		defer cancel()
-		request := &api.StallRequest{Resource: r.resource, ShortKinds: r.gate.ListShortKinds()}
-		if target, err := callPeer(ctx, r.agent, result.Route.Agent, rpc.ReadStall, request); err == nil {
-			return api.StallResponse{Stall: max(ownStall, target.Stall), IsGrowing: target.IsGrowing}
+		if target, err := r.readTargetStall(ctx, order, result.Route.Agent, load); err == nil {
+			target.Stall = max(ownStall, target.Stall)
+			return *target
 		}
 	case ownership.OutcomeAborted:
-		return r.awaitStall(ctx)
+		return r.awaitStall(ctx, api.StallRequest{})
 	case ownership.OutcomeUnsettled, ownership.OutcomeDeclined, ownership.OutcomeReady:
 	}
 	return api.StallResponse{Stall: max(ownStall, result.HoldDuration)}
 }
 
-// awaitStall returns the longest wait at this gate, once its backlog has ended.
-func (r *replica) awaitStall(ctx context.Context) api.StallResponse {
-	ctx, cancel := context.WithTimeout(ctx, ownership.BacklogTimeout)
-	defer cancel()
-	for {
-		err := clock.Sleep(ctx, backlogPollInterval)
-		if waits := r.gate.GetWaits(); waits.IsSettled || err != nil {
-			return api.StallResponse{Stall: waits.Longest, IsGrowing: !waits.IsSettled}
+// readTargetStall lets the new primary's agent measure in several calls, so that a silent one delays the result by one only.
+func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOrder, agent string, load demand.Status) (*api.StallResponse, error) {
+	request := &api.StallRequest{Resource: r.resource, ShortKinds: r.gate.ListShortKinds()}
+	if order.AwaitsDrain {
+		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost()}
+		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
+			request.Drain.FirstReplyTimeout = min(maxFirstReplyTimeout, time.Duration(firstReplyIntervalCount*float64(time.Second)/load.RequestsPerSecond))
 		}
 	}
+	var latest *api.StallResponse
+	for deadline := time.Now().Add(ownership.DrainTimeout - ownership.BacklogTimeout); ; {
+		callContext, cancel := context.WithTimeout(ctx, ownership.BacklogTimeout+peers.OptionalCallTimeout/2)
+		response, err := callPeer(callContext, r.agent, agent, rpc.ReadStall, request)
+		cancel()
+		switch {
+		case err != nil && latest != nil:
+			return latest, nil
+		case err != nil || !response.CanContinue || time.Now().After(deadline):
+			return response, err
+		}
+		latest = response
+	}
+}
+
+// awaitStall returns the longest wait at this gate, once its backlog has ended or after ownership.BacklogTimeout. With a
+// request.Drain it also returns once the backlog diverges, or a later command has superseded the handoff.
+func (r *replica) awaitStall(ctx context.Context, request api.StallRequest) api.StallResponse {
+	ctx, cancel := context.WithTimeout(ctx, ownership.BacklogTimeout)
+	defer cancel()
+	var load demand.Status
+	var loadReadAt time.Time
+	for startedAt, watch := time.Now(), request.Drain; ; {
+		err := clock.Sleep(ctx, backlogPollInterval)
+		waits := r.gate.GetWaits()
+		response := api.StallResponse{Stall: waits.Longest, IsGrowing: !waits.IsSettled && !waits.IsPastPeak}
+		if watch != nil && time.Since(loadReadAt) >= loadPollInterval {
+			load, loadReadAt = r.gate.GetLoad(), time.Now()
+			if r.getNodeStatus().Record.Generation > watch.Generation {
+				return response
+			}
+			if r.isDiverging(*watch, load) {
+				return api.StallResponse{Stall: waits.Longest, IsGrowing: true, IsDiverging: true}
+			}
+		}
+		awaitsReply := watch != nil && waits.ShortReplyCount == 0 && time.Since(startedAt) < watch.FirstReplyTimeout
+		if err != nil || waits.IsSettled && !awaitsReply || waits.IsPastPeak && !load.HasBacklog() {
+			response.CanContinue = err != nil && load.HasBacklog()
+			return response
+		}
+	}
+}
+
+// isDiverging reports whether the resource would be better off at the host that it has left.
+func (r *replica) isDiverging(watch api.DrainWatch, load demand.Status) bool {
+	switch r.gate.ObserveTrend(load) {
+	case demand.TrendDiverging:
+		// A move within an overloaded host gains nothing, so it needs more evidence that the server itself is slow.
+		return !capacity.SharesOverloadedHost(watch.Source, r.supervisor.describeHost())
+	case demand.TrendDiverged:
+		return true
+	case demand.TrendBounded:
+	}
+	return false
 }
 
 func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.StallResponse, error) {
@@ -75,32 +145,24 @@ func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.
 		return nil, rpc.DenyCaller(ctx, "access resource %q", request.Resource)
 	}
 	r.gate.AddShortKinds(request.ShortKinds)
-	return new(r.awaitStall(ctx)), nil
+	return new(r.awaitStall(ctx, *request)), nil
 }
 
-// predictClientDelay returns ownership.TaskResult.ClientDelay and its largest cause.
-func (h *handoffRun) predictClientDelay() (delay time.Duration, cause string) {
-	delay, cause = h.backlog.awaitPrediction()
-	recentWait := h.gate.GetWaits().Recent
-	if recentWait > delay {
-		cause = fmt.Sprintf("requests wait for %s already", recentWait.Round(time.Millisecond))
+// describeLoad returns nil unless the replica is writable.
+func (r *replica) describeLoad(isWritable bool) *api.ResourceLoad {
+	if !isWritable {
+		return nil
 	}
-	return delay + recentWait, cause
+	load := r.gate.GetLoad()
+	return &api.ResourceLoad{
+		Delay: load.Delay, HasBacklog: load.HasBacklog(), SaturationDuration: load.SaturationDuration,
+		Headroom: capacity.MeasureHeadroom(load, r.agent.hostMonitor.DescribeHost()),
+	}
 }
 
-// runPreparation runs a task that loads the hosts while writes flow. In a cutover, it fails as soon as a request has
-// waited for the whole stall budget.
-func (h *handoffRun) runPreparation(ctx context.Context, kind ownership.TaskKind) (err error) {
-	if h.traits.IsHandoffExpensive {
-		defer h.agent.budget.BeginBurst(ctx)()
+func (a *agent) getPathDelay(site domain.Site) time.Duration {
+	if site == a.config.Site {
+		return 0
 	}
-	var waitErr error
-	exceedsBudget := func() bool {
-		if wait := h.gate.GetWaits().Recent; wait > h.order.StallBudget && !h.order.IsReturn {
-			waitErr = fmt.Errorf("a request has waited for %s during the preparation, expected at most %s", wait.Round(time.Millisecond), h.order.StallBudget)
-		}
-		return waitErr != nil
-	}
-	clock.RunUntil(ctx, exceedsBudget, func(ctx context.Context) { err = h.runEngineTask(ctx, kind) })
-	return cmp.Or(waitErr, err)
+	return a.scheduler.pacer.GetLoad().RTT
 }

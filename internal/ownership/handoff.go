@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -72,13 +73,15 @@ type handoff struct {
 	attemptID    uint64
 	task         Task
 	taskResult   TaskResult
-	sampledAt    time.Duration
-	lag          lagSample
-	request      HandoffRequest
-	readTicket   uint64
-	arm          EpochReservation
-	release      Release
-	heldAt       time.Duration
+	// attemptAt is the start of the attempt, and answeredAt the time of taskResult.
+	attemptAt, answeredAt time.Duration
+	sampledAt             time.Duration
+	lag                   lagSample
+	request               HandoffRequest
+	readTicket            uint64
+	arm                   EpochReservation
+	release               Release
+	heldAt                time.Duration
 	// noticeTimeout is the attempt's GateGoal.NoticeTimeout. noticeDuration equals it until the gate holds.
 	noticeTimeout, noticeDuration time.Duration
 	drained                       bool
@@ -92,11 +95,6 @@ func (h *handoff) isSealed() bool {
 
 func (h *handoff) isHoldingWrites() bool {
 	return h.phase == phaseHold || h.phase == phaseReopen || h.isSealed()
-}
-
-// getArmTimeout returns how long the next attempt may hold writes before the target refuses.
-func (h *handoff) getArmTimeout() time.Duration {
-	return min(h.order.StallBudget-h.result.HoldDuration-reopenAllowance, maxArmTimeout)
 }
 
 // getConfirmationTimeout grows with the time that the target took for the last sample and the arm.
@@ -116,6 +114,7 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
 		order.StallBudget = StallLimit / 2
 	}
 	order.StallBudget = min(order.StallBudget, StallLimit)
+	order.TotalBudget = max(cmp.Or(order.TotalBudget, StallLimit), order.StallBudget)
 	n.handoff = &handoff{order: order, basis: n.record, orderedAt: now, startedAt: now, phase: phasePreflight, phaseAt: now}
 	n.handoff.task = Task{HandoffID: n.generateID(), ID: n.generateID(), Order: order}
 	n.handoff.startTask(TaskCheck)
@@ -137,7 +136,7 @@ func (n *Node) ObserveTask(now time.Duration, result TaskResult) {
 	if h == nil || result.ID != h.task.ID || result.ID == h.taskResult.ID {
 		return
 	}
-	h.taskResult = result
+	h.taskResult, h.answeredAt = result, now
 	if h.task.Kind == TaskSample {
 		h.sampledAt, h.request.Position = now, result.Position
 	}
@@ -163,6 +162,7 @@ func (n *Node) ObserveDrained(drainID uint64) {
 func (n *Node) startAttempt() {
 	h := n.handoff
 	h.attemptCount++
+	h.attemptAt = n.now
 	h.attemptID, h.drained, h.terminate = n.generateID(), false, false
 	h.request = HandoffRequest{AttemptID: h.attemptID, DryRun: h.order.DryRun}
 }
@@ -186,7 +186,7 @@ func (n *Node) finishHandoff(outcome Outcome, reason string) {
 		outcome = OutcomeAborted
 	}
 	result.Outcome, result.Reason, result.Route = outcome, reason, n.getBestRoute()
-	result.HasLongTransaction = n.handoff.taskResult.HasLongTransaction
+	result.HasLongTransaction, result.IsOverloaded = n.handoff.taskResult.HasLongTransaction, n.handoff.taskResult.IsOverloaded
 	n.handoff, n.result = nil, &result
 }
 
@@ -207,6 +207,7 @@ func (n *Node) advanceHandoff() {
 		previous = n.handoff.phase
 		// The goal must reflect the phase before the phase asks whether the goal is reached.
 		n.updateGoal()
+		n.chargeDeferral(n.handoff)
 		if reason := n.findAbortReason(); reason != "" {
 			n.abortHandoff(reason)
 		} else {

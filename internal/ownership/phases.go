@@ -100,6 +100,8 @@ func (n *Node) runArm(h *handoff) {
 	switch {
 	case n.remoteRecord.Reservation.AttemptID == h.attemptID && n.store.hasRead(h.readTicket) && n.hasLease():
 		h.arm, h.heldAt, h.request.ArmEpoch = n.remoteRecord.Reservation, n.now, 0
+		// A deferral has gone on since the request.
+		h.arm.Timeout = min(h.arm.Timeout, h.getArmTimeout())
 		h.release = Release{Epoch: h.arm.Epoch, TargetVersion: n.remoteRecord.Version}
 		// The notice only saves latency, so it takes at most a quarter of the time before the seal.
 		h.noticeTimeout = min(n.config.NoticeTimeout, (h.arm.Timeout-releaseAllowance-sealAllowance)/4)
@@ -119,7 +121,11 @@ func (n *Node) runHold(h *handoff) {
 	drainTimeout := h.noticeDuration + firstDrainTimeout<<(h.attemptCount-1)
 	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
 	sealDeadline := h.arm.Timeout - releaseAllowance - sealAllowance
-	if isLastAttempt {
+	switch {
+	case h.order.IsUrgent:
+		// An overloaded server drains slowly, and each further attempt would add to its backlog.
+		isLastAttempt, drainTimeout = true, sealDeadline
+	case isLastAttempt:
 		// Terminated transactions need time to end, too.
 		drainTimeout = sealDeadline * 3 / 4
 	}

@@ -13,8 +13,12 @@ const (
 	promotionDuration     = 40 * time.Millisecond
 )
 
-// BacklogTimeout is how long an agent may delay a HandoffResult in order to measure its Stall.
-const BacklogTimeout = StallLimit
+// BacklogTimeout is how long an agent may delay a HandoffResult in order to measure its Stall. It is DrainTimeout
+// for an order with AwaitsDrain, while the clients have a backlog.
+const (
+	BacklogTimeout = StallLimit
+	DrainTimeout   = 30 * time.Second
+)
 
 // predictStall follows the confirmation of a sample. A lag beyond maxLag is a backlog, which the hold waits for only once.
 func (n *Node) predictStall(h *handoff) time.Duration {
@@ -32,10 +36,6 @@ func (n *Node) getAllowedLag(h *handoff) time.Duration {
 		return max(maxLag, (h.getArmTimeout()-releaseAllowance)/2)
 	}
 	return maxLag
-}
-
-func (h *handoff) getRemainingBudget() time.Duration {
-	return h.order.StallBudget - h.result.HoldDuration
 }
 
 func (h *handoff) exceedsBudget() bool {

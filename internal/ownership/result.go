@@ -18,6 +18,8 @@ type HandoffOrder struct {
 	Generation domain.Generation `json:"generation"`
 	// StallBudget limits the total time that all attempts hold writes. Zero means half of StallLimit.
 	StallBudget time.Duration `json:"stall_budget,omitempty"`
+	// TotalBudget limits the sum of those holds and of the time for which long transactions are deferred. Zero means StallLimit.
+	TotalBudget time.Duration `json:"total_budget,omitempty"`
 	// TerminateStragglers lets the last attempt close the connections whose transactions do not end.
 	TerminateStragglers bool `json:"terminate_stragglers,omitempty"`
 	// AwaitsTransactions holds writes only when no long transaction is open.
@@ -26,6 +28,10 @@ type HandoffOrder struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// IsReturn marks a rollback or an undo, which no predicted stall declines.
 	IsReturn bool `json:"is_return,omitempty"`
+	// IsUrgent marks the return from a primary whose backlog diverges. It holds writes once, for as long as the budget allows.
+	IsUrgent bool `json:"is_urgent,omitempty"`
+	// AwaitsDrain delays the result of a move, for up to DrainTimeout, until the backlog has drained or diverges.
+	AwaitsDrain bool `json:"awaits_drain,omitempty"`
 	// FailFast aborts as soon as the target's confirmation is overdue, because another order will follow.
 	FailFast   bool       `json:"fail_fast,omitempty"`
 	Rendezvous Rendezvous `json:"rendezvous,omitzero"`
@@ -66,12 +72,18 @@ type HandoffResult struct {
 	Warning string `json:"warning,omitempty"`
 	// HasLongTransaction says that the reason is one, and that another order may wait for it at no cost to the clients.
 	HasLongTransaction bool `json:"has_long_transaction,omitempty"`
+	// IsOverloaded says that the reason is the load of the resource's clients.
+	IsOverloaded bool `json:"overloaded,omitempty"`
+	// IsDiverging, which the agent adds to a move, says that the new primary is too slow for the clients.
+	IsDiverging bool `json:"diverging,omitempty"`
 	// Route is the owner at the end, as far as the reporting agent knows it.
 	Route domain.Route `json:"route"`
 	// Position is the end of the log that was handed over.
 	Position domain.Position `json:"position,omitzero"`
 	// HoldDuration is the total time for which writes were held, over all attempts.
 	HoldDuration time.Duration `json:"hold_duration"`
+	// DeferralDuration is the time before those holds for which long transactions were kept from starting.
+	DeferralDuration time.Duration `json:"deferral_duration,omitempty"`
 	// Stall, which the agent adds, is the longest wait of a request at either site, from the start of the preparation
 	// to the end of the backlog. PredictedStall was expected before the last hold, or by a dry run.
 	Stall          time.Duration `json:"stall,omitempty"`

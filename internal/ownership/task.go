@@ -39,6 +39,8 @@ type Task struct {
 	HandoffID, ID uint64
 	Kind          TaskKind
 	Order         HandoffOrder
+	// DeferralLimit is the most that TaskResult.Deferral may become.
+	DeferralLimit time.Duration
 }
 
 // TaskResult answers a Task.
@@ -49,16 +51,18 @@ type TaskResult struct {
 	// ClientDelay answers TaskSample too. It is what the backlog and the current latency will add to the stall.
 	ClientDelay time.Duration
 	DelayCause  string
+	// Deferral is the total time for which the handoff has kept long transactions from starting.
+	Deferral time.Duration
 	// Blocker, if set, is the reason that the resource cannot be handed over.
 	Blocker string
-	// HasLongTransaction becomes HandoffResult.HasLongTransaction.
-	HasLongTransaction bool
+	// These become the fields of the HandoffResult.
+	HasLongTransaction, IsOverloaded bool
 }
 
 // startTask replaces the running task.
 func (h *handoff) startTask(kind TaskKind) {
 	h.task.ID++
-	h.task.Kind = kind
+	h.task.Kind, h.task.DeferralLimit = kind, h.getDeferralLimit()
 }
 
 // runTask starts the task of kind, unless that is the current one, and reports whether it has succeeded.

@@ -21,11 +21,18 @@ type HoldAccount struct {
 	LostBudget time.Duration `json:"lost_budget,omitempty"`
 	LostAgent  string        `json:"lost_agent,omitempty"`
 	LostSince  time.Time     `json:"lost_since,omitzero"`
+	// Deferred is the sum of the times for which long transactions were deferred before the holds.
+	Deferred time.Duration `json:"deferred,omitempty"`
+	// Outage is the duration of the origin's failovers that have interrupted the attempts.
+	Outage time.Duration `json:"outage,omitempty"`
+	// HasBacklog is set once the new primary has been seen with a backlog, and IsDiverging once its agent has reported it as too slow.
+	HasBacklog  bool `json:"has_backlog,omitempty"`
+	IsDiverging bool `json:"is_diverging,omitempty"`
 }
 
 func (a *HoldAccount) addLostOrder(order Order) {
 	if a.LostAgent != order.Agent {
-		*a = HoldAccount{Reported: a.Reported, Assumed: a.Assumed + a.LostBudget, LostAgent: order.Agent, LostSince: order.OrderedAt}
+		a.Assumed, a.LostBudget, a.LostAgent, a.LostSince = a.Assumed+a.LostBudget, 0, order.Agent, order.OrderedAt
 	}
 	// The order either joined a running handoff, or started after the earlier ones had ended.
 	a.LostBudget = max(a.LostBudget, a.boundLostHold(order.Agent, order.OrderedAt)+order.Handoff.StallBudget)
@@ -34,15 +41,20 @@ func (a *HoldAccount) addLostOrder(order Order) {
 // addResult also closes the lost orders, because an agent answers only when no handoff is running.
 func (a *HoldAccount) addResult(order Order, result ownership.HandoffResult, now time.Time) {
 	hold := result.HoldDuration
-	if !order.Handoff.IsReturn && hold > 0 {
-		// The clients' longest wait counts up to the order's budget, so that the undo keeps its share.
+	if !order.Handoff.IsReturn && hold > 0 && !result.IsDiverging {
+		// The clients' longest wait counts up to the order's budget, so that the undo keeps its share. An undo that ends that wait needs more.
 		hold = max(hold, min(result.Stall, order.Handoff.StallBudget))
 	}
 	if result.Outcome == ownership.OutcomeUnsettled || hold >= ownership.StallLimit {
 		// The stall limit does not apply to the wait for a verdict, and that wait must not prevent the undo.
 		hold = min(hold, order.Handoff.StallBudget)
 	}
-	*a = HoldAccount{Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(order.Agent, now)}
+	*a = HoldAccount{
+		Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(order.Agent, now), Outage: a.Outage,
+		// The longest wait may include the deferral.
+		Deferred:    a.Deferred + max(0, result.DeferralDuration-max(0, hold-result.HoldDuration)),
+		IsDiverging: a.IsDiverging || result.IsDiverging,
+	}
 }
 
 // boundLostHold returns the most that the lost orders add to the hold of an order to agent. An agent
@@ -54,18 +66,23 @@ func (a *HoldAccount) boundLostHold(agent string, now time.Time) time.Duration {
 	return min(a.LostBudget, max(0, now.Sub(a.LostSince)))
 }
 
-// chargeFailover ends the forward attempts once a failover of the origin has taken their half of the stall limit,
-// as one does that waits for a stopped agent. A shorter one fits into the other half, since nothing has moved.
+// chargeFailover counts a failover of the origin as an outage. It ends the forward attempts if it has taken their half of the stall
+// limit, as one does that waits for a stopped agent.
 func (c *change) chargeFailover(operation *Operation, transfer *Transfer) {
 	const forwardShare = ownership.StallLimit / 2
 	origin := c.getOriginRecord(transfer)
-	hasFailedOver := origin.Role == ownership.RoleOwner && !origin.IsElecting() && origin.Epoch > transfer.FailingEpoch
-	if transfer.FailingSince.IsZero() || !hasFailedOver || operation.Phase != PhaseCutover || operation.Command.DryRun {
+	isOwner := origin.Role == ownership.RoleOwner
+	if operation.Phase == PhaseReturn && isOwner && origin.IsElecting() && origin.Epoch > 0 && transfer.FailingSince.IsZero() {
+		transfer.FailingSince, transfer.FailingEpoch = c.Now, origin.Epoch-1
+	}
+	if transfer.FailingSince.IsZero() || !isOwner || origin.IsElecting() || origin.Epoch <= transfer.FailingEpoch || operation.Command.DryRun {
 		return
 	}
-	if outage := c.measureSince(transfer.FailingSince); outage >= forwardShare {
+	if outage := c.measureSince(transfer.FailingSince); outage >= forwardShare && operation.Phase == PhaseCutover {
 		transfer.Holds.Reported = max(transfer.Holds.Reported, forwardShare)
 		transfer.LastFailure = fmt.Sprintf("a failover of up to %s has used the stall budget; repeat the command", outage.Round(100*time.Millisecond))
+	} else {
+		transfer.Holds.Outage += outage
 	}
 	transfer.FailingSince, transfer.FailingEpoch = time.Time{}, 0
 }
@@ -81,18 +98,40 @@ func (c *change) chargeLostRelease(operation *Operation, transfer *Transfer) {
 	}
 }
 
+// getRemainingLimit returns what the holds and the deferrals have left of the resource's stall limit.
+func (c *change) getRemainingLimit(transfer *Transfer) time.Duration {
+	holds := transfer.Holds
+	return ownership.StallLimit - holds.Reported - holds.Deferred - holds.Assumed - holds.boundLostHold(c.getOriginRecord(transfer).Primary, c.Now)
+}
+
+// computeTotalBudget returns what an attempt may hold and defer. A forward one leaves enough for an undo. An outage is only an
+// estimate, and cannot be declined, so it lowers the budget but prevents no attempt.
+func (c *change) computeTotalBudget(operation *Operation, transfer *Transfer) time.Duration {
+	total := c.getRemainingLimit(transfer)
+	if operation.Phase == PhaseCutover {
+		total -= min(ownership.StallLimit/4, total/2)
+	}
+	afterOutage := total - transfer.Holds.Outage
+	if afterOutage < minStallBudget && transfer.AbortCount > 0 && operation.Phase == PhaseReturn {
+		return total // The limit is lost, and the resource still has to return.
+	}
+	return min(total, max(afterOutage, minStallBudget))
+}
+
 // computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
 // later attempt or an undo has some too. Reported forward attempts share the first half, and the last
 // attempt to return may take the rest.
 func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
-	holds := transfer.Holds
-	remaining := ownership.StallLimit - holds.Reported - holds.Assumed - holds.boundLostHold(c.getOriginRecord(transfer).Primary, c.Now)
-	if operation.Phase == PhaseCutover {
-		return min(remaining/2, ownership.StallLimit/2-holds.Reported)
-	}
-	if transfer.AbortCount > 0 {
+	const urgentBudget = ownership.StallLimit * 3 / 5
+	remaining, total := c.getRemainingLimit(transfer), c.computeTotalBudget(operation, transfer)
+	switch {
+	case operation.Phase == PhaseCutover:
+		return min(total, remaining/2, ownership.StallLimit/2-transfer.Holds.Reported)
+	case transfer.Holds.IsDiverging && transfer.AbortCount == 0:
+		return min(total, urgentBudget)
+	case transfer.AbortCount > 0:
 		// A smaller budget than that of the aborted attempt would only hold writes for another abort.
-		return min(remaining, ownership.StallLimit/2)
+		return min(total, ownership.StallLimit/2)
 	}
-	return max(remaining/2, min(remaining, minStallBudget))
+	return min(total, max(remaining/2, minStallBudget))
 }

@@ -36,6 +36,10 @@ func (c *change) startCutover(operation *Operation, destination domain.Site) {
 func (c *change) stepCutover(operation *Operation) {
 	command := operation.Command
 	arrivedCount, isComplete := c.observeTransfers(operation)
+	if divergence := findDivergence(operation); divergence != "" {
+		c.startUndo(operation, divergence)
+		return
+	}
 	transfers := c.selectDueTransfers(operation)
 	for _, transfer := range transfers {
 		if failure := c.findForwardFailure(operation, transfer); failure != "" {

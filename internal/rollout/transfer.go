@@ -152,7 +152,7 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 		call = &CallResult{Error: c.describeUnreachableSite()}
 	case origin.Role == ownership.RoleOwner && origin.Primary != "" && origin.Primary != order.Agent && origin.Generation >= operation.Generation:
 		call = &CallResult{Error: "the primary is now " + origin.Primary}
-	case !transfer.ArrivedAt.IsZero() && c.Now.Sub(transfer.ArrivedAt) >= resultTimeout:
+	case !transfer.ArrivedAt.IsZero() && c.Now.Sub(transfer.ArrivedAt) >= c.getResultTimeout(transfer):
 		call = &CallResult{Error: "the agent has not answered"}
 	default:
 		return
@@ -244,6 +244,8 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 	if !c.isOrderable(operation, transfer) {
 		return
 	}
+	// Only the first attempt is urgent, since a long transaction would abort each.
+	isUrgent := transfer.Holds.IsDiverging && transfer.AbortCount == 0
 	transfer.AttemptCount++
 	transfer.OrderedEpoch = c.getOriginRecord(transfer).Epoch
 	transfer.Pending = Order{
@@ -251,10 +253,11 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 		Agent:     c.getOriginRecord(transfer).Primary,
 		OrderedAt: c.Now,
 		Handoff: ownership.HandoffOrder{
-			Generation: operation.Generation, StallBudget: c.computeStallBudget(operation, transfer),
+			Generation: operation.Generation, StallBudget: c.computeStallBudget(operation, transfer), TotalBudget: c.computeTotalBudget(operation, transfer),
 			TerminateStragglers: operation.TerminatesStragglers || operation.Command.TerminateSessions, DryRun: operation.Command.DryRun,
-			FailFast: transfer.AttemptCount == 1, Rendezvous: c.buildRendezvous(operation, transfer), IsReturn: operation.Phase == PhaseReturn,
-			AwaitsTransactions: c.awaitsTransactions(operation),
+			FailFast: transfer.AttemptCount == 1 && !isUrgent, Rendezvous: c.buildRendezvous(operation, transfer), IsReturn: operation.Phase == PhaseReturn,
+			AwaitsTransactions: c.awaitsTransactions(operation) && !isUrgent, IsUrgent: isUrgent,
+			AwaitsDrain: operation.Phase == PhaseCutover && !operation.Command.DryRun,
 		},
 	}
 	c.orders = append(c.orders, transfer.Pending)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/demand"
 )
 
 const (
@@ -29,7 +29,7 @@ type Move struct {
 	Source, Target api.HostLoad
 	// ServerCoreCount is the number of cores that the primary's processes keep busy.
 	ServerCoreCount float64
-	Demand          gate.Demand
+	Demand          demand.Status
 }
 
 // PredictBacklog returns what the backlog will add to the stall, and the largest cause of that.
@@ -72,9 +72,26 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 }
 
 // predictOverload returns the wait of the last request of the Window.
-func predictOverload(demand, supply float64) time.Duration {
-	if demand <= supply {
+func predictOverload(usage, supply float64) time.Duration {
+	if usage <= supply {
 		return 0
 	}
-	return time.Duration((demand/supply - 1) * float64(Window))
+	return time.Duration((usage/supply - 1) * float64(Window))
+}
+
+// MeasureHeadroom returns the least of the shares of the host's processors and of the sessions' time that are unused.
+func MeasureHeadroom(load demand.Status, host api.HostLoad) float64 {
+	switch {
+	case load.HasBacklog():
+		return 0
+	case host.CoreCount <= 0:
+		return load.Headroom
+	}
+	return min(load.Headroom, max(0, 1-host.BusyCoreCount/host.CoreCount))
+}
+
+// SharesOverloadedHost reports whether source and target use the same processors, and those or the disk have no time left.
+func SharesOverloadedHost(source, target api.HostLoad) bool {
+	const maxBusyShare = 0.8
+	return source.BootID == target.BootID && (target.BusyCoreCount >= maxBusyShare*target.CoreCount || target.FlushLatency >= minFlushDelay)
 }

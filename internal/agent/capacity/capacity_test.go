@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/demand"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -31,7 +31,7 @@ func TestOnlyATargetThatCannotKeepUpExceedsTheBudget(t *testing.T) {
 		move := Move{
 			Source:          api.HostLoad{BootID: "a", CoreCount: 8, BusyCoreCount: 3, WorkDuration: time.Millisecond, FlushLatency: time.Millisecond},
 			Target:          api.HostLoad{BootID: "b", CoreCount: 8, BusyCoreCount: 0.5, WorkDuration: time.Millisecond, FlushLatency: time.Millisecond},
-			ServerCoreCount: 2, Demand: gate.Demand{ActiveCount: 100, SessionCount: 100, RequestsPerSecond: 2500, BusyCount: 10},
+			ServerCoreCount: 2, Demand: demand.Status{ActiveCount: 100, SessionCount: 100, RequestsPerSecond: 2500, BusyCount: 10},
 		}
 		test.editMove(&move)
 		delay, cause := move.PredictBacklog()

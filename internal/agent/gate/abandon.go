@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -24,6 +25,7 @@ var errAbandoned = errors.New("the client closed its connection while its reques
 // proxyConnection bounds the age of the input on a shared connection, without a common clock. After a cut
 // link or a paused proxy, TCP delivers requests whose clients have long given up.
 type proxyConnection struct {
+	site domain.Site
 	// confirmedAt is when the gate sent the last heartbeat that has come back. Whatever the proxy wrote before
 	// then has arrived. It is nil once the heartbeats have ended.
 	confirmedAt atomic.Pointer[time.Time]

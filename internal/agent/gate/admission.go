@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/demand"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/resp"
 	"siteshift.example/siteshift/internal/transport/eventloop"
@@ -16,7 +17,7 @@ type admissionState struct {
 	backlog atomic.Pointer[backlogQueue]
 	// durations is set from PrepareHandoff until the handoff ends.
 	durations atomic.Pointer[durationTracker]
-	waits     waitMeters
+	meter     demand.Meter
 }
 
 // pendingRequest is the input of a session that has not reached the server. Only the session's loop uses it.
@@ -45,15 +46,15 @@ func (s *session) admitRequests() (consumedCount int, reason waitReason) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current, meter := s.gate.status.Load(), s.gate.waits.running.Load()
+	current := s.gate.status.Load()
 	s.resumeRequestLocked(current)
 	for consumedCount < len(input) && s.requestErr == nil {
 		if reason = s.findWaitReasonLocked(current, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)); reason != waitNone {
 			break
 		}
-		meter.observeRequestLocked(s, input[consumedCount:])
+		s.observeRequestLocked(input[consumedCount:])
 		size, output, err := s.protocol.ScanRequest(input[consumedCount:])
-		meter.ignoreBlockingCommandLocked(s)
+		s.ignoreBlockingCommandLocked()
 		s.output, consumedCount = append(s.output, output...), consumedCount+size
 		if errors.Is(err, driver.ErrReplyPending) {
 			reason, s.awaitsReply, err = waitPendingReply, true, nil

@@ -3,11 +3,13 @@ package gate
 import (
 	"sync"
 	"time"
+
+	"siteshift.example/siteshift/internal/agent/demand"
 )
 
 const (
 	// longTransactionDuration is the least duration of a transaction that should not be open at a hold.
-	longTransactionDuration = 50 * time.Millisecond
+	longTransactionDuration = demand.ShortDuration
 	maxTransactionKeyCount  = 1 << 16
 )
 
@@ -32,7 +34,7 @@ type openTransaction struct {
 }
 
 func newDurationTracker() *durationTracker {
-	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}, gap: quiescenceState{histories: map[historyKey]history{}}}
+	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}, gap: quiescenceState{histories: map[historyKey]history{}, deferralLimit: maxDeferral}}
 }
 
 // defersTransactionLocked reports whether input starts a transaction that has to wait: for its turn
@@ -53,7 +55,7 @@ func (s *session) observeReplyLocked() {
 		s.signalWakeup()
 	}
 	s.gate.backlog.Load().releaseSession(s)
-	s.gate.waits.running.Load().observeReplyLocked(s)
+	s.timeReplyLocked()
 	if tracker := s.gate.durations.Load(); tracker != nil && s.protocol.IsIdle() {
 		tracker.endTransaction(s)
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/demand"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
-	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
 
@@ -17,7 +17,7 @@ func (g *Gate) ExtendDeferral(duration time.Duration) {
 	tracker := g.durations.Load()
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	tracker.gap.deferredDuration -= duration
+	tracker.gap.deferralLimit += duration
 }
 
 // ExtendConfirmationAge adds duration to maxConfirmationAge for the connection of the only session.
@@ -30,7 +30,8 @@ func (g *Gate) SetPace(interval time.Duration) {
 	s := g.listSessions()[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pace.Pace = gatewire.Pace{SampleCount: maxPaceSampleCount, Interval: interval, Pause: interval}
+	g.meter.RemoveSession(s.pace.session, time.Time{}, false, time.Now())
+	s.pace.session = g.meter.AddSession("", demand.Pace{SampleCount: 2048, Interval: interval, Pause: interval}, false, time.Now())
 }
 
 // HasClosedClient reports whether the close of a session's client has arrived.

@@ -14,9 +14,8 @@ import (
 const (
 	// blockingDuration is the least duration of a transaction that the notice of a hold cannot wait for.
 	blockingDuration = 250 * time.Millisecond
-	// maxDeferral limits the total time for which a handoff keeps long transactions from starting. With the hold
-	// that follows, they wait for less than gatewire.HoldTimeout.
-	maxDeferral = ownership.StallLimit / 2
+	// With the hold that follows maxDeferral, long transactions wait for less than gatewire.HoldTimeout.
+	maxDeferral = ownership.MaxDeferral
 	// deferralMargin is the part of it that is kept for the phases between the gap and the hold.
 	deferralMargin  = 200 * time.Millisecond
 	gapPollInterval = 2 * time.Millisecond
@@ -32,7 +31,9 @@ type quiescenceState struct {
 	// deferredSince is zero unless transactions that would block a hold are kept from starting.
 	deferredSince    time.Time
 	deferredDuration time.Duration
-	hasDeferred      bool
+	// deferralLimit bounds deferredDuration.
+	deferralLimit time.Duration
+	hasDeferred   bool
 }
 
 // historyKey has no session for the runs of all sessions. Those of one session tell a worker's BEGIN from the others.
@@ -84,13 +85,13 @@ func (g *quiescenceState) tryDeferTransaction(s *session, key uint64) bool {
 
 func (g *quiescenceState) getRemainingDeferral() time.Duration {
 	if g.deferredSince.IsZero() {
-		return maxDeferral - g.deferredDuration
+		return g.deferralLimit - g.deferredDuration
 	}
-	return maxDeferral - g.deferredDuration - time.Since(g.deferredSince)
+	return g.deferralLimit - g.deferredDuration - time.Since(g.deferredSince)
 }
 
 func (g *quiescenceState) endDeferral() {
-	g.deferredDuration = maxDeferral - g.getRemainingDeferral()
+	g.deferredDuration = g.deferralLimit - g.getRemainingDeferral()
 	g.deferredSince = time.Time{}
 }
 
@@ -115,6 +116,26 @@ func (g *Gate) AwaitOpenTransactions(ctx, lifetime context.Context) error {
 	return g.awaitTransactions(ctx, func() []*session { return tracker.listOpenSince(startedAt) })
 }
 
+// LimitDeferral lowers the total time for which AwaitGap keeps transactions from starting in this handoff.
+func (g *Gate) LimitDeferral(limit time.Duration) {
+	if tracker := g.durations.Load(); tracker != nil {
+		tracker.mutex.Lock()
+		defer tracker.mutex.Unlock()
+		tracker.gap.deferralLimit = min(tracker.gap.deferralLimit, limit)
+	}
+}
+
+// GetDeferral returns that time so far, or zero if no transaction has had to wait.
+func (g *Gate) GetDeferral() time.Duration {
+	tracker := g.durations.Load()
+	if tracker == nil || !tracker.hasDeferred() {
+		return 0
+	}
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.gap.deferralLimit - max(0, tracker.gap.getRemainingDeferral())
+}
+
 // AwaitGap follows AwaitOpenTransactions, and returns once no open transaction would block a hold. It keeps further
 // such transactions from starting as soon as the open ones are predicted to end in time. Short ones always start.
 func (g *Gate) AwaitGap(ctx context.Context) error {
@@ -124,7 +145,8 @@ func (g *Gate) AwaitGap(ctx context.Context) error {
 	}
 	err := g.awaitTransactions(ctx, func() []*session { return tracker.pursueGap(startedAt, g.wakeSessions) })
 	if err != nil && tracker.hasDeferred() {
-		return fmt.Errorf("long transactions left no gap, although new ones waited for %s; stop them, or add --terminate-sessions", maxDeferral)
+		return fmt.Errorf("long transactions left no gap, although new ones waited for %s; stop them, or add --terminate-sessions",
+			g.GetDeferral().Round(100*time.Millisecond))
 	}
 	return err
 }

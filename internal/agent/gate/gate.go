@@ -46,6 +46,8 @@ type Config struct {
 	CheckAdmission func(heldFor time.Duration) error
 	// RefillRate is the number of misses a second after LimitRefill. Zero selects the default.
 	RefillRate int
+	// GetPathDelay, if set, returns the round-trip time to the proxies of site.
+	GetPathDelay func(site domain.Site) time.Duration
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
 	ObserveDial func(local net.Addr)
 }

@@ -77,7 +77,7 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 	if err := eventloop.Unwrap(proxy).MoveToLoop(gate.config.Loop); err != nil {
 		return err
 	}
-	shared = new(proxyConnection)
+	shared = &proxyConnection{site: link.GetPeer(proxy).Site}
 	shared.confirmedAt.Store(new(time.Now()))
 	multiplexer := eventloop.NewMultiplexer(proxy)
 	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, gatewire.FeatureCloseChecks, nil)

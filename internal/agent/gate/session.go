@@ -93,10 +93,9 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 			gate: g, route: hello.Route, relayID: hello.RelayID, proxy: proxy, connection: connection,
 			client: describeClient(hello.Client, proxy.RemoteAddr()), connectedAt: time.Now().Add(-hello.Client.Age),
 		},
-		sessionSignals:  sessionSignals{wakeup: make(chan struct{}, 1), taskSlot: make(chan struct{}, 1)},
-		pendingRequest:  pendingRequest{input: eventloop.NewReader(proxy), heldSince: time.Now().Add(-hello.HeldFor), wasHeld: hello.WasHeld},
-		capturedState:   capturedState{encodedState: hello.State},
-		forwardingState: forwardingState{pace: roundTripMeter{Pace: hello.Pace}},
+		sessionSignals: sessionSignals{wakeup: make(chan struct{}, 1), taskSlot: make(chan struct{}, 1)},
+		pendingRequest: pendingRequest{input: eventloop.NewReader(proxy), heldSince: time.Now().Add(-hello.HeldFor), wasHeld: hello.WasHeld},
+		capturedState:  capturedState{encodedState: hello.State},
 	}
 	if hello.ReconnectsAtOnce {
 		s.heldSince, s.hasArrivedIdle = time.Time{}, true
@@ -107,11 +106,12 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 		return err
 	}
 	defer context.AfterFunc(s.ctx, s.wakeUp)()
+	s.startMetering(hello)
 	g.addSession(s)
 	err = panics.Catch(s.run)
 	s.stop(err)
 	g.removeSession(s)
-	g.waits.running.Load().observeEnd(s)
+	s.observeEnd()
 	if s.repliesDone != nil {
 		_ = proxy.SetWriteDeadline(time.Now().Add(serverTimeout))
 		<-s.repliesDone

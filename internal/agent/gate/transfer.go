@@ -333,7 +333,7 @@ func (s *session) redirect(route domain.Route) error {
 	s.leaveGate(errRedirected)
 	s.mutex.Lock()
 	redirect.OmitSuffix(s.baseState)
-	redirect.Pace = s.pace.Pace
+	redirect.Pace = s.exportPace()
 	s.mutex.Unlock()
 	return errors.Join(errRedirected, gatewire.WriteRedirect(s.proxy, s.consumedCount.Load(), redirect))
 }

@@ -99,6 +99,9 @@ type Pace struct {
 	Interval    time.Duration `json:"interval"`
 	Pause       time.Duration `json:"pause"`
 	SampleCount uint16        `json:"sample_count"`
+	// PeriodCount and ClientWait are those of demand.Pace. Release cc449ca drops them.
+	PeriodCount uint8         `json:"period_count,omitempty"`
+	ClientWait  time.Duration `json:"client_wait,omitempty"`
 }
 
 // FrameKind identifies the payload of a frame from the gate.

@@ -116,7 +116,7 @@ func checkProfile(source, replica preflight.Profile, agent string, isTarget bool
 // estimateBurstSize returns the log of the capacity.Window after a promotion, in which the first change of each page logs its image.
 func (m *Maintainer) estimateBurstSize() uint64 {
 	const bytesPerRequest, maxSize = 24 << 10, 512 << 20
-	return uint64(min(m.Gate.MeasureDemand().RequestsPerSecond*capacity.Window.Seconds()*bytesPerRequest, maxSize))
+	return uint64(min(m.Gate.GetLoad().RequestsPerSecond*capacity.Window.Seconds()*bytesPerRequest, maxSize))
 }
 
 func (m *Maintainer) checkPeriodically(ctx context.Context) {

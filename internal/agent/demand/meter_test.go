@@ -1,0 +1,133 @@
+package demand
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const handoffAt = 10 * time.Second
+
+var (
+	openLoopModels   = []clientModel{modelPoisson, modelPeriodic, modelPool}
+	closedLoopModels = []clientModel{modelFixedThinkTime, modelExponentialThinkTime, modelNoThinkTime}
+)
+
+// buildHandoff returns a load of 80% whose server stops for 0.5 s, moves 9 ms away, and keeps capacityShare of its speed.
+func buildHandoff(model clientModel, sessionCount int, capacityShare float64) scenario {
+	capacity := min(3000, 25*float64(sessionCount))
+	return scenario{
+		model: model, sessionCount: sessionCount, getRate: holdConstant(0.8 * capacity), getCapacity: changeAt(handoffAt, capacity, capacity*capacityShare),
+		pathDelay: 9 * time.Millisecond, jitter: 3 * time.Millisecond, measuredFrom: handoffAt, holdDuration: 500 * time.Millisecond, duration: 12 * time.Second,
+	}
+}
+
+func runForEachShape(t *testing.T, models []clientModel, run func(*testing.T, clientModel, int)) {
+	for _, model := range models {
+		for _, sessionCount := range []int{20, 200, 1000} {
+			t.Run(fmt.Sprintf("model=%d/sessions=%d", model, sessionCount), func(t *testing.T) { run(t, model, sessionCount) })
+		}
+	}
+}
+
+func requireWithinFactorOfTwo(t *testing.T, actual, estimated time.Duration) {
+	t.Helper()
+	require.Greater(t, estimated, actual/2)
+	require.Less(t, estimated, 2*actual)
+}
+
+func TestTheLongestWaitOfOpenLoopClientsIsWithinAFactorOfTwo(t *testing.T) {
+	runForEachShape(t, openLoopModels, func(t *testing.T, model clientModel, sessionCount int) {
+		for _, capacityShare := range []float64{1, 0.7, 0.4} {
+			result := simulate(buildHandoff(model, sessionCount, capacityShare))
+			requireWithinFactorOfTwo(t, result.actual, result.reported)
+		}
+	})
+}
+
+func TestABacklogOutlastsTheConnectionsOfItsClients(t *testing.T) {
+	runForEachShape(t, openLoopModels, func(t *testing.T, model clientModel, sessionCount int) {
+		s := buildHandoff(model, sessionCount, 0.4)
+		s.lifetime = time.Second
+		result := simulate(s)
+		requireWithinFactorOfTwo(t, result.actual, result.reported)
+	})
+}
+
+func TestASessionThatIsBusyMostOfTheTimeStillHasAQueue(t *testing.T) {
+	s := buildHandoff(modelPeriodic, 1, 0.4)
+	s.pathDelay = 0
+	result := simulate(s)
+	require.Less(t, result.before.Headroom, 0.25)
+	require.InEpsilon(t, result.actual, result.reported, 0.1)
+}
+
+func TestClosedLoopClientsHaveNoQueue(t *testing.T) {
+	runForEachShape(t, closedLoopModels, func(t *testing.T, model clientModel, sessionCount int) {
+		for _, capacityShare := range []float64{1, 0.4} {
+			result := simulate(buildHandoff(model, sessionCount, capacityShare))
+			require.InEpsilon(t, result.actual, result.reported, 0.05)
+			require.Equal(t, TrendBounded, result.trend)
+		}
+	})
+}
+
+func TestOnlyAServerThatIsTooSlowDivergesAndThatIsKnownBeforeTheLimit(t *testing.T) {
+	runForEachShape(t, openLoopModels, func(t *testing.T, model clientModel, sessionCount int) {
+		result := simulate(buildHandoff(model, sessionCount, 0.4))
+		require.Equal(t, TrendDiverging, result.trend)
+		require.Less(t, result.actualAtTrend, 4*time.Second)
+
+		for _, holdDuration := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
+			outage := buildHandoff(model, sessionCount, 2)
+			outage.holdDuration = holdDuration
+			require.Equal(t, TrendBounded, simulate(outage).trend, holdDuration)
+		}
+	})
+}
+
+func TestDemandAboveTheCapacityIsAnOverloadUnlessItsClientsWaitForReplies(t *testing.T) {
+	for _, model := range append(openLoopModels, closedLoopModels...) {
+		for rate, isAboveCapacity := range map[float64]bool{2400: false, 3600: true} {
+			result := simulate(scenario{
+				model: model, sessionCount: 200, getRate: changeAt(5*time.Second, 1500, rate), getCapacity: holdConstant(3000),
+				jitter: 3 * time.Millisecond, measuredFrom: 15 * time.Second,
+			})
+			overload := result.before.DescribeOverload(2500 * time.Millisecond)
+			require.Equal(t, isAboveCapacity && model < modelFixedThinkTime, overload != "", "model %d at %.0f/s: %s", model, rate, overload)
+		}
+	}
+}
+
+func TestTheDelayIsKnownWithoutAMeasurement(t *testing.T) {
+	runForEachShape(t, openLoopModels, func(t *testing.T, model clientModel, sessionCount int) {
+		s := buildHandoff(model, sessionCount, 0.4)
+		s.measuredFrom, s.duration = 3*handoffAt, 0
+		result := simulate(s)
+		requireWithinFactorOfTwo(t, result.actualBefore, result.before.Delay)
+		require.Contains(t, result.before.DescribeOverload(2500*time.Millisecond), "behind")
+	})
+}
+
+func TestARequestThatIsSlowByItselfCountsOnlyUntilItReachesTheServer(t *testing.T) {
+	var meter Meter
+	now := epoch
+	session := meter.AddSession("", Pace{}, true, now)
+	runRequest := func(key uint64, holdDuration, serverDuration time.Duration) {
+		meter.ObserveRequest(session, Request{ArrivedAt: now, SentAt: now.Add(holdDuration), StartsTransaction: true, Key: key, HasKey: true})
+		now = now.Add(holdDuration + serverDuration)
+		meter.ObserveReply(session, now)
+	}
+	runRequest(1, 0, time.Millisecond)
+	id := meter.StartMeasurement(now)
+	runRequest(2, 300*time.Millisecond, time.Minute)
+	require.Equal(t, 300*time.Millisecond, meter.GetWaits(now).Longest)
+	runRequest(1, 0, time.Second)
+	require.Greater(t, meter.GetWaits(now).Longest, 999*time.Millisecond)
+	meter.StopMeasurement(id, now)
+	longest := meter.GetWaits(now).Longest
+	runRequest(1, time.Minute, 0)
+	require.Equal(t, longest, meter.GetWaits(now).Longest)
+}

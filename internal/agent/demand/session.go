@@ -1,0 +1,136 @@
+package demand
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A pace follows about the last paceWindow, and at least minPaceSampleCount requests.
+	paceWindow         = 20 * time.Second
+	minPaceSampleCount = 8
+	// A session is paced if its mean pause is at least minPause, and 1/maxBusyRatio of its interval.
+	minPause     = 5 * time.Millisecond
+	maxBusyRatio = 8
+	// maxBusyPeriod is the age at which a busy period counts as the session's usual behaviour.
+	maxBusyPeriod = 5 * time.Minute
+
+	// Each short pause adds ln(mean pause / pause) - population.getDrift() to the evidence of a queue.
+	minEvidence = 10
+	// maxEvidence lets a queue outlast two long pauses, as of a client that was descheduled.
+	longPausePenalty = 2
+	maxEvidence      = minEvidence + 2*longPausePenalty
+	pauseResolution  = 200 * time.Microsecond
+)
+
+// Pace describes a session's requests to the next gate. It has the fields of gatewire.Pace.
+type Pace struct {
+	// Interval runs from one request to the next, and Pause from a reply to the next request. Both are means of SampleCount requests.
+	Interval    time.Duration
+	Pause       time.Duration
+	SampleCount uint16
+	// PeriodCount is the number of completed busy periods, up to its maximum.
+	PeriodCount uint8
+	// ClientWait is how long the request that the gate holds had waited inside its client.
+	ClientWait time.Duration
+}
+
+func (p Pace) isPaced() bool { return p.Pause >= max(minPause, p.Interval/maxBusyRatio) }
+
+// busyPeriod holds the requests since a session's last long pause.
+type busyPeriod struct {
+	startedAt    time.Time
+	requestCount int
+	pauseSum     time.Duration
+	evidence     float64
+	// clientWait is what the latest request has waited inside the client, if that has a queue.
+	clientWait time.Duration
+}
+
+// queueEstimator follows the queue inside the client of one session.
+type queueEstimator struct {
+	pace   Pace
+	period busyPeriod
+	// repliedAt is zero before the first reply. serviceWait is what that request has waited since its arrival.
+	arrivedAt, repliedAt time.Time
+	serviceWait          time.Duration
+	// recentPause and recentInterval are moving averages over about eight requests.
+	recentPause, recentInterval time.Duration
+}
+
+func (e *queueEstimator) hasQueue() bool { return e.period.evidence >= minEvidence }
+
+// getClientWait returns how long the latest request has waited inside the client.
+func (e *queueEstimator) getClientWait() time.Duration {
+	if !e.hasQueue() {
+		return 0
+	}
+	return e.period.clientWait
+}
+
+// population describes all sessions of a gate.
+type population struct {
+	sessionCount int
+	// isBacklogged is set if most of their pauses are short.
+	isBacklogged bool
+}
+
+// getDrift keeps it improbable that the random think times of any session reach minEvidence.
+func (p population) getDrift() float64 { return 1.5 + math.Log(float64(max(1, p.sessionCount)))/4 }
+
+// observeArrival takes a request, and the part of each pause that the network accounts for. It reports whether the pause was short.
+func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Duration, all population) (isShort bool) {
+	previousArrival := e.arrivedAt
+	e.arrivedAt = arrivedAt
+	if e.repliedAt.IsZero() {
+		e.period = busyPeriod{startedAt: arrivedAt, clientWait: e.pace.ClientWait}
+		if e.pace.ClientWait > 0 {
+			e.period.evidence, e.pace.ClientWait = maxEvidence, 0
+		}
+		return false
+	}
+	period, gap := &e.period, max(0, arrivedAt.Sub(e.repliedAt))
+	pause, previousWait := max(0, gap-pathDelay), period.clientWait+e.serviceWait
+	e.recentPause += (min(pause, paceWindow) - e.recentPause) / 8
+	e.recentInterval += (min(arrivedAt.Sub(previousArrival), paceWindow) - e.recentInterval) / 8
+	period.requestCount++
+	period.pauseSum += pause
+	// A pause that is long beside the previous wait ends a busy period too, since the client's rate may have risen.
+	isShort = pause < max(min(e.pace.Pause*3/4, max(previousWait/2, 4*minPause)), minPause/2)
+	switch {
+	case isShort && e.pace.isPaced():
+		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()
+		if all.isBacklogged || e.hasQueue() {
+			period.evidence = max(period.evidence, minEvidence)
+			gain = max(gain, 1)
+		}
+		period.evidence = min(max(0, period.evidence+gain), maxEvidence)
+	case !isShort:
+		period.evidence -= longPausePenalty
+	}
+	if !isShort && (!e.hasQueue() || pause >= previousWait/8) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
+		e.completePeriod(pause)
+		return isShort
+	}
+	// A session whose rate the network alone would lower belongs to a pool, whose other sessions take over.
+	interval := max(e.pace.Interval, 2*pathDelay)
+	if pause < min(previousWait/4, e.pace.Pause/8) {
+		// The request was due during the previous wait, however rare that is in this session.
+		interval = min(interval, max(previousWait/3, 2*pathDelay))
+	}
+	period.clientWait = max(0, previousWait+gap-interval)
+	return isShort
+}
+
+// completePeriod learns from the busy period that lastPause has ended.
+func (e *queueEstimator) completePeriod(lastPause time.Duration) {
+	pace, period := &e.pace, e.period
+	// A long idle time says that demand is low, but not how low it will be afterwards.
+	excess := max(0, lastPause-paceWindow/2)
+	oldCount := min(int64(pace.SampleCount), max(minPaceSampleCount, int64(paceWindow/max(pace.Interval, 1))))
+	count := time.Duration(oldCount + int64(period.requestCount))
+	pace.Interval = (pace.Interval*time.Duration(oldCount) + e.arrivedAt.Sub(period.startedAt) - excess) / count
+	pace.Pause = (pace.Pause*time.Duration(oldCount) + period.pauseSum - excess) / count
+	pace.SampleCount, pace.PeriodCount = uint16(min(count, math.MaxUint16)), min(pace.PeriodCount, math.MaxUint8-1)+1
+	e.period = busyPeriod{startedAt: e.arrivedAt}
+}
