@@ -57,6 +57,8 @@ type Snapshot struct {
 	IsRefusing bool `json:"is_dark,omitempty"`
 	// RefusalDeadline is the wall time at which a proxy ends the refusal without the control nodes. Earlier releases omit it.
 	RefusalDeadline time.Time `json:"refusal_deadline,omitzero"`
+	// Steps has an entry for each batch whose counters outlast the routing changes of other batches. It is valid whenever RoutingVersion is not 0.
+	Steps map[string]BatchStep `json:"steps,omitempty"`
 	// Routes maps a resource name to the newest route that the site knows.
 	Routes map[string]domain.Route `json:"routes,omitempty"`
 	// Affinity corrects the rules of Plan. It changes without a new RoutingVersion.
@@ -72,6 +74,19 @@ type Snapshot struct {
 	Records map[string]ownership.Record `json:"records,omitempty"`
 }
 
+// BatchStep identifies a period in which a batch's weight does not change.
+type BatchStep struct {
+	Weight domain.Weight `json:"weight"`
+	// RaisedRoutingVersion tells the period from an earlier one with the same Weight.
+	RaisedRoutingVersion uint64 `json:"raised_routing_version"`
+}
+
+// HasSameStep reports whether both maps have the same entry for batch.
+func HasSameStep(first, second map[string]BatchStep, batch string) bool {
+	step, found := first[batch]
+	return found && step == second[batch]
+}
+
 // ProxyReport is the request of ReportProxy.
 type ProxyReport struct {
 	Proxy          string `json:"proxy"`
@@ -80,6 +95,8 @@ type ProxyReport struct {
 	SavedWeights map[string]domain.Weight `json:"saved_weights,omitempty"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
+	// Steps is that of the snapshot. Traffic and Strata of these batches cover the whole step.
+	Steps map[string]BatchStep `json:"steps,omitempty"`
 	// InboundCalls counts, like Edges, the calls from CallerOutside and CallerOtherSite.
 	InboundCalls []EdgeCount `json:"inbound_calls,omitempty"`
 	// Strata maps a batch name to the recent calls to its services under RoutingVersion.

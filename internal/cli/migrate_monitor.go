@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -16,6 +17,8 @@ var errPlanChanged = withExitCode(exitIncomplete, errors.New("a new plan has cha
 // migrationMonitor compares the statuses that one migration reads, since a later command can hide an abort or a rollback.
 type migrationMonitor struct {
 	readStatus func(context.Context) (*api.Status, error)
+	// mutex orders the statuses, and guards the remaining fields.
+	mutex sync.Mutex
 	// abortID and batches are those of the previous status. batches is nil before the first.
 	abortID string
 	batches []api.BatchStatus
@@ -25,6 +28,8 @@ type migrationMonitor struct {
 }
 
 func (m *migrationMonitor) getStatus(ctx context.Context) (*api.Status, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	status, err := m.readStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -49,6 +54,8 @@ func (m *migrationMonitor) getStatus(ctx context.Context) (*api.Status, error) {
 
 // selectError returns the error that ends the migration after a check, or nil. checkError assumes the initial plan.
 func (m *migrationMonitor) selectError(checkError error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.hasPlanChanged {
 		return cmp.Or(m.stopError, errPlanChanged)
 	}

@@ -82,12 +82,17 @@ func (p *printer) runOperatorCommand(ctx context.Context, controls *client.Clien
 // followCommand follows command to its result, and prints its events as progress. Every outcome
 // but api.CommandDone is an error that selects the exit code.
 func (p *printer) followCommand(ctx context.Context, controls *client.Client, command api.Command) (*commandReport, error) {
+	return p.followPrefixedCommand(ctx, controls, command, "")
+}
+
+// followPrefixedCommand is followCommand that starts each line of progress with prefix.
+func (p *printer) followPrefixedCommand(ctx context.Context, controls *client.Client, command api.Command, prefix string) (*commandReport, error) {
 	command.Reason, command.ApprovedActor = p.reason, p.approvedActor
 	lastMessage := "waiting for the control nodes"
 	result, err := controls.FollowCommand(ctx, command, func(event api.Event) {
 		lastMessage = event.Message
-		p.printProgress("%s", formatEvent(event))
-	}, func(blocker string) { p.setActivity(cmp.Or(blocker, lastMessage)) })
+		p.printProgress("%s%s", prefix, formatEvent(event))
+	}, func(blocker string) { p.setActivity(prefix + cmp.Or(blocker, lastMessage)) })
 	if err != nil {
 		return nil, err
 	}

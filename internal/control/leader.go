@@ -23,7 +23,7 @@ type leader struct {
 	peerChanged wakeup.Signal
 	calls       *callTable
 	drift       atomic.Pointer[rollout.DriftResult]
-	queries     atomic.Pointer[rollout.QueryResult]
+	queries     atomic.Pointer[rollout.QueryResults]
 	health      atomic.Pointer[rollout.Health]
 	termID      string
 	hooks       hookResults
@@ -48,7 +48,7 @@ func (n *node) runTerm(ctx context.Context) {
 	l := &leader{node: n, startedAt: n.clock.readTime(), calls: newCallTable(), termID: rand.Text()}
 	l.hooks.failures = map[uint64]string{}
 	l.drift.Store(&rollout.DriftResult{})
-	l.queries.Store(&rollout.QueryResult{})
+	l.queries.Store(&rollout.QueryResults{})
 	l.health.Store(&rollout.Health{})
 	defer l.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)

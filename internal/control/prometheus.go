@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -30,16 +31,28 @@ const (
 
 // evaluateQueries gives the state machine the Prometheus checks of each analysis, until ctx ends.
 func (l *leader) evaluateQueries(ctx context.Context) {
-	var evaluator queryEvaluator
+	evaluators := map[rollout.StepID]*queryEvaluator{}
 	for {
 		current := l.views.GetLatest()
-		request, found := l.getMachine().GetQueryRequest(current.State.Migration)
+		requests := l.getMachine().ListQueryRequests(current.State.Migration)
 		interval, changed := time.Second, current.Superseded
-		if found {
-			checks := evaluator.runQueries(ctx, l.getInventory(), request)
-			l.queries.Store(&rollout.QueryResult{ID: request.ID, Checks: checks})
-			interval, changed = min(max(request.Soak/queriesPerSoak, minQueryInterval), maxQueryInterval), nil
+		if len(requests) > 0 {
+			interval, changed = maxQueryInterval, nil
 		}
+		previous, checks := evaluators, make([][]api.Check, len(requests))
+		evaluators = map[rollout.StepID]*queryEvaluator{}
+		var evaluations sync.WaitGroup
+		for index, request := range requests {
+			evaluator := cmp.Or(previous[request.ID], &queryEvaluator{})
+			evaluators[request.ID], interval = evaluator, min(interval, max(request.Soak/queriesPerSoak, minQueryInterval))
+			evaluations.Go(func() { checks[index] = evaluator.runQueries(ctx, l.getInventory(), request) })
+		}
+		evaluations.Wait()
+		results := rollout.QueryResults{}
+		for index, request := range requests {
+			results[request.ID] = checks[index]
+		}
+		l.queries.Store(&results)
 		if !wakeup.WaitForChange(ctx, interval, changed) {
 			return
 		}

@@ -111,6 +111,7 @@ func (n *node) buildProxySnapshot(current *view.View) api.Snapshot {
 		RoutingVersion:  current.State.RoutingVersion,
 		Plan:            current.State.Migration.Plan,
 		Weights:         current.State.GetWeights(),
+		Steps:           current.State.ListSteps(),
 		Routes:          current.Routes,
 		Affinity:        &api.AffinityCorrections{Entries: current.State.Migration.Affinity},
 		Pinning:         current.State.BuildPinningPolicy(),

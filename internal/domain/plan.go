@@ -1,6 +1,10 @@
 package domain
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // PlanFormatVersion is the version of the plan file that this build writes. A plan without a
 // version, such as one written by hand, is read as version 1.
@@ -15,6 +19,8 @@ type Plan struct {
 	TrialCosts []TrialCost `json:"trial_costs,omitempty"`
 	// HoldGroups are disjoint sets of stores of one batch that requests use together. Their handoffs hold writes at the same time.
 	HoldGroups [][]string `json:"hold_groups,omitempty"`
+	// Conflicts lists the batches that must not advance at the same time. With a Basis, nil means that they are unknown.
+	Conflicts []Conflict `json:"conflicts,omitzero"`
 	// Basis is nil in a plan that was written by hand.
 	Basis *PlanBasis `json:"basis,omitempty"`
 }
@@ -25,6 +31,25 @@ type Plan struct {
 type Batch struct {
 	Name    string   `json:"name"`
 	Members []string `json:"members"`
+}
+
+// Conflict is a set of batches of which only one advances at a time.
+type Conflict struct {
+	Batches []string `json:"batches"`
+	Reason  string   `json:"reason,omitempty"`
+}
+
+// FindConflict says why two batches must not advance at the same time, or returns "".
+func (p Plan) FindConflict(first, second string) (reason string) {
+	if p.Conflicts == nil && p.Basis != nil {
+		return "the plan does not say which batches are independent; `siteshift plan` adds that"
+	}
+	for _, conflict := range p.Conflicts {
+		if slices.Contains(conflict.Batches, first) && slices.Contains(conflict.Batches, second) {
+			return cmp.Or(conflict.Reason, "the plan lists both in its conflicts")
+		}
+	}
+	return ""
 }
 
 // AffinityRule runs one operation of a service at the site that owns a store, because the

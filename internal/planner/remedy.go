@@ -51,7 +51,7 @@ type Remedy struct {
 	SavedMeanMilliseconds float64 `json:"saved_mean_ms"`
 }
 
-// ReviewPlan sets the prediction, the trial costs, the hold groups, the coverage and the advice of plan, which may have been edited by hand.
+// ReviewPlan sets the prediction, the trial costs, the hold groups, the conflicts, the coverage and the advice of plan, which may have been edited by hand.
 func (m *Model) ReviewPlan(plan *Plan) (err error) {
 	plan.Prediction, err = m.PredictPlan(plan.Plan)
 	if err != nil {
@@ -63,6 +63,10 @@ func (m *Model) ReviewPlan(plan *Plan) (err error) {
 		return err
 	}
 	plan.HoldGroups, err = m.findHoldGroups(plan.Plan)
+	if err != nil {
+		return err
+	}
+	plan.Conflicts, err = m.findConflicts(plan.Plan)
 	if err != nil {
 		return err
 	}

@@ -41,11 +41,13 @@ func (c *change) stepPreflight(operation *Operation) {
 	case isRollbackDryRun(operation.Command):
 		c.warnAboutSourceCapacity(operation, *operation.Command.Weight)
 		c.startCutover(operation, c.Inventory.SourceSite)
+	case c.enterQueueIfDue(operation, PhasePreflight):
 	case operation.Command.Kind == api.CommandAdvance && !operation.Command.DryRun:
 		c.warnAboutPlanOrder(operation)
 		c.startNextStage(operation)
 	case operation.Command.Kind == api.CommandAdvance && c.needsDriftCheck(operation):
-		c.enterPhase(operation, PhaseDriftCheck)
+		c.startDriftCheck(operation)
+	case c.enterQueueIfDue(operation, PhaseReadiness):
 	case c.needsReadinessCheck(operation):
 		c.enterPhase(operation, PhaseReadiness)
 	case operation.Command.Kind == api.CommandHandoff:
@@ -74,7 +76,7 @@ func (c *change) warnAboutPlanOrder(operation *Operation) {
 		if batch.Name == operation.Command.Batch {
 			return
 		}
-		if c.state.Batches[batch.Name].Weight < fullWeight {
+		if c.state.Batches[batch.Name].Weight < fullWeight && c.state.findBatchOperation(batch.Name) == nil {
 			addWarning(operation, fmt.Sprintf("batch %s comes earlier in the plan and has not moved", batch.Name))
 			return
 		}
@@ -105,8 +107,8 @@ func (c *change) startNextStage(operation *Operation) {
 		c.enterPhase(operation, PhasePaused)
 	case c.stopOnFreeze(operation):
 	case c.needsDriftCheck(operation):
-		c.enterPhase(operation, PhaseDriftCheck)
-	case c.enterHooksIfDue(operation, c.getHookLevel(next)-1):
+		c.startDriftCheck(operation)
+	case c.enterHooksIfDue(operation, c.getHookLevel(next)-1), c.enterQueueIfDue(operation, PhaseReadiness):
 	case c.needsReadinessCheck(operation):
 		operation.RoutedVersion = c.getNextVersion()
 		c.enterPhase(operation, PhaseReadiness)

@@ -28,8 +28,10 @@ func TestAnalysisVerdicts(t *testing.T) {
 		return func(c *modelCluster) {
 			c.inv.Analysis.Prometheus.Queries = []inventory.Query{{Name: "sales"}}
 			c.editObservation = func(observation *Observation) {
-				request, _ := c.sites[north].machine.GetQueryRequest(c.sites[north].state.Migration)
-				observation.Queries = QueryResult{ID: request.ID, Checks: []api.Check{{Verdict: verdict, Detail: "query sales"}}}
+				observation.Queries = QueryResults{}
+				for _, request := range c.sites[north].machine.ListQueryRequests(c.sites[north].state.Migration) {
+					observation.Queries[request.ID] = []api.Check{{Verdict: verdict, Detail: "query sales"}}
+				}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -75,6 +76,7 @@ type modelSite struct {
 	// The proxy.
 	acknowledgedVersion uint64
 	savedRouting        SavedRouting
+	steps               map[string]api.BatchStep
 	traffic             map[string]api.BatchTraffic
 	trial               api.TrialSample
 }
@@ -98,6 +100,8 @@ type modelCluster struct {
 	faultRate float64
 	// trafficPerTick is added to every batch whose weight is above 0.
 	trafficPerTick api.BatchTraffic
+	// batchTraffic replaces trafficPerTick for single batches.
+	batchTraffic map[string]api.BatchTraffic
 	// pinnedCalls is the traffic of testCorrection's operation.
 	pinnedCalls modelPinnedCalls
 	// lag is that of orders, and instanceCounts holds the healthy instances of checkout at each site.
@@ -157,7 +161,14 @@ func (c *modelCluster) crashLeader(name domain.Site) {
 
 func (c *modelCluster) buildReport(s *modelSite) SiteReport {
 	if s.acknowledgedVersion != s.state.RoutingVersion {
-		return SiteReport{Version: s.state.Migration.Version, PendingProxies: []string{"proxy"}}
+		report := SiteReport{Version: s.state.Migration.Version, PendingProxies: []string{"proxy"}}
+		report.Traffic, report.Strata = map[string]api.BatchTraffic{}, map[string]api.Strata{}
+		for batch, traffic := range s.traffic {
+			if api.HasSameStep(s.steps, s.state.ListSteps(), batch) {
+				report.Traffic[batch], report.Strata[batch] = traffic, api.Strata{api.EntryStratum: {Source: buildSample(traffic.Source), Target: buildSample(traffic.Target)}}
+			}
+		}
+		return report
 	}
 	report := SiteReport{Version: s.state.Migration.Version, Traffic: maps.Clone(s.traffic), Strata: map[string]api.Strata{}}
 	if s.state.Migration.Plan == nil || s.state.Migration.IsUnconfirmed {
@@ -281,7 +292,13 @@ func (c *modelCluster) stepProxy(site *modelSite) {
 		return
 	}
 	if site.acknowledgedVersion != site.state.RoutingVersion {
-		site.acknowledgedVersion, site.traffic = site.state.RoutingVersion, map[string]api.BatchTraffic{}
+		steps, kept := site.state.ListSteps(), map[string]api.BatchTraffic{}
+		for batch, traffic := range site.traffic {
+			if api.HasSameStep(site.steps, steps, batch) {
+				kept[batch] = traffic
+			}
+		}
+		site.acknowledgedVersion, site.steps, site.traffic = site.state.RoutingVersion, steps, kept
 	}
 	if weights := site.state.GetConfirmedWeights(); site.state.IsVerified(site.restoreID) && len(weights) > 0 {
 		for name, saved := range site.savedRouting.Weights {
@@ -294,7 +311,7 @@ func (c *modelCluster) stepProxy(site *modelSite) {
 	c.stepTrial(site)
 	for batch, weight := range site.state.GetWeights() {
 		if weight > 0 {
-			site.traffic[batch] = AddTraffic(site.traffic[batch], c.trafficPerTick)
+			site.traffic[batch] = AddTraffic(site.traffic[batch], cmp.Or(c.batchTraffic[batch], c.trafficPerTick))
 		}
 	}
 }

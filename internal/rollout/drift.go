@@ -51,6 +51,12 @@ func (c *change) needsDriftCheck(operation *Operation) bool {
 		(c.state.Plan.Basis != nil || slices.ContainsFunc(c.Inventory.Controls, func(control inventory.Control) bool { return len(control.OTLPAddresses) > 0 }))
 }
 
+func (c *change) startDriftCheck(operation *Operation) {
+	if !c.enterQueueIfDue(operation, PhaseDriftCheck) {
+		c.enterPhase(operation, PhaseDriftCheck)
+	}
+}
+
 func (c *change) stepDriftCheck(operation *Operation) {
 	weight := c.state.Batches[operation.Command.Batch].Weight
 	result := c.Drift

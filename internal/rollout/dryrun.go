@@ -32,15 +32,6 @@ func isRollbackDryRun(command api.Command) bool {
 	return command.Kind == api.CommandRollback && command.DryRun
 }
 
-// canRunConcurrently reports whether two commands may run together if they share no resource.
-func canRunConcurrently(first, second api.Command) bool {
-	kinds := []api.CommandKind{first.Kind, second.Kind}
-	if slices.Contains(kinds, api.CommandHandoff) {
-		return !slices.Contains(kinds, api.CommandMoveControl)
-	}
-	return (isRollbackDryRun(first) || isRollbackDryRun(second)) && first.Batch != "" && second.Batch != ""
-}
-
 // Placement is a state of the migration, in the form that the planner prices.
 type Placement struct {
 	Name    string

@@ -12,10 +12,20 @@ import (
 // calls fail and lacks AcceptsOutage, or a dry run while the link is down. Each site decides by itself and
 // stores nothing, because each applies a rollback by itself.
 func (m Machine) CheckRollback(site SiteState, command api.Command, observation Observation) (result api.CommandResult, isDecided bool) {
-	kind := command.Kind
-	if kind == api.CommandAbort && m.GetHomeSite(site.Migration) == m.Site {
-		command = site.Migration.resolveAbort(command)
+	rollbacks := []api.Command{command}
+	if command.Kind == api.CommandAbort && m.GetHomeSite(site.Migration) == m.Site && site.Migration.findOperation(command.ID) == nil {
+		rollbacks = site.Migration.resolveAbort(command)
 	}
+	for _, rollback := range rollbacks {
+		if result, isDecided = m.checkOneRollback(site, command.Kind, rollback, observation); isDecided {
+			break
+		}
+	}
+	return result, isDecided
+}
+
+// checkOneRollback is CheckRollback for one batch of a command of kind.
+func (m Machine) checkOneRollback(site SiteState, kind api.CommandKind, command api.Command, observation Observation) (result api.CommandResult, isDecided bool) {
 	if command.Kind != api.CommandRollback || m.checkCommand(&command) != nil {
 		return result, false
 	}

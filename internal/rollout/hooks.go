@@ -190,18 +190,23 @@ func (c *change) applyHookResult(hooks *HookState, failure string) {
 // startHookCalls gives each idle batch its next call. An undo goes first, unless it keeps failing.
 func (c *change) startHookCalls() {
 	names := slices.Sorted(maps.Keys(c.state.Hooks))
-	advance := c.findOperationInPhase(*c.state, PhaseHooks)
-	if advance != nil && !slices.Contains(names, advance.Command.Batch) {
-		names = append(names, advance.Command.Batch)
+	advances := map[string]*Operation{}
+	for _, running := range c.state.listRunning() {
+		if name := running.Command.Batch; running.Phase == PhaseHooks {
+			if advances[name] = running; !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
 	}
 	for _, name := range names {
+		advance := advances[name]
 		hooks := c.state.Hooks[name]
 		if hooks.Call.Hook != "" || !c.state.isConfirmed(name) {
 			continue
 		}
 		hooks.Applied = slices.Clone(hooks.Applied)
 		switch undoIndex := c.findDueUndo(name); {
-		case advance != nil && advance.Command.Batch == name && (undoIndex < 0 || hooks.UndoFailureCount > 0):
+		case advance != nil && (undoIndex < 0 || hooks.UndoFailureCount > 0):
 			hook, _ := c.findDueHook(name, advance.HookLevel)
 			c.startHookCall(&hooks, name, hook, false)
 			advance.HookSequence, advance.HasEffect = hooks.Call.Sequence, true

@@ -125,6 +125,8 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepDriftCheck(operation)
 		case PhaseReadiness:
 			c.stepReadiness(operation)
+		case PhaseQueued:
+			c.stepQueued(operation)
 		case PhasePaused:
 			c.stepPaused(operation)
 		case PhaseRouting:

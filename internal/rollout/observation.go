@@ -42,8 +42,8 @@ type Observation struct {
 	Drift DriftResult
 	// HookResults maps the Sequence of each ended call of Machine.ListHookCalls to its failure, or to "".
 	HookResults map[uint64]string
-	// Queries is the caller's latest answer to Machine.GetQueryRequest.
-	Queries QueryResult
+	// Queries is the caller's latest answer to Machine.ListQueryRequests.
+	Queries QueryResults
 	Health  Health
 	// HasFinalizedReplica is set if a detached replica of a restored record remembers a finalize.
 	HasFinalizedReplica bool

@@ -27,9 +27,7 @@ func (c *change) submitMode(command api.Command) {
 			c.dropUnusedApprovals()
 		}
 		c.state.Mode, c.state.AbortID = api.ModeAborted, command.ID
-		if rollback := c.state.resolveAbort(command); rollback.Kind == api.CommandRollback {
-			c.logEvent(nil, "aborting the migration")
-			c.submitRollback(rollback)
+		if c.rollBackAdvances(command) {
 			return
 		}
 	case c.state.Mode == api.ModePaused:
@@ -42,15 +40,45 @@ func (c *change) submitMode(command api.Command) {
 	c.finishOperation(c.createOperation(command), api.CommandDone, reason)
 }
 
-// resolveAbort returns the rollback of the batch that is advancing, or command itself if none is.
-func (s State) resolveAbort(command api.Command) api.Command {
-	for _, running := range s.listRunning() {
-		if running.Command.Kind == api.CommandAdvance && !running.Command.DryRun {
-			command.Kind, command.Batch, command.Weight = api.CommandRollback, running.Command.Batch, new(domain.Weight(0))
-			break
+// rollBackAdvances executes an abort. It reports whether a batch was advancing, whose rollback then has the abort's ID.
+func (c *change) rollBackAdvances(abort api.Command) bool {
+	rollbacks := c.state.resolveAbort(abort)
+	for _, running := range c.state.listRunning() {
+		if isUnstartedAdvance(running) {
+			c.finishOperation(running, api.CommandAborted, "the migration was aborted")
 		}
 	}
-	return command
+	if len(rollbacks) == 0 {
+		return false
+	}
+	c.logEvent(nil, "aborting the migration")
+	var rollbackIDs []string
+	for _, rollback := range rollbacks {
+		c.submitRollback(rollback)
+		rollbackIDs = append(rollbackIDs, rollback.ID)
+	}
+	c.state.findOperation(abort.ID).SiblingIDs = rollbackIDs[1:]
+	return true
+}
+
+// isUnstartedAdvance reports whether operation waits for a conflicting batch.
+func isUnstartedAdvance(operation *Operation) bool {
+	return operation.Phase == PhaseQueued && operation.QueuedFor == PhasePreflight
+}
+
+// resolveAbort returns the rollback of each batch that is advancing. The first has the ID of abort.
+func (s State) resolveAbort(abort api.Command) (rollbacks []api.Command) {
+	for _, running := range s.listRunning() {
+		if running.Command.Kind == api.CommandAdvance && !running.Command.DryRun && !isUnstartedAdvance(running) {
+			rollback := abort
+			rollback.Kind, rollback.Batch, rollback.Weight = api.CommandRollback, running.Command.Batch, new(domain.Weight(0))
+			if len(rollbacks) > 0 {
+				rollback.ID = fmt.Sprintf("%s-%d", abort.ID, len(rollbacks))
+			}
+			rollbacks = append(rollbacks, rollback)
+		}
+	}
+	return rollbacks
 }
 
 // rejectAfterAbort ends an advance that continues an aborted migration. Any other advance starts anew.

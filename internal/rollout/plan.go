@@ -132,6 +132,11 @@ func indexPlanMembers(plan domain.Plan) (map[string]string, error) {
 			batchOf[member] = batch.Name
 		}
 	}
+	for index, conflict := range plan.Conflicts {
+		if unknown := slices.IndexFunc(conflict.Batches, func(name string) bool { return !names[name] }); unknown >= 0 {
+			return nil, fmt.Errorf("conflict %d names %.40q, which is no batch of the plan; `siteshift plan evaluate --json` recomputes the conflicts", index+1, conflict.Batches[unknown])
+		}
+	}
 	return batchOf, nil
 }
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ func (m Machine) GetProgress(site SiteState, commandID string, afterSequence uin
 	switch {
 	case operation != nil:
 		c.describeOperation(operation, afterSequence, &progress)
+		c.addSiblings(operation, afterSequence, &progress)
 	case localIndex >= 0:
 		progress.Result = api.CommandResult{Kind: api.CommandRollback, Batch: site.LocalRollbacks[localIndex].Batch, UnroutedSites: m.listSites()}
 	default:
@@ -71,6 +73,29 @@ func (c *change) describeOperation(operation *Operation, afterSequence uint64, p
 		}
 	}
 	progress.Result = result
+}
+
+// addSiblings makes the result of an abort that of its first rollback that is running or, failing that, is not done.
+func (c *change) addSiblings(operation *Operation, afterSequence uint64, progress *api.Progress) {
+	for _, siblingID := range operation.SiblingIDs {
+		sibling := c.state.findOperation(siblingID)
+		if sibling == nil {
+			continue
+		}
+		other := api.Progress{IsLinkUp: progress.IsLinkUp, IsHome: progress.IsHome}
+		c.describeOperation(sibling, afterSequence, &other)
+		events, result, otherResult := slices.Concat(progress.Events, other.Events), progress.Result, other.Result
+		switch {
+		case result.Outcome != "" && otherResult.Outcome == "", result.Outcome == api.CommandDone && otherResult.Outcome != api.CommandDone:
+			*progress = other
+		case result.Outcome == api.CommandDone:
+			progress.Result.Reason += "; " + otherResult.Reason
+		}
+		slices.SortFunc(events, func(a, b api.Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		progress.Events, progress.Result.Handoffs = events, slices.Concat(result.Handoffs, otherResult.Handoffs)
+		progress.Result.Warnings = slices.Concat(result.Warnings, otherResult.Warnings)
+		progress.Result.UnroutedSites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.UnroutedSites, otherResult.UnroutedSites))))
+	}
 }
 
 // followPreemptions returns the last of the rollbacks that have preempted operation and each other, or
@@ -136,6 +161,8 @@ func (c *change) findBlocker(operation *Operation) string {
 		return operation.Wait.Reason
 	case len(blockers) > 0:
 		return joinNames(blockers)
+	case operation.Phase == PhaseQueued:
+		return c.findQueueReason(operation, operation.QueuedFor)
 	case operation.Phase == PhaseDriftCheck:
 		return "the plan is being checked against recent traffic"
 	case len(operation.Result.UnroutedSites) > 0:

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"slices"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -15,34 +14,31 @@ type QueryRequest struct {
 	Soak     time.Duration
 }
 
-// QueryResult answers a QueryRequest with one check for each query.
-type QueryResult struct {
-	ID     StepID
-	Checks []api.Check
-}
+// QueryResults maps the ID of a QueryRequest to one check for each query. It is replaced, and never modified.
+type QueryResults map[StepID][]api.Check
 
-// GetQueryRequest returns the request of the running analysis, if this site is the home site.
-func (m Machine) GetQueryRequest(state State) (request QueryRequest, found bool) {
-	running := state.listRunning()
-	index := slices.IndexFunc(running, func(operation *Operation) bool {
-		return operation.Phase == PhaseAnalysis || state.isInEarlyWatch(operation)
-	})
-	if index < 0 || m.GetHomeSite(state) != m.Site || len(m.Inventory.Analysis.Prometheus.Queries) == 0 {
-		return request, false
+// ListQueryRequests returns the request of each running analysis, if this site is the home site.
+func (m Machine) ListQueryRequests(state State) (requests []QueryRequest) {
+	if m.GetHomeSite(state) != m.Site || len(m.Inventory.Analysis.Prometheus.Queries) == 0 {
+		return nil
 	}
-	operation := running[index]
-	name := operation.Command.Batch
-	weight := state.Batches[name].Weight
-	return QueryRequest{ID: StepID{operation.Command.ID, weight}, Batch: name, Services: m.listRoutedServices(state.Plan, name), Soak: m.getSoak(weight)}, true
+	for _, operation := range state.listRunning() {
+		if name := operation.Command.Batch; operation.Phase == PhaseAnalysis || state.isInEarlyWatch(operation) {
+			weight := state.Batches[name].Weight
+			requests = append(requests, QueryRequest{ID: StepID{operation.Command.ID, weight}, Batch: name, Services: m.listRoutedServices(state.Plan, name), Soak: m.getSoak(weight)})
+		}
+	}
+	return requests
 }
 
 func (c *change) checkQueries(operation *Operation) []api.Check {
+	checks, isAnswered := c.Queries[StepID{operation.Command.ID, c.state.Batches[operation.Command.Batch].Weight}]
 	switch {
 	case len(c.Inventory.Analysis.Prometheus.Queries) == 0:
 		return nil
-	case c.Queries.ID != StepID{operation.Command.ID, c.state.Batches[operation.Command.Batch].Weight}:
+	case !isAnswered:
 		return []api.Check{buildCheck("prometheus", "", []string{"Prometheus has not answered yet"})}
 	default:
-		return c.Queries.Checks
+		return checks
 	}
 }

@@ -59,7 +59,7 @@ func TestSecondAdvanceAttachesOrIsDeclined(t *testing.T) {
 	c := startCluster(t, 1)
 	first, second := c.submitCommand(north, buildAdvance("shop", 20)), c.submitCommand(north, buildAdvance("shop", 20))
 	c.requireOutcome(api.CommandDeclined, buildAdvance("shop", 100))
-	c.requireOutcome(api.CommandDeclined, buildAdvance("accounts", 5))
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandAdvance, Batch: "accounts", Weight: new(domain.Weight(5)), SkipAnalysis: true})
 	c.requireOutcome(api.CommandDeclined, api.Command{Kind: api.CommandMoveControl, Site: ridge})
 	require.Equal(t, c.waitForResult(first), c.waitForResult(second))
 	c.requireShop(api.BatchShifting, 20, north)

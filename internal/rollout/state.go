@@ -122,6 +122,8 @@ const (
 	PhaseDriftCheck Phase = "drift_check"
 	// PhaseReadiness waits for capacity before a step, and for the lag to fall before a cutover.
 	PhaseReadiness Phase = "readiness"
+	// PhaseQueued waits for the operation of another batch, before a step of an advance.
+	PhaseQueued Phase = "queued"
 	// PhasePaused waits for a resume, before a step of an advance.
 	PhasePaused Phase = "paused"
 	// PhaseHooks waits for the hooks before or after a step.
@@ -154,6 +156,10 @@ type Operation struct {
 	// AttachedIDs are the later commands that share this operation's result.
 	AttachedIDs []string `json:"attached_ids,omitempty"`
 	Phase       Phase    `json:"phase"`
+	// QueuedFor is the phase that PhaseQueued precedes.
+	QueuedFor Phase `json:"queued_for,omitempty"`
+	// SiblingIDs are the rollbacks of the other batches that an abort has started.
+	SiblingIDs []string `json:"sibling_ids,omitempty"`
 	// ClockID names the clock of PhaseStartedAt, RoutedAt and the times in Transfers.
 	ClockID        string    `json:"clock_id"`
 	PhaseStartedAt time.Time `json:"phase_started_at"`
@@ -253,6 +259,19 @@ func (s SiteState) GetWeights() map[string]domain.Weight {
 		}
 	}
 	return weights
+}
+
+// ListSteps returns api.Snapshot.Steps, with which one batch's steps do not restart the analysis of another.
+func (s SiteState) ListSteps() (steps map[string]api.BatchStep) {
+	for name, weight := range s.GetWeights() {
+		if batch := s.Migration.Batches[name]; weight > 0 && (weight < fullWeight || batch.NeedsAnalysis) {
+			if steps == nil {
+				steps = map[string]api.BatchStep{}
+			}
+			steps[name] = api.BatchStep{Weight: weight, RaisedRoutingVersion: batch.RaisedRoutingVersion}
+		}
+	}
+	return steps
 }
 
 // ListFences returns the generation to which each resource's record at this site must be raised.

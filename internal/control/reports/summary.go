@@ -70,19 +70,17 @@ func (t *Table) getTotals(state rollout.SiteState) rollout.SiteReport {
 	if !isExpired && totals.routingVersion == state.RoutingVersion && slices.Equal(totals.analyzedBatches, analyzedBatches) {
 		return totals.summary
 	}
-	var current, reachable []*api.ProxyReport
+	var all, reachable []*api.ProxyReport
 	var windows []trafficWindow
 	t.visitProxies(func(report *api.ProxyReport, isReachable bool) {
-		if report.RoutingVersion == state.RoutingVersion {
-			current = append(current, report)
-		}
+		all = append(all, report)
 		if isReachable {
 			reachable = append(reachable, report)
 			windows = append(windows, t.windows[report.Proxy])
 		}
 	})
 	totals.routingVersion, totals.analyzedBatches = state.RoutingVersion, analyzedBatches
-	totals.summary.Traffic, totals.summary.Strata = sumTraffic(current, analyzedBatches)
+	totals.summary.Traffic, totals.summary.Strata = sumTraffic(all, state, analyzedBatches)
 	totals.summary.Weights = state.GetPositiveWeights()
 	if isExpired {
 		totals.summary.RecentTraffic = sumRecentTraffic(windows)
@@ -110,17 +108,25 @@ func (t *reportTotals) updateInstances(reports []*api.ProxyReport) {
 	}
 }
 
-func sumTraffic(reports []*api.ProxyReport, analyzedBatches []string) (map[string]api.BatchTraffic, map[string]api.Strata) {
-	traffic, strata := map[string]api.BatchTraffic{}, map[string]api.Strata{}
+// sumTraffic counts a proxy that lacks the routing version for the batches whose step it has.
+func sumTraffic(reports []*api.ProxyReport, state rollout.SiteState, analyzedBatches []string) (map[string]api.BatchTraffic, map[string]api.Strata) {
+	traffic, strata, steps := map[string]api.BatchTraffic{}, map[string]api.Strata{}, state.ListSteps()
 	for _, batch := range analyzedBatches {
 		strata[batch] = api.Strata{}
 	}
 	for _, report := range reports {
+		isCurrent := func(batch string) bool {
+			return report.RoutingVersion == state.RoutingVersion || api.HasSameStep(report.Steps, steps, batch)
+		}
 		for batch, total := range strata {
-			total.AddStrata(report.Strata[batch])
+			if isCurrent(batch) {
+				total.AddStrata(report.Strata[batch])
+			}
 		}
 		for batch, added := range report.Traffic {
-			traffic[batch] = rollout.AddTraffic(traffic[batch], added)
+			if isCurrent(batch) {
+				traffic[batch] = rollout.AddTraffic(traffic[batch], added)
+			}
 		}
 	}
 	for _, total := range strata {

@@ -1,6 +1,7 @@
 package reports
 
 import (
+	"maps"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -12,6 +13,7 @@ const trafficWindowStep = 5 * time.Second
 // trafficWindow derives one proxy's recent calls from its cumulative counts. Its maps are immutable.
 type trafficWindow struct {
 	routingVersion uint64
+	steps          map[string]api.BatchStep
 	// The window reaches from start to latest. nextStart, the counts at steppedAt, replaces start at the next step.
 	start, nextStart, latest map[string]api.BatchTraffic
 	steppedAt                time.Time
@@ -23,12 +25,22 @@ func (w trafficWindow) addReport(report *api.ProxyReport, now time.Time) traffic
 		// The report counts calls of unknown age.
 		w.start, w.nextStart, w.steppedAt = report.Traffic, report.Traffic, now
 	case report.RoutingVersion != w.routingVersion:
-		w.start, w.nextStart, w.steppedAt = nil, nil, now
+		kept := w.selectKeptCounts(report)
+		w.start, w.nextStart, w.steppedAt = kept, kept, now
 	case age >= trafficWindowStep:
 		w.start, w.nextStart, w.steppedAt = w.nextStart, report.Traffic, now
 	}
-	w.routingVersion, w.latest = report.RoutingVersion, report.Traffic
+	w.routingVersion, w.steps, w.latest = report.RoutingVersion, report.Steps, report.Traffic
 	return w
+}
+
+// selectKeptCounts returns the latest counts of the batches whose counters the routing change of report has not reset.
+func (w trafficWindow) selectKeptCounts(report *api.ProxyReport) map[string]api.BatchTraffic {
+	kept := maps.Clone(w.latest)
+	maps.DeleteFunc(kept, func(batch string, counts api.BatchTraffic) bool {
+		return !api.HasSameStep(w.steps, report.Steps, batch) || hasCounterReset(map[string]api.BatchTraffic{batch: counts}, report.Traffic)
+	})
+	return kept
 }
 
 // hasCounterReset reports whether a count has fallen, as after a restart of the proxy or a reordering of its reports.

@@ -49,6 +49,7 @@ type Proxy struct {
 // routingState is everything that changes with a snapshot.
 type routingState struct {
 	version    uint64
+	steps      map[string]api.BatchStep
 	steering   *routing.Steering
 	traffic    map[string]*batchCounters
 	operations operationTable
@@ -73,11 +74,12 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 }
 
 // Update applies the plan, weights and instances of snapshot. A new routing version resets the
-// traffic counters. Calls of Update must be sequential.
+// traffic counters of each batch that does not keep its step. Calls of Update must be sequential.
 func (p *Proxy) Update(snapshot api.Snapshot) {
 	previous := p.state.Load()
 	next := &routingState{
 		version:  snapshot.RoutingVersion,
+		steps:    snapshot.Steps,
 		steering: previous.steering.DeriveSteering(p.configuration.Load().Inventory, snapshot),
 		traffic:  map[string]*batchCounters{},
 	}
@@ -96,7 +98,7 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 	if snapshot.Plan != nil {
 		for _, batch := range snapshot.Plan.Batches {
 			counters := previous.traffic[batch.Name]
-			if counters == nil || previous.version != next.version {
+			if counters == nil || previous.version != next.version && !api.HasSameStep(previous.steps, next.steps, batch.Name) {
 				counters = &batchCounters{}
 			}
 			next.traffic[batch.Name] = counters

@@ -7,7 +7,7 @@ import (
 	"siteshift.example/siteshift/api"
 )
 
-// batchCounters accumulates the traffic of one batch under one routing version.
+// batchCounters accumulates the traffic of one batch under one routing version, or during one api.BatchStep.
 type batchCounters struct {
 	mutex     sync.Mutex
 	traffic   api.BatchTraffic
@@ -46,7 +46,7 @@ func (b *batchCounters) recordCall(c *call, method string, isAtTarget bool, outc
 // BuildReport returns the routing version in effect and the traffic that has been counted under it.
 func (p *Proxy) BuildReport() api.ProxyReport {
 	state := p.state.Load()
-	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Traffic: map[string]api.BatchTraffic{}, Strata: map[string]api.Strata{}}
+	report := api.ProxyReport{Proxy: p.node.Name, RoutingVersion: state.version, Steps: state.steps, Traffic: map[string]api.BatchTraffic{}, Strata: map[string]api.Strata{}}
 	if counts := p.instanceCounts.Load(); counts != nil {
 		report.Instances = *counts
 	}

@@ -33,7 +33,7 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 		delta.Plan, delta.Weights = next.Plan, next.Weights
 	}
 	if next.RoutingVersion != previous.RoutingVersion || delta.Plan != nil || len(delta.Weights) > 0 {
-		delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline = next.RoutingVersion, next.IsRefusing, next.RefusalDeadline
+		delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline, delta.Steps = next.RoutingVersion, next.IsRefusing, next.RefusalDeadline, next.Steps
 	}
 	return delta
 }
@@ -53,7 +53,7 @@ func DiffInstances(previous, next api.Snapshot) map[string][]string {
 // Merge returns base with delta applied. It modifies neither argument.
 func Merge(base, delta api.Snapshot) api.Snapshot {
 	if delta.RoutingVersion != 0 {
-		base.RoutingVersion, base.IsRefusing, base.RefusalDeadline = delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline
+		base.RoutingVersion, base.IsRefusing, base.RefusalDeadline, base.Steps = delta.RoutingVersion, delta.IsRefusing, delta.RefusalDeadline, delta.Steps
 	}
 	if delta.Plan != nil {
 		base.Plan, base.Weights = delta.Plan, nil
