@@ -62,7 +62,8 @@ func TestDetachedCommandContinuesAndItsRepeatAttaches(t *testing.T) {
 	detach()
 	requireDetached(api.CommandIncomplete)
 	c.waitForShop(api.BatchCuttingOver, 20, north, bothSites...)
-	c.requireOutcome(api.CommandDeclined, operator, api.Command{Kind: api.CommandAdvance, Batch: "accounts"})
+	c.requireOutcome(api.CommandDeclined, operator, buildAdvance(20))
+	c.requireOutcome(api.CommandDone, operator, api.Command{Kind: api.CommandAdvance, Batch: "accounts"})
 
 	result, err := operator.RunCommand(t.Context(), buildAdvance(100), func(api.Event) { resume() })
 	require.NoError(t, err)

@@ -53,3 +53,24 @@ func TestTrafficWindowNeverCountsMoreCallsThanItsLengthAllows(t *testing.T) {
 		require.LessOrEqual(t, sumRecentTraffic([]trafficWindow{window})["shop"].Target.RequestCount, uint64(2*trafficWindowStep/time.Second))
 	}
 }
+
+func TestRoutingChangeOfAnotherBatchKeepsTheSampleAndAddsNoOldCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, state := newTestReportTable(), rollout.SiteState{RoutingVersion: 8}
+		state.Migration.Batches = map[string]rollout.Batch{"shop": {Weight: 5, RaisedRoutingVersion: 7}}
+		steps := state.ListSteps()
+		storeReport := func(routingVersion, callCount uint64) rollout.SiteReport {
+			time.Sleep(time.Second)
+			report := buildTrafficReport(routingVersion, callCount, 0)
+			report.Steps = steps
+			storeFromProxies(t, table, testProxyCount, report)
+			return table.SummarizeSite(state)
+		}
+		require.EqualValues(t, 1000*testProxyCount, storeReport(7, 1000).Traffic["shop"].Target.RequestCount, "before the proxies have the change")
+		require.EqualValues(t, 3*testProxyCount, storeReport(8, 1003).RecentTraffic["shop"].Target.RequestCount)
+
+		// The proxies have missed a rollback and the next advance to the same weight.
+		state.RoutingVersion, state.Migration.Batches = 10, map[string]rollout.Batch{"shop": {Weight: 5, RaisedRoutingVersion: 10}}
+		require.Empty(t, storeReport(8, 1006).Traffic)
+	})
+}
