@@ -38,12 +38,9 @@ const (
 
 // Limiter admits the calls of one proxy to one service. Its zero value is ready for use.
 type Limiter struct {
-	// UsesGradient selects the latency-gradient controller.
-	UsesGradient bool
-
 	mode Mode
 	// controller is nil in mode Unlimited.
-	controller controller
+	controller *controller
 	operations map[string]*operation
 	// open omits the calls that have lasted too long to be in the service's queue.
 	open, queue, criticalQueue ticketList
@@ -180,7 +177,7 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 func (l *Limiter) reviewWindow(now time.Time) {
 	latency := l.lastLatency
 	if l.mode != Unlimited {
-		latency = min(latency, l.controller.getTarget())
+		latency = min(latency, l.controller.target)
 	}
 	if now.Sub(l.window.startedAt) < max(minWindowAge, latency/4) {
 		return
@@ -219,7 +216,7 @@ func (l *Limiter) closeWindow(now time.Time) {
 	}
 	l.controller.recordWindow(o)
 	l.lastLatency = latency
-	l.symptoms.addWindow(w, latency > l.controller.getTarget()*3/4 && l.lastQueuedAt.After(w.startedAt))
+	l.symptoms.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt))
 	if l.mode == Queueing && l.symptoms.hasDeficit() && (l.areClientsLeaving || l.exceedsBurst(now)) {
 		l.mode, l.lastShedAt = Shedding, now
 	}
@@ -265,10 +262,6 @@ func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now ti
 }
 
 func (l *Limiter) startQueueing(baseline time.Duration, limit float64, now time.Time) {
-	newController := newQueueDelayController
-	if l.UsesGradient {
-		newController = newGradientController
-	}
 	l.mode, l.controller = Queueing, newController(baseline, limit, now)
 	l.symptoms, l.lastQueuedAt, l.lastAnsweredAt = streak{}, now, now
 }
@@ -293,7 +286,7 @@ func (l *Limiter) Advance(now time.Time) {
 		return
 	}
 	l.controller.advance(now)
-	target := l.controller.getTarget()
+	target := l.controller.target
 	for t := l.open.oldest; t != nil && now.Sub(t.startedAt) > computeLongLatency(target); t = l.open.oldest {
 		t.unlink()
 	}
@@ -318,9 +311,9 @@ func (l *Limiter) Advance(now time.Time) {
 // getQueueTimeout returns the wait after which newer calls overtake a call. That of a critical call outlasts a probe.
 func (l *Limiter) getQueueTimeout(isCritical bool) time.Duration {
 	if isCritical {
-		return 2 * criticalFactor * l.controller.getTarget()
+		return 2 * criticalFactor * l.controller.target
 	}
-	return l.controller.getTarget() / 2
+	return l.controller.target / 2
 }
 
 func (l *Limiter) shedExpiredCalls(queue *ticketList, timeout time.Duration, now time.Time) {

@@ -10,10 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-var (
-	usesGradient = flag.Bool("gradient", false, "simulate the latency-gradient controller")
-	seedCount    = flag.Uint64("seeds", 2, "simulations of each scenario")
-)
+var seedCount = flag.Uint64("seeds", 2, "simulations of each scenario")
 
 const (
 	second      = time.Second
@@ -84,7 +81,6 @@ func slowWork(factor float64, start, end time.Duration) func(now, work time.Dura
 
 func runScenarios(t *testing.T, scenarios map[string]scenario, check func(*testing.T, *simulation)) {
 	for name, config := range scenarios {
-		config.usesGradient = *usesGradient
 		for seed := range *seedCount {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()

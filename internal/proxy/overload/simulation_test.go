@@ -29,8 +29,7 @@ type scenario struct {
 	// adjustWork, unless nil, returns the time that work takes if it starts at now.
 	adjustWork func(now, work time.Duration) time.Duration
 	// clockSkew separates the wall clocks of consecutive proxies.
-	clockSkew    time.Duration
-	usesGradient bool
+	clockSkew time.Duration
 }
 
 type simulatedCall struct {
@@ -82,9 +81,6 @@ func (s *simulation) getClock(proxy int) time.Time {
 func runSimulation(config scenario, seed uint64) *simulation {
 	s := &simulation{scenario: config, random: rand.New(rand.NewPCG(seed, 0)), limiters: make([]Limiter, max(config.proxyCount, 1))}
 	var end time.Duration
-	for index := range s.limiters {
-		s.limiters[index].UsesGradient = config.usesGradient
-	}
 	for index := range s.flows {
 		end = max(end, s.flows[index].end)
 		s.schedule(s.flows[index].start, func() { s.generateCalls(&s.flows[index]) })

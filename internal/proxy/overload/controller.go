@@ -35,17 +35,6 @@ type observation struct {
 	clientTimeout time.Duration
 }
 
-// controller sets the limits while the service has a queue.
-type controller interface {
-	getTarget() time.Duration
-	getLimit(isCritical bool) float64
-	recordWindow(observation)
-	recordCollapse()
-	advance(now time.Time)
-	recordStart(t *Ticket, now time.Time)
-	recordProbe(t *Ticket, latency time.Duration)
-}
-
 func computeTarget(baseline time.Duration) time.Duration {
 	return max(minTarget, scaleDuration(baseline, targetFactor)+targetMargin)
 }
@@ -63,8 +52,8 @@ type probe struct {
 	latencies      []time.Duration
 }
 
-// queueDelayController applies Little's law: the limit is the observed throughput times the target latency.
-type queueDelayController struct {
+// controller sets the limits while the service has a queue. It applies Little's law: the limit is the observed throughput times the target latency.
+type controller struct {
 	target, initialTarget time.Duration
 	limit, criticalLimit  float64
 	lastLatency           time.Duration
@@ -74,9 +63,9 @@ type queueDelayController struct {
 	nextProbeAt  time.Time
 }
 
-func newQueueDelayController(baseline time.Duration, limit float64, now time.Time) controller {
+func newController(baseline time.Duration, limit float64, now time.Time) *controller {
 	target := computeTarget(baseline)
-	return &queueDelayController{
+	return &controller{
 		target: target, initialTarget: target, limit: limit, criticalLimit: criticalFactor * limit, lastLatency: target, nextProbeAt: getNextProbeTime(now),
 	}
 }
@@ -86,11 +75,9 @@ func getNextProbeTime(now time.Time) time.Time {
 	return now.Add(probePeriod - now.Sub(now.Truncate(probePeriod)))
 }
 
-func (c *queueDelayController) getTarget() time.Duration { return c.target }
+func (c *controller) isProbing() bool { return c.probe != nil && !c.probe.isOver }
 
-func (c *queueDelayController) isProbing() bool { return c.probe != nil && !c.probe.isOver }
-
-func (c *queueDelayController) getLimit(isCritical bool) float64 {
+func (c *controller) getLimit(isCritical bool) float64 {
 	switch {
 	case c.isProbing():
 		return c.probe.limit
@@ -101,7 +88,7 @@ func (c *queueDelayController) getLimit(isCritical bool) float64 {
 	}
 }
 
-func (c *queueDelayController) recordWindow(o observation) {
+func (c *controller) recordWindow(o observation) {
 	if o.clientTimeout > 0 {
 		c.target = min(c.target, max(c.initialTarget, o.clientTimeout/3))
 	}
@@ -123,11 +110,11 @@ func adjustLimit(limit float64, o observation, target time.Duration) float64 {
 	return (limit + ideal) / 2
 }
 
-func (c *queueDelayController) recordCollapse() {
+func (c *controller) recordCollapse() {
 	c.limit, c.criticalLimit = max(minLimit, c.limit/2), max(criticalFactor*minLimit, c.criticalLimit/2)
 }
 
-func (c *queueDelayController) advance(now time.Time) {
+func (c *controller) advance(now time.Time) {
 	if c.isProbing() && now.After(c.probe.endsAt) {
 		c.probe.isOver = true
 		c.applyProbe()
@@ -147,7 +134,7 @@ func (c *queueDelayController) advance(now time.Time) {
 	c.nextProbeAt = getNextProbeTime(now)
 }
 
-func (c *queueDelayController) recordStart(t *Ticket, now time.Time) {
+func (c *controller) recordStart(t *Ticket, now time.Time) {
 	if !c.isProbing() {
 		return
 	}
@@ -157,7 +144,7 @@ func (c *queueDelayController) recordStart(t *Ticket, now time.Time) {
 	}
 }
 
-func (c *queueDelayController) recordProbe(t *Ticket, latency time.Duration) {
+func (c *controller) recordProbe(t *Ticket, latency time.Duration) {
 	if t.probe == c.probe && !t.startedAt.Before(c.probe.timedFrom) {
 		c.probe.latencies = append(c.probe.latencies, latency)
 		c.applyProbe()
@@ -165,7 +152,7 @@ func (c *queueDelayController) recordProbe(t *Ticket, latency time.Duration) {
 }
 
 // applyProbe sets the target once over half of the timed calls have been answered.
-func (c *queueDelayController) applyProbe() {
+func (c *controller) applyProbe() {
 	p := c.probe
 	if !p.isOver || 2*len(p.latencies) <= p.timedCount {
 		return

@@ -1,0 +1,63 @@
+# H120: goodput fell to zero under overload
+
+**Problem.** The proxy forwarded every call. At twice a service's capacity its queue grew until each call outlasted its client, and the service, which finishes abandoned work,
+did nothing useful. A fixed limit cures that, but nobody can configure 1,800 of them, and the right one depends on the number of proxies.
+
+**What makes it hard** is what must not be shed. A hold, a paused host, a dependency that has moved across the link, a burst and long polls all raise latency and concurrency.
+So `internal/proxy/overload` separates three decisions. It *limits* early, which only moves the queue into the proxy. It *sheds* late, on evidence of harm. And it does neither
+while the service has recently answered as many calls as now arrive, unless clients give up.
+
+## The two controllers
+
+Both used the same detection and queue. Commit 0e05c9b has both (`go test ./internal/proxy/overload -gradient`).
+
+- **Queue delay:** limit = throughput × target latency + 2. The target comes from a probe that all proxies make at the same instants of the wall clock.
+- **Latency gradient:** the limit is scaled by the ratio of a long-term mean latency to the current one, plus its square root.
+
+Simulation: one FIFO service of 1,000 calls/s, 60 s of overload, first seed. Goodput, and p99 of the last 10 s:
+
+| Scenario | Queue delay | Gradient |
+|---|---|---|
+| 2x, 10 ms service | 100%, 147 ms | 100%, 380 ms |
+| 4x, 4 proxies | 100%, 152 ms | 100%, 480 ms |
+| 4x, 50 proxies | 93%, 203 ms | 93%, 249 ms |
+| A second proxy starts during the overload | 100%, 155 ms | 100%, 621 ms |
+| 2x, 200 ms service | 97%, 744 ms | 98%, 1,110 ms |
+| 2x, 2 s service | 92%, 7 s | 48%, 7 s |
+
+The gradient's mean learns the queue that it has itself allowed, so its latency drifts upward for as long as the overload lasts.
+
+Real processes: `bench/http -overloads 2,4 -duration 15s`, with `-proxies 4` and `-grpc`. Open loop, 1 s timeout, 10 workers of 10 ms, each proxy on one core, loopback, three runs on an idle machine. Ranges of goodput, and of the critical calls that succeeded:
+
+| | Queue delay | Gradient | cc449ca | HAProxy, limit 64 |
+|---|---|---|---|---|
+| 2x | 99%; 100% | 99%; 100% | 13%; 6 to 7% | 100%; 50 to 51% |
+| 4x | 98 to 100%; 98 to 100% | 98 to 100%; 99 to 100% | 7 to 8%; 2% | 100%; 25 to 27% |
+| 2x, 4 proxies | 99%; 100% | 99%; 100% | 13%; 6 to 7% | 100%; 50 to 51% |
+| 4x, 4 proxies | 97 to 98%; 96 to 97% | 91 to 96%; 89 to 92% | 8%; 2% | 100%; 24 to 26% |
+| gRPC, 2x and 4x | 99 to 100%; 100% | 99 to 100%; 100% | 9 to 14%; 2 to 7% | 100%; 25 to 51% |
+| Normal after the load drops | at most 0.1 s | at most 0.2 s | not within 4 s | 0.1 s; 0.5 to 0.6 s with 4 proxies |
+| MiB before, halfway and at the end, 4x | 74, 135 to 161, 105 to 155 | 73, 132 to 189, 107 to 175 | 63, 239 to 376, 248 to 269 | 39, 50, 50 |
+
+HAProxy had no priority classes configured. Queue delay was kept.
+
+**Costs.** Tolerating a burst means that the first second or two of a real overload are slow: p99 over the 15 s was 580 to 940 ms, against 170 ms with HAProxy's limit and 100 ms queue, and up to 1% of the calls timed out.
+Memory rises once, by the queued calls and their connections, and then stays flat. Every call takes one more mutex twice.
+
+## What failed on the way
+
+| First attempt | Failure | Change |
+|---|---|---|
+| A queue is recognized by rising latency with little spread | Long polls passed that by chance as they started, and 97% were shed | Count the open calls that later ones have overtaken |
+| Only admitted calls close a window | With the queue's wait at the clients' timeout, no call ended normally, and goodput stayed at 3% | Clients that leave the queue count at once |
+| Each proxy's probe lasts 100 ms from its own first call | A starved proxy probed after the others had refilled the queue; ten proxies raised each other's targets to 850 ms | Probes end by the wall clock, and raise a target only after lost throughput |
+| The first probe may raise the target | It timed the backlog from before the limit, and other proxies then shed critical calls | Windows with that backlog do not count |
+| The usual latency is updated every 50 ms | For a 2 s service it rose as fast as the queue, and nothing was limited | Updates slow down with latency, and stop while latency keeps rising |
+| Windows of 10 calls | 50 proxies noticed so late that goodput was 89% | 6 calls |
+
+## Limits
+
+- A proxy that has never seen an operation answered cannot tell its collapse from long polls, and leaves it unlimited. So does one whose limit has brought no answer for 15 s.
+- Latency ends at the response headers. A service that sends them before it does the work is not protected.
+- With many proxies, each needs a second or two to notice, in which the service's own queue grows. Critical calls wait in that too.
+- Shed calls are not retried or spilled, so the existing retry budget needed no change. The descriptor budget needs no counter: a new socket has the lowest free number.
