@@ -18,3 +18,6 @@ One layout cannot be rebuilt in one transaction: a page that the server has prun
 stop the cutover for a table that was updated row by row, which moves today. Such a table, or one whose owner may not use PL/pgSQL, moves with other `ctid` values.
 The dry run lists its session as `at_risk`, and once the comparison has failed, a statement that can read a `ctid` closes the session before it runs.
 The dry run's prediction also lists some tables with values in TOAST that then keep their `ctid` values.
+
+A later review found two requests that skipped that check: a text of over 1 MiB, which is scanned in the background, and a function call by OID. Both are now checked, or close the session.
+A session that has read a `ctid` never moves with such a table, so no value that a client holds goes stale. What remains is a documented difference in values that it has not read.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -20,7 +21,10 @@ const (
 	electionWaitTimeout = 30 * time.Second
 )
 
-var errSwitchoverUnsettled = errors.New("the election continues")
+var (
+	errSwitchoverUnsettled = errors.New("the election continues")
+	errPrimaryReopened     = errors.New("the primary has reopened, since a session did not drain, no standby caught up or the site store did not answer in time")
+)
 
 type switchoverOrder struct {
 	terminatesSessions bool
@@ -96,7 +100,13 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 	if err := r.checkSwitchover(ctx); err != nil {
 		return "", err
 	}
-	if err := r.supervisor.maintenance.FlushBuffers(ctx); err != nil {
+	ctx, endSwitchover := context.WithCancel(ctx)
+	defer endSwitchover()
+	runTransferTask, err := r.supervisor.maintenance.StartSwitchover(ctx, r.listLocalPeers())
+	if err != nil {
+		return "", err
+	}
+	if err := r.prepareSuccessors(ctx, runTransferTask); err != nil {
 		return "", err
 	}
 	if err := r.supervisor.engine.Preflight(ctx); err != nil {
@@ -118,31 +128,90 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 	r.updateNode(func(node *ownership.Node, now time.Duration) {
 		if err = node.StartSwitchover(now, order.terminatesSessions); err == nil {
 			node.PreferSuccessor(order.successor)
+			if runTransferTask != nil {
+				node.RequireSealCheck()
+			}
 		}
 	})
 	if err != nil {
 		return "", err
 	}
-	if err := r.checkDrainedPrimary(ctx); err != nil {
+	if err := r.checkDrainedPrimary(ctx, runTransferTask); err != nil {
+		return "", err
+	}
+	if err := r.checkSealedPrimary(ctx, runTransferTask); err != nil {
 		return "", err
 	}
 	if err := r.awaitEndOfPhase(ctx, ownership.SwitchoverMoving); err != nil {
 		return "", fmt.Errorf("%w: %w", errSwitchoverUnsettled, err)
 	}
 	if r.isOwnerPrimary() {
-		return "", errors.New("the primary has reopened, since a session did not drain, no standby caught up or the site store did not answer in time")
+		return "", errPrimaryReopened
 	}
+	r.supervisor.maintenance.DescribeHandoffLoss(ctx) // It logs a warning.
 	return r.getNodeStatus().Record.Primary, nil
 }
 
+// StartSwitchover implements engine.Maintainer.
+func (noMaintenance) StartSwitchover(context.Context, []string) (engine.TaskRunner, error) {
+	return nil, nil
+}
+
+// prepareSuccessors runs with writes flowing. runTransferTask, here and below, is the result of engine.Maintainer.StartSwitchover.
+func (r *replica) prepareSuccessors(ctx context.Context, runTransferTask engine.TaskRunner) error {
+	if err := r.supervisor.maintenance.FlushBuffers(ctx); err != nil || runTransferTask == nil {
+		return err
+	}
+	if err := runTransferTask(ctx, ownership.TaskWarm); err != nil {
+		return err
+	}
+	return runTransferTask(ctx, ownership.TaskSample)
+}
+
 // checkDrainedPrimary finds what a transaction has created since the first check.
-func (r *replica) checkDrainedPrimary(ctx context.Context) error {
+func (r *replica) checkDrainedPrimary(ctx context.Context, runTransferTask engine.TaskRunner) error {
 	err := r.awaitEndOfPhase(ctx, ownership.SwitchoverDraining)
-	if err == nil {
+	if err == nil && runTransferTask != nil {
+		// The task takes locks, which must not outlast a switchover that has timed out.
+		err = r.runDuringPhase(ctx, ownership.SwitchoverChecking, runTransferTask, ownership.TaskRecheckDrained)
+	} else if err == nil {
 		err = r.supervisor.maintenance.CheckSuccessors(ctx, nil)
 	}
 	r.updateNode(func(node *ownership.Node, _ time.Duration) { node.ObserveSwitchoverCheck(err == nil) })
 	return err
+}
+
+// checkSealedPrimary completes the transfer before any election can begin.
+func (r *replica) checkSealedPrimary(ctx context.Context, runTransferTask engine.TaskRunner) error {
+	if runTransferTask == nil {
+		return nil
+	}
+	err := r.awaitEndOfPhase(ctx, ownership.SwitchoverSealing)
+	if err == nil {
+		err = r.runDuringPhase(ctx, ownership.SwitchoverSealed, runTransferTask, ownership.TaskRecheckSealed)
+	}
+	r.updateNode(func(node *ownership.Node, _ time.Duration) { node.ObserveSealCheck(err == nil) })
+	return err
+}
+
+// runDuringPhase cancels the task at the end of phase.
+func (r *replica) runDuringPhase(ctx context.Context, phase ownership.SwitchoverPhase, runTask engine.TaskRunner, kind ownership.TaskKind) error {
+	if r.getSwitchoverPhase() != phase {
+		return errPrimaryReopened
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = r.awaitEndOfPhase(ctx, phase)
+		cancel()
+	}()
+	return runTask(ctx, kind)
+}
+
+func (r *replica) getSwitchoverPhase() ownership.SwitchoverPhase {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.GetSwitchoverPhase()
 }
 
 func (r *replica) awaitEndOfPhase(ctx context.Context, phase ownership.SwitchoverPhase) error {

@@ -27,6 +27,8 @@ type switchover struct {
 	preferredAgent string
 	// isChecked allows the seal.
 	isChecked bool
+	// needsSealCheck delays the choice of a successor until ObserveSealCheck.
+	needsSealCheck bool
 	// storeTicket shows that the site store has answered since the seal.
 	storeTicket uint64
 	// successor is the commit point. Once it is set, an election may begin at any time.
@@ -86,7 +88,10 @@ const (
 	SwitchoverDraining SwitchoverPhase = "draining"
 	// SwitchoverChecking asks for a call of ObserveSwitchoverCheck.
 	SwitchoverChecking SwitchoverPhase = "checking"
-	SwitchoverMoving   SwitchoverPhase = "moving"
+	// SwitchoverSealing and SwitchoverSealed occur only after RequireSealCheck. The latter asks for a call of ObserveSealCheck.
+	SwitchoverSealing SwitchoverPhase = "sealing"
+	SwitchoverSealed  SwitchoverPhase = "sealed"
+	SwitchoverMoving  SwitchoverPhase = "moving"
 )
 
 // GetSwitchoverPhase returns "" unless a switchover runs.
@@ -94,6 +99,10 @@ func (n *Node) GetSwitchoverPhase() SwitchoverPhase {
 	switch {
 	case !n.IsSwitchingOver():
 		return ""
+	case n.switchover.isChecked && n.switchover.needsSealCheck && n.hasReached(ModeSeal):
+		return SwitchoverSealed
+	case n.switchover.isChecked && n.switchover.needsSealCheck:
+		return SwitchoverSealing
 	case n.switchover.isChecked:
 		return SwitchoverMoving
 	case n.drain.isComplete:
@@ -112,6 +121,18 @@ func (n *Node) ObserveSwitchoverCheck(hasPassed bool) {
 	}
 }
 
+// RequireSealCheck follows StartSwitchover, if the standbys need more than the sealed log.
+func (n *Node) RequireSealCheck() { n.switchover.needsSealCheck = true }
+
+// ObserveSealCheck continues a switchover whose standbys have that, and otherwise aborts it.
+func (n *Node) ObserveSealCheck(hasPassed bool) {
+	if hasPassed && n.GetSwitchoverPhase() == SwitchoverSealed {
+		n.switchover.needsSealCheck = false
+	} else if n.switchover.needsSealCheck {
+		n.switchover = switchover{}
+	}
+}
+
 func (n *Node) advanceSwitchover() {
 	s := &n.switchover
 	switch {
@@ -121,7 +142,7 @@ func (n *Node) advanceSwitchover() {
 	case s.successor != 0:
 	case n.now-s.startedAt >= switchoverTimeout:
 		*s = switchover{}
-	case !n.hasReached(ModeSeal):
+	case !n.hasReached(ModeSeal) || s.needsSealCheck:
 	case s.storeTicket == 0:
 		s.storeTicket = n.store.requestRead()
 	case n.store.hasRead(s.storeTicket):

@@ -87,7 +87,10 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 		}
 	}
 	e.waitUntilHealthy()
+	proxyURL := formatURL("postgres", e.getProxyAddress())
+	e.mustQuery(proxyURL, "CREATE UNLOGGED TABLE carts AS SELECT generate_series(1, 1000) AS id; SELECT ''")
 	e.runWhileWriting(formatURL("app", e.getProxyAddress()), e.onboardAfterDirectClients)
+	require.Equal(e, "1000", e.mustQuery(proxyURL, "SELECT count(*)::text FROM carts"))
 	for index := range e.resource.Replicas {
 		require.Regexp(e, `^127\.255\.`, e.mustQuery(e.getURL("postgres", index), "SHOW listen_addresses"))
 	}

@@ -28,6 +28,9 @@ func TestUnloggedRowsSurviveHandoffsInBothDirections(t *testing.T) {
 		applications.waitForProgress()
 		f.waitForRows(f.url, "SELECT relpersistence::text FROM pg_class WHERE relname IN ('carts', 'carts_id_seq')", "u", "u")
 	}
+	f.lab.MustRunCommand(t, "evacuate", f.lab.WaitForPrimary(t, database).Agent)
+	f.lab.RequireHealthy(t)
+	applications.waitForProgress()
 	applications.stopAll()
 	f.waitForRows(f.url, "SELECT count(*)::text FROM carts", strconv.Itoa(rowCount))
 

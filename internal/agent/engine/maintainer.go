@@ -25,6 +25,9 @@ type Maintainer interface {
 	CheckBeforeCopy(ctx context.Context, upstream string) error
 	// CheckSuccessors returns what a move of the primary to any of agents would lose.
 	CheckSuccessors(ctx context.Context, agents []string) error
+	// StartSwitchover returns nil, unless a move of the primary to any of agents must transfer what the log lacks. The caller then runs
+	// ownership.TaskWarm and TaskSample before the drain, TaskRecheckDrained in place of CheckSuccessors, and TaskRecheckSealed.
+	StartSwitchover(lifetime context.Context, agents []string) (TaskRunner, error)
 	// ThrottleRecovery paces the crash recovery of a standby until it reaches goal.
 	ThrottleRecovery(ctx context.Context, goal ownership.Goal)
 	// FlushBuffers leaves little for a shutdown to write.

@@ -72,17 +72,23 @@ func TestMovedTemporaryRowsKeepTheirCtidValues(t *testing.T) {
 		})
 	}
 
-	t.Run("pages whose space the server has reused", func(t *testing.T) {
-		f := startPostgresFixture(t, server)
-		pair := f.connectPair("CREATE TEMP TABLE numbers AS SELECT generate_series(1, 500) AS id", "DELETE FROM numbers WHERE id < 150",
-			"ALTER TABLE numbers ADD note text", "UPDATE numbers SET note = repeat('x', 50)", "UPDATE numbers SET note = repeat('y', 50) WHERE id % 3 = 0")
-		announced := f.getPrimary().InspectSessions(t.Context(), false)
-		require.Len(t, announced, 1)
-		require.Equal(t, domain.SessionAtRisk, announced[0].Effect)
-		for range 2 {
-			f.handOff()
-			pair.runQuery("TABLE numbers")
-		}
-		requireSQLState(t, f.execute(pair.proxied, "DELETE FROM numbers WHERE ctid = '(1,2)'"), "57P03")
-	})
+	for name, padding := range map[string]string{"a short statement": "", "a long statement": strings.Repeat(" ", 2<<20)} {
+		t.Run("pages whose space the server has reused, and "+name, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			pair := f.connectPair("CREATE TEMP TABLE numbers AS SELECT generate_series(1, 500) AS id", "DELETE FROM numbers WHERE id < 150",
+				"ALTER TABLE numbers ADD note text", "UPDATE numbers SET note = repeat('x', 50)", "UPDATE numbers SET note = repeat('y', 50) WHERE id % 3 = 0")
+			announced := f.getPrimary().InspectSessions(t.Context(), false)
+			require.Len(t, announced, 1)
+			require.Equal(t, domain.SessionAtRisk, announced[0].Effect)
+			for range 2 {
+				f.handOff()
+				pair.runQuery("TABLE numbers")
+			}
+			err := f.execute(pair.proxied, "DELETE FROM numbers WHERE ctid = '(1,2)'"+padding)
+			require.True(t, pair.proxied.IsClosed())
+			if padding == "" { // The gate can send no error inside a request that it has begun to forward.
+				requireSQLState(t, err, "57P03")
+			}
+		})
+	}
 }

@@ -35,7 +35,7 @@ func CheckUsage(usage Usage) []domain.Finding {
 	var findings findingList
 	for _, relation := range usage.UnloggedRelations {
 		findings.addFinding(UnloggedRelationPrefix+relation, true, "empty it, alter it with SET LOGGED, or waive this finding",
-			"the contents of the unlogged relation %s would be lost: only a handoff transfers any, up to 1 GiB in all, on a host with pageinspect", relation)
+			"the contents of the unlogged relation %s would be lost: a planned move transfers up to 1 GiB in all, on a host with pageinspect", relation)
 	}
 	for _, slot := range usage.Slots {
 		name := slotPrefix + slot.Name

@@ -6,6 +6,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
+	"siteshift.example/siteshift/internal/agent/postgres/unlogged"
 	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -18,12 +19,13 @@ type handoff struct {
 	// reportProgress shows step in the status, and extends the timeout of the preparation.
 	reportProgress func(step string)
 	// recheck is set by ownership.TaskCheck, which has succeeded before any other task starts.
-	recheck *handoffcheck.Recheck
+	recheck   *handoffcheck.Recheck
+	sendPages unlogged.Sender
 }
 
 // StartHandoff implements engine.Maintainer.
 func (m *Maintainer) StartHandoff(lifetime context.Context, order ownership.HandoffOrder, reportProgress func(string)) engine.TaskRunner {
-	return (&handoff{Maintainer: m, lifetime: lifetime, order: order, reportProgress: reportProgress}).runTask
+	return (&handoff{Maintainer: m, lifetime: lifetime, order: order, reportProgress: reportProgress, sendPages: m.sendPagesToOtherSite}).runTask
 }
 
 func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {

@@ -61,11 +61,9 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 	if err != nil {
 		return nil, err
 	}
-	transfer, err := m.Server.Checker.PlanUnloggedTransfer(ctx, source.Usage.UnloggedRelations)
-	if err != nil {
+	if source.Usage.UnloggedRelations, err = m.removeTransferable(ctx, source.Usage.UnloggedRelations); err != nil {
 		return nil, err
 	}
-	source.Usage.UnloggedRelations = transfer.RemoveCovered(source.Usage.UnloggedRelations)
 	var mutex sync.Mutex
 	findings, target := preflight.CheckUsage(*source.Usage), m.GetState().Tunnel.RemotePrimary
 	burstSize := m.estimateBurstSize()
@@ -98,6 +96,14 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		m.findings.Store(&findings)
 	}
 	return findings, err
+}
+
+func (m *Maintainer) removeTransferable(ctx context.Context, unloggedNames []string) ([]string, error) {
+	transfer, err := m.Server.Checker.PlanUnloggedTransfer(ctx, unloggedNames)
+	if err != nil {
+		return nil, err
+	}
+	return transfer.RemoveCovered(unloggedNames), nil
 }
 
 // checkProfile returns an error if the replica's server has not answered. The target's missing slot copies are findings
@@ -178,7 +184,20 @@ func (m *Maintainer) CheckBeforeCopy(ctx context.Context, upstream string) error
 // CheckSuccessors returns what a move of the primary to any of agents would lose.
 // It waits for the round that removes the copies of a dropped slot.
 func (m *Maintainer) CheckSuccessors(ctx context.Context, agents []string) error {
+	return m.checkSuccessors(ctx, agents, func(names []string) ([]string, error) {
+		if len(agents) == 0 { // The primary has drained, so no transfer can begin.
+			return names, nil
+		}
+		return m.removeTransferable(ctx, names)
+	})
+}
+
+// checkSuccessors takes a function that selects the unlogged relations which would be lost.
+func (m *Maintainer) checkSuccessors(ctx context.Context, agents []string, selectLost func(names []string) ([]string, error)) error {
 	source, err := m.Server.Checker.ReadProfile(ctx, true)
+	if err == nil {
+		source.Usage.UnloggedRelations, err = selectLost(source.Usage.UnloggedRelations)
+	}
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (h *handoff) copyUnloggedRelations(ctx context.Context) error {
 				return err
 			}
 		}
-		return h.sendUnloggedPages(ctx, message)
+		return h.sendPages(ctx, message)
 	}, false)
 }
 
@@ -31,7 +31,7 @@ func (h *handoff) sendUnloggedChanges(ctx context.Context, isFinal bool) error {
 	if h.order.DryRun {
 		return nil
 	}
-	err := h.recheck.Transfer.SendChanges(ctx, h.sendUnloggedPages, isFinal)
+	err := h.recheck.Transfer.SendChanges(ctx, h.sendPages, isFinal)
 	if duration := h.recheck.Transfer.GetComparisonDuration(); err == nil && !isFinal && !h.order.IsReturn && duration > maxComparisonDuration {
 		return fmt.Errorf("comparing the unlogged relations would hold writes for %s, expected at most %s; alter the largest with SET LOGGED",
 			duration.Round(time.Millisecond), maxComparisonDuration)
@@ -39,12 +39,12 @@ func (h *handoff) sendUnloggedChanges(ctx context.Context, isFinal bool) error {
 	return err
 }
 
-// sendUnloggedPages is an unlogged.Sender.
-func (h *handoff) sendUnloggedPages(ctx context.Context, message *api.UnloggedPages) error {
-	message.Resource = h.Resource
-	h.relayPages(message, true)
-	target := h.GetState().Tunnel.RemotePrimary
-	if _, err := peers.Call(ctx, h.Peers, target, rpc.StageUnloggedPages, message); err != nil {
+// sendPagesToOtherSite is an unlogged.Sender.
+func (m *Maintainer) sendPagesToOtherSite(ctx context.Context, message *api.UnloggedPages) error {
+	message.Resource = m.Resource
+	m.relayPages(message, true)
+	target := m.GetState().Tunnel.RemotePrimary
+	if _, err := peers.Call(ctx, m.Peers, target, rpc.StageUnloggedPages, message); err != nil {
 		return fmt.Errorf("agent %s has not accepted the pages of the unlogged relations: %w", target, err)
 	}
 	return nil

@@ -29,7 +29,7 @@ func (h *handoff) endUnloggedTransfer(ctx context.Context) error {
 	if names := h.recheck.Transfer.ListNames(); len(names) > 0 {
 		h.sealedTransfer.Store(&sealedTransfer{epoch: state.Goal.Epoch, position: state.Position, names: names})
 	}
-	return h.recheck.Transfer.SendEnd(ctx, h.sendUnloggedPages, state.Position)
+	return h.recheck.Transfer.SendEnd(ctx, h.sendPages, state.Position)
 }
 
 // DescribeHandoffLoss implements engine.Maintainer. Without a transfer of unlogged relations, it performs no I/O.

@@ -94,7 +94,7 @@ func (s *Session) observeStatementUse(used *statement) error {
 // observeSQL records the effects of text, which is that of source or else of a Query message. It fails if
 // the text may depend on a ctid or a currval that an earlier handoff has lost, without an error that would reveal it.
 func (s *Session) observeSQL(text []byte, source *statement) (err error) {
-	if len(text) > maxInlineScanSize {
+	if len(text) > maxInlineScanSize && !s.state.Effects.HasRenumberedRows {
 		s.startBackgroundScan(bytes.Clone(text))
 		return nil
 	}

@@ -75,6 +75,8 @@ func (s *Session) startRequest(input []byte) (prefix []byte, isStarted bool, err
 		s.parsing[""] = nil
 	case request.kind == pgwire.RequestSync:
 		s.process.parseLog.endRoundTrip()
+	case request.kind == pgwire.RequestFunctionCall && s.state.Effects.HasRenumberedRows:
+		err = errRenumberedRows
 	case request.kind == pgwire.RequestFunctionCall:
 		s.usage.AddFunctionCall()
 	case request.kind == pgwire.RequestDescribe && !names.hasStatement && string(names.portal) == s.boundPortal:
