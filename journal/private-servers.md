@@ -45,5 +45,5 @@ Redis had the same hole (W61).
 - A direct connection, and so a running backup, ends with a restart of the agent.
 - `onboard` costs one switchover. The longest write through a proxy was 157 and 199 ms in two runs.
 - Each standby restarts once when its agent is upgraded.
-- `ident`, `clientname=DN` and GSS encryption no longer work for direct clients. `pg_stat_activity` lacks a remote client's address.
+- GSS encryption no longer works for direct clients. `ident` and `clientname=DN` were lost too at first; the agent now asks the ident server itself, and has `openssl` format the name, since Go's `pkix` prints `DC` and `emailAddress` as numbers. `pg_stat_activity` lacks a remote client's address.
 - Direct clients are slower. A model tester measured one run on a loaded host: `pgbench -S` fell from 17,100 to 6,000 transactions a second, and `pg_basebackup` took 3.0 s instead of 0.9 s. The relay runs on goroutines, not on the event loop.

@@ -169,10 +169,11 @@ func TestLoginThatTheGateCannotCheckIsRefused(t *testing.T) {
 		hostssl all all 127.0.0.4/32 cert map=people
 		host all all 127.0.0.5/32 trust
 		host all all 127.0.0.6/32 ldap ldapserver=127.0.0.1 ldapport=1 ldapprefix=cn=
-		host all all 127.0.0.7/32 scram-sha-256`)
+		host all all 127.0.0.7/32 scram-sha-256
+		hostssl all all 127.0.0.8/32 cert clientname=DN`)
 	for source, expected := range map[string]string{
 		"127.0.0.2": "has ident in line", "127.0.0.3": "a quoted keyword", "127.0.0.4": "user name maps",
-		"127.0.0.5": "asks the agent's address for a credential", "127.0.0.6": "needs the same for the agent's address",
+		"127.0.0.5": "asks the agent's address for a credential", "127.0.0.6": "needs the same for the agent's address", "127.0.0.8": "clientname=DN",
 	} {
 		_, err := f.logIn(f.getAddress(), source, "user=alice password=pw "+f.formatCertificate("alice"))
 		requireSQLState(t, err, "28000")

@@ -22,7 +22,10 @@ const ManagedRuleSuffix = " # siteshift"
 const PhysicalReplication = ""
 
 // MethodAmbiguous replaces the method of a rule whose meaning pg_hba_file_rules does not show.
-const MethodAmbiguous = "a quoted keyword or clientname"
+const MethodAmbiguous = "a quoted keyword"
+
+// DistinguishedNameOption is among a Rule's Options, although pg_hba_file_rules omits it.
+const DistinguishedNameOption = "clientname=DN"
 
 const (
 	codeInvalidEncoding = "22021"
@@ -209,6 +212,9 @@ func (r *Reader) tryUpdateRules(ctx context.Context, admin *pgxpool.Pool) error 
 		text := joinContinuedLines(fileLines[row.FileName], row.LineNumber)
 		if hasAmbiguousToken(text) {
 			row.Method = MethodAmbiguous
+		}
+		if hasToken(text, DistinguishedNameOption) {
+			row.Options = append(row.Options, DistinguishedNameOption)
 		}
 		if !strings.HasSuffix(text, ManagedRuleSuffix) {
 			rules = append(rules, row.Rule)

@@ -26,12 +26,16 @@ func joinContinuedLines(lines []string, lineNumber int) string {
 }
 
 // hasAmbiguousToken reports whether the rule in text has a meaning that pg_hba_file_rules does not show.
-// The view omits clientname, and the opening quote that turns a keyword into a name.
+// The view omits the opening quote that turns a keyword into a name.
 func hasAmbiguousToken(text string) bool {
 	return slices.ContainsFunc(tokenPattern.FindAllString(text, -1), func(token string) bool {
 		value := strings.ReplaceAll(token, `"`, "")
-		return value == "clientname=DN" || token[0] == '"' && (slices.Contains(keywords, value) || strings.HasPrefix(value, "+"))
+		return token[0] == '"' && (slices.Contains(keywords, value) || strings.HasPrefix(value, "+"))
 	})
+}
+
+func hasToken(text, expected string) bool {
+	return slices.ContainsFunc(tokenPattern.FindAllString(text, -1), func(token string) bool { return strings.ReplaceAll(token, `"`, "") == expected })
 }
 
 // listIncludedNames returns the files and directories that content names, by @ or by a directive.

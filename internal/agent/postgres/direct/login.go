@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/protocol/hba"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
@@ -91,7 +88,7 @@ func (c *connection) connectServer(ctx context.Context) (net.Conn, error) {
 	switch {
 	case slices.Contains(passwordMethods, rule.Method):
 		err = c.CheckPassword(c.client, c.user, rule.Method, policy.Secret, c.identity.ChannelBinding)
-	case !slices.Contains([]string{"trust", "cert", "peer"}, rule.Method):
+	case rule.Method != "trust" && !slices.Contains(identityMethods, rule.Method):
 		err = c.newRuleRefusal("has %s in line %d, which the server would not apply to the agent's address %s", rule.Method, rule.LineNumber, source)
 	}
 	if err != nil {
@@ -102,30 +99,46 @@ func (c *connection) connectServer(ctx context.Context) (net.Conn, error) {
 
 // isSameCheck reports whether agentRule makes the server check all of clientRule that checkIdentity has not.
 func isSameCheck(clientRule, agentRule hba.Rule) bool {
-	options := slices.DeleteFunc(slices.Clone(clientRule.Options), func(option string) bool { return strings.HasPrefix(option, "clientcert=") })
+	options := slices.DeleteFunc(slices.Clone(clientRule.Options), func(option string) bool {
+		return strings.HasPrefix(option, "clientcert=") || option == hba.DistinguishedNameOption
+	})
 	return clientRule.Method == agentRule.Method && slices.Equal(options, agentRule.Options) && !slices.Contains(identityMethods, clientRule.Method)
 }
 
 // checkIdentity checks the parts of rule that concern the client's certificate or system user.
-func (c *connection) checkIdentity(ctx context.Context, rule hba.Rule) (err error) {
-	var systemName string
-	switch requirement := rule.GetOption("clientcert"); {
+func (c *connection) checkIdentity(ctx context.Context, rule hba.Rule) error {
+	requirement := rule.GetOption("clientcert")
+	switch {
 	case rule.Method == "reject":
 		return c.newRuleRefusal("has no entry that admits it")
-	case rule.Method == "ident" || rule.Method == hba.MethodAmbiguous:
+	case rule.Method == hba.MethodAmbiguous:
 		return c.newRuleRefusal("has %s in line %d, which is not supported", rule.Method, rule.LineNumber)
 	case requirement != "" && !c.identity.HasCertificate:
 		return c.newRuleRefusal("requires a valid client certificate")
 	case requirement == "verify-full":
-		if systemName = c.identity.CommonName; rule.Method != "cert" {
-			rule.Options = nil // Its map belongs to the method.
+		name, err := c.identity.CommonName, error(nil)
+		if slices.Contains(rule.Options, hba.DistinguishedNameOption) {
+			name, err = formatDistinguishedName(ctx, c.clientCertificate)
 		}
-	case rule.Method == "peer":
-		if systemName, err = readPeerUser(ctx, c.client); err != nil {
-			return c.newRuleRefusal("has peer in line %d, but the client's system user is unknown: %v", rule.LineNumber, err)
+		// As in the server, the rule's map applies to both names.
+		if err := c.checkSystemName(ctx, rule, name, err); err != nil {
+			return err
 		}
-	default:
-		return nil
+	}
+	switch rule.Method {
+	case "peer":
+		name, err := readPeerUser(ctx, c.client)
+		return c.checkSystemName(ctx, rule, name, err)
+	case "ident":
+		name, err := c.readIdentUser(ctx)
+		return c.checkSystemName(ctx, rule, name, err)
+	}
+	return nil
+}
+
+func (c *connection) checkSystemName(ctx context.Context, rule hba.Rule, systemName string, lookupErr error) error {
+	if lookupErr != nil {
+		return c.newRuleRefusal("has %s in line %d, but the client's name is unknown: %v", rule.Method, rule.LineNumber, lookupErr)
 	}
 	isMatch, err := rule.MatchesUser(ctx, c.Pool, systemName, c.user)
 	if err == nil && (!isMatch || systemName == "") {
@@ -137,24 +150,6 @@ func (c *connection) checkIdentity(ctx context.Context, rule hba.Rule) (err erro
 func (c *connection) newRuleRefusal(format string, values ...any) error {
 	return newRefusal(codeInvalidAuthorization, "login from %q as user %q to database %q with TLS %t: pg_hba.conf %s",
 		cmp.Or(c.getClientAddress(), "[local]"), c.user, cmp.Or(c.database, "replication"), c.identity.IsTLS, fmt.Sprintf(format, values...))
-}
-
-// readPeerUser asks getent, since package os/user reads only /etc/passwd in a static executable.
-func readPeerUser(ctx context.Context, client net.Conn) (string, error) {
-	socket, err := client.(*net.UnixConn).SyscallConn()
-	if err != nil {
-		return "", err
-	}
-	var peer *unix.Ucred
-	controlErr := socket.Control(func(descriptor uintptr) {
-		peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	})
-	if err := errors.Join(controlErr, err); err != nil {
-		return "", err
-	}
-	entry, err := exec.CommandContext(ctx, "getent", "passwd", strconv.Itoa(int(peer.Uid))).Output()
-	name, _, _ := strings.Cut(string(entry), ":")
-	return name, err
 }
 
 // retryQuery repeats query after each pooled connection that it finds terminated.

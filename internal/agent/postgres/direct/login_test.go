@@ -1,10 +1,17 @@
 package direct_test
 
 import (
+	"bufio"
+	"context"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"os/user"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +20,19 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/transport/link"
 )
+
+// startIdentServer names user as the owner of every connection, and returns its port.
+func startIdentServer(t *testing.T, host, user string) int {
+	listener, err := net.Listen("tcp", host+":0")
+	require.NoError(t, err)
+	go link.ServeConnections(t.Context(), listener, func(_ context.Context, client net.Conn) {
+		ports, _ := bufio.NewReader(client).ReadString('\n')
+		_, _ = fmt.Fprintf(client, "%s : USERID : UNIX : %s\r\n", strings.TrimSpace(ports), user)
+	})
+	return listener.Addr().(*net.TCPAddr).Port
+}
 
 func TestALoginFollowsTheRuleOfItsRealClient(t *testing.T) {
 	t.Parallel()
@@ -29,19 +48,25 @@ local all alice peer map=people
 local all bob peer
 local all carol scram-sha-256
 host all all 127.0.0.7/32 trust
-host all all 127.0.0.8/32 ident
+host all all 127.0.0.8/32 ident map=people
+hostssl all all 127.0.0.12/32 cert clientname=DN map=people
+hostssl all all 127.0.0.13/32 cert clientname=DN
 hostssl all alice 127.0.0.9/32 cert
 hostssl all bob 127.0.0.9/32 cert map=people
 hostssl all carol 127.0.0.9/32 scram-sha-256 clientcert=verify-ca
 host replication alice 127.0.0.10/32 trust
 host all all 127.0.0.11/32 scram-sha-256
 `
-	f.writeFile("pg_ident.conf", "people "+systemUser.Username+" alice\npeople /^(.*)@example$ \\1\n")
+	f.writeFile("pg_ident.conf", "people "+systemUser.Username+" alice\npeople /^(.*)@example$ \\1\n"+`people "CN=Zo\C3\AB,DC=a\,b" carol`)
+	f.IdentPort = startIdentServer(t, "127.0.0.8", "bob@example")
 	f.writeFile("pg_hba.conf", rules)
-	withCertificate := func(name string) string {
-		issued := authority.IssueCertificate(name)
+	withCertificate := func(name string, attributes ...pkix.AttributeTypeAndValue) string {
+		// The attribute overrides Subject.CommonName, which names the files.
+		commonName := pkix.AttributeTypeAndValue{Type: asn1.ObjectIdentifier{2, 5, 4, 3}, Value: name}
+		issued := authority.IssueFromTemplate(&x509.Certificate{Subject: pkix.Name{CommonName: fmt.Sprint(name, len(attributes)), ExtraNames: append(attributes, commonName)}})
 		return fmt.Sprintf(" sslmode=verify-full sslrootcert=%s sslcert=%s sslkey=%s", authority.CertificateFile, issued.CertificateFile, issued.KeyFile)
 	}
+	domainComponent := pkix.AttributeTypeAndValue{Type: asn1.ObjectIdentifier{0, 9, 2342, 19200300, 100, 1, 25}, Value: "a,b"}
 	for _, login := range []struct{ source, parameters, expectedError string }{
 		{"", "user=alice", ""},
 		{"", "user=bob", "does not map"},
@@ -52,7 +77,11 @@ host all all 127.0.0.11/32 scram-sha-256
 		{"127.0.0.7", "user=alice", ""},
 		{"127.0.0.7", "user=closed", "direct access is closed"},
 		{"127.0.0.7", "user=alice replication=on", "no entry"},
-		{"127.0.0.8", "user=postgres", "not supported"},
+		{"127.0.0.8", "user=bob", ""},
+		{"127.0.0.8", "user=postgres", "does not map"},
+		{"127.0.0.12", "user=carol" + withCertificate("Zoë", domainComponent), ""},
+		{"127.0.0.12", "user=carol" + withCertificate("Zoë"), "does not map"},
+		{"127.0.0.13", "user=alice" + withCertificate("alice"), "does not map"},
 		{"127.0.0.9", "user=alice", "no entry"},
 		{"127.0.0.9", "user=alice sslmode=require", "requires a valid client certificate"},
 		{"127.0.0.9", "user=alice" + withCertificate("alice"), ""},

@@ -45,6 +45,8 @@ type connection struct {
 	identity gatewire.Client
 	// serverCertificate is the one that the client has seen.
 	serverCertificate *x509.Certificate
+	// clientCertificate is set if identity has one.
+	clientCertificate *x509.Certificate
 	startupPacket     []byte
 	user, database    string
 	isReplication     bool
@@ -126,6 +128,9 @@ func (c *connection) acceptLogin(ctx context.Context) (server net.Conn, err erro
 		encrypted, err := tlsserver.Accept(client, config)
 		if err == nil {
 			c.identity, c.serverCertificate = encrypted.Client, config.Certificates[0].Leaf
+			if c.identity.HasCertificate {
+				c.clientCertificate = encrypted.ConnectionState().PeerCertificates[0]
+			}
 		}
 		return encrypted, err
 	})

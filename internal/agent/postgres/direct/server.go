@@ -48,6 +48,8 @@ type Server struct {
 	*instance.Instance
 	Hooks
 	Access *access.Control
+	// IdentPort is that of the clients' ident servers. Zero selects the standard one.
+	IdentPort int
 
 	tls tlsCache
 	// clientAddresses maps the local address of each relayed TCP connection, and the pid of each other one's server process, to its client's address.

@@ -158,8 +158,8 @@ func (s *Session) checkAccess(ctx context.Context) (*loginPolicy, error) {
 		reason = "has no entry that admits it"
 	case requirement != "" && !client.HasCertificate:
 		reason = "requires a valid client certificate"
-	case requirement == "verify-full" && (client.CommonName != user || rule.GetOption("map") != ""):
-		reason = "requires a certificate with the user's name; user name maps are not supported through the proxy"
+	case requirement == "verify-full" && (client.CommonName != user || rule.GetOption("map") != "" || slices.Contains(rule.Options, hba.DistinguishedNameOption)):
+		reason = "requires a certificate with the user's name; clientname=DN and user name maps are not supported through the proxy"
 	case slices.Contains(delegatedMethods, rule.Method):
 		if !s.isCheckedByServer(ctx, policy, rule) {
 			reason = fmt.Sprintf("has method %s in line %d, and needs the same for the agent's address", rule.Method, rule.LineNumber)
