@@ -4,6 +4,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -34,12 +35,14 @@ func (c *Control) UpdateRules(ctx context.Context, isClosed bool) (isChanged boo
 	paths, _ := c.Configuration.GetPaths()
 	c.peerLogins.mutex.Lock()
 	defer c.peerLogins.mutex.Unlock()
-	return editRuleFile(ctx, paths["hba_file"], func(content string) string {
+	isRestored, restoreErr := c.restoreRuleFilesLocked()
+	isChanged, err = editRuleFile(ctx, paths["hba_file"], func(content string) string {
 		if isClosed && !c.IsPrivate() {
 			return prependRules(c.peerLogins.rules, removePeerLines(content))
 		}
 		return prependRules(c.peerLogins.rules, serverconfig.RemoveAccessRules(content))
 	})
+	return isChanged || isRestored, errors.Join(restoreErr, err)
 }
 
 func (c *Control) getReader() *hba.Reader {

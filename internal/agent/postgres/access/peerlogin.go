@@ -89,6 +89,12 @@ func (c *Control) removePeerRules() {
 	if err := c.writePeerRulesLocked(ctx); err != nil {
 		slog.Warn("cannot remove the temporary lines of pg_hba.conf and pg_ident.conf", "resource", c.Resource.Name, "error", err)
 	}
+	// After a detach, nothing calls UpdateRules.
+	time.AfterFunc(replacedFileLifetime+time.Second, func() {
+		c.peerLogins.mutex.Lock()
+		defer c.peerLogins.mutex.Unlock()
+		_, _ = c.restoreRuleFilesLocked()
+	})
 }
 
 func (c *Control) writePeerRulesLocked(ctx context.Context) error {
@@ -104,7 +110,10 @@ func (c *Control) writePeerRulesLocked(ctx context.Context) error {
 	}
 	c.peerLogins.rules = lines["hba_file"]
 	paths, _ := c.Configuration.GetPaths()
-	needsReload := false
+	needsReload, err := c.restoreRuleFilesLocked()
+	if err != nil {
+		return err
+	}
 	for setting, added := range lines {
 		isChanged, err := editRuleFile(ctx, paths[setting], func(content string) string {
 			content = removePeerLines(content)

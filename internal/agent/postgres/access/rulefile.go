@@ -75,6 +75,12 @@ func tryReplaceFile(path, content, edited string, exchange func(first, second st
 		found, err := os.Stat(location)
 		return err == nil && os.SameFile(info, found) && found.ModTime().Equal(info.ModTime()) && (leaseErr != nil || lease == unix.F_RDLCK)
 	}
+	linkPath := linkReplacedFile(path, content)
+	defer func() {
+		if found, err := os.Stat(path); err == nil && os.SameFile(info, found) {
+			_ = os.Remove(linkPath) // restoreLateWrites repeats it.
+		}
+	}()
 	switch {
 	case !isUnchanged(path):
 		return false, nil

@@ -25,7 +25,6 @@ import (
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const openRules = "local all all trust\nhost all all all trust\n"
@@ -221,5 +220,17 @@ func TestAWriterThatNoLeaseShows(t *testing.T) {
 	_, err = editRuleFile(t.Context(), f.path, func(string) string { return "agent" })
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(fmt.Sprint("/proc/self/fd/", found.Fd()), []byte("operator"), 0o600))
-	knownbug.Expect(t, "H11", f.readRules() == "agent", "the writer's output goes to the replaced file")
+	isRestored, err := restoreLateWrites(f.path, time.Now())
+	require.NoError(t, err)
+	require.True(t, isRestored)
+	require.Equal(t, "operator", f.readRules())
+
+	_, err = editRuleFile(t.Context(), f.path, func(string) string { return "agent" })
+	require.NoError(t, err)
+	isRestored, err = restoreLateWrites(f.path, time.Now().Add(2*replacedFileLifetime))
+	require.NoError(t, err)
+	require.False(t, isRestored)
+	entries, err := os.ReadDir(filepath.Dir(f.path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1, "an unchanged file expires")
 }
