@@ -35,6 +35,9 @@ type ResourceLoad struct {
 	SaturationDuration time.Duration `json:"saturation_duration,omitempty"`
 }
 
+// IsSlow reports whether the clients have a backlog, or wait for a second.
+func (l ResourceLoad) IsSlow() bool { return l.HasBacklog || l.Delay >= time.Second }
+
 // HostLoad describes the capacity of a replica's host.
 type HostLoad struct {
 	// BootID is equal for the agents of one machine.

@@ -31,7 +31,7 @@ func (r *replica) stopAfterBacklog(stop func()) {
 	deadline := time.Now().Add(ownership.DrainTimeout + stallWindow)
 	var check func()
 	check = func() {
-		if r.gate.GetLoad().HasBacklog() && time.Now().Before(deadline) {
+		if summarizeLoad(r.gate.GetLoad()).IsSlow() && time.Now().Before(deadline) {
 			time.AfterFunc(time.Second, check)
 		} else {
 			stop()
@@ -116,8 +116,8 @@ func (r *replica) awaitStall(ctx context.Context, request api.StallRequest) api.
 			}
 		}
 		awaitsReply := watch != nil && waits.ShortReplyCount == 0 && time.Since(startedAt) < watch.FirstReplyTimeout
-		if err != nil || waits.IsSettled && !awaitsReply || waits.IsPastPeak && !load.HasBacklog() {
-			response.CanContinue = err != nil && load.HasBacklog()
+		if err != nil || waits.IsSettled && !awaitsReply || waits.IsPastPeak && !load.MayHaveBacklog() {
+			response.CanContinue = err != nil && load.MayHaveBacklog() && summarizeLoad(load).IsSlow()
 			return response
 		}
 	}
@@ -154,10 +154,13 @@ func (r *replica) describeLoad(isWritable bool) *api.ResourceLoad {
 		return nil
 	}
 	load := r.gate.GetLoad()
-	return &api.ResourceLoad{
-		Delay: load.Delay, HasBacklog: load.HasBacklog(), SaturationDuration: load.SaturationDuration,
-		Headroom: capacity.MeasureHeadroom(load, r.agent.hostMonitor.DescribeHost()),
-	}
+	summary := summarizeLoad(load)
+	summary.Headroom = capacity.MeasureHeadroom(load, r.agent.hostMonitor.DescribeHost())
+	return &summary
+}
+
+func summarizeLoad(load demand.Status) api.ResourceLoad {
+	return api.ResourceLoad{Delay: load.Delay, HasBacklog: load.HasBacklog(), SaturationDuration: load.SaturationDuration}
 }
 
 func (a *agent) getPathDelay(site domain.Site) time.Duration {

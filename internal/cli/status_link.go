@@ -32,7 +32,7 @@ func (r statusReport) buildLinkTables() []rankedTable {
 			}
 		}
 	}
-	return []rankedTable{streams, copies, r.buildRetentionTable()}
+	return []rankedTable{streams, copies, r.buildRetentionTable(), r.buildLoadTable()}
 }
 
 // buildRetentionTable lists, for each reader that is far behind, the replica that can keep its WAL for the longest time.

@@ -74,10 +74,12 @@ type machine struct {
 	balancedAt time.Duration
 	otherLoad  ownership.Load
 
-	clientDelay  time.Duration
-	startedTasks []ownership.TaskKind
-	taskBlockers map[ownership.TaskKind]string
-	hangingTask  ownership.TaskKind
+	clientDelay time.Duration
+	// defersTransactions makes a gap take its whole limit.
+	defersTransactions bool
+	startedTasks       []ownership.TaskKind
+	taskBlockers       map[ownership.TaskKind]string
+	hangingTask        ownership.TaskKind
 	// pausedReplayLength, unless 0, is where the replay stands. The replica still flushes that timeline.
 	pausedReplayLength int
 	isDiskHung         bool
@@ -201,9 +203,14 @@ func (m *machine) startTask(task ownership.Task) {
 		// A slow recheck would give the stream time to deliver the final position before it is confirmed.
 		maxDuration = 100 * time.Microsecond
 	}
+	var deferral time.Duration
+	if m.defersTransactions && (task.Kind == ownership.TaskAwaitGap || task.Kind == ownership.TaskSample) {
+		deferral = task.DeferralLimit
+	}
 	if task.Kind != m.hangingTask {
 		m.scheduleForNode(m.drawDuration(maxDuration), func() {
-			m.node.ObserveTask(m.now, ownership.TaskResult{ID: task.ID, Position: m.getStreamPosition(), ClientDelay: m.clientDelay, Blocker: m.taskBlockers[task.Kind]})
+			m.node.ObserveTask(m.now, ownership.TaskResult{ID: task.ID, Position: m.getStreamPosition(), ClientDelay: m.clientDelay, Deferral: deferral,
+				Blocker: m.taskBlockers[task.Kind]})
 		})
 	}
 }

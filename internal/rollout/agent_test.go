@@ -167,6 +167,9 @@ func (c *modelCluster) answerCallers(h *modelHandoff, outcome ownership.Outcome)
 		}
 		calls[caller.order.ID] = &CallResult{Result: ownership.HandoffResult{Outcome: outcome, Reason: "model", HoldDuration: h.hold}}
 		calls[caller.order.ID].Result.HasLongTransaction = c.hasLongTransaction && h.order.Handoff.AwaitsTransactions
+		if c.editResult != nil {
+			c.editResult(h.order, &calls[caller.order.ID].Result)
+		}
 		if outcome == "" || c.isCut && caller.sender != h.origin || c.drawFault() {
 			calls[caller.order.ID] = &CallResult{Error: "connection reset"}
 		}

@@ -112,8 +112,8 @@ func (c *change) computeTotalBudget(operation *Operation, transfer *Transfer) ti
 		total -= min(ownership.StallLimit/4, total/2)
 	}
 	afterOutage := total - transfer.Holds.Outage
-	if afterOutage < minStallBudget && transfer.AbortCount > 0 && operation.Phase == PhaseReturn {
-		return total // The limit is lost, and the resource still has to return.
+	if afterOutage < minStallBudget && transfer.AbortCount > 1 && operation.Phase == PhaseReturn {
+		return total // The least budget has not sufficed, and the resource still has to return.
 	}
 	return min(total, max(afterOutage, minStallBudget))
 }
@@ -122,15 +122,12 @@ func (c *change) computeTotalBudget(operation *Operation, transfer *Transfer) ti
 // later attempt or an undo has some too. Reported forward attempts share the first half, and the last
 // attempt to return may take the rest.
 func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
-	const urgentBudget = ownership.StallLimit * 3 / 5
 	remaining, total := c.getRemainingLimit(transfer), c.computeTotalBudget(operation, transfer)
 	switch {
 	case operation.Phase == PhaseCutover:
 		return min(total, remaining/2, ownership.StallLimit/2-transfer.Holds.Reported)
-	case transfer.Holds.IsDiverging && transfer.AbortCount == 0:
-		return min(total, urgentBudget)
-	case transfer.AbortCount > 0:
-		// A smaller budget than that of the aborted attempt would only hold writes for another abort.
+	case transfer.AbortCount > 0 || transfer.Holds.IsDiverging:
+		// A smaller budget would only hold writes for an abort, after one or on a server that is slow.
 		return min(total, ownership.StallLimit/2)
 	}
 	return min(total, max(remaining/2, minStallBudget))

@@ -8,7 +8,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestACutoverIsChargedItsClientsWaitUpToItsBudgetAndAReturnOnlyItsHold(t *testing.T) {
@@ -41,7 +40,7 @@ func TestReturnAfterAnAbortedAttemptGetsAFullBudgetWhileTheStallLimitAllows(t *t
 	}
 }
 
-func TestKnownBugARollbackIsNotChargedAFailoverOfItsOrigin(t *testing.T) {
+func TestARollbackIsChargedAFailoverOfItsOrigin(t *testing.T) {
 	const failoverDuration = 3 * time.Second
 	c := startClusterAt(t, 100)
 	commandID := c.submitCommand(north, buildRollback("shop", 0))
@@ -57,7 +56,8 @@ func TestKnownBugARollbackIsNotChargedAFailoverOfItsOrigin(t *testing.T) {
 		}
 		return retry.Agent != ""
 	})
-	knownbug.Expect(t, "T26", failoverDuration+retry.Handoff.StallBudget > ownership.StallLimit, "the failover and the next attempt may stall writes for over 5 s")
+	require.LessOrEqual(t, failoverDuration+retry.Handoff.TotalBudget, ownership.StallLimit)
+	require.LessOrEqual(t, retry.Handoff.StallBudget, retry.Handoff.TotalBudget)
 	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
 	c.requireShop(api.BatchPending, 0, north)
 }
@@ -79,4 +79,32 @@ func TestNoAttemptFollowsALongRefusedReleaseWhoseResultWasLost(t *testing.T) {
 	c.crashLeader(north)
 	require.Equal(t, api.CommandAborted, c.waitForResult(commandID).Outcome)
 	c.requireShop(api.BatchShifting, 20, north)
+}
+
+func TestAFailoverBeyondTheLimitPreventsNoReturn(t *testing.T) {
+	c := Machine{Inventory: buildInventory()}.beginChange(SiteState{}, Observation{})
+	transfer := Transfer{Destination: north, Holds: HoldAccount{Outage: time.Minute}}
+	require.Equal(t, minStallBudget, c.computeStallBudget(&Operation{Phase: PhaseReturn}, &transfer))
+}
+
+func TestDeferralsHoldsAndTheUndoShareTheStallLimit(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.forcedOutcomes = map[string]ownership.Outcome{}
+	for _, resource := range resourceNames {
+		if resource != "orders" {
+			c.forcedOutcomes["north/"+resource] = ownership.OutcomeDeclined
+		}
+	}
+	var total time.Duration
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		if order.ID.Resource == "orders" {
+			result.DeferralDuration = min(ownership.MaxDeferral, order.Handoff.TotalBudget-minStallBudget)
+			result.HoldDuration = min(order.Handoff.StallBudget, order.Handoff.TotalBudget-result.DeferralDuration)
+			total += result.DeferralDuration + result.HoldDuration
+		}
+	}
+	c.requireOutcome(api.CommandAborted, buildAdvance("shop", 100))
+	c.requireShop(api.BatchShifting, 20, north)
+	require.Greater(t, total, ownership.MaxDeferral+minStallBudget)
+	require.LessOrEqual(t, total, ownership.StallLimit)
 }

@@ -88,6 +88,8 @@ type modelCluster struct {
 	electionsBlockedUntil time.Time
 
 	hasLongTransaction bool
+	// editResult, if set, adds what an agent measures to each result.
+	editResult func(Order, *ownership.HandoffResult)
 
 	t      *testing.T
 	random *rand.Rand

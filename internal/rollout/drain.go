@@ -12,7 +12,7 @@ import (
 // getResultTimeout returns the wait for an agent's result once the records show the outcome. An agent that follows a backlog answers later.
 func (c *change) getResultTimeout(transfer *Transfer) time.Duration {
 	hasBacklog := func(replica api.ReplicaStatus) bool {
-		return replica.Site == transfer.Destination && replica.Load != nil && replica.Load.HasBacklog
+		return replica.Site == transfer.Destination && replica.Load != nil && replica.Load.IsSlow()
 	}
 	if transfer.Pending.Handoff.AwaitsDrain && slices.ContainsFunc(c.Health.Replicas[transfer.Resource], hasBacklog) {
 		transfer.Holds.HasBacklog = true

@@ -16,6 +16,10 @@ const (
 	minBackloggedShare = 0.8
 	// A slow run says nothing about its kind while most runs are slow and minCongestedCount requests are unanswered.
 	minCongestedCount = 32
+	// The server has a deficit if maxDelayedShare of the requests take twice their usual time and delayMargin, and minDeficitCount are unanswered.
+	maxDelayedShare = 0.25
+	delayMargin     = 10 * time.Millisecond
+	minDeficitCount = 8
 	// A new session continues one of the same client that has ended at most reconnectTimeout earlier.
 	reconnectTimeout = 50 * time.Millisecond
 	maxEndedCount    = 256
@@ -30,6 +34,8 @@ type Meter struct {
 	ended                      []endedSession
 	unansweredCount            int
 	shortPauseShare, slowShare float64
+	// delayedShare is that of the paced sessions' requests that have waited far longer than usual.
+	delayedShare float64
 
 	measurement measurement
 	isMeasuring atomic.Bool
@@ -158,11 +164,12 @@ func (m *Meter) ObserveReply(s *Session, now time.Time) {
 	m.finishRequestLocked(s, now)
 }
 
-// CountUnanswered returns the number of requests that are at the server.
-func (m *Meter) CountUnanswered() int {
+// HasDeficit reports whether the server is falling behind the paced sessions, so that other work should pause. It reacts
+// within some tens of requests, and visits no session.
+func (m *Meter) HasDeficit() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.unansweredCount
+	return m.delayedShare >= maxDelayedShare && m.unansweredCount >= minDeficitCount
 }
 
 func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
@@ -179,6 +186,9 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 	s.serviceWait, s.answeredWait = now.Sub(s.arrivedAt), wait
 	if !kind.isShort() {
 		s.serviceWait, s.answeredWait = s.serviceWait-serverWait, wait-serverWait
+	}
+	if s.pace.isPaced() && s.pace.PeriodCount >= minPeriodCount {
+		updateShare(&m.delayedShare, s.answeredWait > 2*(s.pace.Interval-s.pace.Pause)+delayMargin)
 	}
 	if m.isMeasuredLocked(s) {
 		kind.longestWait = max(kind.longestWait, wait)

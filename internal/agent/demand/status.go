@@ -32,6 +32,8 @@ type Status struct {
 	Headroom float64
 	// SaturationDuration is how long most sessions, which used to pause, have had no pause. It is zero otherwise.
 	SaturationDuration time.Duration
+	// FollowUpCount is the number of paced sessions whose latest request has followed a reply without their usual pause.
+	FollowUpCount int
 	// ActiveCount is the number of sessions that are expected to send a request during a stall.
 	ActiveCount float64
 	// The other fields omit the sessions whose rate follows the server's speed.
@@ -44,6 +46,11 @@ type Status struct {
 // HasBacklog reports whether requests queue inside the clients.
 func (status Status) HasBacklog() bool {
 	return status.ClientDelay >= minBacklogDelay || status.SaturationDuration > 0
+}
+
+// MayHaveBacklog is HasBacklog without the wait for evidence, which takes a few requests.
+func (status Status) MayHaveBacklog() bool {
+	return status.HasBacklog() || status.AnsweredDelay >= ShortDuration && 4*status.FollowUpCount > 3*status.SessionCount
 }
 
 // DescribeOverload returns "" unless the clients are further behind than limit, or have been saturated for longer than a burst lasts.
@@ -105,6 +112,9 @@ func (status *Status) addDemand(s *Session) {
 	}
 	status.ActiveCount += min(1, typicalStall.Seconds()/s.pace.Interval.Seconds())
 	status.SessionCount++
+	if s.period.requestCount > 0 {
+		status.FollowUpCount++
+	}
 	status.RequestsPerSecond += 1 / s.pace.Interval.Seconds()
 	if s.recentInterval > 0 {
 		status.BusyCount += max(0, 1-s.recentPause.Seconds()/s.recentInterval.Seconds())

@@ -8,32 +8,31 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
 	// replicationInterval separates the rounds of a SessionReplicator. A session in use is captured again after half of its
-	// age, so that a new one is followed closely while it prepares its statements.
+	// age, so that a new one is followed closely while it prepares its statements. maxCaptureInterval applies to one that has just changed.
 	replicationInterval = 100 * time.Millisecond
 	maxCaptureInterval  = 2 * time.Second
 	// renewalInterval keeps an unchanged session's connection from expiring.
 	renewalInterval = preparedLifetime / 2
-	// A preparation that sends minProgressSize bytes within its timeout goes on, but not until its first connections expire.
-	minProgressSize        = 4 << 20
+	// A preparation goes on while it makes progress, but not until its first connections expire.
 	maxPreparationDuration = preparedLifetime * 3 / 4
+	// State may be left for the stall if it would be sent within maxUnsentDuration, at the preparation's rate or at minStateRate bytes a second.
+	maxUnsentDuration = time.Second
+	minStateRate      = 64 << 10
 	// maintenanceConcurrency is the number of sessions that Maintain handles at a time.
 	maintenanceConcurrency = 4
-	// Each capture is delayed by one of the backoffs while the server has maxBacklogConcurrency unanswered requests.
-	maintenanceBackoff      = 500 * time.Millisecond
-	handoffBackoff          = 40 * time.Millisecond
-	congestionCheckInterval = 10 * time.Millisecond
 )
 
 // ErrBlocked is the error of a handoff whose report names the sessions that it has waited for.
 var ErrBlocked = errors.New("a session has state that cannot move; end it, or add --terminate-sessions")
+
+var errUnsentState = errors.New("its state has not reached the other site in time")
 
 // SessionReplicator takes the transfer of the sessions out of the write stall. While writes flow, it captures each session
 // between two transactions, and keeps a connection with that state at the next primary. The hold then reads and
@@ -46,12 +45,12 @@ type SessionReplicator struct {
 	// copies is indexed by session.ctx, so that it keeps no ended session in memory.
 	copies map[context.Context]*sessionCopy
 
-	sentSize atomic.Int64
+	// sentSize counts the state that the next primary has confirmed since preparedAt. unansweredSize is on its way there.
+	sentSize, unansweredSize atomic.Int64
+	preparedAt               atomic.Pointer[time.Time]
+	isSynchronizing          atomic.Bool
 	// abandonedSize estimates the state that was unanswered, or not yet sent, when its round was cancelled.
 	abandonedSize atomic.Int64
-
-	congestionChecks rate.Sometimes
-	isCongested      atomic.Bool
 }
 
 // sessionCopy is what the next primary has of one session.
@@ -65,11 +64,13 @@ type sessionCopy struct {
 	capturedAt, sentAt time.Time
 	// isCaptured is false if the session reached no transaction boundary at capturedAt.
 	isCaptured, isBlocking bool
+	// hasChanged is set if the last capture has found other definitions than the one before.
+	hasChanged bool
 }
 
 // NewSessionReplicator returns a SessionReplicator whose send should reach the next primary's PrepareServer and ListPreparedIDs.
 func (g *Gate) NewSessionReplicator(send func(context.Context, *api.SessionRequest) (*api.SessionResult, error)) *SessionReplicator {
-	return &SessionReplicator{gate: g, send: send, copies: map[context.Context]*sessionCopy{}, congestionChecks: rate.Sometimes{Interval: congestionCheckInterval}}
+	return &SessionReplicator{gate: g, send: send, copies: map[context.Context]*sessionCopy{}}
 }
 
 // Maintain runs one round while a handoff is only expected. It skips the sessions younger than minAge, and
@@ -87,7 +88,7 @@ func (r *SessionReplicator) Maintain(ctx context.Context, minAge time.Duration) 
 		return err
 	}
 	return runConcurrently(ctx, maintenanceConcurrency, len(sessions), func(ctx context.Context, index int) error {
-		return r.updateCopy(ctx, sessions[index], maintenanceBackoff)
+		return r.updateCopy(ctx, sessions[index])
 	})
 }
 
@@ -100,27 +101,59 @@ func (r *SessionReplicator) Synchronize(ctx context.Context) error {
 	}
 	err := r.resetLostCopies(ctx)
 	r.mutex.Unlock()
+	r.isSynchronizing.Store(true)
+	defer r.isSynchronizing.Store(false)
 	return errors.Join(err, r.Update(ctx))
 }
 
-// LimitPreparation returns a context that ends after the first timeout in which the SessionReplicator has sent little, and calls
-// reportProgress after each other. State that is left unsent crosses the link inside the write stall.
-func (r *SessionReplicator) LimitPreparation(ctx context.Context, timeout time.Duration, reportProgress func()) (context.Context, context.CancelFunc) {
+// LimitPreparation returns a context that ends after the first timeout in which Synchronize has completed no session, and calls
+// reportProgress after each other. With awaitsLargeState, much unanswered state counts as progress too.
+func (r *SessionReplicator) LimitPreparation(ctx context.Context, timeout time.Duration, awaitsLargeState bool, reportProgress func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDuration)
 	r.sentSize.Store(0)
 	r.abandonedSize.Store(0)
+	r.preparedAt.Store(new(time.Now()))
 	go func() {
 		defer cancel()
-		for clock.Sleep(ctx, timeout) == nil && r.sentSize.Swap(0) >= minProgressSize {
-			reportProgress()
+		// A long round leaves a whole timeout for the sessions that block.
+		for previousSize, wasSynchronizing := int64(0), false; clock.Sleep(ctx, timeout) == nil; reportProgress() {
+			size, isSynchronizing := r.sentSize.Load(), r.isSynchronizing.Load()
+			hasProgress := size > previousSize || awaitsLargeState && r.unansweredSize.Load() >= minStateRate
+			if !hasProgress || !isSynchronizing && !wasSynchronizing {
+				return
+			}
+			previousSize, wasSynchronizing = size, isSynchronizing
 		}
 	}()
 	return ctx, cancel
 }
 
-// HasUnsentState reports whether the context of LimitPreparation has ended a round that had much state left to send.
-func (r *SessionReplicator) HasUnsentState(preparation context.Context) bool {
-	return errors.Is(preparation.Err(), context.DeadlineExceeded) || r.abandonedSize.Load() >= minProgressSize
+// HasUnsentState reports whether the context of LimitPreparation has ended a round whose rest would take too long inside the write stall.
+func (r *SessionReplicator) HasUnsentState() bool {
+	rate := float64(minStateRate)
+	if preparedAt, size := r.preparedAt.Load(), r.sentSize.Load(); preparedAt != nil && size > 0 {
+		rate = max(rate, float64(size)/time.Since(*preparedAt).Seconds())
+	}
+	return float64(r.abandonedSize.Load()) > rate*maxUnsentDuration.Seconds()
+}
+
+// CloseUnsentSessions closes the sessions without a copy, whose state would delay all others, and reports whether it has.
+// It does nothing if the next primary has confirmed no session, since that says nothing about their state.
+func (r *SessionReplicator) CloseUnsentSessions() bool {
+	if r.sentSize.Load() == 0 {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.gate.listSessions() {
+		if copied := r.copies[s.ctx]; copied != nil && copied.sentAt.IsZero() {
+			s.mutex.Lock()
+			r.gate.report.Load().setEntry(s, domain.SessionClosed, errUnsentState.Error())
+			s.mutex.Unlock()
+			s.stop(errUnsentState)
+		}
+	}
+	return true
 }
 
 // Update runs a further round of a handoff.
@@ -131,7 +164,7 @@ func (r *SessionReplicator) Update(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index], handoffBackoff) })
+	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index]) })
 	if ctx.Err() != nil {
 		r.abandonedSize.Add(r.estimateUnreachedSize(sessions))
 	}
@@ -187,7 +220,8 @@ func (r *SessionReplicator) Run(ctx context.Context) {
 func (c *sessionCopy) isDue(s *session) bool {
 	elapsed := time.Since(c.capturedAt)
 	mayHaveChanged := c.sentAt.IsZero() || c.consumedCount != s.consumedCount.Load()
-	return elapsed >= renewalInterval || mayHaveChanged && (c.isBlocking || elapsed >= min(time.Since(s.connectedAt)/2, maxCaptureInterval))
+	isStable := c.isCaptured && !c.hasChanged && !c.sentAt.IsZero()
+	return elapsed >= renewalInterval || mayHaveChanged && (c.isBlocking || elapsed >= time.Since(s.connectedAt)/2 || !isStable && elapsed >= maxCaptureInterval)
 }
 
 // sendRequest uses one PreparationID for each epoch, so that a retry reuses the connections.
@@ -248,26 +282,9 @@ func (r *SessionReplicator) removeEnded(ctx context.Context) (err error) {
 	return err
 }
 
-func (g *Gate) countUnansweredSessions() (count int) {
-	for _, s := range g.listSessions() {
-		s.mutex.Lock()
-		if s.isInFlightLocked() && !s.protocol.NeedsRequest() {
-			count++
-		}
-		s.mutex.Unlock()
-	}
-	return count
-}
-
-// isServerCongested repeats its answer for congestionCheckInterval, since it visits every session.
-func (r *SessionReplicator) isServerCongested() bool {
-	r.congestionChecks.Do(func() { r.isCongested.Store(r.gate.countUnansweredSessions() >= maxBacklogConcurrency) })
-	return r.isCongested.Load()
-}
-
-func (r *SessionReplicator) updateCopy(ctx context.Context, s *session, backoff time.Duration) error {
-	if r.isServerCongested() && clock.Sleep(ctx, backoff) != nil {
-		return ctx.Err()
+func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
+	if err := r.gate.yieldToClients(ctx, selectMaxPause(ctx)); err != nil {
+		return err
 	}
 	copied, report, consumedCount := r.copies[s.ctx], r.gate.report.Load(), s.consumedCount.Load()
 	result, isCaptured := s.inspectState(ctx, report, true)
@@ -276,11 +293,14 @@ func (r *SessionReplicator) updateCopy(ctx context.Context, s *session, backoff 
 		return nil
 	}
 	copied.consumedCount, copied.isBlocking = consumedCount, report.isBlockedBy(result.err)
+	copied.hasChanged = copied.id != "" && result.definitionKey != copied.definitionKey
 	if result.state == nil || result.definitionKey == copied.definitionKey && time.Since(copied.sentAt) < renewalInterval {
 		return nil
 	}
 	copied.id, copied.sentAt, copied.stateSize = result.id, time.Time{}, len(result.state)
+	r.unansweredSize.Add(int64(len(result.state)))
 	answer, err := r.sendRequest(ctx, api.SessionRequest{State: result.state})
+	r.unansweredSize.Add(-int64(len(result.state)))
 	if err != nil && ctx.Err() != nil {
 		r.abandonedSize.Add(int64(len(result.state)))
 	}
@@ -307,7 +327,7 @@ func (g *Gate) CaptureIdleSessions(ctx context.Context) {
 		s.mutex.Lock()
 		isInFlight := s.isInFlightLocked()
 		s.mutex.Unlock()
-		if !isInFlight {
+		if !isInFlight && !g.meter.HasDeficit() {
 			s.inspectState(ctx, report, true)
 		}
 		return nil

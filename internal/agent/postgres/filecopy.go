@@ -26,13 +26,17 @@ type lsnRange struct{ start, end domain.LSN }
 
 // checkRestartable returns pgdata.ErrUnrepeatable if the next start, on timeline, would repeat such a record.
 func (e *Engine) checkRestartable(timeline domain.Timeline) error {
+	return e.checkRestartablePaced(timeline, func(uint64) error { return nil })
+}
+
+func (e *Engine) checkRestartablePaced(timeline domain.Timeline, pace func(readSize uint64) error) error {
 	control, err := pgdata.ReadControlFile(e.DataDirectory)
 	if err != nil {
 		return err
 	}
 	// The replay of the statement's commit raises the minimum recovery point.
 	return e.withLog(func(log pgdata.Log) error {
-		return log.CheckRepeatable(timeline, control.RedoLSN, control.MinRecoveryLSN)
+		return log.CheckRepeatablePaced(timeline, control.RedoLSN, control.MinRecoveryLSN, pace)
 	})
 }
 
@@ -93,7 +97,7 @@ func (e *Engine) watchInheritedFileCopy(ctx context.Context) error {
 	for clock.Sleep(ctx, databaseCheckInterval) == nil {
 		timeline, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
 		if err == nil {
-			err = e.checkRestartable(timeline)
+			err = e.checkRestartablePaced(timeline, newReadPacer(ctx))
 		}
 		if !errors.Is(err, pgdata.ErrUnrepeatable) || e.runRestartpoint(ctx) == nil {
 			break
@@ -101,6 +105,22 @@ func (e *Engine) watchInheritedFileCopy(ctx context.Context) error {
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+// newReadPacer limits a reader of the log to a twentieth of the time, since the new primary is working off its backlog. A log that
+// fits into the first burst is not delayed.
+func newReadPacer(ctx context.Context) func(readSize uint64) error {
+	const firstBurstSize, burstSize, idleFactor = 32 << 20, 1 << 20, 19
+	nextSize, resumedAt := uint64(firstBurstSize), time.Time{}
+	return func(readSize uint64) (err error) {
+		if readSize >= nextSize {
+			if !resumedAt.IsZero() {
+				err = clock.Sleep(ctx, idleFactor*time.Since(resumedAt))
+			}
+			nextSize, resumedAt = readSize+burstSize, time.Now()
+		}
+		return err
+	}
 }
 
 // listDatabases returns the databases with their tablespaces, as of replayedLSN or later.

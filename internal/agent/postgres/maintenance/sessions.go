@@ -23,13 +23,15 @@ const (
 )
 
 // prepareSessions has the replica that a handoff would promote open the sessions' server connections, and keeps
-// those current until lifetime ends. It fails if a session blocks the handoff, or if a cutover would send much state inside its stall.
+// those current until lifetime ends. It fails if a session blocks the handoff, or if much state would cross the link inside the stall.
+// The next order continues where this one has ended. A rollback that has waited for as long as it can closes the other sessions instead.
 func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
 	replicator := h.getSessionReplicator()
-	ctx, cancel := replicator.LimitPreparation(ctx, sessionPreparationTimeout, func() { h.reportProgress("") })
+	ctx, cancel := replicator.LimitPreparation(ctx, sessionPreparationTimeout, h.order.IsReturn, func() { h.reportProgress("") })
 	defer cancel()
 	if err := replicator.Synchronize(ctx); err != nil {
-		if !h.order.IsReturn && ctx.Err() != nil && replicator.HasUnsentState(ctx) {
+		mayClose := h.order.IsReturn && h.order.TerminateStragglers && errors.Is(ctx.Err(), context.DeadlineExceeded)
+		if ctx.Err() != nil && replicator.HasUnsentState() && (!mayClose || !replicator.CloseUnsentSessions()) {
 			return errors.New("the sessions' state has not reached the other site in time; check the link and that site's primary, and repeat the command")
 		}
 		h.Logger.Info("some sessions have no connection at the other site yet", "error", err)

@@ -164,6 +164,11 @@ func (l Log) CheckReplayable(ctx context.Context, replayedLSN domain.LSN, end do
 // CheckRepeatable returns ErrUnrepeatable unless the history of timeline can be replayed from start on data files that are as new as filesLSN.
 // The content of a copy does not matter if the replay drops it again.
 func (l Log) CheckRepeatable(timeline domain.Timeline, start, filesLSN domain.LSN) error {
+	return l.CheckRepeatablePaced(timeline, start, filesLSN, func(uint64) error { return nil })
+}
+
+// CheckRepeatablePaced is CheckRepeatable with a call of pace after each record, which gets the size read so far and may end the check.
+func (l Log) CheckRepeatablePaced(timeline domain.Timeline, start, filesLSN domain.LSN, pace func(readSize uint64) error) error {
 	reader, err := l.newHistoryReader(timeline)
 	if err != nil {
 		return err
@@ -173,6 +178,9 @@ func (l Log) CheckRepeatable(timeline domain.Timeline, start, filesLSN domain.LS
 	for record := range reader.readChain(start) {
 		if record.End >= filesLSN {
 			break
+		}
+		if err := pace(uint64(record.End - start)); err != nil {
+			return err
 		}
 		switch {
 		case record.resourceManager != resourceManagerDatabase:

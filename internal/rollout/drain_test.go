@@ -1,0 +1,45 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func TestACutoverWhoseBacklogDivergesIsUndoneAndARollbackIsNot(t *testing.T) {
+	c := startClusterAt(t, 20)
+	var returns []ownership.HandoffOrder
+	isTargetSlow := true
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		if order.ID.Resource == "orders" && order.Handoff.IsReturn {
+			returns = append(returns, order.Handoff)
+		} else if order.ID.Resource == "orders" {
+			result.Stall, result.IsDiverging = 3*time.Second, order.Handoff.AwaitsDrain && isTargetSlow
+		}
+	}
+	result := c.requireOutcome(api.CommandAborted, buildAdvance("shop", 100))
+	require.Contains(t, result.Reason, "orders: its primary at site ridge answered too slowly")
+	c.requireShop(api.BatchShifting, 20, north)
+	require.Len(t, returns, 1)
+	require.True(t, returns[0].IsUrgent)
+	require.Equal(t, ownership.StallLimit/2, returns[0].StallBudget)
+
+	isTargetSlow = false
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	require.False(t, returns[1].IsUrgent || returns[1].AwaitsDrain)
+}
+
+func TestTheResultOfAMoveIsAwaitedLongerOnlyAfterABacklogWasSeen(t *testing.T) {
+	replica := api.ReplicaStatus{Site: ridge, Load: &api.ResourceLoad{}}
+	c := Machine{Inventory: buildInventory()}.beginChange(SiteState{}, Observation{Health: Health{Replicas: map[string][]api.ReplicaStatus{"orders": {replica}}}})
+	transfer := Transfer{Resource: "orders", Destination: ridge, Pending: Order{Handoff: ownership.HandoffOrder{AwaitsDrain: true}}}
+	require.Equal(t, resultTimeout, c.getResultTimeout(&transfer))
+	for _, replica.Load.HasBacklog = range []bool{true, false} {
+		require.Greater(t, c.getResultTimeout(&transfer), ownership.DrainTimeout)
+	}
+}
