@@ -271,6 +271,8 @@ type BatchStatus struct {
 	Name   string        `json:"name"`
 	Weight domain.Weight `json:"weight"`
 	State  BatchState    `json:"state"`
+	// RaisedAt is the time of the last increase of Weight, if that is known.
+	RaisedAt time.Time `json:"raised_at,omitzero"`
 	// Digest changes with the batch's weight and members, and with the owners of its resources.
 	Digest string `json:"digest,omitempty"`
 	// IsReversible is set if nothing is known that would keep a rollback to 0 from completing now.

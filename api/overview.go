@@ -14,6 +14,41 @@ type Overview struct {
 	Services         []ServiceStatus  `json:"services,omitempty"`
 	RunningCommands  []RunningCommand `json:"running_commands,omitempty"`
 	Link             LinkStatus       `json:"link"`
+	Forecast         Forecast         `json:"forecast,omitzero"`
+}
+
+// Forecast holds the earliest dates at which the remaining batches can move.
+type Forecast struct {
+	Time time.Time `json:"time"`
+	// Deadline is the end of the last allowed day, or zero.
+	Deadline time.Time `json:"deadline,omitzero"`
+	// End assumes one batch at a time, and ParallelEnd that all batches without a conflict move together.
+	End         time.Time `json:"end"`
+	ParallelEnd time.Time `json:"parallel_end"`
+	// UnestimatedResources are still to be copied, and the dates lack the time for that.
+	UnestimatedResources []string `json:"unestimated_resources,omitempty"`
+	// Restriction says what forbids a step now, and Opening when the next may start.
+	Restriction string    `json:"restriction,omitempty"`
+	Opening     time.Time `json:"opening"`
+	Freezes     []Period  `json:"freezes,omitempty"`
+	// Batches are in plan order.
+	Batches []BatchForecast `json:"batches,omitempty"`
+}
+
+// Period is a range of time.
+type Period struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// BatchForecast dates one batch.
+type BatchForecast struct {
+	Name   string   `json:"name"`
+	Owners []string `json:"owners,omitempty"`
+	// Remaining reaches from the next step to the end of the last soak, with one batch at a time. It is zero once the batch has moved.
+	Remaining Period `json:"remaining,omitzero"`
+	// Blockers are what keeps the batch from its next step, apart from the calendar.
+	Blockers []string `json:"blockers,omitempty"`
 }
 
 // ServiceStatus describes one service.
@@ -66,6 +101,8 @@ type StateLatency struct {
 	Name       string         `json:"name"`
 	MeasuredAt time.Time      `json:"measured_at"`
 	Routes     []RouteLatency `json:"routes"`
+	// PreviousName is that of the state which was measured last before this one was entered.
+	PreviousName string `json:"previous_name,omitempty"`
 }
 
 // RouteLatency describes the traced requests of one route.
@@ -82,6 +119,8 @@ type RouteLatency struct {
 	StandardErrorMilliseconds float64 `json:"standard_error_ms"`
 	// Baseline is the route in the last measurement of BaselineState before this one, if there was any.
 	Baseline *RouteLatency `json:"baseline,omitempty"`
+	// Previous is Measured in the state StateLatency.PreviousName, if the route was measured there.
+	Previous LatencySummary `json:"previous,omitzero"`
 }
 
 // LatencySummary summarizes a distribution.

@@ -19,3 +19,10 @@ Lifting the refusal was not enough. Reading found five places that assumed one a
 | A hand-written plan has no conflicts; a plan of the released planner has all | All unknown pairs conflict | Without traces, concurrency could never be used. The worst case of a missing conflict is a needless rollback. |
 | One batch hands over at a time | Batches without a common host do so together | Every handoff needs the link to drain, and takes seconds beside soaks of minutes. |
 | A conflicting advance queues | It is declined | Scripts of forty teams would poll. |
+
+A model that tested this on a lab found two faults of the first queue. A rollback that was declined and retried for ever blocked every other cutover, so failed transfers no longer count.
+And the hooks before a cutover ran before the wait, which would have drained ten batches at once, so they now run inside the batch's turn.
+
+The dashboard's calendar uses the same conflicts and the planner's own rule for dates (`Inventory.ScheduleSteps`). It is computed from the status and not from traces, so it works
+without them, and lacks the time of copies that have not started. A step's latency is compared with the state that was measured last before it, and that is stored with it:
+comparing neighbours in the list would mislabel steps after a rollback, which reorders the list.

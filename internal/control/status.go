@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/rollout/diagnosis"
+	"siteshift.example/siteshift/internal/rollout/forecast"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -74,6 +75,9 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 		n.addDownNodes(&status.Sites[index], &status)
 	}
 	diagnosis.DiagnoseStatus(&status)
+	if plan := current.State.Migration.Plan; plan != nil && request.IncludeOverview {
+		status.Overview.Forecast = forecast.BuildForecast(machine.Inventory, *plan, &status, observation.WallTime)
+	}
 	return &status, nil
 }
 

@@ -39,14 +39,26 @@ type Conflict struct {
 	Reason  string   `json:"reason,omitempty"`
 }
 
+// GetReason returns Reason or its default.
+func (c Conflict) GetReason() string { return cmp.Or(c.Reason, "the plan lists both in its conflicts") }
+
+// ListConflicts returns Conflicts or, if those are unknown, one of all batches.
+func (p Plan) ListConflicts() []Conflict {
+	if p.Conflicts != nil || p.Basis == nil {
+		return p.Conflicts
+	}
+	all := Conflict{Reason: "the plan does not say which batches are independent; `siteshift plan` adds that"}
+	for _, batch := range p.Batches {
+		all.Batches = append(all.Batches, batch.Name)
+	}
+	return []Conflict{all}
+}
+
 // FindConflict says why two batches must not advance at the same time, or returns "".
 func (p Plan) FindConflict(first, second string) (reason string) {
-	if p.Conflicts == nil && p.Basis != nil {
-		return "the plan does not say which batches are independent; `siteshift plan` adds that"
-	}
-	for _, conflict := range p.Conflicts {
+	for _, conflict := range p.ListConflicts() {
 		if slices.Contains(conflict.Batches, first) && slices.Contains(conflict.Batches, second) {
-			return cmp.Or(conflict.Reason, "the plan lists both in its conflicts")
+			return conflict.GetReason()
 		}
 	}
 	return ""

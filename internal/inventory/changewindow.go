@@ -1,11 +1,14 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 	_ "time/tzdata" // A host may lack the time zone database.
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
@@ -78,10 +81,7 @@ func (c Calendar) Check() error {
 // FindOpening returns the first time from earliest on at which a step may start, in the calendar's zone, or the zero time if
 // there is none. restriction says what forbids a step at earliest, and is empty if nothing does.
 func (c Calendar) FindOpening(earliest time.Time) (opening time.Time, restriction string) {
-	if location, err := time.LoadLocation(c.TimeZone); err == nil { // Check reports the error.
-		earliest = earliest.In(location)
-	}
-	opening, restriction = c.skipRestriction(earliest)
+	opening, restriction = c.skipRestriction(earliest.In(c.getLocation()))
 	// Between two freezes, a week has at most one frozen day and one closed period for each day.
 	for range (len(c.Freezes) + 1) * 4 * daysPerWeek {
 		next, remaining := c.skipRestriction(opening)
@@ -140,6 +140,41 @@ func (d Date) getInstant(timeOfDay TimeOfDay, location *time.Location) time.Time
 		_, instant = instant.ZoneBounds()
 	}
 	return instant
+}
+
+// ListFreezePeriods returns the start and the end of each of Freezes.
+func (c Calendar) ListFreezePeriods() (periods [][2]time.Time) {
+	location := c.getLocation()
+	for _, freeze := range c.Freezes {
+		periods = append(periods, [2]time.Time{freeze.From.getInstant(0, location), freeze.Through.getInstant(minutesPerDay, location)})
+	}
+	return periods
+}
+
+func (c Calendar) getLocation() *time.Location {
+	location, _ := time.LoadLocation(c.TimeZone) // Check reports the error.
+	return cmp.Or(location, time.UTC)
+}
+
+// ScheduleSteps returns the earliest times, in UTC, of the steps from weight to 100, and the end of the last one's soak.
+func (inv *Inventory) ScheduleSteps(weight domain.Weight, earliest time.Time) (stepTimes []time.Time, end time.Time) {
+	end = earliest
+	for _, stage := range inv.GetStages() {
+		if stage > weight {
+			opening, _ := inv.Planning.Calendar.FindOpening(end)
+			stepTimes, end = append(stepTimes, opening.UTC()), opening.UTC().Add(inv.GetPlannedSoak(stage))
+		}
+	}
+	return stepTimes, end
+}
+
+// GetPlannedSoak returns the time for which the calendar leaves a batch at weight.
+func (inv *Inventory) GetPlannedSoak(weight domain.Weight) time.Duration {
+	analysis := inv.Analysis
+	if weight < 100 {
+		analysis.Watch = 0
+	}
+	return cmp.Or(inv.Planning.Calendar.Soak, analysis.Watch, analysis.Soak, time.Minute)
 }
 
 func (v *validator) checkCalendar() {

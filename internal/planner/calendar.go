@@ -157,13 +157,7 @@ func (s *scheduler) addBatches(calendar *Calendar, plan domain.Plan, movedCount 
 		}
 		scheduled.SeedingStart, scheduled.SeedingEnd = seedingEnd, seedingEnd.Add(duration)
 		seedingEnd = scheduled.SeedingEnd
-		scheduled.End = slices.MaxFunc([]time.Time{seedingEnd, calendar.End}, time.Time.Compare)
-		for _, weight := range calendar.Stages {
-			opening, _ := s.settings.FindOpening(scheduled.End)
-			stepTime := opening.UTC()
-			scheduled.StepTimes = append(scheduled.StepTimes, stepTime)
-			scheduled.End = stepTime.Add(s.getSoak(weight))
-		}
+		scheduled.StepTimes, scheduled.End = s.inventory.ScheduleSteps(0, slices.MaxFunc([]time.Time{seedingEnd, calendar.End}, time.Time.Compare))
 		calendar.Batches, calendar.End = append(calendar.Batches, scheduled), scheduled.End
 	}
 	return nil
@@ -184,14 +178,6 @@ func (s *scheduler) describeBatch(batch domain.Batch) (scheduled ScheduledBatch,
 		rate += s.replicationRates[index]
 	}
 	return scheduled, rate, err
-}
-
-func (s *scheduler) getSoak(weight domain.Weight) time.Duration {
-	analysis := s.inventory.Analysis
-	if weight < fullWeight {
-		analysis.Watch = 0
-	}
-	return cmp.Or(s.settings.Soak, analysis.Watch, analysis.Soak, time.Minute)
 }
 
 func (s *scheduler) computeCopyDuration(byteCount int64, replicationRate, callRate domain.Bandwidth) (time.Duration, error) {

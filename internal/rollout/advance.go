@@ -108,7 +108,7 @@ func (c *change) startNextStage(operation *Operation) {
 	case c.stopOnFreeze(operation):
 	case c.needsDriftCheck(operation):
 		c.startDriftCheck(operation)
-	case c.enterHooksIfDue(operation, c.getHookLevel(next)-1), c.enterQueueIfDue(operation, PhaseReadiness):
+	case c.enterQueueIfDue(operation, PhaseReadiness), c.enterHooksIfDue(operation, c.getHookLevel(next)-1):
 	case c.needsReadinessCheck(operation):
 		operation.RoutedVersion = c.getNextVersion()
 		c.enterPhase(operation, PhaseReadiness)

@@ -298,7 +298,11 @@ func (c *change) concludeAnalysis(operation *Operation, analysis api.Analysis, t
 		return
 	case analysis.Verdict != api.VerdictPass:
 		remedy := cmp.Or(c.describeTrialRemedy(trial), "remove the cause or send traffic to the batch")
-		operation.Result.NextAction = fmt.Sprintf("%s, and repeat %s; or add --skip-analysis", remedy, describeCommand(operation.Command))
+		alternative := "add --skip-analysis"
+		if len(c.findCapacityProblems(name, c.Inventory.TargetSite, analysis.Weight)) > 0 {
+			remedy, alternative = fmt.Sprintf("start the instances at site %s", c.Inventory.TargetSite), "run "+describeCommand(buildSettlingCommand(name, 0))
+		}
+		operation.Result.NextAction = fmt.Sprintf("%s, and repeat %s; or %s", remedy, describeCommand(operation.Command), alternative)
 		c.finishOperation(operation, api.CommandIncomplete, summary)
 		return
 	}

@@ -219,3 +219,12 @@ func TestStatusExplainsTheEffectiveWeight(t *testing.T) {
 	require.InDelta(t, 2, *status.EffectiveWeight, 0.01)
 	require.Contains(t, status.EffectiveWeightReason, "owner affinity")
 }
+
+func TestAnalysisThatLacksInstancesAdvisesARollbackAndNoSkip(t *testing.T) {
+	c := startCluster(t, 1)
+	commandID := c.submitCommand(north, buildAdvance("shop", 20))
+	c.runUntil("the batch is at 5", func() bool { return c.sites[north].state.GetWeights()["shop"] == 5 })
+	c.instanceCounts[ridge] = 0
+	const expected = "start the instances at site ridge, and repeat `siteshift batch advance shop --to 20`; or run `siteshift batch rollback shop --to 0`"
+	require.Equal(t, expected, c.waitForResult(commandID).NextAction)
+}

@@ -50,9 +50,14 @@ func (c *change) isNextStepHandoff(operation *Operation) bool {
 	return len(operation.Resources) > 0 && c.getNextStepWeight(operation) == fullWeight
 }
 
+// isHandingOver includes the hooks before a cutover, which may drain a batch and so must not precede a wait. It excludes
+// a transfer that has failed, whose retries can last indefinitely.
 func (c *change) isHandingOver(operation *Operation) bool {
-	isMoving := slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.ArrivedAt.IsZero() })
-	return isMoving && (operation.Phase == PhaseCutover || operation.Phase == PhaseReturn) || operation.Phase == PhaseReadiness && c.isNextStepHandoff(operation)
+	if operation.Phase == PhaseReadiness || operation.Phase == PhaseHooks && operation.HookLevel == c.getHookLevel(fullWeight)-1 {
+		return c.isNextStepHandoff(operation)
+	}
+	return (operation.Phase == PhaseCutover || operation.Phase == PhaseReturn) &&
+		slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.ArrivedAt.IsZero() && transfer.LastFailure == "" })
 }
 
 // enterQueueIfDue makes operation wait if it may not enter phase yet.

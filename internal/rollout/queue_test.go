@@ -11,6 +11,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 // startTenBatches applies a plan with shop, accounts and eight batches of one service each.
@@ -85,7 +86,7 @@ func TestConflictingAdvanceWaitsWithItsReason(t *testing.T) {
 }
 
 func TestPlanOfTheReleasedPlannerOrdersAllBatches(t *testing.T) {
-	plan := domain.Plan{Basis: &domain.PlanBasis{}}
+	plan := domain.Plan{Batches: buildPlan().Batches, Basis: &domain.PlanBasis{}}
 	require.Contains(t, plan.FindConflict("shop", "accounts"), "does not say which batches are independent")
 	plan.Conflicts = []domain.Conflict{}
 	require.Empty(t, plan.FindConflict("shop", "accounts"))
@@ -117,4 +118,25 @@ func TestAbortRollsBackEveryAdvancingBatchAndWaitsForAll(t *testing.T) {
 	require.Contains(t, result.Reason, "batch accounts is at weight 0")
 	require.Equal(t, map[string]domain.Weight{"service-1": 5}, c.sites[north].state.GetPositiveWeights(), "a queued advance ends without a rollback")
 	require.False(t, slices.ContainsFunc(commandIDs, func(commandID string) bool { return c.waitForResult(commandID).Outcome != api.CommandAborted }))
+}
+
+func TestBlockedRollbackDelaysNoOtherBatch(t *testing.T) {
+	c := startCluster(t, 1)
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", fullWeight))
+	c.forcedOutcomes["ridge/orders"] = ownership.OutcomeDeclined
+	rollbackID := c.submitCommand(north, buildRollback("shop", 0))
+	c.requireOutcome(api.CommandDone, buildAdvance("accounts", fullWeight))
+	require.Empty(t, c.getProgress(north, rollbackID).Result.Outcome)
+}
+
+func TestHooksBeforeACutoverRunOnlyWhenItIsTheBatchsTurn(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob()
+	c.inv.Hooks = []inventory.Hook{{Name: "drain", Stage: "before_100"}}
+	c.submitCommand(north, buildAdvance("shop", fullWeight))
+	c.submitCommand(north, buildAdvance("accounts", fullWeight))
+	c.runUntil("both batches have moved", func() bool {
+		_, isDrained := c.sites[north].state.Migration.Hooks["accounts"]
+		require.True(t, !isDrained || c.getOwner("orders") == ridge)
+		return c.getOwner("users") == ridge
+	})
 }

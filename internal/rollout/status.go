@@ -70,6 +70,10 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	status := api.BatchStatus{
 		Name: name, Weight: weight, State: api.BatchShifting, Resources: c.listBatchResources(name), Blocker: batch.Blocker, NextAction: batch.NextAction,
 	}
+	if batch.RaisedRoutingVersion > 0 {
+		// See getNextRoutingVersion.
+		status.RaisedAt = time.UnixMilli(int64(batch.RaisedRoutingVersion)).UTC()
+	}
 	status.Digest = c.computeBatchDigest(name, weight, status.Resources)
 	status.IrreversibleReasons = c.listRollbackBlockers(name, status.Resources, nil)
 	status.IsReversible = len(status.IrreversibleReasons) == 0

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -13,12 +14,17 @@ import (
 	"siteshift.example/siteshift/internal/control/intake"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/rollout/diagnosis"
+	"siteshift.example/siteshift/internal/rollout/forecast"
 )
 
 const servicesPerBatch, resourcesPerBatch, movedBatchCount = 90, 16, 7
+
+// generatedTime is the time of the forecast.
+var generatedTime = time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
 
 var batchNames = strings.Fields("search catalog media email pricing risk ledger checkout accounts billing payouts cards refunds loyalty tax disputes reviews invoices reports exports")
 
@@ -30,6 +36,10 @@ type generatedBackend struct {
 	status     api.Status
 	entries    []api.AuditEntry
 	latencies  api.LatencyHistory
+	inventory  inventory.Inventory
+	plan       domain.Plan
+	// outcome, if set, is that of every command.
+	outcome api.CommandOutcome
 	// silence guards status, and blocks QueryStatus while it is locked.
 	silence sync.Mutex
 }
@@ -41,6 +51,7 @@ func generateBackend(nameSuffix string) *generatedBackend {
 			Bandwidth: domain.Gbit, RTT: 9 * time.Millisecond, SeedingRates: map[domain.Site]domain.Bandwidth{lab.North: 480 * domain.Mbit},
 			WALRates: map[domain.Site]domain.Bandwidth{lab.North: 96 * domain.Mbit, lab.Ridge: 41 * domain.Mbit},
 		}}}
+	b.inventory.Planning = inventory.Planning{Owners: map[string][]string{}, Calendar: inventory.Calendar{Soak: 24 * time.Hour}}
 	weights := map[string]domain.Weight{}
 	b.status.Sites = []api.SiteStatus{
 		{Name: lab.North, IsReporting: true, Weights: weights}, {Name: lab.Ridge, IsTarget: true, IsReporting: true, Weights: weights},
@@ -66,7 +77,10 @@ func (b *generatedBackend) addBatch(batchIndex int, name string) {
 	} else if batchIndex == movedBatchCount {
 		batch.Weight, batch.State, batch.EffectiveWeight = 20, api.BatchShifting, new(13.6)
 	}
+	b.plan.Batches = append(b.plan.Batches, domain.Batch{Name: batch.Name, Members: []string{name}})
+	b.inventory.Planning.Owners["team-"+batch.Name] = []string{name}
 	if batch.Weight > 0 {
+		batch.RaisedAt = generatedTime.AddDate(0, 0, 3*(batchIndex-movedBatchCount))
 		b.status.Sites[0].Weights[batch.Name] = batch.Weight
 		b.addEntry(api.AuditEntry{Batch: batch.Name, Analysis: &api.Analysis{
 			Weight: batch.Weight, Verdict: api.VerdictPass, Checks: []api.Check{{Name: "errors" + b.nameSuffix, Verdict: api.VerdictPass}},
@@ -139,7 +153,7 @@ func (b *generatedBackend) addStateLatency(name string, maxAddedMilliseconds flo
 			}, PredictedAdded: api.LatencySummary{MeanMilliseconds: added, P99Milliseconds: maxAddedMilliseconds},
 		})
 	}
-	b.latencies.States = append(b.latencies.States, state)
+	b.latencies.States = intake.AddStateLatency(b.latencies.States, state)
 }
 
 func (b *generatedBackend) addProblems() {
@@ -185,6 +199,8 @@ func (b *generatedBackend) QueryStatus(context.Context, api.GetStatusRequest) (*
 	status := b.status
 	status.Batches, status.Resources = slices.Clone(status.Batches), slices.Clone(status.Resources)
 	diagnosis.DiagnoseStatus(&status)
+	status.Overview = new(*status.Overview)
+	status.Overview.Forecast = forecast.BuildForecast(&b.inventory, b.plan, &status, generatedTime)
 	return &status, nil
 }
 
@@ -201,8 +217,8 @@ func (*generatedBackend) PredictCommands(context.Context, []api.Command) (*api.P
 }
 
 // FollowCommand echoes the batch's name, its digest as the next action, and its confirmed resources as a warning.
-func (*generatedBackend) FollowCommand(_ context.Context, command api.Command, onEvent func(api.Event), _ func(string)) (api.CommandResult, error) {
+func (b *generatedBackend) FollowCommand(_ context.Context, command api.Command, onEvent func(api.Event), _ func(string)) (api.CommandResult, error) {
 	onEvent(api.Event{Time: time.Now(), Message: command.Batch})
 	warnings := []string{fmt.Sprintf("confirmed %#v", command.ConfirmedResources)}
-	return api.CommandResult{Outcome: api.CommandDone, Reason: command.Batch, NextAction: command.BatchDigest, Warnings: warnings}, nil
+	return api.CommandResult{Outcome: cmp.Or(b.outcome, api.CommandDone), Reason: command.Batch, NextAction: command.BatchDigest, Warnings: warnings}, nil
 }

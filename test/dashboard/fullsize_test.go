@@ -17,7 +17,7 @@ import (
 	"siteshift.example/siteshift/test/labtest"
 )
 
-var viewNames = []string{"resources", "services", "handoffs", "latency", "audit", ""}
+var viewNames = []string{"calendar", "resources", "services", "handoffs", "latency", "audit", ""}
 
 func openGeneratedPage(t *testing.T, backend *generatedBackend) page {
 	labtest.RequireTool(t, "chromium")

@@ -119,12 +119,31 @@ func summarizeDurations(durations []time.Duration) (_ api.LatencySummary, standa
 // drops the oldest state other than the baseline.
 func AddStateLatency(states []api.StateLatency, measured api.StateLatency) []api.StateLatency {
 	AttachBaselines(states)
+	if len(states) > 0 {
+		attachPrevious(&measured, states[len(states)-1])
+	}
 	states = append(slices.DeleteFunc(states, func(state api.StateLatency) bool { return state.ID == measured.ID }), measured)
 	if len(states) > maxLatencyStateCount {
 		oldest := slices.IndexFunc(states, func(state api.StateLatency) bool { return state.Name != api.BaselineState })
 		states = slices.Delete(states, oldest, oldest+1)
 	}
 	return states
+}
+
+// attachPrevious compares measured with last, or with what last was compared with if that is the same state.
+func attachPrevious(measured *api.StateLatency, last api.StateLatency) {
+	isRepeat := last.ID == measured.ID
+	if measured.PreviousName = last.Name; isRepeat {
+		measured.PreviousName = last.PreviousName
+	}
+	measured.Routes = slices.Clone(measured.Routes)
+	for _, before := range last.Routes {
+		if index := slices.IndexFunc(measured.Routes, func(route api.RouteLatency) bool { return route.Route == before.Route }); index >= 0 {
+			if measured.Routes[index].Previous = before.Measured; isRepeat {
+				measured.Routes[index].Previous = before.Previous
+			}
+		}
+	}
 }
 
 // AttachBaselines gives each route of the states after the baseline its Baseline. That must precede any replacement of

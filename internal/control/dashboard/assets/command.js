@@ -59,6 +59,7 @@ export class CommandDialog {
     element.addEventListener('submit', (event) => event.preventDefault());
     element.addEventListener('click', ({ target }) => {
       if (target.name === 'close') element.close();
+      else if (target.name === 'retry') this.#reopen();
       else if (target.name === 'confirm' || target.name === 'dry_run') this.#submitCommand(target.name === 'dry_run');
     });
   }
@@ -70,6 +71,14 @@ export class CommandDialog {
     [this.#declinedHazard, this.#batchDigest, this.#shownResources] = [undefined, this.#batch.digest, this.#listResourcesAwayFrom(0)];
     this.#element.replaceChildren(this.#renderForm());
     this.#element.showModal();
+  }
+
+  /** Shows the batch as it is now, for a new confirmation with the same reason. */
+  #reopen() {
+    const { reason } = this.#run.command;
+    this.open(this.#kind, this.#batch.name);
+    this.#element.querySelector('input[name=reason]').value = reason ?? '';
+    this.render();
   }
 
   render() {
@@ -144,6 +153,8 @@ export class CommandDialog {
     const verb = isRollback ? 'Roll back' : 'Advance';
     const isBlocked = isLocked || (this.#status.isStale && !isRollback);
     const hazard = this.#getHazard(command);
+    const hasFailed = run?.result !== undefined && run.result.outcome !== 'done' && !run.isRunning;
+    const needsReview = hasFailed && (isSubmitted || (!isRollback && this.#batch.digest !== this.#batchDigest));
     return h('form',
       h('h2', { id: 'command-title' }, `${verb} ${command.batch}`),
       h('fieldset', { disabled: isLocked, hidden: isSubmitted }, this.#renderFields(isRollback), h('div.stack', this.#renderEffects(command, hazard))),
@@ -151,7 +162,9 @@ export class CommandDialog {
       h('div.stack', { 'aria-live': 'polite' }, run && renderRun(run)),
       h('div.actions',
         h('button', { type: 'button', name: 'close' }, run ? 'Close' : 'Cancel'),
-        !isSubmitted && [
+        needsReview && listTargetWeights(this.#kind, this.#batch, this.#status.value.status, this.#status.isStale).length > 0 &&
+          h('button.solid.active', { type: 'button', name: 'retry' }, 'Review and try again'),
+        !isSubmitted && !needsReview && [
           h('button', { type: 'button', name: 'dry_run', disabled: isBlocked || Boolean(command.approved_actor) }, 'Dry run'),
           h(`button.solid.${isRollback ? 'critical' : 'active'}`, { type: 'button', name: 'confirm', disabled: isBlocked || (hazard !== undefined && !command.accepts_outage) },
             command.approved_actor ? `Approve for ${command.approved_actor}` : `${verb} to ${command.weight}%`),

@@ -41,8 +41,9 @@ export function renderHandoffs(model, entries) {
   ];
 }
 
-/** Renders the longest wait of a request, or the hold if there was no request. */
+/** Renders the longest wait of a request, or the hold if there was no request. Without a hold, a wait is not the handoff's stall. */
 function renderStall({ stall, hold_duration: holdDuration }) {
+  if (!holdDuration) return h('span.number.muted', 'not held');
   return h('span.number', h('b', formatDuration(stall ?? holdDuration)), stall ? ' stall' : ' held');
 }
 

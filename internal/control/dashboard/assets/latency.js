@@ -6,6 +6,7 @@ import { formatAge, formatNumber } from './format.js';
 
 const baselineName = 'start';
 const maxRouteCount = 12;
+const maxStepRowCount = 50;
 const emptyText = 'No latency is recorded yet. That needs an applied plan, and services that export traces to the control nodes.';
 
 const listStates = (latency) => latency.value?.states ?? [];
@@ -67,4 +68,26 @@ export function renderLatency({ latency, route }) {
       ], rows))),
     groups.length > maxRouteCount && renderEmpty(`Search to see the other ${groups.length - maxRouteCount} routes.`),
   ];
+}
+
+/** Renders what each measured step did to the critical routes or, without any, to the route that it slowed most. */
+export function renderStepLatencies({ latency, route }) {
+  const getChange = (measured) => measured.measured.mean_ms - measured.previous.mean_ms;
+  const rows = listStates(latency).toReversed().flatMap((state) => {
+    const compared = state.routes.filter((measured) => measured.previous && matchesQuery(route.query, [state.name, measured.route]));
+    const critical = compared.filter((measured) => measured.critical);
+    const shown = critical.length > 0 ? critical : compared.toSorted((first, second) => getChange(second) - getChange(first)).slice(0, 1);
+    return shown.map((measured) => ({ ...measured, state }));
+  });
+  const renderChange = (statistic) => ({ previous, measured }) => [
+    `${formatNumber(previous[statistic])} → ${formatNumber(measured[statistic])} ms`, h('small', formatAdded(measured[statistic] - previous[statistic])),
+  ];
+  return renderCard('Latency before and after each step', renderLink({ view: 'latency' }, 'All routes'), renderFeedNotice(latency, 'The latency'),
+    rows.length === 0 ? renderEmpty(listStates(latency).length === 0 ? emptyText : 'No step that matches has been measured before and after.') : renderTable([
+      ['Step', ({ state }) => [renderName(state.name), h('small', `from ${state.previous_name}`)]],
+      ['Route', (row) => renderName(row.route)],
+      ['Mean', renderChange('mean_ms'), 'number'],
+      ['p99', renderChange('p99_ms'), 'number'],
+      ['Measured', ({ state }) => `${formatAge(state.measured_at)} ago`, 'number'],
+    ], rows.slice(0, maxStepRowCount)));
 }

@@ -3,6 +3,7 @@
 import { callEndpoint, storeToken } from './api.js';
 import { renderAuditLog } from './audit.js';
 import { renderBatch } from './batches.js';
+import { renderCalendar } from './calendar.js';
 import { CommandDialog } from './command.js';
 import { formatRoute, renderBadge, renderEmpty, renderMessage } from './components.js';
 import { createElement as h, renderInto } from './dom.js';
@@ -17,6 +18,7 @@ import { renderServiceList } from './services.js';
 
 const views = [
   { name: '', label: 'Overview', render: renderOverview },
+  { name: 'calendar', label: 'Calendar', render: renderCalendar },
   { name: 'resources', label: 'Resources', render: renderResourceList },
   { name: 'services', label: 'Services', render: renderServiceList },
   { name: 'handoffs', label: 'Handoffs', render: renderHandoffList },
