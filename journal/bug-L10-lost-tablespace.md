@@ -64,3 +64,7 @@ The first pass follows 20 s after the agent's start, or 3 minutes for a new copy
 
 **Not covered.** The time until the next pass, in which a damaged replica can win an election; a later pass replaces it, unless the page has been written since. Without checksums: the content of other indexes than B-trees,
 and changed tuples while only one peer answers. A file that is cut short on two replicas. Files other than relations, such as `pg_xact`, and databases that accept no connection.
+
+**What remains of that.** With data checksums, a changed page fails its reads, so it cannot be changed further, and the next pass finds it and moves the primary. Nothing is lost or answered wrongly. Whole pages that are zeroed
+or reverted pass their checksums, which no fix can cover. Without checksums, changed bytes are served until the next pass, and a write to that page can spread them. A fix exists, offline `pg_checksums` on each replica, but
+its cost is in the first row of the table. That case is therefore a known issue, and `TestAStandbyReturnsNoValueThatItsDiskHasChanged` expects it.

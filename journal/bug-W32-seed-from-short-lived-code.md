@@ -43,3 +43,7 @@ The trigger is installed only where the memory is denied, or Yama would deny it 
 | **Log the deparsed definitions in `pg_description`** | Chosen. They are public anyway, and no dump or publication has rows with `objoid` 0. |
 
 **Test.** `TestACustomSettingFromCodeThatNoCatalogReadHasSeenMoves`, with seven kinds of code and a computed name; `TestWithoutTheMemoryASessionThatPrecedesTheDefinitionLogIsClosed`.
+
+**Cost,** only where the log is installed. The fastest of 300 runs of `CREATE TABLE` with a key and a default, and its `DROP`, in three rounds on a busy host with PostgreSQL 15 and `fsync` off:
+0.53 to 0.91 ms without the log and 1.11 to 1.22 ms with it; for a temporary table, 0.50 to 0.66 ms and 0.64 to 0.69 ms. Creating every `contrib` extension wrote about 2,200 records, with 250 kB in all.
+Every read of the catalog has one more query. An agent of cc449ca that becomes the primary afterwards takes the trigger for a user's, and moves no temporary table.
