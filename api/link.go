@@ -78,9 +78,11 @@ type CopyDemand struct {
 
 // HandoffDemand asks to begin the handoff of a resource.
 type HandoffDemand struct {
-	Resource   string           `json:"resource"`
-	IsAdmitted bool             `json:"admitted,omitempty"`
-	WALRate    domain.Bandwidth `json:"wal_rate,omitempty"`
+	Resource   string `json:"resource"`
+	IsAdmitted bool   `json:"admitted,omitempty"`
+	// IsLaggingReturn is set while the stream of a rollback or an undo has to catch up.
+	IsLaggingReturn bool             `json:"lagging_return,omitempty"`
+	WALRate         domain.Bandwidth `json:"wal_rate,omitempty"`
 }
 
 // LinkGrant is the response of ReportLink. Its maps have one key for each resource of the report.
@@ -90,6 +92,9 @@ type LinkGrant struct {
 	Copies   map[string]CopyGrant `json:"copies,omitempty"`
 	// HandoffBlockers holds "" for a handoff that is admitted.
 	HandoffBlockers map[string]string `json:"handoff_blockers,omitempty"`
+	// IsWALYielding makes all WAL leave the link to the lagging returns, other than DeferredReturns.
+	IsWALYielding   bool     `json:"wal_yielding,omitempty"`
+	DeferredReturns []string `json:"deferred_returns,omitempty"`
 }
 
 // CopyGrant holds a copy's share of the seeding budget, or the reason that it has none.

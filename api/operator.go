@@ -68,6 +68,8 @@ type Command struct {
 	StartsJobs bool `json:"starts_jobs,omitempty"`
 	// AcceptsOutage lets a rollback run although it would make working calls fail.
 	AcceptsOutage bool `json:"accepts_outage,omitempty"`
+	// ThrottlesWrites lets a rollback slow the clients of a resource whose stream lags, beyond its stall limit.
+	ThrottlesWrites bool `json:"throttles_writes,omitempty"`
 	// OverridesFreeze lets the command's steps start during a freeze and outside the change windows. It needs a Reason.
 	OverridesFreeze bool `json:"overrides_freeze,omitempty"`
 	// IsAcceptedElsewhere is set by the client once one site has accepted a rollback, which shows that the source site is alive.

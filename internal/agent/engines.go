@@ -70,7 +70,7 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 		},
 	}
 	r.binding.configureGate(&gateConfig)
-	gateConfig.StartBarrier = r.skipBarrierWhileForwarding(gateConfig.StartBarrier)
+	gateConfig.StartBarrier = r.skipBarrierWhileForwarding(s.outbound.catchUp.addThrottle(gateConfig.StartBarrier, s.traits.HasOrderedLog()))
 	r.gate = gate.New(gateConfig)
 	s.maintenance = r.binding.createMaintainer()
 	if err := engine.CheckInterfaces(s.traits.Capabilities, server, s.maintenance); err != nil {

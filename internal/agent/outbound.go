@@ -37,6 +37,7 @@ type outbound struct {
 	handoffState     atomic.Int32
 	admissionBlocker atomic.Pointer[string]
 	isCatchingUp     atomic.Bool
+	catchUp          catchUpState
 	// preparationStep describes the long step that the handoff is in, if any.
 	preparationStep atomic.Pointer[string]
 
@@ -99,21 +100,47 @@ func (o *outbound) observePosition(position domain.Position) {
 	o.lag.ObservePrimary(time.Now(), position.LSN)
 }
 
-// estimateLinkRate returns the rate at which the log is written, times the stream's compression ratio.
-func (o *outbound) estimateLinkRate() domain.Bandwidth {
-	ratio := 1.0
-	if rawRate := o.rawMeter.GetRate(); rawRate > 0 {
-		ratio = min(float64(o.linkMeter.GetRate())/float64(rawRate), 1)
+// applyCompression returns what rawRate takes of the link, at the stream's current compression ratio.
+func (o *outbound) applyCompression(rawRate domain.Bandwidth) domain.Bandwidth {
+	if streamRate := o.rawMeter.GetRate(); streamRate > 0 {
+		return domain.Bandwidth(min(float64(o.linkMeter.GetRate())/float64(streamRate), 1) * float64(rawRate))
 	}
+	return rawRate
+}
+
+// estimateLinkRate returns the rate at which the log is written, after compression.
+func (o *outbound) estimateLinkRate() domain.Bandwidth {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return domain.Bandwidth(ratio * float64(o.lag.ComputeWriteRate(time.Now())))
+	return o.applyCompression(o.lag.ComputeWriteRate(time.Now()))
+}
+
+// estimateDeliveredRate returns the rate at which the other site replays a stream that lags, after compression.
+func (s *supervisor) estimateDeliveredRate() (rate domain.Bandwidth, isLagging bool) {
+	o := &s.outbound
+	if o.rawMeter.GetRate() == 0 {
+		return 0, false
+	}
+	status := s.getReplicationStatus()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.applyCompression(o.lag.SampleReplayRate(time.Now())), status.IsStreaming && status.Lag >= laggingAge
 }
 
 // paceWAL returns the connection on which this replica's log goes to the other site.
 func (s *supervisor) paceWAL(ctx context.Context, connection net.Conn) net.Conn {
-	isUrgent := func() bool { return s.outbound.handoffState.Load() == handoffAdmitted }
-	return s.outbound.linkMeter.MeterWrites(s.agent.scheduler.pacer.PaceWAL(ctx, connection, isUrgent))
+	return s.outbound.linkMeter.MeterWrites(s.agent.scheduler.pacer.PaceWAL(ctx, connection, s.outbound.getPriority))
+}
+
+func (o *outbound) getPriority() pacing.Priority {
+	switch c, isAdmitted := &o.catchUp, o.handoffState.Load() == handoffAdmitted; {
+	case c.isFutile.Load(), c.needsLink.Load() && c.isDeferred.Load():
+	case c.needsLink.Load(), isAdmitted && c.isLagging.Load():
+		return pacing.PriorityCatchUp
+	case isAdmitted:
+		return pacing.PriorityUrgent
+	}
+	return pacing.PriorityNormal
 }
 
 // wrapRemoteStream compresses and paces a stream to the other site.
@@ -128,19 +155,27 @@ func (s *supervisor) admitHandoff(ctx context.Context) {
 	sendSignal(s.agent.scheduler.changed)
 }
 
-// getReplicationStatus reads the replay position from the stream if that reports it, and otherwise from the
-// statuses of the other site.
+// readRemoteReplay reads the other site's position from the stream if that reports it, and otherwise from its statuses.
+func (s *supervisor) readRemoteReplay() (replayedLSN domain.LSN, asOf time.Time, isStreaming bool) {
+	if s.traits.HasOrderedLog() {
+		replayedLSN, isStreaming = s.downstreams.GetRemoteReplay()
+		return replayedLSN, time.Now(), isStreaming
+	}
+	timeline, o := s.getReport().Position.Timeline, &s.outbound
+	o.mutex.Lock()
+	remote := o.remoteStatus.Position
+	o.mutex.Unlock()
+	if remote.Timeline == timeline {
+		replayedLSN, isStreaming = remote.LSN, s.downstreams.HasRemoteStream()
+	}
+	return replayedLSN, time.Now().Add(-statusPositionAge), isStreaming
+}
+
 func (s *supervisor) getReplicationStatus() *api.ReplicationStatus {
-	replayedLSN, isStreaming := s.downstreams.GetRemoteReplay()
-	timeline, asOf, o := s.getReport().Position.Timeline, time.Now(), &s.outbound
+	replayedLSN, asOf, isStreaming := s.readRemoteReplay()
+	o := &s.outbound
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if remote := o.remoteStatus.Position; !s.traits.HasOrderedLog() {
-		asOf, isStreaming = asOf.Add(-statusPositionAge), s.downstreams.HasRemoteStream() && remote.Timeline == timeline
-		if remote.Timeline == timeline {
-			replayedLSN = remote.LSN
-		}
-	}
 	o.lag.ObserveReplay(replayedLSN)
 	status := &api.ReplicationStatus{IsStreaming: isStreaming, WriteRate: o.lag.ComputeWriteRate(time.Now()), LinkRate: o.linkMeter.GetRate()}
 	status.LagBytes, status.Lag = o.lag.ComputeLag(asOf)

@@ -231,6 +231,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if r.supervisor.outbound.observePhase(output.Phase, output.Task.Order.DryRun) {
 		sendSignal(r.agent.scheduler.changed)
 	}
+	r.supervisor.observeCatchUp(ctx, tasks, output)
 	if output.Gate != r.previous.Gate {
 		r.applyGateGoal(ctx, tasks, output.Gate)
 	}

@@ -98,14 +98,23 @@ func chooseReportInterval(report api.LinkReport) time.Duration {
 
 func (s *linkScheduler) buildReport() api.LinkReport {
 	report := api.LinkReport{Agent: s.agent.config.Name, WALRate: s.pacer.GetLoad().WALRate}
-	var walDemand domain.Bandwidth
+	var walDemand, totalDeliveredRate domain.Bandwidth
+	var hasLaggingStream bool
 	for _, replica := range s.agent.listAllReplicas() {
 		name, o := replica.resource, &replica.supervisor.outbound
 		walRate := o.estimateLinkRate()
 		walDemand += walRate
+		deliveredRate, isLagging := replica.supervisor.estimateDeliveredRate()
+		if hasLaggingStream = hasLaggingStream || isLagging; !isLagging {
+			deliveredRate = walRate
+		}
+		totalDeliveredRate += deliveredRate
 		report.IsHandoffActive = report.IsHandoffActive || o.isHandoffActive()
 		if state := o.handoffState.Load(); state != handoffNone {
-			report.Handoffs = append(report.Handoffs, api.HandoffDemand{Resource: name, IsAdmitted: state == handoffAdmitted, WALRate: walRate})
+			report.Handoffs = append(report.Handoffs, api.HandoffDemand{
+				Resource: name, IsAdmitted: state == handoffAdmitted, WALRate: walRate,
+				IsLaggingReturn: o.catchUp.needsLink.Load(),
+			})
 		}
 		for _, job := range o.listCopies() {
 			if status, isStarted := job.getStatus(); job.isRemote {
@@ -116,6 +125,10 @@ func (s *linkScheduler) buildReport() api.LinkReport {
 		}
 	}
 	s.pacer.SetWALDemand(walDemand)
+	if !hasLaggingStream {
+		totalDeliveredRate = 0
+	}
+	s.pacer.SetDeliveredRate(totalDeliveredRate)
 	return report
 }
 
@@ -130,9 +143,11 @@ func (s *linkScheduler) getGrant() (grant api.LinkGrant, isValid bool) {
 func (s *linkScheduler) applyGrant(report api.LinkReport) (isSeeding bool) {
 	grant, isValid := s.getGrant()
 	isPaused := report.IsHandoffActive || isValid && grant.IsPaused
+	s.pacer.SetYielding(isValid && grant.IsWALYielding)
 	var limit domain.Bandwidth
 	grants := map[*copyJob]api.CopyGrant{}
 	for _, replica := range s.agent.listAllReplicas() {
+		replica.supervisor.outbound.catchUp.isDeferred.Store(isValid && slices.Contains(grant.DeferredReturns, replica.resource))
 		for _, job := range replica.supervisor.outbound.listCopies() {
 			own, isGranted := grant.Copies[replica.resource]
 			switch _, isStarted := job.getStatus(); {

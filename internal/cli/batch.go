@@ -27,6 +27,7 @@ func newBatchCommand(output *printer) *cobra.Command {
 	rollbackOrder := &api.Command{Kind: api.CommandRollback}
 	rollback := newBatchStepCommand(output, rollbackOrder, "Lower a batch's weight and bring its resources back", "0", "0", "5", "20")
 	addAcceptOutageFlag(rollback, rollbackOrder)
+	rollback.Flags().BoolVar(&rollbackOrder.ThrottlesWrites, "throttle-writes", false, "slow the clients of a lagging resource until it has caught up, even for over 5 s")
 	return newCommandGroup("batch", "Advance or roll back one batch", advance, rollback)
 }
 

@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -17,6 +18,11 @@ const (
 	catchUpTimeout = 90 * time.Second
 )
 
+// IsPreparationPhase reports whether the Output.Phase called name is one of a handoff in which writes flow.
+func IsPreparationPhase(name string) bool {
+	return name != "" && !slices.Contains([]phase{phaseHold, phaseSeal, phaseConfirm, phaseRelease, phaseRevoke, phaseVerdict, phasePromote, phaseReopen}, phase(name))
+}
+
 // lagSample is the other site's lag in bytes at the start of a catchUpWindow.
 type lagSample struct {
 	takenAt   time.Duration
@@ -26,7 +32,8 @@ type lagSample struct {
 	wasTooSlow bool
 }
 
-// findCatchUpFailure returns "" while the lag falls fast enough to be gone by catchUpTimeout.
+// findCatchUpFailure returns "" while the lag falls fast enough to be gone by catchUpTimeout. An order that
+// throttles writes goes on for as long as it falls, up to MaxPreparationDuration.
 func (n *Node) findCatchUpFailure(h *handoff) string {
 	target := n.peers[n.remoteRecord.Primary]
 	remote := target.Position
@@ -45,6 +52,10 @@ func (n *Node) findCatchUpFailure(h *handoff) string {
 	trend := "the lag is not falling"
 	if current.byteCount < previous.byteCount {
 		remainingSeconds := (n.now - previous.takenAt).Seconds() * float64(current.byteCount) / float64(previous.byteCount-current.byteCount)
+		if h.order.ThrottlesWrites && n.now-h.orderedAt < MaxPreparationDuration {
+			h.startedAt = n.now
+			return ""
+		}
 		if remainingSeconds < (catchUpTimeout - (n.now - h.startedAt)).Seconds() {
 			return ""
 		}
@@ -53,6 +64,9 @@ func (n *Node) findCatchUpFailure(h *handoff) string {
 	h.lag.wasTooSlow = true
 	if !previous.wasTooSlow && current.remoteLSN > previous.remoteLSN {
 		return ""
+	}
+	if h.order.IsReturn && !h.order.ThrottlesWrites && current.remoteLSN > previous.remoteLSN {
+		trend += "; reduce the writes, or run the rollback again with --throttle-writes"
 	}
 	return fmt.Sprintf("site %s lags by more than %s: its primary %q is at %s, a majority must reach %s, and %s",
 		n.config.RemoteSite, maxLag, n.remoteRecord.Primary, target.Position, h.request.Position, cmp.Or(target.Obstacle, trend))

@@ -14,7 +14,8 @@ const (
 	// primary's heartbeat carries it.
 	decisionRepeatDuration = time.Second
 	// requestMaxAge is how long a handoff request counts without being repeated.
-	requestMaxAge = 500 * time.Millisecond
+	requestMaxAge     = 500 * time.Millisecond
+	maxRepeatInterval = requestMaxAge / 5
 )
 
 type gossipState struct {
@@ -28,7 +29,13 @@ type gossipState struct {
 
 type sentAnnouncement struct {
 	Announcement
-	sentAt time.Duration
+	changedAt, sentAt time.Duration
+}
+
+// getRepeatInterval backs off from TickInterval. A change is sent at once, so a repeat only replaces a lost
+// datagram, and on a slow link it delays the answer.
+func (s *sentAnnouncement) getRepeatInterval() time.Duration {
+	return min(max((s.sentAt-s.changedAt)/2, TickInterval), maxRepeatInterval)
 }
 
 // markIfDue reports whether announcement has changed or interval has passed, and if so records it
@@ -37,7 +44,10 @@ func (s *sentAnnouncement) markIfDue(announcement Announcement, now, interval ti
 	if announcement == s.Announcement && now-s.sentAt < interval {
 		return false
 	}
-	*s = sentAnnouncement{Announcement: announcement, sentAt: now}
+	if announcement != s.Announcement {
+		s.Announcement, s.changedAt = announcement, now
+	}
+	s.sentAt = now
 	return true
 }
 
@@ -98,7 +108,7 @@ func (n *Node) collectMessages() []Message {
 	}
 	isUrgent := n.isRemoteWaiting()
 	if isUrgent {
-		remoteInterval = TickInterval
+		remoteInterval = n.gossip.remote.getRepeatInterval()
 	}
 	var recipients []string
 	if n.gossip.local.markIfDue(status.Announcement, n.now, localInterval) {

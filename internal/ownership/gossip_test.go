@@ -7,10 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestKnownBugAWaitingHandoffRepeatsItsStatusAtEveryTick(t *testing.T) {
+func TestAWaitingHandoffSeldomRepeatsItsStatus(t *testing.T) {
 	const durationSeconds, maxStatusRate = 3, 11
 	s := newSimulation(1)
 	require.True(t, s.runUntil(10*time.Second, s.isHealthy))
@@ -39,6 +38,5 @@ func TestKnownBugAWaitingHandoffRepeatsItsStatusAtEveryTick(t *testing.T) {
 	for _, sequences := range sentSequences {
 		statusRate = max(statusRate, len(sequences)/durationSeconds)
 	}
-	require.LessOrEqual(t, statusRate, int(time.Second/ownership.TickInterval))
-	knownbug.Expect(t, "T28", statusRate > maxStatusRate, "a handoff that holds no write sends over 11 statuses a second to an agent of the other site")
+	require.LessOrEqual(t, statusRate, maxStatusRate)
 }

@@ -28,6 +28,8 @@ type HandoffOrder struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// IsReturn marks a rollback or an undo, which no predicted stall declines.
 	IsReturn bool `json:"is_return,omitempty"`
+	// ThrottlesWrites lets a return delay replies, beyond StallBudget, until its lag is gone.
+	ThrottlesWrites bool `json:"throttles_writes,omitempty"`
 	// IsUrgent marks the return from a primary whose backlog diverges. It holds writes once, for as long as the budget allows.
 	IsUrgent bool `json:"is_urgent,omitempty"`
 	// AwaitsDrain delays the result of a move, for up to DrainTimeout, until the backlog has drained or diverges.

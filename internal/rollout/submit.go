@@ -304,7 +304,7 @@ func (c *change) attachCommand(command api.Command, isEquivalent func(running ap
 	for _, running := range c.state.listRunning() {
 		other := running.Command
 		hasSameOptions := other.DryRun == command.DryRun && other.SkipAnalysis == command.SkipAnalysis && other.TerminateSessions == command.TerminateSessions &&
-			other.OverridesFreeze == command.OverridesFreeze
+			other.OverridesFreeze == command.OverridesFreeze && other.ThrottlesWrites == command.ThrottlesWrites
 		if other.Kind == command.Kind && hasSameOptions && isEquivalent(other) {
 			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
 			c.logEvent(running, "received %s again", describeCommand(command)).Attribution = command.Attribution
@@ -383,6 +383,9 @@ func describeCommand(command api.Command) string {
 	}
 	if command.TerminateSessions {
 		line += " --terminate-sessions"
+	}
+	if command.ThrottlesWrites {
+		line += " --throttle-writes"
 	}
 	if command.StartsJobs {
 		line += " --force --start-jobs"

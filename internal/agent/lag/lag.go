@@ -11,7 +11,8 @@ import (
 const (
 	maxLagSampleCount = 1024
 	// writeRateWindow is the time over which the log's growth is averaged.
-	writeRateWindow = 5 * time.Second
+	writeRateWindow  = 5 * time.Second
+	replayRateWindow = time.Second
 )
 
 type logSample struct {
@@ -24,6 +25,9 @@ type Tracker struct {
 	// unreplayed holds the samples beyond replayedLSN, and recent those of writeRateWindow.
 	unreplayed, recent []logSample
 	replayedLSN        domain.LSN
+	// replayRate is that of the window that has ended with replaySample.
+	replaySample logSample
+	replayRate   domain.Bandwidth
 }
 
 // ObservePrimary records the end of the log at now.
@@ -47,6 +51,16 @@ func (t *Tracker) ObservePrimary(now time.Time, lsn domain.LSN) {
 func (t *Tracker) ObserveReplay(lsn domain.LSN) {
 	t.replayedLSN = max(t.replayedLSN, lsn)
 	t.unreplayed = slices.DeleteFunc(t.unreplayed, func(sample logSample) bool { return sample.lsn <= t.replayedLSN })
+}
+
+// SampleReplayRate returns the progress of ObserveReplay between its own calls, over the last whole replayRateWindow.
+func (t *Tracker) SampleReplayRate(now time.Time) domain.Bandwidth {
+	if previous := t.replaySample; previous.lsn == 0 {
+		t.replaySample = logSample{now, t.replayedLSN}
+	} else if elapsed := now.Sub(previous.time); elapsed >= replayRateWindow {
+		t.replaySample, t.replayRate = logSample{now, t.replayedLSN}, domain.ComputeBandwidth(uint64(t.replayedLSN-previous.lsn), elapsed)
+	}
+	return t.replayRate
 }
 
 // ComputeLag ignores the samples after asOf. Until the other site reports, the first sample stands

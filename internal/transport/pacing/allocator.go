@@ -44,6 +44,8 @@ type Allocator struct {
 	config        inventory.Link
 	fallbackLimit domain.Bandwidth
 	reports       map[string]*receivedReport
+	// laggingReturnAt is the time of the last report with such a handoff.
+	laggingReturnAt time.Time
 }
 
 type receivedReport struct {
@@ -91,10 +93,14 @@ func (a *Allocator) GrantBandwidth(now time.Time, report api.LinkReport, ranks m
 	}
 	*a.reports[report.Agent] = receivedReport{report, now}
 	grant := api.LinkGrant{Copies: map[string]api.CopyGrant{}, HandoffBlockers: map[string]string{}}
-	if len(report.Copies)+len(report.Handoffs) == 0 {
+	if slices.ContainsFunc(report.Handoffs, isLaggingReturn) {
+		a.laggingReturnAt = now
+	}
+	if len(report.Copies)+len(report.Handoffs) == 0 && now.Sub(a.laggingReturnAt) > GrantTimeout {
 		return grant, nil
 	}
 	demand := a.sumDemand(now)
+	grant.IsWALYielding, grant.DeferredReturns = a.scheduleReturns(demand)
 	grant.IsPaused = demand.isHandoffActive
 	copies, blockers := a.scheduleCopies(demand, ranks), a.admitHandoffs(demand)
 	for _, own := range report.Copies {
@@ -188,6 +194,24 @@ func (a *Allocator) admitHandoffs(demand siteDemand) map[string]string {
 		admittedRate += next.WALRate
 	}
 	return blockers
+}
+
+func isLaggingReturn(handoff api.HandoffDemand) bool { return handoff.IsLaggingReturn }
+
+// scheduleReturns gives the link to as many lagging returns as can catch up together, those with the least WAL first.
+// Each that has returned takes its WAL off this direction of the link.
+func (a *Allocator) scheduleReturns(demand siteDemand) (hasReturn bool, deferred []string) {
+	returns := slices.DeleteFunc(slices.Clone(demand.handoffs), func(handoff api.HandoffDemand) bool { return !isLaggingReturn(handoff) })
+	slices.SortFunc(returns, func(x, y api.HandoffDemand) int {
+		return cmp.Or(cmp.Compare(x.WALRate, y.WALRate), cmp.Compare(x.Resource, y.Resource))
+	})
+	var walRate domain.Bandwidth
+	for index, next := range returns {
+		if walRate += next.WALRate; index > 0 && walRate > scaleBandwidth(a.config.Bandwidth, maxWALShare) {
+			deferred = append(deferred, next.Resource)
+		}
+	}
+	return len(returns) > 0, deferred
 }
 
 func subtractBandwidth(x, y domain.Bandwidth) domain.Bandwidth { return x - min(x, y) }

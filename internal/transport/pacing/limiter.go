@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -40,8 +41,9 @@ const (
 type limiter struct {
 	targetDelay time.Duration
 	ceiling     float64
-	// floor takes precedence over ceiling.
-	floor float64
+	floor       rateFloor
+	// isYielding suspends floor and reservedShare.
+	isYielding bool
 	// averageLimit, unless 0, limits the rate over several seconds.
 	averageLimit domain.Bandwidth
 	burstSize    int
@@ -66,7 +68,11 @@ func (l *limiter) setCeiling(ceiling domain.Bandwidth) {
 }
 
 func (l *limiter) getRate() domain.Bandwidth {
-	return domain.Bandwidth(max(min(l.rate, l.ceiling), l.floor, float64(domain.Kbit)))
+	rate := max(min(l.rate, l.ceiling), float64(domain.Kbit))
+	if !l.isYielding {
+		rate = max(rate, l.floor.getRate(l.ceiling))
+	}
+	return domain.Bandwidth(rate)
 }
 
 // reserveBytes grants up to maxCount bytes, which may be sent after delay.
@@ -98,14 +104,15 @@ func (l *limiter) reserveBytes(now time.Time, maxCount int) (count int, delay ti
 // finishRound adjusts the rate to the lowest queue delay of a round, which lasts at least one RTT.
 func (l *limiter) finishRound(duration, queueDelay time.Duration) {
 	sentRate := float64(domain.ComputeBandwidth(l.sentBytes, duration))
+	l.floor.finishRound(l.ceiling, duration, queueDelay, l.sentBytes, l.hasWaited)
 	isDraining := l.hasDecreased || queueDelay < l.previousDelay*3/4
 	l.rate, l.hasDecreased = min(l.rate, l.ceiling), false
 	l.severeDuration += duration
 	if queueDelay < severeDelay {
 		l.severeDuration = 0
 	}
-	reservedRate := reservedShare * l.ceiling
-	if l.severeDuration >= severeTimeout {
+	reservedRate := reservedShare * cmp.Or(l.floor.saturatedRate, l.ceiling)
+	if l.severeDuration >= severeTimeout || l.isYielding {
 		reservedRate = 0
 	}
 	previousRate := l.rate

@@ -1,6 +1,6 @@
 // Package pacing keeps bulk traffic from delaying anything else on a link that siteshift shares with
-// others and cannot configure. Control messages, requests and the WAL of a handoff are never delayed.
-// Each agent's Pacer slows other WAL and, sooner, seeding when probes show a queue on the link. An
+// others and cannot configure. Control messages, requests and the WAL of a handoff that does not lag are never
+// delayed. When probes show a queue on the link, each agent's Pacer slows seeding, then WAL, and last a lagging handoff. An
 // Allocator on the leading control node shares a site's seeding budget among the agents, and admits
 // copies and handoffs.
 package pacing
@@ -22,11 +22,14 @@ import (
 const (
 	seedingTargetDelay = 400 * time.Microsecond
 	walTargetDelay     = 2 * time.Millisecond
+	catchUpTargetDelay = 4 * time.Millisecond
+	// The rateFloor of a lagging handoff does not depend on its writes, since its backlog may be old.
+	catchUpDemandShare = 0.15
 	// usableShare is the part of the link's bandwidth that bulk traffic may take.
 	usableShare = 0.9
 	// Seeding makes up for lost time at up to seedingPeakFactor times its limit.
 	seedingPeakFactor = 1.25
-	// WAL is never paced below walHeadroom times the rate at which it is written, so its lag converges.
+	// The rateFloor of WAL is walHeadroom times the rate at which it is written.
 	walHeadroom       = 1.5
 	pausePollInterval = 5 * time.Millisecond
 	// activityTimeout is the time after a delayed write for which the link is probed at the full rate.
@@ -40,10 +43,10 @@ type Pacer struct {
 	// activated wakes the prober.
 	activated chan struct{}
 
-	mutex        sync.Mutex
-	wal, seeding limiter
-	delays       delayEstimator
-	activeUntil  time.Time
+	mutex                 sync.Mutex
+	catchUp, wal, seeding limiter
+	delays                delayEstimator
+	activeUntil           time.Time
 }
 
 // NewPacer returns a pacer whose seeding limit is zero.
@@ -51,6 +54,7 @@ func NewPacer(config inventory.Link) *Pacer {
 	p := &Pacer{
 		activated: make(chan struct{}, 1),
 		wal:       limiter{targetDelay: walTargetDelay}, seeding: limiter{targetDelay: seedingTargetDelay},
+		catchUp: limiter{targetDelay: catchUpTargetDelay},
 	}
 	p.SetLink(config)
 	return p
@@ -62,6 +66,8 @@ func (p *Pacer) SetLink(config inventory.Link) {
 	defer p.mutex.Unlock()
 	p.isDisabled.Store(config.DisablePacing)
 	p.wal.setCeiling(scaleBandwidth(config.ApplyDefaults().Bandwidth, usableShare))
+	p.catchUp.setCeiling(domain.Bandwidth(p.wal.ceiling))
+	p.catchUp.floor.demand = catchUpDemandShare * p.wal.ceiling
 	p.seeding.burstSize = int(p.wal.ceiling / 8 * seedingTargetDelay.Seconds())
 }
 
@@ -77,7 +83,21 @@ func (p *Pacer) SetSeedingLimit(limit domain.Bandwidth) {
 func (p *Pacer) SetWALDemand(demand domain.Bandwidth) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wal.floor = walHeadroom * float64(demand)
+	p.wal.floor.demand = float64(demand)
+}
+
+// SetDeliveredRate sets the rate at which the other site receives that WAL, or 0 if no stream lags.
+func (p *Pacer) SetDeliveredRate(rate domain.Bandwidth) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wal.floor.deliveredRate, p.catchUp.floor.deliveredRate = float64(rate), float64(rate)
+}
+
+// SetYielding makes WAL leave the link to the streams with PriorityCatchUp, of any agent.
+func (p *Pacer) SetYielding(isYielding bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wal.isYielding = isYielding
 }
 
 // GetLoad returns the state of the link, and what the agent sends over it.
@@ -89,31 +109,53 @@ func (p *Pacer) GetLoad() api.LinkLoad {
 	return load
 }
 
-// PaceWAL paces the writes to connection as WAL, except while isUrgent returns true.
-func (p *Pacer) PaceWAL(ctx context.Context, connection net.Conn, isUrgent func() bool) net.Conn {
-	return &pacedConnection{Conn: connection, ctx: ctx, pacer: p, limiter: &p.wal, meter: &p.walMeter, isUrgent: isUrgent, isPaused: returnFalse}
+// Priority is the class of a stream of WAL.
+type Priority int
+
+// The priorities, from the lowest.
+const (
+	PriorityNormal Priority = iota
+	// PriorityCatchUp is that of a handoff whose stream lags, and so would fill the link's queue.
+	PriorityCatchUp
+	// PriorityUrgent is never delayed.
+	PriorityUrgent
+)
+
+// PaceWAL paces the writes to connection as WAL.
+func (p *Pacer) PaceWAL(ctx context.Context, connection net.Conn, getPriority func() Priority) net.Conn {
+	limiters := [...]*limiter{PriorityNormal: &p.wal, PriorityCatchUp: &p.catchUp, PriorityUrgent: nil}
+	return &pacedConnection{
+		Conn: connection, ctx: ctx, pacer: p, meter: &p.walMeter,
+		getLimiter: func() *limiter { return limiters[getPriority()] }, isPaused: func() bool { return false },
+	}
 }
 
 // PaceSeeding paces the writes to connection as seeding, and blocks them while isPaused returns true.
 func (p *Pacer) PaceSeeding(ctx context.Context, connection net.Conn, isPaused func() bool) net.Conn {
-	return &pacedConnection{Conn: connection, ctx: ctx, pacer: p, limiter: &p.seeding, meter: &p.seedingMeter, isUrgent: returnFalse, isPaused: isPaused}
+	return &pacedConnection{Conn: connection, ctx: ctx, pacer: p, getLimiter: func() *limiter { return &p.seeding }, meter: &p.seedingMeter, isPaused: isPaused}
 }
-
-func returnFalse() bool { return false }
 
 func (p *Pacer) observeRTT(now time.Time, rtt time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if duration, queueDelay := p.delays.addSample(now, rtt); duration > 0 {
+		p.catchUp.inheritSaturation(&p.wal)
+		p.wal.inheritSaturation(&p.catchUp)
+		p.catchUp.finishRound(duration, queueDelay)
 		p.wal.finishRound(duration, queueDelay)
 		p.seeding.finishRound(duration, queueDelay)
 	}
 }
 
-func (p *Pacer) isActive() bool {
+// getProbeInterval keeps the probes of a round to a few, so that they do not load a slow link.
+func (p *Pacer) getProbeInterval() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Now().Before(p.activeUntil)
+	if time.Now().After(p.activeUntil) {
+		return idleProbeInterval
+	}
+	baseRTT, queueDelay := p.delays.getDelays()
+	return min(max((baseRTT+queueDelay)/maxRoundProbeCount, activeProbeInterval), idleProbeInterval)
 }
 
 func (p *Pacer) reserveBytes(class *limiter, maxCount int) (count int, delay time.Duration) {
@@ -132,18 +174,19 @@ func (p *Pacer) reserveBytes(class *limiter, maxCount int) (count int, delay tim
 
 type pacedConnection struct {
 	net.Conn
-	ctx                context.Context
-	pacer              *Pacer
-	limiter            *limiter
-	meter              *Meter
-	isUrgent, isPaused func() bool
+	ctx   context.Context
+	pacer *Pacer
+	// getLimiter returns nil while the connection is not paced.
+	getLimiter func() *limiter
+	meter      *Meter
+	isPaused   func() bool
 }
 
 func (c *pacedConnection) Write(data []byte) (writtenCount int, err error) {
 	for err == nil && writtenCount < len(data) {
 		count := len(data) - writtenCount
-		if !c.pacer.isDisabled.Load() && !c.isUrgent() {
-			if count, err = c.waitForTurn(count); err != nil {
+		if class := c.getLimiter(); class != nil && !c.pacer.isDisabled.Load() {
+			if count, err = c.waitForTurn(class, count); err != nil {
 				break
 			}
 		}
@@ -154,11 +197,11 @@ func (c *pacedConnection) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-func (c *pacedConnection) waitForTurn(maxCount int) (count int, err error) {
+func (c *pacedConnection) waitForTurn(class *limiter, maxCount int) (count int, err error) {
 	for c.isPaused() && c.ctx.Err() == nil {
 		time.Sleep(pausePollInterval)
 	}
-	count, delay := c.pacer.reserveBytes(c.limiter, maxCount)
+	count, delay := c.pacer.reserveBytes(class, maxCount)
 	switch {
 	case delay > 2*time.Millisecond:
 		select {

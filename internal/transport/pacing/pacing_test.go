@@ -112,7 +112,7 @@ func TestPausedSeedingSendsNothingWhileUrgentWALIsNotDelayed(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, receiver) }()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := pacer.PaceWAL(ctx, sender, func() bool { return true }).Write(make([]byte, 1<<20))
+	_, err := pacer.PaceWAL(ctx, sender, func() Priority { return PriorityUrgent }).Write(make([]byte, 1<<20))
 	require.NoError(t, err)
 
 	var pollCount atomic.Int32

@@ -11,6 +11,7 @@ import (
 
 const (
 	activeProbeInterval = 2500 * time.Microsecond
+	maxRoundProbeCount  = 16
 	idleProbeInterval   = 250 * time.Millisecond
 	// probeTimeout is the time without a reply after which the connection counts as broken.
 	probeTimeout = 2 * time.Second
@@ -29,12 +30,8 @@ func (p *Pacer) ProbeLink(ctx context.Context, connection net.Conn) error {
 			if err := binary.Write(connection, binary.BigEndian, time.Since(startTime)); err != nil {
 				return err
 			}
-			interval := idleProbeInterval
-			if p.isActive() {
-				interval = activeProbeInterval
-			}
 			select {
-			case <-time.After(interval):
+			case <-time.After(p.getProbeInterval()):
 			case <-p.activated:
 			case <-ctx.Done():
 				return ctx.Err()
