@@ -14,4 +14,6 @@
   without any parsing. The upstream's agent withholds it, and closes only the replica's side. Its connection to the server stays open for 5 s, and since Redis 7 the
   backlog keeps whatever such a connection has not been sent. The replica connects again, takes the configuration, and continues from the snapshot.
 - **Test:** `TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite`, with 6.4 MB of writes and a backlog of 16 kB.
+- **Found later:** A copy was spared only from its first byte, and a large server forks for long before that. It is now spared from the reply `FULLRESYNC`, which precedes the fork.
+  A change before that reply costs only a new handshake, and must: the snapshot could then hold later writes. `TestACopyIsSparedFromBeforeItsFork`.
 - **Cost:** For those 5 s, `INFO` counts one replica too many. A change that restarts the replica still costs a copy.

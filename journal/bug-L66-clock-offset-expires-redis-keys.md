@@ -54,4 +54,17 @@ The refusal ends the promotion as a stalled replay does, so another replica with
 - **Test:** `TestAServerThatCannotTranslateItsExpiryTimesRefusesThePromotion`.
 - **Cost:** If the only replica with every write has such a clock, the resource waits until it is synchronized or `redis_expiry_translation` is waived.
 
-The translation holds writes for 5.7 to 8.0 s at 500,000 keys, which exceeds P4. That is open as T32.
+## T32: the translation exceeds P4
+
+It holds writes for 5.7 to 8.0 s at 500,000 keys. Only a rollback was not declined.
+
+| Option | Verdict |
+|---|---|
+| Shift after the promotion, in steps | The primary would expire keys that it has not reached, and finding those that are due needs the same scan. |
+| Shift on the old primary beforehand | Its own keys would expire at the wrong time meanwhile. |
+| Translate the stream, and let the primary repeat each `PEXPIREAT` | The only design without a stall. Times keep their length, so offsets stay equal, and no snapshot needs parsing. Not built: a sweep fails every `WATCH`, and an interrupted one leaves a replica with two clocks. |
+| Decline | Chosen for a rollback of over 250,000 keys, which is 2.9 to 4.0 s at the measured rates. It retries by itself, and proceeds once the clocks agree. |
+
+- **Test:** `TestAReturnIsDeclinedIfItsTranslationWouldExceedTheStallLimit`.
+- **Cost:** Such a batch stays split until the clocks are synchronized or `redis_clock_offset` is waived. The limit is a count, so a host that is much slower than the measured one can still exceed 5 s.
+  A failover, which P4 does not cover, takes as long as before.

@@ -39,11 +39,11 @@ func (m redisMaintenance) StartHandoff(_ context.Context, order ownership.Handof
 	}
 }
 
-// checkReturn declines only a handoff after which the other site's primary would refuse its promotion.
+// checkReturn declines only a handoff after which the other site's primary would refuse its promotion, or exceed the stall limit in it.
 func (m redisMaintenance) checkReturn(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, targetVersionTimeout)
 	defer cancel()
-	if m.server.CanShiftExpiryTimes(ctx) {
+	if m.server.CheckShift(ctx) == nil {
 		return nil
 	}
 	name, requestedAt := m.supervisor.getTunnelPolicy().RemotePrimary, m.server.ReadTime(ctx)

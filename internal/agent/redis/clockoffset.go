@@ -37,13 +37,13 @@ func (e *Engine) CheckPeerClock(ctx context.Context, agent string, requestedAt, 
 	return nil
 }
 
-// CheckTranslation is CheckPeerClock for a change that accepts an offset. It returns an error only if the promotion would fail.
+// CheckTranslation is CheckPeerClock for a change that accepts an offset. It returns an error only if CheckShift does too.
 func (e *Engine) CheckTranslation(ctx context.Context, agent string, requestedAt, peerTime time.Time) error {
 	offset := e.describeClockOffset(ctx, agent, requestedAt, peerTime)
-	if offset == "" || slices.Contains(e.ListWaivers(), translationWaiver) {
+	if offset == "" {
 		return nil
 	}
-	if _, err := e.planShift(ctx); err != nil {
+	if err := e.CheckShift(ctx); err != nil {
 		return fmt.Errorf("%s: %w", offset, err)
 	}
 	return nil

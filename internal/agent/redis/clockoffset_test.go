@@ -39,3 +39,19 @@ func TestAPeerWithAClockOffsetFailsThePreflight(t *testing.T) {
 	primary.Resource.WaivedFindings = []string{clockOffsetWaiver}
 	require.NoError(t, checkClock(primary, peer))
 }
+
+func TestAReturnIsDeclinedIfItsTranslationWouldExceedTheStallLimit(t *testing.T) {
+	t.Parallel()
+	ctx, e := t.Context(), startFromFile(t, testserver.StartRedis(t).Host, "enable-debug-command yes")
+	checkReturn := func(offset time.Duration) error {
+		return e.CheckTranslation(ctx, "peer", time.Now(), time.Now().Add(offset))
+	}
+	require.NoError(t, e.client.Do(ctx, "DEBUG", "POPULATE", maxShiftedKeyCount).Err())
+	require.NoError(t, e.client.Set(ctx, "lock", 1, 0).Err())
+	require.NoError(t, checkReturn(time.Hour), "no key expires")
+	require.NoError(t, e.client.Expire(ctx, "lock", time.Hour).Err())
+	require.ErrorContains(t, checkReturn(time.Hour), "250001 keys")
+	require.NoError(t, checkReturn(0))
+	e.Resource.WaivedFindings = []string{clockOffsetWaiver}
+	require.NoError(t, checkReturn(time.Hour))
+}

@@ -81,7 +81,10 @@ type downstreamRelay struct {
 func (r *downstreamRelay) forwardStream(ctx context.Context, replica io.Writer, server io.Reader) error {
 	var isFull bool
 	stream, err := forwardHandshake(replica, server, func(start streamStart) {
-		isFull = start.isFull
+		// The server sends this reply before it forks, which takes long for a large one.
+		if isFull = start.isFull; isFull {
+			r.engine.copies.addCopy(r.downstream)
+		}
 		r.timeline.Store(uint64(start.timeline))
 		if r.isVoter {
 			r.engine.majority.beginTimeline(start.timeline)
@@ -91,8 +94,8 @@ func (r *downstreamRelay) forwardStream(ctx context.Context, replica io.Writer, 
 		return err
 	}
 	if isFull {
-		if prefix, _ := stream.Peek(len(disklessPrefix)); string(prefix) == disklessPrefix {
-			r.engine.copies.addCopy(r.downstream)
+		if prefix, _ := stream.Peek(len(disklessPrefix)); string(prefix) != disklessPrefix && r.engine.copies.removeCopy(r.downstream) {
+			return errOutdatedConfiguration
 		}
 	}
 	return engine.CopyBytes(ctx, replica, stream)

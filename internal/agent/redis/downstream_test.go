@@ -3,6 +3,7 @@ package redis
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 const interruptionOffset = 64 << 10
@@ -78,4 +80,30 @@ func TestCopySurvivesAConfigurationChangeAndGetsItBeforeAnyLaterWrite(t *testing
 	p.writeMarker()
 	require.Equal(t, "300", p.standby.client.ConfigGet(ctx, "timeout").Val()["timeout"])
 	require.Equal(t, "1", p.primary.client.InfoMap(ctx, "stats").Item("Stats", "sync_full"))
+}
+
+func TestACopyIsSparedFromBeforeItsFork(t *testing.T) {
+	t.Parallel()
+	const reply = "+FULLRESYNC 0123456789abcdef 0\r\n"
+	for snapshot, expectedErr := range map[string]error{disklessPrefix + "mark": nil, "$100\r\nREDIS": errOutdatedConfiguration} {
+		e := createEngine(t, true, inventory.Replica{Address: "127.0.0.1:1", DataDirectory: t.TempDir()})
+		relay := &downstreamRelay{engine: e, downstream: e.Downstreams.Register(false, false, func() { t.Error("the copy is closed") })}
+		server, input := io.Pipe()
+		go func() {
+			// An empty write returns once the relay has handled the reply and reads again.
+			_, _ = io.WriteString(input, reply)
+			_, _ = input.Write(nil)
+			e.closeOutdatedStreams()
+			_, _ = io.WriteString(input, snapshot)
+			_ = input.Close()
+		}()
+		var replica strings.Builder
+		if err := relay.forwardStream(t.Context(), &replica, server); expectedErr != nil {
+			require.ErrorIs(t, err, expectedErr)
+			require.Equal(t, reply, replica.String())
+		} else {
+			require.Equal(t, reply+snapshot, replica.String())
+		}
+		relay.downstream.Unregister()
+	}
 }

@@ -11,11 +11,16 @@ import (
 	"strings"
 	"time"
 
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
-// translationWaiver lets a server that cannot shift its expiry times become the primary.
-const translationWaiver = "redis_expiry_translation"
+const (
+	// translationWaiver lets a server that cannot shift its expiry times become the primary.
+	translationWaiver = "redis_expiry_translation"
+	// maxShiftedKeyCount keeps a shift within the stall limit, at the rate of journal/bug-L66-clock-offset-expires-redis-keys.md.
+	maxShiftedKeyCount = 250_000
+)
 
 var (
 	expiringFieldPattern = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
@@ -28,6 +33,8 @@ type shiftPlan struct {
 	names map[string]string
 	// databases has a key for each database with an expiry time, which is true if a hash field has one.
 	databases map[string]bool
+	// keyCount is the number of keys in those databases, all of which the script reads.
+	keyCount int
 }
 
 // planShift returns an error that wraps errDisabledCommand if the server has expiry times and cannot shift them.
@@ -46,6 +53,9 @@ func (e *Engine) planShift(ctx context.Context) (shiftPlan, error) {
 		}
 		if hasExpiringFields || !strings.Contains(counts, "expires=0,") {
 			plan.databases[strings.TrimPrefix(name, "db")] = hasExpiringFields
+			var keyCount int
+			_, _ = fmt.Sscanf(counts, "keys=%d", &keyCount)
+			plan.keyCount += keyCount
 		}
 	}
 	for _, requirement := range requirements {
@@ -57,10 +67,16 @@ func (e *Engine) planShift(ctx context.Context) (shiftPlan, error) {
 	return plan, nil
 }
 
-// CanShiftExpiryTimes reports false only if a successor with another clock would refuse its promotion.
-func (e *Engine) CanShiftExpiryTimes(ctx context.Context) bool {
-	_, err := e.planShift(ctx)
-	return !errors.Is(err, errDisabledCommand)
+// CheckShift returns an error if a successor with another clock would refuse its promotion, or exceed the stall limit in it.
+func (e *Engine) CheckShift(ctx context.Context) error {
+	switch plan, err := e.planShift(ctx); {
+	case errors.Is(err, errDisabledCommand) && !slices.Contains(e.ListWaivers(), translationWaiver):
+		return err
+	case err == nil && plan.keyCount > maxShiftedKeyCount && !slices.Contains(e.ListWaivers(), clockOffsetWaiver):
+		return fmt.Errorf("translating the expiry times of %d keys could hold writes for over %s; synchronize the clocks to within %s, or add %s to waived_findings",
+			plan.keyCount, ownership.StallLimit, maxClockOffset, clockOffsetWaiver)
+	}
+	return nil
 }
 
 // encodeTransaction returns the commands that add shift to every expiry time, and store totalShift.
