@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,15 +39,23 @@ type cluster struct {
 	*labtest.Lab
 	inv     *inventory.Inventory
 	targets map[string]monitoring.Target
+	// isWebhookFailing selects the answer of the audit webhook.
+	isWebhookFailing *atomic.Bool
 }
 
 // TestLab shares one lab, so its parts run in order.
 func TestLab(t *testing.T) {
-	c := cluster{targets: map[string]monitoring.Target{}}
+	c := cluster{targets: map[string]monitoring.Target{}, isWebhookFailing: new(atomic.Bool)}
+	webhook := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if c.isWebhookFailing.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(webhook.Close)
 	slowService := startSlowService(t)
 	c.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
 		c.inv, inv.Security.CertificateLifetime = inv, 24*time.Hour
-		inv.Services = append(inv.Services, slowService)
+		inv.Services, inv.Security.AuditWebhook.URL = append(inv.Services, slowService), webhook.URL
 	}})
 	for _, target := range monitoring.ListTargets(c.inv) {
 		c.targets[target.Name] = target
@@ -133,8 +143,11 @@ func (c cluster) testAlerts(t *testing.T) {
 	const otherAlerts = `ALERTS{alertname!="SiteshiftCredentialExpiring"}`
 	server.waitForSeriesCount(t, otherAlerts, 0)
 
+	c.isWebhookFailing.Store(true)
 	c.MustRunCommand(t, "resource", "handoff", estate.OrdersDatabase, "--to", "ridge")
 	server.waitForAlert(t, "SiteshiftBatchSplit", `batch="orders"`)
+	server.waitForAlert(t, "SiteshiftWebhookFailing", `site="north", destination="(audit)"`)
+	c.isWebhookFailing.Store(false)
 	c.MustRunCommand(t, "batch", "advance", "orders", "--to", "100", "--skip-analysis")
 	server.waitForSeriesCount(t, `siteshift_batch_weight_ratio{batch="orders"} == 1`, 2)
 	server.waitForSeriesCount(t, `siteshift_resource_last_hold_seconds{resource="orders-db"} > 0 < 5`, 2)

@@ -107,7 +107,8 @@ groups:
           runbook: docs/operations/incidents.md#siteshiftcredentialexpiring
 
       - alert: SiteshiftWebhookFailing
-        expr: max by (site, destination) (siteshift_webhook_failing_seconds) > 300
+        expr: max by (site, destination) (siteshift_webhook_failing_seconds) > 0
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The webhook of {{ $labels.destination }} does not accept the requests of site {{ $labels.site }}."

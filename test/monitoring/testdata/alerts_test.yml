@@ -110,10 +110,10 @@ tests:
   - name: a webhook alerts after five minutes of failures
     interval: 15s
     input_series:
-      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="payments"}', values: 315}
-      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="search"}', values: 30}
+      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="payments"}', values: 1+15x20}
+      - {series: 'siteshift_webhook_failing_seconds{site="north", destination="search"}', values: 1 16 0x18}
     promql_expr_test:
       - expr: *firing
-        eval_time: 15s
+        eval_time: 5m
         exp_samples:
           - {labels: '{alertname="SiteshiftWebhookFailing", site="north", destination="payments"}', value: 1}
