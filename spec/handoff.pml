@@ -33,6 +33,9 @@
 #ifndef MAY_ABORT
 #define MAY_ABORT 1         /* 0 leaves out revocations and refusals */
 #endif
+#ifndef SURVIVOR
+#define SURVIVOR 2          /* the site that may take over from the other, which keeps running; 2 is none */
+#endif
 
 #define ARM_LIMIT(s) (s == 0 -> ARMS_0 : ARMS_1)
 #define FAILOVER_LIMIT(s) (s == 0 -> FAILOVERS_0 : FAILOVERS_1)
@@ -40,6 +43,7 @@
 
 #define FIRST_EPOCH 2
 #define EPOCH_COUNT (FIRST_EPOCH + 1 + 2 * (ARMS_0 + ARMS_1) + FAILOVERS_0 + FAILOVERS_1)
+#define TAKEOVER_EPOCH 12   /* above every epoch that the bounds let a site reach by itself */
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 /* A log is its timeline, which is the epoch of its last primary, and one bit for each write. */
@@ -109,12 +113,13 @@ Attempt attempts[EPOCH_COUNT];
 byte acceptedEpoch[2], refusedEpoch[2];
 
 byte armCount[2], failoverCount[2], restartCount[2], writeCount;
-bit usedOldDisk;
+bit usedOldDisk, isTakenOver;
 
 /* History, for the properties only. */
 byte writeEpoch[WRITES];    /* the epoch of the write */
 byte savedEpoch[WRITES];    /* the lowest epoch in which a majority acknowledged it, or 0 */
 byte missingEpoch[WRITES];  /* the highest epoch whose primary began without it */
+byte survivingWrites;       /* a bit for each write that a majority of SURVIVOR has acknowledged */
 int promotedEpochs;
 
 hidden byte i, holderCount;
@@ -127,7 +132,8 @@ hidden byte i, holderCount;
 
 inline checkNoSavedWriteIsLost() {
 	for (i : 0 .. WRITES - 1) {
-		assert(savedEpoch[i] == 0 || missingEpoch[i] <= savedEpoch[i])
+		assert(savedEpoch[i] == 0 || missingEpoch[i] <= savedEpoch[i] ||
+			isTakenOver && (!HAS_WRITE(survivingWrites, i) || missingEpoch[i] < TAKEOVER_EPOCH))
 	}
 	skip /* A d_step must not end with the exit of a loop. */
 }
@@ -138,14 +144,22 @@ inline checkOnePrimaryInEpoch(newEpoch) {
 }
 
 inline checkOneOwner() {
-	assert(records[0].role != OWNER || records[1].role != OWNER)
+	assert(records[0].role != OWNER || records[1].role != OWNER || isTakenOver)
 }
 
 /* A site takes ownership only with every saved write on a majority, less the one old disk. */
 inline checkSavedWritesAreAtSite(s) {
 	for (i : 0 .. WRITES - 1) {
 		holderCount = HAS_WRITE(replicas[s * 3].log, i) + HAS_WRITE(replicas[s * 3 + 1].log, i) + HAS_WRITE(replicas[s * 3 + 2].log, i);
-		assert(savedEpoch[i] == 0 || holderCount + usedOldDisk >= 2)
+		assert(savedEpoch[i] == 0 || holderCount + usedOldDisk >= 2 || isTakenOver)
+	}
+	skip
+}
+
+/* No stream from the other site erases a saved write. */
+inline checkSavedWritesAreKept(kept, source) {
+	for (i : 0 .. WRITES - 1) {
+		assert(savedEpoch[i] == 0 || !HAS_WRITE(kept, i) || HAS_WRITE(source, i) || POSITION(source) <= POSITION(kept) || !isTakenOver)
 	}
 	skip
 }
@@ -191,6 +205,7 @@ inline copyLog(r, source) {
 inline streamLocally(r) {
 	copyLog(r, UPSTREAM.log);
 	UPSTREAM.acknowledgedLog = UPSTREAM.log;
+	survivingWrites = survivingWrites | (SITE(r) == SURVIVOR -> CONTENT(UPSTREAM.log) : 0);
 	for (i : 0 .. WRITES - 1) {
 		if
 		:: UPSTREAM.goal == LEAD && HAS_WRITE(UPSTREAM.log, i) && (savedEpoch[i] == 0 || savedEpoch[i] > TIMELINE(UPSTREAM.log)) ->
@@ -203,10 +218,22 @@ inline streamLocally(r) {
 
 /* The other site receives only what a majority has acknowledged. A site that is never armed needs no log. */
 #define REMOTE(index) replicas[(1 - SITE(r)) * 3 + index]
+#ifdef WITHOUT_TAKEOVER_ISOLATION
+#define MAY_STREAM (ARM_LIMIT(SITE(r)) > 0 || isTakenOver)
+#else
+#define MAY_STREAM (ARM_LIMIT(SITE(r)) > 0 && (!isTakenOver || SITE(r) == SURVIVOR))
+#endif
+#ifdef WITHOUT_SURVIVOR_MAJORITY
+#define COUNTS_ONE_COPY true
+#else
+#define COUNTS_ONE_COPY false
+#endif
 #define STREAM_REMOTELY(index) d_step { \
 	replicas[r].goal == FOLLOW_REMOTE && REMOTE(index).goal == LEAD && REMOTE(index).acknowledgedLog != 0 && \
-	(NEEDS_LOG(r, REMOTE(index).acknowledgedLog) || !replicas[r].caughtUp) && ARM_LIMIT(SITE(r)) > 0 -> \
-	copyLog(r, REMOTE(index).acknowledgedLog) }
+	(NEEDS_LOG(r, REMOTE(index).acknowledgedLog) || !replicas[r].caughtUp) && MAY_STREAM -> \
+	checkSavedWritesAreKept(replicas[r].log, REMOTE(index).acknowledgedLog); \
+	copyLog(r, REMOTE(index).acknowledgedLog); \
+	survivingWrites = survivingWrites | (COUNTS_ONE_COPY && SITE(r) == SURVIVOR -> CONTENT(replicas[r].log) : 0) }
 
 /* With one restart at a site, its second and third replicas are interchangeable. */
 #define MAY_RESTART(r) (restartCount[SITE(r)] < RESTART_LIMIT(SITE(r)) && (restartCount[SITE(r)] > 0 || r % 3 < 2))
@@ -378,6 +405,19 @@ end:
 		failoverCount[s]++;
 		startElection(s)
 	}
+	/* An operator declares the other site lost. No code implements this step yet. */
+	:: d_step {
+		s == SURVIVOR && !isTakenOver && records[s].role != OWNER ->
+		isTakenOver = 1;
+		records[s].armEpoch = 0;
+#ifndef WITHOUT_TAKEOVER_EPOCH
+		records[s].burnedEpoch = TAKEOVER_EPOCH - 1;
+#endif
+		startElection(s);
+#ifdef WITHOUT_TAKEOVER_ELECTION
+		records[s].primary = IDENTITY(s * 3 + 2)
+#endif
+	}
 	/* (appointPrimary) */
 	:: APPOINT(s * 3)
 	:: APPOINT(s * 3 + 1)
@@ -386,7 +426,7 @@ end:
 	:: APPOINT_AT_FOLLOWER(2)
 	/* A new arm refuses the previous one. (armEpoch) */
 	:: d_step {
-		records[s].role == FOLLOWER && armCount[s] < ARM_LIMIT(s) ->
+		records[s].role == FOLLOWER && armCount[s] < ARM_LIMIT(s) && !isTakenOver ->
 		armCount[s]++;
 		if
 		:: records[s].armEpoch != 0 -> recordRefusal(s, records[s].armEpoch)
@@ -499,7 +539,7 @@ init {
 		/* At a site without faults the third replica is down, which keeps the state space small. */
 		for (index : 0 .. (ARMS_1 > 0 -> 5 : 2)) {
 			if
-			:: index % 3 < 2 || FAILOVER_LIMIT(SITE(index)) + RESTART_LIMIT(SITE(index)) > 0 -> run replica(index)
+			:: index % 3 < 2 || FAILOVER_LIMIT(SITE(index)) + RESTART_LIMIT(SITE(index)) > 0 || SITE(index) == SURVIVOR -> run replica(index)
 			:: else
 			fi
 		}

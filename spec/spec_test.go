@@ -35,6 +35,8 @@ var scenarios = map[string]scenario{
 	"target restart":                   {"ARMS_1=1 FAILOVERS_1=1 RESTARTS_1=1", []string{"CONFIRMATION", "TARGET_MAJORITY"}},
 	"three target failovers":           {"ARMS_1=1 FAILOVERS_1=3 RESTARTS_1=1 MAY_ABORT=0", []string{"MIN_POSITION"}},
 	"rollback after a target failover": {"ARMS_1=1 ARMS_0=1 FAILOVERS_1=1", nil},
+	"takeover by the target":           {"SURVIVOR=1 ARMS_1=1 FAILOVERS_0=1 MAY_ABORT=0", []string{"TAKEOVER_EPOCH", "TAKEOVER_ELECTION", "TAKEOVER_ISOLATION", "SURVIVOR_MAJORITY"}},
+	"takeover by the source":           {"SURVIVOR=0 ARMS_1=1", nil},
 }
 
 // searchSlots limits the concurrent searches, the largest of which takes 1 GiB.
