@@ -27,6 +27,8 @@ type ReplicaStatus struct {
 	UnmanagedPrimary string `json:"unmanaged_primary,omitempty"`
 	// IsStoreUnreachable is set while the agent hears no control node of its site, and so can take no part in a handoff.
 	IsStoreUnreachable bool `json:"store_unreachable,omitempty"`
+	// SlowHost is set while the agent's host is clearly slower than a peer's.
+	SlowHost *SlowHost `json:"slow_host,omitempty"`
 	// HasBlockingClient is set while a DirectClient blocks a handoff from this replica.
 	HasBlockingClient bool `json:"blocking_client,omitempty"`
 	// IsFinalized is set on a detached replica that was managed after a finalize.

@@ -21,6 +21,7 @@ const (
 	ProblemSpillover           ProblemKind = "Spillover"
 	ProblemBatchBlocked        ProblemKind = "BatchBlocked"
 	ProblemNodeDown            ProblemKind = "NodeDown"
+	ProblemHostSlow            ProblemKind = "HostSlow"
 	ProblemReplicationLag      ProblemKind = "ReplicationLag"
 	ProblemRedundancyLost      ProblemKind = "RedundancyLost"
 	ProblemHandoffBlocked      ProblemKind = "HandoffBlocked"

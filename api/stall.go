@@ -40,7 +40,7 @@ func (l ResourceLoad) IsSlow() bool { return l.HasBacklog || l.Delay >= time.Sec
 
 // HostLoad describes the capacity of a replica's host.
 type HostLoad struct {
-	// BootID is equal for the agents of one machine.
+	// BootID is CPUSample.ID, which is equal for the agents that share their processors.
 	BootID string `json:"boot_id"`
 	// CoreCount excludes the time that a hypervisor takes.
 	CoreCount     float64 `json:"core_count"`

@@ -47,6 +47,8 @@ type agent struct {
 	rendezvous       rendezvous.Table
 	budget           *budget.Budget
 	hostMonitor      capacity.Monitor
+	hostProber       hostProber
+	hostHealth       hostHealth
 	patroniProcesses patroni.ProcessTable
 	backgroundStarts *rate.Limiter
 	// placementChanged wakes balancePrimaries.
@@ -163,7 +165,8 @@ func (a *agent) serve(ctx context.Context, apiListener, gateListener, replicatio
 			link.AcceptPeers(replicationListener, a.credential, link.Policy{Roles: []identity.Role{identity.RoleAgent}}), a.serveReplication)
 	})
 	servers.Go(func() { a.scheduler.exchangeReports(serveContext) })
-	servers.Go(func() { a.hostMonitor.Run(serveContext) })
+	servers.Go(func() { a.hostMonitor.Run(serveContext, a.listServerPIDs) })
+	servers.Go(func() { a.watchHost(serveContext) })
 	servers.Go(func() { a.balancePrimaries(serveContext) })
 	servers.Go(func() { a.keepWatchdog(serveContext) })
 	servers.Go(func() { a.scheduler.probeLink(serveContext) })

@@ -8,7 +8,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/capacity"
-	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -37,13 +36,13 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *ba
 	markReady := sync.OnceFunc(func() { close(f.isReady) })
 	go func() {
 		defer markReady()
-		sampledAt, serverTime := time.Now(), s.readServerTime()
+		sampledAt, serverTime := time.Now(), capacity.ReadServerTime(s.process.GetPID())
 		for delay := firstForecastDelay; s.traits.IsHandoffExpensive && clock.Sleep(ctx, delay) == nil; delay = forecastInterval {
 			if delay != firstForecastDelay && g.HasBacklog() {
 				continue
 			}
 			previousAt, previousTime := sampledAt, serverTime
-			sampledAt, serverTime = time.Now(), s.readServerTime()
+			sampledAt, serverTime = time.Now(), capacity.ReadServerTime(s.process.GetPID())
 			move := capacity.Move{ServerCoreCount: max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds(), Demand: g.GetLoad()}
 			move.Source, move.Target = s.describeHosts(ctx)
 			f.mutex.Lock()
@@ -61,12 +60,6 @@ func (f *backlogForecast) awaitPrediction() (delay time.Duration, cause string) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.delay, f.cause
-}
-
-func (s *supervisor) readServerTime() time.Duration {
-	pid := s.process.GetPID()
-	children, _ := engine.ListChildren(pid)
-	return capacity.SumProcessTime(append(children, pid))
 }
 
 // describeHosts returns the zero value for a target that does not answer, as one of release d60c6e8.

@@ -51,6 +51,7 @@ func (a *agent) CheckReadiness() error {
 
 // CollectMetrics implements monitoring.Node.
 func (a *agent) CollectMetrics(_ context.Context, scrape monitoring.Scrape) {
+	a.collectHostMetrics(scrape)
 	load := a.scheduler.pacer.GetLoad()
 	scrape.AddValue(linkRTTMetric, load.RTT.Seconds())
 	scrape.AddValue(linkDelayMetric, load.QueueDelay.Seconds())

@@ -20,6 +20,7 @@ func (a *agent) balancePrimaries(ctx context.Context) {
 			placements[r.resource] = r.node.DescribePlacement()
 			r.mutex.Unlock()
 		}
+		balancer.IsHostSlow = a.getSlowness() != nil
 		successors, hostLoad := balancer.PlanMoves(clock.ReadBootTime(), placements)
 		for _, r := range replicas {
 			r.mutex.Lock()

@@ -19,6 +19,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.Handoff.Register(mux, a.runHandoff)
 	rpc.AwaitRendezvous.Register(mux, a.rendezvous.AwaitRendezvous)
 	rpc.ReadStall.Register(mux, a.readStall)
+	rpc.ProbeHost.Register(mux, a.probeHost)
 	rpc.ReadHostLoad.Register(mux, a.readHostLoad)
 	rpc.ListReplicas.Register(mux, a.listReplicas)
 	rpc.VerifyReplicas.Register(mux, a.verifyReplicas)

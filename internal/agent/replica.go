@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/health"
 	"siteshift.example/siteshift/internal/agent/lease"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -43,6 +44,8 @@ type replica struct {
 	lastRoute  routeFile
 	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.
 	unleasedSampleCount atomic.Int64
+	// recentDelay belongs to watchHost.
+	recentDelay health.PeakDelay
 	// wake asks the run loop for a step.
 	wake chan struct{}
 
@@ -165,6 +168,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		Writable: status.Writable, Healthy: status.Writable || status.Ready && report.IsStreaming,
 		Position: report.Position, KeyCount: report.KeyCount, Blocker: strings.Trim(blocker+"; "+report.Blocker, "; "),
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
+		SlowHost:           r.agent.getSlowness(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(), Load: r.describeLoad(status.Writable),
 		WALRetention:      r.supervisor.getWALRetention(),
 		HasBlockingClient: slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),

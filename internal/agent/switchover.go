@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
@@ -17,6 +18,7 @@ const (
 	switchoverPollInterval = 2 * time.Millisecond
 	// switchoverGapTimeout is how long a switchover waits, with writes flowing, for a time without long transactions.
 	switchoverGapTimeout = 20 * time.Second
+	urgentGapTimeout     = 500 * time.Millisecond
 	// electionWaitTimeout limits how long the operator waits for a successor. The election itself goes on.
 	electionWaitTimeout = 30 * time.Second
 )
@@ -30,6 +32,8 @@ type switchoverOrder struct {
 	terminatesSessions bool
 	// successor, if set, is the preferred agent.
 	successor string
+	// confirm, if set, can call the switchover off between its preparation and its hold.
+	confirm func() error
 }
 
 // movePrimaries serves rpc.MovePrimaries. It moves one primary at a time, and stops at the first failure.
@@ -88,9 +92,13 @@ func (r *replica) runReportedSwitchover(ctx context.Context, order switchoverOrd
 // movePrimary passes the primary to a standby of this site without an operator. It closes a session that does not drain.
 // successor may be empty. With budget.WithUrgency, the move does not wait for a checkpoint.
 func (r *replica) movePrimary(ctx context.Context, cause, successor string) error {
-	r.logger.Warn("moving the primary", "cause", cause, "successor", successor)
+	return r.runUnattendedSwitchover(ctx, cause, switchoverOrder{terminatesSessions: true, successor: successor})
+}
+
+func (r *replica) runUnattendedSwitchover(ctx context.Context, cause string, order switchoverOrder) error {
+	r.logger.Warn("moving the primary", "cause", cause, "successor", order.successor)
 	return r.agent.changeReplica(ctx, r.resource, func(ctx context.Context, r *replica) error {
-		_, _, err := r.runReportedSwitchover(ctx, switchoverOrder{terminatesSessions: true, successor: successor})
+		_, _, err := r.runReportedSwitchover(ctx, order)
 		return err
 	})
 }
@@ -113,7 +121,11 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 		return "", err
 	}
 	if !order.terminatesSessions {
-		gapContext, cancel := context.WithTimeout(ctx, switchoverGapTimeout)
+		gapTimeout := switchoverGapTimeout
+		if budget.IsUrgent(ctx) {
+			gapTimeout = urgentGapTimeout
+		}
+		gapContext, cancel := context.WithTimeout(ctx, gapTimeout)
 		defer cancel()
 		if err := r.gate.AwaitRestartGap(gapContext); err != nil {
 			return "", err
@@ -122,6 +134,11 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 	// The seal does not wait for a standby that lacks this marker.
 	if _, err := r.supervisor.engine.WriteMarker(ctx); err != nil {
 		return "", err
+	}
+	if order.confirm != nil {
+		if err := order.confirm(); err != nil {
+			return "", err
+		}
 	}
 	r.isLeaving.Store(true)
 	defer r.isLeaving.Store(false)

@@ -20,7 +20,7 @@ var (
 
 // Only the leader of each site exports these, since they need an answer from every agent.
 var (
-	problemMetric         = monitoring.NewGauge("problem", "1 for each problem that status lists.", "kind", "severity", "batch", "resource")
+	problemMetric         = monitoring.NewGauge("problem", "1 for each problem that status lists.", "kind", "severity", "batch", "resource", "host")
 	weightMetric          = monitoring.NewGauge("batch_weight_ratio", "Requested share of sessions at the target site.", "batch")
 	effectiveWeightMetric = monitoring.NewGauge("batch_effective_weight_ratio",
 		"Share of calls that the target site served since the last routing change.", "batch")
@@ -91,20 +91,24 @@ func (n *node) collectMetrics(ctx context.Context, scrape monitoring.Scrape) {
 
 // collectProblemMetrics omits the problems of the other site, whose own leader exports them.
 func collectProblemMetrics(scrape monitoring.Scrape, status *api.Status) {
-	series := map[[4]string]bool{}
+	series := map[[5]string]bool{}
 	for _, problem := range status.Problems {
 		if problem.Site != "" && problem.Site != status.Site {
 			continue
 		}
 		kind, severity := string(problem.Kind), string(problem.Severity)
 		for _, batch := range problem.Batches {
-			series[[4]string{kind, severity, batch, ""}] = true
+			series[[5]string{kind, severity, batch, ""}] = true
+		}
+		var host string
+		if problem.Kind == api.ProblemHostSlow {
+			host = problem.Nodes[0]
 		}
 		for _, resource := range problem.Resources {
-			series[[4]string{kind, severity, "", resource}] = true
+			series[[5]string{kind, severity, "", resource, host}] = true
 		}
 		if len(problem.Batches)+len(problem.Resources) == 0 {
-			series[[4]string{kind, severity}] = true
+			series[[5]string{kind, severity}] = true
 		}
 	}
 	for labels := range series {

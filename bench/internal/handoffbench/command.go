@@ -50,6 +50,7 @@ type options struct {
 	sharedBuffers, maxWALSize, walKeepSize    string
 	hostsDirectory, hostAddress, logDirectory string
 	northCores, ridgeCores, clientCores       string
+	slowCore                                  string
 	maxDuration                               time.Duration
 	preparesHosts                             bool
 	archives                                  bool
@@ -144,6 +145,7 @@ func addFlags(o *options) {
 	flag.StringVar(&o.northCores, "north-cores", "", "cores of north's agents and servers, as for taskset; A/B/C gives each agent its own")
 	flag.StringVar(&o.ridgeCores, "ridge-cores", "", "cores of ridge's agents and servers")
 	flag.StringVar(&o.clientCores, "client-cores", "", "cores of the load generator, the proxies, the control nodes and the link")
+	flag.StringVar(&o.slowCore, "slow-core", "", "confine the primary's host to this core, beside three busy processes: at once in the scenario idle, and otherwise after the release")
 	flag.BoolVar(&o.workload.isClosedLoop, "closed-loop", false, "send each write at a think time after the previous reply, so that no queue forms in the client")
 }
 

@@ -57,7 +57,7 @@ func measureSystem(ctx context.Context, measured system, workloads []*workload, 
 	}
 	failoverCount, auditError := measured.countFailovers(ctx, start)
 	results.printSummary(writes, failoverCount)
-	if results.failedCommandCount > 0 || failoverCount > 0 && o.scenario != scenarioCrash {
+	if results.failedCommandCount > 0 || failoverCount > 0 && o.scenario != scenarioCrash && o.slowCore == "" {
 		err = errors.Join(err, fmt.Errorf("%d commands failed, and there were %d failovers", results.failedCommandCount, failoverCount))
 	}
 	// A crash ends the open transactions.

@@ -156,6 +156,14 @@ func (s siteshiftSystem) moveDatabase(ctx context.Context, site domain.Site) (ap
 
 func (s siteshiftSystem) handOver(ctx context.Context, site domain.Site) (report handoffReport, err error) {
 	var result api.CommandResult
+	if s.options.slowCore != "" {
+		slowSite, slowdown := site, make(chan error, 1)
+		if s.options.scenario == scenarioIdle {
+			slowSite = getOtherSite(site)
+		}
+		go func() { slowdown <- s.slowDownPrimary(ctx, slowSite) }()
+		defer func() { err = errors.Join(err, <-slowdown) }()
+	}
 	switch {
 	case s.options.scenario == scenarioAbort:
 		return s.abortHandoff(ctx, site)

@@ -55,12 +55,12 @@ groups:
       # The metric supplies the label severity.
       - alert: SiteshiftProblem
         expr: |
-          max by (kind, severity, batch) (siteshift_problem{
-            kind=~"ProxiesDown|StateUnverified|ServiceDown|RoutingDiverged|CallsFailing|BatchRolledBack|Spillover|BatchBlocked"
+          max by (kind, severity, batch, host) (siteshift_problem{
+            kind=~"ProxiesDown|StateUnverified|ServiceDown|RoutingDiverged|CallsFailing|BatchRolledBack|Spillover|BatchBlocked|HostSlow"
           })
         for: 30s
         annotations:
-          summary: "{{ $labels.kind }}{{ with $labels.batch }} in batch {{ . }}{{ end }}. `siteshift status` gives the next action."
+          summary: "{{ $labels.kind }}{{ with $labels.batch }} in batch {{ . }}{{ end }}{{ with $labels.host }} on {{ . }}{{ end }}. `siteshift status` gives the next action."
           runbook: docs/operations/incidents.md#siteshiftproblem
 
       - alert: SiteshiftServiceOverloaded

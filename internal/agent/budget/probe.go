@@ -85,13 +85,13 @@ func (b *Budget) updateController(update func(*controller)) {
 	update(&b.controller)
 }
 
-// MeasureFlushLatency returns the shortest of a few flushes in the log directory.
-func MeasureFlushLatency(directory string) time.Duration {
+// MeasureFlushLatency returns the shortest of a few flushes in the log directories.
+func MeasureFlushLatency(directories ...string) time.Duration {
 	const maxFlushCount, maxDuration = 3, 200 * time.Millisecond
 	var latencies []time.Duration
 	for startedAt := time.Now(); len(latencies) == 0 || len(latencies) < maxFlushCount && time.Since(startedAt) < maxDuration; {
 		flushStart := time.Now()
-		flushProbeFiles([]string{directory})
+		flushProbeFiles(directories)
 		latencies = append(latencies, time.Since(flushStart))
 	}
 	return slices.Min(latencies)

@@ -1,11 +1,9 @@
 package capacity
 
 import (
-	"os"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
@@ -42,18 +40,4 @@ func TestOnlyATargetThatCannotKeepUpExceedsTheBudget(t *testing.T) {
 			require.Contains(t, cause, test.expectedCause, name)
 		}
 	}
-}
-
-func TestStolenTimeIsNoCapacity(t *testing.T) {
-	current := procfs.Stat{CPU: map[int64]procfs.CPUStat{0: {}, 1: {}, 2: {}, 3: {}}, CPUTotal: procfs.CPUStat{User: 1, System: 1, Idle: 2, Steal: 4}}
-	require.Equal(t, api.HostLoad{CoreCount: 2, BusyCoreCount: 1}, compareStats(procfs.Stat{}, current))
-}
-
-func TestTheMonitorMeasuresThisHost(t *testing.T) {
-	var monitor Monitor
-	go monitor.Run(t.Context())
-	require.Eventually(t, func() bool {
-		return SumProcessTime([]int{os.Getpid()}) > 0 && monitor.DescribeHost().CoreCount > 0
-	}, time.Minute, time.Millisecond)
-	require.NotEmpty(t, monitor.DescribeHost().BootID)
 }

@@ -6,14 +6,13 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/health"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
@@ -30,36 +29,17 @@ type Monitor struct {
 }
 
 // Run samples until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
-	previous := readStat()
+func (m *Monitor) Run(ctx context.Context, listServerPIDs func() []int) {
+	previous := ReadCPU(listServerPIDs())
 	for clock.Sleep(ctx, clock.UntilTick(sampleInterval)) == nil {
-		current := readStat()
+		current := ReadCPU(listServerPIDs())
+		sample := current.Summarize(previous)
+		load := api.HostLoad{BootID: sample.ID, CoreCount: sample.CoreCount, BusyCoreCount: sample.CoreCount - sample.FreeCoreCount}
 		m.mutex.Lock()
-		m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], compareStats(previous, current))
+		m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], load)
 		m.mutex.Unlock()
 		previous = current
 	}
-}
-
-// readStat returns zeros if the kernel does not tell.
-func readStat() (stat procfs.Stat) {
-	if filesystem, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ = filesystem.Stat()
-	}
-	return stat
-}
-
-func compareStats(previous, current procfs.Stat) (load api.HostLoad) {
-	sumBusy := func(c procfs.CPUStat) float64 { return c.User + c.System + c.IRQ + c.SoftIRQ }
-	// A process with a raised nice value yields to the server.
-	sumFree := func(c procfs.CPUStat) float64 { return c.Idle + c.Iowait + c.Nice }
-	before, after := previous.CPUTotal, current.CPUTotal
-	busy, stolen := sumBusy(after)-sumBusy(before), after.Steal-before.Steal
-	if total := busy + stolen + sumFree(after) - sumFree(before); total > 0 {
-		coreCount := float64(len(current.CPU))
-		load.CoreCount, load.BusyCoreCount = coreCount*(1-stolen/total), coreCount*busy/total
-	}
-	return load
 }
 
 func compareFreeCores(a, b api.HostLoad) int {
@@ -75,9 +55,19 @@ func (m *Monitor) DescribeHost() (load api.HostLoad) {
 		load = slices.MaxFunc([]api.HostLoad{median, m.samples[count-1]}, compareFreeCores)
 	}
 	m.mutex.Unlock()
-	bootID, _ := clock.ReadBootID()
-	load.BootID, load.WorkDuration = strings.TrimSpace(bootID), measureWork()
+	load.WorkDuration = measureWork()
 	return load
+}
+
+// IsSaturated reports whether the last sample has found next to no free processor.
+func (m *Monitor) IsSaturated() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) == 0 {
+		return false
+	}
+	last := m.samples[len(m.samples)-1]
+	return last.BusyCoreCount > health.SaturatedShare*last.CoreCount
 }
 
 // measureWork returns the least CPU time of a fixed computation.
@@ -98,15 +88,3 @@ var measureWork = sync.OnceValue(func() time.Duration {
 	}
 	return slices.Min(durations)
 })
-
-// SumProcessTime returns the CPU time of the processes with pids, and of their children that have exited.
-func SumProcessTime(pids []int) (total time.Duration) {
-	const tick = 10 * time.Millisecond
-	for _, pid := range pids {
-		if process, err := procfs.NewProc(pid); err == nil {
-			stat, _ := process.Stat() // It may have exited.
-			total += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
-		}
-	}
-	return total
-}

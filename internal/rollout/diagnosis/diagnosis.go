@@ -28,7 +28,7 @@ var (
 		api.ProblemServiceDown, api.ProblemRoutingDiverged, api.ProblemCallsFailing, api.ProblemBatchSplit, api.ProblemBatchNotReversible,
 	}
 	warningKinds = []api.ProblemKind{
-		api.ProblemBatchRolledBack, api.ProblemSpillover, api.ProblemBatchBlocked, api.ProblemNodeDown, api.ProblemReplicationLag,
+		api.ProblemBatchRolledBack, api.ProblemSpillover, api.ProblemBatchBlocked, api.ProblemNodeDown, api.ProblemHostSlow, api.ProblemReplicationLag,
 		api.ProblemRedundancyLost, api.ProblemHandoffBlocked, api.ProblemServiceDegraded,
 	}
 )

@@ -112,6 +112,9 @@ var cases = []struct {
 	{"services without instances", func(s *api.Status) {
 		s.Sites[1].UnhealthyServices = []api.UnhealthyService{{Name: "cart", Batch: "shop", IsRouted: true}, {Name: "mail", Batch: "later"}}
 	}, `ServiceDown: service cart is down at ridge.*\nServiceDegraded: service mail .*`},
+	{"a slow host", func(s *api.Status) {
+		s.Resources[0].Replicas[1].SlowHost = &api.SlowHost{Component: api.HostDisk, Detail: "a flush takes 80ms"}
+	}, `HostSlow: resource orders is on the slow host north-1: a flush takes 80ms -> check the disk of north-1.*`},
 	{"lag", func(s *api.Status) { s.Resources[0].Replicas[0].Replication.Lag = time.Minute }, `ReplicationLag: .* 1m0s behind.*`},
 	{"lag within the limit", func(s *api.Status) { s.Resources[0].Replicas[0].Replication.Lag = 29 * time.Second }, ``},
 	{"lag during a copy", func(s *api.Status) {

@@ -20,15 +20,15 @@ type symptomKey struct {
 	kind  api.ProblemKind
 	site  domain.Site
 	label string
-	// nextAction is empty if the action is to start the symptoms' downAgents.
+	// nextAction is empty if the action is to start the symptoms' agents.
 	nextAction string
 }
 
 // symptom is one problem of one resource.
 type symptom struct {
 	symptomKey
-	detail     string
-	downAgents []string
+	detail string
+	agents []string
 }
 
 // diagnoseResources makes one problem of the resources that have the same symptom.
@@ -47,7 +47,7 @@ func (d diagnoser) diagnoseResources() {
 				keys = append(keys, found.symptomKey)
 			}
 			problem.Resources = append(problem.Resources, resource.Name)
-			problem.Nodes = append(problem.Nodes, found.downAgents...)
+			problem.Nodes = append(problem.Nodes, found.agents...)
 		}
 	}
 	for _, key := range keys {
@@ -85,7 +85,7 @@ func (d diagnoser) diagnoseResource(resource api.ResourceStatus) (api.Condition,
 	var symptoms []symptom
 	if primary.Writable {
 		isSeeding := len(copies) > 0
-		symptoms = slices.Concat(d.checkMajority(resource),
+		symptoms = slices.Concat(d.checkMajority(resource), checkHosts(resource),
 			d.checkReplication(resource, primary, isSeeding), d.checkRedundancy(resource, isSeeding), d.checkFindings(resource, primary))
 	} else {
 		symptoms = []symptom{d.explainUnwritable(resource, blockers)}
@@ -116,11 +116,11 @@ func (d diagnoser) explainUnwritable(resource api.ResourceStatus, blockers strin
 func (d diagnoser) attributeToDownAgents(resource api.ResourceStatus, found symptom) symptom {
 	for _, agent := range resource.UnreachableAgents {
 		if d.siteOfDownAgent[agent] == found.site {
-			found.downAgents = append(found.downAgents, agent)
+			found.agents = append(found.agents, agent)
 		}
 	}
-	if len(found.downAgents) > 0 {
-		found.nextAction, found.detail = "", "agents that are down or unreachable: "+joinNames(found.downAgents)
+	if len(found.agents) > 0 {
+		found.nextAction, found.detail = "", "agents that are down or unreachable: "+joinNames(found.agents)
 	}
 	return found
 }
@@ -143,11 +143,22 @@ func (d diagnoser) checkMajority(resource api.ResourceStatus) []symptom {
 		return nil
 	}
 	key := symptomKey{api.ProblemResourceNotWritable, resource.Owner, "unable to save writes", "start or repair the standbys at " + string(resource.Owner)}
-	needed = append(needed, d.attributeToDownAgents(resource, symptom{symptomKey: key}).downAgents...)
+	needed = append(needed, d.attributeToDownAgents(resource, symptom{symptomKey: key}).agents...)
 	if healthyCount > len(needed) {
 		return nil
 	}
 	return []symptom{{key, "every commit waits for the replicas on " + joinNames(needed), needed}}
+}
+
+func checkHosts(resource api.ResourceStatus) (symptoms []symptom) {
+	for _, replica := range resource.Replicas {
+		if slowness := replica.SlowHost; slowness != nil {
+			nextAction := fmt.Sprintf("check the %s of %s; a primary whose clients wait leaves by itself", slowness.Component, replica.Agent)
+			key := symptomKey{api.ProblemHostSlow, replica.Site, "on the slow host " + replica.Agent, nextAction}
+			symptoms = append(symptoms, symptom{key, slowness.Detail, []string{replica.Agent}})
+		}
+	}
+	return symptoms
 }
 
 func (d diagnoser) checkReplication(resource api.ResourceStatus, primary api.ReplicaStatus, isSeeding bool) []symptom {

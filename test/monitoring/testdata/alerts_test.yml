@@ -81,6 +81,21 @@ tests:
               summary: CallsFailing in batch checkout. `siteshift status` gives the next action.
               runbook: docs/operations/incidents.md#siteshiftproblem
 
+  - name: a slow host alerts once with its name, unless it recovers at once
+    interval: 15s
+    input_series:
+      - {series: 'siteshift_problem{site="north", kind="HostSlow", severity="warning", resource="orders", host="north-data-1"}', values: 1x8}
+      - {series: 'siteshift_problem{site="north", kind="HostSlow", severity="warning", resource="carts", host="north-data-1"}', values: 1x8}
+      - {series: 'siteshift_problem{site="north", kind="HostSlow", severity="warning", resource="carts", host="north-data-2"}', values: 1 1 stale}
+    alert_rule_test:
+      - alertname: SiteshiftProblem
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {kind: HostSlow, host: north-data-1, severity: warning}
+            exp_annotations:
+              summary: HostSlow on north-data-1. `siteshift status` gives the next action.
+              runbook: docs/operations/incidents.md#siteshiftproblem
+
   - name: one control node that is down leaves the quorum and the link
     interval: 15s
     input_series:

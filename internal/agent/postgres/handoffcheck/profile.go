@@ -54,13 +54,19 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 	if err != nil || !withUsage {
 		return profile, err
 	}
-	profile.Usage = &preflight.Usage{}
-	err = c.readUsage(ctx, profile.Usage)
-	for index, slot := range profile.Usage.Slots {
-		profile.Usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
-		profile.Usage.Slots[index].Incarnation = c.Slots.ReadIncarnation(slot.Name)
-	}
+	profile.Usage, err = c.DescribeUsage(ctx)
 	return profile, err
+}
+
+// DescribeUsage returns the part of a profile that a client can change. It starts no program.
+func (c *Checker) DescribeUsage(ctx context.Context) (*preflight.Usage, error) {
+	usage := &preflight.Usage{}
+	err := c.readUsage(ctx, usage)
+	for index, slot := range usage.Slots {
+		usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
+		usage.Slots[index].Incarnation = c.Slots.ReadIncarnation(slot.Name)
+	}
+	return usage, err
 }
 
 func (c *Checker) inspectHost(ctx context.Context) (preflight.Host, error) {

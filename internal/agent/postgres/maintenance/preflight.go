@@ -193,8 +193,13 @@ func (m *Maintainer) CheckSuccessors(ctx context.Context, agents []string) error
 }
 
 // checkSuccessors takes a function that selects the unlogged relations which would be lost.
-func (m *Maintainer) checkSuccessors(ctx context.Context, agents []string, selectLost func(names []string) ([]string, error)) error {
-	source, err := m.Server.Checker.ReadProfile(ctx, true)
+func (m *Maintainer) checkSuccessors(ctx context.Context, agents []string, selectLost func(names []string) ([]string, error)) (err error) {
+	var source preflight.Profile
+	if len(agents) == 0 { // Writes are held.
+		source.Usage, err = m.Server.Checker.DescribeUsage(ctx)
+	} else {
+		source, err = m.Server.Checker.ReadProfile(ctx, true)
+	}
 	if err == nil {
 		source.Usage.UnloggedRelations, err = selectLost(source.Usage.UnloggedRelations)
 	}
