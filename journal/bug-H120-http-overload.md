@@ -55,9 +55,24 @@ Memory rises once, by the queued calls and their connections, and then stays fla
 | The usual latency is updated every 50 ms | For a 2 s service it rose as fast as the queue, and nothing was limited | Updates slow down with latency, and stop while latency keeps rising |
 | Windows of 10 calls | 50 proxies noticed so late that goodput was 89% | 6 calls |
 
+## The first version shed calls that the service could have answered
+
+A model that tested 0e05c9b used services of unlimited concurrency, in the simulation and in a lab. With a dependency that slowed from 50 to 500 ms over 3 s, half of the calls got 503. So did up to 8,300 calls after
+a fivefold step of both load and latency, which is what a cutover does. One hung operation starved the healthy ones beside it. Our own scenarios had only clean steps, with little variance. The common cause: rising latency was
+taken for a queue, and that was never tested. Now:
+
+- A new limit is a **trial**. Nothing is shed until latency has fallen under it, and it ends if latency stays steady for 2 s. Ending it after 300 ms made ten proxies release their queues in turn, and goodput fell to 5%.
+- A limit needs 1.4 times the peak rate, a plateau of the answers, and twice the target latency. Requiring the plateau in two windows removed most false trials, but ten proxies then noticed real overloads too late.
+- Clients that give up start a limit only after a rise, or above the peak rate. A hold and a hung dependency have neither.
+- An operation that keeps its usual latency is exempt. Without a memory of having been queued, a 200 ms service alternated between exempt and limited, at 80% goodput.
+
+Of the tester's 17 scenarios, with 1 and 4 proxies and 8 seeds (272 runs), one still shed (65 calls), and eight lost 77 to 530 of about 20,000 calls to timeouts during a trial. Goodput at 1.2x fell from 100% to 96%, since
+clients' timeouts now start that limit. With critical calls at a proxy of their own, 2 of 10 seeds lose 7% of them in the first seconds. The tables above are of 0e05c9b.
+
 ## Limits
 
 - A proxy that has never seen an operation answered cannot tell its collapse from long polls, and leaves it unlimited. So does one whose limit has brought no answer for 15 s.
+- A service that loses capacity under constant load is limited only once its clients give up.
 - Latency ends at the response headers. A service that sends them before it does the work is not protected.
 - With many proxies, each needs a second or two to notice, in which the service's own queue grows. Critical calls wait in that too.
 - Shed calls are not retried or spilled, so the existing retry budget needed no change. The descriptor budget needs no counter: a new socket has the lowest free number.

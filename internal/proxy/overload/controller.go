@@ -54,9 +54,9 @@ type probe struct {
 
 // controller sets the limits while the service has a queue. It applies Little's law: the limit is the observed throughput times the target latency.
 type controller struct {
-	target, initialTarget time.Duration
-	limit, criticalLimit  float64
-	lastLatency           time.Duration
+	target, initialTarget              time.Duration
+	limit, initialLimit, criticalLimit float64
+	lastLatency                        time.Duration
 	// starvedCount is the number of windows in a row in which the target has cost throughput, or was out of reach.
 	starvedCount int
 	probe        *probe
@@ -66,7 +66,7 @@ type controller struct {
 func newController(baseline time.Duration, limit float64, now time.Time) *controller {
 	target := computeTarget(baseline)
 	return &controller{
-		target: target, initialTarget: target, limit: limit, criticalLimit: criticalFactor * limit, lastLatency: target, nextProbeAt: getNextProbeTime(now),
+		target: target, initialTarget: target, limit: limit, initialLimit: limit, criticalLimit: criticalFactor * limit, lastLatency: target, nextProbeAt: getNextProbeTime(now),
 	}
 }
 
@@ -95,8 +95,9 @@ func (c *controller) recordWindow(o observation) {
 	c.limit = adjustLimit(c.limit, o, c.target)
 	c.criticalLimit = adjustLimit(c.criticalLimit, o, criticalFactor*c.target)
 	c.lastLatency = o.latency
+	isStarved := o.isStarved || c.limit < c.initialLimit/2 || o.latency > maxTargetGrowth*c.target
 	// A backlog from before the limit says nothing about the target.
-	if c.starvedCount++; o.latency < c.target || o.concurrency > 2*c.criticalLimit || !o.isStarved && o.latency < maxTargetGrowth*c.target {
+	if c.starvedCount++; o.latency < c.target || o.concurrency > 2*c.criticalLimit || !isStarved {
 		c.starvedCount = 0
 	}
 }
@@ -114,8 +115,9 @@ func (c *controller) recordCollapse() {
 	c.limit, c.criticalLimit = max(minLimit, c.limit/2), max(criticalFactor*minLimit, c.criticalLimit/2)
 }
 
-func (c *controller) advance(now time.Time) {
-	if c.isProbing() && now.After(c.probe.endsAt) {
+func (c *controller) advance(now time.Time, mayProbe bool) {
+	// A starved limit may start no call in time.
+	if c.isProbing() && now.After(c.probe.endsAt) && (c.probe.timedCount > 0 || !c.probe.mayRaiseTarget) {
 		c.probe.isOver = true
 		c.applyProbe()
 	}
@@ -125,7 +127,7 @@ func (c *controller) advance(now time.Time) {
 	// A slow service probes less often, and its last probe may still await answers.
 	latency := min(c.lastLatency, maxTargetGrowth*c.target)
 	isDue := c.nextProbeAt.Unix()/int64(probePeriod/time.Second)%(1<<bits.Len(uint(8*c.initialTarget/probePeriod))) == 0
-	if isDue && (c.probe == nil || now.Sub(c.probe.endsAt) > computeLongLatency(c.target)) {
+	if mayProbe && isDue && (c.probe == nil || now.Sub(c.probe.endsAt) > computeLongLatency(c.target)) {
 		c.probe = &probe{
 			limit: max(minLimit, c.limit/2), timedFrom: c.nextProbeAt.Add(latency / 2), endsAt: c.nextProbeAt.Add(latency + probeMargin),
 			mayRaiseTarget: c.starvedCount >= minStreakLength,

@@ -6,14 +6,14 @@
 //
 //   - Unlimited. Every call starts at once.
 //   - Queueing. Calls beyond an adaptive concurrency limit wait in the proxy, where they cost the service nothing. It starts when
-//     latency keeps rising while more calls arrive than the service has lately been able to answer, or when clients give up on
-//     calls that are normally answered. A hold, a pause, a slower dependency and a single burst show neither.
-//   - Shedding. A call that has waited briefly is refused. It starts when the service has stayed saturated, and either clients
-//     give up or the queue holds seconds of work.
+//     latency keeps rising while far more calls arrive than the service has lately been able to answer, or when clients give up
+//     after such a rise. A hold, a pause and a single burst show neither. It ends if the limit does not lower the latency.
+//   - Shedding. A call that has waited briefly is refused. It starts when the limit has lowered the latency, the service has
+//     stayed saturated, and either clients give up or the queue holds seconds of work.
 //
 // The limit keeps the lower quartile of the latency at a target. Critical calls have a limit of their own with twice that
 // target, so they also displace the ordinary calls of other proxies. The target follows the latency without a queue, which
 // one proxy cannot measure while others fill the queue. All therefore probe it at the same instants of the wall clock.
 //
-// Operations that are answered at once, or that often wait for long as long polls do, are neither measured nor limited.
+// Operations that keep their usual latency, or that often wait for long as long polls do, are neither measured nor limited.
 package overload

@@ -12,6 +12,8 @@ const (
 
 	// minStreakLength is the number of windows in a row that must show a symptom.
 	minStreakLength = 3
+	// A limit starts if calls arrive at overloadFactor times the rate of the answers and of their peak. Clients' timeouts reveal a smaller excess.
+	overloadFactor = 1.4
 	// minOverloadCallCount is the fewest open calls that count as a queue.
 	minOverloadCallCount = 16
 	// A burst may queue burstDuration of the service's work. That is at least minBurstLength calls, unless they wait for maxBurstWait.
@@ -41,6 +43,8 @@ type Limiter struct {
 	mode Mode
 	// controller is nil in mode Unlimited.
 	controller *controller
+	// trial is nil unless the limit has yet to prove itself. The limit then falls only in a collapse, and nothing is shed.
+	trial      *trial
 	operations map[string]*operation
 	// open omits the calls that have lasted too long to be in the service's queue.
 	open, queue, criticalQueue ticketList
@@ -51,8 +55,8 @@ type Limiter struct {
 	// symptoms are windows with rising latency in mode Unlimited, and otherwise windows at the target latency.
 	symptoms, collapses streak
 	// areClientsLeaving is set from when clients give up until the queue is empty. The newest call then starts first.
-	areClientsLeaving                        bool
-	lastQueuedAt, lastShedAt, lastAnsweredAt time.Time
+	areClientsLeaving                                    bool
+	lastRiseAt, lastQueuedAt, lastShedAt, lastAnsweredAt time.Time
 }
 
 // Status is a Limiter's state, for metrics.
@@ -82,7 +86,11 @@ func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
 		return
 	}
 	l.window.arrivalCount++
-	if l.mode == Unlimited || t.class == classFast || l.hasRoom(t.IsCritical) {
+	if t.isExempt = l.mode != Unlimited && t.operation.isExempt(l.controller); t.isExempt {
+		t.State, t.startedAt = Admitted, now
+		return
+	}
+	if l.mode == Unlimited || l.hasRoom(t.IsCritical) {
 		l.startCall(t, now)
 		return
 	}
@@ -125,7 +133,7 @@ func (l *Limiter) hasRoom(isCritical bool) bool {
 func (l *Limiter) startCall(t *Ticket, now time.Time) {
 	l.open.pushTicket(t)
 	t.State, t.startedAt, t.concurrency = Admitted, now, l.open.length
-	if l.controller != nil && t.class != classFast {
+	if l.controller != nil {
 		l.controller.recordStart(t, now)
 	}
 }
@@ -149,14 +157,28 @@ func (l *Limiter) Finish(t *Ticket, result Result, now time.Time) {
 	l.Advance(now)
 }
 
+// mayHaveQueue keeps the start of an overload out of the operations' profiles.
+func (l *Limiter) mayHaveQueue(now time.Time) bool {
+	return l.mode != Unlimited || l.symptoms.windowCount >= minStreakLength-1 || now.Sub(l.lastRiseAt) < queueingMemory ||
+		l.window.abandonedCount+l.collapses.windowCount > 0 && l.exceedsPeak(now)
+}
+
+// exceedsPeak reports whether the calls of the open window are an overload by their rate.
+func (l *Limiter) exceedsPeak(now time.Time) bool {
+	return float64(l.window.arrivalCount) > overloadFactor*l.throughput.getPeak()*now.Sub(l.window.startedAt).Seconds()
+}
+
 func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 	latency := now.Sub(t.startedAt)
 	t.operation.recordSpeed(latency, result)
-	if l.mode == Unlimited && l.symptoms.windowCount < minStreakLength-1 || t.class == classLong {
+	if t.probe == nil {
+		t.operation.recordPromptness(latency, result, l.controller)
+	}
+	if !l.mayHaveQueue(now) || t.class == classLong {
 		t.operation.recordProfile(latency, result, now)
 	}
 	switch {
-	case t.class == classLong:
+	case t.class == classLong, t.isExempt && result == Abandoned:
 	case result == Abandoned && t.class != classIrregular && latency > computeTarget(t.operation.baseline):
 		l.window.abandonedCount++
 		l.window.lastAbandonedAge = latency
@@ -167,7 +189,7 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 		l.throughput.recordAnswer(now)
 		if t.probe != nil && l.controller != nil {
 			l.controller.recordProbe(t, latency)
-		} else if t.class != classFast || latency >= fastLatency {
+		} else if !t.isExempt && (t.class != classFast || latency >= fastLatency) {
 			l.window.addSample(t, latency)
 			l.lastAnsweredAt = now
 		}
@@ -194,13 +216,22 @@ func (l *Limiter) reviewWindow(now time.Time) {
 func (l *Limiter) closeWindow(now time.Time) {
 	w := &l.window
 	defer w.reset(now)
-	l.collapses.addWindow(w, w.isCollapsed())
+	l.collapses.addWindow(w, w.isCollapsed(), now)
+	if l.trial != nil && len(w.latencies) > 0 {
+		isConfirmed, isRefuted := l.trial.judgeWindow(findLowerQuartile(w.latencies), now)
+		if isRefuted {
+			l.stopQueueing()
+			return
+		} else if isConfirmed {
+			l.trial = nil
+		}
+	}
 	if w.isCollapsed() {
 		l.symptoms = streak{}
 		if l.mode != Unlimited {
 			l.controller.recordCollapse()
-		} else if l.collapses.windowCount >= minStreakLength {
-			l.startQueueing(l.findBaseline(), minLimit, now)
+		} else if l.collapses.windowCount >= minStreakLength && l.isCollapseCausedByLoad(now) {
+			l.startQueueing(l.findBaseline(), minLimit, w.lastAbandonedAge, now)
 			l.areClientsLeaving = true
 		}
 		return
@@ -214,12 +245,20 @@ func (l *Limiter) closeWindow(now time.Time) {
 	if w.abandonedCount > len(w.latencies)/8 {
 		o.clientTimeout = w.lastAbandonedAge
 	}
-	l.controller.recordWindow(o)
 	l.lastLatency = latency
-	l.symptoms.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt))
-	if l.mode == Queueing && l.symptoms.hasDeficit() && (l.areClientsLeaving || l.exceedsBurst(now)) {
+	if l.trial != nil {
+		return
+	}
+	l.controller.recordWindow(o)
+	l.symptoms.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt), now)
+	if l.mode == Queueing && l.symptoms.hasDeficit(1) && (l.areClientsLeaving || l.exceedsBurst(now)) {
 		l.mode, l.lastShedAt = Shedding, now
 	}
+}
+
+// isCollapseCausedByLoad excludes a hold and a dependency that hangs, in which answers stop at once under the usual load.
+func (l *Limiter) isCollapseCausedByLoad(now time.Time) bool {
+	return now.Sub(l.lastRiseAt) < queueingMemory+l.window.lastAbandonedAge || l.collapses.exceedsRate(overloadFactor*l.throughput.getPeak(), now)
 }
 
 // findBaseline returns the usual latency of the open calls.
@@ -250,20 +289,31 @@ func (l *Limiter) areCallsInOrder(latency time.Duration, now time.Time) bool {
 
 // detectQueue takes a window of mode Unlimited.
 func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now time.Time) {
-	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now))
+	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now), now)
 	l.lastLatency = latency
-	if !l.symptoms.hasDeficit() || !l.symptoms.exceedsRate(l.throughput.getPeak(), now) {
+	if !l.symptoms.hasDeficit(1) || l.open.length < minOverloadCallCount {
 		return
 	}
 	baseline := l.findBaseline()
-	if target := computeTarget(baseline); latency > target*3/2 && l.open.length >= minOverloadCallCount {
-		l.startQueueing(baseline, concurrency*float64(target)/float64(latency)+minLimit, now)
+	target := computeTarget(baseline)
+	if latency < 2*target {
+		return
+	}
+	l.lastRiseAt = now
+	if l.symptoms.hasDeficit(overloadFactor) && l.symptoms.exceedsRate(overloadFactor*l.throughput.getPeak(), now) && l.symptoms.isPlateau {
+		l.startQueueing(baseline, concurrency*float64(target)/float64(latency)+minLimit, latency, now)
 	}
 }
 
-func (l *Limiter) startQueueing(baseline time.Duration, limit float64, now time.Time) {
-	l.mode, l.controller = Queueing, newController(baseline, limit, now)
+func (l *Limiter) startQueueing(baseline time.Duration, limit float64, latency time.Duration, now time.Time) {
+	l.mode, l.controller, l.trial = Queueing, newController(baseline, limit, now), newTrial(latency, computeTarget(baseline), now)
 	l.symptoms, l.lastQueuedAt, l.lastAnsweredAt = streak{}, now, now
+}
+
+// stopQueueing leaves the queued calls to Advance.
+func (l *Limiter) stopQueueing() {
+	l.mode, l.controller, l.trial, l.symptoms, l.collapses = Unlimited, nil, nil, streak{}, streak{}
+	l.areClientsLeaving, l.lastRiseAt = false, time.Time{}
 }
 
 // exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.
@@ -282,10 +332,15 @@ func (l *Limiter) exceedsBurst(now time.Time) bool {
 
 // Advance admits and sheds the queued calls that are due.
 func (l *Limiter) Advance(now time.Time) {
-	if l.mode == Unlimited {
-		return
+	if l.mode != Unlimited {
+		l.applyTimeouts(now)
 	}
-	l.controller.advance(now)
+	l.startQueuedCalls(&l.criticalQueue, true, now)
+	l.startQueuedCalls(&l.queue, false, now)
+}
+
+func (l *Limiter) applyTimeouts(now time.Time) {
+	l.controller.advance(now, l.trial == nil)
 	target := l.controller.target
 	for t := l.open.oldest; t != nil && now.Sub(t.startedAt) > computeLongLatency(target); t = l.open.oldest {
 		t.unlink()
@@ -297,14 +352,12 @@ func (l *Limiter) Advance(now time.Time) {
 			l.mode, l.symptoms, l.areClientsLeaving = Queueing, streak{}, false
 		}
 	}
-	if now.Sub(l.lastQueuedAt) > queueingMemory && l.GetStatus().QueuedCount == 0 || now.Sub(l.lastAnsweredAt) > maxSilence+target {
-		l.mode, l.controller, l.symptoms, l.collapses = Unlimited, nil, streak{}, streak{}
+	isIdle := l.GetStatus().QueuedCount == 0
+	if isIdle && now.Sub(l.lastQueuedAt) > sheddingMemory {
 		l.areClientsLeaving = false
 	}
-	l.startQueuedCalls(&l.criticalQueue, true, now)
-	l.startQueuedCalls(&l.queue, false, now)
-	if l.GetStatus().QueuedCount == 0 && now.Sub(l.lastQueuedAt) > sheddingMemory {
-		l.areClientsLeaving = false
+	if isIdle && now.Sub(l.lastQueuedAt) > queueingMemory || now.Sub(l.lastAnsweredAt) > maxSilence+target {
+		l.stopQueueing()
 	}
 }
 

@@ -179,3 +179,12 @@ func TestLoadThatTheServiceCanAbsorbIsNotShed(t *testing.T) {
 		assert.Zero(t, s.summarize("GET /events", 0, time.Hour).queuedCount)
 	})
 }
+
+func TestLossOfCapacityKeepsTheRemainingGoodput(t *testing.T) {
+	loss := scenario{workerCount: workerCount, flows: []flow{newFlow(0.8, 0, overloadEnd, second)}, adjustWork: slowWork(2.5, 2*overloadStart, time.Hour)}
+	shared := loss
+	shared.proxyCount = 4
+	runScenarios(t, map[string]scenario{"one proxy": loss, "4 proxies": shared}, func(t *testing.T, s *simulation) {
+		assert.GreaterOrEqual(t, s.summarize("", 2*overloadStart, overloadEnd).goodput, 0.9*capacity/2.5)
+	})
+}

@@ -10,6 +10,12 @@ const (
 	fastLatency   = 20 * time.Millisecond
 	fastCallCount = 8
 
+	// An operation is prompt while minPromptShare of its last calls, of which a quarter should, take about its baseline.
+	minPromptShare    = 0.15
+	maxPromptShare    = 0.4
+	queuedPromptShare = 0.03
+	promptMemory      = 16
+
 	// A profile takes its first minProfileCount calls, and then one in each profileInterval, so that its memory of
 	// maxProfileCount calls outlasts a hold at any rate.
 	profileInterval = 50 * time.Millisecond
@@ -46,6 +52,9 @@ type operation struct {
 	profileCount int
 	profiledAt   time.Time
 	fastCount    int
+	promptShare  float64
+	// queuedUnder is the controller under which the operation has been in the queue. A good limit makes it prompt again.
+	queuedUnder *controller
 }
 
 func (o *operation) getClass() operationClass {
@@ -58,6 +67,22 @@ func (o *operation) getClass() operationClass {
 		return classRegular
 	default:
 		return classIrregular
+	}
+}
+
+// isExempt reports whether the operation evidently does not wait in the queue that current controls.
+func (o *operation) isExempt(current *controller) bool {
+	return o.fastCount >= fastCallCount || o.promptShare > minPromptShare && o.queuedUnder != current
+}
+
+func (o *operation) recordPromptness(latency time.Duration, result Result, current *controller) {
+	if o.promptShare < queuedPromptShare {
+		o.queuedUnder = current
+	}
+	if latency > o.baseline+o.baseline/10+fastLatency/2 {
+		o.promptShare -= o.promptShare / promptMemory
+	} else if result == Answered {
+		o.promptShare = min(maxPromptShare, o.promptShare+(1-o.promptShare)/promptMemory)
 	}
 }
 

@@ -38,6 +38,8 @@ type Ticket struct {
 	arrivedAt, startedAt time.Time
 	// concurrency is the number of open calls at startedAt, this one included.
 	concurrency int
+	// isExempt is set if the call has passed the limit, because its operation was prompt.
+	isExempt bool
 	// probe is nil unless the call started during one.
 	probe *probe
 

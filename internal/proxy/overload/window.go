@@ -86,25 +86,31 @@ func (m *throughputMeter) getPeak() float64 { return max(m.peak, m.previousPeak)
 type streak struct {
 	startedAt                              time.Time
 	windowCount, arrivalCount, answerCount int
+	// isPlateau is set if the last window has not exceeded recentRate, the answers per second. That rate grows while a service
+	// without a queue catches up with new load.
+	isPlateau  bool
+	recentRate float64
 }
 
 // addWindow extends the streak by w if hasSymptom, and otherwise ends it.
-func (s *streak) addWindow(w *window, hasSymptom bool) {
+func (s *streak) addWindow(w *window, hasSymptom bool, now time.Time) {
 	if !hasSymptom {
 		*s = streak{}
 		return
 	}
+	rate := float64(w.answerCount) / now.Sub(w.startedAt).Seconds()
 	if s.windowCount == 0 {
-		s.startedAt = w.startedAt
+		s.startedAt, s.recentRate = w.startedAt, rate
 	}
+	s.isPlateau, s.recentRate = rate < 1.1*s.recentRate, (rate+s.recentRate)/2
 	s.windowCount++
 	s.arrivalCount += w.arrivalCount
 	s.answerCount += w.answerCount
 }
 
-// hasDeficit reports whether the streak is long enough to count, and more calls have arrived than were answered.
-func (s *streak) hasDeficit() bool {
-	return s.windowCount >= minStreakLength && s.arrivalCount > s.answerCount
+// hasDeficit reports whether the streak is long enough to count, and calls have arrived at over factor times the rate of the answers.
+func (s *streak) hasDeficit(factor float64) bool {
+	return s.windowCount >= minStreakLength && float64(s.arrivalCount) > factor*float64(s.answerCount)
 }
 
 // exceedsRate reports whether calls have arrived at more than rate per second.
