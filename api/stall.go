@@ -19,6 +19,8 @@ type StallRequest struct {
 type DrainWatch struct {
 	Generation domain.Generation `json:"generation"`
 	Source     HostLoad          `json:"source"`
+	// WarmUp is the time in which a backlog may grow although the target is as fast as the source.
+	WarmUp time.Duration `json:"warm_up,omitempty"`
 	// FirstReplyTimeout is the time in which a request is expected.
 	FirstReplyTimeout time.Duration `json:"first_reply_timeout,omitempty"`
 }

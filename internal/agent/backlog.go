@@ -44,6 +44,7 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *ba
 			previousAt, previousTime := sampledAt, serverTime
 			sampledAt, serverTime = time.Now(), capacity.ReadServerTime(s.process.GetPID())
 			move := capacity.Move{ServerCoreCount: max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds(), Demand: g.GetLoad()}
+			move.FirstUseCount = g.CountFirstUses(move.Demand, capacity.Window)
 			move.Source, move.Target = s.describeHosts(ctx)
 			f.mutex.Lock()
 			f.delay, f.cause = move.PredictBacklog()

@@ -77,6 +77,8 @@ func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOr
 	if order.AwaitsDrain {
 		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost()}
 		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
+			move := capacity.Move{Source: request.Drain.Source, Demand: load, FirstUseCount: r.gate.CountFirstUses(load, capacity.Window)}
+			request.Drain.WarmUp = min(move.PredictWarmUp(), ownership.DrainTimeout/2)
 			request.Drain.FirstReplyTimeout = min(maxFirstReplyTimeout, time.Duration(firstReplyIntervalCount*float64(time.Second)/load.RequestsPerSecond))
 		}
 	}
@@ -125,7 +127,7 @@ func (r *replica) awaitStall(ctx context.Context, request api.StallRequest) api.
 
 // isDiverging reports whether the resource would be better off at the host that it has left.
 func (r *replica) isDiverging(watch api.DrainWatch, load demand.Status) bool {
-	switch r.gate.ObserveTrend(load) {
+	switch r.gate.ObserveTrend(load, watch.WarmUp) {
 	case demand.TrendDiverging:
 		// A move within an overloaded host gains nothing, so it needs more evidence that the server itself is slow.
 		return !capacity.SharesOverloadedHost(watch.Source, r.supervisor.describeHost())

@@ -15,6 +15,8 @@ const (
 	Window = 10 * time.Second
 	// firstRequestCost is the CPU time that a server process needs to refill its caches.
 	firstRequestCost = 3 * time.Millisecond
+	// firstUseCost is that for each statement, which it has to plan again. A promotion of PostgreSQL 17 or earlier discards all plans.
+	firstUseCost = 700 * time.Microsecond
 	// hostCostRatio adds the agent and the network to the CPU time of a server.
 	hostCostRatio = 1.5
 	// promotionCostRatio adds the page images and the cold caches after a promotion.
@@ -30,6 +32,8 @@ type Move struct {
 	// ServerCoreCount is the number of cores that the primary's processes keep busy.
 	ServerCoreCount float64
 	Demand          demand.Status
+	// FirstUseCount is the number of statements that the sessions will plan again within Window.
+	FirstUseCount float64
 }
 
 // PredictBacklog returns what the backlog will add to the stall, and the largest cause of that.
@@ -47,6 +51,7 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 			slowdown = float64(target.WorkDuration) / float64(source.WorkDuration)
 		}
 		addedCoreCount = min(hostCostRatio*m.ServerCoreCount, source.BusyCoreCount) * promotionCostRatio * slowdown
+		addedCoreCount += m.FirstUseCount * firstUseCost.Seconds() / Window.Seconds() * slowdown
 	}
 	freeCoreCount := target.CoreCount - target.BusyCoreCount
 
@@ -69,6 +74,17 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 			target.FlushLatency.Round(time.Millisecond), m.Demand.RequestsPerSecond, m.Demand.SessionCount)
 	}
 	return delay, cause
+}
+
+// PredictWarmUp returns for how long even an equal target may fall behind, while a quarter of its processors refill the sessions'
+// caches. A return would have to repeat that work.
+func (m Move) PredictWarmUp() time.Duration {
+	const refillShare = 0.25
+	if m.Source.CoreCount <= 0 {
+		return 0
+	}
+	work := m.Demand.ActiveCount*float64(firstRequestCost) + m.FirstUseCount*float64(firstUseCost)
+	return time.Duration(work / (refillShare * m.Source.CoreCount))
 }
 
 // predictOverload returns the wait of the last request of the Window.

@@ -35,13 +35,18 @@ type drainMonitor struct {
 	steppedAt        time.Time
 	slope, lastSlope float64
 	stepCount        int
+	stepDuration     time.Duration
 }
 
-// ObserveTrend takes a status several times a second during a measurement, whose delay should stay within limit.
-func (m *Meter) ObserveTrend(status Status, limit time.Duration, now time.Time) Trend {
+// ObserveTrend takes a status several times a second during a measurement, whose delay should stay within limit. The trend is
+// TrendBounded during the first warmUp, in which any server would be slow.
+func (m *Meter) ObserveTrend(status Status, limit, warmUp time.Duration, now time.Time) Trend {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.measurement.drain.observeStatus(status, limit, now)
+	if trend := m.measurement.drain.observeStatus(status, limit, now); now.Sub(m.measurement.startedAt) >= warmUp {
+		return trend
+	}
+	return TrendBounded
 }
 
 func (d *drainMonitor) observeStatus(status Status, limit time.Duration, now time.Time) Trend {
@@ -52,8 +57,8 @@ func (d *drainMonitor) observeStatus(status Status, limit time.Duration, now tim
 	case delay >= d.level+minStepSize && elapsed >= minStepDuration:
 		slope := (delay - d.level).Seconds() / elapsed.Seconds()
 		d.level, d.steppedAt, d.slope, d.lastSlope = delay, now, min(slope, d.lastSlope), slope
-		d.stepCount++
-	case elapsed < confirmationDuration:
+		d.stepCount, d.stepDuration = d.stepCount+1, elapsed
+	case elapsed < confirmationDuration, elapsed > 2*d.stepDuration:
 	case d.stepCount >= minBrokenStepCount && d.level > limit:
 		return TrendDiverged
 	case d.level >= limit*2/5 && d.level+time.Duration(d.slope*float64(projectionHorizon)) > limit && d.stepCount >= 2:

@@ -1,6 +1,9 @@
 package demand
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// ShortDuration is the longest time in which the server answers a short run of a request.
@@ -14,6 +17,8 @@ const (
 // requestKind describes the requests with one key.
 type requestKind struct {
 	runCount, shortRunCount int
+	// useCount is the kind's part of Meter.useCount.
+	useCount float64
 	// longestWait and isPinned belong to the current measurement. A kind is pinned if it was short at its start, or at the previous primary.
 	longestWait time.Duration
 	isPinned    bool
@@ -52,6 +57,32 @@ func (m *Meter) findKindLocked(key uint64) *requestKind {
 	}
 	m.kinds[key] = &requestKind{}
 	return m.kinds[key]
+}
+
+// countUseLocked follows the mix of about the last maxUseCount requests with a key.
+func (m *Meter) countUseLocked(used *requestKind) {
+	const maxUseCount = 4 * maxKindCount
+	used.useCount++
+	if m.useCount++; m.useCount >= maxUseCount {
+		m.useCount /= 2
+		for _, kind := range m.kinds {
+			kind.useCount /= 2
+		}
+	}
+}
+
+// CountFirstUses returns how many pairs of a session and a kind of request the paced sessions of status will use within window.
+func (m *Meter) CountFirstUses(status Status, window time.Duration) (count float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if status.SessionCount == 0 || m.useCount == 0 {
+		return 0
+	}
+	requestsPerSession := status.RequestsPerSecond * window.Seconds() / float64(status.SessionCount)
+	for _, kind := range m.kinds {
+		count -= math.Expm1(-requestsPerSession * kind.useCount / m.useCount)
+	}
+	return count * float64(status.SessionCount)
 }
 
 // ListShortKinds returns the argument of the next primary's AddShortKinds.

@@ -30,6 +30,7 @@ type Meter struct {
 	mutex    sync.Mutex
 	sessions map[*Session]bool
 	kinds    map[uint64]*requestKind
+	useCount float64
 	// ended is sorted by endedAt.
 	ended                      []endedSession
 	unansweredCount            int
@@ -179,6 +180,9 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 	kind, serverWait := m.findKindLocked(s.key+s.roundTripIndex), now.Sub(s.sentAt)
 	isShortRun, isCongested := serverWait < ShortDuration, m.slowShare > 0.5 && m.unansweredCount >= minCongestedCount
 	updateShare(&m.slowShare, !isShortRun)
+	if s.hasOwnKey {
+		m.countUseLocked(kind)
+	}
 	if s.hasOwnKey && (isShortRun || !isCongested && !s.hasQueue() || kind.runCount == 0) {
 		kind.addRun(isShortRun)
 	}

@@ -131,3 +131,26 @@ func TestARequestThatIsSlowByItselfCountsOnlyUntilItReachesTheServer(t *testing.
 	runRequest(1, time.Minute, 0)
 	require.Equal(t, longest, meter.GetWaits(now).Longest)
 }
+
+func TestAServerThatRecoversWithinItsWarmUpDoesNotDiverge(t *testing.T) {
+	s := buildHandoff(modelPool, 200, 0.4)
+	s.warmUp = 8 * time.Second
+	require.NotEqual(t, TrendBounded, simulate(s).trend)
+	s.getCapacity = func(now time.Duration) float64 {
+		if now > handoffAt && now < handoffAt+5*time.Second {
+			return 1200
+		}
+		return 3000
+	}
+	require.Equal(t, TrendBounded, simulate(s).trend)
+}
+
+func TestARareKindOfRequestIsUsedByFewSessions(t *testing.T) {
+	var meter Meter
+	session := meter.AddSession("", Pace{}, true, epoch)
+	for index := range uint64(1000) {
+		meter.ObserveRequest(session, Request{ArrivedAt: epoch, SentAt: epoch, StartsTransaction: true, Key: min(index, 1), HasKey: true})
+		meter.ObserveReply(session, epoch)
+	}
+	require.InDelta(t, 101, meter.CountFirstUses(Status{SessionCount: 100, RequestsPerSecond: 100}, 10*time.Second), 0.1)
+}

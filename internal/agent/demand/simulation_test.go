@@ -30,8 +30,8 @@ type scenario struct {
 	// pathDelay applies from measuredFrom on, when the server also stops for holdDuration. Each pause gains up to jitter.
 	pathDelay, jitter, measuredFrom, holdDuration time.Duration
 	// lifetime, unless zero, is the time after which a client reconnects.
-	lifetime, duration time.Duration
-	seed               uint64
+	lifetime, duration, warmUp time.Duration
+	seed                       uint64
 }
 
 type outcome struct {
@@ -109,7 +109,7 @@ func (s *simulation) drawExponential(mean time.Duration) time.Duration {
 }
 
 func (s *simulation) watchTrend() {
-	if s.trend = s.meter.ObserveTrend(s.meter.GetStatus(s.getTime()), 5*time.Second, s.getTime()); s.trend == TrendBounded {
+	if s.trend = s.meter.ObserveTrend(s.meter.GetStatus(s.getTime()), 5*time.Second, s.warmUp, s.getTime()); s.trend == TrendBounded {
 		s.schedule(s.now+100*time.Millisecond, s.watchTrend)
 	} else {
 		s.actualAtTrend = s.actual

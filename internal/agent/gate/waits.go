@@ -110,6 +110,11 @@ func (s *session) observeEnd() {
 }
 
 // ObserveTrend takes the result of GetLoad several times a second, and returns the trend of the measurement's backlog.
-func (g *Gate) ObserveTrend(load demand.Status) demand.Trend {
-	return g.meter.ObserveTrend(load, ownership.StallLimit, time.Now())
+func (g *Gate) ObserveTrend(load demand.Status, warmUp time.Duration) demand.Trend {
+	return g.meter.ObserveTrend(load, ownership.StallLimit, warmUp, time.Now())
+}
+
+// CountFirstUses returns how many statements the sessions of load would have to plan again within window after a promotion.
+func (g *Gate) CountFirstUses(load demand.Status, window time.Duration) float64 {
+	return g.meter.CountFirstUses(load, window)
 }
