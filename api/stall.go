@@ -11,6 +11,8 @@ type StallRequest struct {
 	Resource string `json:"resource"`
 	// ShortKinds identifies the kinds of request that the previous primary has answered quickly.
 	ShortKinds []uint64 `json:"short_kinds,omitempty"`
+	// UsualDurations has its time for each of them.
+	UsualDurations []time.Duration `json:"usual_durations,omitempty"`
 	// Drain is set if the handoff would be undone for a backlog that diverges.
 	Drain *DrainWatch `json:"drain,omitempty"`
 }

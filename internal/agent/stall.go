@@ -73,7 +73,8 @@ func (r *replica) measureStall(ctx context.Context, order ownership.HandoffOrder
 
 // readTargetStall lets the new primary's agent measure in several calls, so that a silent one delays the result by one only.
 func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOrder, agent string, load demand.Status) (*api.StallResponse, error) {
-	request := &api.StallRequest{Resource: r.resource, ShortKinds: r.gate.ListShortKinds()}
+	kinds := r.gate.ListShortKinds()
+	request := &api.StallRequest{Resource: r.resource, ShortKinds: kinds.Keys, UsualDurations: kinds.UsualDurations}
 	if order.AwaitsDrain {
 		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost()}
 		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
@@ -146,7 +147,7 @@ func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.
 	if !r.membership.getResource().IsReplicaAgent(rpc.GetCaller(ctx).Subject) {
 		return nil, rpc.DenyCaller(ctx, "access resource %q", request.Resource)
 	}
-	r.gate.AddShortKinds(request.ShortKinds)
+	r.gate.AddShortKinds(demand.ShortKinds{Keys: request.ShortKinds, UsualDurations: request.UsualDurations})
 	return new(r.awaitStall(ctx, *request)), nil
 }
 

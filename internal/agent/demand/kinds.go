@@ -17,6 +17,9 @@ const (
 // requestKind describes the requests with one key.
 type requestKind struct {
 	runCount, shortRunCount int
+	// usualDuration is the moving average of about durationCount runs.
+	usualDuration time.Duration
+	durationCount int
 	// useCount is the kind's part of Meter.useCount.
 	useCount float64
 	// longestWait and isPinned belong to the current measurement. A kind is pinned if it was short at its start, or at the previous primary.
@@ -28,13 +31,22 @@ func (k requestKind) isShort() bool {
 	return k.isPinned || k.shortRunCount > 0 && k.shortRunCount*shortRunRatio >= k.runCount
 }
 
-func (k *requestKind) addRun(isShort bool) {
+func (k *requestKind) addRun(duration time.Duration) {
 	if k.runCount >= maxRunCount {
 		k.runCount, k.shortRunCount = k.runCount/2, k.shortRunCount/2
 	}
 	k.runCount++
-	if isShort {
+	if duration < ShortDuration {
 		k.shortRunCount++
+	}
+}
+
+// learnDuration takes the first runs even in a backlog, since a batch job has no others.
+func (k *requestKind) learnDuration(duration time.Duration, isBacklogged bool) {
+	const sampleCount = 16
+	if !k.isPinned && (!isBacklogged || k.durationCount < sampleCount) {
+		k.durationCount = min(k.durationCount+1, sampleCount)
+		k.usualDuration += (duration - k.usualDuration) / time.Duration(k.durationCount)
 	}
 }
 
@@ -85,23 +97,34 @@ func (m *Meter) CountFirstUses(status Status, window time.Duration) (count float
 	return count * float64(status.SessionCount)
 }
 
+// ShortKinds lists the kinds of request that a primary answers quickly. UsualDurations has the order of Keys, and is empty
+// if that primary is of release cc449ca.
+type ShortKinds struct {
+	Keys           []uint64
+	UsualDurations []time.Duration
+}
+
 // ListShortKinds returns the argument of the next primary's AddShortKinds.
-func (m *Meter) ListShortKinds() (keys []uint64) {
+func (m *Meter) ListShortKinds() (kinds ShortKinds) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key, kind := range m.kinds {
 		if kind.isShort() {
-			keys = append(keys, key)
+			kinds.Keys, kinds.UsualDurations = append(kinds.Keys, key), append(kinds.UsualDurations, kind.usualDuration)
 		}
 	}
-	return keys
+	return kinds
 }
 
-// AddShortKinds makes the requests with keys count in full during this measurement, even if the server is slow in all of their runs.
-func (m *Meter) AddShortKinds(keys []uint64) {
+// AddShortKinds makes the requests of kinds count in full during this measurement, even if the server is slow in all of their runs.
+func (m *Meter) AddShortKinds(kinds ShortKinds) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, key := range keys {
-		m.findKindLocked(key).isPinned = true
+	for index, key := range kinds.Keys {
+		kind := m.findKindLocked(key)
+		kind.isPinned, kind.usualDuration = true, 0
+		if index < len(kinds.UsualDurations) {
+			kind.usualDuration = kinds.UsualDurations[index]
+		}
 	}
 }

@@ -14,6 +14,7 @@ const (
 // Waits describes how long the requests of one measurement have waited for the start of their reply: inside their clients, at this
 // gate and those that redirected them, and at the server. A request of a kind that is slow by itself counts only until it reaches the server.
 type Waits struct {
+	// Recent omits the wait inside the client, so that the estimate for one session decides nothing.
 	Longest, Recent time.Duration
 	// IsSettled is set if no request is slow. IsPastPeak is set if replies flow, and none has lately waited longer than the earlier ones.
 	IsSettled, IsPastPeak bool
@@ -94,7 +95,8 @@ func (m *Meter) summarizeWaitsLocked(now time.Time) Waits {
 			continue
 		}
 		if wait, isShort := m.getOpenWaitLocked(s, now); isShort {
-			waits.Recent, waits.IsSettled = max(waits.Recent, wait), waits.IsSettled && wait < ShortDuration
+			waits.Longest, waits.Recent = max(waits.Longest, wait), max(waits.Recent, now.Sub(s.arrivedAt))
+			waits.IsSettled = waits.IsSettled && wait < ShortDuration
 		} else if kind := m.kinds[s.key+s.roundTripIndex]; wait > 0 && (kind == nil || kind.runCount == 0) {
 			waits.IsSettled = false
 		}
@@ -108,7 +110,7 @@ func (m *Meter) summarizeWaitsLocked(now time.Time) Waits {
 	return waits
 }
 
-func (m *measurement) observeReply(wait time.Duration, isShortKind bool, now time.Time) {
+func (m *measurement) observeReply(wait, serviceWait time.Duration, isShortKind bool, now time.Time) {
 	m.repliedAt = now
 	if wait > m.longestAnswered || m.grownAt.IsZero() {
 		m.longestAnswered, m.grownAt = wait, now
@@ -120,7 +122,7 @@ func (m *measurement) observeReply(wait time.Duration, isShortKind bool, now tim
 		return
 	}
 	m.shortReplyCount++
-	if wait >= m.recent || now.Sub(m.recentAt) >= recentWindow {
-		m.recent, m.recentAt = wait, now
+	if serviceWait >= m.recent || now.Sub(m.recentAt) >= recentWindow {
+		m.recent, m.recentAt = serviceWait, now
 	}
 }

@@ -122,7 +122,7 @@ func (m *Meter) ExportPace(s *Session, heldSince time.Time, pathDelay time.Durat
 // NeedsKey reports whether the transaction that s starts next needs a Request.Key.
 func (m *Meter) NeedsKey(s *Session) bool {
 	count := s.transactionCount
-	return m.isMeasuring.Load() || count%keyInterval == 0 || count < keyInterval && count&(count-1) == 0
+	return m.isMeasuring.Load() || s.hasQueue() || count%keyInterval == 0 || count < keyInterval && count&(count-1) == 0
 }
 
 // ObserveRequest starts a round trip of s, which has no unanswered request.
@@ -182,21 +182,23 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 	updateShare(&m.slowShare, !isShortRun)
 	if s.hasOwnKey {
 		m.countUseLocked(kind)
+		kind.learnDuration(serverWait, isCongested || s.hasQueue())
 	}
 	if s.hasOwnKey && (isShortRun || !isCongested && !s.hasQueue() || kind.runCount == 0) {
-		kind.addRun(isShortRun)
+		kind.addRun(serverWait)
 	}
 	wait := s.getWaitBeforeServer() + serverWait
 	s.serviceWait, s.answeredWait = now.Sub(s.arrivedAt), wait
+	s.usualDuration = kind.usualDuration
 	if !kind.isShort() {
-		s.serviceWait, s.answeredWait = s.serviceWait-serverWait, wait-serverWait
+		s.serviceWait, s.answeredWait, s.usualDuration = s.serviceWait-serverWait, wait-serverWait, 0
 	}
 	if s.pace.isPaced() && s.pace.PeriodCount >= minPeriodCount {
 		updateShare(&m.delayedShare, s.answeredWait > 2*(s.pace.Interval-s.pace.Pause)+delayMargin)
 	}
 	if m.isMeasuredLocked(s) {
 		kind.longestWait = max(kind.longestWait, wait)
-		m.measurement.observeReply(s.answeredWait, kind.isShort(), now)
+		m.measurement.observeReply(s.answeredWait, s.serviceWait, kind.isShort(), now)
 	}
 	s.sentAt, s.repliedAt = time.Time{}, now
 	m.unansweredCount--

@@ -54,6 +54,8 @@ type queueEstimator struct {
 	// repliedAt is zero before the first reply. serviceWait is what that request has waited since its arrival.
 	arrivedAt, repliedAt time.Time
 	serviceWait          time.Duration
+	// usualDuration is that of the request's kind.
+	usualDuration time.Duration
 	// recentPause and recentInterval are moving averages over about eight requests.
 	recentPause, recentInterval time.Duration
 }
@@ -118,6 +120,8 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 		// The request was due during the previous wait, however rare that is in this session.
 		interval = min(interval, max(previousWait/3, 2*pathDelay))
 	}
+	// A request that takes its usual time causes no backlog. A pooled session that runs slower ones than before serves a batch job.
+	interval = max(interval, e.usualDuration*5/4+pathDelay)
 	period.clientWait = max(0, previousWait+gap-interval)
 	return isShort
 }

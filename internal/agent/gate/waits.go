@@ -43,10 +43,10 @@ func (g *Gate) GetRunningWaits() (waits demand.Waits) {
 func (g *Gate) CountSessions() int { return len(g.listSessions()) }
 
 // ListShortKinds returns the argument of the next primary's AddShortKinds.
-func (g *Gate) ListShortKinds() []uint64 { return g.meter.ListShortKinds() }
+func (g *Gate) ListShortKinds() demand.ShortKinds { return g.meter.ListShortKinds() }
 
-// AddShortKinds makes the requests with keys count in full, even if this server is slow in all of their runs.
-func (g *Gate) AddShortKinds(keys []uint64) { g.meter.AddShortKinds(keys) }
+// AddShortKinds makes the requests of kinds count in full, even if this server is slow in all of their runs.
+func (g *Gate) AddShortKinds(kinds demand.ShortKinds) { g.meter.AddShortKinds(kinds) }
 
 // startMetering precedes the session's first request, and observeEnd follows its last.
 func (s *session) startMetering(hello gatewire.Hello) {

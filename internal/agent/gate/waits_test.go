@@ -51,7 +51,7 @@ func TestTheLongestWaitIncludesTheQueueOfAClientWithASchedule(t *testing.T) {
 		require.NoError(t, f.execute(client, "SELECT 1"))
 		return time.Since(startedAt)
 	}
-	for count := 0; source.GetLoad().SessionCount == 0 || len(source.ListShortKinds()) == 0; count++ {
+	for count := 0; source.GetLoad().SessionCount == 0 || len(source.ListShortKinds().Keys) == 0; count++ {
 		require.Less(t, count, 30*requestCount, "the source has not learned the pace")
 		time.Sleep(max(interval, 2*measureRoundTrip()))
 	}
