@@ -163,6 +163,16 @@ func (c cluster) testAlerts(t *testing.T) {
 	server.waitForAlert(t, "SiteshiftServiceOverloaded", `site="north", service="`+slowServiceName+`"`)
 	stopOverload()
 
+	stopRequests := c.sendSlowRequests(t, estate.PaymentsDatabase)
+	server.waitForAlert(t, "SiteshiftResourceSlow", `resource="payments-db"`)
+	labtest.WaitUntil(t, func() error {
+		if status := c.RunCommand(t, "status").Stdout; !strings.Contains(status, "HEADROOM") {
+			return fmt.Errorf("the status has no LOAD table: %s", status)
+		}
+		return nil
+	})
+	stopRequests()
+
 	agent := c.cutLinkDuringRelease(t, estate.PaymentsDatabase)
 	options, err := redis.ParseURL(c.GetURL(estate.CatalogCache, lab.North))
 	require.NoError(t, err)

@@ -71,6 +71,14 @@ groups:
           summary: "The proxies of site {{ $labels.site }} shed {{ $value | humanize }} calls a second to {{ $labels.service }}."
           runbook: docs/operations/incidents.md#siteshiftserviceoverloaded
 
+      - alert: SiteshiftResourceSlow
+        expr: max by (resource) (siteshift_resource_delay_seconds > 1 or siteshift_resource_backlog == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The clients of {{ $labels.resource }} have a backlog, or wait for more than 1 s."
+          runbook: docs/operations/incidents.md#siteshiftresourceslow
+
       - alert: SiteshiftLinkDown
         expr: max by (site) (siteshift_link_up) == 0
         for: 1m

@@ -132,3 +132,17 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="SiteshiftWebhookFailing", site="north", destination="payments"}', value: 1}
+
+  - name: a delay or a backlog alerts after a minute, and that of a handoff does not
+    interval: 15s
+    input_series:
+      - {series: 'siteshift_resource_delay_seconds{resource="orders"}', values: 3x8}
+      - {series: 'siteshift_resource_delay_seconds{resource="carts"}', values: 0.2x8}
+      - {series: 'siteshift_resource_backlog{resource="carts"}', values: 1x8}
+      - {series: 'siteshift_resource_delay_seconds{resource="payments"}', values: 0 0 0 2 2 0 0 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="SiteshiftResourceSlow", resource="orders"}', value: 1}
+          - {labels: '{alertname="SiteshiftResourceSlow", resource="carts"}', value: 1}
