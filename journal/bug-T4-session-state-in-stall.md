@@ -1,4 +1,4 @@
-# Session state crossed the link in the stall (partly open)
+# Session state crossed the link in the stall
 
 - **Found by:** A model tester.
 - **Symptom:** At 100 Mbit/s, 200 sessions with 250 statements each waited for over 6 s, or were closed. With only differences sent in the hold, 78
@@ -19,5 +19,12 @@ That limit first counted only the six sessions in flight, so with smaller ones 8
 reached now counts with the median size of the others (`TestAPreparationCountsTheStateOfSessionsThatItHasNotReached`). That also declines a cutover whose target logs
 that much state in too slowly. A repeated command reuses the connections.
 
-**Open.** A rollback is never declined, and neither is a cutover with less state unanswered. A lower limit would decline cutovers whose many small sessions only log in slowly,
-and the gate does not know the link's capacity. `TestKnownBugLessUnansweredStateCrossesTheLinkInTheStall` is the expected failure.
+## One rule
+
+The limit of 4 MiB left 1 MiB at 1 Mbit/s for the stall, and a rollback ignored it. The gate does not know the link's capacity, but it knows its own rate, which also covers slow
+logins. The preparation now continues while it completes any session, and state is left for the stall only if that rate, or 64 KiB/s, carries it in 1 s. Otherwise no write is
+held. A cutover is declined, and a return is ordered again and reuses its connections. A rollback that has prepared for 90 s closes the remaining sessions, as it closes
+transactions that do not end.
+
+The cost is that many slow logins now lengthen the preparation in place of the stall. The tests are `TestAPreparationReportsEveryStateThatWouldStallASlowLink`,
+`TestStateIsLeftForTheStallOnlyIfTheMeasuredRateCarriesItInTime` and `TestARollbackClosesOnlyTheSessionsWhoseStateHasNotArrived`. The slow link was not run again in a lab.
