@@ -31,6 +31,8 @@ type ReplicaStatus struct {
 	SlowHost *SlowHost `json:"slow_host,omitempty"`
 	// HasBlockingClient is set while a DirectClient blocks a handoff from this replica.
 	HasBlockingClient bool `json:"blocking_client,omitempty"`
+	// IsDiskFull is set while a disk of the server is read-only, or has almost no space or inodes left.
+	IsDiskFull bool `json:"disk_full,omitempty"`
 	// IsFinalized is set on a detached replica that was managed after a finalize.
 	IsFinalized bool `json:"finalized,omitempty"`
 	// IsReadReplica is set on a replica that neither votes nor becomes a primary.

@@ -91,6 +91,8 @@ func HasSameStep(first, second map[string]BatchStep, batch string) bool {
 type ProxyReport struct {
 	Proxy          string `json:"proxy"`
 	RoutingVersion uint64 `json:"routing_version"`
+	// SaveError says why the proxy cannot save its snapshot. RoutingVersion is then the last that it has saved, although it applies later ones.
+	SaveError string `json:"save_error,omitempty"`
 	// SavedWeights holds the weights of RoutingVersion while the site sends no plan, and is nil otherwise.
 	SavedWeights map[string]domain.Weight `json:"saved_weights,omitempty"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.

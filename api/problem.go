@@ -21,6 +21,7 @@ const (
 	ProblemSpillover           ProblemKind = "Spillover"
 	ProblemBatchBlocked        ProblemKind = "BatchBlocked"
 	ProblemNodeDown            ProblemKind = "NodeDown"
+	ProblemDiskFull            ProblemKind = "DiskFull"
 	ProblemHostSlow            ProblemKind = "HostSlow"
 	ProblemReplicationLag      ProblemKind = "ReplicationLag"
 	ProblemRedundancyLost      ProblemKind = "RedundancyLost"
@@ -82,6 +83,8 @@ type SiteStatus struct {
 	DownProxies  []string `json:"down_proxies,omitempty"`
 	DownAgents   []string `json:"down_agents,omitempty"`
 	DownControls []string `json:"down_controls,omitempty"`
+	// UnsavedProxies serve, but cannot write to their state directories.
+	UnsavedProxies []string `json:"unsaved_proxies,omitempty"`
 	// RecentTraffic maps a batch name to the calls that entered it through the site's proxies.
 	RecentTraffic     map[string]RecentTraffic `json:"recent_traffic,omitempty"`
 	UnhealthyServices []UnhealthyService       `json:"unhealthy_services,omitempty"`

@@ -171,6 +171,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		SlowHost:           r.agent.getSlowness(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(), Load: r.describeLoad(status.Writable),
 		WALRetention:      r.supervisor.getWALRetention(),
+		IsDiskFull:        r.supervisor.isDiskFull(),
 		HasBlockingClient: slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
 	}
 }

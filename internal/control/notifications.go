@@ -12,8 +12,9 @@ import (
 // deliverNotifications sends the audit log to the inventory's webhooks, until ctx ends.
 func (l *leader) deliverNotifications(ctx context.Context) {
 	dispatcher := &notify.Dispatcher{Log: l.getAuditLog(), GetSources: func() notify.Sources {
+		migration := l.views.GetLatest().State.Migration
 		return notify.Sources{
-			Site: l.self.Site, Inventory: l.getInventory(), Plan: l.views.GetLatest().State.Migration.Plan,
+			Site: l.self.Site, Inventory: l.getInventory(), Plan: migration.Plan, HasOperation: migration.HasOperation,
 			ListCredentialEntries: func() []api.AuditEntry { return audit.ListCredentialEntries(l.credential.GetTrust()) },
 		}
 	}}

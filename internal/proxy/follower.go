@@ -159,9 +159,13 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 		if latest == nil {
 			continue
 		}
+		saveError := ""
 		if err := f.store.saveSnapshot(latest.snapshot); err != nil {
 			slog.Error("cannot save the snapshot; a restart without control nodes would use an older one", "error", err)
+			saveError = err.Error()
 			if f.store.routingVersion != latest.snapshot.RoutingVersion {
+				sender.sendReport(ctx, latest.controlAddress,
+					api.ProxyReport{Proxy: f.name, RoutingVersion: f.store.routingVersion, SaveError: saveError, Instances: f.httpProxy.BuildReport().Instances})
 				continue
 			}
 		}
@@ -171,7 +175,7 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 		// A report of another version means that a newer snapshot will signal latestChanged.
 		if report := f.httpProxy.BuildReport(); report.RoutingVersion == latest.snapshot.RoutingVersion {
 			report.Edges, report.Routing = f.table.Edges.TakeCounts(), f.httpProxy.BuildRoutingReport()
-			report.InboundCalls, reported = f.table.Inbound.TakeCounts(), latest
+			report.InboundCalls, report.SaveError, reported = f.table.Inbound.TakeCounts(), saveError, latest
 			if latest.isUnverified {
 				report.SavedWeights = latest.snapshot.Weights
 			}

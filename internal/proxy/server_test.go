@@ -289,6 +289,7 @@ func TestUnsavedRoutingVersionIsNotAcknowledged(t *testing.T) {
 	require.Equal(t, "north", d.callIngress())
 	isAcknowledged := func() bool { return getReport().RoutingVersion == 7 }
 	require.Never(t, isAcknowledged, 2*api.SnapshotHeartbeatInterval, pollInterval)
+	require.Eventually(t, func() bool { return getReport().SaveError != "" }, testTimeout, pollInterval)
 	require.NoError(t, os.Remove(path))
 	require.Eventually(t, isAcknowledged, testTimeout, pollInterval)
 }

@@ -80,10 +80,11 @@ type SiteReport struct {
 	Version Version `json:"version"`
 	// PendingProxies are reachable and have not acknowledged the site's routing version.
 	PendingProxies []string `json:"pending_proxies,omitempty"`
-	// DownProxies have stopped reporting. SilentProxies are those of them that lack the routing version.
-	DownProxies   []string `json:"down_proxies,omitempty"`
-	SilentProxies []string `json:"silent_proxies,omitempty"`
-	ProxyCount    int      `json:"proxy_count,omitempty"`
+	// DownProxies have stopped reporting, and UnsavedProxies cannot save their snapshots. SilentProxies are those of both that lack the routing version.
+	UnsavedProxies []string `json:"unsaved_proxies,omitempty"`
+	DownProxies    []string `json:"down_proxies,omitempty"`
+	SilentProxies  []string `json:"silent_proxies,omitempty"`
+	ProxyCount     int      `json:"proxy_count,omitempty"`
 	// Weights holds the site's positive weights.
 	Weights map[string]domain.Weight `json:"weights"`
 	// SavedWeights is SavedRouting.Weights.

@@ -23,7 +23,7 @@ func (c *change) describeSites(weights map[string]domain.Weight) (sites []api.Si
 		report, isReporting := c.Reports[name]
 		site := api.SiteStatus{
 			Name: name, IsTarget: name == c.Inventory.TargetSite, IsReporting: isReporting,
-			ProxyCount: report.ProxyCount, DownProxies: report.DownProxies, RecentTraffic: report.RecentTraffic,
+			ProxyCount: report.ProxyCount, DownProxies: report.DownProxies, UnsavedProxies: report.UnsavedProxies, RecentTraffic: report.RecentTraffic,
 			UnhealthyServices: c.listUnhealthyServices(name, weights),
 		}
 		if !isReporting {

@@ -297,6 +297,9 @@ func (s State) clone() State {
 	return s
 }
 
+// HasOperation reports whether the state holds the operation that executes commandID.
+func (s State) HasOperation(commandID string) bool { return s.findOperation(commandID) != nil }
+
 // findOperation returns the operation that executes commandID, or nil.
 func (s State) findOperation(commandID string) *Operation {
 	for index, operation := range s.Operations {

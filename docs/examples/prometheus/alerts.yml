@@ -56,7 +56,7 @@ groups:
       - alert: SiteshiftProblem
         expr: |
           max by (kind, severity, batch, host) (siteshift_problem{
-            kind=~"ProxiesDown|StateUnverified|ServiceDown|RoutingDiverged|CallsFailing|BatchRolledBack|Spillover|BatchBlocked|HostSlow"
+            kind=~"ProxiesDown|StateUnverified|ServiceDown|RoutingDiverged|CallsFailing|BatchRolledBack|Spillover|BatchBlocked|HostSlow|DiskFull"
           })
         for: 30s
         annotations:

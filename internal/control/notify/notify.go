@@ -31,6 +31,8 @@ type Sources struct {
 	Site      domain.Site
 	Inventory *inventory.Inventory
 	Plan      *domain.Plan
+	// HasOperation reports whether the migration state holds a command, of whose steps the home site then tells.
+	HasOperation func(commandID string) bool
 	// ListCredentialEntries returns the entries that the trust store holds in place of the log.
 	ListCredentialEntries func() []api.AuditEntry
 }

@@ -60,6 +60,7 @@ func startFixture(t *testing.T, maxByteCount int64) *fixture {
 	t.Cleanup(member.Close)
 	plan := &domain.Plan{Batches: []domain.Batch{{Name: "shop", Members: []string{"checkout", "orders", "carts"}}, {Name: "accounts", Members: []string{"login"}}}}
 	f.sources = Sources{Site: "north", Inventory: inv, Plan: plan, ListCredentialEntries: func() []api.AuditEntry { return f.credentials }}
+	f.sources.HasOperation = func(commandID string) bool { return commandID == "executed" }
 	f.dispatcher = &Dispatcher{Log: audit.Log{Store: member.Client(), MaxByteCount: maxByteCount}, GetSources: func() Sources { return f.sources }}
 	return f
 }
@@ -130,6 +131,7 @@ func TestTeamHearsOnceOfWhatItOwnsFromTheSiteWhereItHappened(t *testing.T) {
 		api.AuditEntry{Notice: api.NoticeStep, Site: "ridge", Batch: "shop", Message: "mirrored"},
 		api.AuditEntry{Notice: api.NoticeStep, Site: "north", Batch: "accounts", Message: "of another batch"},
 		api.AuditEntry{Batch: "shop", Message: "a detail"},
+		api.AuditEntry{Notice: api.NoticeStep, Batch: "shop", CommandID: "executed", Message: "a local rollback that the home site has"},
 		api.AuditEntry{Notice: api.NoticeFailover, Site: "north", Resource: "orders", Message: "elected"},
 		api.AuditEntry{Notice: api.NoticeFailover, Site: "north", Resource: "carts", Message: "elected"},
 	)

@@ -46,7 +46,7 @@ type AuditMessage struct {
 // buildTeamRequests selects the notices that this site sends to team.
 func buildTeamRequests(sources Sources, team string, entries []api.AuditEntry) (requests []request) {
 	entries = slices.DeleteFunc(entries, func(entry api.AuditEntry) bool {
-		return entry.Notice == "" || cmp.Or(entry.Site, sources.Site) != sources.Site
+		return entry.Notice == "" || cmp.Or(entry.Site, sources.Site) != sources.Site || entry.Site == "" && sources.HasOperation(entry.CommandID)
 	})
 	if len(entries) == 0 {
 		return nil

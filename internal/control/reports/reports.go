@@ -129,7 +129,7 @@ func (t *Table) StoreReports(reports SharedReports, recipients []*sibling) error
 func (t *Table) hasSingleVersionLocked(now time.Time) bool {
 	var previous *api.ProxyReport
 	for _, proxy := range t.proxies {
-		if now.Sub(proxy.receivedAt) >= proxySilenceTimeout {
+		if now.Sub(proxy.receivedAt) >= proxySilenceTimeout || proxy.report.SaveError != "" {
 			continue
 		}
 		if previous != nil && previous.RoutingVersion != proxy.report.RoutingVersion {

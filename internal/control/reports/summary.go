@@ -33,9 +33,12 @@ func (t *Table) SummarizeSite(state rollout.SiteState) rollout.SiteReport {
 		if !isReachable {
 			summary.DownProxies = append(summary.DownProxies, report.Proxy)
 		}
+		if isReachable && report.SaveError != "" {
+			summary.UnsavedProxies = append(summary.UnsavedProxies, report.Proxy)
+		}
 		switch {
 		case report.RoutingVersion == state.RoutingVersion:
-		case isReachable:
+		case isReachable && report.SaveError == "":
 			summary.PendingProxies = append(summary.PendingProxies, report.Proxy)
 		default:
 			summary.SilentProxies = append(summary.SilentProxies, report.Proxy)
@@ -47,6 +50,7 @@ func (t *Table) SummarizeSite(state rollout.SiteState) rollout.SiteReport {
 	slices.Sort(summary.PendingProxies)
 	slices.Sort(summary.SilentProxies)
 	slices.Sort(summary.DownProxies)
+	slices.Sort(summary.UnsavedProxies)
 	return summary
 }
 

@@ -74,3 +74,10 @@ func TestRoutingChangeOfAnotherBatchKeepsTheSampleAndAddsNoOldCall(t *testing.T)
 		require.Empty(t, storeReport(8, 1006).Traffic)
 	})
 }
+
+func TestProxyThatCannotSaveIsNotDownAndDelaysNoAdvance(t *testing.T) {
+	table := newTestReportTable()
+	storeFromProxies(t, table, testProxyCount, api.ProxyReport{RoutingVersion: 6, SaveError: "no space left on device"})
+	summary := table.SummarizeSite(rollout.SiteState{RoutingVersion: 7})
+	require.Equal(t, []int{0, 0, testProxyCount, testProxyCount}, []int{len(summary.DownProxies), len(summary.PendingProxies), len(summary.SilentProxies), len(summary.UnsavedProxies)})
+}

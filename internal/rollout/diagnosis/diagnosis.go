@@ -24,7 +24,7 @@ const (
 // The kinds of each severity, with causes before their effects.
 var (
 	criticalKinds = []api.ProblemKind{
-		api.ProblemProxiesDown, api.ProblemLinkDown, api.ProblemStateUnverified, api.ProblemReleaseStuck, api.ProblemResourceNotWritable,
+		api.ProblemProxiesDown, api.ProblemLinkDown, api.ProblemStateUnverified, api.ProblemReleaseStuck, api.ProblemResourceNotWritable, api.ProblemDiskFull,
 		api.ProblemServiceDown, api.ProblemRoutingDiverged, api.ProblemCallsFailing, api.ProblemBatchSplit, api.ProblemBatchNotReversible,
 	}
 	warningKinds = []api.ProblemKind{

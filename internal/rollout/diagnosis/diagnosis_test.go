@@ -112,6 +112,9 @@ var cases = []struct {
 	{"services without instances", func(s *api.Status) {
 		s.Sites[1].UnhealthyServices = []api.UnhealthyService{{Name: "cart", Batch: "shop", IsRouted: true}, {Name: "mail", Batch: "later"}}
 	}, `ServiceDown: service cart is down at ridge.*\nServiceDegraded: service mail .*`},
+	{"a primary's full disk", func(s *api.Status) { s.Resources[0].Replicas[0].IsDiskFull = true }, `DiskFull: resource orders is out of disk space on north-0: writes fail.*`},
+	{"a proxy's full disk", func(s *api.Status) { s.Sites[0].UnsavedProxies = []string{"a"} }, `DiskFull: proxy a is unable to save the routing at north.*`},
+	{"a paused server", func(s *api.Status) { s.Resources[0].Replicas[1].Healthy = false }, `RedundancyLost: .*north-1: its server is stopped, does not answer.*`},
 	{"a slow host", func(s *api.Status) {
 		s.Resources[0].Replicas[1].SlowHost = &api.SlowHost{Component: api.HostDisk, Detail: "a flush takes 80ms"}
 	}, `HostSlow: resource orders is on the slow host north-1: a flush takes 80ms -> check the disk of north-1.*`},
@@ -175,4 +178,11 @@ func TestRandomStatesGiveAClientTheDiagnosisOfTheControlNode(t *testing.T) {
 func TestSelectionKeepsTheProblemsOfTheWholeMigration(t *testing.T) {
 	problems := []api.Problem{{Nodes: []string{"a"}}, {Batches: []string{"shop"}}, {Resources: []string{"orders"}}, {Batches: []string{"search"}}}
 	require.Equal(t, slices.Clone(problems[:3]), SelectProblems(problems, []string{"shop"}, []string{"orders"}))
+}
+
+func TestNoResourceIsCalledHealthyDuringALinkCut(t *testing.T) {
+	status := buildHealthyStatus()
+	status.IsLinkUp = false
+	DiagnoseStatus(status)
+	require.Equal(t, "replication unknown", status.Resources[0].Condition.Label)
 }

@@ -90,9 +90,17 @@ func (d diagnoser) diagnoseResource(resource api.ResourceStatus) (api.Condition,
 	} else {
 		symptoms = []symptom{d.explainUnwritable(resource, blockers)}
 	}
+	if primary.IsDiskFull {
+		symptoms = append(checkDisks(resource), symptoms...)
+	} else {
+		symptoms = append(symptoms, checkDisks(resource)...)
+	}
 	switch {
 	case len(symptoms) > 0:
 		return api.Condition{Severity: GetSeverity(symptoms[0].kind), Label: symptoms[0].label, Detail: symptoms[0].detail}, symptoms
+	case d.isLinkDown():
+		// The problem of the link covers it. A stream's own failure shows only after its timeout.
+		return api.Condition{Severity: api.SeverityWarning, Label: "replication unknown", Detail: "the sites' control nodes cannot reach each other"}, nil
 	case len(copies) > 0:
 		return api.Condition{Severity: api.SeverityActive, Label: "seeding", Detail: cmp.Or(copies[0].Blocker, copies[0].Reason)}, nil
 	case resource.IsRejoining:
@@ -150,6 +158,20 @@ func (d diagnoser) checkMajority(resource api.ResourceStatus) []symptom {
 	return []symptom{{key, "every commit waits for the replicas on " + joinNames(needed), needed}}
 }
 
+func checkDisks(resource api.ResourceStatus) (symptoms []symptom) {
+	for _, replica := range resource.Replicas {
+		if replica.IsDiskFull {
+			key := symptomKey{api.ProblemDiskFull, replica.Site, "out of disk space on " + replica.Agent, "free or extend the disk of " + replica.Agent}
+			detail := "that replica cannot become the primary"
+			if replica.Writable {
+				detail = "writes fail or are about to"
+			}
+			symptoms = append(symptoms, symptom{key, detail, []string{replica.Agent}})
+		}
+	}
+	return symptoms
+}
+
 func checkHosts(resource api.ResourceStatus) (symptoms []symptom) {
 	for _, replica := range resource.Replicas {
 		if slowness := replica.SlowHost; slowness != nil {
@@ -188,7 +210,7 @@ func (d diagnoser) checkRedundancy(resource api.ResourceStatus, isSeeding bool) 
 		// A running read replica falls behind whenever its replay waits for a dump.
 		isHealthy := replica.Healthy || replica.IsReadReplica && replica.PID != 0
 		if !isHealthy && (replica.Site == resource.Owner || !isSeeding && !resource.IsRejoining) {
-			blockers[replica.Site] = append(blockers[replica.Site], replica.Agent+": "+cmp.Or(replica.Blocker, "catching up"))
+			blockers[replica.Site] = append(blockers[replica.Site], replica.Agent+": "+cmp.Or(replica.Blocker, "its server is stopped, does not answer, or has no stream"))
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(blockers)) {

@@ -25,6 +25,12 @@ func (d diagnoser) diagnoseNodes(site api.SiteStatus) {
 	} else {
 		addDownNodes("proxy", site.DownProxies)
 	}
+	if names := site.UnsavedProxies; len(names) > 0 {
+		d.addProblem(api.Problem{
+			Kind: api.ProblemDiskFull, Site: site.Name, Nodes: names, Title: fmt.Sprintf("%s unable to save the routing at %s", formatSubject("proxy", names), site.Name),
+			Detail: "calls are served, but a restart could undo a rollback", NextAction: "free or repair the disk of the state directory of " + joinNames(names),
+		})
+	}
 	addDownNodes("agent", site.DownAgents)
 	addDownNodes("control node", site.DownControls)
 }
