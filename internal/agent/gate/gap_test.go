@@ -98,12 +98,14 @@ func TestADeferralEndsAtItsLimitAndIsReported(t *testing.T) {
 	t.Parallel()
 	f := startPostgresFixture(t, testserver.StartPostgres(t))
 	const query, limit = "SELECT pg_sleep(0.3)", time.Second
-	require.NoError(t, f.getPrimary().AwaitOpenTransactions(t.Context(), t.Context()))
-	f.getPrimary().LimitDeferral(limit)
-	worker := f.connect(query, query)
-	require.Zero(t, f.getPrimary().GetDeferral())
-	require.NoError(t, f.getPrimary().AwaitGap(t.Context()))
-	require.NoError(t, f.execute(worker, query))
-	// The deferral ends unused if this process is descheduled for all of it.
-	require.Contains(t, []time.Duration{0, limit}, f.getPrimary().GetDeferral())
+	// A deferral ends unused if this process is descheduled for all of it.
+	for deadline := time.Now().Add(testTimeout); f.getPrimary().GetDeferral() == 0; {
+		require.True(t, time.Now().Before(deadline), "no transaction was deferred")
+		require.NoError(t, f.getPrimary().AwaitOpenTransactions(t.Context(), t.Context()))
+		f.getPrimary().LimitDeferral(limit)
+		worker := f.connect(query, query)
+		require.NoError(t, f.getPrimary().AwaitGap(t.Context()))
+		require.NoError(t, f.execute(worker, query))
+	}
+	require.Equal(t, limit, f.getPrimary().GetDeferral())
 }
