@@ -65,6 +65,7 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 		RefillRate:   r.config.RefillRate,
 		ObserveDial:  s.directClients.ObserveGateDial,
 		GetPathDelay: r.agent.getPathDelay,
+		QueueTimeout: r.config.QueueTimeout,
 		StartBarrier: func(confirmsCommit bool, finish lease.BarrierCallback) {
 			server.StartBarrier(confirmsCommit, r.lease.AddCheck(finish))
 		},

@@ -28,6 +28,7 @@ var restartedNodes = map[string]string{
 	"agents.redis_server_path":       "this agent",
 	"proxies.state_directory":        "this proxy",
 	"resources.client_tls":           "the proxies",
+	"resources.queue_timeout":        resourceAgents,
 	"resources.refill_rate":          resourceAgents,
 	"resources.admin_user":           resourceAgents,
 	"resources.settings":             resourceAgents,

@@ -166,6 +166,8 @@ type Resource struct {
 	Cache bool `yaml:"cache,omitempty"`
 	// RefillRate is the number of misses a second that an emptied cache allows. The default is 1,000.
 	RefillRate int `yaml:"refill_rate,omitempty"`
+	// QueueTimeout is the wait for room in an overloaded server after which a request fails retryably. The default is 4.8 s, and none for a Redis.
+	QueueTimeout time.Duration `yaml:"queue_timeout,omitempty"`
 	// SentinelName is the name by which the clients of a Redis ask Sentinel for its primary.
 	SentinelName string `yaml:"sentinel_name,omitempty"`
 	// PatroniAPI is optional.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/demand"
+	"siteshift.example/siteshift/internal/agent/gate/admission"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/resp"
 	"siteshift.example/siteshift/internal/transport/eventloop"
@@ -13,8 +14,8 @@ import (
 
 // admissionState decides when a request of an admitted session starts, and measures its wait.
 type admissionState struct {
-	refill  atomic.Pointer[refill]
-	backlog atomic.Pointer[backlogQueue]
+	refill atomic.Pointer[refill]
+	queue  requestQueue
 	// durations is set from PrepareHandoff until the handoff ends.
 	durations atomic.Pointer[durationTracker]
 	meter     demand.Meter
@@ -33,7 +34,11 @@ type pendingRequest struct {
 	// exemptStatus is the hold that does not apply to the next request.
 	exemptStatus *status
 	confirmation confirmation
-	refill       refillWait
+	// ticket is guarded by the mutex of the gate's queue.
+	ticket admission.Ticket
+	// isRefusing is set from the expiry of ticket until a request of that transaction has been refused.
+	isRefusing bool
+	refill     refillWait
 }
 
 // admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
@@ -48,11 +53,16 @@ func (s *session) admitRequests() (consumedCount int, reason waitReason) {
 	defer s.mutex.Unlock()
 	current := s.gate.status.Load()
 	s.resumeRequestLocked(current)
+	var refusal []byte
 	for consumedCount < len(input) && s.requestErr == nil {
 		if reason = s.findWaitReasonLocked(current, input[consumedCount:], s.consumedCount.Load()+uint64(consumedCount)); reason != waitNone {
 			break
 		}
 		s.observeRequestLocked(input[consumedCount:])
+		if isRefused, reply := s.refuseRequestLocked(input[consumedCount:]); isRefused {
+			consumedCount, refusal = len(input), reply
+			break
+		}
 		size, output, err := s.protocol.ScanRequest(input[consumedCount:])
 		s.ignoreBlockingCommandLocked()
 		s.output, consumedCount = append(s.output, output...), consumedCount+size
@@ -66,6 +76,13 @@ func (s *session) admitRequests() (consumedCount int, reason waitReason) {
 	}
 	s.input.Discard(consumedCount)
 	s.consumedCount.Add(uint64(consumedCount))
+	if reason != waitQueue && len(input) > 0 {
+		s.updateTicketLocked()
+	}
+	if refusal != nil {
+		_ = s.writeReply(refusal) // The next read reports a failure.
+		s.observeReplyLocked()
+	}
 	return consumedCount, reason
 }
 
@@ -81,7 +98,14 @@ func (s *session) findWaitReasonLocked(current *status, input []byte, offset uin
 	isExempt := s.exemptStatus == current || current.mode == modeHolding && s.protocol.NeedsRequest()
 	s.exemptStatus = nil
 	switch {
-	case !isAdmitted && !isExempt, isClosing && !s.protocol.NeedsRequest(), s.defersTransactionLocked(input):
+	case !isAdmitted && !isExempt, isClosing && !s.protocol.NeedsRequest():
+		s.wasHeld = true
+		return waitAdmission
+	case isAdmitted && s.isQueuedLocked(input):
+		s.wasHeld = true
+		return waitQueue
+	case s.isRefusing:
+	case s.defersTransactionLocked(input):
 		s.wasHeld = true
 		return waitAdmission
 	case limit != nil && s.isDelayedLocked(limit, input, offset):

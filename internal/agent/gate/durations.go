@@ -37,15 +37,14 @@ func newDurationTracker() *durationTracker {
 	return &durationTracker{open: map[*session]openTransaction{}, longExcess: map[uint64]int{}, gap: quiescenceState{histories: map[historyKey]history{}, deferralLimit: maxDeferral}}
 }
 
-// defersTransactionLocked reports whether input starts a transaction that has to wait: for its turn
-// after a hold, or for the next hold.
+// defersTransactionLocked reports whether input starts a transaction that has to wait for the next hold.
 func (s *session) defersTransactionLocked(input []byte) bool {
-	backlog, tracker := s.gate.backlog.Load(), s.gate.durations.Load()
-	if backlog == nil && tracker == nil || !s.protocol.IsIdle() {
+	tracker := s.gate.durations.Load()
+	if tracker == nil || !s.protocol.IsIdle() {
 		return false
 	}
 	tracker.endTransaction(s)
-	return !backlog.tryAdmitSession(s) || tracker != nil && !tracker.tryBeginTransaction(s, s.protocol.Preparer.ComputeTransactionKey(input))
+	return !tracker.tryBeginTransaction(s, s.protocol.Preparer.ComputeTransactionKey(input))
 }
 
 // observeReplyLocked follows each reply that has been released.
@@ -54,7 +53,6 @@ func (s *session) observeReplyLocked() {
 		s.awaitsReply = false
 		s.signalWakeup()
 	}
-	s.gate.backlog.Load().releaseSession(s)
 	s.timeReplyLocked()
 	if tracker := s.gate.durations.Load(); tracker != nil && s.protocol.IsIdle() {
 		tracker.endTransaction(s)

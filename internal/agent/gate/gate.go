@@ -16,7 +16,6 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/platform/processors"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 	"siteshift.example/siteshift/internal/transport/link"
@@ -48,6 +47,8 @@ type Config struct {
 	RefillRate int
 	// GetPathDelay, if set, returns the round-trip time to the proxies of site.
 	GetPathDelay func(site domain.Site) time.Duration
+	// QueueTimeout is the wait in the admission queue after which a request is refused under overload. Zero selects gatewire.HoldTimeout.
+	QueueTimeout time.Duration
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
 	ObserveDial func(local net.Addr)
 }
@@ -110,6 +111,7 @@ func New(config Config) *Gate {
 	if config.Driver != nil {
 		gate.traits, gate.capturePreparer = config.Driver.GetTraits(), config.Driver.GetCapturePreparer()
 	}
+	gate.queue.configure(gate.traits, config.QueueTimeout)
 	gate.dialConfig = &gate.config
 	gate.getOwnAddress = sync.OnceValue(func() netip.Addr { return link.FindSourceAddress(config.BackendAddress) })
 	gate.sessions, gate.watchers, gate.drainChanged = map[*session]struct{}{}, map[net.Conn]struct{}{}, make(chan struct{})
@@ -210,8 +212,8 @@ func (g *Gate) updateStatus(update func(next *status)) {
 		return
 	}
 	next.isPromoting = next.mode == modeHolding && (previous.mode == modeRedirecting || previous.isPromoting)
-	if previous.mode == modeHolding && next.mode == modeOpen && g.traits.HasProcessPerSession {
-		g.startBacklog(processors.CountRunnableThreads)
+	if previous.mode == modeHolding && next.mode == modeOpen {
+		g.queue.observeOpening(g.traits.HasProcessPerSession)
 	}
 	if previous.mode == modeOpen && next.mode == modeHolding {
 		g.drainingStatus = &next

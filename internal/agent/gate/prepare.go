@@ -44,10 +44,11 @@ func runConcurrently(ctx context.Context, workerCount, count int, run func(ctx c
 
 // yieldToClients returns once the server keeps up with its clients, or after timeout.
 func (g *Gate) yieldToClients(ctx context.Context, timeout time.Duration) (err error) {
-	for deadline := time.Now().Add(timeout); err == nil && g.meter.HasDeficit() && time.Now().Before(deadline); {
+	deadline := time.Now().Add(timeout)
+	for err == nil && g.meter.HasDeficit() && time.Now().Before(deadline) {
 		err = clock.Sleep(ctx, deficitPollInterval)
 	}
-	return err
+	return g.queue.admitBackground(ctx, deadline)
 }
 
 func selectMaxPause(ctx context.Context) time.Duration {

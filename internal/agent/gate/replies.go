@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"siteshift.example/siteshift/internal/agent/gate/admission"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -140,6 +141,7 @@ func (f *replyForwarder) observeInput(reply []byte) (_ []byte, revealsData bool)
 	}
 	s.isReplying, f.isWithholding = true, true
 	revealsData, f.err = s.protocol.ScanReplies(reply)
+	s.gate.queue.updateTicket((*admission.Queue).Finish, &s.ticket)
 	if rewriter := s.protocol.ReplyRewriter; rewriter != nil {
 		reply = rewriter.TakeRewrittenReplies(reply)
 	}

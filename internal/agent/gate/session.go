@@ -97,6 +97,8 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 		pendingRequest: pendingRequest{input: eventloop.NewReader(proxy), heldSince: time.Now().Add(-hello.HeldFor), wasHeld: hello.WasHeld},
 		capturedState:  capturedState{encodedState: hello.State},
 	}
+	s.ticket.Notify = s.signalWakeup
+	defer s.leaveQueue()
 	if hello.ReconnectsAtOnce {
 		s.heldSince, s.hasArrivedIdle = time.Time{}, true
 	}

@@ -58,6 +58,8 @@ func (s *session) tryPark() bool {
 	wasActive, isInFlight := s.state == stateActive, s.isInFlightLocked()
 	if !isInFlight {
 		s.changeStateLocked(eventIdle)
+		s.isRefusing = false
+		s.leaveQueue()
 	}
 	s.mutex.Unlock()
 	if wasActive && !isInFlight {
@@ -117,7 +119,9 @@ const (
 	waitEarlierReply
 	// waitPendingReply follows driver.ErrReplyPending.
 	waitPendingReply
-	// waitAdmission is for a hold, a stopping proxy, or the turn of a transaction.
+	// waitAdmission is for a hold, a stopping proxy, or a long transaction that a handoff defers.
 	waitAdmission
+	// waitQueue is for room in the server.
+	waitQueue
 	waitRefill
 )

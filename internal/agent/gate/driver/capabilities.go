@@ -13,6 +13,7 @@ type Capabilities struct {
 	Canceler       Canceler
 	CommitReporter CommitReporter
 	KeyPeeker      KeyPeeker
+	Refuser        Refuser
 	ReplyDelayer   ReplyDelayer
 	ReplyRewriter  ReplyRewriter
 	Terminator     Terminator

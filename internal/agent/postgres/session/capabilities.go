@@ -6,7 +6,7 @@ import "siteshift.example/siteshift/internal/agent/gate/driver"
 func (s *Session) GetCapabilities() driver.Capabilities {
 	return driver.Capabilities{
 		Authenticator: s, ChangeStreamer: s, ErrorClassifier: s, SlotUser: s,
-		Canceler: s, CommitReporter: s, ReplyDelayer: s, ReplyRewriter: s, Terminator: s,
+		Canceler: s, CommitReporter: s, Refuser: s, ReplyDelayer: s, ReplyRewriter: s, Terminator: s,
 		EmptyTransactionEnder: s, LockHolder: s,
 		Describer: s, LockReleaser: s, Preparer: s,
 	}
@@ -16,6 +16,7 @@ func (s *Session) GetCapabilities() driver.Capabilities {
 func (s *readerSession) GetCapabilities() driver.Capabilities {
 	capabilities := s.Session.GetCapabilities()
 	capabilities.Preparer, capabilities.StandbyReader = s, s
+	capabilities.Refuser = nil // Its replacement of a request would bypass ScanRequest.
 	return capabilities
 }
 

@@ -1,0 +1,289 @@
+// Package admission decides when the transactions of one server start. It bounds the requests that the server works on, since
+// hundreds at once lengthen the time for which each holds its locks, and lower the throughput for good. The others wait in one queue,
+// oldest first. Under overload, and only then, a request expires that cannot start by its deadline. The package has no clock, goroutine or I/O.
+//
+// The queue cannot deadlock, and delays long queries and lock waits only briefly:
+//   - Only the start of a transaction waits. Its further requests count as running, but pass at once.
+//   - A request stops counting after Policy.SlowDuration, so Policy.BaseLimit requests start in each such time whatever the others wait for.
+//   - The limit doubles for as long as requests wait while cores are idle.
+//
+// The caller serializes all calls, and calls Tick every TickInterval for as long as NeedsTicks.
+package admission
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// TickInterval is the resolution of the deadlines and of Policy.SlowDuration.
+	TickInterval = 10 * time.Millisecond
+	// window is the period over which overload is judged. The queue stops ticking after one without a full server.
+	window = 500 * time.Millisecond
+	// harmlessLatency raises the limit to the transactions that the server starts in that time.
+	harmlessLatency = 20 * time.Millisecond
+	// minIdleShare is the share of idle processor time from which more requests can get more work done.
+	minIdleShare = 0.25
+	// maxRecoveryDuration ends a recovery whose backlog does not drain.
+	maxRecoveryDuration = time.Minute
+	// A request that arrives within followUpInterval of its session's last reply has probably waited inside the client.
+	followUpInterval = 30 * time.Millisecond
+	// maxFollowUpCredit limits how far such a request overtakes others.
+	maxFollowUpCredit = 2 * time.Second
+)
+
+// Policy has the constants of one kind of server.
+type Policy struct {
+	// BaseLimit is the number of running requests that a server without idle cores gets.
+	BaseLimit int
+	// SlowDuration is the age from which a request is taken to be long by itself, or to wait for a lock.
+	SlowDuration time.Duration
+}
+
+// Decision is the state of a request.
+type Decision int
+
+// The decisions.
+const (
+	// Start lets the request run.
+	Start Decision = iota
+	// Wait is followed by a call of Ticket.Notify once the decision has changed.
+	Wait
+	// Expired asks the caller to refuse the request, and to call Remove. One that cannot be refused keeps its position.
+	Expired
+)
+
+// Request describes the start of a transaction.
+type Request struct {
+	// ArrivedAt orders the queue. Work of low priority has a time in the future.
+	ArrivedAt time.Time
+	// Deadline may be zero.
+	Deadline time.Time
+}
+
+type ticketState int
+
+const (
+	stateIdle ticketState = iota
+	stateWaiting
+	stateExpired
+	stateRunning
+	// stateSlow is running, but does not count.
+	stateSlow
+)
+
+// Ticket is one session's entry, which it reuses for each request.
+type Ticket struct {
+	// Notify must not block or call the Queue.
+	Notify func()
+
+	state   ticketState
+	request Request
+	// dueAt is the estimated time since which the client has been waiting, and delay the time from then to the last start.
+	dueAt                time.Time
+	delay                time.Duration
+	startedAt, repliedAt time.Time
+	startsTransaction    bool
+	// runningIndex is the position in Queue.running.
+	runningIndex int
+}
+
+// Queue is the admission queue of one server.
+type Queue struct {
+	policy  Policy
+	running []*Ticket
+	// waiting is sorted by dueAt.
+	waiting []*Ticket
+	limit   concurrencyLimit
+
+	// tickedAt is zero while no ticks are needed. fullAt is when the server last had its base limit, or a request waited.
+	tickedAt, fullAt time.Time
+	// recoveringSince is zero except after BeginRecovery.
+	recoveringSince time.Time
+	overload        overloadDetector
+}
+
+// NewQueue returns an empty queue.
+func NewQueue(policy Policy) *Queue {
+	return &Queue{policy: policy, limit: concurrencyLimit{base: policy.BaseLimit}}
+}
+
+// Admit decides on request. It may be repeated until Finish or Remove, and then ignores request.
+func (q *Queue) Admit(t *Ticket, request Request, now time.Time) Decision {
+	if t.state == stateIdle {
+		t.request, t.dueAt = request, request.ArrivedAt
+		if q.IsRecovering() && request.ArrivedAt.Sub(t.repliedAt) < followUpInterval {
+			// A client with several requests due would otherwise wait through the whole backlog once for each.
+			t.dueAt = t.dueAt.Add(-min(t.delay, maxFollowUpCredit))
+		}
+		q.overload.current.arrivalCount++
+		if len(q.waiting) == 0 && len(q.running) < q.limit.getValue() {
+			q.startTransaction(t, now)
+		} else {
+			index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].dueAt.After(t.dueAt) })
+			t.state, q.waiting = stateWaiting, slices.Insert(q.waiting, index, t)
+			q.observeFullServer(now)
+			// A refusal at once costs less, and leaves its client the time to do something else.
+			if q.isExpired(t, now.Add(q.overload.predictWait(index))) {
+				t.state = stateExpired
+			}
+		}
+	}
+	switch t.state {
+	case stateWaiting:
+		return Wait
+	case stateExpired:
+		return Expired
+	default:
+		return Start
+	}
+}
+
+// Track counts a request inside a transaction as running, unless the session already has one.
+func (q *Queue) Track(t *Ticket, now time.Time) {
+	if t.state == stateIdle {
+		t.startsTransaction = false
+		q.addRunning(t, now)
+	}
+}
+
+// Finish follows a reply from the server. It leaves a request that still waits in the queue.
+func (q *Queue) Finish(t *Ticket, now time.Time) {
+	if t.state == stateRunning {
+		q.overload.current.replyCount++
+	}
+	if t.state == stateRunning && t.startsTransaction {
+		q.limit.observeReply()
+	}
+	if t.state == stateRunning || t.state == stateSlow {
+		t.repliedAt = now
+		q.Remove(t, now)
+	}
+}
+
+// Remove withdraws the request of t, if it has one.
+func (q *Queue) Remove(t *Ticket, now time.Time) {
+	switch t.state {
+	case stateWaiting, stateExpired:
+		index := sort.Search(len(q.waiting), func(index int) bool { return !q.waiting[index].dueAt.Before(t.dueAt) })
+		index += slices.Index(q.waiting[index:], t)
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+	case stateRunning:
+		q.removeRunning(t)
+	default:
+	}
+	t.state = stateIdle
+	q.startWaiting(now)
+}
+
+// BeginRecovery precedes the release of the requests that a hold has collected. The limit then starts low, since no commit
+// can finish before a standby has attached, and grows with each reply.
+func (q *Queue) BeginRecovery(now time.Time) {
+	q.recoveringSince, q.overload = now, overloadDetector{startedAt: now}
+	q.limit = concurrencyLimit{base: q.policy.BaseLimit, deficit: q.policy.BaseLimit * 3 / 4}
+	q.observeFullServer(now)
+}
+
+// IsRecovering is true from BeginRecovery until the backlog has drained.
+func (q *Queue) IsRecovering() bool { return !q.recoveringSince.IsZero() }
+
+// NeedsTicks is false while the server has had room for a while.
+func (q *Queue) NeedsTicks() bool { return !q.tickedAt.IsZero() }
+
+// ObserveIdleShare takes the share of the server's cores that were idle since the last call.
+func (q *Queue) ObserveIdleShare(share float64, now time.Time) {
+	switch {
+	case share < minIdleShare:
+		q.limit.shrink()
+	case len(q.waiting) > 0:
+		q.limit.grow(len(q.running) + len(q.waiting))
+		q.overload.current.growthCount++
+		q.startWaiting(now)
+	}
+}
+
+// Tick advances the time.
+func (q *Queue) Tick(now time.Time) {
+	q.limit.observeInterval(now.Sub(q.tickedAt))
+	q.tickedAt = now
+	if len(q.waiting) > 0 || len(q.running) >= q.policy.BaseLimit {
+		q.fullAt = now
+	}
+	for _, t := range slices.Backward(q.running) {
+		if now.Sub(t.startedAt) >= q.policy.SlowDuration {
+			q.removeRunning(t)
+			t.state = stateSlow
+			q.overload.current.slowCount++
+		}
+	}
+	q.startWaiting(now)
+	q.overload.advanceTime(now, len(q.waiting) > 0)
+	for _, t := range q.waiting {
+		if t.state == stateWaiting && q.isExpired(t, now) {
+			t.state = stateExpired
+			t.Notify()
+		}
+	}
+	if now.Sub(q.recoveringSince) >= maxRecoveryDuration {
+		q.recoveringSince = time.Time{}
+	}
+	if now.Sub(q.fullAt) >= window {
+		q.tickedAt, q.recoveringSince, q.limit, q.overload = time.Time{}, time.Time{}, concurrencyLimit{base: q.policy.BaseLimit}, overloadDetector{}
+	}
+}
+
+// Status is a snapshot of a Queue.
+type Status struct {
+	Limit, RunningCount, WaitingCount int
+	// Delay is the wait so far of the first request in the queue.
+	Delay        time.Duration
+	IsOverloaded bool
+}
+
+// GetStatus returns the current Status.
+func (q *Queue) GetStatus(now time.Time) Status {
+	status := Status{Limit: q.limit.getValue(), RunningCount: len(q.running), WaitingCount: len(q.waiting), IsOverloaded: q.overload.isOverloaded}
+	if len(q.waiting) > 0 {
+		status.Delay = max(0, now.Sub(q.waiting[0].request.ArrivedAt))
+	}
+	return status
+}
+
+func (q *Queue) isExpired(t *Ticket, startAt time.Time) bool {
+	return q.overload.isOverloaded && !t.request.Deadline.IsZero() && !startAt.Before(t.request.Deadline)
+}
+
+func (q *Queue) observeFullServer(now time.Time) {
+	q.fullAt = now
+	if q.tickedAt.IsZero() {
+		q.tickedAt, q.overload, q.limit.replyCount = now, overloadDetector{startedAt: now}, 0
+	}
+}
+
+func (q *Queue) startWaiting(now time.Time) {
+	for len(q.waiting) > 0 && len(q.running) < q.limit.getValue() {
+		t := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		q.startTransaction(t, now)
+		t.Notify()
+	}
+}
+
+func (q *Queue) startTransaction(t *Ticket, now time.Time) {
+	t.delay, t.startsTransaction = max(0, now.Sub(t.dueAt)), true
+	q.overload.current.startCount++
+	q.addRunning(t, now)
+}
+
+func (q *Queue) addRunning(t *Ticket, now time.Time) {
+	t.state, t.startedAt, t.runningIndex = stateRunning, now, len(q.running)
+	q.running = append(q.running, t)
+}
+
+func (q *Queue) removeRunning(t *Ticket) {
+	lastIndex := len(q.running) - 1
+	last := q.running[lastIndex]
+	q.running[t.runningIndex], last.runningIndex = last, t.runningIndex
+	q.running[lastIndex], q.running = nil, q.running[:lastIndex]
+}

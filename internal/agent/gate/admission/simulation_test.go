@@ -1,0 +1,208 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	step = time.Millisecond
+	// capacity is the number of requests a second that the simulated cores answer without contention.
+	capacity = 2000
+)
+
+var testPolicy = Policy{BaseLimit: 64, SlowDuration: 250 * time.Millisecond}
+
+// client has one request at a time. The others wait inside it.
+type client struct {
+	ticket Ticket
+	// dueTimes has the intended starts of its unfinished requests.
+	dueTimes             []time.Time
+	isRunning, isWaiting bool
+	// sleepsUntil ends the part of a request that needs no processor, and work is the share of the rest that remains.
+	sleepsUntil time.Time
+	work        float64
+}
+
+// simulation has a server that loses throughput beyond 100 running requests: 16% at 200, and 44% at 1,000.
+type simulation struct {
+	queue   *Queue
+	now     time.Time
+	random  *rand.Rand
+	clients []*client
+	// running is in the order of the starts.
+	running []*client
+	timeout time.Duration
+	// sleepDuration precedes the work of each request.
+	sleepDuration time.Duration
+	// hasBusyHost makes other processes use all idle time.
+	hasBusyHost bool
+	idleTime    time.Duration
+
+	answeredCount, refusedCount, maxRunningCount int
+	longestWait                                  time.Duration
+}
+
+func newSimulation(policy Policy, clientCount int, timeout time.Duration) *simulation {
+	s := &simulation{queue: NewQueue(policy), now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, uint64(clientCount))), timeout: timeout}
+	for range clientCount {
+		c := new(client)
+		c.ticket.Notify = func() { c.isWaiting = false }
+		s.clients = append(s.clients, c)
+	}
+	return s
+}
+
+func (s *simulation) sendBurst() {
+	for _, c := range s.clients {
+		c.dueTimes = append(c.dueTimes, s.now)
+	}
+}
+
+// run offers rate requests a second, and resets the counts first.
+func (s *simulation) run(rate float64, duration time.Duration) {
+	s.answeredCount, s.refusedCount, s.longestWait, s.maxRunningCount = 0, 0, 0, 0
+	nextArrival := s.now
+	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(step) {
+		for ; rate > 0 && !nextArrival.After(s.now); nextArrival = nextArrival.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second))) {
+			c := s.clients[s.random.IntN(len(s.clients))]
+			c.dueTimes = append(c.dueTimes, s.now)
+		}
+		for _, c := range s.clients {
+			s.advanceClient(c)
+		}
+		s.advanceServer()
+		if s.queue.NeedsTicks() && s.now.UnixNano()%int64(TickInterval) == 0 {
+			s.queue.Tick(s.now)
+		}
+		if sampleInterval := 4 * TickInterval; s.now.UnixNano()%int64(sampleInterval) == 0 {
+			s.queue.ObserveIdleShare(float64(s.idleTime)/float64(sampleInterval), s.now)
+			s.idleTime = 0
+		}
+	}
+}
+
+func (s *simulation) advanceClient(c *client) {
+	if c.isRunning || c.isWaiting || len(c.dueTimes) == 0 {
+		return
+	}
+	switch s.queue.Admit(&c.ticket, Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout)}, s.now) {
+	case Start:
+		c.isRunning, c.sleepsUntil, c.work = true, s.now.Add(s.sleepDuration), 1
+		s.running = append(s.running, c)
+	case Expired:
+		s.queue.Remove(&c.ticket, s.now)
+		s.refusedCount++
+		s.finishRequest(c)
+	case Wait:
+		c.isWaiting = true
+	}
+}
+
+func (s *simulation) finishRequest(c *client) {
+	s.longestWait, c.dueTimes, c.isRunning = max(s.longestWait, s.now.Sub(c.dueTimes[0])), c.dueTimes[1:], false
+}
+
+func (s *simulation) advanceServer() {
+	workingCount := sort.Search(len(s.running), func(index int) bool { return s.now.Before(s.running[index].sleepsUntil) })
+	s.maxRunningCount = max(s.maxRunningCount, workingCount)
+	budget := capacity * step.Seconds() * min(1, math.Pow(100/float64(workingCount), 0.25))
+	for ; workingCount > 0 && budget > 0; workingCount-- {
+		c := s.running[0]
+		done := min(c.work, budget)
+		c.work, budget = c.work-done, budget-done
+		if c.work < 1e-9 {
+			s.running = s.running[1:]
+			s.queue.Finish(&c.ticket, s.now)
+			s.answeredCount++
+			s.finishRequest(c)
+		}
+	}
+	if !s.hasBusyHost {
+		s.idleTime += time.Duration(budget / capacity * float64(time.Second))
+	}
+}
+
+func TestGoodputStaysAtCapacityUnderOverload(t *testing.T) {
+	for _, clientCount := range []int{200, 1000} {
+		for _, load := range []float64{1.2, 2} {
+			t.Run(fmt.Sprint(clientCount, " clients at ", load), func(t *testing.T) {
+				s := newSimulation(testPolicy, clientCount, 5*time.Second)
+				s.run(load*capacity, 10*time.Second)
+				require.Greater(t, s.answeredCount, 10*capacity*98/100)
+				require.Zero(t, s.refusedCount, "no request waits in the queue until its deadline")
+
+				unlimited := newSimulation(Policy{BaseLimit: clientCount, SlowDuration: time.Hour}, clientCount, time.Hour)
+				unlimited.run(load*capacity, 10*time.Second)
+				require.Less(t, unlimited.answeredCount, 10*capacity*90/100, "the simulated server must lose throughput without a limit")
+			})
+		}
+	}
+}
+
+func TestAShortTimeoutBoundsTheClientsWaitsUnderOverloadAndEndsWithIt(t *testing.T) {
+	s := newSimulation(testPolicy, 1000, 50*time.Millisecond)
+	s.run(2*capacity, 5*time.Second)
+	s.run(2*capacity, 5*time.Second)
+	require.Greater(t, s.answeredCount, 5*capacity*98/100)
+	require.InEpsilon(t, 5*capacity, s.refusedCount, 0.05)
+	require.Less(t, s.longestWait, 500*time.Millisecond)
+
+	s.run(0.8*capacity, time.Second)
+	s.run(0.8*capacity, 5*time.Second)
+	require.Zero(t, s.refusedCount)
+	require.False(t, s.queue.NeedsTicks())
+}
+
+func TestABurstThatDrainsIsNotRefused(t *testing.T) {
+	for _, load := range []float64{0, 0.5} {
+		s := newSimulation(testPolicy, 5000, 50*time.Millisecond)
+		s.sendBurst()
+		s.run(load*capacity, 8*time.Second)
+		require.Zero(t, s.refusedCount)
+		require.Zero(t, s.queue.GetStatus(s.now).WaitingCount)
+	}
+}
+
+func TestLongQueriesAreNotRefusedAndSoonAllRun(t *testing.T) {
+	for hasBusyHost, maxDelay := range map[bool]time.Duration{false: 250 * time.Millisecond, true: 4200 * time.Millisecond} {
+		for _, sleepDuration := range []time.Duration{300 * time.Millisecond, 2 * time.Second, time.Minute} {
+			s := newSimulation(testPolicy, 1000, 50*time.Millisecond)
+			s.sleepDuration, s.hasBusyHost = sleepDuration, hasBusyHost
+			s.sendBurst()
+			s.run(0, maxDelay)
+			require.Zero(t, s.queue.GetStatus(s.now).WaitingCount)
+			require.Zero(t, s.refusedCount)
+			s.run(500, 10*time.Second)
+			require.Zero(t, s.refusedCount, "queries of %s", sleepDuration)
+		}
+	}
+}
+
+func TestIdleCoresRaiseTheLimitForRequestsThatWaitBriefly(t *testing.T) {
+	const rate = capacity * 0.6
+	s := newSimulation(testPolicy, 1000, 50*time.Millisecond)
+	s.sleepDuration = 200 * time.Millisecond // 64 at a time would answer 320 a second.
+	for range 2 {
+		s.run(rate, 10*time.Second)
+		require.Zero(t, s.refusedCount)
+	}
+	require.Greater(t, float64(s.answeredCount), 10*rate*0.95)
+}
+
+func TestTheBacklogOfAHoldDrainsAndEndsTheRecovery(t *testing.T) {
+	s := newSimulation(testPolicy, 1000, 5*time.Second)
+	s.sendBurst()
+	s.queue.BeginRecovery(s.now)
+	s.run(0.8*capacity, 2*time.Second)
+	require.True(t, s.queue.IsRecovering())
+	require.Equal(t, testPolicy.BaseLimit, s.maxRunningCount)
+	s.run(0.8*capacity, 3*time.Second)
+	require.False(t, s.queue.IsRecovering())
+}

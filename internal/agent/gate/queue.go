@@ -1,0 +1,215 @@
+package gate
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/gate/admission"
+	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/platform/processors"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/resp"
+	"siteshift.example/siteshift/internal/transport/eventloop"
+)
+
+var (
+	// processPolicy lets many commits share each flush, but not starve the WAL senders and the agent; see journal/admission-queue.md.
+	processPolicy = admission.Policy{BaseLimit: max(64, 16*runtime.NumCPU()), SlowDuration: 250 * time.Millisecond}
+	// singleThreadPolicy is for a server that runs one request at a time, and whose blocking commands do not count.
+	singleThreadPolicy = admission.Policy{BaseLimit: 64, SlowDuration: 2 * time.Second}
+	// idleSampleInterval is long enough for a result of processors.IdleMeter.
+	idleSampleInterval = max(2*admission.TickInterval, 90*time.Millisecond/time.Duration(runtime.NumCPU()))
+)
+
+// requestQueue runs an admission.Queue with the clock and the host's cores. Its mutex follows that of any session.
+type requestQueue struct {
+	// timeout is the wait after which a request is refused under overload.
+	timeout time.Duration
+	// newIdleMeter is nil if further cores are of no use to the server.
+	newIdleMeter func() idleMeter
+	refusedCount atomic.Uint64
+
+	mutex     sync.Mutex
+	core      *admission.Queue
+	isTicking bool
+	// openedAt is the end of the last hold.
+	openedAt time.Time
+}
+
+type idleMeter interface {
+	MeasureIdleShare() (share float64, hasResult bool)
+}
+
+func (q *requestQueue) configure(traits driver.Traits, timeout time.Duration) {
+	policy := singleThreadPolicy
+	switch {
+	case traits.HasProcessPerSession:
+		policy, q.newIdleMeter = processPolicy, func() idleMeter { return new(processors.IdleMeter) }
+	case timeout == 0:
+		// Such a server loses no throughput to concurrency, so a limit serves only to refuse requests.
+		policy.BaseLimit = math.MaxInt32
+	}
+	q.timeout, q.core = cmp.Or(timeout, gatewire.HoldTimeout), admission.NewQueue(policy)
+}
+
+// unlock starts the ticks that the last call of core has made necessary.
+func (q *requestQueue) unlock() {
+	if !q.isTicking && q.core.NeedsTicks() {
+		q.isTicking = true
+		go q.runTicks()
+	}
+	q.mutex.Unlock()
+}
+
+func (q *requestQueue) runTicks() {
+	var meter idleMeter
+	if q.newIdleMeter != nil {
+		meter = q.newIdleMeter()
+	}
+	for sampledAt, isTicking := (time.Time{}), true; isTicking; {
+		var idleShare float64
+		var hasSample bool
+		if meter != nil && time.Since(sampledAt) >= idleSampleInterval {
+			sampledAt = time.Now()
+			idleShare, hasSample = meter.MeasureIdleShare()
+		}
+		q.mutex.Lock()
+		if hasSample {
+			q.core.ObserveIdleShare(idleShare, time.Now())
+		}
+		q.mutex.Unlock()
+		time.Sleep(admission.TickInterval)
+		q.mutex.Lock()
+		q.core.Tick(time.Now())
+		isTicking = q.core.NeedsTicks()
+		q.isTicking = isTicking
+		q.mutex.Unlock()
+	}
+}
+
+// observeOpening precedes the release of the requests that a hold has collected.
+func (q *requestQueue) observeOpening(needsRecovery bool) {
+	q.mutex.Lock()
+	defer q.unlock()
+	q.openedAt = time.Now()
+	if needsRecovery {
+		q.core.BeginRecovery(q.openedAt)
+	}
+}
+
+// admitRequest takes a zero heldSince for a request that has just arrived.
+func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Time) admission.Decision {
+	q.mutex.Lock()
+	defer q.unlock()
+	now, timeout := time.Now(), q.timeout
+	arrivedAt := cmp.Or(heldSince, now)
+	if arrivedAt.Before(q.openedAt) {
+		timeout = max(timeout, gatewire.HoldTimeout)
+	}
+	return q.core.Admit(ticket, admission.Request{ArrivedAt: arrivedAt, Deadline: arrivedAt.Add(timeout)}, now)
+}
+
+// updateTicket calls a method of admission.Queue.
+func (q *requestQueue) updateTicket(method func(*admission.Queue, *admission.Ticket, time.Time), ticket *admission.Ticket) {
+	q.mutex.Lock()
+	defer q.unlock()
+	method(q.core, ticket, time.Now())
+}
+
+// admitBackground returns once the server has room for the gate's own work, which follows every request, or at deadline.
+func (q *requestQueue) admitBackground(ctx context.Context, deadline time.Time) error {
+	started := make(chan struct{})
+	ticket := &admission.Ticket{Notify: func() { close(started) }}
+	q.mutex.Lock()
+	decision := q.core.Admit(ticket, admission.Request{ArrivedAt: deadline}, time.Now())
+	q.unlock()
+	// The work keeps no slot, since it first waits for a transaction that may need one.
+	defer q.updateTicket((*admission.Queue).Remove, ticket)
+	if decision == admission.Wait {
+		select {
+		case <-started:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// QueueStatus describes the admission queue.
+type QueueStatus struct {
+	admission.Status
+	// RefusedCount is the number of requests that overload has failed since the gate was created.
+	RefusedCount uint64
+}
+
+// GetQueueStatus returns the current QueueStatus.
+func (g *Gate) GetQueueStatus() QueueStatus {
+	g.queue.mutex.Lock()
+	defer g.queue.mutex.Unlock()
+	return QueueStatus{g.queue.core.GetStatus(time.Now()), g.queue.refusedCount.Load()}
+}
+
+// HasBacklog reports whether the gate holds transactions, or is still working off those of its last hold.
+func (g *Gate) HasBacklog() bool {
+	isHolding := g.status.Load().mode == modeHolding
+	g.queue.mutex.Lock()
+	defer g.queue.mutex.Unlock()
+	return isHolding || g.queue.core.IsRecovering()
+}
+
+// isQueuedLocked reports whether input starts a transaction that has to wait for its turn. It sets isRefusing for an expired one.
+func (s *session) isQueuedLocked(input []byte) bool {
+	if !s.protocol.IsIdle() {
+		return false
+	}
+	s.isRefusing = false
+	if terminator := s.protocol.Terminator; terminator != nil && terminator.IsTermination(input) {
+		return false
+	}
+	decision := s.gate.queue.admitRequest(&s.ticket, s.heldSince)
+	s.isRefusing = decision == admission.Expired && s.findRefusalLocked(input).Kind != driver.RefusalImpossible
+	if s.isRefusing {
+		s.leaveQueue()
+	}
+	return decision != admission.Start && !s.isRefusing
+}
+
+// findRefusalLocked has no effect on an idle session.
+func (s *session) findRefusalLocked(input []byte) driver.Refusal {
+	isWhole := s.input.Buffered() <= resp.MaxInspectedSize && eventloop.Unwrap(s.proxy).GetUnreadSize() == 0
+	if s.protocol.Refuser == nil || !isWhole || s.protocol.IsIdle() && s.isReplying {
+		return driver.Refusal{}
+	}
+	return s.protocol.Refuser.RefuseRequest(input, "the database is overloaded, and the request has not run; retry it")
+}
+
+// refuseRequestLocked reports whether it has consumed input in place of the server. It follows isQueuedLocked.
+func (s *session) refuseRequestLocked(input []byte) (isRefused bool, reply []byte) {
+	var refusal driver.Refusal
+	if s.isRefusing && s.gate.GetQueueStatus().IsOverloaded {
+		refusal = s.findRefusalLocked(input)
+	}
+	s.isRefusing = refusal.Kind == driver.RefusalDeferred
+	if refusal.Kind != driver.RefusalComplete {
+		return false, nil
+	}
+	s.gate.queue.refusedCount.Add(1)
+	s.output = append(s.output, refusal.Output...)
+	return true, refusal.Reply
+}
+
+// updateTicketLocked follows the scan of some input. A blocking command does not count, since it takes none of the server's time.
+func (s *session) updateTicketLocked() {
+	if unblocker := s.protocol.Unblocker; s.protocol.IsIdle() || unblocker != nil && unblocker.DelaysNextRequest() {
+		s.leaveQueue()
+	} else {
+		s.gate.queue.updateTicket((*admission.Queue).Track, &s.ticket)
+	}
+}
+
+func (s *session) leaveQueue() { s.gate.queue.updateTicket((*admission.Queue).Remove, &s.ticket) }

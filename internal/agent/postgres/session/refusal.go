@@ -1,0 +1,82 @@
+package session
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
+)
+
+// codeSerializationFailure is the one that frameworks retry on the same connection.
+const codeSerializationFailure = "40001"
+
+// RefuseRequest implements driver.Refuser. It refuses only a whole round trip with nothing behind it, whose client therefore
+// waits for the result. BEGIN never fails, since a client that ignored that would commit each of its statements separately.
+func (s *Session) RefuseRequest(input []byte, message string) driver.Refusal {
+	if !s.requests.IsAtBoundary() || s.pipeline.isSkipping || s.pipeline.isCopying || s.statementCheck != nil {
+		return driver.Refusal{}
+	}
+	_, first, _ := new(pgwire.Framer).ScanFragment(input)
+	class, namesStatement := s.classifyRequest(first, nil)
+	switch {
+	case class == sqlscan.ClassBegin, !namesStatement && !s.IsIdle():
+		return driver.Refusal{Kind: driver.RefusalDeferred}
+	case !s.isDataRoundTrip(input):
+		return driver.Refusal{}
+	case s.IsIdle():
+		failure := &pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: codeSerializationFailure, Message: "siteshift: " + message}
+		return driver.Refusal{Kind: driver.RefusalComplete, Reply: pgwire.EncodeMessages(failure, &pgproto3.ReadyForQuery{TxStatus: pgwire.StatusIdle[0]})}
+	}
+	// Only an error of the server itself aborts the open transaction.
+	literal := strings.NewReplacer(`'`, "", `\`, "", "$", "").Replace(message)
+	query := "DO $$BEGIN RAISE SQLSTATE '" + codeSerializationFailure + "' USING MESSAGE = 'siteshift: " + literal + "'; END$$"
+	_, output, err := s.ScanRequest(pgwire.EncodeMessages(&pgproto3.Query{String: query}))
+	if err != nil {
+		return driver.Refusal{} // The client's own request gets the same error.
+	}
+	return driver.Refusal{Kind: driver.RefusalComplete, Output: output}
+}
+
+// isDataRoundTrip reports whether input is exactly one round trip, all of whose statements are of sqlscan.ClassData.
+func (s *Session) isDataRoundTrip(input []byte) (hasStatement bool) {
+	parsedNames := map[string]bool{}
+	for requests := new(pgwire.Framer); len(input) > 0; {
+		size, request, err := requests.ScanFragment(input)
+		class, namesStatement := s.classifyRequest(request, parsedNames)
+		if err != nil || !request.IsLast || namesStatement && class != sqlscan.ClassData || request.Kind == pgwire.RequestFlush {
+			return false
+		}
+		input, hasStatement = input[size:], hasStatement || namesStatement
+		if isAnsweredByReady(request.Kind) {
+			return hasStatement && len(input) == 0
+		}
+	}
+	return false
+}
+
+// classifyRequest adds the name of a Parse to parsedNames, unless that is nil. A Bind of one of those counts as sqlscan.ClassData.
+func (s *Session) classifyRequest(request pgwire.Fragment, parsedNames map[string]bool) (class sqlscan.StatementClass, namesStatement bool) {
+	first, rest, _ := bytes.Cut(request.Body, []byte{0})
+	second, _, _ := bytes.Cut(rest, []byte{0})
+	switch {
+	case !request.IsLast:
+	case request.Kind == pgwire.RequestDescribe, request.Kind == pgwire.RequestExecute, request.Kind == pgwire.RequestSync, request.Kind == pgwire.RequestFlush:
+		return class, false
+	case request.Kind == pgwire.RequestQuery:
+		class = sqlscan.ClassifyStatement(first)
+	case request.Kind == pgwire.RequestParse:
+		class = sqlscan.ClassifyStatement(second)
+		if parsedNames != nil {
+			parsedNames[string(first)] = true
+		}
+	case request.Kind == pgwire.RequestBind && parsedNames[string(second)]:
+		class = sqlscan.ClassData
+	case request.Kind == pgwire.RequestBind && s.findStatement(second) != nil:
+		class = sqlscan.ClassifyStatement([]byte(s.findStatement(second).Text))
+	}
+	return class, true
+}
