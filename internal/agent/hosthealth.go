@@ -12,7 +12,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/health"
-	"siteshift.example/siteshift/internal/monitoring"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
@@ -30,11 +29,6 @@ const (
 )
 
 var errHostRecovered = errors.New("the last probe has not found the host slow")
-
-var (
-	slowHostMetric  = monitoring.NewGauge("host_slow", "1 while the component of the agent's host is clearly slower than a peer's.", "component")
-	hostMovesMetric = monitoring.NewCounter("host_moves_total", "Primaries that have left the agent's host because it was slow.")
-)
 
 // hostHealth feeds a health.Model, and carries out its moves.
 type hostHealth struct {
@@ -218,14 +212,4 @@ func (a *agent) getSlowness() *api.SlowHost {
 		return &slowness
 	}
 	return nil
-}
-
-func (a *agent) collectHostMetrics(scrape monitoring.Scrape) {
-	slowness := a.getSlowness()
-	for _, component := range []api.HostComponent{api.HostCPU, api.HostDisk, api.HostNetwork} {
-		scrape.AddFlag(slowHostMetric, slowness != nil && slowness.Component == component, string(component))
-	}
-	a.hostHealth.mutex.Lock()
-	defer a.hostHealth.mutex.Unlock()
-	scrape.AddValue(hostMovesMetric, float64(a.hostHealth.moveCount))
 }
