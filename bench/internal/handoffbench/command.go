@@ -51,7 +51,7 @@ type options struct {
 	hostsDirectory, hostAddress, logDirectory string
 	northCores, ridgeCores, clientCores       string
 	slowCore                                  string
-	maxDuration                               time.Duration
+	maxDuration, queueTimeout                 time.Duration
 	preparesHosts                             bool
 	archives                                  bool
 	dirtiesBuffers                            bool

@@ -79,7 +79,7 @@ func (s *session) closeConnection(ctx context.Context) {
 	s.tenant = ""
 }
 
-// runWrite closes the connection after an error, since the session's state is then unknown.
+// runWrite closes the connection after any error but a refusal, since the session's state is then unknown.
 func (s *session) runWrite(ctx context.Context, w *write) error {
 	err := s.ensureConnection(ctx)
 	switch {
@@ -90,7 +90,7 @@ func (s *session) runWrite(ctx context.Context, w *write) error {
 		statement, account := s.drawAccount()
 		err = s.transferAmount(ctx, w.id, statement, account)
 	}
-	if err != nil {
+	if err != nil && !isRefusedForOverload(err) {
 		s.closeConnection(ctx)
 	}
 	return err
@@ -121,7 +121,13 @@ func (s *session) transferAmount(ctx context.Context, id int64, statement, accou
 		arguments = append(arguments, s.tenant)
 		results = append(results, &previousTenant, nil)
 	}
-	if err := s.connection.QueryRow(ctx, s.statements[statement], arguments...).Scan(results...); err != nil {
+	// pgx would drop a statement from its own cache after each refusal.
+	_, err := s.connection.Prepare(ctx, s.statements[statement], s.statements[statement])
+	if err == nil {
+		err = s.connection.QueryRow(ctx, s.statements[statement], arguments...).Scan(results...)
+	}
+	if err != nil {
+		s.tenant = expectedTenant
 		return err
 	}
 	if answeredAccount != account || previousTenant != expectedTenant {

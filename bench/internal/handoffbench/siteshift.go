@@ -61,6 +61,7 @@ func (s *siteshiftSystem) startLab(ctx context.Context, directory string) error 
 		inv.Analysis = inventory.Analysis{}
 		for index, resource := range inv.Resources {
 			if slices.Contains(s.databases, resource.Name) {
+				inv.Resources[index].QueueTimeout = s.options.queueTimeout
 				inv.Resources[index].Settings = buildServerSettings(s.options, filepath.Join(archiveRoot, resource.Name))
 			}
 		}
