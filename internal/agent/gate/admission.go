@@ -36,9 +36,9 @@ type pendingRequest struct {
 	confirmation confirmation
 	// ticket is guarded by the mutex of the gate's queue.
 	ticket admission.Ticket
-	// isRefusing is set from the expiry of ticket until a request of that transaction has been refused.
-	isRefusing bool
-	refill     refillWait
+	// refusalCause is set from the expiry or cancellation of ticket until a request of that transaction has been refused.
+	refusalCause driver.RefusalCause
+	refill       refillWait
 }
 
 // admitRequests moves buffered requests to s.output. It reads the status under s.mutex, so a
@@ -104,7 +104,7 @@ func (s *session) findWaitReasonLocked(current *status, input []byte, offset uin
 	case isAdmitted && s.isQueuedLocked(input):
 		s.wasHeld = true
 		return waitQueue
-	case s.isRefusing:
+	case s.refusalCause != driver.CauseNone:
 	case s.defersTransactionLocked(input):
 		s.wasHeld = true
 		return waitAdmission

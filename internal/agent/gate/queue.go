@@ -162,49 +162,74 @@ func (g *Gate) HasBacklog() bool {
 	return isHolding || g.queue.core.IsRecovering()
 }
 
-// isQueuedLocked reports whether input starts a transaction that has to wait for its turn. It sets isRefusing for an expired one.
+// queueState is what a cancel request needs to know of a session's next request.
+type queueState int
+
+const (
+	queueNone queueState = iota
+	queueWaiting
+	queueCanceled
+)
+
+// isQueuedLocked reports whether input starts a transaction that has to wait for its turn. It sets refusalCause for one that is to fail.
 func (s *session) isQueuedLocked(input []byte) bool {
 	if !s.protocol.IsIdle() {
 		return false
 	}
-	s.isRefusing = false
+	wasCanceled := s.queueState == queueCanceled
+	s.queueState, s.refusalCause = queueNone, driver.CauseNone
 	if terminator := s.protocol.Terminator; terminator != nil && terminator.IsTermination(input) {
 		return false
 	}
-	decision := s.gate.queue.admitRequest(&s.ticket, s.heldSince)
-	s.isRefusing = decision == admission.Expired && s.findRefusalLocked(input).Kind != driver.RefusalImpossible
-	if s.isRefusing {
-		s.leaveQueue()
+	decision, cause := s.gate.queue.admitRequest(&s.ticket, s.heldSince), driver.CauseOverload
+	if wasCanceled {
+		cause = driver.CauseCancellation
 	}
-	return decision != admission.Start && !s.isRefusing
+	if (wasCanceled || decision == admission.Expired) && s.findRefusalLocked(input, cause).Kind != driver.RefusalImpossible {
+		s.refusalCause = cause
+		s.leaveQueue()
+		return false
+	}
+	if decision != admission.Start {
+		s.queueState = queueWaiting
+	}
+	return s.queueState == queueWaiting
 }
 
 // findRefusalLocked has no effect on an idle session.
-func (s *session) findRefusalLocked(input []byte) driver.Refusal {
+func (s *session) findRefusalLocked(input []byte, cause driver.RefusalCause) driver.Refusal {
 	isWhole := s.input.Buffered() <= resp.MaxInspectedSize && eventloop.Unwrap(s.proxy).GetUnreadSize() == 0
 	if s.protocol.Refuser == nil || !isWhole || s.protocol.IsIdle() && s.isReplying {
 		return driver.Refusal{}
 	}
-	return s.protocol.Refuser.RefuseRequest(input, "the database is overloaded, and the request has not run; retry it")
+	return s.protocol.Refuser.RefuseRequest(input, cause)
 }
 
 // refuseRequestLocked reports whether it has consumed input in place of the server. It follows isQueuedLocked.
 func (s *session) refuseRequestLocked(input []byte) (isRefused bool, reply []byte) {
 	var refusal driver.Refusal
-	if s.isRefusing && s.gate.GetQueueStatus().IsOverloaded {
-		refusal = s.findRefusalLocked(input)
+	cause := s.refusalCause
+	if cause == driver.CauseCancellation || cause == driver.CauseOverload && s.gate.GetQueueStatus().IsOverloaded {
+		refusal = s.findRefusalLocked(input, cause)
 	}
-	s.isRefusing = refusal.Kind == driver.RefusalDeferred
+	if refusal.Kind != driver.RefusalDeferred {
+		s.refusalCause = driver.CauseNone
+	}
 	if refusal.Kind != driver.RefusalComplete {
 		return false, nil
 	}
-	s.gate.queue.refusedCount.Add(1)
+	if cause == driver.CauseOverload {
+		s.gate.queue.refusedCount.Add(1)
+	}
 	s.output = append(s.output, refusal.Output...)
 	return true, refusal.Reply
 }
 
 // updateTicketLocked follows the scan of some input. A blocking command does not count, since it takes none of the server's time.
 func (s *session) updateTicketLocked() {
+	if s.refusalCause == driver.CauseCancellation {
+		s.refusalCause = driver.CauseNone // It does not outlast its round trip.
+	}
 	if unblocker := s.protocol.Unblocker; s.protocol.IsIdle() || unblocker != nil && unblocker.DelaysNextRequest() {
 		s.leaveQueue()
 	} else {

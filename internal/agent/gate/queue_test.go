@@ -33,6 +33,13 @@ func startLimitedPostgresFixture(t *testing.T, slowDuration, timeout time.Durati
 	return f
 }
 
+func (f postgresFixture) awaitQueueStatus(runningCount, waitingCount int) {
+	require.Eventually(f, func() bool {
+		status := f.getPrimary().GetQueueStatus()
+		return status.RunningCount == runningCount && status.WaitingCount == waitingCount
+	}, testTimeout, time.Millisecond)
+}
+
 // runUntilRefused repeats each step concurrently, until each has been refused, and then runs each alone, after stopOtherLoad. It returns the number of successes.
 func runUntilRefused(t *testing.T, isRefusal func(error) bool, stopOtherLoad func(), steps ...func() error) int64 {
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
@@ -132,24 +139,18 @@ func TestAQueuedRequestFollowsAHandoffUnlessItsClientHasClosed(t *testing.T) {
 	admin := f.connectDirectly("CREATE TABLE entries (note text)", "SELECT pg_advisory_lock(1)")
 	blocker, abandoning, waiting := f.connect(), f.connect(), f.connect()
 	for _, hasHandoff := range []bool{false, true} {
-		awaitStatus := func(runningCount, waitingCount int) {
-			require.Eventually(t, func() bool {
-				status := f.getPrimary().GetQueueStatus()
-				return status.RunningCount == runningCount && status.WaitingCount == waitingCount
-			}, testTimeout, time.Millisecond)
-		}
-		awaitStatus(0, 0)
+		f.awaitQueueStatus(0, 0)
 		require.Eventually(t, func() bool { return f.getPrimary().GetQueueStatus().Limit == 1 }, testTimeout, time.Millisecond)
 		blocked := runAsync(func() error { return f.execute(blocker, "SELECT pg_advisory_xact_lock(1)") })
-		awaitStatus(1, 0)
+		f.awaitQueueStatus(1, 0)
 		awaited := runAsync(func() error { return f.execute(waiting, "INSERT INTO entries VALUES ('awaited')") })
-		awaitStatus(1, 1)
+		f.awaitQueueStatus(1, 1)
 		if hasHandoff {
 			f.getPrimary().Hold(f.epoch)
-			awaitStatus(1, 0)
+			f.awaitQueueStatus(1, 0)
 		} else {
 			abandoning.PgConn().Exec(t.Context(), "INSERT INTO entries VALUES ('abandoned')")
-			awaitStatus(1, 2)
+			f.awaitQueueStatus(1, 2)
 			require.NoError(t, abandoning.PgConn().Conn().Close())
 			require.Eventually(t, f.getPrimary().HasClosedClient, testTimeout, time.Millisecond)
 		}
@@ -188,4 +189,18 @@ func TestRedisRefusesSingleCommandsButNoBlockingOneOrPipeline(t *testing.T) {
 		require.NoError(t, <-exchanges)
 	}, steps...)
 	require.Equal(t, fmt.Sprint(successCount), f.connect(redis.Options{Addr: f.server.Address}).Get(t.Context(), "total").Val())
+}
+
+func TestACancelRequestEndsAQueuedQuery(t *testing.T) {
+	f := startLimitedPostgresFixture(t, time.Hour, time.Hour)
+	admin := f.connectDirectly("CREATE TABLE entries ()", "SELECT pg_advisory_lock(1)")
+	blocker, client := f.connect(), f.connect()
+	blocked := runAsync(func() error { return f.execute(blocker, "SELECT pg_advisory_xact_lock(1)") })
+	f.awaitQueueStatus(1, 0)
+	canceled := runAsync(func() error { return f.execute(client, "INSERT INTO entries SELECT") })
+	f.awaitQueueStatus(1, 1)
+	require.NoError(t, client.PgConn().CancelRequest(t.Context()))
+	require.ErrorContains(t, <-canceled, "57014")
+	require.NoError(t, errors.Join(f.execute(admin, "SELECT pg_advisory_unlock(1)"), <-blocked))
+	require.Equal(t, "0", f.queryText(client, "SELECT count(*)::text FROM entries"))
 }

@@ -126,13 +126,18 @@ func (s *session) abortIfInFlight() bool {
 	return true
 }
 
-// cancelQuery cancels the running query of the PostgreSQL session whose client knows key.
+// cancelQuery cancels the running or queued query of the PostgreSQL session whose client knows key.
 func (g *Gate) cancelQuery(ctx context.Context, key []byte) {
 	var request []byte
 	g.mutex.Lock()
 	for s := range g.sessions {
 		s.mutex.Lock()
-		if canceler := s.protocol.Canceler; canceler != nil && s.isInFlightLocked() && canceler.MatchesCancelKey(key) {
+		switch canceler := s.protocol.Canceler; {
+		case canceler == nil || s.state != stateActive || !canceler.MatchesCancelKey(key):
+		case s.queueState == queueWaiting:
+			s.queueState = queueCanceled
+			s.signalWakeup()
+		case s.isInFlightLocked():
 			request = canceler.EncodeCancelRequest()
 		}
 		s.mutex.Unlock()

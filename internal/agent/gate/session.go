@@ -79,6 +79,7 @@ type forwardingState struct {
 	repliesDone chan struct{}
 	// awaitsReply is set while the next request waits for a reply.
 	awaitsReply bool
+	queueState  queueState
 	// baseState is the last one that the proxy has been sent.
 	baseState *gatewire.BaseState
 	pace      roundTripMeter

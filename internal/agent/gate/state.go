@@ -58,7 +58,7 @@ func (s *session) tryPark() bool {
 	wasActive, isInFlight := s.state == stateActive, s.isInFlightLocked()
 	if !isInFlight {
 		s.changeStateLocked(eventIdle)
-		s.isRefusing = false
+		s.queueState = queueNone
 		s.leaveQueue()
 	}
 	s.mutex.Unlock()

@@ -1,10 +1,24 @@
 package driver
 
-// Refuser is a Session whose requests can fail with a retryable error that leaves the session usable.
+// Refuser is a Session whose requests can fail with an error that leaves the session usable.
 type Refuser interface {
-	// RefuseRequest takes the whole buffered input of a session that is idle, or whose last result was RefusalDeferred. message is for the client.
-	RefuseRequest(input []byte, message string) Refusal
+	// RefuseRequest takes the whole buffered input of a session that is idle, or whose last result was RefusalDeferred.
+	RefuseRequest(input []byte, cause RefusalCause) Refusal
 }
+
+// RefusalCause selects the error of a refused request.
+type RefusalCause int
+
+// The causes.
+const (
+	CauseNone RefusalCause = iota
+	CauseOverload
+	// CauseCancellation is for a Canceler whose client has canceled a request that still waited in the gate.
+	CauseCancellation
+)
+
+// OverloadMessage is the text of the error for CauseOverload.
+const OverloadMessage = "the database is overloaded, and the request has not run; retry it"
 
 // RefusalKind is how a request is refused.
 type RefusalKind int

@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -11,12 +10,16 @@ import (
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
-// codeSerializationFailure is the one that frameworks retry on the same connection.
-const codeSerializationFailure = "40001"
+// refusalErrors has no quote in any message. Frameworks retry a serialization failure on the same connection.
+var refusalErrors = map[driver.RefusalCause]pgproto3.ErrorResponse{
+	driver.CauseOverload:     {Code: "40001", Message: "siteshift: " + driver.OverloadMessage},
+	driver.CauseCancellation: {Code: "57014", Message: "canceling statement due to user request"},
+}
 
 // RefuseRequest implements driver.Refuser. It refuses only a whole round trip with nothing behind it, whose client therefore
 // waits for the result. BEGIN never fails, since a client that ignored that would commit each of its statements separately.
-func (s *Session) RefuseRequest(input []byte, message string) driver.Refusal {
+func (s *Session) RefuseRequest(input []byte, cause driver.RefusalCause) driver.Refusal {
+	failure := refusalErrors[cause]
 	if !s.requests.IsAtBoundary() || s.pipeline.isSkipping || s.pipeline.isCopying || s.statementCheck != nil {
 		return driver.Refusal{}
 	}
@@ -28,12 +31,11 @@ func (s *Session) RefuseRequest(input []byte, message string) driver.Refusal {
 	case !s.isDataRoundTrip(input):
 		return driver.Refusal{}
 	case s.IsIdle():
-		failure := &pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: codeSerializationFailure, Message: "siteshift: " + message}
-		return driver.Refusal{Kind: driver.RefusalComplete, Reply: pgwire.EncodeMessages(failure, &pgproto3.ReadyForQuery{TxStatus: pgwire.StatusIdle[0]})}
+		failure.Severity, failure.SeverityUnlocalized = "ERROR", "ERROR"
+		return driver.Refusal{Kind: driver.RefusalComplete, Reply: pgwire.EncodeMessages(&failure, &pgproto3.ReadyForQuery{TxStatus: pgwire.StatusIdle[0]})}
 	}
 	// Only an error of the server itself aborts the open transaction.
-	literal := strings.NewReplacer(`'`, "", `\`, "", "$", "").Replace(message)
-	query := "DO $$BEGIN RAISE SQLSTATE '" + codeSerializationFailure + "' USING MESSAGE = 'siteshift: " + literal + "'; END$$"
+	query := "DO $$BEGIN RAISE SQLSTATE '" + failure.Code + "' USING MESSAGE = '" + failure.Message + "'; END$$"
 	_, output, err := s.ScanRequest(pgwire.EncodeMessages(&pgproto3.Query{String: query}))
 	if err != nil {
 		return driver.Refusal{} // The client's own request gets the same error.

@@ -12,7 +12,7 @@ var releasingCommands = []string{"DEL", "UNLINK", "PING", "QUIT"}
 
 // RefuseRequest implements driver.Refuser. It refuses only a single command with nothing behind it, which neither blocks nor
 // changes the connection. A pipeline's later commands could depend on the refused one.
-func (s *Session) RefuseRequest(input []byte, message string) driver.Refusal {
+func (s *Session) RefuseRequest(input []byte, _ driver.RefusalCause) driver.Refusal {
 	arguments := peekArguments(input)
 	if !s.IsIdle() || s.isUntracked || s.isCaching || s.replyMode != replyModeOn || len(s.state.Subscriptions) > 0 ||
 		len(arguments) == 0 || !slices.Equal(resp.EncodeCommand(arguments...), input) {
@@ -23,5 +23,5 @@ func (s *Session) RefuseRequest(input []byte, message string) driver.Refusal {
 	if !isPlain || slices.Contains(releasingCommands, command.name) || slices.Contains(ContainerCommands, s.renames.GetOriginalName(string(arguments[0]))) {
 		return driver.Refusal{}
 	}
-	return driver.Refusal{Kind: driver.RefusalComplete, Reply: resp.EncodeRetryableError(message)}
+	return driver.Refusal{Kind: driver.RefusalComplete, Reply: resp.EncodeRetryableError(driver.OverloadMessage)}
 }
