@@ -13,3 +13,10 @@ count, and `CLIENT REPLY OFF` made an idle connection count. It also cost four a
 
 Any other frame restarts the timeout after which a proxy leaves a deposed primary, so this one is excluded from that. A gate sends it only to a proxy that has asked for it.
 An agent of cc449ca sends none, so an upgraded proxy misses blocked workers until that agent is upgraded.
+
+## Silent subscribers
+
+A `SUBSCRIBE` or `LISTEN` session that received nothing was still missed. The gate now sends the same frame for each session that its driver calls listening. Redis's
+subscriptions are tracked exactly. For PostgreSQL, the channels of the last capture are corrected by the tags `LISTEN`, `UNLISTEN` and `DISCARD ALL`. A capture after each such tag would
+be exact, but would run queries in sessions that no handoff concerns. So until its next capture, a session with several channels still counts after `UNLISTEN *`, and one that listens
+only through stored code does not count. The tests are `TestASubscriberThatReceivesNothingIsResidualTraffic` and `TestAListenerThatReceivesNothingIsResidualTraffic`.

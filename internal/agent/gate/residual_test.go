@@ -8,23 +8,41 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/lab/testserver"
 )
 
-func TestSubscriberIsResidualTrafficWhenItReceivesAMessageOrARehearsalClosesIt(t *testing.T) {
+// requireResidualUntil requires counts of an open stream, and none after stop.
+func (f *fixture) requireResidualUntil(stop func()) {
+	streamCount := f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)
+	streamCount.Store(0)
+	require.Eventually(f, func() bool { return streamCount.Load() > 1 }, testTimeout, time.Millisecond)
+	stop()
+	require.Eventually(f, func() bool {
+		streamCount.Store(0)
+		time.Sleep(2 * time.Second)
+		return streamCount.Load() == 0
+	}, testTimeout, time.Millisecond, "an idle connection is counted")
+}
+
+func TestASubscriberThatReceivesNothingIsResidualTraffic(t *testing.T) {
 	f := startRedisFixture(t)
 	client := f.dial(f.getAddress())
 	f.exchange(client, "SUBSCRIBE a\r\n", "*3\r\n$9\r\nsubscribe\r\n$1\r\na\r\n:1\r\n")
-	// A message counts only if the session has not been counted for a second.
-	time.Sleep(time.Second)
+	f.requireResidualUntil(func() { f.exchange(client, "UNSUBSCRIBE a\r\n", "*3\r\n$11\r\nunsubscribe\r\n$1\r\na\r\n:0\r\n") })
+
 	streamCount := f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)
-	require.Zero(t, streamCount.Load())
-
-	require.NoError(t, f.connect(redis.Options{Addr: f.server.Address}).Publish(t.Context(), "a", "b").Err())
-	f.exchange(client, "", "*3\r\n$7\r\nmessage\r\n$1\r\na\r\n$1\r\nb\r\n")
-	require.Positive(t, streamCount.Swap(0))
-
 	f.table.Refusal.SetActive(true)
-	require.Eventually(t, func() bool { return streamCount.Load() > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return streamCount.Load() > 0 }, testTimeout, time.Millisecond, "a session that a rehearsal closes counts")
+}
+
+func TestAListenerThatReceivesNothingIsResidualTraffic(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	client := f.connect("UNLISTEN *", "LISTEN jobs")
+	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "UNLISTEN jobs")) })
+	require.NoError(t, f.execute(client, "LISTEN jobs; LISTEN mail"))
+	f.handOff()
+	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "DISCARD ALL")) })
 }
 
 func TestBlockedWorkerIsResidualTrafficUntilItsReply(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 // minReportInterval yields one report a second at regular heartbeats.
 const minReportInterval = time.Second - gatewire.HeartbeatInterval/2
 
-// unansweredReporter tells a proxy which of its sessions depend on the server without sending anything, as one in BLPOP does.
+// unansweredReporter tells a proxy which of its sessions depend on the server without sending anything, as one in BLPOP or LISTEN does.
 // The proxy counts them as residual traffic.
 type unansweredReporter struct {
 	reportedAt time.Time
-	// consumedCounts has the sessions that were in flight at reportedAt.
+	// consumedCounts has the sessions that were in flight or listening at reportedAt.
 	consumedCounts map[*session]uint64
 }
 
@@ -30,7 +30,7 @@ func (r *unansweredReporter) reportSessions(g *Gate, shared *proxyConnection) {
 			continue
 		}
 		s.mutex.Lock()
-		if s.isInFlightLocked() {
+		if listener := s.protocol.Listener; s.isInFlightLocked() || s.state == stateActive && listener != nil && listener.IsListening() {
 			r.consumedCounts[s] = s.consumedCount.Load()
 			if count, wasInFlight := previousCounts[s]; wasInFlight && count == r.consumedCounts[s] && !eventloop.Unwrap(s.proxy).IsCongested() {
 				_ = gatewire.WriteFrame(s.proxy, gatewire.FrameUnanswered, 0, nil) // The session notices a failure by itself.

@@ -115,7 +115,7 @@ const (
 	FrameRedirect FrameKind = 'R'
 	// FrameNextGate names the agent that a running handoff will probably redirect the session to.
 	FrameNextGate FrameKind = 'N'
-	// FrameUnanswered is empty, and says that the session's last request or its transaction has been open for another second.
+	// FrameUnanswered is empty, and says that the session's last request, its transaction or its subscription has been open for another second.
 	FrameUnanswered FrameKind = 'U'
 	// FrameRefusal holds the reason why the gate does not accept the Hello, as text.
 	FrameRefusal FrameKind = 'E'

@@ -13,6 +13,7 @@ type Capabilities struct {
 	Canceler       Canceler
 	CommitReporter CommitReporter
 	KeyPeeker      KeyPeeker
+	Listener       Listener
 	Refuser        Refuser
 	ReplyDelayer   ReplyDelayer
 	ReplyRewriter  ReplyRewriter

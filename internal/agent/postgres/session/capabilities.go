@@ -6,7 +6,7 @@ import "siteshift.example/siteshift/internal/agent/gate/driver"
 func (s *Session) GetCapabilities() driver.Capabilities {
 	return driver.Capabilities{
 		Authenticator: s, ChangeStreamer: s, ErrorClassifier: s, SlotUser: s,
-		Canceler: s, CommitReporter: s, Refuser: s, ReplyDelayer: s, ReplyRewriter: s, Terminator: s,
+		Canceler: s, CommitReporter: s, Listener: s, Refuser: s, ReplyDelayer: s, ReplyRewriter: s, Terminator: s,
 		EmptyTransactionEnder: s, LockHolder: s,
 		Describer: s, LockReleaser: s, Preparer: s,
 	}

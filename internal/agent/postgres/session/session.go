@@ -129,6 +129,8 @@ type Session struct {
 	hasCompletedCommand bool
 	// requestErr, if set, rejects the next request.
 	requestErr error
+	// addedChannelCount estimates the change of state.Channels since the last capture.
+	addedChannelCount int
 	// confirmsCommit is the next result of TakeCommitConfirmation.
 	confirmsCommit bool
 	// hasChangedSubscription belongs to Driver.ObserveSubscriptions.

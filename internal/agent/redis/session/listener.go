@@ -1,0 +1,4 @@
+package session
+
+// IsListening implements driver.Listener. An untracked session has used MONITOR, or has subscribed inside MULTI.
+func (s *Session) IsListening() bool { return len(s.state.Subscriptions) > 0 || s.isUntracked }
