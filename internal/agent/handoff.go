@@ -77,6 +77,7 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 		}
 		if task.Kind == ownership.TaskSample {
 			result.ClientDelay, result.DelayCause = run.predictClientDelay()
+			result.CaptureDuration = run.predictCaptureDuration()
 		}
 		if err != nil {
 			result.Blocker = err.Error()

@@ -80,3 +80,12 @@ func (h *handoffRun) predictClientDelay() (delay time.Duration, cause string) {
 	}
 	return delay + recentWait, cause
 }
+
+// predictCaptureDuration keeps the drain of many sessions from being released and repeated although no transaction delays it.
+func (h *handoffRun) predictCaptureDuration() time.Duration {
+	const sessionCost, maxDuration = 250 * time.Microsecond, 300 * time.Millisecond
+	if !h.traits.IsHandoffExpensive {
+		return 0
+	}
+	return min(time.Duration(h.gate.GetLoad().ActiveCount)*sessionCost, maxDuration)
+}

@@ -75,6 +75,7 @@ type handoff struct {
 	taskResult   TaskResult
 	// attemptAt is the start of the attempt, and answeredAt the time of taskResult.
 	attemptAt, answeredAt time.Duration
+	captureDuration       time.Duration
 	sampledAt             time.Duration
 	lag                   lagSample
 	request               HandoffRequest
@@ -138,7 +139,7 @@ func (n *Node) ObserveTask(now time.Duration, result TaskResult) {
 	}
 	h.taskResult, h.answeredAt = result, now
 	if h.task.Kind == TaskSample {
-		h.sampledAt, h.request.Position = now, result.Position
+		h.sampledAt, h.request.Position, h.captureDuration = now, result.Position, result.CaptureDuration
 	}
 }
 

@@ -118,7 +118,7 @@ func (n *Node) runArm(h *handoff) {
 // runHold waits for open transactions, and checks what they have left. Releasing a slow drain also breaks a wait
 // between the transactions of two databases that are both being held.
 func (n *Node) runHold(h *handoff) {
-	drainTimeout := h.noticeDuration + firstDrainTimeout<<(h.attemptCount-1)
+	drainTimeout := h.noticeDuration + h.captureDuration + firstDrainTimeout<<(h.attemptCount-1)
 	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
 	sealDeadline := h.arm.Timeout - releaseAllowance - sealAllowance
 	switch {

@@ -48,6 +48,7 @@ func (n *Node) postponeHold(h *handoff) {
 		h.startTask(TaskSample)
 		return
 	}
+	h.taskResult.IsOverloaded = h.taskResult.DelayCause != ""
 	n.abortHandoff(fmt.Sprintf("the predicted stall is %s, expected at most %s: %s",
 		h.result.PredictedStall.Round(time.Millisecond), h.getRemainingBudget().Round(time.Millisecond), cmp.Or(h.taskResult.DelayCause, "the other site lags")))
 }

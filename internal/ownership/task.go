@@ -51,6 +51,8 @@ type TaskResult struct {
 	// ClientDelay answers TaskSample too. It is what the backlog and the current latency will add to the stall.
 	ClientDelay time.Duration
 	DelayCause  string
+	// CaptureDuration answers TaskSample too. It is what reading the sessions' state will add to a drain.
+	CaptureDuration time.Duration
 	// Deferral is the total time for which the handoff has kept long transactions from starting.
 	Deferral time.Duration
 	// Blocker, if set, is the reason that the resource cannot be handed over.
