@@ -61,6 +61,8 @@ type Snapshot struct {
 	Steps map[string]BatchStep `json:"steps,omitempty"`
 	// Routes maps a resource name to the newest route that the site knows.
 	Routes map[string]domain.Route `json:"routes,omitempty"`
+	// ExternalRoutes has an entry for each external resource that has been held. A proxy keeps the route of one without an entry.
+	ExternalRoutes map[string]ExternalRoute `json:"external_routes,omitempty"`
 	// Affinity corrects the rules of Plan. It changes without a new RoutingVersion.
 	Affinity *AffinityCorrections `json:"affinity,omitempty"`
 	// Pinning holds the exceptions to the affinity rules. It changes without a new RoutingVersion.

@@ -236,10 +236,11 @@ type Status struct {
 	// AbortID is the command id of the last abort. Release d60c6e8 omits it.
 	AbortID string `json:"abort_id,omitempty"`
 	// IsSourceRefusing is set during a rehearsal, and IsFinalized once the source site is closed.
-	IsSourceRefusing bool        `json:"source_dark,omitempty"`
-	IsFinalized      bool        `json:"finalized,omitempty"`
-	Jobs             []JobStatus `json:"jobs,omitempty"`
-	Closing          *Closing    `json:"closing,omitempty"`
+	IsSourceRefusing  bool             `json:"source_dark,omitempty"`
+	IsFinalized       bool             `json:"finalized,omitempty"`
+	Jobs              []JobStatus      `json:"jobs,omitempty"`
+	ExternalResources []ExternalStatus `json:"external_resources,omitempty"`
+	Closing           *Closing         `json:"closing,omitempty"`
 	// ConfirmationAction is set while the weights are unconfirmed, after the loss of both stores. It says how to confirm them.
 	ConfirmationAction string `json:"confirmation_action,omitempty"`
 	// Blocker says why no site can write the migration state.

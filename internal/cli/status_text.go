@@ -69,7 +69,7 @@ func hasWritableReplica(resource api.ResourceStatus) bool {
 
 func (r statusReport) writeText(writer io.Writer) {
 	fmt.Fprint(writer, r.summary)
-	tables := []rankedTable{r.buildBatchTable(), r.buildNoteTable(), r.buildResourceTable(), r.buildReplicaTable(), r.buildJobTable()}
+	tables := []rankedTable{r.buildBatchTable(), r.buildNoteTable(), r.buildResourceTable(), r.buildReplicaTable(), r.buildExternalTable(), r.buildJobTable()}
 	isShortened := writeProblems(writer, r.Problems, r.showsAll)
 	for _, table := range append(tables, r.buildLinkTables()...) {
 		isShortened = table.writeRows(writer, r.showsAll) || isShortened
@@ -211,6 +211,18 @@ func describeReplicaState(resource api.ResourceStatus, replica api.ReplicaStatus
 	default:
 		return "UNHEALTHY"
 	}
+}
+
+func (r statusReport) buildExternalTable() rankedTable {
+	table := rankedTable{header: "EXTERNAL RESOURCE\tOWNER\tEPOCH\tSTEP\tLAST FAILURE"}
+	for _, resource := range r.ExternalResources {
+		priority := 0
+		if resource.Step != "" {
+			priority = 1
+		}
+		table.addRow(priority, "%s\t%s\t%d\t%s\t%s", resource.Name, cmp.Or(resource.Owner, "unknown"), resource.Epoch, cmp.Or(resource.Step, "-"), cmp.Or(resource.Failure, "-"))
+	}
+	return table
 }
 
 func (r statusReport) buildJobTable() rankedTable {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/control/discovery/kubernetes"
+	"siteshift.example/siteshift/internal/control/external"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/servicetls"
 )
@@ -25,7 +26,7 @@ func newValidateCommand(output *printer) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			if err := errors.Join(servicetls.CheckFiles(inv, skipsMissingFiles), checkKubeconfigs(inv, skipsMissingFiles)); errors.Is(err, fs.ErrNotExist) {
+			if err := errors.Join(servicetls.CheckFiles(inv, skipsMissingFiles), checkKubeconfigs(inv, skipsMissingFiles), checkExternalHooks(inv, skipsMissingFiles)); errors.Is(err, fs.ErrNotExist) {
 				return nil, fmt.Errorf("%w\nuse --skip-missing-files if only the nodes' hosts have a file", err)
 			} else if err != nil {
 				return nil, err
@@ -33,7 +34,7 @@ func newValidateCommand(output *printer) *cobra.Command {
 			return validationReport{len(inv.Controls), len(inv.Agents), len(inv.Proxies), len(inv.Services), len(inv.Resources)}, nil
 		}),
 	}
-	command.Flags().BoolVar(&skipsMissingFiles, "skip-missing-files", false, "do not check the TLS files and kubeconfigs that this host lacks")
+	command.Flags().BoolVar(&skipsMissingFiles, "skip-missing-files", false, "do not check the TLS files, kubeconfigs and hooks that this host lacks")
 	return command
 }
 
@@ -41,6 +42,17 @@ func checkKubeconfigs(inv *inventory.Inventory, skipsMissingFiles bool) (joined 
 	for _, cluster := range inv.KubernetesClusters {
 		if err := kubernetes.CheckKubeconfig(cluster); !skipsMissingFiles || !errors.Is(err, fs.ErrNotExist) {
 			joined = errors.Join(joined, err)
+		}
+	}
+	return joined
+}
+
+func checkExternalHooks(inv *inventory.Inventory, skipsMissingFiles bool) (joined error) {
+	for _, service := range inv.ListExternalResources() {
+		for _, err := range external.CheckHookFiles(service) {
+			if !skipsMissingFiles || !errors.Is(err, fs.ErrNotExist) {
+				joined = errors.Join(joined, err)
+			}
 		}
 	}
 	return joined

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,7 +31,8 @@ func (l *leader) runHooks(ctx context.Context) {
 	cancels := map[uint64]context.CancelFunc{}
 	for {
 		current := l.views.GetLatest()
-		calls := l.getMachine().ListHookCalls(current.State.Migration, l.termID)
+		machine := l.getMachine()
+		calls := append(machine.ListHookCalls(current.State.Migration, l.termID), machine.ListExternalCalls(current.State.Migration, l.termID)...)
 		l.hooks.mutex.Lock()
 		for sequence, cancel := range cancels {
 			if slices.ContainsFunc(calls, func(call rollout.DueHookCall) bool { return call.Sequence == sequence }) {
@@ -61,18 +63,11 @@ func (l *leader) runHooks(ctx context.Context) {
 // startHookCall counts the timeout from when the call was stored. A leader that was paused since then
 // therefore starts nothing while its successor repeats the call.
 func (l *leader) startHookCall(ctx context.Context, call rollout.DueHookCall) context.CancelFunc {
-	hook, found := l.getInventory().FindHook(call.Hook)
-	action := &hook.Run
-	if call.IsUndo {
-		action = hook.Undo
-	}
-	callContext, cancel := context.WithTimeoutCause(ctx, call.Deadline.Sub(l.clock.readTime()),
-		fmt.Errorf("no result within the timeout of %s", hook.GetTimeout()))
+	timeout := call.Deadline.Sub(l.clock.readTime())
+	callContext, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no result within the timeout of %s", l.getHookTimeout(call, timeout)))
 	l.tasks.Go(func() {
 		failure := ""
-		if !found || action == nil {
-			failure = "it was removed from the inventory"
-		} else if err := external.ExecuteAction(callContext, *action, call.HookCall); err != nil {
+		if err := l.executeHook(callContext, call.HookCall); err != nil {
 			failure = err.Error()
 		}
 		if ctx.Err() != nil {
@@ -84,4 +79,28 @@ func (l *leader) startHookCall(ctx context.Context, call rollout.DueHookCall) co
 		l.callEnded.NotifyAll()
 	})
 	return cancel
+}
+
+// getHookTimeout returns the configured timeout of a batch's hook. That of an external resource's also depends on the time left for the hold.
+func (l *leader) getHookTimeout(call rollout.DueHookCall, timeLeft time.Duration) time.Duration {
+	if call.Resource != "" {
+		return timeLeft.Round(100 * time.Millisecond)
+	}
+	hook, _ := l.getInventory().FindHook(call.Hook)
+	return hook.GetTimeout()
+}
+
+func (l *leader) executeHook(ctx context.Context, call rollout.HookCall) error {
+	if call.Resource != "" {
+		return external.ExecuteResourceHook(ctx, l.getInventory(), call)
+	}
+	hook, found := l.getInventory().FindHook(call.Hook)
+	action := &hook.Run
+	if call.IsUndo {
+		action = hook.Undo
+	}
+	if !found || action == nil {
+		return errors.New("it was removed from the inventory")
+	}
+	return external.ExecuteAction(ctx, *action, call)
 }

@@ -102,6 +102,9 @@ func (n *node) streamChanges(
 func (n *node) buildProxySnapshot(current *view.View) api.Snapshot {
 	if isVerified := current.State.IsVerified(current.RestoreID); !isVerified || current.State.Migration.IsUnconfirmed {
 		partial := api.Snapshot{Routes: current.Routes, Instances: current.Instances.GetAddresses()}
+		if isVerified {
+			partial.ExternalRoutes = current.State.Migration.GetExternalRoutes()
+		}
 		if weights := current.State.GetConfirmedWeights(); isVerified && len(weights) > 0 {
 			partial.RoutingVersion, partial.Weights, partial.Pinning = current.State.RoutingVersion, weights, current.State.BuildPinningPolicy()
 		}
@@ -113,6 +116,7 @@ func (n *node) buildProxySnapshot(current *view.View) api.Snapshot {
 		Weights:         current.State.GetWeights(),
 		Steps:           current.State.ListSteps(),
 		Routes:          current.Routes,
+		ExternalRoutes:  current.State.Migration.GetExternalRoutes(),
 		Affinity:        &api.AffinityCorrections{Entries: current.State.Migration.Affinity},
 		Pinning:         current.State.BuildPinningPolicy(),
 		Instances:       current.Instances.GetAddresses(),

@@ -81,7 +81,8 @@ type ServiceRouting struct {
 	CloseStreams StreamPolicy `yaml:"close_streams,omitempty"`
 	Protocol     Protocol     `yaml:"protocol,omitempty"`
 	// ProxyAddress is the listener of a service that is not HTTP on every proxy that does not name one.
-	ProxyAddress string `yaml:"proxy_address,omitempty"`
+	ProxyAddress string    `yaml:"proxy_address,omitempty"`
+	External     *External `yaml:"external,omitempty"`
 	// HostNames are further names by which clients call the service.
 	HostNames []string     `yaml:"host_names,omitempty"`
 	TLS       *InstanceTLS `yaml:"tls,omitempty"`

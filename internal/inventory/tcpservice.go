@@ -37,6 +37,7 @@ func (v *validator) checkTCPServices() {
 		if address := service.ProxyAddress; address != "" && v.checkValue(field+".proxy_address", address, !service.IsHTTP(), "none for protocol http") {
 			v.checkProxyAddress(field+".proxy_address", address)
 		}
+		v.checkExternal(field, service)
 		switch {
 		case service.IsHTTP():
 		case len(service.SafeOperations) > 0:

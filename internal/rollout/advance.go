@@ -38,6 +38,7 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.startFinalize(operation)
 	case operation.Command.Kind == api.CommandRehearse:
 		c.startRehearsal(operation)
+	case operation.Command.DryRun && c.enterExternalsIfDue(operation):
 	case isRollbackDryRun(operation.Command):
 		c.warnAboutSourceCapacity(operation, *operation.Command.Weight)
 		c.startCutover(operation, c.Inventory.SourceSite)
@@ -119,7 +120,9 @@ func (c *change) startNextStage(operation *Operation) {
 	default:
 		c.extendBaseline(operation)
 		c.warnAboutUntestedOperations(operation)
-		c.startCutover(operation, c.Inventory.TargetSite)
+		if !c.enterExternalsIfDue(operation) {
+			c.startCutover(operation, c.Inventory.TargetSite)
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (m Machine) IsClosed(state State, site domain.Site) bool {
 
 // listClosingBlockers names everything that the migration state leaves at the source site.
 func (c *change) listClosingBlockers() (blockers []string) {
-	var batches, services, jobs []string
+	var batches, services, externals, jobs []string
 	if c.state.Plan != nil {
 		for _, batch := range c.state.Plan.Batches {
 			if c.state.Batches[batch.Name].Weight < fullWeight {
@@ -57,6 +57,8 @@ func (c *change) listClosingBlockers() (blockers []string) {
 	for _, service := range c.Inventory.Services {
 		if !service.RunsAtBothSites && c.findBatchOf(service.Name) == "" {
 			services = append(services, service.Name)
+		} else if service.External != nil && !c.isExternalServedAt(service.Name, c.Inventory.TargetSite) {
+			externals = append(externals, service.Name)
 		}
 	}
 	for _, job := range c.Inventory.Jobs {
@@ -71,7 +73,7 @@ func (c *change) listClosingBlockers() (blockers []string) {
 	}
 	addBlocker("batches that have not moved", batches)
 	addBlocker("services that are in no batch", services)
-	addBlocker(fmt.Sprintf("resources that site %s does not own", c.Inventory.TargetSite), c.listResourcesAwayFrom(c.Inventory.TargetSite, c.listAllResources()))
+	addBlocker(fmt.Sprintf("resources that site %s does not own", c.Inventory.TargetSite), append(c.listResourcesAwayFrom(c.Inventory.TargetSite, c.listAllResources()), externals...))
 	addBlocker(fmt.Sprintf("jobs that do not run at site %s", c.Inventory.TargetSite), jobs)
 	return blockers
 }

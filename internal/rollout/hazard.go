@@ -40,7 +40,7 @@ func (m Machine) checkOneRollback(site SiteState, kind api.CommandKind, command 
 	if kind == api.CommandAbort {
 		remedy += ", or run `siteshift migrate pause`"
 	}
-	switch away := c.listResourcesAwayFrom(m.Inventory.SourceSite, resources); {
+	switch away := c.listStoresAwayFrom(m.Inventory.SourceSite, command.Batch); {
 	case hazard != "" && *command.Weight < weight && !command.AcceptsOutage:
 		result.IsHarmful, result.Reason, result.NextAction = true, hazard, remedy+"; to roll back regardless, add `--accept-outage`"
 	case !command.DryRun || c.isLinkUp():
@@ -65,7 +65,7 @@ func (c *change) findRollbackHazard(batchName string, resources []string, isAcce
 		return "", ""
 	}
 	// As in a cutover, the calls belong with the majority of their resources.
-	if away := c.listResourcesAwayFrom(source, resources); !c.isLinkUp() && 2*len(away) > len(resources) {
+	if away := c.listStoresAwayFrom(source, batchName); !c.isLinkUp() && 2*len(away) > len(resources)+len(c.listBatchExternals(batchName)) {
 		return fmt.Sprintf("calls would return to site %s without their data: %s", source, c.describeUnreachableResources(away)), "restore the link first"
 	}
 	report := c.Reports[c.Inventory.TargetSite]

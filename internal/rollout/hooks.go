@@ -56,6 +56,11 @@ type HookCall struct {
 	// Sequence is higher in each later call, and IdempotencyKey is the same in a repeated one.
 	Sequence       uint64 `json:"sequence"`
 	IdempotencyKey string `json:"idempotency_key"`
+	// Resource is set for a hook of an external resource, which moves From one site To the other. It then has Epoch.
+	Resource string       `json:"resource,omitempty"`
+	From     domain.Site  `json:"from,omitempty"`
+	To       domain.Site  `json:"to,omitempty"`
+	Epoch    domain.Epoch `json:"epoch,omitempty"`
 }
 
 // DueHookCall is a call that the caller must make once, and end at Deadline.
@@ -273,6 +278,9 @@ func (c *change) waitForSideEffects(operation *Operation) bool {
 	name := operation.Command.Batch
 	if operation.Command.Kind == api.CommandHandoff {
 		return false
+	}
+	if operation.Phase == PhaseReturn && c.waitForExternals(operation) {
+		return true
 	}
 	jobs, undo := c.describeMovingJobs(name), c.describeDueUndo(name)
 	outstanding := slices.DeleteFunc(append(jobs, undo), func(text string) bool { return text == "" })

@@ -54,6 +54,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		}
 		c.endHookCalls()
 		c.stepJobs()
+		c.stepExternals()
 		for _, operation := range c.state.listRunning() {
 			c.stepOperation(operation)
 		}
@@ -82,6 +83,7 @@ func (c *change) finishChange() SiteState {
 	}
 	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) || c.site.IsSourceRefusing() != c.previous.IsSourceRefusing() ||
 		c.state.IsUnconfirmed != c.previous.Migration.IsUnconfirmed || !reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) ||
+		!maps.Equal(c.state.GetExternalRoutes(), c.previous.Migration.GetExternalRoutes()) ||
 		!maps.Equal(c.site.GetConfirmedWeights(), c.previous.GetConfirmedWeights()) {
 		c.site.RoutingVersion = c.getNextRoutingVersion()
 	}
@@ -133,6 +135,8 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepRouting(operation)
 		case PhaseAnalysis:
 			c.stepAnalysis(operation)
+		case PhaseExternals:
+			c.stepExternalsPhase(operation)
 		case PhaseCutover:
 			c.stepCutover(operation)
 		case PhaseReturn:

@@ -175,7 +175,7 @@ func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory)
 			}
 		}
 	}
-	return append(problems, m.checkStageChange(site.Migration, next)...)
+	return slices.Concat(problems, before.checkExternalChange(next), m.checkStageChange(site.Migration, next))
 }
 
 func listMembers(plan *domain.Plan, batchName string) []string {
@@ -224,7 +224,7 @@ func (m Machine) listRoutedServices(plan *domain.Plan, batchName string) (names 
 		isMember[member] = true
 	}
 	for _, service := range m.Inventory.Services {
-		if isMember[service.Name] && !service.RunsAtBothSites {
+		if isMember[service.Name] && !service.RunsAtBothSites && service.External == nil {
 			names = append(names, service.Name)
 		}
 	}

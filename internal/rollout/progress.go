@@ -112,6 +112,9 @@ func (s State) followPreemptions(operation *Operation) (last *Operation, operati
 
 // isStalled reports whether a resource that must return is not in its first attempt.
 func (c *change) isStalled(operation *Operation) bool {
+	if operation.Phase == PhaseReturn && !c.isLinkUp() && len(c.observeExternals(operation).waiting) > 0 {
+		return true
+	}
 	return operation.Phase == PhaseReturn && slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool {
 		return transfer.ArrivedAt.IsZero() && (!transfer.isPending() || transfer.LastFailure != "")
 	})

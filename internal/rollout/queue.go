@@ -53,7 +53,7 @@ func (c *change) isNextStepHandoff(operation *Operation) bool {
 // isHandingOver includes the hooks before a cutover, which may drain a batch and so must not precede a wait. It excludes
 // a transfer that has failed, whose retries can last indefinitely.
 func (c *change) isHandingOver(operation *Operation) bool {
-	if operation.Phase == PhaseReadiness || operation.Phase == PhaseHooks && operation.HookLevel == c.getHookLevel(fullWeight)-1 {
+	if operation.Phase == PhaseReadiness || operation.Phase == PhaseExternals || operation.Phase == PhaseHooks && operation.HookLevel == c.getHookLevel(fullWeight)-1 {
 		return c.isNextStepHandoff(operation)
 	}
 	return (operation.Phase == PhaseCutover || operation.Phase == PhaseReturn) &&

@@ -20,6 +20,7 @@ func (c *change) listRollbackBlockers(batchName string, resources []string, isEx
 			blockers = append(blockers, fmt.Sprintf("every proxy of site %s is down", source))
 		}
 	}
+	blockers = append(blockers, c.listExternalRollbackBlockers(batchName)...)
 	moved := c.listResourcesAwayFrom(source, resources)
 	if len(moved) > 0 && !c.isLinkUp() {
 		return append(blockers, c.describeUnreachableResources(moved))

@@ -3,7 +3,7 @@
 // caller repeats these steps in order: observe the site; call Machine.Step or Machine.Submit; store
 // the returned SiteState by compare-and-swap; only then send the returned orders to the agents; and
 // raise the site's records to SiteState.ListFences. The caller may crash between any two steps.
-// Beside these, it makes the calls of Machine.ListHookCalls, polls Machine.ListPolledResources, and
+// Beside these, it makes the calls of Machine.ListHookCalls and ListExternalCalls, polls Machine.ListPolledResources, and
 // finalizes the target site's records once State.IsFinalized is set.
 package rollout
 
@@ -79,6 +79,8 @@ type State struct {
 	HookSequence uint64               `json:"hook_sequence,omitempty"`
 	// Jobs has an entry for each job that the home site has seen.
 	Jobs map[string]JobState `json:"jobs,omitempty"`
+	// Externals has an entry for each external resource that a command has checked.
+	Externals map[string]ExternalState `json:"externals,omitempty"`
 	// Trials has an entry for each batch whose current stage has had a trial.
 	Trials map[string]TrialState `json:"trials,omitempty"`
 	// Baselines holds the immutable Operation.Baseline of each batch whose watch has ended without a verdict.
@@ -134,6 +136,8 @@ const (
 	PhaseRouting Phase = "routing"
 	// PhaseAnalysis observes the traffic at one stage.
 	PhaseAnalysis Phase = "analysis"
+	// PhaseExternals hands the external resources over, before PhaseCutover.
+	PhaseExternals Phase = "externals"
 	// PhaseCutover hands resources over, with a limited number of attempts.
 	PhaseCutover Phase = "cutover"
 	// PhaseReturn restores routing and ownership, and retries until both are back.
@@ -182,6 +186,8 @@ type Operation struct {
 	HookLevel      int    `json:"hook_level,omitempty"`
 	HookSequence   uint64 `json:"hook_sequence,omitempty"`
 	HasAwaitedJobs bool   `json:"has_awaited_jobs,omitempty"`
+	// HasPassedExternals is set once a dry run has checked the external resources.
+	HasPassedExternals bool `json:"has_passed_externals,omitempty"`
 	// AnalyzedWeight is the last stage that the operation has analyzed.
 	AnalyzedWeight domain.Weight `json:"analyzed_weight,omitempty"`
 	// SlowdownStarts is the state of canary.CompareLatency. It is replaced, and never modified.
@@ -289,6 +295,7 @@ func (s SiteState) ListFences() map[string]domain.Generation {
 func (s State) clone() State {
 	s.Batches, s.AuditLog, s.Operations = maps.Clone(s.Batches), slices.Clip(s.AuditLog), slices.Clone(s.Operations)
 	s.Hooks, s.Jobs, s.Trials, s.Baselines = maps.Clone(s.Hooks), maps.Clone(s.Jobs), maps.Clone(s.Trials), maps.Clone(s.Baselines)
+	s.Externals = maps.Clone(s.Externals)
 	for index := range s.Operations {
 		operation := &s.Operations[index]
 		operation.Transfers, operation.AttachedIDs = slices.Clone(operation.Transfers), slices.Clip(operation.AttachedIDs)

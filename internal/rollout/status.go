@@ -26,6 +26,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	for _, job := range m.Inventory.Jobs {
 		status.Jobs = append(status.Jobs, m.GetJobSignal(site, c.RestoreID, job).JobStatus)
 	}
+	status.ExternalResources = c.describeExternals()
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()
 	}
@@ -109,7 +110,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		status.Blocker, status.NextAction = c.describeWeightEvidence(name, status.Resources), "state it with `siteshift control confirm`"
 		return status
 	}
-	away := c.listResourcesAwayFrom(expectedOwner, status.Resources)
+	away := c.listStoresAwayFrom(expectedOwner, name)
 	for _, operation := range c.state.listRunning() {
 		if operation.Command.Batch == name && !operation.Command.DryRun {
 			c.describeRunningBatch(operation, &status)
@@ -147,7 +148,7 @@ func (c *change) describeRunningBatch(operation *Operation, status *api.BatchSta
 		status.State, status.NextAction = api.BatchSplit, c.describeStallAction()
 	case operation.Phase == PhaseReturn:
 		status.State = api.BatchRollingBack
-	case operation.Phase == PhaseCutover || status.Weight == fullWeight:
+	case operation.Phase == PhaseCutover || operation.Phase == PhaseExternals || status.Weight == fullWeight:
 		status.State = api.BatchCuttingOver
 	case operation.HasEffect:
 		status.State = api.BatchShifting

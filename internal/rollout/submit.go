@@ -96,7 +96,9 @@ func (m Machine) checkCommand(command *api.Command) error {
 		}
 	case api.CommandHandoff:
 		resource, found := m.Inventory.FindResource(command.Resource)
-		if !found {
+		if service, _ := m.Inventory.FindService(command.Resource); !found && service.External != nil {
+			return fmt.Errorf("%q is an external resource, which moves only with its batch", command.Resource)
+		} else if !found {
 			return fmt.Errorf("resource %q is not in the inventory", command.Resource)
 		}
 		command.Resource = resource.Name
@@ -212,7 +214,7 @@ func (c *change) submitAdvance(command api.Command) {
 		c.finishOperation(operation, api.CommandDeclined,
 			fmt.Sprintf("batch %s is at weight %d, above %d; only a rollback lowers a weight", command.Batch, batch.Weight, *command.Weight))
 	case *command.Weight == batch.Weight && !isUnfinished &&
-		(batch.Weight < fullWeight || len(c.listResourcesAwayFrom(c.Inventory.TargetSite, operation.Resources)) == 0):
+		(batch.Weight < fullWeight || len(c.listStoresAwayFrom(c.Inventory.TargetSite, command.Batch)) == 0):
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is already at weight %d", command.Batch, batch.Weight))
 	default:
 		c.announceTrial(operation)

@@ -40,6 +40,10 @@ func runHookCommand(ctx context.Context, arguments []string, call rollout.HookCa
 		"SITESHIFT_HOOK="+call.Hook, "SITESHIFT_BATCH="+call.Batch, "SITESHIFT_STAGE="+call.Stage, "SITESHIFT_IDEMPOTENCY_KEY="+call.IdempotencyKey,
 		fmt.Sprint("SITESHIFT_WEIGHT=", call.Weight), fmt.Sprint("SITESHIFT_UNDO=", call.IsUndo), fmt.Sprint("SITESHIFT_SEQUENCE=", call.Sequence),
 	)
+	if call.Resource != "" {
+		command.Env = append(command.Env,
+			"SITESHIFT_RESOURCE="+call.Resource, fmt.Sprint("SITESHIFT_FROM=", call.From), fmt.Sprint("SITESHIFT_TO=", call.To), fmt.Sprint("SITESHIFT_EPOCH=", call.Epoch))
+	}
 	// A new leader repeats the call after its timeout, so the command must end then even if this node is paused.
 	deadline, _ := ctx.Deadline()
 	group, err := processgroup.Start(command, deadline)

@@ -37,6 +37,7 @@ type Proxy struct {
 	sampledBatches atomic.Pointer[[]string]
 	holds          *holdTable
 	streams        streamTable
+	externals      externalTable
 	droppedBaggage droppedBaggageTable
 	// breakers maps the domain.OperationKey of each called affinity rule to its *fallbackBreaker.
 	breakers sync.Map
@@ -65,6 +66,7 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 	proxy.state.Store(&routingState{steering: routing.NewSteering(inv, node.Site, table, api.Snapshot{})})
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
 	proxy.configuration.Store(&configuration{})
+	proxy.externals.routes = map[string]externalRoute{}
 	proxy.exchange.receiptTimes, proxy.exchange.reportedAt = map[fallback.Notice]time.Time{}, time.Now()
 	proxy.exchange.timer = time.AfterFunc(time.Hour, proxy.sendFallbackReport)
 	proxy.exchange.timer.Stop()
@@ -105,6 +107,7 @@ func (p *Proxy) Update(snapshot api.Snapshot) {
 		}
 	}
 	p.state.Store(next)
+	p.updateExternalRoutes(snapshot)
 	p.reviewStreams()
 	for _, returnTime := range next.steering.ListReturnTimes() {
 		time.AfterFunc(time.Until(returnTime), p.reviewStreams)

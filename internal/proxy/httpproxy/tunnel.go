@@ -49,12 +49,14 @@ func (p *Proxy) mayBeInstance(remoteAddress string) bool {
 func (p *Proxy) serveTunnel(writer http.ResponseWriter, request *http.Request, c *call) {
 	c.writer, c.request = writer, newTunnelRequest(request.Context(), c.service.Name, request.RemoteAddr)
 	var state *routingState
-	if c.origin != originPeer {
+	// No weight applies to an external resource, so no analysis counts its connections.
+	isSteered := c.origin != originPeer && c.service.External == nil
+	if isSteered {
 		state = p.steerCall(c.request, c)
 	}
 	c.servingSite = c.decision.Site
 	startTime := time.Now()
-	response, err := p.dispatchRequest(c)
+	response, routeLifetime, err := p.dispatchTunnel(c)
 	c.markAnswered()
 	connectTime := c.responseTime.Sub(startTime)
 	recordOutcome := func(outcome api.Outcome, replyTime time.Duration) {
@@ -82,11 +84,25 @@ func (p *Proxy) serveTunnel(writer http.ResponseWriter, request *http.Request, c
 	relay := newTunnelRelay(client, response.Body.(io.ReadWriteCloser), recordOutcome)
 	defer p.watchSourceStream(c, 0, relay.startDrain)()
 	defer callAtUpgradeClose(request.Context(), relay.startDrain)()
-	if c.origin != originPeer {
+	if isSteered {
 		p.addStream(c, c.servingSite, relay.startDrain)
 		defer p.streams.removeStream(c)
 	}
+	if c.service.External != nil {
+		// A request that followed the hold would meet the fence.
+		relay.requestCutDelay, relay.drainTimeout = 0, externalDrainTimeout
+		defer context.AfterFunc(routeLifetime, relay.startDrain)()
+	}
 	relay.relayBytes(request.Context())
+}
+
+// dispatchTunnel also returns the lifetime of an external resource's route.
+func (p *Proxy) dispatchTunnel(c *call) (*http.Response, context.Context, error) {
+	if c.service.External != nil {
+		return p.dispatchExternal(c)
+	}
+	response, err := p.dispatchRequest(c)
+	return response, nil, err
 }
 
 // acceptTunnel answers a CONNECT, and returns the client's end of the tunnel.

@@ -91,6 +91,9 @@ type tunnelRelay struct {
 	recordOutcome func(outcome api.Outcome, replyTime time.Duration)
 	isRecorded    bool
 
+	// These start as requestCutDelay and tunnelDrainTimeout.
+	requestCutDelay, drainTimeout time.Duration
+
 	draining   context.Context
 	startDrain context.CancelFunc
 	// drainTime is the start of the drain, and dropTime that of the dropping. Each is 0 before.
@@ -100,6 +103,7 @@ type tunnelRelay struct {
 
 func newTunnelRelay(client, instance io.ReadWriteCloser, recordOutcome func(api.Outcome, time.Duration)) *tunnelRelay {
 	r := &tunnelRelay{client: client, instance: instance, startTime: getUptime(), recordOutcome: recordOutcome}
+	r.requestCutDelay, r.drainTimeout = requestCutDelay, tunnelDrainTimeout
 	r.upload.ended, r.download.ended = make(chan error, 1), make(chan error, 1)
 	r.draining, r.startDrain = context.WithCancel(context.Background())
 	return r
@@ -138,7 +142,7 @@ func (r *tunnelRelay) awaitEnd(ctx context.Context) (isOrderly bool) {
 			r.settleOutcome(false)
 		case <-drainStarted:
 			r.drainTime.Store(getUptime())
-			drainStarted, drainTicks, aborted = nil, time.Tick(quietTime), time.After(tunnelDrainTimeout)
+			drainStarted, drainTicks, aborted = nil, time.Tick(quietTime), time.After(r.drainTimeout)
 		case <-drainTicks:
 			if !r.continueDrain() {
 				return false
@@ -194,7 +198,7 @@ func (r *tunnelRelay) admitUpload() bool {
 	if drainTime == 0 {
 		return true
 	}
-	if elapsed := measureSince(drainTime); r.isUploadCut.Load() || elapsed >= uploadCutDelay || elapsed >= requestCutDelay && r.isAnswered() {
+	if elapsed := measureSince(drainTime); r.isUploadCut.Load() || elapsed >= uploadCutDelay || elapsed >= r.requestCutDelay && r.isAnswered() {
 		r.isUploadCut.Store(true)
 		r.dropTime.Store(getUptime())
 		return false

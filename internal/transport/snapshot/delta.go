@@ -22,6 +22,7 @@ func Diff(previous, next api.Snapshot) api.Snapshot {
 		Records:   diffEntries(previous.Records, next.Records),
 		Instances: DiffInstances(previous, next),
 	}
+	delta.ExternalRoutes = diffEntries(previous.ExternalRoutes, next.ExternalRoutes)
 	delta.ResourceWeights = diffEntries(previous.ResourceWeights, next.ResourceWeights)
 	if !reflect.DeepEqual(previous.Affinity, next.Affinity) {
 		delta.Affinity = next.Affinity
@@ -63,6 +64,7 @@ func Merge(base, delta api.Snapshot) api.Snapshot {
 	base.Instances = mergeEntries(base.Instances, delta.Instances)
 	base.Weights = mergeEntries(base.Weights, delta.Weights)
 	base.Routes = mergeEntries(base.Routes, delta.Routes)
+	base.ExternalRoutes = mergeEntries(base.ExternalRoutes, delta.ExternalRoutes)
 	base.Records = mergeEntries(base.Records, delta.Records)
 	base.ResourceWeights = mergeEntries(base.ResourceWeights, delta.ResourceWeights)
 	return base
@@ -71,7 +73,7 @@ func Merge(base, delta api.Snapshot) api.Snapshot {
 // IsEmpty reports whether delta changes nothing, as a heartbeat does.
 func IsEmpty(delta api.Snapshot) bool {
 	return delta.RoutingVersion == 0 && delta.Plan == nil && delta.Affinity == nil && delta.Pinning == nil &&
-		len(delta.Instances)+len(delta.Weights)+len(delta.Routes)+len(delta.Records)+len(delta.ResourceWeights) == 0
+		len(delta.Instances)+len(delta.Weights)+len(delta.Routes)+len(delta.ExternalRoutes)+len(delta.Records)+len(delta.ResourceWeights) == 0
 }
 
 func diffEntries[Value comparable](previous, next map[string]Value) map[string]Value {

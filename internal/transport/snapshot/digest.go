@@ -51,5 +51,5 @@ func RestoreKnown(first, known api.Snapshot) api.Snapshot {
 	if first.IsPlanOmitted {
 		first.Plan = known.Plan
 	}
-	return Merge(api.Snapshot{Instances: known.Instances}, first)
+	return Merge(api.Snapshot{Instances: known.Instances, ExternalRoutes: known.ExternalRoutes}, first)
 }
