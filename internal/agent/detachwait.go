@@ -9,13 +9,14 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 const (
 	// detachDrainTimeout leaves half of ownership.StallLimit for the restart of the server.
-	detachDrainTimeout = 2500 * time.Millisecond
+	detachDrainTimeout = ownership.StallLimit / 2
 	// restartWaitTimeout applies to a transaction that has begun after the detach could still be declined.
 	restartWaitTimeout = commandTimeout / 2
 	drainRetryDelay    = time.Second

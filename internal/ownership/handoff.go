@@ -31,7 +31,6 @@ const (
 	// is aborted costs a restart, and a hold that is released costs nothing more.
 	sealAllowance = 300 * time.Millisecond
 	minArmTimeout = firstDrainTimeout + sealAllowance + releaseAllowance
-	maxArmTimeout = 2500 * time.Millisecond
 )
 
 type phase string

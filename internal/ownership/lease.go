@@ -6,19 +6,8 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-const (
-	// LeaseDuration is how long a grant keeps its giver from promising, and how long a silent primary
-	// goes unsuspected.
-	LeaseDuration = time.Second
-	// leaseMargin is the part of a lease that its holder leaves unused, for clocks that run at
-	// different rates.
-	leaseMargin = LeaseDuration / 10
-	// maxGrantDelay is the age of a status after which its sender ignores a grant for it. A primary that
-	// sends but does not receive is thereby suspected, and free of its grants, before they run out.
-	maxGrantDelay = 2 * localHeartbeatInterval
-	// maxBackoffExponent limits the election backoff to 32 lease periods.
-	maxBackoffExponent = 5
-)
+// maxBackoffExponent limits the election backoff to 32 lease periods.
+const maxBackoffExponent = 5
 
 type leaseState struct {
 	// expiry ends this node's own lease. With three replicas, one grant makes a majority.

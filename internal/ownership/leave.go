@@ -5,16 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// leaveDrainTimeout is how long a primary that restarts or switches over waits for open transactions.
-	leaveDrainTimeout = time.Second
-	// leaveTimeout bounds the time from Leave to CanExit.
-	leaveTimeout = 1500 * time.Millisecond
-	// RestartTimeout is how long after a primary's Leave its peers wait for the next run of its agent.
-	// The rest of StallLimit is for the election.
-	RestartTimeout = 3 * time.Second
-)
-
 // Leave prepares the exit of the node's agent. A later Output has CanExit. The owner's primary drains
 // its gate and keeps its epoch; a follower's primary passes the stream to another replica.
 func (n *Node) Leave(now time.Duration) {

@@ -6,10 +6,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// StallLimit is the longest time that one cutover, with its retries and its undo, may hold a
-// resource's writes.
-const StallLimit = 5 * time.Second
-
 // MinStallBudget is the smallest budget with which a handoff starts.
 const MinStallBudget = minArmTimeout + reopenAllowance
 

@@ -7,13 +7,6 @@ import (
 	"time"
 )
 
-// switchoverTimeout is how long a switchover may hold writes without a successor. The rest of StallLimit
-// is for reopening the primary.
-const switchoverTimeout = StallLimit / 2
-
-// preferenceTimeout leaves a switchover the time to choose another successor than the preferred one.
-const preferenceTimeout = switchoverTimeout - LeaseDuration/2
-
 // switchover is the progress of a planned change of the primary within its site. The primary drains and
 // seals as in a handoff, so that its sessions survive. It starts an election only once a standby has its
 // whole log: it would otherwise diverge from its successor, and need a rewind or a copy.
@@ -36,7 +29,7 @@ type switchover struct {
 }
 
 // StartSwitchover makes the writable primary pass its duties to a standby of its site. If it has not drained, or none has
-// caught up, within switchoverTimeout, the primary reopens in its epoch.
+// caught up, within SwitchoverTimeout, the primary reopens in its epoch.
 func (n *Node) StartSwitchover(now time.Duration, terminatesSessions bool) error {
 	n.now = now
 	if err := n.CheckSwitchover(); err != nil {
@@ -140,7 +133,7 @@ func (n *Node) advanceSwitchover() {
 	case !n.record.IsElecting() && !n.record.hasSamePrimary(s.basis):
 		*s = switchover{}
 	case s.successor != 0:
-	case n.now-s.startedAt >= switchoverTimeout:
+	case n.now-s.startedAt >= SwitchoverTimeout:
 		*s = switchover{}
 	case !n.hasReached(ModeSeal) || s.needsSealCheck:
 	case s.storeTicket == 0:

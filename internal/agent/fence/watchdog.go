@@ -11,13 +11,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 const (
 	renewalInterval = 200 * time.Millisecond
 	// silenceTimeout lets Run connect to the site store before the agent's lease has ended.
-	silenceTimeout = 700 * time.Millisecond
+	silenceTimeout = ownership.WatchdogTimeout
 )
 
 // watchdog is a shell that becomes the process of Run once timer expires.
