@@ -162,9 +162,10 @@ func (a *agent) observeHosts(ctx context.Context, replicas []*replica, sharedRep
 		r.mutex.Lock()
 		candidates := r.node.ListSuccessors()
 		r.mutex.Unlock()
-		if len(candidates) > 0 && r.management.Get().GetState() == api.ManagementManaged {
+		if len(candidates) > 0 && r.management.Get().GetState() == api.ManagementManaged && !r.membership.getResource().IgnoreSlowHosts {
 			observation.Primaries = append(observation.Primaries, health.Primary{
-				Resource: r.resource, Delay: r.sampleDelay(), CoreCount: probe.end.GetUsedCoreCount(probe.start, r.supervisor.process.GetPID()), Candidates: candidates,
+				Resource: r.resource, Delay: r.sampleDelay(), CoreCount: probe.end.GetUsedCoreCount(probe.start, r.supervisor.process.GetPID()),
+				SessionCount: r.gate.CountSessions(), Candidates: candidates,
 			})
 		}
 	}

@@ -140,6 +140,14 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 			return "", err
 		}
 	}
+	if budget.IsUrgent(ctx) {
+		captureContext, cancel := context.WithTimeout(ctx, ownership.CaptureTimeout)
+		defer cancel()
+		if !order.terminatesSessions {
+			captureContext = ctx
+		}
+		defer r.gate.LimitCaptures(captureContext)()
+	}
 	r.isLeaving.Store(true)
 	defer r.isLeaving.Store(false)
 	r.updateNode(func(node *ownership.Node, now time.Duration) {

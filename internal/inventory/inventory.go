@@ -183,6 +183,8 @@ type Resource struct {
 	// StatelessFunctions name PostgreSQL functions that leave no state in a session, although they run
 	// computed SQL. A handoff closes the sessions that may have run any other such function.
 	StatelessFunctions []string `yaml:"stateless_functions,omitempty"`
+	// IgnoreSlowHosts keeps the primary on a slow host, for a resource whose sessions must not be closed.
+	IgnoreSlowHosts bool `yaml:"ignore_slow_hosts,omitempty"`
 	// ClientTLS makes the proxies accept TLS from clients. A Redis then accepts nothing else.
 	ClientTLS *ClientTLS `yaml:"client_tls,omitempty"`
 	// Settings are server settings that every replica starts with.

@@ -41,6 +41,8 @@ type transferState struct {
 	reservations    reservationState
 	// report is set from BeginHandoff to EndHandoff.
 	report atomic.Pointer[handoffReport]
+	// captureLimit is set by LimitCaptures.
+	captureLimit atomic.Pointer[captureLimit]
 
 	// holdCoordinator.mutex guards these. orderCount is the number of BeginHandoff calls without an EndHandoff.
 	handoffTarget string
@@ -94,7 +96,7 @@ func (s *session) serveParked(current *status) error {
 	}
 	canRefresh := s.isCaptureStale && current.mode == modeHolding && !current.isPromoting && s.server != nil && !s.server.isProvisional
 	if canRefresh || errors.Is(s.stateErr, errNotCaptured) && (current.mode == modeHolding || s.canFollowFailover()) {
-		return s.captureState(s.protocol.Capture)
+		return s.captureInTurn(current)
 	}
 	if current.mode != modeHolding {
 		if loader := s.protocol.ScriptLoader; loader != nil && s.stateErr == nil {

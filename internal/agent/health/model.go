@@ -23,6 +23,8 @@ const (
 	RecoveryDuration = 30 * time.Second
 	// peakDuration is how long a wait counts. A single sample can miss a backlog, which most sessions do not share at each moment.
 	peakDuration = 2 * time.Second
+	// maxSessionsPerCore is the number of sessions whose state one core can capture during the hold of a move.
+	maxSessionsPerCore = 350
 	// MaxMoveCount limits the moves that run at once on a host.
 	MaxMoveCount = 4
 	// A destination's probes show a primary reservationDuration after its move. Until then, growthRatio times its cores count as taken.
@@ -41,7 +43,8 @@ type Primary struct {
 	// Delay is how long its callers wait now.
 	Delay time.Duration
 	// CoreCount is what its server keeps busy.
-	CoreCount float64
+	CoreCount    float64
+	SessionCount int
 	// Candidates are the agents that could replace it now.
 	Candidates []string
 }
@@ -141,7 +144,7 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 		maps.DeleteFunc(m.moves, func(_ string, state moveState) bool { return state.hasFailed })
 	}
 	m.slowness, m.confirmedAt = slowness, now
-	return m.planMoves(now, observation.Primaries, fasterPeers)
+	return m.planMoves(now, observation, fasterPeers)
 }
 
 // hasInheritedSlowness reports whether a disk or a network has become slow here, and fast at a peer where it was slow a moment
@@ -166,7 +169,7 @@ func compareWithPeers(observation Observation) (slowness api.SlowHost, freeCoreC
 }
 
 // planMoves begins with the primary whose callers wait longest.
-func (m *Model) planMoves(now time.Duration, primaries []Primary, freeCoreCounts map[string]float64) (moves []Move) {
+func (m *Model) planMoves(now time.Duration, observation Observation, freeCoreCounts map[string]float64) (moves []Move) {
 	if m.moves == nil {
 		m.moves = map[string]moveState{}
 	}
@@ -183,7 +186,7 @@ func (m *Model) planMoves(now time.Duration, primaries []Primary, freeCoreCounts
 	compareDelays := func(a, b Primary) int {
 		return cmp.Or(cmp.Compare(b.Delay, a.Delay), cmp.Compare(a.Resource, b.Resource))
 	}
-	for _, primary := range slices.SortedFunc(slices.Values(primaries), compareDelays) {
+	for _, primary := range slices.SortedFunc(slices.Values(observation.Primaries), compareDelays) {
 		state := m.moves[primary.Resource]
 		candidates := slices.DeleteFunc(slices.Clone(primary.Candidates), func(name string) bool {
 			freeCount, isFaster := freeCoreCounts[name]
@@ -194,7 +197,8 @@ func (m *Model) planMoves(now time.Duration, primaries []Primary, freeCoreCounts
 			// A session may have declined the last attempt, and cannot decline this one.
 			state = moveState{}
 		}
-		if primary.Delay < moveDelay || state.isRunning || now < state.nextAt || len(candidates) == 0 || runningCount+len(moves) >= MaxMoveCount {
+		canKeepSessions := float64(primary.SessionCount) <= maxSessionsPerCore*observation.Host.CPU.AvailableCoreCount
+		if !isForced && (primary.Delay < moveDelay || !canKeepSessions) || state.isRunning || now < state.nextAt || len(candidates) == 0 || runningCount+len(moves) >= MaxMoveCount {
 			continue
 		}
 		move := Move{primary.Resource, slices.MaxFunc(candidates, func(a, b string) int { return cmp.Compare(freeCoreCounts[a], freeCoreCounts[b]) }), isForced}

@@ -20,8 +20,8 @@ const (
 	leaveLimit = 5 * time.Second
 	// standbyShare is the cost of a standby, relative to its primary's.
 	standbyShare = 0.2
-	// sessionCount is the number of requests that wait for a flush or a round trip at once.
-	sessionCount = 20
+	// concurrency is the number of requests that wait for a flush or a round trip at once.
+	concurrency = 20
 )
 
 type simulatedHost struct {
@@ -43,6 +43,7 @@ type simulatedDatabase struct {
 	// scanLatency is what its own reads add to the flushes of its primary's host, and scanByteRate their size.
 	scanLatency  time.Duration
 	scanByteRate float64
+	sessionCount int
 	backlog      time.Duration
 	latency      time.Duration
 	usedCores    float64
@@ -103,7 +104,7 @@ func (s *simulatedSite) serveRequests(name string) api.HostSample {
 			// A processor that the hypervisor has taken delays each request that wakes it.
 			latency := flushLatency + host.roundTripTime + time.Duration(host.stolenShare*float64(50*time.Millisecond))
 			database.latency = latency
-			speed := min(catchUpRatio*min(1, available/demand), sessionCount/latency.Seconds()/database.requestRate)
+			speed := min(catchUpRatio*min(1, available/demand), concurrency/latency.Seconds()/database.requestRate)
 			if database.successor != "" && (database.isForced || !database.hasLongTransaction) {
 				speed = 0
 			}
@@ -160,7 +161,7 @@ func (s *simulatedSite) stepModel(name string, samples map[string]api.HostSample
 	for resource, database := range s.databases {
 		if database.host == name {
 			candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(s.hosts)), func(peer string) bool { return peer == name })
-			observation.Primaries = append(observation.Primaries, Primary{resource, database.backlog + database.latency, database.usedCores, candidates})
+			observation.Primaries = append(observation.Primaries, Primary{resource, database.backlog + database.latency, database.usedCores, database.sessionCount, candidates})
 			if database.successor != "" {
 				runningCount++
 			}
@@ -274,11 +275,12 @@ func TestASlowHostIsNamedUntilItRecoversAndKeepsAPrimaryThatNobodyWaitsFor(t *te
 }
 
 func TestAMoveClosesASessionOnlyOnceTheCallersWaitLong(t *testing.T) {
-	for _, hasLongTransaction := range []bool{false, true} {
+	for _, obstacle := range []simulatedDatabase{{}, {hasLongTransaction: true}, {sessionCount: 5000}} {
 		runSeeds(t, func(s *simulatedSite, a *simulatedHost, orders *simulatedDatabase) {
-			orders.requestRate, orders.hasLongTransaction, a.flushLatency = 10, hasLongTransaction, 2*moveDelay
+			orders.hasLongTransaction, orders.sessionCount = obstacle.hasLongTransaction, obstacle.sessionCount
+			orders.requestRate, a.flushLatency = 10, 2*moveDelay
 			s.runFor(leaveLimit)
-			require.Equal(t, hasLongTransaction, orders.host == "a")
+			require.Equal(t, obstacle != simulatedDatabase{}, orders.host == "a")
 			s.runFor(10 * time.Minute)
 			require.False(t, orders.isForced)
 			orders.requestRate = 2000
@@ -295,7 +297,7 @@ func TestAMoveIsCanceledAtNoCostIfTheHostRecoversDuringItsPreparation(t *testing
 	var now time.Duration
 	step := func(host api.HostSample) []Move {
 		now += ProbeDuration
-		return model.Step(now, Observation{Host: host, Peers: map[string]api.HostSample{"b": fast}, Primaries: []Primary{{"orders", time.Second, 1, []string{"b"}}}})
+		return model.Step(now, Observation{Host: host, Peers: map[string]api.HostSample{"b": fast}, Primaries: []Primary{{"orders", time.Second, 1, 1, []string{"b"}}}})
 	}
 	step(slow)
 	for range 20 {
