@@ -149,7 +149,9 @@ func (c *cluster) runScenario(t *testing.T, s scenario, finish func(*experiment)
 	}()
 	ctx, stopSampling := context.WithCancel(t.Context())
 	var sampler errgroup.Group
-	sampler.Go(func() error { return e.recordOverloads(ctx) })
+	if !s.needsWholeHost {
+		sampler.Go(func() error { return e.recordOverloads(ctx) })
+	}
 	defer func() {
 		stopSampling()
 		require.NoError(t, sampler.Wait())

@@ -179,11 +179,15 @@ func (c *cluster) limitFileSize(ctx context.Context, pid int, limit string) erro
 	if err := setLimit(pid); err != nil {
 		return err
 	}
+	return setLimit(listDescendants(pid)...)
+}
+
+func listDescendants(pid int) []int {
 	descendants := listChildren(pid)
 	for index := 0; index < len(descendants); index++ {
 		descendants = append(descendants, listChildren(descendants[index])...)
 	}
-	return setLimit(descendants...)
+	return descendants
 }
 
 func listChildren(pid int) (children []int) {

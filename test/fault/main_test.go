@@ -47,6 +47,8 @@ type scenario struct {
 	isShort bool
 	// rateFactor, unless 0, multiplies the rate of operations in the long set.
 	rateFactor float64
+	// needsWholeHost runs no other lab beside the scenario. Saturated cores are then its own doing, and excuse no stall.
+	needsWholeHost bool
 	// prepare, unless nil, runs before the clients start.
 	prepare func(*experiment)
 	run     func(*experiment)
@@ -81,8 +83,12 @@ func runScenarios(t *testing.T, timeLimit time.Duration, scenarios []scenario) {
 	}
 	close(queue)
 	hasTime := func() bool { return !*isLong || timeLimit == 0 || time.Since(startedAt) < timeLimit }
+	labCount := min(*maxLabCount, len(selected), max(1, runtime.NumCPU()/coresPerLab))
+	if slices.ContainsFunc(selected, func(s scenario) bool { return s.needsWholeHost }) {
+		labCount = 1
+	}
 	var workers sync.WaitGroup
-	for index := range min(*maxLabCount, len(selected), max(1, runtime.NumCPU()/coresPerLab)) {
+	for index := range labCount {
 		workers.Go(func() {
 			for hasStarted := true; hasStarted && len(queue) > 0 && hasTime(); {
 				hasStarted = false

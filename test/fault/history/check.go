@@ -34,6 +34,7 @@ const (
 	RuleEmptiedCache Rule = "P3 cache loses a value without a fault"
 	RuleStall        Rule = "P4 write stall exceeds 5 s"
 	RuleSessionStall Rule = "P4 one session's stall exceeds 5 s"
+	RuleLoadStall    Rule = "P4 a write ends over 5 s after its intended start"
 	RuleRouting      Rule = "P5 rollback routing exceeds 30 s"
 	RuleStaleRouting Rule = "P5 target site answers after an acknowledged rollback"
 )
@@ -51,6 +52,8 @@ type Report struct {
 	MaxCutoverStall    time.Duration `json:"max_cutover_stall"`
 	MaxSessionStall    time.Duration `json:"max_session_stall"`
 	MaxRoutingDuration time.Duration `json:"max_routing_duration"`
+	// MaxLoadLatency is the longest time from the intended start of a write of a Load to its end, with or without a cutover.
+	MaxLoadLatency time.Duration `json:"max_load_latency,omitempty"`
 	// MaxWriteGap is the longest time in which a database acknowledged no write, for any reason.
 	MaxWriteGap time.Duration `json:"max_write_gap"`
 }
@@ -108,6 +111,9 @@ func (r *Report) String() string {
 		violationCount, r.OutcomeCounts[OutcomeOK], r.OutcomeCounts[OutcomeFailed], r.OutcomeCounts[OutcomeUnknown], r.EpochCount, r.CommandCount, r.FaultCount,
 		r.MaxCutoverStall.Round(time.Millisecond), r.MaxSessionStall.Round(time.Millisecond),
 		r.MaxWriteGap.Round(time.Millisecond), r.MaxRoutingDuration.Round(time.Millisecond))
+	if r.MaxLoadLatency > 0 {
+		fmt.Fprintf(&text, " max_load_latency=%s", r.MaxLoadLatency.Round(time.Millisecond))
+	}
 	return text.String()
 }
 

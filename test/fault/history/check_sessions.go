@@ -13,6 +13,8 @@ import (
 const (
 	// MaxNormalLatency is the longest latency that an overloaded host explains. A longer one counts as a hold.
 	MaxNormalLatency = time.Second
+	// AftermathDuration is the time after a cutover in which a write of a Load is still attributed to it.
+	AftermathDuration = 10 * time.Second
 	// canceledErrorText is in the error of a statement that its own client has cancelled.
 	canceledErrorText = "SQLSTATE 57014"
 )
@@ -26,7 +28,7 @@ type sessionStall struct {
 // checkSessionStalls adds up, for each client and cutover, the times in which the client was held or refused.
 func (c *resourceChecker) checkSessionStalls(cutovers []cutover, gaps []Interval) {
 	sessions := map[int][]*Operation{}
-	for _, operation := range c.selectOperations(nil, KindAppend, KindTransfer, KindReadList, KindReadTotal) {
+	for _, operation := range c.selectOperations(func(o *Operation) bool { return !o.isLoad() }, KindAppend, KindTransfer, KindReadList, KindReadTotal) {
 		sessions[operation.Client] = append(sessions[operation.Client], operation)
 	}
 	for _, client := range slices.Sorted(maps.Keys(sessions)) {
@@ -42,6 +44,25 @@ func (c *resourceChecker) checkSessionStalls(cutovers []cutover, gaps []Interval
 			if total-c.history.sumOverloadedTime(counted) > MaxStall {
 				c.addViolation(RuleSessionStall, "%s at %s: client %d was held or refused for %s, in %v", step.description, step.Interval, client, total, counted)
 			}
+		}
+	}
+}
+
+// checkLoadStalls limits the latency of each write of a Load from its intended start, which includes its retries and
+// its session's backlog. A saturated host is no excuse. It reports the slowest write of each cutover.
+func (c *resourceChecker) checkLoadStalls(cutovers []cutover) {
+	writes := c.selectOperations((*Operation).isLoad, KindAppend)
+	slices.SortStableFunc(writes, func(a, b *Operation) int { return cmp.Compare(b.End-b.DueAt, a.End-a.DueAt) })
+	if len(writes) > 0 {
+		c.MaxLoadLatency = max(c.MaxLoadLatency, writes[0].End-writes[0].DueAt)
+	}
+	for _, step := range cutovers {
+		index := slices.IndexFunc(writes, func(o *Operation) bool {
+			wait := Interval{o.DueAt, o.End}
+			return wait.getDuration() > MaxStall && wait.Start-AftermathDuration <= step.End && step.Start <= wait.End && !c.isProxyExempt(getHost(o.Address), wait)
+		})
+		if index >= 0 {
+			c.addViolation(RuleLoadStall, "%s at %s: %s was due %s before its end", step.description, step.Interval, writes[index], writes[index].End-writes[index].DueAt)
 		}
 	}
 }

@@ -43,6 +43,7 @@ func (c *resourceChecker) checkStalls() {
 	if c.history.ListsAllFaults {
 		c.checkProxyStalls(cutovers)
 		c.checkSessionStalls(cutovers, gaps)
+		c.checkLoadStalls(cutovers)
 	}
 }
 

@@ -29,6 +29,8 @@ type profile struct {
 	cancelsQueries bool
 	// isProbe makes the client append to a list of its own whenever its server is not in recovery.
 	isProbe bool
+	// bottleneck, unless empty, is executed by each append.
+	bottleneck Bottleneck
 }
 
 var profiles = []profile{{}, {synchronousCommit: "off"}, {cancelsQueries: true}, {synchronousCommit: "local"}}
@@ -122,18 +124,19 @@ func (c *workloadClient) runSchedule(ctx context.Context) {
 		if kind == KindProbe {
 			key = -1 - int64(c.GetTime()/keyLifetime)<<16 - int64(c.id)
 		}
-		c.runOperation(index, kind, key)
+		c.runOperation(index, Operation{Kind: kind, Key: key})
 		if len(c.connections) > 1 && readKind != "" {
-			c.runOperation((index+1+c.random.IntN(len(c.connections)-1))%len(c.connections), readKind, key)
+			c.runOperation((index+1+c.random.IntN(len(c.connections)-1))%len(c.connections), Operation{Kind: readKind, Key: key})
 		}
 	}
 }
 
-func (c *workloadClient) runOperation(connectionIndex int, kind Kind, key int64) {
+// runOperation completes, executes and records operation.
+func (c *workloadClient) runOperation(connectionIndex int, operation Operation) Outcome {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
-	operation := Operation{Resource: c.resource, Kind: kind, Client: c.id, Address: c.addresses[connectionIndex], Key: key}
-	if operation.isDatabaseWrite() || kind == KindCacheSet {
+	operation.Resource, operation.Client, operation.Address = c.resource, c.id, c.addresses[connectionIndex]
+	if operation.isDatabaseWrite() || operation.Kind == KindCacheSet {
 		operation.Value = c.lastValue.Add(1)
 	}
 	operation.Start = c.GetTime()
@@ -147,4 +150,5 @@ func (c *workloadClient) runOperation(connectionIndex int, kind Kind, key int64)
 			h.Operations = append(h.Operations, operation)
 		})
 	}
+	return operation.Outcome
 }

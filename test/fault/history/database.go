@@ -139,7 +139,7 @@ func (c *databaseConnection) runStatements(ctx context.Context, o *Operation) (m
 	case KindTransfer:
 		return c.runTransfer(ctx, o)
 	default:
-		return true, c.session.QueryRow(ctx, appendStatement, o.Key, o.Value).Scan(&o.List, &o.Epoch, &o.Server)
+		return true, c.session.QueryRow(ctx, c.profile.bottleneck.buildAppendStatement(), o.Key, o.Value).Scan(&o.List, &o.Epoch, &o.Server)
 	}
 }
 

@@ -116,9 +116,11 @@ const (
 // Operation is one request and its result.
 type Operation struct {
 	Interval
-	Resource string `json:"resource"`
-	Kind     Kind   `json:"kind"`
-	Client   int    `json:"client"`
+	// DueAt is the intended start of a write of a Load, which its retries keep. It is 0 for other operations.
+	DueAt    time.Duration `json:"due_at,omitempty"`
+	Resource string        `json:"resource"`
+	Kind     Kind          `json:"kind"`
+	Client   int           `json:"client"`
 	// Address is that of the proxy, or of the server for a probe.
 	Address string `json:"address"`
 	Key     int64  `json:"key,omitempty"`
@@ -149,6 +151,8 @@ func (o *Operation) String() string {
 func (o *Operation) isDatabaseWrite() bool {
 	return o.Kind == KindAppend || o.Kind == KindProbe || o.Kind == KindTransfer
 }
+
+func (o *Operation) isLoad() bool { return o.DueAt != 0 }
 
 func (o *Operation) isRequest() bool { return o.Kind == KindRequest || o.Kind == KindPinnedRequest }
 

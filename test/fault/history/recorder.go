@@ -61,6 +61,7 @@ type Recorder struct {
 	lastValue atomic.Int64
 	// stopClients ends the schedule. Operations in flight run to their result.
 	stopClients context.CancelFunc
+	isStopped   <-chan struct{}
 	clients     sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -93,6 +94,7 @@ func StartRecording(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	r.history.StartedAt = time.Now()
 	ctx, r.stopClients = context.WithCancel(context.WithoutCancel(ctx))
+	r.isStopped = ctx.Done()
 	for _, c := range r.buildClients() {
 		r.clients.Go(func() { c.runSchedule(ctx) })
 	}
