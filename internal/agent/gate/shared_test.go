@@ -9,11 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/gate"
+	redissession "siteshift.example/siteshift/internal/agent/redis/session"
+	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 func TestSessionsShareConnectionsAndAClientThatDoesNotReadDelaysNoOther(t *testing.T) {
-	f := startRedisFixture(t)
+	t.Parallel()
+	f := redisFixture{fixture: startLatencyTolerantFixture(t, gate.Config{BackendAddress: testserver.StartRedis(t).Address, Driver: new(redissession.Driver)})}
 	f.table.ObserveRoute(resourceName, getRoute(f.epoch))
 	stalled := f.dial(f.getAddress())
 	f.exchange(stalled, "SETRANGE large 999999 x\r\n", ":1000000\r\n")
