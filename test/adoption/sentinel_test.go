@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"time"
 
@@ -63,7 +64,8 @@ func testSentinelClientsFollowAnAdoptionUnchanged(e *estate) {
 	next.Proxies[proxyIndex].SentinelAddress = address.String()
 	content, err := yaml.Marshal(&next)
 	require.NoError(e, err)
-	// The other scenarios make the agents read this file.
+	// The other scenarios make the agents read this file. Its replacement keeps the mode, but not the group.
+	require.NoError(e, os.Chmod(e.lab.GetInventoryPath(), 0o644))
 	require.NoError(e, renameio.WriteFile(e.lab.GetInventoryPath(), content, 0o644))
 	require.NoError(e, e.lab.StopProcess(ctx, proxy.Name))
 	require.NoError(e, e.lab.StartProcess(ctx, proxy.Name))
