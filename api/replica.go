@@ -10,6 +10,8 @@ type ProfileRequest struct {
 	WithUsage bool   `json:"with_usage,omitempty"`
 	// PrecedesHandoff makes a standby end the readers that delay its replay.
 	PrecedesHandoff bool `json:"precedes_handoff,omitempty"`
+	// PrecedesSwitchover makes a standby end optional work for which it is stopped.
+	PrecedesSwitchover bool `json:"precedes_switchover,omitempty"`
 	// BurstSize is the log, in bytes, that is expected right after that handoff.
 	BurstSize uint64 `json:"burst_size,omitempty"`
 }

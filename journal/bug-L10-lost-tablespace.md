@@ -66,5 +66,28 @@ The first pass follows 20 s after the agent's start, or 3 minutes for a new copy
 and changed tuples while only one peer answers. A file that is cut short on two replicas. Files other than relations, such as `pg_xact`, and databases that accept no connection.
 
 **What remains of that.** With data checksums, a changed page fails its reads, so it cannot be changed further, and the next pass finds it and moves the primary. Nothing is lost or answered wrongly. Whole pages that are zeroed
-or reverted pass their checksums, which no fix can cover. Without checksums, changed bytes are served until the next pass, and a write to that page can spread them. A fix exists, offline `pg_checksums` on each replica, but
-its cost is in the first row of the table. That case is therefore a known issue, and `TestAStandbyReturnsNoValueThatItsDiskHasChanged` expects it.
+or reverted pass their checksums, which no fix can cover. Without checksums, changed bytes are served until the next pass, and a write to that page can spread them.
+
+## Checksums for the adopted site
+
+So the first row of the table was built after all. Once direct access is closed, a standby without checksums stops and gets them. `onboard` waits for that up to 4 GiB, and then moves the primary, which follows as a standby.
+A larger standby begins 10 minutes later, and a repeated `onboard` moves the primary once both standbys are done.
+
+- `Node.CanBeAbsent` allows one standby of a site at a time, and only while both other replicas are healthy. Any fault, restart, handoff or planned move ends the attempt, and the next one begins again from the first file.
+- The agent writes the checksums itself. `pg_checksums` needs a clean shutdown, is not paced, and as an orphan could overwrite pages of a server that the next agent has started. The control file changes last.
+- `detach` switches the setting off again, because stock `pg_rewind` would declare checksums for a replica that has none.
+
+| Option, by reading | Obstacle |
+|---|---|
+| Pause the replay, and convert under a running standby, which keeps acknowledging | If it has the longest log at a failover, it must first replay the whole pause. |
+| Declare checksums at once, with `ignore_checksum_failure`, and convert online | Each unconverted page warns its readers and counts in `checksum_failures`, also after a promotion. |
+| Convert in short slices | A running server writes pages without checksums, so a busy database never finishes. |
+
+**Test.** `TestAStandbyIsAbsentOnlyWhileItsSiteCanDoWithoutIt`, `TestAStandbyReturnsNoValueThatItsDiskHasChanged`, `TestServersThatWereStartedByHand/fenced`.
+
+**Cost.** Each replica is stopped once, for one read and one write of its data. It ends its direct connections. If the other standby or the primary fails meanwhile, writes wait until it has fetched the WAL that it has missed, as during a copy.
+In the lab, `onboard` took about 2 s longer for each replica of an empty database. No large database was converted.
+
+**What no fix can cover** is a replica until it has been converted. PostgreSQL 15 to 18 verify a page only by its checksum, and can enable those only while stopped, after rewriting every page. Any other check runs beside the reads, and so leaves a time
+between two of its passes. A standby therefore has none for at least that rewrite. A primary has none until it has given up its role, which siteshift never does unasked: adoption promises no restart, and a move
+cuts off the direct clients. Until then the server is as its owner has run it.

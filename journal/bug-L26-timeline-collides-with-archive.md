@@ -38,7 +38,7 @@ Otherwise the adoption or the forward handoff is declined, with the same remedy.
 
 **Test.** `TestAnArchiveDirectoryThatLosesFilesNeedsARestoreCommand`.
 
-**What no fix can cover** is a history file that the archive has and that reading it does not show. That is a spool which was emptied only before the archiver's counters began or after the last check, or
+**What no fix can cover** is a history file that the archive has and that reading it does not show. That is a spool which was emptied only before the archiver's counters began, which they do again at each crash, promotion or reset, or after the last check, or
 a `restore_command` that misses a file in transit. Proof: take two runs that differ only in k such restores, which take the timelines T+1 to T+k. The agent has three ways to learn of them.
 The server's state is equal in both runs, because a restore never contacts it. Reading the archive gives equal results, by the premise. Writing does too, because a spool accepts any name. So the agent
 acts alike in both. Whichever timeline it takes collides for some k, and if it takes none, it also refuses every failover in the run without restores. Stock PostgreSQL has the same limit. It is among the assumptions.

@@ -63,12 +63,19 @@ func (b postgresBinding) refreshListeners() { b.server.Direct.RefreshListeners()
 
 func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary bool) error {
 	switch management := b.management.Get(); {
-	case b.isPrivate() || b.server.IsEmpty():
+	case b.server.IsEmpty():
 		return nil
+	case b.isPrivate() && includesPrimary:
+		return b.replacePrimaryWithoutChecksums(ctx)
+	case b.isPrivate():
+		return b.enableChecksums(ctx)
 	case management.GetState() != api.ManagementManaged && management.Adoption.Primary == b.agent.config.Name:
 		return errors.New("the adoption is not complete")
 	case !b.isOwnerPrimary():
-		return b.restartStandby(ctx, b.server)
+		if err := b.restartStandby(ctx, b.server); err != nil {
+			return err
+		}
+		return b.enableChecksums(ctx)
 	case !includesPrimary:
 		return nil
 	}
@@ -76,7 +83,10 @@ func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary boo
 	if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
 		return err
 	}
-	return b.awaitPrivateStandby(ctx)
+	if err := b.awaitPrivateStandby(ctx); err != nil {
+		return err
+	}
+	return b.enableChecksums(ctx)
 }
 
 func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) error {

@@ -63,6 +63,7 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 		for n in 1 2 3; do
 			pg_basebackup -h $HOST0 -p $PORT0 -D data$n -c fast --no-sync -R; configure_address $n data$n/postgresql.conf; pg_ctl -D data$n -l log$n start
 		done`)
+	originalChecksums := e.mustQuery(e.getURL("postgres", 0), "SHOW data_checksums")
 	e.runCommand(0, "adopt", "--wait-for-seeding")
 	for _, fault := range []struct {
 		begin, end func(context.Context, string) error
@@ -94,5 +95,9 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 	for index := range e.resource.Replicas {
 		require.Regexp(e, `^127\.255\.`, e.mustQuery(e.getURL("postgres", index), "SHOW listen_addresses"))
 	}
+	for index := range 3 {
+		require.Equal(e, "on", e.mustQuery(e.getURL("postgres", index), "SHOW data_checksums"), "replica %d", index)
+	}
 	e.runCommand(0, "detach")
+	require.Equal(e, originalChecksums, e.mustQuery(proxyURL, "SHOW data_checksums"))
 }

@@ -89,6 +89,8 @@ type Management struct {
 	ForwardedEpoch domain.Epoch `json:"forwarded_epoch,omitempty"`
 	// PreviousForwardedEpoch is the ForwardedEpoch before the last adoption. A detach that undoes that adoption restores it.
 	PreviousForwardedEpoch domain.Epoch `json:"previous_forwarded_epoch,omitempty"`
+	// HasAddedChecksums is set once the agent has begun to enable data checksums on the replica.
+	HasAddedChecksums bool `json:"has_added_checksums,omitempty"`
 	// Original is nil unless a server was running at the adoption.
 	Original *OriginalServer `json:"original,omitempty"`
 	Lineage  Lineage         `json:"lineage,omitzero"`

@@ -90,6 +90,7 @@ type Engine struct {
 	upstreamSystemID uint64
 	// outdatedPID is a server that has paused its replay for a raised limit, and would exit at a promotion.
 	outdatedPID int
+	conversion  checksumConversion
 	// databases is the last result of listDatabases that a restartpoint covers.
 	databases string
 	// lastReplayedLSN is where the replay stood at the end of the last stream.

@@ -28,6 +28,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.demoteServer(); err != nil {
 		return err
 	}
+	e.addDueChecksums(ctx, upstream)
 	e.stampTablespaces(false)
 	needsCopy := e.IsEmpty() && !e.isRewound.Load()
 	if e.Process.GetPID() != 0 && errors.Is(e.checkTimeline(), errStrayTimeline) {
@@ -79,7 +80,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return e.Slots.RunUntilStaged(ctx, func(ctx context.Context) error {
 			return e.streamWAL(ctx, connection, isAwaited, reportStreaming)
 		}, e.KillServer)
-	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) },
+	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) }, func(ctx context.Context) error { return e.watchChecksums(ctx, upstream) },
 		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases)
 	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) || errors.Is(err, errNeedsRestart) {
 		e.KillServer()

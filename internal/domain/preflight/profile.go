@@ -4,7 +4,9 @@ package preflight
 
 // Profile describes one replica.
 type Profile struct {
-	Host Host `json:"host"`
+	// HasChecksums is false in the answer of an earlier release.
+	HasChecksums bool `json:"has_checksums,omitempty"`
+	Host         Host `json:"host"`
 	// Configuration is nil while the server is not running.
 	Configuration *Configuration `json:"configuration,omitempty"`
 	// Usage is set only on request, since it takes a connection to every database.

@@ -92,6 +92,12 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 			return "", err
 		}
 	}
+	// Another replica may lack them, and pg_rewind would then declare checksums for its pages.
+	if !isAttached && a.Management.Get().HasAddedChecksums {
+		if err := pgdata.WriteChecksumSetting(a.DataDirectory, false); err != nil {
+			return "", err
+		}
+	}
 	if order.IsPrimary {
 		err = files.RemoveIfPresent(a.GetStandbySignalPath())
 	} else {

@@ -36,6 +36,9 @@ func (s Service) readProfile(ctx context.Context, request *api.ProfileRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if request.PrecedesSwitchover {
+		m.Server.PostponeChecksums()
+	}
 	if request.PrecedesHandoff {
 		m.expectTakeover()
 		go m.Server.CreateSpareSegments(request.BurstSize)
@@ -51,6 +54,7 @@ func (s Service) readProfile(ctx context.Context, request *api.ProfileRequest) (
 	if networkError, found := errors.AsType[*net.OpError](err); found && networkError.Op == "dial" {
 		return nil, errors.New("its server does not accept connections")
 	}
+	profile.HasChecksums = !m.Server.LacksChecksums()
 	return &profile, err
 }
 
@@ -221,7 +225,7 @@ func (m *Maintainer) checkSuccessors(ctx context.Context, agents []string, selec
 func (m *Maintainer) readSuccessorProfile(ctx context.Context, agent string, usage preflight.Usage) (*preflight.Profile, error) {
 	for deadline := time.Now().Add(slotCopyWaitTimeout); ; {
 		callContext, cancel := context.WithTimeout(ctx, targetTimeout)
-		profile, err := peers.Call(callContext, m.Peers, agent, rpc.ReadProfile, &api.ProfileRequest{Resource: m.Resource})
+		profile, err := peers.Call(callContext, m.Peers, agent, rpc.ReadProfile, &api.ProfileRequest{Resource: m.Resource, PrecedesSwitchover: true})
 		cancel()
 		if err != nil || len(preflight.ListDroppedSlotCopies(usage, *profile)) == 0 || time.Now().After(deadline) || clock.Sleep(ctx, slotInterval/4) != nil {
 			return profile, err

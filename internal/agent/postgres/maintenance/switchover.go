@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
 // StartSwitchover implements engine.Maintainer. It transfers the unlogged relations as a handoff does, but waits for each of
@@ -64,4 +67,14 @@ func (m *Maintainer) sendPagesWithinSite(ctx context.Context, agents []string, m
 	}
 	_ = m.stageRelayedPages(message) // This copy is optional.
 	return deliveries.Wait()
+}
+
+// HaveChecksums reports whether each of agents answers, and has a replica with data checksums.
+func (m *Maintainer) HaveChecksums(ctx context.Context, agents []string) bool {
+	return !slices.ContainsFunc(agents, func(agent string) bool {
+		ctx, cancel := context.WithTimeout(ctx, upstreamProfileTimeout)
+		defer cancel()
+		profile, err := peers.Call(ctx, m.Peers, agent, rpc.ReadProfile, &api.ProfileRequest{Resource: m.Resource})
+		return err != nil || !profile.HasChecksums
+	})
 }

@@ -18,6 +18,10 @@ func GetNotePath(dataDirectory, name string) string {
 
 // ListRelationFiles returns the sorted paths, relative to dataDirectory, of all segments of the relations' main forks.
 func ListRelationFiles(dataDirectory string) (paths []string, err error) {
+	return listForkFiles(dataDirectory, func(forkSuffix string) bool { return forkSuffix == "" })
+}
+
+func listForkFiles(dataDirectory string, isSelected func(forkSuffix string) bool) (paths []string, err error) {
 	root := os.DirFS(dataDirectory)
 	for _, pattern := range []string{"global", "base/[0-9]*", tablespaceLinksName + "/*/PG_*/[0-9]*"} {
 		// The pattern is valid.
@@ -29,7 +33,7 @@ func ListRelationFiles(dataDirectory string) (paths []string, err error) {
 			}
 			for _, entry := range entries {
 				path := directory + "/" + entry.Name()
-				if _, forkSuffix, isRelation := ParseRelationFile(path); isRelation && forkSuffix == "" {
+				if _, forkSuffix, isRelation := ParseRelationFile(path); isRelation && isSelected(forkSuffix) {
 					paths = append(paths, path)
 				}
 			}

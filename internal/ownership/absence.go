@@ -1,0 +1,20 @@
+package ownership
+
+import "slices"
+
+// CanBeAbsent reports whether this standby may stay stopped for optional work of any duration. That needs both other
+// replicas of its site, and ends as soon as one of them fails, announces a restart, or takes part in a handoff.
+// The standby announces RestartRunning a lease period before it stops, so of two that begin together neither stops.
+func (n *Node) CanBeAbsent() bool {
+	if n.config.IsReadReplica {
+		return true
+	}
+	peers := n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)
+	isNeeded := func(peer Status) bool {
+		isRestarting := peer.Restart != "" && peer.Agent != n.record.Primary
+		return !peer.isReplicating() || isRestarting || peer.DiskFull || peer.Damaged || peer.Suspects || peer.Rebuild.Phase != "" ||
+			!peer.Record.hasSamePrimary(n.record) || peer.Request != HandoffRequest{}
+	}
+	return n.goal.Mode == ModeFollow && !n.record.IsElecting() && n.record.Primary != n.config.Agent &&
+		len(peers) == len(n.config.LocalPeers) && !slices.ContainsFunc(peers, isNeeded)
+}

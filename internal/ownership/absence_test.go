@@ -1,0 +1,30 @@
+package ownership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+func TestAStandbyIsAbsentOnlyWhileItsSiteCanDoWithoutIt(t *testing.T) {
+	for name, disturb := range map[string]func(s *simulation){
+		"the other standby is absent":          func(s *simulation) { s.machines[2].state.Restart = ownership.RestartRunning },
+		"the other standby requests a restart": func(s *simulation) { s.machines[2].state.Restart = ownership.RestartRequested },
+		"the other standby fails":              func(s *simulation) { s.machines[2].killAgent() },
+		"the primary fails":                    func(s *simulation) { s.machines[0].killAgent() },
+	} {
+		s := newSimulation(1)
+		s.runFor(2 * ownership.LeaseDuration)
+		require.False(t, s.machines[0].node.CanBeAbsent(), "the owner's primary")
+		require.False(t, s.machines[3].node.CanBeAbsent(), "the follower's primary")
+		standby := s.machines[1]
+		standby.state.Restart = ownership.RestartRunning
+		s.runFor(ownership.LeaseDuration)
+		require.True(t, standby.node.CanBeAbsent())
+		require.False(t, s.machines[2].node.CanBeAbsent())
+		disturb(s)
+		require.True(t, s.runUntil(2*ownership.LeaseDuration, func() bool { return !standby.node.CanBeAbsent() }), name)
+	}
+}
