@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"siteshift.example/siteshift/internal/platform/durable"
 )
 
@@ -31,6 +33,16 @@ func AddChecksums(dataDirectory string, pace func(byteCount int) error) error {
 			return err
 		}
 	}
+	// One commit of the file system's journal now serves many files.
+	for _, path := range paths {
+		file, err := os.Open(filepath.Join(dataDirectory, path))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close(), pace(0)); err != nil {
+			return err
+		}
+	}
 	return WriteChecksumSetting(dataDirectory, true)
 }
 
@@ -43,10 +55,7 @@ func addFileChecksums(path string, firstBlock uint32, buffers *[2][checksumChunk
 	for offset := int64(0); ; offset += checksumChunkSize {
 		size, err := file.ReadAt(buffers[0][:], offset)
 		if size == 0 && errors.Is(err, io.EOF) {
-			if offset == 0 {
-				return nil
-			}
-			return file.Sync()
+			return nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -60,6 +69,8 @@ func addFileChecksums(path string, firstBlock uint32, buffers *[2][checksumChunk
 			if _, err := file.WriteAt(changed, offset); err != nil {
 				return err
 			}
+			// Writeback starts now, so that no sync delays an interruption for long.
+			_ = unix.SyncFileRange(int(file.Fd()), offset, int64(size), unix.SYNC_FILE_RANGE_WRITE)
 		}
 	}
 }
