@@ -99,9 +99,10 @@ func (r *replica) restartStandby(ctx context.Context, server *postgres.Engine) e
 	return r.awaitPrivateStandby(ctx)
 }
 
+// awaitPrivateStandby also returns if a failover has promoted the standby meanwhile.
 func (r *replica) awaitPrivateStandby(ctx context.Context) error {
 	return clock.WaitUntil(ctx, startingPollInterval, func() error {
-		if isPrivate, report := r.binding.isPrivate(), r.supervisor.getReport(); !isPrivate || !report.IsStreaming || !r.getNodeStatus().Ready {
+		if isPrivate, report := r.binding.isPrivate(), r.supervisor.getReport(); !isPrivate || !report.IsStreaming && !r.isOwnerPrimary() || !r.getNodeStatus().Ready {
 			return fmt.Errorf("the standby has not returned from its restart: %s", report.Blocker)
 		}
 		return nil
