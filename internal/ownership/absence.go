@@ -11,8 +11,9 @@ func (n *Node) CanBeAbsent() bool {
 	}
 	peers := n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)
 	isNeeded := func(peer Status) bool {
-		isRestarting := peer.Restart != "" && peer.Agent != n.record.Primary
-		return !peer.isReplicating() || isRestarting || peer.DiskFull || peer.Damaged || peer.Suspects || peer.Rebuild.Phase != "" ||
+		// A primary keeps these from its time as a standby.
+		isInterrupted := (peer.Restart != "" || peer.Disconnected) && peer.Agent != n.record.Primary
+		return !peer.Ready || peer.Leaving || isInterrupted || peer.DiskFull || peer.Damaged || peer.Suspects || peer.Rebuild.Phase != "" ||
 			!peer.Record.hasSamePrimary(n.record) || peer.Request != HandoffRequest{}
 	}
 	return n.goal.Mode == ModeFollow && !n.record.IsElecting() && n.record.Primary != n.config.Agent &&

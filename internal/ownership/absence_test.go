@@ -20,7 +20,7 @@ func TestAStandbyIsAbsentOnlyWhileItsSiteCanDoWithoutIt(t *testing.T) {
 		require.False(t, s.machines[0].node.CanBeAbsent(), "the owner's primary")
 		require.False(t, s.machines[3].node.CanBeAbsent(), "the follower's primary")
 		standby := s.machines[1]
-		standby.state.Restart = ownership.RestartRunning
+		standby.state.Restart, s.machines[0].state.Disconnected = ownership.RestartRunning, true
 		s.runFor(ownership.LeaseDuration)
 		require.True(t, standby.node.CanBeAbsent())
 		require.False(t, s.machines[2].node.CanBeAbsent())
