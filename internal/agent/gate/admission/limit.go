@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-// concurrencyLimit is the greatest of three bounds on the running requests.
+// concurrencyLimit is the greatest of four bounds on the running requests.
 type concurrencyLimit struct {
 	// deficit is subtracted from base. Each reply lowers it.
 	base, deficit int
@@ -11,10 +11,11 @@ type concurrencyLimit struct {
 	// quickCount is the mean number of replies in harmlessLatency. replyCount has those since the last tick.
 	quickCount float64
 	replyCount int
+	probe      latencyProbe
 }
 
 func (l *concurrencyLimit) getValue() int {
-	return max(l.base-l.deficit, l.idleLimit, int(l.quickCount))
+	return max(l.base-l.deficit, l.idleLimit, int(l.quickCount), l.probe.limit)
 }
 
 func (l *concurrencyLimit) observeReply() {
@@ -54,12 +55,12 @@ type overloadDetector struct {
 	startInterval time.Duration
 }
 
-func (d *overloadDetector) advanceTime(now time.Time, hasWaiting bool) {
+func (d *overloadDetector) advanceTime(now time.Time, hasWaiting, hasBottleneck bool) {
 	d.current.hasWaited = d.current.hasWaited || hasWaiting
 	if now.Sub(d.startedAt) >= window {
 		isSaturated := d.current.isSaturated()
 		startInterval := now.Sub(d.startedAt) / time.Duration(max(1, d.current.startCount))
-		*d = overloadDetector{startedAt: now, startInterval: startInterval, wasSaturated: isSaturated, isOverloaded: isSaturated && d.wasSaturated}
+		*d = overloadDetector{startedAt: now, startInterval: startInterval, wasSaturated: isSaturated, isOverloaded: isSaturated && d.wasSaturated && hasBottleneck}
 	}
 }
 

@@ -5,7 +5,7 @@
 // The queue cannot deadlock, and delays long queries and lock waits only briefly:
 //   - Only the start of a transaction waits. Its further requests count as running, but pass at once.
 //   - A request stops counting after Policy.SlowDuration, so Policy.BaseLimit requests start in each such time whatever the others wait for.
-//   - The limit doubles for as long as requests wait while cores are idle.
+//   - The limit doubles for as long as requests wait while cores are idle, or while that leaves their latency unchanged.
 //
 // The caller serializes all calls, and calls Tick every TickInterval for as long as NeedsTicks.
 package admission
@@ -39,6 +39,8 @@ type Policy struct {
 	BaseLimit int
 	// SlowDuration is the age from which a request is taken to be long by itself, or to wait for a lock.
 	SlowDuration time.Duration
+	// IsParallel is set if more running requests can get more work done.
+	IsParallel bool
 }
 
 // Decision is the state of a request.
@@ -158,6 +160,7 @@ func (q *Queue) Finish(t *Ticket, now time.Time) {
 	}
 	if t.state == stateRunning || t.state == stateSlow {
 		t.repliedAt = now
+		q.limit.probe.sample.observeReply(t, now)
 		q.Remove(t, now)
 	}
 }
@@ -217,8 +220,14 @@ func (q *Queue) Tick(now time.Time) {
 			q.overload.current.slowCount++
 		}
 	}
+	if q.IsRecovering() {
+		// Cold caches and a standby that attaches would make any limit look harmless.
+		q.limit.probe = latencyProbe{sample: latencySample{startedAt: now}}
+	} else if q.policy.IsParallel {
+		q.limit.probe.advanceTime(now, q.limit.getValue(), len(q.waiting))
+	}
 	q.startWaiting(now)
-	q.overload.advanceTime(now, len(q.waiting) > 0)
+	q.overload.advanceTime(now, len(q.waiting) > 0, !q.policy.IsParallel || q.limit.probe.hasFoundBottleneck(now))
 	for _, t := range q.waiting {
 		if t.state == stateWaiting && q.isExpired(t, now) {
 			t.state = stateExpired
@@ -258,6 +267,7 @@ func (q *Queue) observeFullServer(now time.Time) {
 	q.fullAt = now
 	if q.tickedAt.IsZero() {
 		q.tickedAt, q.overload, q.limit.replyCount = now, overloadDetector{startedAt: now}, 0
+		q.limit.probe.sample = latencySample{startedAt: now}
 	}
 }
 

@@ -121,7 +121,7 @@ func TestBackgroundWorkYieldsOnlyToTheRequestsWithinItsDelay(t *testing.T) {
 
 func TestEveryRequestStartsAlthoughNoOtherIsEverAnswered(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newQueueFixture(Policy{BaseLimit: 4, SlowDuration: testPolicy.SlowDuration})
+		f := newQueueFixture(Policy{IsParallel: true, BaseLimit: 4, SlowDuration: testPolicy.SlowDuration})
 		var tickets []*Ticket
 		for range 20 {
 			tickets = append(tickets, f.createTicket())

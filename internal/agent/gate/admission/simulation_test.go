@@ -17,7 +17,7 @@ const (
 	capacity = 2000
 )
 
-var testPolicy = Policy{BaseLimit: 64, SlowDuration: 250 * time.Millisecond}
+var testPolicy = Policy{BaseLimit: 64, SlowDuration: 250 * time.Millisecond, IsParallel: true}
 
 // client has one request at a time. The others wait inside it.
 type client struct {
@@ -194,6 +194,30 @@ func TestIdleCoresRaiseTheLimitForRequestsThatWaitBriefly(t *testing.T) {
 		require.Zero(t, s.refusedCount)
 	}
 	require.Greater(t, float64(s.answeredCount), 10*rate*0.95)
+}
+
+func TestABusyHostDoesNotLimitRequestsThatNeedLittleOfIt(t *testing.T) {
+	const rate = capacity * 0.4
+	for _, sleepDuration := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		s := newSimulation(testPolicy, 2000, 5*time.Second)
+		s.sleepDuration, s.hasBusyHost = sleepDuration, true
+		for range 2 {
+			s.run(rate, 20*time.Second)
+			require.Zero(t, s.refusedCount)
+		}
+		require.Greater(t, float64(s.answeredCount), 20*rate*0.97, "requests of %s", sleepDuration)
+		require.Zero(t, s.queue.GetStatus(s.now).WaitingCount)
+	}
+}
+
+func TestTheLimitReturnsWhenWaitingRequestsBecomeComputingOnes(t *testing.T) {
+	s := newSimulation(testPolicy, 1000, 5*time.Second)
+	s.sleepDuration, s.hasBusyHost = 150*time.Millisecond, true
+	s.run(0.6*capacity, 10*time.Second)
+	s.sleepDuration = 0
+	s.run(2*capacity, 10*time.Second)
+	s.run(2*capacity, 10*time.Second)
+	require.Greater(t, s.answeredCount, 10*capacity*95/100)
 }
 
 func TestTheBacklogOfAHoldDrainsAndEndsTheRecovery(t *testing.T) {
