@@ -6,6 +6,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/redis"
+	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -84,6 +85,7 @@ type machine struct {
 	pausedReplayLength int
 	isDiskHung         bool
 
+	capabilities domain.Capabilities
 	// goal is what the server has begun to pursue.
 	goal         ownership.Goal
 	primaryEpoch domain.Epoch
@@ -111,7 +113,7 @@ func (m *machine) startAgent() {
 	if m.isRedis {
 		config.Capabilities, config.GetDurableRank = domain.KindRedis.GetCapabilities(false), redis.GetDurableRank
 	}
-	m.node, m.output = ownership.NewNode(config, m.now), ownership.Output{}
+	m.node, m.output, m.capabilities = ownership.NewNode(config, m.now), ownership.Output{}, config.Capabilities
 	m.node.ObserveStoredRoute(m.lastRoute)
 	if m.isSuspended {
 		m.state = ownership.ReplicaState{Incarnation: m.state.Incarnation, CaughtUp: true}
@@ -269,8 +271,10 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	if goal != m.output.Goal || goal.Incarnation != m.state.Incarnation {
 		return
 	}
-	isAttached := m.goal.Mode == ownership.ModeAttach && goal.Mode == ownership.ModeLead
-	if !isAttached && goal.Mode != ownership.ModeSeal && (m.goal.Mode != ownership.ModeFollow || goal.Mode == ownership.ModeFreeze) {
+	sequencer := supervision.Sequencer{Capabilities: m.capabilities, Previous: m.goal}
+	actions := sequencer.Step(supervision.Observation{Goal: goal, Incarnation: m.state.Incarnation, Probe: supervision.NoStandby})
+	isAttached := slices.Contains(actions, supervision.AssumeEpoch)
+	if slices.Contains(actions, supervision.ResetStreams) {
 		m.downstreams.Reset()
 	}
 	m.goal, m.isStreaming, m.needsOperator = goal, false, false
