@@ -69,6 +69,22 @@ taken for a queue, and that was never tested. Now:
 Of the tester's 17 scenarios, with 1 and 4 proxies and 8 seeds (272 runs), one still shed (65 calls), and eight lost 77 to 530 of about 20,000 calls to timeouts during a trial. Goodput at 1.2x fell from 100% to 96%, since
 clients' timeouts now start that limit. With critical calls at a proxy of their own, 2 of 10 seeds lose 7% of them in the first seconds. The tables above are of 0e05c9b.
 
+## Random scenarios, with and without the limiter
+
+The same model then drew 120 scenarios of each kind. Holds lost nothing, overloads had 3.1 times the good calls and losses of capacity 1.7 times, and none of those was harmed. Two kinds were:
+
+- **Bursts** that clients would have waited out were shed once 2 s of work were queued: up to 28% of the calls. Without a client that gives up, nothing shows a deadline, so that rule is now a full queue or a wait of 10 s.
+  The worst burst now loses 6%, to timeouts.
+- **A jump of load (2 to 5 times) and latency (5 to 9 times)** at an unlimited service. Requiring the latency to grow 1.7-fold *within* the rise ended the shedding. 6 of 120 still lose over 1% to timeouts during the trial, one of them 41%. That is H121.
+
+| Tried for H121 | Result |
+|---|---|
+| End a trial once answers keep up with arrivals | Cured one scenario. Ten proxies ended real trials by chance, and goodput fell to 22%. |
+| A constant limit during the trial | Worst loss 9%. With a proxy that had not started a limit, the queue did not drain, and goodput fell to 9% in one seed. |
+| Let that limit fall to a half, or a quarter | 18% and 41%; only the quarter kept every real overload's goodput near 90%, and was kept |
+
+While latency is still climbing, the two cases produce the same observations. Only the experiment separates them, and it costs calls.
+
 ## Limits
 
 - A proxy that has never seen an operation answered cannot tell its collapse from long polls, and leaves it unlimited. So does one whose limit has brought no answer for 15 s.

@@ -32,8 +32,8 @@ type admissionQueue struct {
 // sendAdmitted sends c to the instances of this site once its service has room for it.
 func (p *Proxy) sendAdmitted(c *call, options attemptOptions) (response *http.Response, err error) {
 	queue := c.service.admission
-	// These calls stay open by design.
-	if !c.isTunnel && c.request.Header["Upgrade"] == nil && !acceptsOnlyEvents(c.request.Header) {
+	isStream := c.isTunnel || c.request.Header["Upgrade"] != nil || acceptsOnlyEvents(c.request.Header)
+	if !isStream && !c.service.DisableOverloadControl {
 		err = queue.awaitAdmission(c)
 		defer func() { queue.finishCall(c, err) }()
 	}

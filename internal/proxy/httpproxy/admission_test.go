@@ -69,3 +69,9 @@ func TestCriticalityPassesToLaterCallsButNotFromOutside(t *testing.T) {
 	require.Contains(t, f.sendRequest(newRequest(t, f.north.egress, "GET /stock", nil, "Baggage", member)).body, member)
 	require.Contains(t, newFixtureWithHandler(t, echoHeader("Baggage"), markCritical(inventory.AllOperations)).callIngress("GET /", "").body, member)
 }
+
+func TestServiceWithoutOverloadControlGetsEveryCall(t *testing.T) {
+	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) { inv.Services[0].DisableOverloadControl = true })
+	f.north.FillQueue("orders")
+	require.Equal(t, http.StatusOK, f.callIngress("GET /", "").status)
+}

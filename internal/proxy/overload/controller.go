@@ -111,8 +111,13 @@ func adjustLimit(limit float64, o observation, target time.Duration) float64 {
 	return (limit + ideal) / 2
 }
 
-func (c *controller) recordCollapse() {
-	c.limit, c.criticalLimit = max(minLimit, c.limit/2), max(criticalFactor*minLimit, c.criticalLimit/2)
+// recordCollapse leaves a trial enough calls to reach its end.
+func (c *controller) recordCollapse(isTrial bool) {
+	floor := float64(minLimit)
+	if isTrial {
+		floor = max(floor, c.initialLimit/4)
+	}
+	c.limit, c.criticalLimit = max(floor, c.limit/2), max(criticalFactor*floor, c.criticalLimit/2)
 }
 
 func (c *controller) advance(now time.Time, mayProbe bool) {

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -11,15 +12,18 @@ const (
 	MaxQueueLength = 4096
 
 	// minStreakLength is the number of windows in a row that must show a symptom.
-	minStreakLength = 3
+	minStreakLength   = 3
+	minCollapseLength = 2
 	// A limit starts if calls arrive at overloadFactor times the rate of the answers and of their peak. Clients' timeouts reveal a smaller excess.
 	overloadFactor = 1.4
+	// The latency must also have grown by minGrowth. After a step to a slower service, its lower quartile grows by less.
+	minGrowth = 1.7
 	// minOverloadCallCount is the fewest open calls that count as a queue.
 	minOverloadCallCount = 16
-	// A burst may queue burstDuration of the service's work. That is at least minBurstLength calls, unless they wait for maxBurstWait.
-	burstDuration  = 2 * time.Second
-	minBurstLength = 256
-	maxBurstWait   = 5 * time.Second
+	// Calls whose clients keep waiting are shed only from a full queue, or after maxBurstWait.
+	maxBurstWait = 10 * time.Second
+	// criticalGracePeriod lets critical calls outlast the backlog from before the limit.
+	criticalGracePeriod = 2 * time.Second
 
 	// Shedding ends sheddingMemory after the last shed call, and queueing queueingMemory after the last queued one.
 	sheddingMemory = time.Second
@@ -49,9 +53,10 @@ type Limiter struct {
 	// open omits the calls that have lasted too long to be in the service's queue.
 	open, queue, criticalQueue ticketList
 
-	window      window
-	throughput  throughputMeter
-	lastLatency time.Duration
+	window     window
+	throughput throughputMeter
+	// earlyLatency is that of the second window of symptoms in mode Unlimited. The first may hold calls from before a change.
+	lastLatency, earlyLatency time.Duration
 	// symptoms are windows with rising latency in mode Unlimited, and otherwise windows at the target latency.
 	symptoms, collapses streak
 	// areClientsLeaving is set from when clients give up until the queue is empty. The newest call then starts first.
@@ -96,7 +101,7 @@ func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
 	}
 	if l.queue.length+l.criticalQueue.length >= MaxQueueLength {
 		if l.queue.length == 0 {
-			t.State = Shed
+			t.State, l.lastShedAt = Shed, now
 			return
 		}
 		l.shedCall(l.queue.oldest, now)
@@ -229,8 +234,8 @@ func (l *Limiter) closeWindow(now time.Time) {
 	if w.isCollapsed() {
 		l.symptoms = streak{}
 		if l.mode != Unlimited {
-			l.controller.recordCollapse()
-		} else if l.collapses.windowCount >= minStreakLength && l.isCollapseCausedByLoad(now) {
+			l.controller.recordCollapse(l.trial != nil)
+		} else if l.collapses.windowCount >= minCollapseLength && l.isCollapseCausedByLoad(now) {
 			l.startQueueing(l.findBaseline(), minLimit, w.lastAbandonedAge, now)
 			l.areClientsLeaving = true
 		}
@@ -290,7 +295,9 @@ func (l *Limiter) areCallsInOrder(latency time.Duration, now time.Time) bool {
 // detectQueue takes a window of mode Unlimited.
 func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now time.Time) {
 	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now), now)
-	l.lastLatency = latency
+	if l.lastLatency = latency; l.symptoms.windowCount == 2 {
+		l.earlyLatency = latency
+	}
 	if !l.symptoms.hasDeficit(1) || l.open.length < minOverloadCallCount {
 		return
 	}
@@ -300,7 +307,7 @@ func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now ti
 		return
 	}
 	l.lastRiseAt = now
-	if l.symptoms.hasDeficit(overloadFactor) && l.symptoms.exceedsRate(overloadFactor*l.throughput.getPeak(), now) && l.symptoms.isPlateau {
+	if latency > scaleDuration(l.earlyLatency, minGrowth) && l.symptoms.hasDeficit(overloadFactor) && l.symptoms.exceedsRate(overloadFactor*l.throughput.getPeak(), now) && l.symptoms.isPlateau {
 		l.startQueueing(baseline, concurrency*float64(target)/float64(latency)+minLimit, latency, now)
 	}
 }
@@ -318,16 +325,11 @@ func (l *Limiter) stopQueueing() {
 
 // exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.
 func (l *Limiter) exceedsBurst(now time.Time) bool {
-	peak, oldest := l.throughput.getPeak(), l.queue.oldest
-	if oldest == nil {
-		oldest = l.criticalQueue.oldest
-	}
-	if oldest == nil || !l.symptoms.exceedsRate(peak, now) {
+	oldest := cmp.Or(l.queue.oldest, l.criticalQueue.oldest)
+	if oldest == nil || !l.symptoms.exceedsRate(l.throughput.getPeak(), now) {
 		return false
 	}
-	rate := max(peak, float64(l.symptoms.answerCount)/now.Sub(l.symptoms.startedAt).Seconds())
-	length := float64(l.queue.length + l.criticalQueue.length)
-	return length >= min(max(rate*burstDuration.Seconds(), minBurstLength), MaxQueueLength) || now.Sub(oldest.arrivedAt) > maxBurstWait
+	return now.Sub(l.lastShedAt) < sheddingMemory || now.Sub(oldest.arrivedAt) > maxBurstWait
 }
 
 // Advance admits and sheds the queued calls that are due.
@@ -347,7 +349,7 @@ func (l *Limiter) applyTimeouts(now time.Time) {
 	}
 	if l.mode == Shedding {
 		l.shedExpiredCalls(&l.queue, l.getQueueTimeout(false), now)
-		l.shedExpiredCalls(&l.criticalQueue, burstDuration+l.getQueueTimeout(true), now)
+		l.shedExpiredCalls(&l.criticalQueue, criticalGracePeriod+l.getQueueTimeout(true), now)
 		if now.Sub(l.lastShedAt) > max(sheddingMemory, 2*target) {
 			l.mode, l.symptoms, l.areClientsLeaving = Queueing, streak{}, false
 		}

@@ -30,5 +30,5 @@ func (t *trial) judgeWindow(latency time.Duration, now time.Time) (isConfirmed, 
 	}
 	t.steadyCount++
 	isConfirmed = higher <= t.confirmingLatency
-	return isConfirmed, !isConfirmed && t.steadyCount > minStreakLength && now.Sub(t.steadySince) > max(minTrialDuration, 3*latency)
+	return isConfirmed, !isConfirmed && t.steadyCount > minStreakLength && now.Sub(t.steadySince) > max(minTrialDuration, latency)
 }

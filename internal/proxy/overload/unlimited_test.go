@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // changeTime is when something happens to a service whose concurrency is unlimited.
@@ -49,4 +51,14 @@ func TestServiceWithoutAQueueLosesNoCall(t *testing.T) {
 		assert.Equal(t, calls.callCount, calls.goodCount)
 		assert.Zero(t, s.summarize("", 0, time.Hour).shedCount)
 	})
+}
+
+func TestJumpOfLoadAndLatencyLosesNoCall(t *testing.T) {
+	jump := delayLogNormally(250*millisecond, 0.05, func(elapsed time.Duration) float64 { return 1 + 5*min(elapsed.Seconds(), 1) })
+	usual := flow{name: "GET /items", rate: 100, end: time.Minute, timeout: 2 * second, delay: jump}
+	added := usual
+	added.rate, added.start = 400, changeTime
+	calls := runSimulation(scenario{flows: []flow{usual, added}}, 0).summarize("", 0, time.Hour)
+	t.Log(calls)
+	knownbug.Expect(t, "H121", calls.goodCount < calls.callCount, "calls time out in the queue during the trial of a limit")
 }
