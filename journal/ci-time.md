@@ -24,3 +24,13 @@ The race detector is new. At the default parallelism it failed 22 tests, all by 
 Its only find so far was a test that read a trace window without its lock.
 
 Ten labs write up to 25 GB at once, at over 500 MB/s. The disk may therefore be the next limit.
+
+## Reliability before time
+
+With these changes a run took 1,259 s on an idle host, and four runs in a row each failed on a different race in a test.
+
+| Cause | Change |
+|---|---|
+| The kernel reuses a closed port on 127.0.0.1, so a client that redials a stopped server can reach another test's listener. That was seen once in 180 runs of one test, and is the likely cause of its failure. | Each listener has a random loopback address (`test/loopback`). |
+| 32 packages ran 32 tests each | A package for every four cores. The longest package bounds that stage anyway. |
+| Ten labs saturated the disk, and handoffs aborted in their seal | A slot for every 4 cores, and four adoption scenarios at a time instead of sixteen |

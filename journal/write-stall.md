@@ -159,3 +159,8 @@ Writes flow during the preparation, which takes 0.7 s, or 7 s for the hot databa
 Reading it from the control file saved up to 10 ms, and was removed. A standby that refuses connections, as with over 64 open subtransactions,
 still refuses them for a moment after that file has changed. The agent took that for a failure, and one site did not open within 90 s.
 Most stall figures in the manual were measured with that shortcut.
+
+## The cost of the correctness fixes
+
+On an otherwise idle host at 2,500 writes/s, over the first five handoffs of three alternating runs each, a build shortly before 1891e65 had a median stall of 104 ms against 94 ms at cc449ca,
+and a worst of 111 against 129. The hold phase went from about 10 to 22 ms. Which change caused that was not measured.
