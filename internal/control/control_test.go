@@ -38,8 +38,8 @@ func TestOtherSiteForwardsCommandsAndBothSitesRouteAlike(t *testing.T) {
 	})
 }
 
+// The test is not parallel, because the new leader has only 2 s to connect to the other site.
 func TestCutoverSurvivesTheRestartOfEveryControlNode(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 3)
 	started, resume := c.blockHandoffs()
 	requireOutcome := c.startCommand(t.Context(), c.newClient(bothSites...), buildAdvance(100))
