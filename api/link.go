@@ -80,6 +80,8 @@ type CopyDemand struct {
 type HandoffDemand struct {
 	Resource   string `json:"resource"`
 	IsAdmitted bool   `json:"admitted,omitempty"`
+	// IsLagging is set while its stream is paced, and so delays no other handoff.
+	IsLagging bool `json:"lagging,omitempty"`
 	// IsLaggingReturn is set while the stream of a rollback or an undo has to catch up.
 	IsLaggingReturn bool             `json:"lagging_return,omitempty"`
 	WALRate         domain.Bandwidth `json:"wal_rate,omitempty"`

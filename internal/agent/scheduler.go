@@ -113,7 +113,7 @@ func (s *linkScheduler) buildReport() api.LinkReport {
 		if state := o.handoffState.Load(); state != handoffNone {
 			report.Handoffs = append(report.Handoffs, api.HandoffDemand{
 				Resource: name, IsAdmitted: state == handoffAdmitted, WALRate: walRate,
-				IsLaggingReturn: o.catchUp.needsLink.Load(),
+				IsLagging: o.catchUp.isLagging.Load(), IsLaggingReturn: o.catchUp.needsLink.Load(),
 			})
 		}
 		for _, job := range o.listCopies() {

@@ -14,14 +14,14 @@ const (
 	// primary's heartbeat carries it.
 	decisionRepeatDuration = time.Second
 	// requestMaxAge is how long a handoff request counts without being repeated.
-	requestMaxAge     = 500 * time.Millisecond
-	maxRepeatInterval = requestMaxAge / 5
+	requestMaxAge                            = 500 * time.Millisecond
+	maxRepeatInterval, standbyRepeatInterval = requestMaxAge / 5, 2 * requestMaxAge / 5
 )
 
 type gossipState struct {
-	sequence      uint64
-	local, remote sentAnnouncement
-	urgentUntil   time.Duration
+	sequence                      uint64
+	local, remote, remoteStandbys sentAnnouncement
+	urgentUntil                   time.Duration
 	// While an epoch is armed, requestedPosition is confirmed only after the store has answered confirmationTicket.
 	requestedPosition  domain.Position
 	confirmationTicket uint64
@@ -107,7 +107,10 @@ func (n *Node) collectMessages() []Message {
 		localInterval = TickInterval
 	}
 	isUrgent := n.isRemoteWaiting()
-	if isUrgent {
+	switch {
+	case n.isPreparingHandoff():
+		remoteInterval = maxRepeatInterval
+	case isUrgent:
 		remoteInterval = n.gossip.remote.getRepeatInterval()
 	}
 	var recipients []string
@@ -119,7 +122,13 @@ func (n *Node) collectMessages() []Message {
 	n.lease.grantUnsent = false
 	isRemoteSender := isUrgent || n.record.Primary == n.config.Agent || !n.config.IsCache() && n.record.IsElecting() || n.isRemoteElecting()
 	if isRemoteSender && n.gossip.remote.markIfDue(status.Announcement, n.now, remoteInterval) {
-		recipients = append(recipients, n.config.RemotePeers...)
+		// Only the other site's primary answers at once, so its standbys get fewer repeats.
+		isForAll := n.gossip.remoteStandbys.markIfDue(status.Announcement, n.now, standbyRepeatInterval)
+		if isForAll || !slices.Contains(n.config.RemotePeers, n.remoteRecord.Primary) {
+			recipients = append(recipients, n.config.RemotePeers...)
+		} else {
+			recipients = append(recipients, n.remoteRecord.Primary)
+		}
 	}
 	messages := make([]Message, len(recipients))
 	for index, recipient := range recipients {
@@ -135,6 +144,12 @@ func (n *Node) isRemoteWaiting() bool {
 		slices.ContainsFunc(n.listRecentStatuses(n.config.RemotePeers, requestMaxAge), func(status Status) bool {
 			return status.Record.Role == RoleReleased || status.Recovery.Active
 		})
+}
+
+// isPreparingHandoff reports whether a handoff runs that has no epoch yet, and so holds no write.
+func (n *Node) isPreparingHandoff() bool {
+	return (n.handoff != nil && IsPreparationPhase(string(n.handoff.phase)) || n.findRemoteRequest() != HandoffRequest{}) &&
+		n.record.Reservation == EpochReservation{} && n.remoteRecord.Reservation == EpochReservation{} && n.now >= n.gossip.urgentUntil
 }
 
 func (n *Node) isRemoteElecting() bool { return !n.config.IsCache() && n.remoteRecord.IsElecting() }

@@ -173,6 +173,9 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 		transfer.PreparationDuration += call.Result.GetPreparationDuration()
 		transfer.Holds.addResult(order, call.Result, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
+		if order.ID.Generation < operation.Generation {
+			transfer.LastFailure = "" // the operation has fenced that order itself
+		}
 		return
 	}
 	transfer.LastFailure = fmt.Sprintf("no result from agent %s: %.*s", order.Agent, maxReasonLength, call.Error)
@@ -309,6 +312,9 @@ func (c *change) describeTransferBlocker(operation *Operation, transfer *Transfe
 		blocker = transfer.LastFailure
 	case blocker == "":
 		blocker = fmt.Sprintf("it has not moved to site %s yet", transfer.Destination)
+		if replication := c.getReplication(transfer.Resource); replication != nil && replication.HandoffBlocker != "" {
+			blocker += "; " + replication.HandoffBlocker
+		}
 	}
 	return transfer.Resource + ": " + blocker
 }

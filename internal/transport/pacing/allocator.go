@@ -172,7 +172,7 @@ func (a *Allocator) scheduleCopies(demand siteDemand, ranks map[string]int) map[
 	return grants
 }
 
-// admitHandoffs returns the blocker of each handoff that has to wait. One is always admitted.
+// admitHandoffs returns the blocker of each handoff that has to wait. One is always admitted, besides those that lag.
 func (a *Allocator) admitHandoffs(demand siteDemand) map[string]string {
 	slices.SortFunc(demand.handoffs, func(x, y api.HandoffDemand) int {
 		return cmp.Or(compareTrueFirst(x.IsAdmitted, y.IsAdmitted), cmp.Compare(y.WALRate, x.WALRate), cmp.Compare(x.Resource, y.Resource))
@@ -180,18 +180,21 @@ func (a *Allocator) admitHandoffs(demand siteDemand) map[string]string {
 	blockers := map[string]string{}
 	var admittedRate domain.Bandwidth
 	maxRate := scaleBandwidth(a.config.Bandwidth, maxHandoffShare)
-	for index, next := range demand.handoffs {
+	var isAnyAdmitted bool
+	for _, next := range demand.handoffs {
 		switch {
+		case next.IsLagging && (next.IsAdmitted || demand.seedingAgent == ""):
+			continue
 		case next.IsAdmitted:
 		case demand.seedingAgent != "":
 			blockers[next.Resource] = fmt.Sprintf("agent %s has not paused its copies yet", demand.seedingAgent)
 			continue
-		case index > 0 && admittedRate+next.WALRate > maxRate:
+		case isAnyAdmitted && admittedRate+next.WALRate > maxRate:
 			blockers[next.Resource] = fmt.Sprintf("its WAL would raise the rate of concurrent handoffs to %s, above the limit of %s",
 				(admittedRate + next.WALRate).Round(), maxRate)
 			continue
 		}
-		admittedRate += next.WALRate
+		admittedRate, isAnyAdmitted = admittedRate+next.WALRate, true
 	}
 	return blockers
 }

@@ -40,8 +40,10 @@ const (
 // per second.
 type limiter struct {
 	targetDelay time.Duration
-	ceiling     float64
-	floor       rateFloor
+	// allowsChunkDelay raises targetDelay on a slow link, where the class's own writes would reach it.
+	allowsChunkDelay bool
+	ceiling          float64
+	floor            rateFloor
 	// isYielding suspends floor and reservedShare.
 	isYielding bool
 	// averageLimit, unless 0, limits the rate over several seconds.
@@ -115,13 +117,16 @@ func (l *limiter) finishRound(duration, queueDelay time.Duration) {
 	if l.severeDuration >= severeTimeout || l.isYielding {
 		reservedRate = 0
 	}
-	previousRate := l.rate
+	previousRate, targetDelay := l.rate, l.targetDelay
+	if l.allowsChunkDelay {
+		targetDelay += min(domain.Bandwidth(l.rate).ComputeTransmissionTime(2*minChunkSize), l.targetDelay)
+	}
 	switch {
-	case l.sentBytes == 0 || !l.hasWaited && queueDelay <= l.targetDelay:
+	case l.sentBytes == 0 || !l.hasWaited && queueDelay <= targetDelay:
 		// A rate that is not in use says nothing about the link.
 		initialRate := initialShare * l.ceiling
 		l.rate = min(l.rate*(1+maxGrowth), max(l.rate*math.Pow(0.5, duration.Seconds()), initialRate))
-	case queueDelay <= l.targetDelay || queueDelay < severeDelay && l.rate < reservedRate:
+	case queueDelay <= targetDelay || queueDelay < severeDelay && l.rate < reservedRate:
 		distance := math.Abs(l.rate-l.congestedRate) / l.rate
 		l.rate *= 1 + min(max(distance/10, minGrowth), maxGrowth)
 	case !isDraining:

@@ -114,6 +114,8 @@ func TestLaggingReturnsTakeTheLinkInTheOrderOfTheirWAL(t *testing.T) {
 		api.HandoffDemand{Resource: "medium", WALRate: 500 * domain.Mbit, IsLaggingReturn: true})
 	require.Equal(t, []string{"large"}, grant.DeferredReturns)
 	require.True(t, sendReport("other").IsWALYielding)
+	sendReport("returning", api.HandoffDemand{Resource: "large", WALRate: domain.Gbit, IsAdmitted: true, IsLagging: true})
+	require.Equal(t, map[string]string{"idle": ""}, sendReport("other", api.HandoffDemand{Resource: "idle"}).HandoffBlockers)
 	sendReport("returning")
 	require.False(t, sendReport("other").IsWALYielding)
 }

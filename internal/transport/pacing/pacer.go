@@ -24,7 +24,7 @@ const (
 	walTargetDelay     = 2 * time.Millisecond
 	catchUpTargetDelay = 4 * time.Millisecond
 	// The rateFloor of a lagging handoff does not depend on its writes, since its backlog may be old.
-	catchUpDemandShare = 0.15
+	catchUpDemandShare = 0.05
 	// usableShare is the part of the link's bandwidth that bulk traffic may take.
 	usableShare = 0.9
 	// Seeding makes up for lost time at up to seedingPeakFactor times its limit.
@@ -54,7 +54,7 @@ func NewPacer(config inventory.Link) *Pacer {
 	p := &Pacer{
 		activated: make(chan struct{}, 1),
 		wal:       limiter{targetDelay: walTargetDelay}, seeding: limiter{targetDelay: seedingTargetDelay},
-		catchUp: limiter{targetDelay: catchUpTargetDelay},
+		catchUp: limiter{targetDelay: catchUpTargetDelay, allowsChunkDelay: true},
 	}
 	p.SetLink(config)
 	return p
@@ -97,7 +97,10 @@ func (p *Pacer) SetDeliveredRate(rate domain.Bandwidth) {
 func (p *Pacer) SetYielding(isYielding bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wal.isYielding = isYielding
+	p.wal.isYielding, p.wal.targetDelay = isYielding, walTargetDelay
+	if isYielding {
+		p.wal.targetDelay = seedingTargetDelay
+	}
 }
 
 // GetLoad returns the state of the link, and what the agent sends over it.
