@@ -86,11 +86,11 @@ A larger standby begins 10 minutes later, and a repeated `onboard` moves the pri
 **Test.** `TestAStandbyIsAbsentOnlyWhileItsSiteCanDoWithoutIt`, `TestAStandbyReturnsNoValueThatItsDiskHasChanged`, `TestServersThatWereStartedByHand/fenced`.
 
 **Cost.** Each replica is stopped once, for one read and one write of its data. It ends its direct connections. If the other standby or the primary fails meanwhile, writes wait until it has fetched the WAL that it has missed, as during a copy.
-In one run on a busy host, `onboard` converted three replicas of 93 MB and moved the primary in 16 s, with a longest write of 0.34 s. No large database was converted, and no test waits the 10 minutes.
+In one run on a busy host, `onboard` converted three replicas of 93 MB and moved the primary in 16 s, with a longest write of 0.34 s. No large database was converted, and no test waits the 10 minutes. With that delay cut to 5 s, a handoff alone converted the two standbys of the old site, but not its new primary, which the rollback then promoted.
 
 The agent of the other standby, and then the primary's, was killed during an attempt, in three runs. The next write succeeded after 1.1 to 1.5 s. Those runs found two defects: a promoted standby keeps
 announcing `Disconnected`, which forbade every later attempt, and `onboard` waited 10 minutes for a standby that had been promoted.
 
 **What no fix can cover** is a replica until it has been converted. PostgreSQL 15 to 18 verify a page only by its checksum, and can enable those only while stopped, after rewriting every page. Any other check runs beside the reads, and so leaves a time
-between two of its passes. A standby therefore has none for at least that rewrite. A primary has none until it has given up its role, which siteshift never does unasked: adoption promises no restart, and a move
-cuts off the direct clients. Until then the server is as its owner has run it.
+between two of its passes. A standby therefore has none for at least that rewrite. A site's primary has none until it has given up its role. That part is a policy, not a necessity: siteshift does not move a primary
+for this unasked, since adoption promises no restart, and a move cuts off the direct clients. A model tester has checked this argument. Until then the server is as its owner has run it.
