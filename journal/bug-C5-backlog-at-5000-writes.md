@@ -13,4 +13,4 @@
 
 - **Cause:** The 29 s were a backlog of 27 s that existed before the command began, in the only run that the hypervisor starved. So a slow host alone produces the symptom. The causes of
   the first observation and of the 9.6 s are not established, since neither run kept its logs or measured the host.
-- **Test:** That of T3, `TestKnownBugABacklogGrowsAfterTheReleaseToASlowTarget`.
+- **Test:** That of T3, `TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover`.

@@ -5,5 +5,5 @@
 - **Cause:** Only the gate's hold was counted, and checkpoints and session restores ran inside the stall.
 - **Fix:** See [write-stall.md](write-stall.md) and [stall-reporting.md](stall-reporting.md). A stall of over 5 s was still reported as 1.4 s, because the gate
   learned a new session's usual rate from the backlog itself. It now discards those samples, and the result warns of a stall that is above the limit or still growing.
-- **Open:** A target that becomes too slow only after the release, which no prediction can foresee. An automatic undo was rejected on paper: it would hold the queued writes again, on the evidence of an estimate.
-- **Test:** `TestTheBacklogOfANewSessionDoesNotBecomeItsUsualPace`, `TestAStallAboveTheLimitOrStillGrowingAddsAWarning`. `TestKnownBugABacklogGrowsAfterTheReleaseToASlowTarget` is the expected failure.
+- **Since:** A cutover whose backlog diverges is undone; see [cutover-at-peak.md](cutover-at-peak.md). **Open** for a target that becomes too slow after the command has ended.
+- **Test:** `TestACutoverToATargetThatIsTooSlowIsUndone`, `TestAStallAboveTheLimitOrStillGrowingAddsAWarning`. `TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover` is the expected failure.

@@ -30,7 +30,7 @@ var shapeFlags = map[string]string{
 	"uncached":          largeFlags + "-rate 1000 -connections 200 -shared-buffers 256MB",
 	"short-connections": largeFlags + "-rate 1000 -connections 200 -connection-lifetime 5s",
 	"hot-rows":          "-scenario batch -rate 500 -connections 200 -tables 20 -hot-rows 4",
-	"sweep":             "-scenario batch -connections 200 -tables 20 -branches 20000 -warm-up 10s -max-wal-size 384MB -wal-keep-size 256MB",
+	"sweep":             "-scenario batch -connections 200 -tables 20 -branches 20000 -warm-up 7s -max-wal-size 256MB -wal-keep-size 128MB",
 	"crash":             sessionsFlags + "-rate 5000 -scenario crash",
 }
 

@@ -23,6 +23,9 @@ const (
 	capacityDuration = 4 * time.Second
 )
 
+// leadInPercentage is the load from which each measured one rises.
+const leadInPercentage = 60
+
 // RunPeakCommand is the main function of bench/peak.
 func RunPeakCommand() {
 	var o options
@@ -106,8 +109,12 @@ func (s *sweep) measureLoad(ctx context.Context, percentage int) error {
 		return err
 	}
 	fmt.Printf("%d%% of %.0f writes/s\n", percentage, capacity)
-	s.workload.start(ctx, capacity*float64(percentage)/100)
-	err = clock.Sleep(ctx, s.options.warmUp)
+	// Clients that are overloaded from their first request on cannot be told from a closed loop.
+	for _, share := range []int{min(percentage, leadInPercentage), percentage} {
+		s.workload.pause()
+		s.workload.start(ctx, capacity*float64(share)/100)
+		err = errors.Join(err, clock.Sleep(ctx, s.options.warmUp))
+	}
 	if err == nil {
 		err = s.measureCommands(ctx, percentage, capacity)
 	}

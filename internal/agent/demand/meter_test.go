@@ -186,3 +186,13 @@ func TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses(t *testing.
 	result := simulate(s)
 	knownbug.Expect(t, "T30", result.reported < result.actual/2, "the reported wait is less than half of the clients'")
 }
+
+func TestTheSchedulingDelayOfABusyGateDoesNotHideAnOverload(t *testing.T) {
+	for _, model := range []clientModel{modelPoisson, modelFixedThinkTime, modelExponentialThinkTime} {
+		result := simulate(scenario{
+			model: model, sessionCount: 200, getRate: changeAt(10*time.Second, 2400, 3600), getCapacity: holdConstant(3000),
+			jitter: 32 * time.Millisecond, measuredFrom: time.Minute,
+		})
+		require.Equal(t, model == modelPoisson, result.before.DescribeOverload(2500*time.Millisecond) != "", model)
+	}
+}

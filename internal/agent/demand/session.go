@@ -18,9 +18,10 @@ const (
 	// Each short pause adds ln(mean pause / pause) - population.getDrift() to the evidence of a queue.
 	minEvidence = 10
 	// maxEvidence lets a queue outlast two long pauses, as of a client that was descheduled.
-	longPausePenalty = 2
-	maxEvidence      = minEvidence + 2*longPausePenalty
-	pauseResolution  = 200 * time.Microsecond
+	longPausePenalty   = 2
+	maxEvidence        = minEvidence + 2*longPausePenalty
+	maxSchedulingDelay = 50 * time.Millisecond
+	pauseResolution    = 200 * time.Microsecond
 )
 
 // Pace describes a session's requests to the next gate. It has the fields of gatewire.Pace.
@@ -99,6 +100,8 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	period.pauseSum += pause
 	// A pause that is long beside the previous wait ends a busy period too, since the client's rate may have risen.
 	isShort = pause < max(min(e.pace.Pause*3/4, max(previousWait/2, 4*minPause)), minPause/2)
+	// The pauses that a busy gate measures include its own scheduling delay. As samples, they would lower the usual pause to that.
+	isShort = isShort || all.isBacklogged && e.pace.isPaced() && pause < min(e.serviceWait*3/4, maxSchedulingDelay)
 	switch {
 	case isShort && e.pace.isPaced():
 		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()

@@ -1,0 +1,57 @@
+# A cutover near the capacity (T3, C5)
+
+## Problem
+
+At 80% of the capacity, cc449ca's preparation alone made clients wait for 5.4 s in one of three runs on 4 cores a host, and for 89 s on 2 cores a site. Nothing declined
+a cutover whose clients were behind, and nothing left a target that did not drain. [client-delay.md](client-delay.md) has the measure that this uses.
+
+## Design
+
+| Step | Control |
+|---|---|
+| Before any work | Declined if the clients are 2.5 s behind or saturated for 3 s. A smaller backlog gets 8 s to drain. |
+| Preparation | Each capture waits, for up to 0.5 s, while a quarter of the requests take twice their usual time. An unchanged session is captured once, not every 2 s. |
+| Prediction | Gains a term for the statements that sessions plan again. The first drain gets 0.25 ms more for each active session. |
+| After the promotion | The log is reread in a twentieth of the time. The command follows the backlog for up to 30 s, and undoes the cutover if it diverges. |
+
+A fixed share of 3% for the preparation was rejected on paper: 1,000 sessions would take about a minute on an idle host too. Its cost was therefore not measured as a share,
+and each pacing's own gain was not isolated. Moving to another replica is left to the host health model, so that there is one mover within a site.
+
+## The undo
+
+The delay of **answered** requests has to rise in two steps without falling, and to project beyond 5 s. An outage makes one step. One client at 2 writes/s, with a target that
+takes 1.5 s for each, waited at most 4.56 s, and 4.44 s was reported.
+
+The first version made things worse. With 1,000 sessions of 20 statements on 2 cores, the target fell behind while it planned them again. The undo then prepared for 13 s and paid
+the same refill, which raised the wait from about 11 s to 17.5 s. A target now gets a warm-up of four times its predicted refill. The prediction declines that case. On a host that
+both sites share and that is overloaded, the undo waits until the limit has been passed.
+
+## Results
+
+`bench/peak` ran on one 32-core machine with 4 cores for each agent and its server, PostgreSQL 15, fsync on, one disk, and 9 ms between the sites. Each row's load is a share of the capacity that its own
+run measured, which the admission queue has raised. Times are in ms, with one figure for each run.
+
+| Build | Sessions, shape | Load, writes/s | Outcome | Clients | Reported | Predicted |
+|---|---|---|---|---|---|---|
+| cc449ca | 1,000 | 80%: 3,600; 4,500; 4,100 | moved; declined; moved | 1,101; **5,431**; 1,697 | 1,303; 2,526; 1,887 | 265; none; 316 |
+| 8ea3386 | 1,000 | 80%: 5,650; 5,350; 5,640 | **declined** | 1,062; 1,336; 1,120 | 486; 405; 485 | 4,997; 5,248; 5,162 |
+| 8ea3386, forced to move | 1,000 | 80%: 4,950; 5,440 | moved | 5,197; 5,112 | 4,517; 4,608 | |
+| 5c0383f, before the queue | 1,000 | 50%: 2,780; 80%: 3,340 | moved | 1,553; 1,903 | 1,320; 1,635 | 1,871; 1,855 |
+| 5c0383f | 1,000, 20 statements each | 80%: 3,660 | declined | 381 | 375 | 4,460 |
+| 5c0383f | 200 | 80%: 4,830 | moved | 858 | 855 | 881 |
+| 5c0383f | 200 | 95%: 4,620 | declined | 200 | 57 | 2,868 |
+| 8ea3386 | 200, four hot rows; its rollback | 80%: 1,670 | moved | 618; 1,230 | 521; 1,099 | 396; 510 |
+| 8ea3386 | 200, connections of 5 s | 80%: 5,750 | moved | **2,997**, growing | **937** | 1,228 |
+| 8ea3386 | 200 | 120% | **moved** | **7,936** | **448** | 2,256 |
+
+**The goal of moving within 1 s at 80% with 1,000 sessions is missed.** The decline is right, since the forced runs took the predicted 5 s. A promotion of PostgreSQL 15 discards every
+session's caches, which costs about 3.7 s of CPU time for 1,000 sessions, or 0.9 s on 4 cores, and a fifth of the capacity then drains that slowly. Only fewer server processes, or caches
+that outlast the promotion, would change that. The term for replanning is also applied to PostgreSQL 18, which was not measured.
+
+The last two rows were T30 again. A trace showed that a saturated gate measures pauses of 8 ms at the median and 30 ms at the 99th percentile, in round trips of 55 ms. Each one that
+passed for a real pause lowered the usual pause, until the sessions looked like closed loops. While most pauses are short, one of under 3/4 of the previous wait now counts as short too. The
+benchmark also gained a lead-in at 60%, since clients that are overloaded from their first request on cannot be told from a closed loop.
+
+## Open
+
+A target that becomes too slow after the command has ended only fires an alert (`TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover`).
