@@ -28,6 +28,14 @@ func TestLimitedCapturesKeepEverySessionUntilTheirDeadline(t *testing.T) {
 
 	expired, cancel := context.WithDeadline(t.Context(), time.Now().Add(-time.Second))
 	defer cancel()
+	stop = f.getPrimary().LimitCaptures(expired)
+	require.NoError(t, f.drain(testTimeout))
+	stop()
+	f.getPrimary().Open(f.epoch)
+	for _, connection := range connections {
+		require.Equal(t, "7MB", f.queryText(connection, "SHOW work_mem"), "an aborted move closes no session")
+	}
+
 	defer f.getPrimary().LimitCaptures(expired)()
 	f.handOff()
 	for _, connection := range connections {

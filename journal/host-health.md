@@ -1,0 +1,60 @@
+# Host health
+
+**Problem.** A busy primary that shared one core with three other processes made its clients wait 10 to 21 s, while `status` counted six healthy replicas. No part of the agent
+asked whether another host would do better. `liveness` asks whether a server is dead, the standby's poller whether a replay hangs, `budget` whether background work delays commits,
+and `capacity` read `/proc/stat` for the whole machine, whatever the cpuset or the quota.
+
+## What to compare
+
+| Option | Result |
+|---|---|
+| The callers' wait alone, or the server's run-queue wait | Equal for a slow host and an overloaded database. |
+| Pressure stall information, or the delay of a probe's wakeup | Own load raises them too, and only the primary's host has that load. |
+| The primary's latency against its standbys' | They do different work. |
+| What each host offers: its cores minus other programs, within cpuset and quota | Chosen for the CPU. Own load cancels out, so equal hosts compare equal at any load. |
+| A flush and a round trip, against the peers' | Chosen for the disk and the network. Own load does not cancel out. |
+
+A model tester read the last row and named two loads that would circle the hosts: a primary bound by IOPS at a low byte rate, and one that fills its interface. One rule covers both: if a
+component turns slow here just as it has recovered at a flagged peer, it came with a primary, and counts as overload for an hour. That costs one needless move.
+
+The probes are calls, not fields of the status datagrams. They then cover the same 0.4 s on every host, cost nothing while no caller waits and a core is free, and leave the wire to cc449ca
+alone. Agents with the same boot, cpuset, quota, device and network namespace are one host, so a lab on a saturated machine moves nothing by construction.
+
+## What the first runs showed
+
+- The confined host still gave its servers 0.61 to 0.70 cores, not the expected quarter: the scheduler is fair to each process, and the server has many. A ratio of 1.5 would have missed peers of one core, so it is 4/3.
+- The simulation moved primaries eight times on a site where every host was 90% taken, since noise made a peer look free. A peer now needs a quarter of its cores free, or to lose at most a quarter.
+- The primary left after 8.5 and 7.3 s. The gate's 90th percentile of the wait read 28 to 319 ms in successive samples while the worst wait was seconds. The model takes the peak of 2 s.
+  A first design waited twice as many probes for a wait under 0.5 s (5.0 s). Now the move's checks, 0.7 s on such a host, run after three probes, and the hold begins only if the latest probe agrees.
+- The check during the hold started four programs to describe the host, which it does not use. Without them it took 0.1 s.
+- The hold is mostly the capture of the sessions: 1.0 s for 64, and 1.6 s with the check for 200. With 1,000, the concurrent captures starved the agent, which lost the leases of all three resources on the host.
+  Captures now take turns, 12 at a time. Closing the sessions without a turn at once starved the agent again, by the exits of their server processes, so they are closed after the seal.
+
+## Results
+
+`bench/stall -scenario idle -handoffs 1 -slow-core N`, open loop, on one shared virtual machine: the lab and its clients on three cores, and the primary's agent and servers on a fourth beside three
+busy loops. PostgreSQL 15 with 16 MB segments and fsync on a memory file system, 100,000 rows.
+
+| Sessions, writes/s | Build | The primary left after | Named after | Worst wait | Errors |
+|---|---|---|---|---|---|
+| 64, 4,000 | new | 3.8 s | 1.7 s | 2.7 s | 0 |
+| 200, 3,500 | new | 4.5 s | 1.8 s | 3.4 s | 0 |
+| 1,000, 3,000 | cc449ca | never | never | 335 s | 3,647 |
+| 1,000, 3,000 | new, closing at once | 7.6 s | 2.8 s | 21 s | 1,000 |
+
+With 1,000 sessions the target is missed. Their reconnection alone overloads three cores: a plain kill of the primary gave 45 s.
+
+In three further runs another job saturated the three cores too. After a cutover the primary left in 4.1 s, but its new host could not keep up (9.3 s). In the other two no peer had room, so the
+host was named and the primary stayed: 20 and 12 s, against 11 and 5.9 s for cc449ca under a different load.
+
+## What was not merged
+
+The four detectors answer different questions, so only their measures are shared. `capacity` and the model use one reading of the CPU, and `budget` and the model one flush probe. `liveness` still decides
+a kill, and `supervision` a hung standby. Those need no peer, and must work when none answers.
+
+## Costs and limits
+
+- A move closes transactions that stay open for 1 s, such as a dump, once the callers wait 0.5 s. `ignore_slow_hosts` turns the moves off.
+- A primary whose callers do not wait stays. The old primary restarts by crash recovery from its last checkpoint, since the move waits for none.
+- Other programs inside the same cgroup quota are not counted, nor is a processor that has only become slower. A host without PostgreSQL has no disk probe. On a host with no free core, the disk and the network are not judged.
+- Slow disks, slow networks, quotas and stolen time were tested only in the simulation and with synthetic counters.
