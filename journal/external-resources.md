@@ -20,7 +20,7 @@ A writer that inherits an uncommitted handoff unfences at once, and again after 
 | Follow the weight, as jobs do | A failing hook would hold the clients again at every retry, and adding the key to a moved batch would start a handoff. Only a command moves a resource, once in each direction. |
 | Trust the restored state after both stores are lost | The undo of a handoff from the wrong owner unfences the old primary beside the new one. `check` is required, precedes every fence, and finds the owner again. |
 | Wait for every proxy to close its connections | One silent proxy would use up the hold. The fence is the safety, so the wait is 200 to 600 ms. |
-| Move them after the databases | A failed hook would then cost every database two holds |
+| Move them after the databases | A failed hook would then cost every database two holds. The reverse cost remains: a database that then declines, as for a long transaction, costs the external resource two holds. |
 
 **A wrong guess.** Open connections were first closed as after a rollback, in a pause of 20 ms. A client that wrote every 20 ms never paused, and got about 40 read-only errors from the fenced server.
 Now no request passes once the previous one is answered. With the example hook, connections were held for 345 and 443 ms on a saturated host.

@@ -107,6 +107,7 @@ var incidents = []incident{
 		heading: "Roll a batch back", cause: moveCheckout, symptom: `checkout +moved`,
 		expectedOutput: `(?s)status payment.*\ncheckout +moved.*orders-db: moved to site north`,
 	},
+	{heading: "SiteshiftServiceOverloaded", expectedOutput: `checkout +pending`},
 	{heading: "SiteshiftResourceSlow", expectedOutput: `orders-db`},
 	{heading: "Stop the migration", expectedOutput: `paused`},
 	{

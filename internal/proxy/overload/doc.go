@@ -9,7 +9,7 @@
 //     latency keeps rising while far more calls arrive than the service has lately been able to answer, or when clients give up
 //     after such a rise. A hold, a pause and a single burst show neither. It ends if the limit does not lower the latency.
 //   - Shedding. A call that has waited briefly is refused. It starts when the limit has lowered the latency, the service has
-//     stayed saturated, and either clients give up or the queue is full or very old.
+//     stayed saturated, and either clients give up or the queue is full or very old. It also starts once more calls time out in the queue than are answered.
 //
 // The limit keeps the lower quartile of the latency at a target. Critical calls have a limit of their own with twice that
 // target, so they also displace the ordinary calls of other proxies. The target follows the latency without a queue, which

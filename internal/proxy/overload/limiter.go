@@ -47,7 +47,7 @@ type Limiter struct {
 	mode Mode
 	// controller is nil in mode Unlimited.
 	controller *controller
-	// trial is nil unless the limit has yet to prove itself. The limit then falls only in a collapse, and nothing is shed.
+	// trial is nil unless the limit has yet to prove itself. The limit then falls only in a collapse.
 	trial      *trial
 	operations map[string]*operation
 	// open omits the calls that have lasted too long to be in the service's queue.
@@ -56,6 +56,7 @@ type Limiter struct {
 	window     window
 	throughput throughputMeter
 	// earlyLatency is that of the second window of symptoms in mode Unlimited. The first may hold calls from before a change.
+	// It outlasts an interruption of the rise for as long as the deficit does.
 	lastLatency, earlyLatency time.Duration
 	// symptoms are windows with rising latency in mode Unlimited, and otherwise windows at the target latency.
 	symptoms, collapses streak
@@ -153,6 +154,7 @@ func (l *Limiter) shedCall(t *Ticket, now time.Time) {
 func (l *Limiter) Finish(t *Ticket, result Result, now time.Time) {
 	t.unlink()
 	if t.State == Queued {
+		l.window.leftQueueCount++
 		l.window.leftCount++
 	} else if result != Failed {
 		l.recordCall(t, result, now)
@@ -210,10 +212,14 @@ func (l *Limiter) reviewWindow(now time.Time) {
 		return
 	}
 	l.areClientsLeaving = l.areClientsLeaving || l.mode != Unlimited && l.window.areClientsLeaving()
+	// Calls that time out in the queue are lost in any case, and each costs the proxy a new connection.
+	if l.mode == Queueing && l.window.isQueueTimingOut() {
+		l.mode, l.lastShedAt = Shedding, now
+	}
 	if count := l.window.countEndedCalls(); count >= minWindowCallCount {
 		l.closeWindow(now)
 	} else if count == 0 && l.mode == Unlimited {
-		l.symptoms, l.collapses, l.lastLatency = streak{}, streak{}, 0
+		l.symptoms, l.collapses, l.lastLatency, l.earlyLatency = streak{}, streak{}, 0, 0
 		l.window.reset(now)
 	}
 }
@@ -295,7 +301,10 @@ func (l *Limiter) areCallsInOrder(latency time.Duration, now time.Time) bool {
 // detectQueue takes a window of mode Unlimited.
 func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now time.Time) {
 	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now), now)
-	if l.lastLatency = latency; l.symptoms.windowCount == 2 {
+	l.lastLatency = latency
+	if l.symptoms.windowCount == 0 && float64(l.window.arrivalCount) < overloadFactor*float64(l.window.answerCount) {
+		l.earlyLatency = 0
+	} else if l.symptoms.windowCount == 2 && l.earlyLatency == 0 {
 		l.earlyLatency = latency
 	}
 	if !l.symptoms.hasDeficit(1) || l.open.length < minOverloadCallCount {
@@ -320,7 +329,7 @@ func (l *Limiter) startQueueing(baseline time.Duration, limit float64, latency t
 // stopQueueing leaves the queued calls to Advance.
 func (l *Limiter) stopQueueing() {
 	l.mode, l.controller, l.trial, l.symptoms, l.collapses = Unlimited, nil, nil, streak{}, streak{}
-	l.areClientsLeaving, l.lastRiseAt = false, time.Time{}
+	l.areClientsLeaving, l.lastRiseAt, l.earlyLatency = false, time.Time{}, 0
 }
 
 // exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.

@@ -7,7 +7,7 @@ const (
 	confirmingRatio = 0.6
 	// It ends without that once the latency has been steady for minTrialDuration, in which other proxies start their limits.
 	minTrialDuration = 2 * time.Second
-	steadyRatio      = 1.4
+	steadyRatio      = 1.25
 )
 
 // trial tests whether a new limit lowers the latency. If it does not, the service is slow and has no queue.

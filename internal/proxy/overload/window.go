@@ -24,8 +24,10 @@ type window struct {
 	arrivalCount, answerCount int
 	// abandonedCount counts the calls whose clients left after a long wait for the service, and leftCount the others.
 	abandonedCount, leftCount int
-	lastAbandonedAge          time.Duration
-	latencies, baselines      []time.Duration
+	// leftQueueCount is the part of leftCount that was queued.
+	leftQueueCount       int
+	lastAbandonedAge     time.Duration
+	latencies, baselines []time.Duration
 	// concurrencySum adds up Ticket.concurrency for latencies.
 	concurrencySum int
 }
@@ -45,6 +47,10 @@ func (w *window) isCollapsed() bool { return w.abandonedCount >= 3*max(len(w.lat
 // areClientsLeaving ignores the few that leave at any latency.
 func (w *window) areClientsLeaving() bool {
 	return w.abandonedCount+w.leftCount > max(len(w.latencies)/4, minWindowCallCount-1)
+}
+
+func (w *window) isQueueTimingOut() bool {
+	return w.leftQueueCount > max(w.answerCount, minWindowCallCount)
 }
 
 func (w *window) reset(now time.Time) {
