@@ -144,8 +144,12 @@ func (o *outbound) getPriority() pacing.Priority {
 }
 
 // wrapRemoteStream compresses and paces a stream to the other site.
-func (s *supervisor) wrapRemoteStream(ctx context.Context, connection net.Conn) net.Conn {
-	return s.outbound.rawMeter.MeterWrites(link.CompressConnection(s.paceWAL(ctx, connection)))
+func (s *supervisor) wrapRemoteStream(ctx context.Context, connection net.Conn, usesZstd bool) net.Conn {
+	compress := link.CompressConnection
+	if usesZstd {
+		compress = link.SendZstd
+	}
+	return s.outbound.rawMeter.MeterWrites(compress(s.paceWAL(ctx, connection)))
 }
 
 // admitHandoff precedes the checkpoint of a handoff, whose full-page images raise the WAL rate.

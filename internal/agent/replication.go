@@ -28,6 +28,8 @@ type replicationHello struct {
 	IsCopy   bool         `json:"is_copy,omitempty"`
 	// CopyPart asks for a part of a copy instead of a connection to the server.
 	CopyPart engine.CopyPart `json:"copy_part,omitempty"`
+	// AcceptsZstd offers zstd instead of S2 for the upstream's side of a stream between the sites. Release cc449ca ignores it.
+	AcceptsZstd bool `json:"accepts_zstd,omitempty"`
 	// IsProbe asks the agent to echo what it receives. It needs no other field.
 	IsProbe bool `json:"is_probe,omitempty"`
 	// IsVerification asks a standby for a connection to its server. It needs no epoch.
@@ -37,6 +39,7 @@ type replicationHello struct {
 type replicationReply struct {
 	Error       string             `json:"error,omitempty"`
 	Description engine.Description `json:"description"`
+	UsesZstd    bool               `json:"uses_zstd,omitempty"`
 }
 
 // dialUpstream tries each path to the agent called upstreamName.
@@ -46,6 +49,7 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 		return nil, engine.Description{}, errors.New("no primary is known to replicate from")
 	}
 	var failures error
+	hello.AcceptsZstd = true
 	for _, address := range upstream.Replication.GetAddresses(a.config.Site, upstream.Site) {
 		connection, reply, err := a.exchangeHello(ctx, address, hello)
 		if err != nil {
@@ -61,7 +65,11 @@ func (a *agent) dialUpstream(ctx context.Context, upstreamName string, hello rep
 				// After a failure the kernel's longer timeout applies.
 				_ = connection.(*link.Connection).SetDeliveryTimeout(redisStreamTimeout)
 			}
-			connection = link.CompressConnection(connection)
+			if reply.UsesZstd {
+				connection = link.ReceiveZstd(connection)
+			} else {
+				connection = link.CompressConnection(connection)
+			}
 		}
 		return connection, reply.Description, nil
 	}
@@ -133,6 +141,7 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 			downstream.MarkReadReplica()
 		}
 		reply.Description, err = supervisor.describeServer(ctx)
+		reply.UsesZstd = hello.AcceptsZstd && downstream.IsRemote && hello.CopyPart == "" && !hello.IsCopy
 	}
 	if !sendReply(err) {
 		return
@@ -143,7 +152,7 @@ func (a *agent) serveReplication(ctx context.Context, connection net.Conn) {
 		_ = supervisor.serveCopy(ctx, connection, downstream, hello.CopyPart)
 	case downstream.IsRemote:
 		downstream.IsUrgent = supervisor.isRemoteStreamUrgent
-		_ = supervisor.engine.ServeDownstream(ctx, supervisor.wrapRemoteStream(ctx, connection), downstream)
+		_ = supervisor.engine.ServeDownstream(ctx, supervisor.wrapRemoteStream(ctx, connection, reply.UsesZstd), downstream)
 	default:
 		_ = supervisor.engine.ServeDownstream(ctx, connection, downstream)
 	}
