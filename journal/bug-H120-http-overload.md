@@ -61,7 +61,7 @@ A model that tested 0e05c9b used services of unlimited concurrency, in the simul
 a fivefold step of both load and latency, which is what a cutover does. One hung operation starved the healthy ones beside it. Our own scenarios had only clean steps, with little variance. The common cause: rising latency was
 taken for a queue, and that was never tested. Now:
 
-- A new limit is a **trial**. Nothing is shed until latency has fallen under it, and it ends if latency stays steady for 2 s. Ending it after 300 ms made ten proxies release their queues in turn, and goodput fell to 5%.
+- A new limit is a **trial**. Nothing is shed until latency has fallen under it, and it ends if latency stays steady for 3 s. Ending it after 300 ms made ten proxies release their queues in turn, and goodput fell to 5%.
 - A limit needs 1.4 times the peak rate, a plateau of the answers, and twice the target latency. Requiring the plateau in two windows removed most false trials, but ten proxies then noticed real overloads too late.
 - Clients that give up start a limit only after a rise, or above the peak rate. A hold and a hung dependency have neither.
 - An operation that keeps its usual latency is exempt. Without a memory of having been queued, a 200 ms service alternated between exempt and limited, at 80% goodput.

@@ -6,8 +6,8 @@ const (
 	// A trial confirms a queue if the latency falls to confirmingRatio of its initial value, or nearly to the target.
 	confirmingRatio = 0.6
 	// It ends without that once the latency has been steady for minTrialDuration, in which other proxies start their limits.
-	minTrialDuration = 2 * time.Second
-	steadyRatio      = 1.25
+	minTrialDuration = 3 * time.Second
+	steadyRatio      = 1.4
 )
 
 // trial tests whether a new limit lowers the latency. If it does not, the service is slow and has no queue.
