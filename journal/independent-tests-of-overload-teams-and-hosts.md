@@ -36,6 +36,8 @@ The rolling restarts of control nodes in three tests had not waited for any of t
 A failed test keeps its servers' logs. These were found by reading, and none was reproduced. One of these edits, an atomic replacement of the inventory, lost the file's group and failed the
 adoption test in CI; it had been committed without a run of its scenario.
 
+Two MariaDB servers that share a `tmpdir` delete each other's temporary tables: 1 of 12 concurrent installations failed, and none of 12 with a directory each. The test now sets one.
+
 At a load average above 300, with other work beside CI, seals and rewinds outlasted their limits. Labs on tmpfs would hide that, and were rejected since no `fsync` would be real.
 
 ## Changed tests

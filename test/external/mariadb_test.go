@@ -61,7 +61,8 @@ func startMariaDB(t *testing.T, serverID int) mariaDB {
 	account, err := user.Current()
 	require.NoError(t, err)
 	directory, server := labtest.CreateSharedDirectory(t), mariaDB{address: allocateAddress(t)}
-	common := []string{"--no-defaults", "--datadir=" + filepath.Join(directory, "data"), "--user=" + account.Username, "--innodb-log-file-size=8M", "--innodb-flush-log-at-trx-commit=0"}
+	// A server that starts deletes the temporary tables in its tmpdir, also those of another server.
+	common := []string{"--no-defaults", "--tmpdir=" + directory, "--datadir=" + filepath.Join(directory, "data"), "--user=" + account.Username, "--innodb-log-file-size=8M", "--innodb-flush-log-at-trx-commit=0"}
 	output, err := exec.Command("mariadb-install-db", append(common, "--auth-root-authentication-method=normal", "--skip-test-db")...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
