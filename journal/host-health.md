@@ -25,7 +25,8 @@ alone. Agents with the same boot, cpuset, quota, device and network namespace ar
 - The confined host still gave its servers 0.61 to 0.70 cores, not the expected quarter: the scheduler is fair to each process, and the server has many. A ratio of 1.5 would have missed peers of one core, so it is 4/3.
 - The simulation moved primaries eight times on a site where every host was 90% taken, since noise made a peer look free. A peer now needs a quarter of its cores free, or to lose at most a quarter.
 - The primary left after 8.5 and 7.3 s. The gate's 90th percentile of the wait read 28 to 319 ms in successive samples while the worst wait was seconds. The model takes the peak of 2 s.
-  A first design waited twice as many probes for a wait under 0.5 s (5.0 s). Now the move's checks, 0.7 s on such a host, run after three probes, and the hold begins only if the latest probe agrees.
+  A first design waited twice as many probes for a wait under 0.5 s (5.0 s). Now the move's checks, 0.7 s on such a host, run after three probes, and the hold begins only if the host is still slow. A model tester saw two moves canceled by a single
+  probe on a noisy machine, so one fast probe no longer outweighs five slow ones, and a probe without an answer counts for nothing.
 - The check during the hold started four programs to describe the host, which it does not use. Without them it took 0.1 s.
 - The hold is mostly the capture of the sessions: 1.0 s for 64, and 1.6 s with the check for 200. With 1,000, the concurrent captures starved the agent, which lost the leases of all three resources on the host.
   Captures now take turns, 12 at a time. Closing the sessions without a turn at once starved the agent again, by the exits of their server processes, so they are closed after the seal.

@@ -28,7 +28,7 @@ const (
 	identityRetryDelay = 500 * time.Millisecond
 )
 
-var errHostRecovered = errors.New("the last probe has not found the host slow")
+var errHostRecovered = errors.New("the last probes have not found the host slow")
 
 // hostHealth feeds a health.Model, and carries out its moves.
 type hostHealth struct {

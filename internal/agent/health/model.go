@@ -119,11 +119,15 @@ func (m *Model) NeedsProbe(now time.Duration) bool {
 	return m.slowCount > 0 || m.GetSlowness(now) != api.SlowHost{}
 }
 
-// IsConfirmed reports whether the last probe has found the host slow too.
-func (m *Model) IsConfirmed() bool { return m.confirmedAt == m.observedAt }
+// IsConfirmed reports whether the host is still slow. One fast probe does not outweigh a longer series of slow ones.
+func (m *Model) IsConfirmed() bool { return m.slowCount >= confirmationCount }
 
 // Step takes one probe, and returns the moves to start.
 func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) {
+	// A starved agent can miss the answers, which shows no recovery.
+	if len(observation.Peers) == 0 {
+		return nil
+	}
 	// The probes of a slow host are late, but much older ones are not part of this episode.
 	if now-m.observedAt >= RecoveryDuration {
 		m.slowCount = 0

@@ -308,6 +308,12 @@ func TestAMoveIsCanceledAtNoCostIfTheHostRecoversDuringItsPreparation(t *testing
 		require.False(t, model.IsConfirmed())
 		model.FinishMove(now, "orders", Canceled)
 	}
+	for range confirmationCount + slowCountDecay {
+		step(slow)
+	}
+	model.Step(now, Observation{Host: slow})
+	step(fast)
+	require.True(t, model.IsConfirmed(), "after a long series, one probe without peers and one fast probe")
 }
 
 func TestAWaitCountsForAWhileAfterItsSample(t *testing.T) {
