@@ -312,9 +312,6 @@ func (c *change) describeTransferBlocker(operation *Operation, transfer *Transfe
 		blocker = transfer.LastFailure
 	case blocker == "":
 		blocker = fmt.Sprintf("it has not moved to site %s yet", transfer.Destination)
-		if replication := c.getReplication(transfer.Resource); replication != nil && replication.HandoffBlocker != "" {
-			blocker += "; " + replication.HandoffBlocker
-		}
 	}
 	return transfer.Resource + ": " + blocker
 }
