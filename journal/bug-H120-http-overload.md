@@ -85,10 +85,20 @@ The same model then drew 120 scenarios of each kind. Holds lost nothing, overloa
 
 While latency is still climbing, the two cases produce the same observations. Only the experiment separates them, and it costs calls.
 
+## The caution cost the goodput at 4x, which the simulation did not show
+
+With real processes, 0e9a2a5 had 99% at 2x, but at 4x only 12, 96 and 97% with one proxy, and 21, 75 and 89% with four. gRPC kept 97 to 100%. A trace showed a limit that started with 0.95 s of work in the service, and 4,000 calls
+timing out in the queue before the trial ended. Each HTTP/1.1 timeout is a new connection, so the likely cause is a saturated proxy, whose own delay kept the trial from succeeding. The simulation has no such cost.
+
+Shedding now starts as soon as more calls time out in the queue than are answered, and one noisy window no longer restarts the measure of growth. At 4x on a busy host, goodput was then 98 to 100% with one proxy (f6c6860) and 98 to 99% with
+four (6d7a193), in three runs each. The cost is in H121: 7 of 120 unlimited scenarios lose over 1%, the worst 33%, and these calls are now shed rather than timed out. The tester also found a burst that filled the queue and lost 18%.
+
+A saturated proxy served 15,100 to 15,600 requests per CPU second, against 16,100 to 17,700 at cc449ca: 6 to 12% fewer. That compares whole builds; the limiter's share was not isolated.
+
 ## Limits
 
 - A proxy that has never seen an operation answered cannot tell its collapse from long polls, and leaves it unlimited. So does one whose limit has brought no answer for 15 s.
-- A service that loses capacity under constant load is limited only once its clients give up.
+- A service that loses capacity under constant load is limited only once its clients give up. After a sudden loss of three quarters or more at a low rate, which looks like a hung dependency, it may not be limited at all.
 - Latency ends at the response headers. A service that sends them before it does the work is not protected.
 - With many proxies, each needs a second or two to notice, in which the service's own queue grows. Critical calls wait in that too.
 - Shed calls are not retried or spilled, so the existing retry budget needed no change. The descriptor budget needs no counter: a new socket has the lowest free number.
