@@ -52,6 +52,23 @@ The last two rows were T30 again. A trace showed that a saturated gate measures 
 passed for a real pause lowered the usual pause, until the sessions looked like closed loops. While most pauses are short, one of under 3/4 of the previous wait now counts as short too. The
 benchmark also gained a lead-in at 60%, since clients that are overloaded from their first request on cannot be told from a closed loop.
 
+That was enough on 2 cores, where 120% was declined in two runs, but not here. These are single runs of dda1e5f:
+
+| Sessions, shape | Load, writes/s | Outcome | Clients | Reported | Predicted |
+|---|---|---|---|---|---|
+| 1,000 | 60%: 4,530 | **declined** | 522 | 278 | 4,465 |
+| 200, closed loop | 60% | moved | 261 | 194 | 396 |
+| 200, connections of 5 s | 70%: 3,980 | moved | 1,114 | 734 | 676 |
+| 200 | 80%: 5,270 | moved | 1,393 | **490** | 1,076 |
+| 200 | 95%: 6,460 | moved | 3,756 | **538** | 1,507 |
+| 200 | 120% | **moved**, with a warning | **8,993** | **665** | 1,600 |
+
 ## Open
+
+**T30 remains for sessions that each send over about 25 requests/s on a saturated host.** Their usual pause is then close to the gate's scheduling delay, so the delay is understated and an overload
+is not declined. Kernel receive timestamps, or a saturation that is timed for the whole gate, are the next things to try.
+
+**The forecast is too careful between 60% and 80% with 1,000 sessions.** Group commit keeps a host about 85% busy over that whole range, so the share of busy cores says little. The highest
+throughput that the gate has seen would be a better bound on the capacity.
 
 A target that becomes too slow after the command has ended only fires an alert (`TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover`).
