@@ -1,0 +1,38 @@
+# Races in the package tests, and tests of the work at peak
+
+By a model tester.
+
+## Races
+
+**Problem.** Four runs of CI in a row each failed on a different race.
+
+**Method.** About 600 runs of package binaries, three to six at once on four cores, with `GOMAXPROCS=16`. Each was stopped at random for up to 1 to 2 s, which fires product timers and costs no CPU time.
+None ran under the race detector. Some of the PostgreSQL and Redis packages' runs used PostgreSQL 18 and Valkey.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestTheStartOfAnAgentDoesNotCountAsANewEpoch` | `retainWAL` consumed the test's state when its tick of 1 s met that of 100 ms | `synctest` |
+| `TestHeldRequestTimesOutAtTheGate`, `TestPostgresFencing`, `TestAnActionEndsIfItsControlNodeFallsSilent` | Margins of 0.2 s and 1 s | The same limits on `test/stopwatch`, which omits the time in which the process did not run |
+| `TestARetriedDrainEndsUnderSteadyNestedTransactions` | 30 s allowed only 10 drains | 50 drains, as many as 30 s allow on an idle host |
+| `TestSessionsShareConnectionsAndAClientThatDoesNotReadDelaysNoOther` | A starved proxy opens connections for route queries | The fixture with `LatencyAllowance` |
+| `TestCutoverSurvivesTheRestartOfEveryControlNode` | A new leader has 2 s to reach the other site | No longer parallel. That lowers the risk, and does not remove it. |
+
+**Left.** These failed once each, with pauses of up to 2 s on cores that other work also saturated. A product timeout had probably fired, which was not confirmed for each:
+`TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared`, `TestStateFromCodeThatNoCatalogReadHasSeenIsRestoredAfterAPreparation`, the large request of `TestPostgresProtocolFeatures`,
+`TestInstanceThatOnlyTheOtherSiteKnowsReceivesCalls`, `TestProxiesFallBackOnTheFailuresThatOthersSaw`, `TestNodesRejoinAndRecoverAfterASnapshot` and `TestLoadOnRealStores`.
+`bench/scale` failed in both of its runs there. The binary of `httpproxy` once ended without output, probably by a signal.
+The whole class needs the timeouts of the gate, the relay and the control nodes in their configuration, so that fixtures can extend them. They are constants in many files.
+`TestRedisSubscriberThatReadsNothing...` did not fail.
+
+## Finds on a lab
+
+| Trigger | Effect | State |
+|---|---|---|
+| A batch job takes one connection of a busy pool, and runs statements of 30 ms back to back | The cutover was declined for a wait of 6.0 s. The true worst was 128 ms. | Fixed; three variants pass |
+| 250 sessions run `pg_sleep(0.15)` while other work keeps the cores 76 to 86% busy | The admission queue allowed 635 and 1,052 a second, of 1,600 | Fixed; 1,416 and 1,436 in runs of 8 s |
+| A cancel request for a queued query | Dropped, and the query ran | Fixed |
+| 250 sessions saturate four cores that other labs also use | Every primary of the host failed over, in 3 of 3 runs, as at cc449ca. Not in one run without the other labs. | Open |
+
+**No fault found** in: the restructured gate, by reading; streaming Redis and PostgreSQL pipelines through 16 handoffs and pauses of the agent; cutovers under bursts, and under `pgbench` closed loop,
+with `-R` and with `-C`; `pg_dump` and `CREATE DATABASE` beside the subscriptions' event trigger; 12 evacuations of an unlogged table with a replica killed, after which it had all rows or,
+once its primary had crashed, none of the earlier ones.
