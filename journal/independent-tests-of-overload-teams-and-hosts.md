@@ -6,10 +6,10 @@ of a loaded host, on tmpfs, with PostgreSQL 15 and Redis 7.0. Most cases ran onc
 | Change | Tried | Outcome |
 |---|---|---|
 | HTTP limiter | A mock of unlimited concurrency: a slower dependency, five times the load, a hung operation, an impatient caller | **Half of the calls got 503** behind a slower dependency, and **55% of a healthy operation's calls timed out** beside a hung one. Repaired. |
-| | Simulated: 120 random cases of each of five kinds, with and without the limiter | At 6d7a193, on other seeds than those of the first two repairs: 3.0 times the good calls in an overload, 1.6 times after a loss of capacity, and no hold lost 1% (one shed 88 calls). **8 bursts lost over 1% (at most 18%), as did 7 jumps of load and latency (at most 30%).** That is H121. |
+| | Simulated: 120 random cases of each of five kinds, with and without the limiter | At f6c6860, on other seeds than those of the first two repairs: 3.0 times the good calls in an overload, 1.6 times after a loss of capacity, and no hold lost 1% (one shed 88 calls). **8 bursts lost over 1% (at most 18%), as did 7 jumps of load and latency (at most 23%).** That is H121. |
 | Descriptor budget | A limit of 256, with 400 idle clients, 400 silent ones and 300 slow calls | Holds: database logins succeed throughout. |
 | Slow hosts | A core for each of two agents. Overload by queries, by logins and by parallel workers; a job at nice 19; spikes of 1 s; all hosts slow | No primary moved. |
-| | 12 and 40 busy loops on the primary's core | No acknowledged write was lost, but **no planned move completed**. With 12, three began in 20 s, and the probe canceled two. With 40, the primary was replaced like a failed one after 3 s and 9 s, which closed its sessions. |
+| | 12 and 40 busy loops on the primary's core | No acknowledged write was lost. With 12, **the probe canceled the moves**. After 8170c29 the second attempt completed, at 14 s, with its sessions; with an unlogged table, three attempts in 20 s were declined. With 40, before that change, the primary was replaced like a failed one after 3 s and 9 s, which closed its sessions. |
 | Excess WAL | 16 Mbit/s of WAL on a link of 10, with a second database, and the bandwidth configured or not | That database lagged by at most 0.2 s. **Its rollback waited 10 s behind the lagging one, and `--throttle-writes` ended with a stale reason.** Repaired: 0.8 s, and the throttled rollback took 109 s for 60 MB. |
 | Teams, freezes, webhooks | Each role; a split batch in a freeze; a failing webhook during a cut link and restarts of a site's control nodes | Hold. All 139 audit entries arrived. |
 | Concurrent advances | An abort, killed control nodes and a cut link, twice each; the sample estate under checked load | No write was lost. **A blocked rollback kept every other batch from its cutover, after their hooks had run.** Repaired. A batch still waits about 9 s behind another's long transaction. |
