@@ -27,6 +27,8 @@ import (
 
 const startPollInterval = 5 * time.Millisecond
 
+var errExitedAtStart = errors.New("the server has exited at its start; see its log")
+
 // Release implements engine.Adopter. A server that still runs as the adoption found it needs only a
 // reload. Any other has the agent's settings on its command line, and loses them by a restart.
 func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (string, error) {
@@ -104,18 +106,25 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 		err = a.WriteStandbySignal()
 	}
 	err = errors.Join(err, a.Slots.RemoveManagedSlots(ctx, order.IsPrimary, isAttached && keepsRunning))
-	if err := errors.Join(err, a.restoreFiles(ctx, overrides)); err != nil || !keepsRunning {
-		return outcome, err
+	if err != nil || !keepsRunning {
+		return outcome, errors.Join(err, a.restoreFiles(ctx, overrides))
 	}
-	if order.IsPrimary && !isOriginalTopology {
-		if err := a.clearQuorum(ctx); err != nil {
-			return outcome, err
+	runReleased := func() error {
+		err := a.restoreFiles(ctx, overrides)
+		if err == nil && order.IsPrimary && !isOriginalTopology {
+			err = a.clearQuorum(ctx)
 		}
+		switch {
+		case err != nil:
+			return err
+		case isAttached:
+			return syscall.Kill(id.PID, syscall.SIGHUP)
+		}
+		return a.startReleased(ctx, overrides)
 	}
-	if isAttached {
-		err = syscall.Kill(id.PID, syscall.SIGHUP)
-	} else {
-		err = a.startReleased(ctx, overrides)
+	// Another replica of this host can take a free Unix socket between its selection and the start. The second selection omits it.
+	if err = runReleased(); errors.Is(err, errExitedAtStart) {
+		err = runReleased()
 	}
 	if err == nil && order.IsPrimary {
 		err = a.WithConnection(ctx, a.Port, instance.AdminDatabase, func(admin *pgx.Conn) error {
@@ -258,7 +267,7 @@ func (a *Adopter) startUntracked(ctx context.Context, settings map[string]string
 	for ; err == nil; err = clock.Sleep(ctx, startPollInterval) {
 		select {
 		case <-exited:
-			return errors.New("the server has exited at its start; see its log")
+			return errExitedAtStart
 		default:
 		}
 		if pgdata.ReadPIDFile(a.DataDirectory).IsStarted {
