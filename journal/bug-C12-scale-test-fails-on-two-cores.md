@@ -8,3 +8,4 @@
   A profile has no dominant function in the nodes. The harness's six runs of `ss` a second took 9% of the two cores, and now share one. A run without `ss` passed (3.8 s), but two with the shared
   run failed on a loaded host (5.1 and 22 s). The first release's version of the test fails on two cores too, with timeouts of 20 s.
 - **Test:** On two cores, that test marks its stall violations, and nothing else, as an expected failure. T3's expected failure in `test/e2e/slowtarget_test.go` shows the cause.
+- **Since the controlled cutover:** Three runs on two cores, which other work also used, had no stall violation. Two passed, and one failed because the report had no latency samples. It stays open.

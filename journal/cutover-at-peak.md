@@ -63,10 +63,13 @@ That was enough on 2 cores, where 120% was declined in two runs, but not here. T
 | 200 | 95%: 6,460 | moved | 3,756 | **538** | 1,507 |
 | 200 | 120% | **moved**, with a warning | **8,993** | **665** | 1,600 |
 
+The tolerance was then raised to three times the previous wait, and at most 50 ms. In one run each, 120% was declined before any work (3,694 ms at the clients, 124 reported), and 90% moved
+(3,195 ms, **996** reported).
+
 ## Open
 
 **T30 remains for sessions that each send over about 25 requests/s on a saturated host.** Their usual pause is then close to the gate's scheduling delay, so the delay is understated and an overload
-is not declined. Kernel receive timestamps, or a saturation that is timed for the whole gate, are the next things to try.
+may not be declined. Kernel receive timestamps, or a saturation that is timed for the whole gate, are the next things to try.
 
 **The forecast is too careful between 60% and 80% with 1,000 sessions.** Group commit keeps a host about 85% busy over that whole range, so the share of busy cores says little. The highest
 throughput that the gate has seen would be a better bound on the capacity.

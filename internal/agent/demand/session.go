@@ -101,7 +101,7 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	// A pause that is long beside the previous wait ends a busy period too, since the client's rate may have risen.
 	isShort = pause < max(min(e.pace.Pause*3/4, max(previousWait/2, 4*minPause)), minPause/2)
 	// The pauses that a busy gate measures include its own scheduling delay. As samples, they would lower the usual pause to that.
-	isShort = isShort || all.isBacklogged && e.pace.isPaced() && pause < min(e.serviceWait*3/4, maxSchedulingDelay)
+	isShort = isShort || all.isBacklogged && e.pace.isPaced() && pause < min(3*e.serviceWait, maxSchedulingDelay)
 	switch {
 	case isShort && e.pace.isPaced():
 		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()
