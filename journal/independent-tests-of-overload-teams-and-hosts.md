@@ -16,7 +16,7 @@ of a loaded host, on tmpfs, with PostgreSQL 15 and Redis 7.0. Most cases ran onc
 | External resources | A mock store: a slow `confirm`, a rollback during the hold and during a failing `promote`, a cut link at the commit, killed control nodes, a proxy without its snapshot | No write was lost, and never did both sites take writes. Behind a database's open transaction, the store moves and returns: two needless holds. |
 | D2 | 20 idle sessions at a role's limit, through an evacuation and two handoffs, while others try to log in | Holds |
 | D54 | A killed server with a tablespace in place | Holds: no replica was copied. |
-| W24 | A comment of 70 kB or 3 MB before the statement | The gate closes the session. **A direct client's statement runs**, since its relay reads 64 KiB, if `pg_tblspc` is writable. Not repaired. |
+| W24 | A comment of 70 kB or 3 MB before the statement | The gate closes the session. **A direct client's statement ran**, since its relay read 64 KiB, if `pg_tblspc` was writable. Repaired: it reads up to 8 MiB for the command, and rejects a statement that has none by then. |
 | H95 | One record of 35 MB across 8 Mbit/s | **The follower changed its primary every 15 s, and never advanced.** Repaired. |
 | H114 | A reused name after a handoff, with all, one or the other site's directories emptied | Holds, or is declined. The new, empty Redis opens at the site that owned the name last. |
 | W46 | Eleven settings that change after a `PREPARE`, through two handoffs | Eight sessions equal a direct one after `DISCARD PLANS`. Three are named and closed, as documented. |

@@ -17,25 +17,27 @@ var errSharedTablespace = errors.New("CREATE TABLESPACE is not allowed while rep
 
 // checkTablespaceCreation takes the body of a request of any kind.
 func (d *Driver) checkTablespaceCreation(kind byte, body []byte) error {
-	if kind == pgwire.RequestParse {
-		_, body, _ = bytes.Cut(body, []byte{0})
-	} else if kind != pgwire.RequestQuery {
-		return nil
-	}
-	if d.HasSharedHost != nil && sqlscan.CreatesLinkedTablespace(body) && d.HasSharedHost() {
+	if text, hasText := getStatementText(kind, body); hasText && d.HasSharedHost != nil && sqlscan.CreatesLinkedTablespace(text) && d.HasSharedHost() {
 		return errSharedTablespace
 	}
 	return nil
 }
 
+func getStatementText(kind byte, body []byte) (text []byte, hasText bool) {
+	if kind == pgwire.RequestParse {
+		_, body, _ = bytes.Cut(body, []byte{0})
+	}
+	return body, kind == pgwire.RequestParse || kind == pgwire.RequestQuery
+}
+
 // CopyRequests forwards the messages of a direct client. It replaces a statement that a gate would reject by one that raises the same error.
 func (d *Driver) CopyRequests(server io.Writer, client io.Reader) error {
-	const maxPeekSize = 64 << 10
+	const minPeekSize, maxPeekSize = 64 << 10, 8 << 20
 	if !d.HasSharedHost() {
 		_, err := io.Copy(server, client)
 		return err
 	}
-	for requests := bufio.NewReaderSize(client, maxPeekSize); ; {
+	for requests := bufio.NewReaderSize(client, minPeekSize); ; {
 		header, err := requests.Peek(pgwire.HeaderSize)
 		if err != nil {
 			return err
@@ -48,8 +50,15 @@ func (d *Driver) CopyRequests(server io.Writer, client io.Reader) error {
 		if err != nil {
 			return err
 		}
-		destination := server
-		if kind, body := start[0], start[pgwire.HeaderSize:]; d.checkTablespaceCreation(kind, body) != nil {
+		destination, kind, body := server, start[0], start[pgwire.HeaderSize:]
+		text, hasText := getStatementText(kind, body)
+		// Comments can push the command beyond the buffer.
+		isUnknown := hasText && len(body) < size && !sqlscan.HasCommandWords(text)
+		if isUnknown && requests.Size() < maxPeekSize {
+			requests = bufio.NewReaderSize(requests, maxPeekSize)
+			continue
+		}
+		if isUnknown || d.checkTablespaceCreation(kind, body) != nil {
 			if _, err := server.Write(buildFailingRequest(kind, body)); err != nil {
 				return err
 			}
