@@ -87,7 +87,7 @@ func (a *agent) watchHost(ctx context.Context) {
 }
 
 func (a *agent) listDelayedPrimaries() []*replica {
-	return slices.DeleteFunc(a.listAllReplicas(), func(r *replica) bool { return r.sampleDelay() < health.ProbeDelay })
+	return slices.DeleteFunc(a.listAllReplicas(), func(r *replica) bool { return r.sampleDelay() < health.MinDelay })
 }
 
 // sampleDelay returns the longest recent wait of a primary's callers. A backlog inside the clients can be as old as their saturation.
@@ -96,7 +96,11 @@ func (r *replica) sampleDelay() time.Duration {
 		r.recentDelay = health.PeakDelay{}
 		return 0
 	}
+	const minHeadroom = 0.1
 	load := r.gate.GetLoad()
+	if load.Headroom < minHeadroom {
+		load.Delay = max(load.Delay, health.MinDelay)
+	}
 	return r.recentDelay.Observe(clock.ReadBootTime(), max(load.Delay, load.SaturationDuration))
 }
 

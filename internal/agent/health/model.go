@@ -15,9 +15,9 @@ const (
 	confirmationCount = 3
 	// One fast probe cancels slowCountDecay slow ones.
 	slowCountDecay = 2
-	// ProbeDelay is the callers' wait that starts the probes. moveDelay justifies a move, and forcedDelay one that closes sessions.
-	ProbeDelay  = 50 * time.Millisecond
-	moveDelay   = 100 * time.Millisecond
+	// MinDelay is the callers' wait that starts the probes, and justifies a move that closes no session. It is low because
+	// the gate can miss a queue inside the clients. forcedDelay justifies any move.
+	MinDelay    = 20 * time.Millisecond
 	forcedDelay = 500 * time.Millisecond
 	// RecoveryDuration is how long a host stays slow after its last confirmed probe.
 	RecoveryDuration = 30 * time.Second
@@ -202,7 +202,7 @@ func (m *Model) planMoves(now time.Duration, observation Observation, freeCoreCo
 			state = moveState{}
 		}
 		canKeepSessions := float64(primary.SessionCount) <= maxSessionsPerCore*observation.Host.CPU.AvailableCoreCount
-		if !isForced && (primary.Delay < moveDelay || !canKeepSessions) || state.isRunning || now < state.nextAt || len(candidates) == 0 || runningCount+len(moves) >= MaxMoveCount {
+		if !isForced && (primary.Delay < MinDelay || !canKeepSessions) || state.isRunning || now < state.nextAt || len(candidates) == 0 || runningCount+len(moves) >= MaxMoveCount {
 			continue
 		}
 		move := Move{primary.Resource, slices.MaxFunc(candidates, func(a, b string) int { return cmp.Compare(freeCoreCounts[a], freeCoreCounts[b]) }), isForced}

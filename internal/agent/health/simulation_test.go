@@ -103,7 +103,9 @@ func (s *simulatedSite) serveRequests(name string) api.HostSample {
 			catchUpRatio := 1 + min(database.backlog.Seconds(), 1)
 			// A processor that the hypervisor has taken delays each request that wakes it.
 			latency := flushLatency + host.roundTripTime + time.Duration(host.stolenShare*float64(50*time.Millisecond))
-			database.latency = latency
+			if database.requestRate > 0 {
+				database.latency = latency
+			}
 			speed := min(catchUpRatio*min(1, available/demand), concurrency/latency.Seconds()/database.requestRate)
 			if database.successor != "" && (database.isForced || !database.hasLongTransaction) {
 				speed = 0
@@ -262,7 +264,7 @@ func TestShortBurstsMoveNothing(t *testing.T) {
 
 func TestASlowHostIsNamedUntilItRecoversAndKeepsAPrimaryThatNobodyWaitsFor(t *testing.T) {
 	runSeeds(t, func(s *simulatedSite, a *simulatedHost, orders *simulatedDatabase) {
-		orders.requestRate, a.flushLatency = 10, 30*time.Millisecond
+		orders.requestRate, a.flushLatency = 0, 30*time.Millisecond
 		s.runFor(time.Minute)
 		require.True(t, s.isSlow("a"))
 		a.flushLatency = time.Millisecond
@@ -278,7 +280,7 @@ func TestAMoveClosesASessionOnlyOnceTheCallersWaitLong(t *testing.T) {
 	for _, obstacle := range []simulatedDatabase{{}, {hasLongTransaction: true}, {sessionCount: 5000}} {
 		runSeeds(t, func(s *simulatedSite, a *simulatedHost, orders *simulatedDatabase) {
 			orders.hasLongTransaction, orders.sessionCount = obstacle.hasLongTransaction, obstacle.sessionCount
-			orders.requestRate, a.flushLatency = 10, 2*moveDelay
+			orders.requestRate, a.flushLatency = 10, 10*MinDelay
 			s.runFor(leaveLimit)
 			require.Equal(t, obstacle != simulatedDatabase{}, orders.host == "a")
 			s.runFor(10 * time.Minute)
