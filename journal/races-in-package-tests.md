@@ -20,6 +20,7 @@ None ran under the race detector. Some of the PostgreSQL and Redis packages' run
 **Left.** These failed once each, with pauses of up to 2 s on cores that other work also saturated. A product timeout had probably fired, which was not confirmed for each:
 `TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared`, `TestStateFromCodeThatNoCatalogReadHasSeenIsRestoredAfterAPreparation`, the large request of `TestPostgresProtocolFeatures`,
 `TestInstanceThatOnlyTheOtherSiteKnowsReceivesCalls`, `TestProxiesFallBackOnTheFailuresThatOthersSaw`, `TestNodesRejoinAndRecoverAfterASnapshot` and `TestLoadOnRealStores`.
+`TestAnOpenStreamAtTheSourceSiteIsResidualTrafficAndEndsInARehearsal` failed once with pauses of up to 1 s. It reads its second stream only after the first, probably beyond the `messageTimeout` of 1 s.
 `bench/scale` failed in both of its runs there. The binary of `httpproxy` once ended without output, probably by a signal.
 The whole class needs the timeouts of the gate, the relay and the control nodes in their configuration, so that fixtures can extend them. They are constants in many files.
 `TestRedisSubscriberThatReadsNothing...` did not fail.
