@@ -38,9 +38,9 @@ each load. It ranged from 2,200 to 5,700 a second, since the host was busy with 
 | 1,000 | cc449ca | 85, 82, 74 | 72, 82, 88 | 47, 187, 102 | 5.1, 5.4, 5.5 | 6.6, 6.6, 6.2 |
 | 1,000 | The queue | 99, 80, 91 | 84, 69, 102 | 69, **1,275**, 66 | 2.7, 4.3, 3.2 | 6.1, 6.4, 5.5 |
 | 1,000 | With a timeout of 50 ms | 94, 93 | 84, 90 | 423, 169 | 1.9, 0.7 | 2.2, 4.1 |
-| 200 | cc449ca | 93 | 104 | 67 | 2.6 | 4.6 |
-| 200 | The queue | 90 | 105 | 74 | 3.0 | 4.3 |
-| 200 | With a timeout of 50 ms | 98 | 125 | 283 | 2.5 | 4.2 |
+| 200 | cc449ca | 93, 103 | 104, 103 | 67, 84 | 2.6, 2.1 | 4.6, 4.5 |
+| 200 | The queue | 90, 115 | 105, 112 | 74, 39 | 3.0, 1.6 | 4.3, 4.6 |
+| 200 | With a timeout of 50 ms | 98, 87 | 125, 103 | 283, 69 | 2.5, 2.7 | 4.2, 4.7 |
 
 The mean goodput under overload with 1,000 sessions rose from 80% to 88%, which is within the noise. **Goodput at capacity is not shown.** Without refusals the waits grow for as long as the overload lasts.
 A timeout of 50 ms refused 280 to 4,900 writes a second under overload, but also 2 and 228 at 80%. With 200 sessions the gate's queue stays shorter than that, so it refused almost nothing.
