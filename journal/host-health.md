@@ -36,14 +36,22 @@ alone. Agents with the same boot, cpuset, quota, device and network namespace ar
 `bench/stall -scenario idle -handoffs 1 -slow-core N`, open loop, on one shared virtual machine: the lab and its clients on three cores, and the primary's agent and servers on a fourth beside three
 busy loops. PostgreSQL 15 with 16 MB segments and fsync on a memory file system, 100,000 rows.
 
+The host was slow for 6 to 15 s. Each entry is one run, and the runs were not all alternated.
+
 | Sessions, writes/s | Build | The primary left after | Named after | Worst wait | Errors |
 |---|---|---|---|---|---|
-| 64, 4,000 | new | 3.8 s | 1.7 s | 2.7 s | 0 |
-| 200, 3,500 | new | 4.5 s | 1.8 s | 3.4 s | 0 |
-| 1,000, 3,000 | cc449ca | never | never | 335 s | 3,647 |
-| 1,000, 3,000 | new, closing at once | 7.6 s | 2.8 s | 21 s | 1,000 |
+| 64, 4,000 | cc449ca | never | never | 4.7 s | 0 |
+| 64, 4,000 | moves from a wait of 0.1 s | 3.8, 4.4 and 9.2 s; twice not within 9 s | 1.7 to 2.8 s | 2.7, 3.9, 5.5, 8.0 and 5.5 s | 0 |
+| 64, 4,000 | moves from 20 ms (kept) | 4.1 and 3.7 s | 1.6 s | 4.0 and 3.2 s | 0 |
+| 64, 3,500, the target after a release | cc449ca | never | never | 8.2 s, and growing | 0 |
+| 64, 3,500, the target after a release | from 0.1 s | 2.9 s | 1.7 s | 3.0 s | 0 |
+| 200, 3,500 | from 0.1 s | 4.5 s | 1.8 s | 3.4 s | 0 |
+| 1,000, 3,000 | cc449ca, on a busy machine | never | never | 335 s | 3,647 |
+| 1,000, 3,000 | closing at once, on a busy machine | 7.6 s | 2.8 s | 21 s | 1,000 |
+| 1,000, 3,000 | closing after the seal | 6.2 s | 3.1 s | 10.4 s | 843 |
 
-With 1,000 sessions the target is missed. Their reconnection alone overloads three cores: a plain kill of the primary gave 45 s.
+In the late moves the host was named in time, and no move began. The likely cause is the gate's wait, which read far too low in an earlier trace, so the threshold is now 20 ms, or sessions that never pause.
+With 1,000 sessions the target is missed. Their reconnection alone overloads three cores: a plain kill of the primary gave 45 s on the busy machine.
 
 In three further runs another job saturated the three cores too. After a cutover the primary left in 4.1 s, but its new host could not keep up (9.3 s). In the other two no peer had room, so the
 host was named and the primary stayed: 20 and 12 s, against 11 and 5.9 s for cc449ca under a different load.
