@@ -93,6 +93,16 @@ timing out in the queue before the trial ended. Each HTTP/1.1 timeout is a new c
 Shedding now starts as soon as more calls time out in the queue than are answered, and one noisy window no longer restarts the measure of growth. At 4x on a busy host, goodput was then 98 to 100% with one proxy (f6c6860) and 98 to 99% with
 four (6d7a193), in three runs each. The cost is in H121: 7 of 120 unlimited scenarios lose over 1%, the worst 33%, and these calls are now shed rather than timed out. The tester also found a burst that filled the queue and lost 18%.
 
+The final build (9709487) on an idle machine, with eight benchmarks side by side, still misses 90% in some runs. Goodput over the 15 s:
+
+| | 2x | 4x |
+|---|---|---|
+| One proxy | 99, 99, 99% | 61, 94, 95, 96, 98, 98% |
+| Four proxies on one core | 78, 99, 99% | 57, 83, 85, 89, 90, 92% |
+| gRPC | 99, 99, 99% | 99, 99, 100% |
+
+Every run was normal within 0.1 s of the end of the overload. Memory at 4x with one proxy ended at 148 to 301 MiB. The likely loss is at the start: at 4x, each 100 ms of detection adds 300 ms to the service's backlog, which must then drain. That is H122.
+
 A saturated proxy served 15,100 to 15,600 requests per CPU second, against 16,100 to 17,700 at cc449ca: 6 to 12% fewer. That compares whole builds; the limiter's share was not isolated.
 
 ## Limits

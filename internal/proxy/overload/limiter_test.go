@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 var seedCount = flag.Uint64("seeds", 2, "simulations of each scenario")
@@ -187,4 +189,9 @@ func TestLossOfCapacityKeepsTheRemainingGoodput(t *testing.T) {
 	runScenarios(t, map[string]scenario{"one proxy": loss, "4 proxies": shared}, func(t *testing.T, s *simulation) {
 		assert.GreaterOrEqual(t, s.summarize("", 2*overloadStart, overloadEnd).goodput, 0.9*capacity/2.5)
 	})
+}
+
+func TestSuddenOverloadKeepsGoodputFromItsStart(t *testing.T) {
+	start := runSimulation(newOverload(4, withProxies(50)), 0).summarize("", overloadStart, overloadStart+15*second)
+	knownbug.Expect(t, "H122", start.goodput < 0.9*capacity, "the backlog from before the limit outlasts its clients")
 }
