@@ -56,6 +56,8 @@ With 1,000 sessions the target is missed. Their reconnection alone overloads thr
 In three further runs another job saturated the three cores too. After a cutover the primary left in 4.1 s, but its new host could not keep up (9.3 s). In the other two no peer had room, so the
 host was named and the primary stayed: 20 and 12 s, against 11 and 5.9 s for cc449ca under a different load.
 
+An overload of three equal hosts, with one core each and waits of 22 s, named no host and moved nothing in one run. The clients shared a core with the other site, and may have been the bottleneck.
+
 ## What was not merged
 
 The four detectors answer different questions, so only their measures are shared. `capacity` and the model use one reading of the CPU, and `budget` and the model one flush probe. `liveness` still decides
