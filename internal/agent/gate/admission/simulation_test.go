@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -41,6 +43,8 @@ type simulation struct {
 	timeout time.Duration
 	// sleepDuration precedes the work of each request.
 	sleepDuration time.Duration
+	// extraWork is added to the work of each request, which is otherwise 1.
+	extraWork float64
 	// hasBusyHost makes other processes use all idle time.
 	hasBusyHost bool
 	idleTime    time.Duration
@@ -94,7 +98,7 @@ func (s *simulation) advanceClient(c *client) {
 	}
 	switch s.queue.Admit(&c.ticket, Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout)}, s.now) {
 	case Start:
-		c.isRunning, c.sleepsUntil, c.work = true, s.now.Add(s.sleepDuration), 1
+		c.isRunning, c.sleepsUntil, c.work = true, s.now.Add(s.sleepDuration), 1+s.extraWork
 		s.running = append(s.running, c)
 	case Expired:
 		s.queue.Remove(&c.ticket, s.now)
@@ -229,4 +233,12 @@ func TestTheBacklogOfAHoldDrainsAndEndsTheRecovery(t *testing.T) {
 	require.Equal(t, testPolicy.BaseLimit, s.maxRunningCount)
 	s.run(0.8*capacity, 3*time.Second)
 	require.False(t, s.queue.IsRecovering())
+}
+
+func TestKnownBugExpensiveQueriesExceedTheLimit(t *testing.T) {
+	s := newSimulation(testPolicy, 1000, 5*time.Second)
+	s.extraWork = 19 // The server answers 100 a second, so BaseLimit of them take longer than SlowDuration.
+	s.run(200, 10*time.Second)
+	require.Positive(t, s.answeredCount)
+	knownbug.Expect(t, "T34", s.maxRunningCount > 4*testPolicy.BaseLimit, "requests that are slow only because of the overload stop counting")
 }
