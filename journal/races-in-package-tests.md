@@ -37,3 +37,9 @@ The whole class needs the timeouts of the gate, the relay and the control nodes 
 **No fault found** in: the restructured gate, by reading; streaming Redis and PostgreSQL pipelines through 16 handoffs and pauses of the agent; cutovers under bursts, and under `pgbench` closed loop,
 with `-R` and with `-C`; `pg_dump` and `CREATE DATABASE` beside the subscriptions' event trigger; 12 evacuations of an unlogged table with a replica killed, after which it had all rows or,
 once its primary had crashed, none of the earlier ones.
+
+Two more failed in a later run, under the race detector:
+
+- `TestTheLogEndMatchesTheFlushPosition…` had found a bug. `FindEnd` scans backward, and a running server's checkpoint could write its record behind the scan and remove the segments
+  ahead of it. The log was then called damaged, or its end was too low. The scan now repeats if the checkpoint has changed. A test with concurrent checkpoints failed 2 of 3 runs before.
+- The control tests' proxy reported only changes, so it counted as down whenever a test was slow for 3.5 s. It now sends heartbeats, as a real one does.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -24,6 +25,7 @@ import (
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 	"siteshift.example/siteshift/internal/transport/snapshot"
 )
@@ -175,10 +177,27 @@ func (c *testCluster) changeLink(change linkemulator.Change) {
 // runProxy acknowledges each snapshot of site.
 func (c *testCluster) runProxy(ctx context.Context, site domain.Site) error {
 	name := string(site) + "-proxy"
+	var mutex sync.Mutex
+	var controlAddress string
+	sendReport := func(address string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if controlAddress = cmp.Or(address, controlAddress); controlAddress != "" {
+			// If the control node has stopped, the next stream repeats the snapshot.
+			_, _ = rpc.ReportProxy.Call(ctx, c.clients[name], controlAddress, &api.ProxyReport{Proxy: name, RoutingVersion: c.snapshots[site].Load().RoutingVersion})
+		}
+	}
+	// A proxy that reported only changes would count as down after a few seconds without one.
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	heartbeats.Go(func() {
+		for clock.Sleep(ctx, api.SnapshotHeartbeatInterval) == nil {
+			sendReport("")
+		}
+	})
 	snapshot.WatchWithAddress(ctx, c.clients[name], c.inv.ListControlAddresses(site, site), name, api.Snapshot{}, func(address string, current api.Snapshot) {
 		c.snapshots[site].Store(&current)
-		// If the control node has stopped, the next stream repeats the snapshot.
-		_, _ = rpc.ReportProxy.Call(ctx, c.clients[name], address, &api.ProxyReport{Proxy: name, RoutingVersion: current.RoutingVersion})
+		sendReport(address)
 	})
 	return nil
 }

@@ -32,12 +32,23 @@ func (l Log) readControlFile() (ControlFile, error) {
 // FindEnd returns the end of the last complete record on the newest timeline that has one. It reads
 // only the last segments; CheckReplayable covers the others.
 func (l Log) FindEnd() (domain.Position, error) {
+	// isLinked reports an unreadable control file if it depends on it.
+	control, _ := l.readControlFile()
+	for {
+		end, err := l.scanForEnd(control)
+		// A checkpoint can write behind the backward scan, and then remove the segments ahead of it.
+		previousLSN := control.CheckpointLSN
+		if control, _ = l.readControlFile(); control.CheckpointLSN == previousLSN {
+			return end, err
+		}
+	}
+}
+
+func (l Log) scanForEnd(control ControlFile) (domain.Position, error) {
 	segments, err := l.ListSegments()
 	if err != nil {
 		return domain.Position{}, err
 	}
-	// isLinked reports an unreadable control file if it depends on it.
-	control, _ := l.readControlFile()
 	for _, segment := range slices.Backward(segments) {
 		reader, err := l.newHistoryReader(segment.Timeline)
 		if err != nil {
