@@ -43,3 +43,6 @@ Two more failed in a later run, under the race detector:
 - `TestTheLogEndMatchesTheFlushPosition…` had found a bug. `FindEnd` scans backward, and a running server's checkpoint could write its record behind the scan and remove the segments
   ahead of it. The log was then called damaged, or its end was too low. The scan now repeats if the checkpoint has changed. A test with concurrent checkpoints failed 2 of 3 runs before.
 - The control tests' proxy reported only changes, so it counted as down whenever a test was slow for 3.5 s. It now sends heartbeats, as a real one does.
+
+The next run failed in a lab, also on a bug. `detach` stops the agent's work and then drops the WAL retention slot, but a backend whose query was cancelled holds a temporary slot until it exits.
+The drop now waits up to 10 s for that.
