@@ -184,8 +184,9 @@ type AdoptReplicaRequest struct {
 	Primary string `json:"primary,omitempty"`
 	// MinEpoch exceeds the epochs that either site has used before a detach. A proxy never returns to a lower one.
 	MinEpoch domain.Epoch `json:"min_epoch,omitempty"`
-	// IsFinalized is set if the source site is closed.
-	IsFinalized bool `json:"finalized,omitempty"`
+	// IsFinalized is set if the source site is closed, and IsFinalizedAlone if the resource's batch is finalized.
+	IsFinalized      bool `json:"finalized,omitempty"`
+	IsFinalizedAlone bool `json:"finalized_alone,omitempty"`
 	// Slots are the replication slots that the adopted standbys stop using.
 	Slots []string `json:"slots,omitempty"`
 }

@@ -131,7 +131,7 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 	r.mutex.Lock()
 	config := r.nodeConfig
 	config.Adoption, config.Seed, config.StartTime = management.Adoption, rand.Uint64(), time.Now()
-	config.IsFinalized = management.IsFinalized
+	config.IsFinalized, config.IsFinalizedAlone = management.IsFinalized, management.IsFinalizedAlone
 	r.node, r.previous = ownership.NewNode(config, clock.ReadBootTime()), ownership.Output{}
 	r.mutex.Unlock()
 	r.supervisor.forgetServer()
@@ -365,7 +365,10 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	defer sendSignal(r.adoption.changed)
 	r.logger.Info("adopting the replica", "found", inspection.DescribeServer(), "primary", request.Primary)
 	return r.management.Update(func(m *engine.Management) {
-		*m = engine.Management{IsAdopted: true, Adoption: adoption, Original: original, IsFinalized: request.IsFinalized, PreviousForwardedEpoch: m.ForwardedEpoch}
+		*m = engine.Management{
+			IsAdopted: true, Adoption: adoption, Original: original, PreviousForwardedEpoch: m.ForwardedEpoch,
+			IsFinalized: request.IsFinalized, IsFinalizedAlone: request.IsFinalizedAlone,
+		}
 	})
 }
 

@@ -75,7 +75,7 @@ func collectReplicaMetrics(scrape monitoring.Scrape, status api.ReplicaStatus, r
 		scrape.AddValue(headroomMetric, load.Headroom, status.Resource)
 		scrape.AddFlag(backlogMetric, load.HasBacklog, status.Resource)
 	}
-	if replication := status.Replication; replication != nil && !record.Finalized {
+	if replication := status.Replication; replication != nil && !record.IsFinal() {
 		scrape.AddFlag(streamingMetric, replication.IsStreaming, status.Resource)
 		scrape.AddValue(lagMetric, replication.Lag.Seconds(), status.Resource)
 		scrape.AddValue(lagBytesMetric, float64(replication.LagBytes), status.Resource)

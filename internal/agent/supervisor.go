@@ -97,9 +97,12 @@ func (s *supervisor) getTunnelPolicy() ownership.TunnelPolicy {
 
 func (s *supervisor) applyOutput(output ownership.Output) {
 	// The file is synced without the mutex, which every reader of the report needs.
-	isNewlyFinalized := output.Tunnel.IsFinalized && !s.getTunnelPolicy().IsFinalized
+	tunnel, previous := output.Tunnel, s.getTunnelPolicy()
+	isNewlyFinalized := tunnel.IsFinalized && (!previous.IsFinalized || tunnel.IsSourceSiteClosed && !previous.IsSourceSiteClosed)
 	if isNewlyFinalized || s.isFinalizationPending {
-		err := s.management.Update(func(m *engine.Management) { m.IsFinalized = true })
+		err := s.management.Update(func(m *engine.Management) {
+			m.IsFinalized, m.IsFinalizedAlone = m.IsFinalized || tunnel.IsSourceSiteClosed, m.IsFinalizedAlone || !tunnel.IsSourceSiteClosed
+		})
 		s.isFinalizationPending = err != nil
 		if err != nil && isNewlyFinalized {
 			s.logger.Warn("the finalization is not recorded on this host yet", "error", err)

@@ -64,7 +64,7 @@ func (a *agent) verifyReplicas(ctx context.Context, request *api.VerifyRequest, 
 		}
 	}}
 	for _, placement := range a.findResource(request.Resource).ListServers() {
-		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); peer.Site != a.config.Site && replica.management.Get().IsFinalized {
+		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); peer.Site != a.config.Site && replica.management.Get().IsFinal() {
 			continue
 		}
 		dial := func(ctx context.Context) (net.Conn, error) {

@@ -67,7 +67,7 @@ func (n *Node) buildAttachedRecord() (record Record, blocker string) {
 	return Record{
 		FormatVersion: RecordFormatVersion, Version: n.getVersionAbove(0), Role: RoleOwner,
 		Epoch:   max(firstEpoch, timelineEpoch, n.adoption.MinEpoch, n.unverified.HighestUsedEpoch+1),
-		Primary: n.config.Agent, Incarnation: n.replica.Incarnation, Finalized: n.isFinalized(),
+		Primary: n.config.Agent, Incarnation: n.replica.Incarnation, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(),
 	}, ""
 }
 

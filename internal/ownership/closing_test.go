@@ -21,3 +21,26 @@ func TestTheServersOfAClosedSiteStayStoppedWithoutTheLink(t *testing.T) {
 		}
 	}
 }
+
+func TestAResourceThatIsFinalizedAloneClosesItsFollowerAndNotTheSite(t *testing.T) {
+	s := newSimulation(1)
+	s.applyTransition("north", "control", ownership.Transition{Kind: ownership.FinalizeAlone})
+	s.runFor(2 * time.Second)
+	for _, m := range s.machines[:3] {
+		require.True(t, m.output.Tunnel.IsFinalized)
+		require.False(t, m.output.Tunnel.IsSourceSiteClosed)
+	}
+	for _, m := range s.machines[3:] {
+		require.Equal(t, ownership.ModeStop, m.output.Goal.Mode)
+	}
+
+	for _, m := range s.machines {
+		m.node = nil
+		if m.site == "north" {
+			m.startAgent()
+		}
+	}
+	s.replaceRecord("north", ownership.NewRecord(false))
+	s.requireOwner(t, "north")
+	require.Equal(t, []bool{false, true}, []bool{s.stores["north"].record.Finalized, s.stores["north"].record.FinalizedAlone})
+}

@@ -108,7 +108,7 @@ func (n *Node) listMissingAgents(present []Status) []string {
 // that this node hears. While the whole link is cut, another replica would do no better.
 func (n *Node) checkUpstreamConnection() {
 	owner := n.peers[n.remoteRecord.Primary]
-	isOwnerHeard := owner.Writable && !owner.Record.Finalized && n.now-owner.receivedAt < 2*remoteHeartbeatInterval
+	isOwnerHeard := owner.Writable && !owner.Record.IsFinal() && n.now-owner.receivedAt < 2*remoteHeartbeatInterval
 	if !isOwnerHeard || !n.peers[n.record.Primary].Disconnected {
 		n.upstreamCheckedAt = n.now
 	} else if n.now-n.upstreamCheckedAt >= disconnectionTimeout/2 {

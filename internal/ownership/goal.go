@@ -104,7 +104,7 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	}
 	policy.IsDryRun, policy.IsMarkerOverdue = n.findOwnerRequest().DryRun, n.isMarkerOverdue()
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
-	policy.RemotePrimary, policy.IsFinalized = n.remoteRecord.Primary, n.isFinalized()
+	policy.RemotePrimary, policy.IsFinalized, policy.IsSourceSiteClosed = n.remoteRecord.Primary, n.isFinalized(), n.isSourceSiteClosed()
 	policy.OwnerPrimary = n.getBestRoute().Agent
 	policy.Rebuild, policy.IsStalled, policy.PeerPositions = n.decideRebuild(), n.stall.isStalled, n.listPeerPositions()
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp

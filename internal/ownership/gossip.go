@@ -64,7 +64,7 @@ func (n *Node) buildLocalAnnouncement() Announcement {
 		Adopting:     n.adoption.Primary != "",
 		Leaving:      n.isLeavingOrSwitchingOver(),
 		Promise:      n.buildPromise(),
-		Recovery:     Recovery{Active: n.unverified != Record{}, Finalized: n.isFinalized()},
+		Recovery:     Recovery{Active: n.unverified != Record{}, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone()},
 		Disconnected: n.replica.Disconnected || n.stall.isStalled,
 		Damaged:      n.replica.Damaged,
 		DiskFull:     n.replica.DiskFull,

@@ -226,7 +226,7 @@ func (n *Node) findAbortReason() string {
 		return fmt.Sprintf("agent %s is no longer the primary of epoch %d", n.config.Agent, h.basis.Epoch)
 	case n.record.Detached:
 		return errDetached.Error()
-	case n.record.Finalized:
+	case n.record.IsFinal():
 		return finalizedReason
 	case h.order.Generation < n.record.Generation:
 		return fmt.Sprintf("the handoff was ordered in generation %d, but the generation is now %d", h.order.Generation, n.record.Generation)

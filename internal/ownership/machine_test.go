@@ -63,8 +63,9 @@ type machine struct {
 	dropsInbound            bool
 	droppedStatuses         []ownership.Status
 	cannotConnectAcrossLink bool
-	// isFinalized is the marker on the agent's disk.
+	// isFinalized and isFinalizedAlone are the markers on the agent's disk.
 	isFinalized          bool
+	isFinalizedAlone     bool
 	lastRoute            domain.Route
 	hasLongTransaction   bool
 	output               ownership.Output
@@ -109,7 +110,7 @@ func (m *machine) startAgent() {
 	if m.isCache {
 		config.Capabilities = domain.KindRedis.GetCapabilities(true)
 	}
-	config.IsFinalized, config.IsReadReplica = m.isFinalized, slices.Contains(m.readReplicas, m)
+	config.IsFinalized, config.IsFinalizedAlone, config.IsReadReplica = m.isFinalized, m.isFinalizedAlone, slices.Contains(m.readReplicas, m)
 	if m.isRedis {
 		config.Capabilities, config.GetDurableRank = domain.KindRedis.GetCapabilities(false), redis.GetDurableRank
 	}
@@ -170,7 +171,7 @@ func (m *machine) runStep() {
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
 	m.adoption, m.lastRoute = output.Adoption, m.node.GetLastRoute()
-	m.isFinalized = output.Tunnel.IsFinalized
+	m.isFinalized, m.isFinalizedAlone = output.Tunnel.IsSourceSiteClosed, output.Tunnel.IsFinalized && !output.Tunnel.IsSourceSiteClosed
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
 		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })

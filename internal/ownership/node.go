@@ -23,9 +23,9 @@ type Config struct {
 	Site, RemoteSite domain.Site
 	// IsSourceSite breaks the tie when neither site has a record or any data.
 	IsSourceSite bool
-	// IsFinalized is set if an earlier run of the agent has seen TunnelPolicy.IsFinalized. A site that
+	// IsFinalized and IsFinalizedAlone are set if an earlier run of the agent has seen these marks of the record. A site that
 	// loses its store then recovers without the other site.
-	IsFinalized bool
+	IsFinalized, IsFinalizedAlone bool
 	// GetDurableRank, if set, returns the part of a promised position that a restart of the server keeps.
 	GetDurableRank func(domain.Position) domain.Position
 	// IsReadReplica marks a replica that is no peer of the others. Its LocalPeers are all voters of its site.

@@ -121,8 +121,8 @@ type TunnelPolicy struct {
 	RemotePrimary string
 	// OwnerPrimary is the agent that writes, at either site, as far as the node knows.
 	OwnerPrimary string
-	// IsFinalized is set once no connection of the other site is to be served.
-	IsFinalized bool
+	// IsFinalized is set once no connection of the other site is to be served, and IsSourceSiteClosed if that holds for every resource.
+	IsFinalized, IsSourceSiteClosed bool
 	// IsDryRun is set while the other site's handoff is a dry run, which must not end a standby's readers.
 	IsDryRun bool
 	// IsMarkerOverdue is set while the site takes no write because its new primary waits for a standby.

@@ -65,7 +65,9 @@ type Record struct {
 	Detached bool `json:"detached,omitempty"`
 	// Finalized is set at the owner once the other site is closed. It is never cleared.
 	Finalized bool `json:"finalized,omitempty"`
-	// Closed is set at a follower that has learned of Finalized. Its servers never start again.
+	// FinalizedAlone has the same effect on this resource, but the other site stays open for the rest. It is never cleared.
+	FinalizedAlone bool `json:"finalized_alone,omitempty"`
+	// Closed is set at a follower that has learned of either. Its servers never start again.
 	Closed bool `json:"closed,omitempty"`
 	// Unverified marks a record that was restored from a backup and may be out of date. It admits
 	// no change until the agents have verified it.

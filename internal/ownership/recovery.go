@@ -74,16 +74,11 @@ func (n *Node) needsSurvey() bool {
 	})
 }
 
-// isFinalized reports whether the other site is closed. That is never undone, so an old source counts too.
-func (n *Node) isFinalized() bool {
-	return n.config.IsFinalized || n.record.Finalized || n.unverified.Finalized
-}
-
 func (n *Node) buildRecovery() Recovery {
-	recovery := Recovery{Active: true, Finalized: n.isFinalized(), Nonce: n.recovery.nonce, LastRoute: n.GetLastRoute()}
+	recovery := Recovery{Active: true, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(), Nonce: n.recovery.nonce, LastRoute: n.GetLastRoute()}
 	for _, agent := range n.config.LocalPeers {
 		peer := n.peers[agent].Recovery
-		recovery.Finalized = recovery.Finalized || peer.Finalized
+		recovery.Finalized, recovery.FinalizedAlone = recovery.Finalized || peer.Finalized, recovery.FinalizedAlone || peer.FinalizedAlone
 		if peer.LastRoute.Supersedes(recovery.LastRoute) {
 			recovery.LastRoute = peer.LastRoute
 		}
@@ -130,8 +125,8 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 	if survey.LastRoute.Site == n.config.Site {
 		ownEpoch = max(ownEpoch, survey.LastRoute.Epoch)
 	}
-	record.Finalized, record.Closed = survey.Finalized, known.Closed || n.unverified.Closed
-	isOwner := record.Finalized
+	record.Finalized, record.FinalizedAlone, record.Closed = survey.Finalized, survey.FinalizedAlone, known.Closed || n.unverified.Closed
+	isOwner := record.IsFinal()
 	if !isOwner && !record.Closed {
 		isOwner, blocker = n.decideOwnership(survey, ownEpoch)
 	}
@@ -195,7 +190,7 @@ func (n *Node) decideOwnership(survey Recovery, ownEpoch domain.Epoch) (isOwner 
 // outranksSite compares the surveys of the two sites. It is true at no more than one of them.
 func (n *Node) outranksSite(own, remote Recovery) bool {
 	switch order := own.Position.Compare(remote.Position); {
-	case remote.Finalized:
+	case remote.Finalized || remote.FinalizedAlone:
 		return false
 	case order != 0:
 		return order > 0

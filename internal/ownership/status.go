@@ -109,8 +109,9 @@ type HandoffRequest struct {
 // Recovery describes a site whose store holds a new or restored record.
 type Recovery struct {
 	Active bool `json:"active"`
-	// Finalized is set if the sender knows that the other site is closed.
-	Finalized bool `json:"finalized,omitempty"`
+	// Finalized and FinalizedAlone are set if the sender knows of these marks of the record.
+	Finalized      bool `json:"finalized,omitempty"`
+	FinalizedAlone bool `json:"finalized_alone,omitempty"`
 	// Nonce is sent by the agent that reconstructs the record, and returned as Echo.
 	Nonce uint64 `json:"nonce,omitempty"`
 	// Surveyed is set once every replica of the site has promised. Position is then the highest.

@@ -14,7 +14,7 @@ const finalizedReason = "the resource is finalized, and stays at its site"
 // TransitionKind selects the change that a Transition requests.
 type TransitionKind string
 
-// The transition kinds. Control nodes request RaiseGeneration and Finalize; agents request the others.
+// The transition kinds. Control nodes request RaiseGeneration, Finalize and FinalizeAlone; agents request the others.
 const (
 	// Read changes nothing, and returns the current record.
 	Read TransitionKind = "read"
@@ -22,6 +22,8 @@ const (
 	RaiseGeneration TransitionKind = "raise_generation"
 	// Finalize keeps the resource at the owning site for good, and ends replication to the other.
 	Finalize TransitionKind = "finalize"
+	// FinalizeAlone does the same while the other site stays open.
+	FinalizeAlone TransitionKind = "finalize_alone"
 	// Close records at the follower that the other site has finalized the resource.
 	Close TransitionKind = "close"
 	// StartElection removes the owner's primary and takes a new epoch of at least Epoch. Incarnation, if
@@ -94,6 +96,7 @@ func (r Record) Apply(transition Transition) (Record, error) {
 var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	RaiseGeneration:      (*Record).raiseGeneration,
 	Finalize:             (*Record).finalizeOwnership,
+	FinalizeAlone:        (*Record).finalizeOwnership,
 	Close:                (*Record).closeFollower,
 	StartElection:        (*Record).startElection,
 	Appoint:              (*Record).appointPrimary,
@@ -124,11 +127,11 @@ func (r *Record) raiseGeneration(t Transition) error {
 	return nil
 }
 
-func (r *Record) finalizeOwnership(Transition) error {
+func (r *Record) finalizeOwnership(t Transition) error {
 	if r.Role != RoleOwner || !r.isVerified() {
 		return fmt.Errorf("role is %s, expected a verified %s", r.Role, RoleOwner)
 	}
-	r.Finalized = true
+	r.Finalized, r.FinalizedAlone = r.Finalized || t.Kind == Finalize, r.FinalizedAlone || t.Kind == FinalizeAlone
 	return nil
 }
 
@@ -178,7 +181,7 @@ func (r *Record) releaseOwnership(t Transition) error {
 	if err := r.checkBasis(RoleOwner, t.Basis); err != nil {
 		return err
 	}
-	if r.Finalized {
+	if r.IsFinal() {
 		return errors.New(finalizedReason)
 	}
 	if t.Generation < r.Generation {
@@ -244,7 +247,7 @@ func (r *Record) verifyRecord(t Transition) error {
 		return fmt.Errorf("the record is verified at version %d", r.Version)
 	}
 	generation := max(r.Generation, t.Basis.Generation)
-	t.Basis.Finalized = t.Basis.Finalized || r.Finalized
+	t.Basis.Finalized, t.Basis.FinalizedAlone = t.Basis.Finalized || r.Finalized, t.Basis.FinalizedAlone || r.FinalizedAlone
 	*r = t.Basis
 	r.Generation, r.Unverified, r.Initialized = generation, false, true
 	return nil

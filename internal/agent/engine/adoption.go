@@ -73,11 +73,12 @@ type Connection struct {
 
 // Management is what an agent must remember of one replica.
 type Management struct {
-	// IsFinalized outlives the site store, which then recovers without the closed site.
-	IsFinalized   bool               `json:"is_finalized,omitempty"`
-	FormatVersion int                `json:"format_version"`
-	IsAdopted     bool               `json:"adopted"`
-	Adoption      ownership.Adoption `json:"adoption,omitzero"`
+	// IsFinalized and IsFinalizedAlone are the marks of ownership.Record. They outlive the site store, which then recovers without the other site.
+	IsFinalized      bool               `json:"is_finalized,omitempty"`
+	IsFinalizedAlone bool               `json:"is_finalized_alone,omitempty"`
+	FormatVersion    int                `json:"format_version"`
+	IsAdopted        bool               `json:"adopted"`
+	Adoption         ownership.Adoption `json:"adoption,omitzero"`
 	// DetachedPrimary is the agent that has kept the writable server of a detached resource.
 	DetachedPrimary string           `json:"detached_primary,omitempty"`
 	DirectAccess    api.DirectAccess `json:"direct_access,omitempty"`
@@ -198,3 +199,6 @@ func (f *ManagementFile) Update(change func(*Management)) error {
 	f.current = next
 	return nil
 }
+
+// IsFinal reports whether the resource has left the source site for good.
+func (m Management) IsFinal() bool { return m.IsFinalized || m.IsFinalizedAlone }

@@ -14,7 +14,7 @@ var errOtherRelease = errors.New("the replica is not started")
 // checkRelease returns errOtherRelease unless a server of version may replicate a primary of release. Until the
 // finalization, any replica can become the primary, and the other site must be able to load what it writes.
 func (e *Engine) checkRelease(version, release string) error {
-	if release == "" || releasePattern.FindString(version) == release || e.Management.Get().IsFinalized || slices.Contains(e.ListWaivers(), versionWaiver) {
+	if release == "" || releasePattern.FindString(version) == release || e.Management.Get().IsFinal() || slices.Contains(e.ListWaivers(), versionWaiver) {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", errOtherRelease, e.checkSameRelease(e.serverPath, version, release))
