@@ -111,10 +111,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 			}
 			runningScenarios <- struct{}{}
 			defer func() { <-runningScenarios }()
-			e := &estate{T: t, lab: l, inv: inv, resource: scenario.resource, directory: filepath.Join(root, scenario.resource.Name)}
-			require.NoError(t, os.Mkdir(e.directory, 0o755))
-			require.NoError(t, l.GetAccount().GrantOwnership(e.directory))
-			scenario.run(e)
+			scenario.run(newEstate(t, l, inv, scenario.resource, root))
 		})
 	}
 	t.Run("unleased", func(t *testing.T) { testAPrimaryWithoutALeaseClosesDirectAccess(t, l) })
@@ -169,6 +166,14 @@ type estate struct {
 	directory string
 }
 
+// newEstate creates the directory of resource below root, which was passed to addResource.
+func newEstate(t *testing.T, l *labtest.Lab, inv *inventory.Inventory, resource inventory.Resource, root string) *estate {
+	e := &estate{T: t, lab: l, inv: inv, resource: resource, directory: filepath.Join(root, resource.Name)}
+	require.NoError(t, os.MkdirAll(e.directory, 0o755))
+	require.NoError(t, l.GetAccount().GrantOwnership(e.directory))
+	return e
+}
+
 // runScript runs bash in the estate's directory. HOSTn and PORTn hold the address of replica n.
 func (e *estate) runScript(script string) string {
 	e.Helper()
@@ -205,6 +210,12 @@ func (e *estate) runCommand(expectedCode int, command string, flags ...string) s
 // onboardAfterDirectClients runs onboard once, when the closed direct connections no longer count.
 func (e *estate) onboardAfterDirectClients() {
 	e.Helper()
+	e.waitUntilDirectClientsExpire()
+	e.runCommand(0, "onboard")
+}
+
+func (e *estate) waitUntilDirectClientsExpire() {
+	e.Helper()
 	const directClientWindow = 5 * time.Second
 	labtest.WaitUntil(e, func() error {
 		var result api.OnboardResult
@@ -217,7 +228,6 @@ func (e *estate) onboardAfterDirectClients() {
 		}
 		return nil
 	})
-	e.runCommand(0, "onboard")
 }
 
 func (e *estate) getStatus() api.ResourceStatus {

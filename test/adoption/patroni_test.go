@@ -56,32 +56,39 @@ listen primary
   default-server check port 24901 inter 500ms fastinter 3s downinter 500ms fall 10 rise 1 on-marked-down shutdown-sessions
   server member0 $HOST0:$PORT0
   server member1 $HOST1:$PORT1
+  server member2 $HOST2:$PORT2
 END
   PATH=$PATH:/usr/sbin haproxy -db -f haproxy.cfg > haproxy.log 2>&1 &
 }
 has_check_result() { grep "Health check for server primary/member$1 " haproxy.log | tail -n 1 | grep "$2"; }
+is_only_server() { local index; for index in 0 1 2; do has_check_result $index $( ((index == $1)) && echo succeeded || echo DOWN) || return; done; }
 has_role() { patronictl -c patroni$1.yaml list | grep "member$2 .* $3 "; }
 trap 'tail -n 20 patroni*.log' ERR
 `
 
-func testARoundTripFromPatroniToPatroni(e *estate) {
+// startPatroniCluster starts etcd and the members 0 and 1, and creates the schema.
+func (e *estate) startPatroniCluster() (leader int) {
 	labtest.RequireTool(e, "patroni")
 	labtest.RequireTool(e, "haproxy")
 	if e.getMajorVersion() > 15 {
 		e.Skip("Debian 12's Patroni supports PostgreSQL only up to 15")
 	}
 	e.runScript(patroniFunctions + "start_etcd; start_member 0 north; start_member 1 north; wait_until has_role 0 . 'Sync Standby'")
-	leader := 0
 	if e.runScript("ls data*/standby.signal") == "data0/standby.signal" {
 		leader = 1
 	}
 	e.runScriptOn(leader, setupFunctions+"create_schema $PORT")
+	return leader
+}
+
+func testARoundTripFromPatroniToPatroni(e *estate) {
+	leader := e.startPatroniCluster()
 	pid, proxied := e.readPID(leader), formatURL("app", e.getProxyAddress())
 	plan := e.runCommand(exitDeclined, "adopt")
 	require.Contains(e, plan, "run `patronictl pause --wait`")
 	require.NotContains(e, plan, "patroni_api: {")
 	north := fmt.Sprintf("LEADER=%d STANDBY=%d", leader, 1-leader) + patroniFunctions
-	e.runScript(north + "start_haproxy; wait_until has_check_result $LEADER succeeded; wait_until has_check_result $STANDBY DOWN")
+	e.runScript(north + "start_haproxy; wait_until is_only_server $LEADER")
 
 	waitForHealthChecks := func() {
 		e.waitForHealthyMembers("/primary", leader)

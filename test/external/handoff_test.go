@@ -1,8 +1,7 @@
+// Package external moves a real MariaDB as an external resource, with the hook that ships as an example.
 package external
 
 import (
-	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,8 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,57 +37,15 @@ const wrapperScript = `cd "$0"; test ! -e "fail-$SITESHIFT_HOOK" || { echo "as t
 	test -e "hang-$SITESHIFT_HOOK" || exit 0
 	rm "hang-$SITESHIFT_HOOK"; cut -d " " -f 4 /proc/$PPID/stat > leader; exec sleep 600`
 
-// checkedLoad inserts rows through several paths, and remembers those that were acknowledged.
-type checkedLoad struct {
-	lastID atomic.Int64
-	mutex  sync.Mutex
-	// acknowledged maps each path to its rows.
-	acknowledged map[string][]int64
-	// failures counts each error of each path.
-	failures map[string]int
-}
-
-func (l *checkedLoad) insertRows(ctx context.Context, path string, database *sql.DB) {
-	for ticks := time.Tick(20 * time.Millisecond); ctx.Err() == nil; <-ticks {
-		id := l.lastID.Add(1)
-		_, err := database.ExecContext(ctx, fmt.Sprintf("INSERT INTO orders VALUES (%d)", id))
-		l.mutex.Lock()
-		if err == nil {
-			l.acknowledged[path] = append(l.acknowledged[path], id)
-		} else if ctx.Err() == nil {
-			l.failures[path+": "+err.Error()]++
-		}
-		l.mutex.Unlock()
-	}
-}
-
-// waitForWrites waits until each of paths has acknowledged a row that had not been sent yet.
-func (l *checkedLoad) waitForWrites(t *testing.T, paths ...string) {
-	t.Helper()
-	lastID := l.lastID.Load()
-	labtest.WaitUntil(t, func() error {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		for _, path := range paths {
-			if ids := l.acknowledged[path]; len(ids) == 0 || ids[len(ids)-1] <= lastID {
-				return fmt.Errorf("%s has acknowledged no new row", path)
-			}
-		}
-		return nil
-	})
-}
-
 func TestMariaDBMovesThereAndBackUnderLoadWithoutLosingAWrite(t *testing.T) {
-	labtest.RequireTool(t, "mariadb")
-	north, ridge := startMariaDB(t, 1), startMariaDB(t, 2)
-	directory := configureServers(t, north, ridge)
+	north, ridge, directory := labtest.StartMariaDBPair(t)
 	setFile := func(name string) { require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o666)) }
 	removeFile := func(name string) { require.NoError(t, os.Remove(filepath.Join(directory, name))) }
 	// Clients that bypass the proxies depend on the fence alone.
-	addresses := map[string]string{"north directly": north.address, "ridge directly": ridge.address, "north-proxy-1": allocateAddress(t), "ridge-proxy-1": allocateAddress(t)}
+	addresses := map[string]string{"north directly": north.Address, "ridge directly": ridge.Address, "north-proxy-1": labtest.AllocateAddress(t), "ridge-proxy-1": labtest.AllocateAddress(t)}
 	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
 		hook := inventory.Action{Command: []string{"sh", "-c", wrapperScript, directory}}
-		service := inventory.Service{Name: resourceName, Instances: map[domain.Site][]string{lab.North: {north.address}, lab.Ridge: {ridge.address}}}
+		service := inventory.Service{Name: resourceName, Instances: map[domain.Site][]string{lab.North: {north.Address}, lab.Ridge: {ridge.Address}}}
 		service.Protocol = inventory.ProtocolTCP
 		service.External = &inventory.External{Check: hook, Fence: hook, Confirm: hook, Promote: hook, Follow: hook, Unfence: hook, MaxHold: 5 * time.Minute, Timeout: 30 * time.Second}
 		inv.Services = append(inv.Services, service)
@@ -104,18 +59,13 @@ func TestMariaDBMovesThereAndBackUnderLoadWithoutLosingAWrite(t *testing.T) {
 	require.NoError(t, os.WriteFile(planPath, []byte(`{"batches": [{"name": "books", "members": ["ledger"]}]}`), 0o600))
 	l.MustRunCommand(t, "apply", planPath)
 
-	load := &checkedLoad{acknowledged: map[string][]int64{}, failures: map[string]int{}}
-	ctx, stopLoad := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	defer stopLoad()
+	load := labtest.NewCheckedLoad(t)
 	for path, address := range addresses {
-		database := openDatabase(t, "shop:shop@tcp("+address+")/shop")
-		writers.Go(func() { load.insertRows(ctx, path, database) })
+		load.StartClient(path, labtest.NewMariaDBWriter(t, address))
 	}
 	requireOwner := func(site domain.Site, epoch domain.Epoch) {
 		t.Helper()
-		load.waitForWrites(t, "north-proxy-1", "ridge-proxy-1", string(site)+" directly")
+		load.WaitForSuccesses(t, "north-proxy-1", "ridge-proxy-1", string(site)+" directly")
 		labtest.WaitUntil(t, func() error {
 			var status api.Status
 			l.RunCommand(t, "status", "--json").DecodeJSON(t, &status)
@@ -126,17 +76,17 @@ func TestMariaDBMovesThereAndBackUnderLoadWithoutLosingAWrite(t *testing.T) {
 		})
 	}
 	requireOwner(lab.North, 1)
-	waitUntilEqual := func() {
+	waitForReplication := func(requiresEquality bool) {
 		labtest.WaitUntil(t, func() error {
-			northRows, northError := north.readOrders(t.Context())
-			ridgeRows, ridgeError := ridge.readOrders(t.Context())
-			if len(ridgeRows) == 0 || ctx.Err() != nil && !maps.Equal(northRows, ridgeRows) {
+			northRows, northError := north.ReadOrders(t.Context())
+			ridgeRows, ridgeError := ridge.ReadOrders(t.Context())
+			if len(ridgeRows) == 0 || requiresEquality && !maps.Equal(northRows, ridgeRows) {
 				return errors.Join(northError, ridgeError, fmt.Errorf("north has %d rows, and ridge %d", len(northRows), len(ridgeRows)))
 			}
 			return nil
 		})
 	}
-	waitUntilEqual()
+	waitForReplication(false)
 	advance := []string{"batch", "advance", "books", "--to", "100"}
 
 	setFile("fail-check")
@@ -164,13 +114,12 @@ func TestMariaDBMovesThereAndBackUnderLoadWithoutLosingAWrite(t *testing.T) {
 	t.Log(l.MustRunCommand(t, "batch", "rollback", "books").Stderr)
 	requireOwner(lab.North, 3)
 
-	stopLoad()
-	writers.Wait()
-	waitUntilEqual()
-	rows, err := north.readOrders(t.Context())
+	load.StopClients(slices.Collect(maps.Keys(addresses))...)
+	waitForReplication(true)
+	rows, err := north.ReadOrders(t.Context())
 	require.NoError(t, err)
-	t.Log("failures:", load.failures)
-	for path, ids := range load.acknowledged {
-		require.Empty(t, slices.DeleteFunc(ids, func(id int64) bool { return rows[id] }), "lost rows of %s", path)
+	for path := range addresses {
+		t.Logf("failures of %s: %v", path, load.GetFailures(path))
+		load.RequireStored(t, rows, path)
 	}
 }
