@@ -15,18 +15,19 @@ type CommandKind string
 
 // The command kinds.
 const (
-	CommandApply        CommandKind = "apply"
-	CommandAdvance      CommandKind = "advance"
-	CommandRollback     CommandKind = "rollback"
-	CommandHandoff      CommandKind = "handoff"
-	CommandMoveControl  CommandKind = "move_control"
-	CommandConfirm      CommandKind = "confirm"
-	CommandPause        CommandKind = "pause"
-	CommandResume       CommandKind = "resume"
-	CommandAbort        CommandKind = "abort"
-	CommandRehearse     CommandKind = "rehearse"
-	CommandEndRehearsal CommandKind = "end_rehearsal"
-	CommandFinalize     CommandKind = "finalize"
+	CommandApply         CommandKind = "apply"
+	CommandAdvance       CommandKind = "advance"
+	CommandRollback      CommandKind = "rollback"
+	CommandHandoff       CommandKind = "handoff"
+	CommandMoveControl   CommandKind = "move_control"
+	CommandConfirm       CommandKind = "confirm"
+	CommandPause         CommandKind = "pause"
+	CommandResume        CommandKind = "resume"
+	CommandAbort         CommandKind = "abort"
+	CommandRehearse      CommandKind = "rehearse"
+	CommandEndRehearsal  CommandKind = "end_rehearsal"
+	CommandFinalize      CommandKind = "finalize"
+	CommandFinalizeBatch CommandKind = "finalize_batch"
 )
 
 // Mode says why no advance may take its next step. It is empty while they may.
@@ -320,6 +321,8 @@ type ResourceStatus struct {
 	ReadReplicas []ReplicaStatus `json:"read_replicas,omitempty"`
 	// UnreachableAgents have a replica that Replicas lacks.
 	UnreachableAgents []string `json:"unreachable_agents,omitempty"`
+	// IsFinalized is set once the source site has no copy. Its replicas then count in no field.
+	IsFinalized bool `json:"finalized,omitempty"`
 	// IsReleased is set while the owner awaits the other site's verdict on a handoff.
 	IsReleased bool `json:"released,omitempty"`
 	// IsRejoining is set in the first seconds after a handoff, until the former owner's replicas follow

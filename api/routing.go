@@ -21,6 +21,8 @@ type PinningPolicy struct {
 	Trials map[string]Trial `json:"trials,omitempty"`
 	// IsSourceClosed is set after a finalize. No pinned call then falls back to the source site.
 	IsSourceClosed bool `json:"is_source_closed,omitempty"`
+	// FinalizedBatches names the batches for whose services that holds before.
+	FinalizedBatches []string `json:"finalized_batches,omitempty"`
 }
 
 // Trial runs a small share of a batch's pinned calls at the target site while their stores are at the source site.

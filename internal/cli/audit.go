@@ -24,7 +24,7 @@ var actingCommands = []string{"adopt", "onboard", "detach"}
 
 // submittingCommands are the commands that call runOperatorCommand.
 var submittingCommands = []string{
-	"apply", "batch advance", "batch rollback", "resource handoff", "migrate", "migrate pause",
+	"apply", "batch advance", "batch rollback", "batch finalize", "resource handoff", "migrate", "migrate pause",
 	"migrate resume", "migrate abort", "control move", "control confirm", "rehearse", "rehearse stop", "finalize",
 }
 

@@ -28,7 +28,7 @@ func newBatchCommand(output *printer) *cobra.Command {
 	rollback := newBatchStepCommand(output, rollbackOrder, "Lower a batch's weight and bring its resources back", "0", "0", "5", "20")
 	addAcceptOutageFlag(rollback, rollbackOrder)
 	rollback.Flags().BoolVar(&rollbackOrder.ThrottlesWrites, "throttle-writes", false, "slow the clients of a lagging resource until it has caught up, even for over 5 s")
-	return newCommandGroup("batch", "Advance or roll back one batch", advance, rollback)
+	return newCommandGroup("batch", "Advance, roll back or finalize one batch", advance, rollback, newBatchFinalizeCommand(output))
 }
 
 func newBatchStepCommand(output *printer, order *api.Command, summary, defaultWeight string, weights ...string) *cobra.Command {

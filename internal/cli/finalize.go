@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -30,11 +31,37 @@ func newFinalizeCommand(output *printer) *cobra.Command {
 			return output.runOperatorCommand(ctx, controls, order)
 		}),
 	}
-	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks, and change nothing")
-	addOverrideFreezeFlag(command, &order)
-	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
-	command.Flags().StringArrayVar(&order.MovedMembers, "moved", nil, "confirm that this member, which siteshift does not manage, no longer needs the source site; repeatable")
+	addFinalizeFlags(command, &order, &isConfirmed)
 	return command
+}
+
+func newBatchFinalizeCommand(output *printer) *cobra.Command {
+	order := api.Command{Kind: api.CommandFinalizeBatch}
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "finalize BATCH",
+		Short: "Stop replicating a moved batch to the source site, to free its hosts; it cannot be rolled back afterwards",
+		Args:  cobra.ExactArgs(1),
+		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
+			order.Batch = arguments[0]
+			if !isConfirmed && !order.DryRun {
+				warning := fmt.Sprintf("the source site stops receiving the writes of batch %[1]s, and it cannot be rolled back", order.Batch)
+				if err := output.askForName(ctx, warning, order.Batch); err != nil {
+					return nil, err
+				}
+			}
+			return output.runOperatorCommand(ctx, controls, order)
+		}),
+	}
+	addFinalizeFlags(command, &order, &isConfirmed)
+	return command
+}
+
+func addFinalizeFlags(command *cobra.Command, order *api.Command, isConfirmed *bool) {
+	command.Flags().BoolVar(&order.DryRun, "dry-run", false, "run the checks, and change nothing")
+	addOverrideFreezeFlag(command, order)
+	command.Flags().BoolVar(isConfirmed, "yes", false, "do not ask for confirmation")
+	command.Flags().StringArrayVar(&order.MovedMembers, "moved", nil, "confirm that this member, which siteshift does not manage, no longer needs the source site; repeatable")
 }
 
 // confirmFinalize shows the residual traffic, and requires the source site's name on standard input.
@@ -52,20 +79,24 @@ func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client, 
 	}
 	p.setActivity("")
 	residual.writeText(p.stderr)
-	p.printProgress("This cannot be undone: site %[1]s stops receiving writes, and no batch can be rolled back. No data is deleted.\nType %[1]s to continue:",
-		residual.SourceSite)
+	return p.askForName(ctx, fmt.Sprintf("site %s stops receiving writes, and no batch can be rolled back", residual.SourceSite), string(residual.SourceSite))
+}
+
+// askForName prints the consequence of a finalize, and requires name on standard input.
+func (p *printer) askForName(ctx context.Context, consequence, name string) error {
+	p.setActivity("")
+	p.printProgress("This cannot be undone: %s. No data is deleted.\nType %s to continue:", consequence, name)
 	answers := make(chan string, 1)
 	go func() {
-		var answer string
-		_, _ = fmt.Fscanln(io.LimitReader(os.Stdin, 1<<10), &answer) // No answer is a refusal.
+		answer, _ := bufio.NewReader(io.LimitReader(os.Stdin, 1<<10)).ReadString('\n') // No answer is a refusal.
 		answers <- answer
 	}()
 	select {
 	case answer := <-answers:
-		if strings.EqualFold(answer, string(residual.SourceSite)) {
+		if strings.EqualFold(strings.TrimSpace(answer), name) {
 			return nil
 		}
 	case <-ctx.Done():
 	}
-	return withExitCode(exitDeclined, fmt.Errorf("finalize was not confirmed: type %s, or add --yes", residual.SourceSite))
+	return withExitCode(exitDeclined, fmt.Errorf("finalize was not confirmed: type %s, or add --yes", name))
 }

@@ -26,7 +26,7 @@ const (
 
 // argumentNames maps a command to the kind of its arguments.
 var argumentNames = map[string]nameKind{
-	"status": batchNames | resourceNames, "batch advance": batchNames, "batch rollback": batchNames,
+	"status": batchNames | resourceNames, "batch advance": batchNames, "batch rollback": batchNames, "batch finalize": batchNames,
 	"resource handoff": resourceNames, "record export": resourceNames,
 	"adopt": resourceNames, "onboard": resourceNames, "detach": resourceNames, "verify": resourceNames,
 }

@@ -70,7 +70,7 @@ func (p *printer) runOperatorCommand(ctx context.Context, controls *client.Clien
 	if result == nil {
 		return nil, err
 	}
-	if command.DryRun && command.Kind != api.CommandFinalize && ctx.Err() == nil {
+	if command.DryRun && command.Kind != api.CommandFinalize && command.Kind != api.CommandFinalizeBatch && ctx.Err() == nil {
 		p.addProblems(ctx, controls, result)
 		if err == nil {
 			p.addPredictions(ctx, controls, []api.Command{command}, []*commandReport{result})

@@ -17,7 +17,7 @@ import (
 func (r statusReport) buildLinkTables() []rankedTable {
 	streams, copies := rankedTable{header: "STREAM\tLAG\tBEHIND\tWRITES\tLINK\tSTATE"}, rankedTable{header: "COPY\tTO\tDONE\tRATE\tETA\tSTATE\tREASON"}
 	for _, resource := range r.Resources {
-		expectsStream := !r.IsFinalized && !resource.IsRejoining
+		expectsStream := !r.IsFinalized && !resource.IsFinalized && !resource.IsRejoining
 		for _, replica := range resource.Replicas {
 			if stream := replica.Replication; stream != nil && expectsStream && (!stream.IsStreaming || stream.Lag >= time.Second || stream.HandoffBlocker != "") {
 				priority := int(stream.Lag.Seconds())

@@ -102,7 +102,7 @@ func (r statusReport) buildBatchTable() rankedTable {
 			effectiveWeight = fmt.Sprintf("%.1f%%", *batch.EffectiveWeight)
 		}
 		switch {
-		case r.IsFinalized:
+		case r.IsFinalized || batch.State == api.BatchFinalized:
 			reversible = "no"
 		case batch.IsRejoining:
 			reversible = "rejoining"

@@ -5,11 +5,13 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/adoption"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 func (n *node) newAdoptionCoordinator() adoption.Coordinator {
 	return adoption.Coordinator{
 		Inventory: n.inventory, Site: n.self.Site, Client: n.client, IsClosed: n.isClosed, AuthorizeAction: n.authorizeAction, RecordAction: n.recordAction,
+		AreReplicasClosed: func(resource string, site domain.Site) bool { return n.findClosedReplicas()(resource, site) },
 	}
 }
 

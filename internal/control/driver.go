@@ -139,10 +139,8 @@ func (l *leader) raiseFences(ctx context.Context) {
 				})
 			}
 		}
-		for resource, record := range current.Records[l.self.Site] {
-			if current.State.Migration.IsFinalized && record.Role == ownership.RoleOwner && !record.Finalized && !record.Unverified {
-				updates.Go(func() { l.updateRecord(ctx, resource, ownership.Transition{Kind: ownership.Finalize}) })
-			}
+		for resource, kind := range l.getMachine().ListFinalizations(current.State.Migration, current.Records[l.self.Site]) {
+			updates.Go(func() { l.updateRecord(ctx, resource, ownership.Transition{Kind: kind}) })
 		}
 		updates.Wait()
 		if !wakeup.WaitForChange(ctx, stepInterval, current.Superseded) {

@@ -28,11 +28,13 @@ const (
 // pollAgents asks the agents of resources for their replicas. It also returns each answer by agent.
 func (n *node) pollAgents(ctx context.Context, resources []inventory.Resource) (rollout.Health, map[string]*api.ReplicaList) {
 	health := rollout.Health{PolledAt: n.clock.readTime(), Replicas: map[string][]api.ReplicaStatus{}}
-	isPolled := map[string]bool{}
+	isPolled, isClosed := map[string]bool{}, n.findClosedReplicas()
 	for _, resource := range resources {
 		health.Replicas[resource.Name] = nil
 		for _, replica := range resource.ListServers() {
-			isPolled[replica.Agent] = true
+			if agent, _ := n.getInventory().FindAgent(replica.Agent); !isClosed(resource.Name, agent.Site) {
+				isPolled[replica.Agent] = true
+			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicaListTimeout)
@@ -43,7 +45,7 @@ func (n *node) pollAgents(ctx context.Context, resources []inventory.Resource) (
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentAgentCalls)
 	for index, agent := range agents {
-		if isPolled[agent.Name] && !n.isClosed(agent.Site) && (agent.Site == n.self.Site || isLinkUp) {
+		if isPolled[agent.Name] && (agent.Site == n.self.Site || isLinkUp) {
 			calls.Go(func() error {
 				paths := client.NewAddressGroup(n.client, agent.API.GetAddresses(n.self.Site, agent.Site))
 				lists[index], _ = client.CallFirst(ctx, paths, rpc.ListReplicas, &api.Empty{})
@@ -60,7 +62,7 @@ func (n *node) pollAgents(ctx context.Context, resources []inventory.Resource) (
 		}
 		answers[agents[index].Name], links = list, append(links, list.Link)
 		for _, replica := range list.Replicas {
-			if replicas, found := health.Replicas[replica.Resource]; found && !replica.IsReadReplica {
+			if replicas, found := health.Replicas[replica.Resource]; found && !replica.IsReadReplica && !isClosed(replica.Resource, agents[index].Site) {
 				health.Replicas[replica.Resource] = append(replicas, replica)
 			}
 		}

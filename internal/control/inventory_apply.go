@@ -215,15 +215,19 @@ func (c *changeCheck) checkResources() {
 // isDetachedEverywhere asks the agents, since no detached replica verifies a restored record.
 func (c *changeCheck) isDetachedEverywhere(resource inventory.Resource) bool {
 	replicas := c.pollHealth()[resource.Name]
-	return len(replicas) == len(resource.Replicas) &&
+	replicaCount := len(resource.Replicas)
+	if isClosed := (rollout.Machine{Inventory: c.applied}).FindClosedReplicas(c.current.State.Migration); isClosed(resource.Name, c.applied.SourceSite) {
+		replicaCount = len(c.applied.ListReplicaAgents(resource, c.applied.TargetSite))
+	}
+	return len(replicas) == replicaCount &&
 		!slices.ContainsFunc(replicas, func(replica api.ReplicaStatus) bool { return replica.Management != api.ManagementDetached })
 }
 
 // isManaged is also true during an adoption, which has no record yet.
 func (c *changeCheck) isManaged(resource string) bool {
-	machine := rollout.Machine{Inventory: c.applied}
+	isClosed := rollout.Machine{Inventory: c.applied}.FindClosedReplicas(c.current.State.Migration)
 	for site, records := range c.current.Records {
-		if record := records[resource]; (record.Initialized || record.Unverified) && !record.Detached && !machine.IsClosed(c.current.State.Migration, site) {
+		if record := records[resource]; (record.Initialized || record.Unverified) && !record.Detached && !isClosed(resource, site) {
 			return true
 		}
 	}

@@ -120,7 +120,7 @@ func collectBatchMetrics(scrape monitoring.Scrape, status *api.Status) {
 	for _, batch := range status.Batches {
 		scrape.AddValue(weightMetric, float64(batch.Weight)/100, batch.Name)
 		scrape.AddValue(batchStateMetric, 1, batch.Name, string(batch.State))
-		if !status.IsFinalized {
+		if batch.State != api.BatchFinalized {
 			scrape.AddFlag(reversibleMetric, batch.IsReversible, batch.Name)
 		}
 		if batch.EffectiveWeight != nil {

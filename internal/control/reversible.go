@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/wakeup"
 )
@@ -29,6 +30,9 @@ func (l *leader) monitorReversibility(ctx context.Context) {
 		observation := l.buildObservation(current)
 		observation.Health = health
 		for _, batch := range l.getMachine().GetStatus(current.State, observation).Batches {
+			if batch.State == api.BatchFinalized {
+				continue
+			}
 			if batch.IsReversible {
 				if failureCounts[batch.Name] >= 2 {
 					slog.Info("the batch is reversible again", "batch", batch.Name)

@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/rollout/diagnosis"
 	"siteshift.example/siteshift/internal/rollout/forecast"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -58,14 +59,15 @@ func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*a
 	if request.IncludeAuditLog {
 		status.AuditLog = current.State.Migration.AuditLog
 	}
+	isClosed := machine.FindClosedReplicas(current.State.Migration)
 	for index, resource := range machine.Inventory.Resources {
 		for _, replica := range resource.Replicas {
-			if agent, _ := n.getInventory().FindAgent(replica.Agent); !n.isClosed(agent.Site) {
+			if agent, _ := n.getInventory().FindAgent(replica.Agent); !isClosed(resource.Name, agent.Site) {
 				addReplicaStatus(&status.Resources[index], replica.Agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
 			}
 		}
 		for _, replica := range resource.ReadReplicas {
-			if agent, _ := n.getInventory().FindAgent(replica.Agent); !n.isClosed(agent.Site) {
+			if agent, _ := n.getInventory().FindAgent(replica.Agent); !isClosed(resource.Name, agent.Site) {
 				addReadReplicaStatus(&status.Resources[index], agent, cmp.Or(answers[replica.Agent], &api.ReplicaList{}).Replicas)
 			}
 		}
@@ -103,6 +105,10 @@ func (n *node) addDownNodes(site *api.SiteStatus, status *api.Status) {
 
 func (n *node) isClosed(site domain.Site) bool {
 	return n.getMachine().IsClosed(n.views.GetLatest().State.Migration, site)
+}
+
+func (n *node) findClosedReplicas() rollout.ReplicaFilter {
+	return n.getMachine().FindClosedReplicas(n.views.GetLatest().State.Migration)
 }
 
 // checkQuorum serves checkQuorumProcedure from the result of monitorQuorum, without a store read.

@@ -36,6 +36,8 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.releaseState(operation, operation.Command.Site)
 	case operation.Command.Kind == api.CommandFinalize:
 		c.startFinalize(operation)
+	case operation.Command.Kind == api.CommandFinalizeBatch:
+		c.startFence(operation, PhaseBatchFence)
 	case operation.Command.Kind == api.CommandRehearse:
 		c.startRehearsal(operation)
 	case operation.Command.DryRun && c.enterExternalsIfDue(operation):

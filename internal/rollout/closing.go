@@ -101,7 +101,9 @@ func (m Machine) listUnmanagedMembers(state State) []string {
 	}
 	for _, batch := range cmp.Or(state.Plan, &domain.Plan{}).Batches {
 		for _, name := range batch.Members {
-			names[name] = true
+			if names[name] = true; state.hasFinalizedBatch(batch.Name) {
+				delete(names, name)
+			}
 		}
 	}
 	for _, service := range m.Inventory.Services {
@@ -118,9 +120,9 @@ func (m Machine) listUnmanagedMembers(state State) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// declineOnUnmanagedMembers declines a finalize whose MovedMembers lack an unmanaged member.
-func (c *change) declineOnUnmanagedMembers(operation *Operation) {
-	if reason, nextAction := DescribeUnconfirmedMembers(c.listUnmanagedMembers(*c.state), operation.Command.MovedMembers); reason != "" {
+// declineOnUnmanagedMembers declines a finalize whose MovedMembers lack one of unmanaged.
+func (c *change) declineOnUnmanagedMembers(operation *Operation, unmanaged []string) {
+	if reason, nextAction := DescribeUnconfirmedMembers(unmanaged, operation.Command.MovedMembers); reason != "" {
 		operation.Result.NextAction = nextAction
 		c.finishOperation(operation, api.CommandDeclined, reason)
 	}
@@ -155,7 +157,7 @@ func (c *change) submitClosing(command api.Command) {
 		return
 	}
 	if !c.declineOnConflict(operation) && !c.declineOnClosingBlockers(operation) && command.Kind == api.CommandFinalize {
-		c.declineOnUnmanagedMembers(operation)
+		c.declineOnUnmanagedMembers(operation, c.listUnmanagedMembers(*c.state))
 	}
 }
 
@@ -221,15 +223,19 @@ func (c *change) startFinalize(operation *Operation) {
 		c.releaseState(operation, c.Inventory.TargetSite)
 		return
 	}
+	c.startFence(operation, PhaseFence)
+}
+
+func (c *change) startFence(operation *Operation, phase Phase) {
 	for _, resource := range operation.Resources {
 		operation.Transfers = append(operation.Transfers, Transfer{Resource: resource, Destination: c.Inventory.TargetSite})
 	}
 	c.raiseGeneration(operation)
-	c.enterPhase(operation, PhaseFence)
+	c.enterPhase(operation, phase)
 }
 
-// stepFence commits once no earlier order can release a resource, and the target site can stand alone.
-func (c *change) stepFence(operation *Operation) {
+// waitForFence reports whether no earlier order can release a resource of operation, and each has a majority at the target site.
+func (c *change) waitForFence(operation *Operation) bool {
 	c.observeTransfers(operation)
 	var problems []string
 	for _, transfer := range operation.Transfers {
@@ -244,7 +250,16 @@ func (c *change) stepFence(operation *Operation) {
 		c.stopOperation(operation, joinNames(problems), "repair the replicas and repeat the command")
 	case len(problems) > 0 || !c.hasCurrentHealth(operation):
 		c.reportWait(operation, joinNames(problems))
-	case c.declineOnClosingBlockers(operation):
+	default:
+		return true
+	}
+	return false
+}
+
+// stepFence commits once the target site can stand alone.
+func (c *change) stepFence(operation *Operation) {
+	switch {
+	case !c.waitForFence(operation), c.declineOnClosingBlockers(operation):
 	case operation.Command.DryRun:
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
 	default:
@@ -255,19 +270,30 @@ func (c *change) stepFence(operation *Operation) {
 	}
 }
 
-// settleFinalizedBatches leaves no batch of a finalized migration with a due analysis, which could roll it back. It also
+// settleFinalizedBatches leaves no finalized batch below weight 100, or with a due analysis, which could roll it back. It also
 // repairs a stored state in which one has.
 func (c *change) settleFinalizedBatches() {
 	for _, name := range slices.Sorted(maps.Keys(c.state.Batches)) {
+		if !c.state.hasFinalizedBatch(name) {
+			continue
+		}
 		previous := c.state.Batches[name]
-		c.state.Batches[name] = Batch{Weight: fullWeight}
+		c.state.Batches[name] = Batch{Weight: fullWeight, RaisedRoutingVersion: previous.RaisedRoutingVersion}
 		if previous.Weight == fullWeight && !previous.NeedsAnalysis {
 			continue
 		}
 		if operation := c.state.findBatchOperation(name); operation != nil {
-			c.finishOperation(operation, api.CommandDeclined, finalizedReason)
+			c.finishOperation(operation, api.CommandDeclined, c.describeIrreversibility(name))
 		}
 	}
+}
+
+// describeIrreversibility says why the finalized batch called name does not return.
+func (c *change) describeIrreversibility(name string) string {
+	if c.state.IsFinalized {
+		return finalizedReason
+	}
+	return fmt.Sprintf("batch %s is finalized, and nothing of it returns to site %s", name, c.Inventory.SourceSite)
 }
 
 // stepFinalize waits for the records, which the caller finalizes, and briefly for the source site's mirror.
@@ -282,15 +308,24 @@ func (c *change) stepFinalize(operation *Operation) {
 	}
 }
 
-// declineAfterFinalize declines a command that would change a finalized migration.
+// declineAfterFinalize declines a command that would change a finalized migration or batch.
 func (c *change) declineAfterFinalize(command api.Command) bool {
-	isHarmless := command.Kind == api.CommandAdvance || command.Kind == api.CommandFinalize ||
-		command.Site == c.Inventory.TargetSite && (command.Kind == api.CommandHandoff || command.Kind == api.CommandMoveControl)
-	if !c.state.IsFinalized || isHarmless {
-		return false
+	reason := c.findFinalizationConflict(command)
+	if reason != "" {
+		c.finishOperation(c.createOperation(command), api.CommandDeclined, reason)
 	}
-	c.finishOperation(c.createOperation(command), api.CommandDeclined, finalizedReason)
-	return true
+	return reason != ""
+}
+
+// findFinalizationConflict returns the reason of declineAfterFinalize, or "".
+func (c *change) findFinalizationConflict(command api.Command) string {
+	isHarmless := slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandFinalize, api.CommandFinalizeBatch}, command.Kind) ||
+		command.Site == c.Inventory.TargetSite && (command.Kind == api.CommandHandoff || command.Kind == api.CommandMoveControl)
+	name := cmp.Or(command.Batch, c.findBatchOf(command.Resource))
+	if isHarmless || !c.isBatchFinalized(name) {
+		return ""
+	}
+	return c.describeIrreversibility(name)
 }
 
 // recoverFinalization finalizes a state that is older than the site's records, as after a restore. The

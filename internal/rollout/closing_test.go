@@ -169,8 +169,9 @@ func TestStatusSaysWhyABatchIsNotReversible(t *testing.T) {
 // finalizeRecords does the leader's part once the state is finalized.
 func (c *modelCluster) finalizeRecords(name domain.Site) {
 	for _, resource := range resourceNames {
-		if c.sites[name].state.Migration.IsFinalized && !c.drawFault() {
-			c.applyTransition(name, resource, ownership.Transition{Kind: ownership.Finalize})
+		records := map[string]ownership.Record{resource: c.getRecord(name, resource)}
+		if kind, isDue := (Machine{Inventory: c.inv, Site: name}).ListFinalizations(c.sites[name].state.Migration, records)[resource]; isDue && !c.drawFault() {
+			c.applyTransition(name, resource, ownership.Transition{Kind: kind})
 		}
 	}
 }

@@ -243,6 +243,7 @@ func (c *modelCluster) runTick() {
 	c.stepAgents()
 	c.stepEffects()
 	c.checkFinalized()
+	c.checkFinalizedBatches()
 }
 
 func (c *modelCluster) mirrorPeer(name domain.Site) {

@@ -15,7 +15,7 @@ const unconfirmedReason = "no intact store has verified the restored one, so the
 
 // isConfirmed reports whether the weight of a batch, or of the members in none if batchName is "", may take effect.
 func (s State) isConfirmed(batchName string) bool {
-	return !s.IsUnconfirmed || slices.Contains(s.ConfirmedBatches, batchName)
+	return !s.IsUnconfirmed || slices.Contains(s.ConfirmedBatches, batchName) || slices.Contains(s.FinalizedBatches, batchName)
 }
 
 // GetConfirmedWeights is GetWeights without the batches whose weight no operator has stated since both stores were lost.
@@ -37,7 +37,7 @@ func (c *change) markUnconfirmed() {
 		c.finishOperation(operation, api.CommandIncomplete, unconfirmedReason)
 	}
 	for name, batch := range c.state.Batches {
-		if c.SavedRouting.RoutingVersion > max(c.previous.RoutingVersion, c.getRaisedRoutingVersion(name)) {
+		if !c.state.hasFinalizedBatch(name) && c.SavedRouting.RoutingVersion > max(c.previous.RoutingVersion, c.getRaisedRoutingVersion(name)) {
 			batch.Weight = c.SavedRouting.Weights[name]
 		}
 		c.state.Batches[name] = Batch{Weight: batch.Weight}
@@ -91,6 +91,9 @@ func (c *change) submitConfirmation(command api.Command) error {
 		if !slices.Contains(c.listWeights(), weight) {
 			return fmt.Errorf("the weight of batch %s is %d, expected one of %v", name, weight, c.listWeights())
 		}
+		if weight < fullWeight && c.isBatchFinalized(name) {
+			return fmt.Errorf("batch %s is finalized, so its weight is %d, not %d; if the plan has changed since the backups, run `siteshift apply` first", name, fullWeight, weight)
+		}
 	}
 	missing := slices.DeleteFunc(append(c.listUnconfirmedBatches(), c.listUnplannedBatches()...), func(name string) bool { return slices.Contains(names, name) })
 	conflicting := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
@@ -124,7 +127,7 @@ func (c *change) submitConfirmation(command api.Command) error {
 
 // declineWhileUnconfirmed declines a command that builds on the weights.
 func (c *change) declineWhileUnconfirmed(command api.Command) bool {
-	if !c.state.IsUnconfirmed || !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRehearse, api.CommandFinalize}, command.Kind) {
+	if !c.state.IsUnconfirmed || !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRehearse, api.CommandFinalize, api.CommandFinalizeBatch}, command.Kind) {
 		return false
 	}
 	c.finishUnsubmitted(command, api.CommandDeclined, unconfirmedReason, c.describeConfirmation())

@@ -33,7 +33,7 @@ func (c *change) rollBackSustainedFallbacks() {
 
 // canRollBackUnattended is false while an operator's command concerns the batch, or the whole migration.
 func (c *change) canRollBackUnattended(batchName string) bool {
-	return c.state.Batches[batchName].Weight == fullWeight && !c.hasCommandOnBatch(batchName) &&
+	return c.state.Batches[batchName].Weight == fullWeight && !c.isBatchFinalized(batchName) && !c.hasCommandOnBatch(batchName) &&
 		len(c.findCapacityProblems(batchName, c.Inventory.SourceSite, fullWeight)) == 0
 }
 

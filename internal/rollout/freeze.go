@@ -9,7 +9,7 @@ import (
 // movesForward reports whether command takes traffic or data away from the source site. No other command waits for a change window.
 func (m Machine) movesForward(command api.Command) bool {
 	return command.Kind == api.CommandAdvance || command.Kind == api.CommandRehearse || command.Kind == api.CommandFinalize ||
-		command.Kind == api.CommandHandoff && command.Site == m.Inventory.TargetSite
+		command.Kind == api.CommandFinalizeBatch || command.Kind == api.CommandHandoff && command.Site == m.Inventory.TargetSite
 }
 
 // stopOnFreeze ends operation if the calendar forbids its next step. A dry run and an override get a warning instead.

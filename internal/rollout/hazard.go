@@ -31,7 +31,7 @@ func (m Machine) checkOneRollback(site SiteState, kind api.CommandKind, command 
 	}
 	c := m.beginChange(site, observation)
 	weight, isBatchKnown := site.GetWeights()[command.Batch]
-	if !isBatchKnown || *command.Weight > weight || c.state.IsFinalized || c.state.findOperation(command.ID) != nil {
+	if !isBatchKnown || *command.Weight > weight || c.isBatchFinalized(command.Batch) || c.state.findOperation(command.ID) != nil {
 		return result, false
 	}
 	result = api.CommandResult{Kind: kind, Batch: command.Batch, DryRun: command.DryRun, Outcome: api.CommandDeclined, Weight: &weight}

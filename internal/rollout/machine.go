@@ -41,10 +41,9 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.adoptPeerState()
 	}
 	c.recoverFinalization()
-	if c.isWriter() && c.state.IsFinalized {
-		c.settleFinalizedBatches()
-	}
 	if c.isWriter() {
+		c.recoverFinalizedBatches()
+		c.settleFinalizedBatches()
 		c.detectLostPlan()
 		c.submitLocalRollbacks()
 		c.rollBackSustainedFallbacks()
@@ -84,7 +83,8 @@ func (c *change) finishChange() SiteState {
 	if c.site.IsVerified(c.RestoreID) != c.previous.IsVerified(c.RestoreID) || c.site.IsSourceRefusing() != c.previous.IsSourceRefusing() ||
 		c.state.IsUnconfirmed != c.previous.Migration.IsUnconfirmed || !reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) ||
 		!maps.Equal(c.state.GetExternalRoutes(), c.previous.Migration.GetExternalRoutes()) ||
-		!maps.Equal(c.site.GetConfirmedWeights(), c.previous.GetConfirmedWeights()) {
+		!maps.Equal(c.site.GetConfirmedWeights(), c.previous.GetConfirmedWeights()) ||
+		!slices.Equal(c.state.FinalizedBatches, c.previous.Migration.FinalizedBatches) {
 		c.site.RoutingVersion = c.getNextRoutingVersion()
 	}
 	if !reflect.DeepEqual(c.previous, c.site) {
@@ -151,6 +151,10 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepFence(operation)
 		case PhaseFinalize:
 			c.stepFinalize(operation)
+		case PhaseBatchFence:
+			c.stepBatchFence(operation)
+		case PhaseBatchFinalize:
+			c.stepBatchFinalize(operation)
 		case PhaseReleased:
 			c.acceptState(operation)
 		case PhaseFinished:

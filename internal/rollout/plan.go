@@ -150,6 +150,8 @@ func (c *change) checkBegunBatches(plan domain.Plan) error {
 		switch weight, hooks := c.state.Batches[batch.Name].Weight, c.state.Hooks[batch.Name].Applied; {
 		case !c.state.isConfirmed(batch.Name):
 		case slices.Equal(slices.Sorted(slices.Values(batch.Members)), slices.Sorted(slices.Values(listMembers(&plan, batch.Name)))):
+		case c.state.hasFinalizedBatch(batch.Name):
+			return fmt.Errorf("the plan changes or removes batch %q, which is finalized; keep its members", batch.Name)
 		case weight > 0:
 			return fmt.Errorf("the plan changes or removes batch %q, which is at weight %d; roll that batch back first", batch.Name, weight)
 		case len(hooks) > 0:
@@ -169,6 +171,11 @@ func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory)
 			continue
 		}
 		kept := after.listBatchResources(name)
+		for _, resource := range kept {
+			if slices.Contains(site.Migration.FinalizedBatches, name) && !slices.Contains(before.listBatchResources(name), resource) {
+				problems = append(problems, fmt.Sprintf("resource %q would join batch %q, which is finalized; use a name and graph_nodes that are not its members", resource, name))
+			}
+		}
 		for _, resource := range before.listBatchResources(name) {
 			if _, found := next.FindResource(resource); found && !slices.Contains(kept, resource) {
 				problems = append(problems, fmt.Sprintf("resource %q would leave batch %q, which has begun; keep its graph_nodes, or roll that batch back first", resource, name))

@@ -10,8 +10,8 @@ import (
 // listRollbackBlockers says why a rollback of a batch to 0 would not complete now, or would overload
 // the source site. It needs the Health of the batch's resources, and omits the replication of those in isExempt.
 func (c *change) listRollbackBlockers(batchName string, resources []string, isExempt map[string]bool) (blockers []string) {
-	if c.state.IsFinalized {
-		return []string{finalizedReason}
+	if c.isBatchFinalized(batchName) {
+		return []string{c.describeIrreversibility(batchName)}
 	}
 	source := c.Inventory.SourceSite
 	if c.state.Batches[batchName].Weight > 0 {

@@ -51,7 +51,9 @@ func (c *change) listUnhealthyServices(site domain.Site, weights map[string]doma
 				unhealthy.IsRouted = weights[unhealthy.Batch] > 0
 			}
 		}
-		services = append(services, unhealthy)
+		if site == c.Inventory.TargetSite || !c.state.hasFinalizedBatch(unhealthy.Batch) {
+			services = append(services, unhealthy)
+		}
 	}
 	return services
 }

@@ -4,7 +4,7 @@
 // the returned SiteState by compare-and-swap; only then send the returned orders to the agents; and
 // raise the site's records to SiteState.ListFences. The caller may crash between any two steps.
 // Beside these, it makes the calls of Machine.ListHookCalls and ListExternalCalls, polls Machine.ListPolledResources, and
-// finalizes the target site's records once State.IsFinalized is set.
+// applies Machine.ListFinalizations to the site's records.
 package rollout
 
 import (
@@ -74,6 +74,8 @@ type State struct {
 	MinJobEpoch domain.Epoch `json:"min_job_epoch,omitempty"`
 	// IsFinalized is never cleared.
 	IsFinalized bool `json:"is_finalized,omitempty"`
+	// FinalizedBatches names the batches that were finalized singly, in order. It is replaced, and never shrinks.
+	FinalizedBatches []string `json:"finalized_batches,omitempty"`
 	// Hooks has an entry for each batch with an applied hook. HookSequence counts the hook calls.
 	Hooks        map[string]HookState `json:"hooks,omitempty"`
 	HookSequence uint64               `json:"hook_sequence,omitempty"`
@@ -149,6 +151,9 @@ const (
 	// PhaseFence precedes the commit point of a finalize, and PhaseFinalize follows it.
 	PhaseFence    Phase = "fence"
 	PhaseFinalize Phase = "finalize"
+	// PhaseBatchFence and PhaseBatchFinalize are the same for one batch. Release cc449ca would close the whole site in PhaseFence.
+	PhaseBatchFence    Phase = "batch_fence"
+	PhaseBatchFinalize Phase = "batch_finalize"
 	// PhaseFinished is final.
 	PhaseFinished Phase = "finished"
 )
@@ -260,7 +265,7 @@ func (s SiteState) GetWeights() map[string]domain.Weight {
 		weights[name] = batch.Weight
 	}
 	for _, command := range s.LocalRollbacks {
-		if weight, found := weights[command.Batch]; found && !s.Migration.IsFinalized {
+		if weight, found := weights[command.Batch]; found && !s.Migration.hasFinalizedBatch(command.Batch) {
 			weights[command.Batch] = min(weight, *command.Weight)
 		}
 	}

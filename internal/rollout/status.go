@@ -41,13 +41,14 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 		}
 	}
 	c.addRoutingStatus(&status)
+	isClosed := m.FindClosedReplicas(*c.state)
 	for _, resource := range m.Inventory.Resources {
 		route := m.GetRoute(c.Records, resource.Name)
 		entry := api.ResourceStatus{
 			Name: resource.Name, Kind: resource.Kind, Owner: route.Site, Epoch: route.Epoch, Primary: route.Agent, ReplicaCount: len(resource.Replicas),
 			IsCache: resource.Cache,
 		}
-		if c.state.IsFinalized {
+		if entry.IsFinalized = isClosed(resource.Name, m.Inventory.SourceSite); entry.IsFinalized {
 			entry.ReplicaCount = len(m.Inventory.ListReplicaAgents(resource, m.Inventory.TargetSite))
 		}
 		if record := c.Records[route.Site][resource.Name]; record.Role != ownership.RoleFollower {
@@ -56,7 +57,7 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 				entry.Blockers = append(entry.Blockers, fmt.Sprintf("site %s %s", route.Site, blocker))
 			}
 		}
-		entry.IsRejoining = isRejoining[resource.Name]
+		entry.IsRejoining = isRejoining[resource.Name] && !entry.IsFinalized
 		if entry.IsRejoining {
 			entry.Blockers = append(entry.Blockers,
 				fmt.Sprintf("the former primary at site %s is rejoining as a standby, as after every handoff", m.Inventory.GetOtherSite(route.Site)))
@@ -79,7 +80,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	status.IrreversibleReasons = c.listRollbackBlockers(name, status.Resources, nil)
 	status.IsReversible = len(status.IrreversibleReasons) == 0
 	status.IsRejoining = !status.IsReversible && len(c.listRollbackBlockers(name, status.Resources, isRejoining)) == 0
-	if c.state.IsFinalized {
+	if c.state.hasFinalizedBatch(name) {
 		status.State, status.Blocker, status.NextAction = api.BatchFinalized, "", ""
 		return status
 	}

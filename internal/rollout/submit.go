@@ -47,6 +47,8 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 		}
 	case c.state.IsFinalized:
 		return site, fmt.Errorf("%w: %s", ErrNotWriter, finalizedReason)
+	case command.Kind == api.CommandRollback && c.isBatchFinalized(command.Batch):
+		return site, fmt.Errorf("%w: %s", ErrNotWriter, c.describeIrreversibility(command.Batch))
 	case command.Kind == api.CommandRollback && isBatchKnown && !command.DryRun:
 		c.storeLocalRollback(command)
 	case isForced:
@@ -74,10 +76,10 @@ func (m Machine) checkCommand(command *api.Command) error {
 	if command.Kind == api.CommandRollback && command.Weight == nil {
 		command.Weight = new(domain.Weight(0))
 	}
-	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Batch != "" {
+	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Kind != api.CommandFinalizeBatch && command.Batch != "" {
 		return fmt.Errorf("%s takes no batch", command.Kind)
 	}
-	if command.DryRun && !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRollback, api.CommandHandoff, api.CommandFinalize}, command.Kind) {
+	if command.DryRun && !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRollback, api.CommandHandoff, api.CommandFinalize, api.CommandFinalizeBatch}, command.Kind) {
 		return fmt.Errorf("%s has no dry run", command.Kind)
 	}
 	switch command.Kind {
@@ -85,7 +87,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 		if command.Plan == nil {
 			return errors.New("apply needs a plan")
 		}
-	case api.CommandPause, api.CommandResume, api.CommandAbort, api.CommandEndRehearsal, api.CommandFinalize, api.CommandConfirm:
+	case api.CommandPause, api.CommandResume, api.CommandAbort, api.CommandEndRehearsal, api.CommandFinalize, api.CommandFinalizeBatch, api.CommandConfirm:
 	case api.CommandRehearse:
 		if command.Duration <= 0 || command.Duration > MaxRehearsalDuration {
 			return fmt.Errorf("the rehearsal's duration is %s, expected at most %s", command.Duration, MaxRehearsalDuration)
@@ -136,9 +138,12 @@ func (c *change) submitToWriter(command api.Command) error {
 		if _, found := c.state.Batches[command.Batch]; !found {
 			return c.explainUnknownBatch(command.Batch)
 		}
-		if command.Kind == api.CommandAdvance {
+		switch command.Kind {
+		case api.CommandAdvance:
 			c.submitAdvance(command)
-		} else {
+		case api.CommandFinalizeBatch:
+			c.submitBatchFinalize(command)
+		default:
 			c.submitRollback(command)
 		}
 	}
@@ -373,8 +378,10 @@ func describeCommand(command api.Command) string {
 		line = fmt.Sprintf("rehearse --duration %s", command.Duration)
 	case api.CommandEndRehearsal:
 		line = "rehearse stop"
-	case api.CommandFinalize:
-		line = "finalize"
+	case api.CommandFinalize, api.CommandFinalizeBatch:
+		if line = "finalize"; command.Kind == api.CommandFinalizeBatch {
+			line = "batch finalize " + command.Batch
+		}
 		for _, name := range command.MovedMembers {
 			line += " --moved " + quoteShellWord(name)
 		}

@@ -27,7 +27,7 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 		return nil, err
 	}
 	request.Resource = resource.Name
-	agents = c.removeClosedAgents(agents)
+	agents = c.removeClosedAgents(resource, agents)
 	plan := c.planAdoption(ctx, resource, agents, *request)
 	if request.DryRun || len(plan.Problems) > 0 || !slices.ContainsFunc(plan.Replicas, func(replica api.Inspection) bool { return !replica.Management.IsAdopted() }) {
 		return &plan, nil
@@ -43,6 +43,7 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 		return nil, err
 	}
 	order := api.AdoptReplicaRequest{AdoptRequest: *request, Primary: plan.Primary, IsFinalized: c.IsClosed(c.Inventory.Get().SourceSite)}
+	order.IsFinalizedAlone = !order.IsFinalized && c.AreReplicasClosed(resource.Name, c.Inventory.Get().SourceSite)
 	for _, replica := range plan.Replicas {
 		order.MinEpoch = max(order.MinEpoch, replica.HighestEpoch+1)
 		if replica.Slot != "" {

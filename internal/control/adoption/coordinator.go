@@ -24,6 +24,8 @@ type Coordinator struct {
 	Client    *rpc.Client
 	// IsClosed reports whether a site has been finalized.
 	IsClosed func(domain.Site) bool
+	// AreReplicasClosed is also true for the source site's replicas of a finalized batch.
+	AreReplicasClosed func(resource string, site domain.Site) bool
 	// AuthorizeAction returns the error with which RecordAction would deny the caller.
 	AuthorizeAction func(ctx context.Context, resource string) error
 	// RecordAction writes the audit log. A change is made only after it has succeeded.
@@ -53,8 +55,8 @@ func (c Coordinator) listAgents(name string) (inventory.Resource, []inventory.Ag
 	return resource, agents, nil
 }
 
-func (c Coordinator) removeClosedAgents(agents []inventory.Agent) []inventory.Agent {
-	return slices.DeleteFunc(agents, func(agent inventory.Agent) bool { return c.IsClosed(agent.Site) })
+func (c Coordinator) removeClosedAgents(resource inventory.Resource, agents []inventory.Agent) []inventory.Agent {
+	return slices.DeleteFunc(agents, func(agent inventory.Agent) bool { return c.AreReplicasClosed(resource.Name, agent.Site) })
 }
 
 func (c Coordinator) getAddresses(agent inventory.Agent) []string {

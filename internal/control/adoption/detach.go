@@ -49,7 +49,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 			case err != nil:
 				// CallNode returns the reply of an agent as a plain error.
 				_, isUnreachable := errors.AsType[*connect.Error](err)
-				replica.Error, replica.HasRefused = err.Error(), !isUnreachable && !c.IsClosed(replica.Site)
+				replica.Error, replica.HasRefused = err.Error(), !isUnreachable && !c.AreReplicasClosed(resource.Name, replica.Site)
 			case order.Preparation != "":
 				replica.Blocker = cmp.Or(answer.Blocker, replica.Blocker)
 			case step != api.DetachConfirm:
@@ -139,7 +139,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 
 // findReplacedPrimary returns the agent that has kept the primary of a detached resource, if the inventory has replaced it since, or it has lost its disk.
 func (c Coordinator) findReplacedPrimary(ctx context.Context, resource inventory.Resource, agents []inventory.Agent) string {
-	replicas := c.inspectReplicas(ctx, c.removeClosedAgents(slices.Clone(agents)), api.InspectReplicaRequest{Resource: resource.Name})
+	replicas := c.inspectReplicas(ctx, c.removeClosedAgents(resource, slices.Clone(agents)), api.InspectReplicaRequest{Resource: resource.Name})
 	primary := findDetach(resource, replicas).primary
 	for _, replica := range replicas {
 		// An agent that does not answer may belong to a later adoption.

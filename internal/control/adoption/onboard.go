@@ -22,7 +22,7 @@ func (c Coordinator) onboardResource(ctx context.Context, request *api.OnboardRe
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("access is %q, expected %q or %q", request.Access, api.DirectAccessOpen, api.DirectAccessClosed))
 	}
-	agents = c.removeClosedAgents(agents)
+	agents = c.removeClosedAgents(resource, agents)
 	result := c.onboardReplicas(ctx, agents, api.OnboardRequest{Resource: resource.Name})
 	isBlocked := len(result.Failures) > 0 || slices.ContainsFunc(result.Clients, func(client api.DirectClient) bool { return client.IsBlocking })
 	if request.Access == "" || request.Access == api.DirectAccessClosed && isBlocked {

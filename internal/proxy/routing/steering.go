@@ -253,7 +253,7 @@ func (s *Steering) applyRule(policy servicePolicy, rule affinityRule, call Call,
 		site = s.sourceSite
 	}
 	decision.Resource, decision.IsPinned, decision.IsAwayFromOwner = rule.resource, site != decision.Site, site != owner
-	decision.Site, decision.AllowsFallback = site, site == s.targetSite && !s.pinning.IsSourceClosed
+	decision.Site, decision.AllowsFallback = site, site == s.targetSite && !s.pinning.IsSourceClosed && !slices.Contains(s.pinning.FinalizedBatches, policy.batch)
 	isShifted := call.Bucket != NoBucket && int(call.Bucket) < int(s.weights[rule.batch])
 	decision.IsMirrored = awaitsCutover && isShifted && findMatch(policy.safeOperations, call) >= 0
 }

@@ -31,7 +31,7 @@ func (d diagnoser) diagnoseBatches() {
 			}
 		}
 		d.diagnoseTraffic(batch)
-		if d.IsFinalized {
+		if d.IsFinalized || batch.State == api.BatchFinalized {
 			continue
 		}
 		d.diagnoseRouting(*batch)
@@ -123,7 +123,7 @@ func (d diagnoser) diagnoseTraffic(batch *api.BatchStatus) {
 			isSourceFailing = isSourceFailing || !site.IsTarget
 		}
 	}
-	isRollbackAdvised := batch.Weight > 0 && batch.RollbackHazard == "" && !d.IsFinalized && !isSourceFailing
+	isRollbackAdvised := batch.Weight > 0 && batch.RollbackHazard == "" && !d.IsFinalized && batch.State != api.BatchFinalized && !isSourceFailing
 	if len(failures) > 0 {
 		nextAction := d.findRepairAction(*batch)
 		if d.isLinkDown() {

@@ -185,7 +185,7 @@ func checkHosts(resource api.ResourceStatus) (symptoms []symptom) {
 
 func (d diagnoser) checkReplication(resource api.ResourceStatus, primary api.ReplicaStatus, isSeeding bool) []symptom {
 	stream := primary.Replication
-	if stream == nil || d.IsFinalized || resource.IsRejoining || stream.IsStreaming && stream.Lag <= maxLag || !stream.IsStreaming && isSeeding {
+	if stream == nil || d.IsFinalized || resource.IsFinalized || resource.IsRejoining || stream.IsStreaming && stream.Lag <= maxLag || !stream.IsStreaming && isSeeding {
 		return nil
 	}
 	key := symptomKey{api.ProblemReplicationLag, resource.Owner, "lagging", "if the lag grows, stop bulk writes and other traffic on the link"}
@@ -227,7 +227,7 @@ func (d diagnoser) checkFindings(resource api.ResourceStatus, primary api.Replic
 			findings = append(findings, finding.String())
 		}
 	}
-	if len(findings) == 0 || d.IsFinalized {
+	if len(findings) == 0 || d.IsFinalized || resource.IsFinalized {
 		return nil
 	}
 	key := symptomKey{api.ProblemHandoffBlocked, resource.Owner, "blocked from handoff", "apply the remedy of each finding"}

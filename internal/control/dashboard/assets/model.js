@@ -14,7 +14,7 @@ export function buildModel({ status, caller, may_command: mayCommand }, previous
   const commands = overview.running_commands ?? [];
   const batchOfResource = new Map(status.batches.flatMap((batch) => (batch.resources ?? []).map((name) => [name, batch])));
   const weights = new Map(status.batches.map((batch) => [batch.name, batch.weight]));
-  const resources = status.resources.map((resource) => describeResource(resource, batchOfResource.get(resource.name), status.finalized));
+  const resources = status.resources.map((resource) => describeResource(resource, batchOfResource.get(resource.name), status.finalized || resource.finalized));
   const { problems } = status;
   const problemOfService = new Map(problems.toReversed().flatMap((problem) => (problem.services ?? []).map((name) => [name, problem])));
   const services = (overview.services ?? [])
