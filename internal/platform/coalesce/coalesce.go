@@ -24,7 +24,12 @@ type run[T any] struct {
 
 // Run returns the result of the next run, which calls the function of its first caller. The end of ctx ends
 // only the wait.
-func (g *Group[T]) Run(ctx context.Context, function func() (T, error)) (value T, err error) {
+func (g *Group[T]) Run(ctx context.Context, function func() (T, error)) (T, error) {
+	return g.Start(function)(ctx)
+}
+
+// Start is Run for a caller that has other work to do before it calls awaitResult.
+func (g *Group[T]) Start(function func() (T, error)) (awaitResult func(context.Context) (T, error)) {
 	g.mutex.Lock()
 	if g.next == nil {
 		g.next = &run[T]{done: make(chan struct{})}
@@ -32,11 +37,13 @@ func (g *Group[T]) Run(ctx context.Context, function func() (T, error)) (value T
 	}
 	joined := g.next
 	g.mutex.Unlock()
-	select {
-	case <-joined.done:
-		return joined.value, joined.err
-	case <-ctx.Done():
-		return value, context.Cause(ctx)
+	return func(ctx context.Context) (value T, err error) {
+		select {
+		case <-joined.done:
+			return joined.value, joined.err
+		case <-ctx.Done():
+			return value, context.Cause(ctx)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,12 +62,16 @@ func (s *Session) captureState(server io.ReadWriter, isEarly bool) ([]byte, erro
 		s.hasCountedLocks = false
 	}
 	var defaults []setting
+	var reads captureReads
 	err := s.readSurplusReplies(server)
+	if err == nil {
+		reads, err = s.startReads(server, isEarly)
+	}
 	if err == nil && !isEarly {
-		defaults, err = s.applySurvey(server)
+		defaults, err = s.applySurvey(server, reads)
 	}
 	if err == nil {
-		err = s.updateState(server, isEarly)
+		err = s.updateState(server, reads, isEarly)
 	}
 	if err == nil && !isEarly {
 		_, err = s.formatDefaultOptions(defaults)
@@ -90,6 +95,30 @@ func (s *Session) captureState(server io.ReadWriter, isEarly bool) ([]byte, erro
 	return s.encodedState, nil
 }
 
+// captureReads are the reads of one capture that do not depend on each other, and so run concurrently.
+type captureReads struct {
+	// awaitSurvey is nil in an early capture.
+	awaitSurvey func(context.Context) (survey, error)
+	awaitCode   func() (*storedcode.Code, error)
+	// snapshot is nil, or describes the server process now.
+	snapshot *stateSnapshot
+}
+
+func (s *Session) startReads(server io.ReadWriter, isEarly bool) (reads captureReads, err error) {
+	s.collectBackgroundScans(true)
+	s.reportDefinitions()
+	if !isEarly {
+		reads.awaitSurvey = s.driver.surveys.Start(s.driver.readSurvey)
+	}
+	reads.awaitCode = s.catalog.StartRead(isEarly)
+	if s.hasRunRequests {
+		reads.snapshot, err = s.takeSnapshot(server)
+	} else {
+		reads.snapshot, err = s.confirmSnapshot(server)
+	}
+	return reads, err
+}
+
 func (s *Session) encodeState() (err error) {
 	if err := s.exportStatements(); err != nil {
 		return err
@@ -107,13 +136,11 @@ func (s *Session) encodeState() (err error) {
 }
 
 // updateState reads as much from the server as the session's SQL or a reload can have changed.
-func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error {
-	s.collectBackgroundScans(true)
-	s.reportDefinitions()
+func (s *Session) updateState(server io.ReadWriter, reads captureReads, allowsStaleCode bool) error {
 	if err := s.observeUnlistedState(); err != nil {
 		return err
 	}
-	code, err := s.catalog.ReadCode(allowsStaleCode)
+	code, err := reads.awaitCode()
 	if err != nil {
 		return &gatewire.ImmovableError{Reason: "state from stored code that could not be read: " + s.driver.RedactError(err), IsBlocking: true}
 	}
@@ -131,7 +158,7 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 		s.state.Effects.ReadsSequenceValues, s.encodedState = true, nil
 	}
 	s.usage.AddChange(sqlscan.ChangeAny) // A failure leaves the state incomplete.
-	if err := s.readChanges(server, code, change); err != nil {
+	if err := s.readChanges(server, code, change, reads.snapshot); err != nil {
 		return err
 	}
 	s.usage.MarkCaptured(code)
@@ -139,14 +166,12 @@ func (s *Session) updateState(server io.ReadWriter, allowsStaleCode bool) error 
 	return nil
 }
 
-// readChanges takes the change that the session's SQL shows.
-func (s *Session) readChanges(server io.ReadWriter, code *storedcode.Code, change sqlscan.Change) (err error) {
+// readChanges takes the change that the session's SQL shows, and captureReads.snapshot.
+func (s *Session) readChanges(server io.ReadWriter, code *storedcode.Code, change sqlscan.Change, current *stateSnapshot) (err error) {
 	var changedNames []string
 	if s.hasRunRequests {
 		var observed sqlscan.Change
-		if observed, changedNames, err = s.compareSnapshot(server); err != nil {
-			return err
-		}
+		observed, changedNames = s.replaceSnapshot(current)
 		change = max(change, observed)
 	}
 	if len(s.state.Objects) > 0 && s.hasRunRequests {
@@ -155,10 +180,10 @@ func (s *Session) readChanges(server io.ReadWriter, code *storedcode.Code, chang
 	isCurrent := false
 	switch {
 	case change == sqlscan.ChangeNone:
-		isCurrent, err = s.updateNamedSettings(server, reloadableSettings)
+		isCurrent, err = s.updateNamedSettings(server, reloadableSettings, current)
 	case change == sqlscan.ChangeNamedSettings && s.process.realAddresses != nil && !s.mayHaveOverriddenDefault():
 		s.encodedState = nil
-		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, changedNames, s.listSettingNames(code)))
+		isCurrent, err = s.updateNamedSettings(server, slices.Concat(reloadableSettings, changedNames, s.listSettingNames(code)), current)
 	}
 	if err == nil && !isCurrent {
 		s.encodedState = nil

@@ -1,15 +1,15 @@
 package session
 
 import (
+	"bytes"
 	"debug/elf"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-
-	"github.com/prometheus/procfs"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
@@ -83,20 +83,44 @@ func (s *Session) loadMissingModules(requests *batch) error {
 
 // listServerLibraries returns the libraries of the session's server process and of the postmaster.
 func (s *Session) listServerLibraries() (loaded, preloaded []string, err error) {
-	process, err := procfs.NewProc(s.process.getPID())
+	pid := s.process.getPID()
+	parentPID, librarySize, err := readProcessStatus(pid)
+	if err == nil {
+		preloaded, err = s.driver.listPreloadedLibraries(parentPID)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	stat, err := process.Stat()
-	if err != nil {
-		return nil, nil, err
+	// A server unloads no library, so an unchanged size of their code shows that it has loaded none. Code from JIT counts too, and can be freed.
+	known := &s.process.libraries
+	if librarySize == "" || librarySize != known.size || slices.ContainsFunc(known.paths, func(path string) bool { return strings.Contains(path, "llvmjit") }) {
+		if loaded, err = listLibraries(pid); err != nil {
+			return nil, nil, err
+		}
+		*known = processLibraries{librarySize, loaded}
 	}
-	preloaded, err = s.driver.listPreloadedLibraries(stat.PPID)
+	return known.paths, preloaded, nil
+}
+
+// processLibraries is a result of listLibraries, and the librarySize of readProcessStatus before it.
+type processLibraries struct {
+	size  string
+	paths []string
+}
+
+// readProcessStatus takes a tenth of the time of listLibraries. librarySize is empty if the kernel does not report it.
+func readProcessStatus(pid int) (parentPID int, librarySize string, err error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	if err != nil {
-		return nil, nil, err
+		return 0, "", err
 	}
-	loaded, err = listLibraries(process.PID)
-	return loaded, preloaded, err
+	findField := func(name string) string {
+		_, rest, _ := bytes.Cut(content, []byte("\n"+name+":"))
+		value, _, _ := bytes.Cut(rest, []byte("\n"))
+		return string(bytes.TrimSpace(value))
+	}
+	parentPID, err = strconv.Atoi(findField("PPid"))
+	return parentPID, findField("VmLib"), err
 }
 
 type postmasterLibraries struct {

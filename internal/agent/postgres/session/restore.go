@@ -35,6 +35,7 @@ type serverProcess struct {
 	settingCount uint32
 	layout       *pgdata.SessionLayout
 	generator    generatorLog
+	libraries    processLibraries
 	// snapshot is nil, or describes the process as of the last ApplyState or Capture.
 	snapshot *stateSnapshot
 	// realAddresses has a key for each floating-point setting in the last listing. Its value is zero, or the result of locateRealSetting.

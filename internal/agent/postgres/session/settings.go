@@ -116,11 +116,16 @@ func (s *Session) replaceSettings(server io.ReadWriter, rows []captureRow) (err 
 	return nil
 }
 
-// updateNamedSettings reads only the settings with names, which takes a small fraction of the time
-// that listing all takes. isCurrent is false if the server has to list them after all.
-func (s *Session) updateNamedSettings(server io.ReadWriter, names []string) (isCurrent bool, err error) {
+// readSettingValues asks the server only for those of names that current, which may be nil, lacks. An undefined
+// setting is nil. values is nil if the server rejects a query.
+func (s *Session) readSettingValues(server io.ReadWriter, names []string, current *stateSnapshot) (values [][]byte, err error) {
 	var requests batch
-	for _, name := range names {
+	var requestedIndexes []int
+	for index, name := range names {
+		if values = append(values, current.findValue(name)); values[index] != nil {
+			continue
+		}
+		requestedIndexes = append(requestedIndexes, index)
 		if !s.process.isReadOnlyByDefault {
 			requests.addFunctionCall(currentSettingOID, name, "true")
 			continue
@@ -131,11 +136,27 @@ func (s *Session) updateNamedSettings(server io.ReadWriter, names []string) (isC
 		requests.endTransaction()
 	}
 	results, err := s.runBatch(server, &requests)
-	for nameIndex, result := range results {
+	if err != nil {
+		return nil, err
+	}
+	for resultIndex, result := range results {
 		if len(result.rows) == 0 {
-			return false, nil
+			return nil, nil
 		}
-		name, value := names[nameIndex], result.rows[0][0]
+		values[requestedIndexes[resultIndex]] = result.rows[0][0]
+	}
+	return values, nil
+}
+
+// updateNamedSettings reads only the settings with names, which takes a small fraction of the time
+// that listing all takes. isCurrent is false if the server has to list them after all.
+func (s *Session) updateNamedSettings(server io.ReadWriter, names []string, current *stateSnapshot) (isCurrent bool, err error) {
+	values, err := s.readSettingValues(server, names, current)
+	if values == nil {
+		return false, err
+	}
+	for nameIndex, value := range values {
+		name := names[nameIndex]
 		defaultValue, isDefault := s.defaultValues[name]
 		index := findSetting(s.state.Settings, name)
 		_, isReal := s.process.realAddresses[name]
@@ -157,7 +178,7 @@ func (s *Session) updateNamedSettings(server io.ReadWriter, names []string) (isC
 			s.state.Settings[index].Value, s.encodedState = string(value), nil
 		}
 	}
-	return err == nil, err
+	return true, nil
 }
 
 // applySettings gives the server process the modules and the settings of the state.

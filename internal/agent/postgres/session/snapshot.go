@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
+	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
 )
 
 // Code that exists only between two reads of the catalog can change any state, and leaves no trace in the session's SQL. Listing
@@ -18,15 +19,38 @@ const (
 	snapshotQuery = `
 SELECT pg_catalog.array_to_string(ARRAY(SELECT pg_catalog.current_setting(pg_catalog.string_to_table($1, ' '), true)), $2, ''),
 	pg_catalog.concat(ARRAY(SELECT prepare_time FROM pg_catalog.pg_prepared_statement() WHERE from_sql), ARRAY(SELECT pg_catalog.pg_listening_channels()),
-		ARRAY(SELECT name FROM pg_catalog.pg_cursor() WHERE is_holdable)), pg_catalog.pg_my_temp_schema()`
+		ARRAY(SELECT name FROM pg_catalog.pg_cursor() WHERE is_holdable)), pg_catalog.pg_my_temp_schema(), pg_catalog.pg_conf_load_time()`
 	valueSeparator = "\x1f"
+	// configurationLoadTimeOID is that of pg_conf_load_time in every version.
+	configurationLoadTimeOID = 2034
 )
 
 // stateSnapshot is the result of snapshotQuery.
 type stateSnapshot struct {
-	names, values      []string
-	objects            string
-	hasTemporarySchema bool
+	// values has those of names, and then those of customNames. An undefined setting is empty.
+	names, customNames, values []string
+	objects                    string
+	hasTemporarySchema         bool
+	// loadTime changes when the process reloads its configuration.
+	loadTime string
+}
+
+// isAmbiguous is true if a value contains valueSeparator.
+func (s *stateSnapshot) isAmbiguous() bool { return len(s.values) != len(s.names)+len(s.customNames) }
+
+// findValue returns nil unless s, which may be nil, shows that the setting name is defined.
+func (s *stateSnapshot) findValue(name string) []byte {
+	if s == nil || s.isAmbiguous() {
+		return nil
+	}
+	index := slices.Index(s.names, name)
+	if customIndex := slices.Index(s.customNames, name); customIndex >= 0 {
+		index = len(s.names) + customIndex
+	}
+	if index < 0 || s.values[index] == "" {
+		return nil
+	}
+	return []byte(s.values[index])
 }
 
 // listAssignableNames returns the built-in settings that a session can assign and that can change its results.
@@ -52,9 +76,15 @@ func (s *Session) takeSnapshot(server io.ReadWriter) (*stateSnapshot, error) {
 	if err != nil {
 		return nil, nil //nolint:nilerr // The capture lists the whole state instead.
 	}
+	var customNames []string
+	for _, captured := range s.state.Settings {
+		if !storedcode.IsBuiltinSetting(captured.Name) && !storedcode.IsEncodingDependent(captured.Name) {
+			customNames = append(customNames, captured.Name)
+		}
+	}
 	var requests batch
 	requests.closeInternalStatement()
-	requests.addQuery(snapshotQuery, strings.Join(names, " "), valueSeparator)
+	requests.addQuery(snapshotQuery, strings.Join(slices.Concat(names, customNames), " "), valueSeparator)
 	result, err := s.runTransaction(server, &requests)
 	if result.err != nil {
 		return nil, nil //nolint:nilerr // As above.
@@ -62,17 +92,35 @@ func (s *Session) takeSnapshot(server io.ReadWriter) (*stateSnapshot, error) {
 		return nil, err
 	}
 	row := result.rows[0]
-	return &stateSnapshot{names, strings.Split(string(row[0]), valueSeparator), string(row[1]), string(row[2]) != "0"}, nil
+	return &stateSnapshot{
+		names: names, customNames: customNames, values: strings.Split(string(row[0]), valueSeparator),
+		objects: string(row[1]), hasTemporarySchema: string(row[2]) != "0", loadTime: string(row[3]),
+	}, nil
 }
 
-// compareSnapshot takes a new snapshot, and returns how much has changed since the last one. names are the changed settings.
-func (s *Session) compareSnapshot(server io.ReadWriter) (change sqlscan.Change, names []string, err error) {
+// confirmSnapshot returns the last snapshot of a process that has run no request since, or nil if a reload may have outdated it.
+func (s *Session) confirmSnapshot(server io.ReadWriter) (*stateSnapshot, error) {
 	previous := s.process.snapshot
-	current, err := s.takeSnapshot(server)
+	// A function call cannot follow disableDeferrable.
+	if previous == nil || s.process.isReadOnlyByDefault {
+		return nil, nil
+	}
+	var requests batch
+	requests.addFunctionCall(configurationLoadTimeOID)
+	results, err := s.runBatch(server, &requests)
+	if err != nil || len(results[0].rows) == 0 || string(results[0].rows[0][0]) != previous.loadTime {
+		return nil, err
+	}
+	return previous, nil
+}
+
+// replaceSnapshot returns how much has changed between the last snapshot and current. names are the changed built-in settings.
+func (s *Session) replaceSnapshot(current *stateSnapshot) (change sqlscan.Change, names []string) {
+	previous := s.process.snapshot
 	s.process.snapshot = current
 	if previous == nil || current == nil || current.hasTemporarySchema || current.objects != previous.objects ||
-		len(current.values) != len(current.names) || len(previous.values) != len(current.names) {
-		return sqlscan.ChangeAny, nil, err
+		current.isAmbiguous() || previous.isAmbiguous() {
+		return sqlscan.ChangeAny, nil
 	}
 	for index, name := range current.names {
 		// The server shows only six digits of a floating-point setting.
@@ -83,9 +131,9 @@ func (s *Session) compareSnapshot(server io.ReadWriter) (change sqlscan.Change, 
 	}
 	// Only the source of a setting tells an assignment from a reload.
 	if slices.ContainsFunc(s.state.Settings, func(captured setting) bool { return captured.followsReloads() && slices.Contains(names, captured.Name) }) {
-		return sqlscan.ChangeAny, nil, nil
+		return sqlscan.ChangeAny, nil
 	} else if len(names) > 0 {
 		change = sqlscan.ChangeNamedSettings
 	}
-	return change, names, nil
+	return change, names
 }

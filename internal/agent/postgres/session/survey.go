@@ -86,8 +86,8 @@ func (d *Driver) readSurvey() (result survey, err error) {
 }
 
 // applySurvey captures the session's locks, and fails if no server would accept its login. It returns the defaults of that login.
-func (s *Session) applySurvey(server io.ReadWriter) ([]setting, error) {
-	current, err := s.driver.surveys.Run(s.ctx, s.driver.readSurvey)
+func (s *Session) applySurvey(server io.ReadWriter, reads captureReads) ([]setting, error) {
+	current, err := reads.awaitSurvey(s.ctx)
 	if err != nil {
 		return nil, newBlockingError("advisory locks that could not be listed: %s", s.driver.RedactError(err))
 	}

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
 	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
@@ -56,7 +54,7 @@ func (p *layoutProbe) needsRetry() bool {
 // FindLayout returns the memory layout of the server process pid, which is connected to database. The end of ctx
 // ends only the wait.
 func (d *Driver) FindLayout(ctx context.Context, pid int, database string) (*pgdata.SessionLayout, error) {
-	postmasterPID, err := readParentPID(pid)
+	postmasterPID, _, err := readProcessStatus(pid)
 	if err != nil {
 		return nil, err
 	}
@@ -93,18 +91,9 @@ type processOrigin struct {
 }
 
 func (d *Driver) observeProcess(pid int, database string) {
-	if postmasterPID, err := readParentPID(pid); err == nil {
+	if postmasterPID, _, err := readProcessStatus(pid); err == nil {
 		d.latestProcess.Store(&processOrigin{postmasterPID, database})
 	}
-}
-
-func readParentPID(pid int) (int, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
-	return stat.PPID, err
 }
 
 // startProbe reuses the latest probe of postmasterPID, unless that needs a retry.

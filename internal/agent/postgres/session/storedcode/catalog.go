@@ -186,13 +186,19 @@ func (c *Catalog) ReadsRowIdentifiers(statement *sqlscan.Summary) bool {
 
 // ReadCode returns the result of a read that starts after the call. If allowsStale is set, an earlier
 // result will do.
-func (c *Catalog) ReadCode(allowsStale bool) (*Code, error) {
-	if code := c.code.Load(); code != nil && allowsStale {
-		return code, nil
+func (c *Catalog) ReadCode(allowsStale bool) (*Code, error) { return c.StartRead(allowsStale)() }
+
+// StartRead is ReadCode for a caller that has other work to do before it calls awaitCode.
+func (c *Catalog) StartRead(allowsStale bool) (awaitCode func() (*Code, error)) {
+	if c.code.Load() != nil && allowsStale {
+		return func() (*Code, error) { return c.code.Load(), nil }
 	}
-	ctx, cancel := context.WithTimeoutCause(context.Background(), waitTimeout, errSlowRead)
-	defer cancel()
-	return c.reads.Run(ctx, func() (*Code, error) { return c.refreshCode(!allowsStale) })
+	awaitResult := c.reads.Start(func() (*Code, error) { return c.refreshCode(!allowsStale) })
+	return func() (*Code, error) {
+		ctx, cancel := context.WithTimeoutCause(context.Background(), waitTimeout, errSlowRead)
+		defer cancel()
+		return awaitResult(ctx)
+	}
 }
 
 var errSlowRead = fmt.Errorf("reading the catalog takes more than %s", waitTimeout)
