@@ -3,14 +3,20 @@ package gate_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // moveUnprepared is a handoff without a preparation, or an evacuation if isLocal is set.
@@ -67,6 +73,46 @@ func TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestTheConnectionOfASessionThatHasEndedSinceItsPreparationIsClosedAtTheHold(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	ended, live := f.connect(), f.connect()
+	f.prepareHandoff(2)
+	preparedAt := f.readServerTime()
+	require.NoError(t, ended.Close(t.Context()))
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 1 }, testTimeout, time.Millisecond)
+	source, target, received := f.getPrimary(), f.gates[(f.epoch+1)%2], make(chan error, 1)
+	source.Hold(f.epoch)
+	require.NoError(t, source.WaitDrained(t.Context()))
+	require.NoError(t, source.SendReservations(t.Context(), false, func(_ context.Context, sent api.Reservations) error {
+		received <- target.ReserveServers(sent)
+		return nil
+	}))
+	require.NoError(t, <-received)
+	require.Len(t, target.ListPreparedIDs(), 1)
+	source.DetachSessions()
+	f.switchPrimary()
+	require.True(t, f.hasBackendFromBefore(live, preparedAt))
+}
+
+func TestAMovedSessionThatOnlyClosesStartsNoServerProcess(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config, dialCount := buildPostgresConfig(t, server), new(atomic.Int32)
+	config.ObserveDial = func(net.Addr) { dialCount.Add(1) }
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	socket := f.connect().PgConn().Conn()
+	require.NoError(t, f.drain(testTimeout))
+	countBeforeMove := dialCount.Load()
+	_, err := socket.Write(pgwire.EncodeMessages(&pgproto3.Terminate{}))
+	require.NoError(t, err)
+	f.getPrimary().DetachSessions()
+	f.switchPrimary()
+	_, err = io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Equal(t, countBeforeMove, dialCount.Load())
 }
 
 func TestANewLoginDoesNotWaitForMovedSessionsWhileSlotsAreFree(t *testing.T) {

@@ -289,7 +289,11 @@ func (p *preparedServers) takePlaceholder(entry *preparedServer) *session {
 
 // closeEntry returns once the server has freed the slot and the locks of entry, which may be nil.
 func (p *preparedServers) closeEntry(entry *preparedServer) {
-	if placeholder := p.takePlaceholder(entry); placeholder != nil {
+	closePlaceholder(p.takePlaceholder(entry))
+}
+
+func closePlaceholder(placeholder *session) {
+	if placeholder != nil {
 		defer placeholder.stop(nil)
 		_ = placeholder.server.SetDeadline(time.Now().Add(serverTimeout))
 		gatewire.CloseWrite(placeholder.server.Conn)

@@ -12,8 +12,14 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 )
 
-// fullServerRetryDelay separates the attempts of a login that waits for the end of claimPeriod.
-const fullServerRetryDelay = 200 * time.Millisecond
+const (
+	// fullServerRetryDelay separates the attempts of a login that waits for the end of claimPeriod.
+	fullServerRetryDelay = 200 * time.Millisecond
+	// slotPollInterval separates the checks of the limits within one attempt.
+	slotPollInterval = 10 * time.Millisecond
+)
+
+var errSlotsKept = fmt.Errorf("%w: its free connection slots are kept for sessions that have moved", driver.ErrServerUnavailable)
 
 // slotLedger keeps connection slots, during claimPeriod, for the sessions of the previous primary that have no prepared connection.
 type slotLedger struct {
@@ -42,14 +48,20 @@ func (g *Gate) listSlots() (slots []api.SessionSlot) {
 	return slots
 }
 
-// expectSessions replaces the expected sessions with those of slots that have no entry.
+// expectSessions replaces the expected sessions with those of slots that have no entry. It closes the other entries, whose sessions
+// have ended since their preparation, so that the moved sessions need no more slots than they had. A revocation has no slots, and closes none.
 func (p *preparedServers) expectSessions(slots []api.SessionSlot) {
 	expected := map[string][]byte{}
 	for _, slot := range slots {
 		expected[string(slot.IDDigest)] = slot.Key
 	}
 	for _, entry := range p.listEntries() {
-		delete(expected, string(computeDigest([]byte(entry.id))))
+		digest := string(computeDigest([]byte(entry.id)))
+		if _, isLive := expected[digest]; isLive {
+			delete(expected, digest)
+		} else if len(slots) > 0 {
+			go closePlaceholder(p.takePlaceholder(entry))
+		}
 	}
 	p.slots.mutex.Lock()
 	defer p.slots.mutex.Unlock()
@@ -73,24 +85,49 @@ func (s *session) connectWithinLimits(connect func() error) error {
 	if user == nil {
 		return connect()
 	}
-	var keptKeys [][]byte
-	var err error
-	ledger, hasSpareSlot := &s.gate.prepared.slots, true
-	if s.getID() == "" && s.gate.prepared.isInClaimPeriod() {
-		keptKeys = ledger.beginLogin(s, user.GetSlotKey())
-	}
-	if len(keptKeys) > 0 {
-		hasSpareSlot, err = user.HasSpareSlot(keptKeys)
-	}
-	if !hasSpareSlot || err != nil {
-		ledger.endLogin(s)
-		return errors.Join(s.awaitClaims(), err)
+	ledger := &s.gate.prepared.slots
+	if err := s.awaitSpareSlot(user); err != nil {
+		return err
 	}
 	defer ledger.endLogin(s)
-	if err = connect(); err == nil {
+	err := connect()
+	if err == nil {
 		s.slot.Store(&api.SessionSlot{IDDigest: computeDigest([]byte(s.getID())), Key: user.GetSlotKey()})
 	}
 	return err
+}
+
+// awaitSpareSlot begins a login, unless it fails. The slots of the sessions that have left during the hold become free within milliseconds.
+func (s *session) awaitSpareSlot(user driver.SlotUser) error {
+	ledger, current := &s.gate.prepared.slots, s.gate.status.Load()
+	for deadline := time.Now().Add(fullServerRetryDelay); s.getID() == "" && s.gate.prepared.isInClaimPeriod(); {
+		keptKeys := ledger.beginLogin(s, user.GetSlotKey())
+		if len(keptKeys) == 0 {
+			break
+		}
+		hasSpareSlot, err := user.HasSpareSlot(keptKeys)
+		if hasSpareSlot && err == nil {
+			break
+		}
+		ledger.endLogin(s)
+		if err != nil {
+			return errors.Join(s.awaitClaims(), err)
+		}
+		s.awaitWakeup(time.After(slotPollInterval))
+		if time.Now().After(deadline) || s.ctx.Err() != nil || s.gate.status.Load() != current {
+			return errSlotsKept
+		}
+	}
+	return nil
+}
+
+// forgetSession frees the slot of an expected session that has ended without a connection.
+func (l *slotLedger) forgetSession(id string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.expected) > 0 {
+		delete(l.expected, string(computeDigest([]byte(id))))
+	}
 }
 
 func (l *slotLedger) endLogin(s *session) {
@@ -105,5 +142,5 @@ func (l *slotLedger) endLogin(s *session) {
 // awaitClaims returns the error after which the proxy offers a new login again.
 func (s *session) awaitClaims() error {
 	s.awaitWakeup(time.After(fullServerRetryDelay))
-	return fmt.Errorf("%w: its free connection slots are kept for sessions that have moved", driver.ErrServerUnavailable)
+	return errSlotsKept
 }

@@ -129,6 +129,9 @@ func (s *session) serveParked(current *status) error {
 	}
 	s.confirmation.stage = confirmationNone // The client can still leave during the hold.
 	if current.isPromoting && s.server == nil && !s.hasTriedEarlyRestore {
+		if err := s.endIfTerminated(); err != nil {
+			return err
+		}
 		s.restoreEarly(current)
 		return nil
 	}
@@ -275,6 +278,9 @@ func (s *session) activate(current *status) error {
 		if s.input.Buffered() == 0 && !s.connectsWithoutRequest() && !s.hasArrivedIdle {
 			return s.awaitInput()
 		}
+		if err := s.endIfTerminated(); err != nil {
+			return err
+		}
 		err := s.connectServer(current, driver.StageActive)
 		if s.isTransientError(err) {
 			return s.redirect(s.route) // nothing is lost, and the proxy retries until its timeout
@@ -285,6 +291,17 @@ func (s *session) activate(current *status) error {
 	s.server.detachCount = current.detachCount
 	s.startReplies()
 	return nil
+}
+
+// endIfTerminated ends a session without a server connection whose only request is to close it. A server would
+// otherwise start a process for that.
+func (s *session) endIfTerminated() error {
+	terminator := s.protocol.Terminator
+	if input, _ := s.input.Peek(s.input.Buffered()); terminator == nil || s.getID() == "" || s.protocol.Preparer.NeedsReservation() || !terminator.IsTermination(input) {
+		return nil
+	}
+	s.gate.prepared.slots.forgetSession(s.getID())
+	return io.EOF
 }
 
 // connectsWithoutRequest is true if the session has a prepared connection to claim, or ought to have one.
