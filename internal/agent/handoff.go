@@ -97,7 +97,9 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 	case ownership.TaskCheckpoint:
 		err = h.engine.Preflight(ctx)
 	case ownership.TaskRendezvous:
+		stop := h.gate.KeepCapturesPrepared(ctx)
 		h.callRendezvous(ctx, h.order, false)
+		stop()
 	case ownership.TaskSample:
 		h.backlog.awaitPrediction()
 	case ownership.TaskWarm, ownership.TaskRecheckDrained, ownership.TaskRecheckSealed:

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ func (s *supervisor) callRendezvous(ctx context.Context, order ownership.Handoff
 		Generation: order.Generation, Resource: s.resource, Count: rendezvous.Count, Timeout: rendezvous.Timeout, Group: rendezvous.Group, HasEnded: hasEnded,
 	}
 	if s.traits.IsHandoffExpensive {
+		request.CoreCount = runtime.NumCPU()
 		request.Hosts = slices.Compact([]string{s.agent.findHost(s.agent.config.Name), s.agent.findHost(s.getTunnelPolicy().RemotePrimary)})
 	}
 	for isQueued := rendezvous.Agent != ""; isQueued; {

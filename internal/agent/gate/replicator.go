@@ -27,6 +27,8 @@ const (
 	minStateRate      = 64 << 10
 	// maintenanceConcurrency is the number of sessions that Maintain handles at a time.
 	maintenanceConcurrency = 4
+	// capturePreparationInterval is shorter than the effect of driver.CapturePreparer.PrepareCaptures lasts.
+	capturePreparationInterval = time.Second
 )
 
 // ErrBlocked is the error of a handoff whose report names the sessions that it has waited for.
@@ -312,6 +314,21 @@ func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
 	s.awaitBaseStateSent(ctx)
 	r.sentSize.Add(int64(len(result.state)))
 	return nil
+}
+
+// KeepCapturesPrepared does the slow part of CaptureIdleSessions ahead, and repeats it in the background until stop is called.
+// A handoff then takes less time once its batch lets it hold writes.
+func (g *Gate) KeepCapturesPrepared(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	if preparer := g.capturePreparer; preparer != nil {
+		preparer.PrepareCaptures()
+		go func() {
+			for clock.Sleep(ctx, capturePreparationInterval) == nil {
+				preparer.PrepareCaptures()
+			}
+		}()
+	}
+	return cancel
 }
 
 // CaptureIdleSessions should shortly precede a hold, which then reads only the sessions that have been used since.

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// maxHoldCount limits the concurrent seals and promotions of one host; see journal/placement.md. The stores that
-	// one request uses may take maxGroupHoldCount of an idle host, since that request would wait for each in turn.
+	// maxHoldCount limits the concurrent seals and promotions for each coreGroupSize cores of a host; see journal/placement.md. The stores
+	// that one request uses may take maxGroupHoldCount of an idle host, since that request would wait for each in turn.
 	maxHoldCount      = 1
+	coreGroupSize     = 8
 	maxGroupHoldCount = 6
 	// admissionTimeout frees the share of a handoff that is slow, or whose agent has died.
 	admissionTimeout = time.Second
@@ -79,8 +80,9 @@ func (q *holdQueue) admitWaiting(now time.Time) {
 		}
 	}
 	for _, group := range splitIntoGroups(q.waiting) {
+		holdLimit := maxHoldCount * max(1, group.requests[0].CoreCount/coreGroupSize)
 		isOverloaded := func(host string) bool {
-			return holdCounts[host] > 0 && holdCounts[host]+group.holdCounts[host] > maxHoldCount
+			return holdCounts[host] > 0 && holdCounts[host]+group.holdCounts[host] > holdLimit
 		}
 		if slices.ContainsFunc(slices.Collect(maps.Keys(group.holdCounts)), isOverloaded) {
 			continue

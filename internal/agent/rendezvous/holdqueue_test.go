@@ -40,6 +40,18 @@ func TestAHoldQueueWaitsNeitherForAMissingHandoffNorForADeadOne(t *testing.T) {
 	require.True(t, tryAdmit(maxHoldCount))
 }
 
+func TestAHostWithMoreCoresRunsMoreHolds(t *testing.T) {
+	for coreCount, expectedCount := range map[int]int{0: 1, 4: 1, 15: 1, 16: 2, 32: 4} {
+		queue, now, admittedCount := newHoldQueue(), time.Now(), 0
+		for index := range 10 {
+			if queue.tryAdmit(now, api.RendezvousRequest{Resource: fmt.Sprint(index), Hosts: []string{"host"}, CoreCount: coreCount}) {
+				admittedCount++
+			}
+		}
+		require.Equal(t, expectedCount, admittedCount, "%d cores", coreCount)
+	}
+}
+
 func TestAHoldQueueBoundsEachHostAndKeepsGroupsTogether(t *testing.T) {
 	const resourceCount = 60
 	for seed := range uint64(30) {
