@@ -102,11 +102,15 @@ type captureReads struct {
 	awaitCode   func() (*storedcode.Code, error)
 	// snapshot is nil, or describes the server process now.
 	snapshot *stateSnapshot
+	// memoryErr is the result of observeUnlistedState.
+	memoryErr error
 }
 
 func (s *Session) startReads(server io.ReadWriter, isEarly bool) (reads captureReads, err error) {
 	s.collectBackgroundScans(true)
 	s.reportDefinitions()
+	// Its probe decides whether the catalog needs the definition log.
+	reads.memoryErr = s.observeUnlistedState()
 	if !isEarly {
 		reads.awaitSurvey = s.driver.surveys.Start(s.driver.readSurvey)
 	}
@@ -137,8 +141,8 @@ func (s *Session) encodeState() (err error) {
 
 // updateState reads as much from the server as the session's SQL or a reload can have changed.
 func (s *Session) updateState(server io.ReadWriter, reads captureReads, allowsStaleCode bool) error {
-	if err := s.observeUnlistedState(); err != nil {
-		return err
+	if reads.memoryErr != nil {
+		return reads.memoryErr
 	}
 	code, err := reads.awaitCode()
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 type serverProcess struct {
 	// key is the body of its BackendKeyData.
 	key           []byte
+	majorVersion  int
 	application   string
 	dialect       dialect
 	parseSettings parseSettings
@@ -64,6 +65,8 @@ func (p *serverProcess) observeParameterStatus(body []byte) {
 	p.parseSettings = previous.replaceValue(status.Name, status.Value)
 	p.parseLog.hasChangedSettings = p.parseLog.hasChangedSettings || len(previous.listDifferences(p.parseSettings)) > 0
 	switch status.Name {
+	case "server_version":
+		_, _ = fmt.Sscanf(status.Value, "%d", &p.majorVersion) // Zero only selects less warming.
 	case "application_name":
 		p.application = status.Value
 	case "default_transaction_read_only":

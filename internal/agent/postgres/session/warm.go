@@ -13,6 +13,10 @@ import (
 const (
 	// maxPlannedStatementCount bounds the time that warming one server process takes.
 	maxPlannedStatementCount = 64
+	// Before firstCacheKeepingVersion, a promotion discards the caches. The process keeps only their memory, for which
+	// minPlannedStatementCount suffices, and each further plan makes the discarding slower.
+	firstCacheKeepingVersion = 18
+	minPlannedStatementCount = 2
 	// customPlanCount is how often PostgreSQL plans a statement before it considers its generic plan.
 	customPlanCount = 5
 	// A statement is frequent if it has at least one in frequentShare of a session's uses.
@@ -38,9 +42,12 @@ func (s *Session) sampleParameters(body []byte) {
 
 // WarmCaches makes a restored server process plan its new statements, which loads the catalog entries and
 // statistics that they need. It binds each frequent one, without executing it, until the server has settled on a
-// kind of plan, as the previous server had. Before PostgreSQL 18 a promotion may invalidate those caches, but the
-// process keeps their memory.
+// kind of plan, as the previous server had.
 func (s *Session) WarmCaches(server io.ReadWriter) error {
+	plannedLimit := maxPlannedStatementCount
+	if s.process.majorVersion < firstCacheKeepingVersion {
+		plannedLimit = minPlannedStatementCount
+	}
 	var explanations []string
 	var requests, binds batch
 	for _, exported := range s.state.Statements {
@@ -48,7 +55,7 @@ func (s *Session) WarmCaches(server io.ReadWriter) error {
 		if current == nil || current.isDeferred {
 			continue
 		}
-		if !current.isPlanned && (s.process.plannedCount < maxPlannedStatementCount || current.SampleParameters != nil) {
+		if !current.isPlanned && (s.process.plannedCount < plannedLimit || current.SampleParameters != nil) {
 			// Each has its own transaction, since the standby's replay may have to wait for its end.
 			explanations = append(explanations, beginPlanningQuery+"force_generic_plan; "+current.formatExplanation())
 			current.isPlanned = true
