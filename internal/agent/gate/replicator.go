@@ -25,6 +25,8 @@ const (
 	// State may be left for the stall if it would be sent within maxUnsentDuration, at the preparation's rate or at minStateRate bytes a second.
 	maxUnsentDuration = time.Second
 	minStateRate      = 64 << 10
+	// maxCatchUpRatio is the size of a round of CatchUp, relative to the one before, above which it does not run.
+	maxCatchUpRatio = 0.67
 	// maintenanceConcurrency is the number of sessions that Maintain handles at a time.
 	maintenanceConcurrency = 4
 	// capturePreparationInterval is shorter than the effect of driver.CapturePreparer.PrepareCaptures lasts.
@@ -166,11 +168,34 @@ func (r *SessionReplicator) Update(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index]) })
+	// The sessions without a connection at the next primary come first.
+	slices.SortFunc(sessions, func(left, right *session) int { return r.copies[left.ctx].sentAt.Compare(r.copies[right.ctx].sentAt) })
+	err = r.updateCopies(ctx, sessions)
 	if ctx.Err() != nil {
 		r.abandonedSize.Add(r.estimateUnreachedSize(sessions))
 	}
 	return err
+}
+
+// CatchUp follows Synchronize, and prepares the sessions that have connected during it. It repeats that for as long as their
+// number falls, since each one that is left costs a login inside the write stall. A failure costs only time.
+func (r *SessionReplicator) CatchUp(ctx context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for previousCount := len(r.copies); ; {
+		sessions, err := r.listDueSessions(ctx, func(copied *sessionCopy, _ *session) bool { return copied.capturedAt.IsZero() })
+		if err != nil || len(sessions) == 0 || float64(len(sessions)) > maxCatchUpRatio*float64(previousCount) {
+			return err
+		}
+		previousCount = len(sessions)
+		if err := r.updateCopies(ctx, sessions); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *SessionReplicator) updateCopies(ctx context.Context, sessions []*session) error {
+	return runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index]) })
 }
 
 // estimateUnreachedSize gives each session that has no copy, and that a cancelled round has not captured, the median size of the others.
@@ -285,6 +310,9 @@ func (r *SessionReplicator) removeEnded(ctx context.Context) (err error) {
 }
 
 func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
+	if s.ctx.Err() != nil {
+		return nil //nolint:nilerr // The session has ended, and needs no copy.
+	}
 	if err := r.gate.yieldToClients(ctx, selectMaxPause(ctx)); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/lab/testserver"
 )
 
 func TestAMirrorFollowsTheSessions(t *testing.T) {
@@ -149,4 +150,27 @@ func TestAMirrorFollowsTheSessions(t *testing.T) {
 		require.Equal(t, "first", f.queryText(connection, "SHOW app.tenant"))
 		require.Equal(t, "second", f.queryText(connection, setTenant, "second"))
 	})
+}
+
+func TestACatchUpPreparesOnlyTheNewSessionsAndOnlyIfTheyAreFewer(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	replicator := f.getPrimary().NewSessionReplicator(func(context.Context, *api.SessionRequest) (*api.SessionResult, error) {
+		return &api.SessionResult{}, nil
+	})
+	connectAndCatchUp := func(sessionCount int) (visitedCount int) {
+		for range sessionCount {
+			f.connect()
+		}
+		countBefore := replicator.CountVisitedSessions()
+		require.NoError(t, replicator.CatchUp(t.Context()))
+		return replicator.CountVisitedSessions() - countBefore
+	}
+	for range 4 {
+		f.connect()
+	}
+	require.NoError(t, replicator.Synchronize(t.Context()))
+	require.Equal(t, 2, connectAndCatchUp(2))
+	require.Zero(t, connectAndCatchUp(0))
+	require.Zero(t, connectAndCatchUp(5))
 }

@@ -96,7 +96,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	}
 	e.stallCount.Store(0)
 	go e.finishUnloggedInstallation()
-	e.DeprioritizeStartupProcess()
+	go e.DeprioritizeStartupProcess() // It reads the title of up to every server process.
 	current, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
 	if err == nil && current != timeline {
 		return fmt.Errorf("the promotion began timeline %d, expected timeline %d", current, timeline)

@@ -35,6 +35,8 @@ func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
 			return errors.New("the sessions' state has not reached the other site in time; check the link and that site's primary, and repeat the command")
 		}
 		h.Logger.Info("some sessions have no connection at the other site yet", "error", err)
+	} else if err := replicator.CatchUp(ctx); err != nil {
+		h.Logger.Info("some new sessions have no connection at the other site yet", "error", err)
 	}
 	if err := replicator.AwaitUnblocked(ctx); err != nil {
 		return err
