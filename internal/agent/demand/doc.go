@@ -10,6 +10,9 @@
 // pauses do not shorten when the server slows. A wait is therefore passed on only once the pauses, of the session or
 // of all sessions together, have been too short for chance.
 //
+// A busy gate reads requests late, which looks like a pause. Replies that leave together share that delay, so a pause is also
+// compared with the shortest one of its cohort. Think times far below that delay cannot be told from a queue.
+//
 // If demand rises above the capacity, its new rate is not observable. The waits are then lower bounds, and
 // Status.SaturationDuration shows it. See journal/client-delay.md for the constants.
 package demand

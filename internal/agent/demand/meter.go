@@ -23,6 +23,9 @@ const (
 	// A new session continues one of the same client that has ended at most reconnectTimeout earlier.
 	reconnectTimeout = 50 * time.Millisecond
 	maxEndedCount    = 256
+	// A follow-up arrives within maxFollowUpPause of the first request of its cohort, whose pause counts up to maxFollowUpDelay.
+	maxFollowUpPause = 30 * time.Millisecond
+	maxFollowUpDelay = 100 * time.Millisecond
 )
 
 // Meter follows the sessions of one gate. The zero value is ready to use, and it is safe for concurrent use.
@@ -37,6 +40,8 @@ type Meter struct {
 	shortPauseShare, slowShare float64
 	// delayedShare is that of the paced sessions' requests that have waited far longer than usual.
 	delayedShare float64
+	cohorts      cohortTable
+	rate         rateMeter
 
 	measurement measurement
 	isMeasuring atomic.Bool
@@ -78,6 +83,9 @@ type Request struct {
 func (m *Meter) AddSession(client string, pace Pace, isNew bool, now time.Time) *Session {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if pace.PeriodCount == 0 {
+		pace.PeriodCount = uint8(min(pace.SampleCount, minPeriodCount)) // Release cc449ca reports none.
+	}
 	s := &Session{client: client, queueEstimator: queueEstimator{pace: pace}}
 	m.ended = slices.DeleteFunc(m.ended, func(e endedSession) bool { return now.Sub(e.endedAt) > reconnectTimeout })
 	if index := slices.IndexFunc(m.ended, func(e endedSession) bool { return e.client == client }); isNew && index >= 0 {
@@ -111,12 +119,24 @@ func (m *Meter) ExportPace(s *Session, heldSince time.Time, pathDelay time.Durat
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	estimator := s.queueEstimator
-	if heldSince.IsZero() {
-		return estimator.pace
+	if !heldSince.IsZero() {
+		estimator.observeArrival(heldSince, pathDelay, m.describePopulationLocked())
+		estimator.pace.ClientWait = estimator.getClientWait()
 	}
-	estimator.observeArrival(heldSince, pathDelay, m.describePopulationLocked())
-	estimator.pace.ClientWait = estimator.getClientWait()
+	estimator.pace.Interval = m.rate.scaleInterval(estimator.pace.Interval)
 	return estimator.pace
+}
+
+// IsFollowUp reports whether the next request of the paced session s has probably become due before the last reply.
+// It must precede ObserveRequest.
+func (m *Meter) IsFollowUp(s *Session, arrivedAt time.Time, pathDelay time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !s.pace.isPaced() || s.repliedAt.IsZero() {
+		return false
+	}
+	pause := max(0, arrivedAt.Sub(s.repliedAt)-pathDelay)
+	return pause-min(m.cohorts.observePause(s.cohortID, pause), maxFollowUpDelay) < maxFollowUpPause
 }
 
 // NeedsKey reports whether the transaction that s starts next needs a Request.Key.
@@ -138,6 +158,9 @@ func (m *Meter) ObserveRequest(s *Session, request Request) {
 		s.key = request.Key
 	}
 	isSample := s.pace.isPaced() && !s.repliedAt.IsZero()
+	if isSample && s.pace.PeriodCount >= minPeriodCount {
+		m.rate.observeInterval(request.ArrivedAt.Sub(s.arrivedAt), s.pace.Interval, m.shortPauseShare >= minBackloggedShare, request.SentAt)
+	}
 	if isShort := s.observeArrival(request.ArrivedAt, request.PathDelay, m.describePopulationLocked()); isSample {
 		updateShare(&m.shortPauseShare, isShort)
 	}
@@ -196,16 +219,20 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 	if s.pace.isPaced() && s.pace.PeriodCount >= minPeriodCount {
 		updateShare(&m.delayedShare, s.answeredWait > 2*(s.pace.Interval-s.pace.Pause)+delayMargin)
 	}
+	s.period.wait.observeReply(&s.queueEstimator, kind.isShort(), m.shortPauseShare, now)
 	if m.isMeasuredLocked(s) {
 		kind.longestWait = max(kind.longestWait, wait)
+		if s.hasQueue() {
+			kind.longestWait = max(kind.longestWait, s.period.wait.getLongestWait(s.pace.Interval, now))
+		}
 		m.measurement.observeReply(s.answeredWait, s.serviceWait, kind.isShort(), now)
 	}
-	s.sentAt, s.repliedAt = time.Time{}, now
+	s.sentAt, s.repliedAt, s.cohortID = time.Time{}, now, m.cohorts.observeReply()
 	m.unansweredCount--
 }
 
 func (m *Meter) describePopulationLocked() population {
-	return population{sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare}
+	return population{sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare, cohorts: &m.cohorts, rate: &m.rate}
 }
 
 func (s *Session) getWaitBeforeServer() time.Duration {

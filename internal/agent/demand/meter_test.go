@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const handoffAt = 10 * time.Second
@@ -179,12 +177,31 @@ func TestABatchJobOnAPooledSessionHasNoQueue(t *testing.T) {
 	require.Less(t, target.GetWaits(now).Longest, 2*ShortDuration)
 }
 
-// The gate reads a request only when its own process runs, and so takes its scheduling delay for a pause of the client.
-func TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses(t *testing.T) {
-	s := buildHandoff(modelPool, 64, 0.4)
-	s.getRate, s.getCapacity, s.jitter = holdConstant(1280), changeAt(handoffAt, 1600, 640), 150*time.Millisecond
-	result := simulate(s)
-	knownbug.Expect(t, "T30", result.reported < result.actual/2, "the reported wait is less than half of the clients'")
+// The gate reads a request only when its own process runs, which may be later than the client's usual pause has ended.
+func TestAStarvedGateFindsTheQueuesOfSessionsWithShortPauses(t *testing.T) {
+	for _, model := range []clientModel{modelPoisson, modelFixedThinkTime, modelExponentialThinkTime, modelNoThinkTime} {
+		for _, period := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond} {
+			if model == modelExponentialThinkTime && period > 40*time.Millisecond {
+				continue // Nearly all of its think times end within one period, so that it sends the same bytes as modelPoisson.
+			}
+			t.Run(fmt.Sprintf("model=%d/period=%s", model, period), func(t *testing.T) {
+				s := buildHandoff(model, 64, 0.4)
+				s.getRate, s.getCapacity, s.schedulingPeriod = holdConstant(2400), changeAt(handoffAt, 4000, 1600), period
+				result := simulate(s)
+				requireWithinFactorOfTwo(t, result.actual, result.reported)
+			})
+		}
+	}
+}
+
+func TestTheLongestWaitFollowsARecentRiseOfTheDemand(t *testing.T) {
+	for _, model := range openLoopModels {
+		s := buildHandoff(model, 200, 0.8)
+		s.getRate = changeAt(handoffAt-3*time.Second, 1800, 2700)
+		result := simulate(s)
+		requireWithinFactorOfTwo(t, result.actual, result.reported)
+		require.InEpsilon(t, 2700, result.before.RequestsPerSecond, 0.1)
+	}
 }
 
 func TestTheSchedulingDelayOfABusyGateDoesNotHideAnOverload(t *testing.T) {
@@ -195,4 +212,49 @@ func TestTheSchedulingDelayOfABusyGateDoesNotHideAnOverload(t *testing.T) {
 		})
 		require.Equal(t, model == modelPoisson, result.before.DescribeOverload(2500*time.Millisecond) != "", model)
 	}
+}
+
+func TestABatchJobThatHasPausedOnceHasNoQueue(t *testing.T) {
+	var meter Meter
+	now := epoch
+	session := meter.AddSession("", Pace{}, true, now)
+	runRequests := func(count int, pause, duration time.Duration) {
+		for range count {
+			now = now.Add(pause)
+			meter.ObserveRequest(session, Request{ArrivedAt: now, SentAt: now, StartsTransaction: true, HasKey: true})
+			now = now.Add(duration)
+			meter.ObserveReply(session, now)
+		}
+	}
+	runRequests(20, 3*time.Millisecond, time.Millisecond)
+	runRequests(1, time.Second, time.Millisecond)
+	meter.StartMeasurement(now)
+	runRequests(100, 0, 200*time.Millisecond)
+	require.Equal(t, 200*time.Millisecond, meter.GetWaits(now).Longest)
+}
+
+func TestAFollowUpIsRecognizedDespiteTheSharedDelay(t *testing.T) {
+	var meter Meter
+	pace := Pace{Interval: time.Second, Pause: time.Second, SampleCount: 100}
+	sessions := []*Session{meter.AddSession("", pace, false, epoch), meter.AddSession("", pace, false, epoch), meter.AddSession("", Pace{}, false, epoch)}
+	for _, session := range sessions {
+		meter.ObserveRequest(session, Request{ArrivedAt: epoch, SentAt: epoch, StartsTransaction: true})
+		meter.ObserveReply(session, epoch)
+	}
+	require.True(t, meter.IsFollowUp(sessions[0], epoch.Add(60*time.Millisecond), 0))
+	require.True(t, meter.IsFollowUp(sessions[1], epoch.Add(70*time.Millisecond), 0))
+	require.False(t, meter.IsFollowUp(sessions[1], epoch.Add(100*time.Millisecond), 0))
+	require.False(t, meter.IsFollowUp(sessions[2], epoch, 0), "a session that never pauses has no queue")
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	var meter Meter
+	b.RunParallel(func(loop *testing.PB) {
+		session := meter.AddSession("", Pace{}, true, epoch)
+		for loop.Next() {
+			now := time.Now()
+			meter.ObserveRequest(session, Request{ArrivedAt: now, SentAt: now, StartsTransaction: true, HasKey: meter.NeedsKey(session)})
+			meter.ObserveReply(session, now)
+		}
+	})
 }

@@ -30,19 +30,30 @@ type Pace struct {
 	Interval    time.Duration
 	Pause       time.Duration
 	SampleCount uint16
-	// PeriodCount is the number of completed busy periods, up to its maximum.
+	// PeriodCount is the number of busy periods that have ended with an ordinary pause, up to its maximum.
 	PeriodCount uint8
 	// ClientWait is how long the request that the gate holds had waited inside its client.
 	ClientWait time.Duration
+	// Spread is the mean part of a pause that exceeds the shortest one of its cohort.
+	Spread time.Duration
 }
 
 func (p Pace) isPaced() bool { return p.Pause >= max(minPause, p.Interval/maxBusyRatio) }
+
+// hasInterval is false while one or two pauses have decided Interval.
+func (p Pace) hasInterval() bool { return p.PeriodCount > 2 }
+
+// hasSpread is false for a session whose pauses are like those of all others, as with one think time. The shortest pause
+// of its cohort then says nothing about the shared delay.
+func (p Pace) hasSpread() bool { return p.Spread >= max(minPause/2, p.Pause/3) }
 
 // busyPeriod holds the requests since a session's last long pause.
 type busyPeriod struct {
 	startedAt    time.Time
 	requestCount int
 	pauseSum     time.Duration
+	spreadSum    time.Duration
+	wait         periodWait
 	evidence     float64
 	// clientWait is what the latest request has waited inside the client, if that has a queue.
 	clientWait time.Duration
@@ -55,6 +66,8 @@ type queueEstimator struct {
 	// repliedAt is zero before the first reply. serviceWait is what that request has waited since its arrival.
 	arrivedAt, repliedAt time.Time
 	serviceWait          time.Duration
+	// cohortID is that of the latest reply.
+	cohortID uint64
 	// usualDuration is that of the request's kind.
 	usualDuration time.Duration
 	// recentPause and recentInterval are moving averages over about eight requests.
@@ -65,7 +78,7 @@ func (e *queueEstimator) hasQueue() bool { return e.period.evidence >= minEviden
 
 // getClientWait returns how long the latest request has waited inside the client.
 func (e *queueEstimator) getClientWait() time.Duration {
-	if !e.hasQueue() {
+	if !e.hasQueue() || !e.pace.hasInterval() {
 		return 0
 	}
 	return e.period.clientWait
@@ -76,6 +89,8 @@ type population struct {
 	sessionCount int
 	// isBacklogged is set if most of their pauses are short.
 	isBacklogged bool
+	cohorts      *cohortTable
+	rate         *rateMeter
 }
 
 // getDrift keeps it improbable that the random think times of any session reach minEvidence.
@@ -86,7 +101,7 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	previousArrival := e.arrivedAt
 	e.arrivedAt = arrivedAt
 	if e.repliedAt.IsZero() {
-		e.period = busyPeriod{startedAt: arrivedAt, clientWait: e.pace.ClientWait}
+		e.period = busyPeriod{startedAt: arrivedAt, clientWait: e.pace.ClientWait, wait: periodWait{dueAt: arrivedAt.Add(-e.pace.ClientWait)}}
 		if e.pace.ClientWait > 0 {
 			e.period.evidence, e.pace.ClientWait = maxEvidence, 0
 		}
@@ -97,11 +112,17 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	e.recentPause += (min(pause, paceWindow) - e.recentPause) / 8
 	e.recentInterval += (min(arrivedAt.Sub(previousArrival), paceWindow) - e.recentInterval) / 8
 	period.requestCount++
-	period.pauseSum += pause
+	sharedDelay := all.cohorts.observePause(e.cohortID, pause)
+	period.pauseSum, period.spreadSum = period.pauseSum+pause, period.spreadSum+pause-sharedDelay
 	// A pause that is long beside the previous wait ends a busy period too, since the client's rate may have risen.
 	isShort = pause < max(min(e.pace.Pause*3/4, max(previousWait/2, 4*minPause)), minPause/2)
 	// The pauses that a busy gate measures include its own scheduling delay. As samples, they would lower the usual pause to that.
 	isShort = isShort || all.isBacklogged && e.pace.isPaced() && pause < min(3*e.serviceWait, maxSchedulingDelay)
+	if e.pace.hasSpread() {
+		// A request suffers the shared delay too, which bounds that.
+		ownPause := pause - min(sharedDelay, 2*e.serviceWait)
+		isShort = isShort || ownPause < e.pace.Spread/4 && ownPause < previousWait/2
+	}
 	switch {
 	case isShort && e.pace.isPaced():
 		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()
@@ -114,11 +135,11 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 		period.evidence -= longPausePenalty
 	}
 	if !isShort && (!e.hasQueue() || pause >= previousWait/8) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
-		e.completePeriod(pause)
+		e.completePeriod(pause, all)
 		return isShort
 	}
 	// A session whose rate the network alone would lower belongs to a pool, whose other sessions take over.
-	interval := max(e.pace.Interval, 2*pathDelay)
+	interval := max(all.rate.scaleInterval(e.pace.Interval), 2*pathDelay)
 	if pause < min(previousWait/4, e.pace.Pause/8) {
 		// The request was due during the previous wait, however rare that is in this session.
 		interval = min(interval, max(previousWait/3, 2*pathDelay))
@@ -130,14 +151,23 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 }
 
 // completePeriod learns from the busy period that lastPause has ended.
-func (e *queueEstimator) completePeriod(lastPause time.Duration) {
+func (e *queueEstimator) completePeriod(lastPause time.Duration, all population) {
 	pace, period := &e.pace, e.period
 	// A long idle time says that demand is low, but not how low it will be afterwards.
 	excess := max(0, lastPause-paceWindow/2)
 	oldCount := min(int64(pace.SampleCount), max(minPaceSampleCount, int64(paceWindow/max(pace.Interval, 1))))
 	count := time.Duration(oldCount + int64(period.requestCount))
+	if lastPause > pace.Pause*time.Duration(oldCount) {
+		pace.PeriodCount = 0 // One pause outweighs all others, as between two runs of a batch job.
+	}
 	pace.Interval = (pace.Interval*time.Duration(oldCount) + e.arrivedAt.Sub(period.startedAt) - excess) / count
 	pace.Pause = (pace.Pause*time.Duration(oldCount) + period.pauseSum - excess) / count
-	pace.SampleCount, pace.PeriodCount = uint16(min(count, math.MaxUint16)), min(pace.PeriodCount, math.MaxUint8-1)+1
-	e.period = busyPeriod{startedAt: e.arrivedAt}
+	pace.Spread = max(0, pace.Spread*time.Duration(oldCount)+period.spreadSum-excess) / count
+	pace.SampleCount = uint16(min(count, math.MaxUint16))
+	// Among many sessions, a pause that is brief beside the request may be only the shared delay of clients that never pause.
+	isOwnPause := lastPause > 2*e.serviceWait || all.sessionCount < cohortSize
+	if pace.PeriodCount == 0 || pace.isPaced() && isOwnPause && lastPause >= pace.Pause/2 {
+		pace.PeriodCount = min(pace.PeriodCount, math.MaxUint8-1) + 1
+	}
+	e.period = busyPeriod{startedAt: e.arrivedAt, wait: periodWait{dueAt: e.arrivedAt}}
 }

@@ -29,6 +29,8 @@ type scenario struct {
 	getRate, getCapacity func(time.Duration) float64
 	// pathDelay applies from measuredFrom on, when the server also stops for holdDuration. Each pause gains up to jitter.
 	pathDelay, jitter, measuredFrom, holdDuration time.Duration
+	// schedulingPeriod, unless zero, is the time between two turns in which the gate reads requests and replies, from measuredFrom on.
+	schedulingPeriod time.Duration
 	// lifetime, unless zero, is the time after which a client reconnects.
 	lifetime, duration, warmUp time.Duration
 	seed                       uint64
@@ -139,7 +141,15 @@ func (s *simulation) scheduleRequest(c *simulatedClient) {
 		c.dueAt = receivedAt
 	}
 	c.dueAt = max(0, c.dueAt)
-	s.schedule(max(receivedAt, c.dueAt), func() { s.sendRequest(c, pathDelay) })
+	s.schedule(s.findNextTurn(max(receivedAt, c.dueAt)), func() { s.sendRequest(c, pathDelay) })
+}
+
+// findNextTurn returns when the gate reads what arrives at arrivedAt.
+func (s *simulation) findNextTurn(arrivedAt time.Duration) time.Duration {
+	if s.schedulingPeriod == 0 || s.now < s.measuredFrom {
+		return arrivedAt
+	}
+	return arrivedAt.Truncate(s.schedulingPeriod) + s.schedulingPeriod
 }
 
 func (s *simulation) sendRequest(c *simulatedClient, pathDelay time.Duration) {
@@ -152,7 +162,7 @@ func (s *simulation) sendRequest(c *simulatedClient, pathDelay time.Duration) {
 	}
 	s.meter.ObserveRequest(c.session, Request{ArrivedAt: now, SentAt: now, PathDelay: pathDelay, StartsTransaction: true, HasKey: s.meter.NeedsKey(c.session)})
 	s.serverFreeAt = max(s.serverFreeAt, s.now) + time.Duration(float64(time.Second)/s.getCapacity(max(s.serverFreeAt, s.now)))
-	s.schedule(s.serverFreeAt+time.Millisecond, func() {
+	s.schedule(s.findNextTurn(s.serverFreeAt+time.Millisecond), func() {
 		s.meter.ObserveReply(c.session, s.getTime())
 		if s.now >= s.measuredFrom {
 			s.actual = max(s.actual, s.now-c.dueAt)

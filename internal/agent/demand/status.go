@@ -77,7 +77,7 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 	for s := range m.sessions {
 		isUnanswered, idleDuration := !s.sentAt.IsZero(), now.Sub(s.repliedAt)
 		if isUnanswered || idleDuration < recentWindow+4*s.pace.Interval {
-			status.addDemand(s)
+			status.addDemand(s, m.rate.scaleInterval(s.pace.Interval))
 		}
 		if !isUnanswered && idleDuration >= recentWindow {
 			continue
@@ -105,17 +105,17 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 	return status
 }
 
-func (status *Status) addDemand(s *Session) {
+func (status *Status) addDemand(s *Session, interval time.Duration) {
 	if !s.pace.isPaced() {
 		status.ActiveCount++
 		return
 	}
-	status.ActiveCount += min(1, typicalStall.Seconds()/s.pace.Interval.Seconds())
+	status.ActiveCount += min(1, typicalStall.Seconds()/interval.Seconds())
 	status.SessionCount++
 	if s.period.requestCount > 0 {
 		status.FollowUpCount++
 	}
-	status.RequestsPerSecond += 1 / s.pace.Interval.Seconds()
+	status.RequestsPerSecond += 1 / interval.Seconds()
 	if s.recentInterval > 0 {
 		status.BusyCount += max(0, 1-s.recentPause.Seconds()/s.recentInterval.Seconds())
 	}

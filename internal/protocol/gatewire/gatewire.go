@@ -99,9 +99,10 @@ type Pace struct {
 	Interval    time.Duration `json:"interval"`
 	Pause       time.Duration `json:"pause"`
 	SampleCount uint16        `json:"sample_count"`
-	// PeriodCount and ClientWait are those of demand.Pace. Release cc449ca drops them.
+	// PeriodCount, ClientWait and Spread are those of demand.Pace. Release cc449ca drops them.
 	PeriodCount uint8         `json:"period_count,omitempty"`
 	ClientWait  time.Duration `json:"client_wait,omitempty"`
+	Spread      time.Duration `json:"spread,omitempty"`
 }
 
 // FrameKind identifies the payload of a frame from the gate.
