@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"siteshift.example/siteshift/internal/agent/gate/admission"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/platform/processors"
@@ -32,7 +34,11 @@ type requestQueue struct {
 	timeout time.Duration
 	// newIdleMeter is nil if further cores are of no use to the server.
 	newIdleMeter func() idleMeter
+	// isUnlimited is set if no request would ever wait.
+	isUnlimited  bool
 	refusedCount atomic.Uint64
+	// isRecovering mirrors the method of core.
+	isRecovering atomic.Bool
 
 	mutex     sync.Mutex
 	core      *admission.Queue
@@ -50,9 +56,10 @@ func (q *requestQueue) configure(traits driver.Traits, timeout time.Duration) {
 	switch {
 	case traits.HasProcessPerSession:
 		policy, q.newIdleMeter = processPolicy, func() idleMeter { return new(processors.IdleMeter) }
+		policy.RefusesExpensive = timeout > 0
 	case timeout == 0:
 		// Such a server loses no throughput to concurrency, so a limit serves only to refuse requests.
-		policy.BaseLimit = math.MaxInt32
+		policy.BaseLimit, q.isUnlimited = math.MaxInt32, true
 	}
 	q.timeout, q.core = cmp.Or(timeout, gatewire.HoldTimeout), admission.NewQueue(policy)
 }
@@ -62,6 +69,9 @@ func (q *requestQueue) unlock() {
 	if !q.isTicking && q.core.NeedsTicks() {
 		q.isTicking = true
 		go q.runTicks()
+	}
+	if isRecovering := q.core.IsRecovering(); isRecovering != q.isRecovering.Load() {
+		q.isRecovering.Store(isRecovering)
 	}
 	q.mutex.Unlock()
 }
@@ -88,8 +98,32 @@ func (q *requestQueue) runTicks() {
 		q.core.Tick(time.Now())
 		isTicking = q.core.NeedsTicks()
 		q.isTicking = isTicking
-		q.mutex.Unlock()
+		suspects := q.core.TakeSuspects()
+		q.unlock()
+		for _, suspect := range suspects {
+			s, isSession := suspect.Owner.(*session)
+			isComputing := isSession && s.isComputing()
+			q.updateTicket(func(core *admission.Queue, ticket *admission.Ticket, now time.Time) {
+				core.ObserveComputing(ticket, isComputing, now)
+			}, suspect)
+		}
 	}
+}
+
+// isComputing reports whether the session's server process runs or waits for a processor.
+func (s *session) isComputing() bool {
+	var processID int
+	s.mutex.Lock()
+	if s.state == stateActive {
+		processID = s.describeProtocol().ProcessID
+	}
+	s.mutex.Unlock()
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return false
+	}
+	status, err := process.Stat()
+	return err == nil && status.State == "R"
 }
 
 // observeOpening precedes the release of the requests that a hold has collected.
@@ -103,26 +137,36 @@ func (q *requestQueue) observeOpening(needsRecovery bool) {
 }
 
 // admitRequest takes a zero heldSince for a request that has just arrived.
-func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Time) admission.Decision {
-	q.mutex.Lock()
-	defer q.unlock()
+func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Time, isFollowUp bool) admission.Decision {
+	if q.isUnlimited {
+		return admission.Start
+	}
 	now, timeout := time.Now(), q.timeout
 	arrivedAt := cmp.Or(heldSince, now)
+	q.mutex.Lock()
+	defer q.unlock()
 	if arrivedAt.Before(q.openedAt) {
 		timeout = max(timeout, gatewire.HoldTimeout)
 	}
-	return q.core.Admit(ticket, admission.Request{ArrivedAt: arrivedAt, Deadline: arrivedAt.Add(timeout)}, now)
+	return q.core.Admit(ticket, admission.Request{ArrivedAt: arrivedAt, Deadline: arrivedAt.Add(timeout), IsFollowUp: isFollowUp}, now)
 }
 
 // updateTicket calls a method of admission.Queue.
 func (q *requestQueue) updateTicket(method func(*admission.Queue, *admission.Ticket, time.Time), ticket *admission.Ticket) {
+	if q.isUnlimited {
+		return
+	}
+	now := time.Now()
 	q.mutex.Lock()
 	defer q.unlock()
-	method(q.core, ticket, time.Now())
+	method(q.core, ticket, now)
 }
 
 // admitBackground returns once the server has room for the gate's own work, which follows every request, or at deadline.
 func (q *requestQueue) admitBackground(ctx context.Context, deadline time.Time) error {
+	if q.isUnlimited {
+		return ctx.Err()
+	}
 	started := make(chan struct{})
 	ticket := &admission.Ticket{Notify: func() { close(started) }}
 	q.mutex.Lock()
@@ -156,10 +200,7 @@ func (g *Gate) GetQueueStatus() QueueStatus {
 
 // HasBacklog reports whether the gate holds transactions, or is still working off those of its last hold.
 func (g *Gate) HasBacklog() bool {
-	isHolding := g.status.Load().mode == modeHolding
-	g.queue.mutex.Lock()
-	defer g.queue.mutex.Unlock()
-	return isHolding || g.queue.core.IsRecovering()
+	return g.status.Load().mode == modeHolding || g.queue.isRecovering.Load()
 }
 
 // queueState is what a cancel request needs to know of a session's next request.
@@ -169,6 +210,8 @@ const (
 	queueNone queueState = iota
 	queueWaiting
 	queueCanceled
+	// queueStarted lasts from the admission of a request until updateTicketLocked.
+	queueStarted
 )
 
 // isQueuedLocked reports whether input starts a transaction that has to wait for its turn. It sets refusalCause for one that is to fail.
@@ -181,7 +224,11 @@ func (s *session) isQueuedLocked(input []byte) bool {
 	if terminator := s.protocol.Terminator; terminator != nil && terminator.IsTermination(input) {
 		return false
 	}
-	decision, cause := s.gate.queue.admitRequest(&s.ticket, s.heldSince), driver.CauseOverload
+	isFollowUp := s.gate.queue.isRecovering.Load() && s.gate.meter.IsFollowUp(s.pace.session, cmp.Or(s.heldSince, time.Now()), s.pace.pathDelay)
+	if s.ticket.Owner == nil {
+		s.ticket.Owner = s
+	}
+	decision, cause := s.gate.queue.admitRequest(&s.ticket, s.heldSince, isFollowUp), driver.CauseOverload
 	if wasCanceled {
 		cause = driver.CauseCancellation
 	}
@@ -190,8 +237,9 @@ func (s *session) isQueuedLocked(input []byte) bool {
 		s.leaveQueue()
 		return false
 	}
-	if decision != admission.Start {
-		s.queueState = queueWaiting
+	s.queueState = queueWaiting
+	if decision == admission.Start {
+		s.queueState = queueStarted
 	}
 	return s.queueState == queueWaiting
 }
@@ -230,9 +278,13 @@ func (s *session) updateTicketLocked() {
 	if s.refusalCause == driver.CauseCancellation {
 		s.refusalCause = driver.CauseNone // It does not outlast its round trip.
 	}
+	hasStarted := s.queueState == queueStarted
+	if hasStarted {
+		s.queueState = queueNone
+	}
 	if unblocker := s.protocol.Unblocker; s.protocol.IsIdle() || unblocker != nil && unblocker.DelaysNextRequest() {
 		s.leaveQueue()
-	} else {
+	} else if !hasStarted {
 		s.gate.queue.updateTicket((*admission.Queue).Track, &s.ticket)
 	}
 }

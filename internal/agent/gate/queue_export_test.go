@@ -10,5 +10,6 @@ import (
 func (g *Gate) LimitConcurrency(slowDuration time.Duration) {
 	g.queue.mutex.Lock()
 	defer g.queue.mutex.Unlock()
+	g.queue.isUnlimited = false
 	g.queue.core, g.queue.newIdleMeter = admission.NewQueue(admission.Policy{BaseLimit: 1, SlowDuration: slowDuration}), nil
 }

@@ -5,6 +5,7 @@
 // The queue cannot deadlock, and delays long queries and lock waits only briefly:
 //   - Only the start of a transaction waits. Its further requests count as running, but pass at once.
 //   - A request stops counting after Policy.SlowDuration, so Policy.BaseLimit requests start in each such time whatever the others wait for.
+//     Only those that still compute then are limited further, and a session's transaction after such a one waits for its turn among them.
 //   - The limit doubles for as long as requests wait while cores are idle, or while that leaves their latency unchanged.
 //
 // The caller serializes all calls, and calls Tick every TickInterval for as long as NeedsTicks.
@@ -27,10 +28,8 @@ const (
 	minIdleShare = 0.25
 	// maxRecoveryDuration ends a recovery whose backlog does not drain.
 	maxRecoveryDuration = time.Minute
-	// A request that arrives within followUpInterval of its session's last reply has probably waited inside the client.
-	followUpInterval = 30 * time.Millisecond
-	// maxFollowUpCredit limits how far such a request overtakes others.
-	maxFollowUpCredit = 2 * time.Second
+	// maxFollowUpCredit limits how far a Request with IsFollowUp overtakes others.
+	maxFollowUpCredit = 3 * time.Second
 )
 
 // Policy has the constants of one kind of server.
@@ -41,6 +40,8 @@ type Policy struct {
 	SlowDuration time.Duration
 	// IsParallel is set if more running requests can get more work done.
 	IsParallel bool
+	// RefusesExpensive lets a transaction expire that waits for expensive requests. Such a wait is ordinary for a batch job.
+	RefusesExpensive bool
 }
 
 // Decision is the state of a request.
@@ -62,6 +63,8 @@ type Request struct {
 	ArrivedAt time.Time
 	// Deadline may be zero.
 	Deadline time.Time
+	// IsFollowUp is set if the request has probably waited inside the client. It matters only while the queue IsRecovering.
+	IsFollowUp bool
 }
 
 type ticketState int
@@ -79,14 +82,18 @@ const (
 type Ticket struct {
 	// Notify must not block or call the Queue.
 	Notify func()
+	// Owner is for the caller of Queue.TakeSuspects.
+	Owner any
 
 	state   ticketState
 	request Request
 	// dueAt is the estimated time since which the client has been waiting, and delay the time from then to the last start.
-	dueAt                time.Time
-	delay                time.Duration
-	startedAt, repliedAt time.Time
-	startsTransaction    bool
+	dueAt             time.Time
+	delay             time.Duration
+	startedAt         time.Time
+	startsTransaction bool
+	// hasComputed is set if a request of the latest transaction has been expensive. The others mean membership in expensiveRequests.
+	hasComputed, isCounted, isDeferred bool
 	// runningIndex is the position in Queue.running.
 	runningIndex int
 }
@@ -96,8 +103,9 @@ type Queue struct {
 	policy  Policy
 	running []*Ticket
 	// waiting is sorted by dueAt.
-	waiting []*Ticket
-	limit   concurrencyLimit
+	waiting   []*Ticket
+	limit     concurrencyLimit
+	expensive expensiveRequests
 
 	// tickedAt is zero while no ticks are needed. fullAt is when the server last had its base limit, or a request waited.
 	tickedAt, fullAt time.Time
@@ -115,21 +123,17 @@ func NewQueue(policy Policy) *Queue {
 func (q *Queue) Admit(t *Ticket, request Request, now time.Time) Decision {
 	if t.state == stateIdle {
 		t.request, t.dueAt = request, request.ArrivedAt
-		if q.IsRecovering() && request.ArrivedAt.Sub(t.repliedAt) < followUpInterval {
+		if q.IsRecovering() && request.IsFollowUp {
 			// A client with several requests due would otherwise wait through the whole backlog once for each.
 			t.dueAt = t.dueAt.Add(-min(t.delay, maxFollowUpCredit))
 		}
 		q.overload.current.arrivalCount++
-		if len(q.waiting) == 0 && len(q.running) < q.limit.getValue() {
-			q.startTransaction(t, now)
-		} else {
-			index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].dueAt.After(t.dueAt) })
-			t.state, q.waiting = stateWaiting, slices.Insert(q.waiting, index, t)
+		if t.hasComputed && q.expensive.countFreeSlots(q.policy.BaseLimit) <= 0 {
+			q.expensive.deferRequest(t, now)
 			q.observeFullServer(now)
-			// A refusal at once costs less, and leaves its client the time to do something else.
-			if q.isExpired(t, now.Add(q.overload.predictWait(index))) {
-				t.state = stateExpired
-			}
+		} else {
+			q.expensive.setCounted(t, t.hasComputed)
+			q.startOrEnqueue(t, now)
 		}
 	}
 	switch t.state {
@@ -140,6 +144,36 @@ func (q *Queue) Admit(t *Ticket, request Request, now time.Time) Decision {
 	default:
 		return Start
 	}
+}
+
+func (q *Queue) startOrEnqueue(t *Ticket, now time.Time) {
+	if len(q.waiting) == 0 && len(q.running) < q.getLimit() {
+		q.startTransaction(t, now)
+		return
+	}
+	t.state = stateWaiting
+	aheadCount := q.insertWaiting(t)
+	q.observeFullServer(now)
+	// A refusal at once costs less, and leaves its client the time to do something else.
+	if q.isExpired(t, now.Add(q.overload.predictWait(aheadCount))) {
+		t.state = stateExpired
+	}
+}
+
+func (q *Queue) insertWaiting(t *Ticket) (index int) {
+	index = sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].dueAt.After(t.dueAt) })
+	q.waiting = slices.Insert(q.waiting, index, t)
+	return index
+}
+
+// getLimit returns the number of requests that may run and are not slow.
+func (q *Queue) getLimit() int {
+	if len(q.expensive.counted) > 0 {
+		if freeCount := q.expensive.countFreeSlots(q.policy.BaseLimit); freeCount < 0 {
+			return max(1, q.policy.BaseLimit/minLimitRatio, q.policy.BaseLimit+freeCount, int(q.limit.quickCount))
+		}
+	}
+	return q.limit.getValue()
 }
 
 // Track counts a request inside a transaction as running, unless the session already has one.
@@ -159,7 +193,6 @@ func (q *Queue) Finish(t *Ticket, now time.Time) {
 		q.limit.observeReply()
 	}
 	if t.state == stateRunning || t.state == stateSlow {
-		t.repliedAt = now
 		q.limit.probe.sample.observeReply(t, now)
 		q.Remove(t, now)
 	}
@@ -167,15 +200,17 @@ func (q *Queue) Finish(t *Ticket, now time.Time) {
 
 // Remove withdraws the request of t, if it has one.
 func (q *Queue) Remove(t *Ticket, now time.Time) {
-	switch t.state {
-	case stateWaiting, stateExpired:
+	switch {
+	case t.isDeferred:
+		q.expensive.deferred, t.isDeferred = removeTicket(q.expensive.deferred, t), false
+	case t.state == stateWaiting, t.state == stateExpired:
 		index := sort.Search(len(q.waiting), func(index int) bool { return !q.waiting[index].dueAt.Before(t.dueAt) })
 		index += slices.Index(q.waiting[index:], t)
 		q.waiting = slices.Delete(q.waiting, index, index+1)
-	case stateRunning:
+	case t.state == stateRunning:
 		q.removeRunning(t)
-	default:
 	}
+	q.expensive.setCounted(t, false)
 	t.state = stateIdle
 	q.startWaiting(now)
 }
@@ -196,27 +231,30 @@ func (q *Queue) NeedsTicks() bool { return !q.tickedAt.IsZero() }
 
 // ObserveIdleShare takes the share of the server's cores that were idle since the last call.
 func (q *Queue) ObserveIdleShare(share float64, now time.Time) {
+	q.expensive.hasIdleCores = share >= minIdleShare
+	q.releaseDeferred()
 	switch {
 	case share < minIdleShare:
 		q.limit.shrink()
 	case len(q.waiting) > 0:
 		q.limit.grow(len(q.running) + len(q.waiting))
 		q.overload.current.growthCount++
-		q.startWaiting(now)
 	}
+	q.startWaiting(now)
 }
 
 // Tick advances the time.
 func (q *Queue) Tick(now time.Time) {
 	q.limit.observeInterval(now.Sub(q.tickedAt))
 	q.tickedAt = now
-	if len(q.waiting) > 0 || len(q.running) >= q.policy.BaseLimit {
+	q.expensive.advanceTime(now, q.policy.SlowDuration)
+	if len(q.waiting) > 0 || len(q.running) >= q.policy.BaseLimit || q.expensive.countFreeSlots(q.policy.BaseLimit) <= 0 {
 		q.fullAt = now
 	}
 	for _, t := range slices.Backward(q.running) {
 		if now.Sub(t.startedAt) >= q.policy.SlowDuration {
 			q.removeRunning(t)
-			t.state = stateSlow
+			t.state, q.expensive.suspects = stateSlow, append(q.expensive.suspects, t)
 			q.overload.current.slowCount++
 		}
 	}
@@ -228,16 +266,13 @@ func (q *Queue) Tick(now time.Time) {
 	}
 	q.startWaiting(now)
 	q.overload.advanceTime(now, len(q.waiting) > 0, !q.policy.IsParallel || q.limit.probe.hasFoundBottleneck(now))
-	for _, t := range q.waiting {
-		if t.state == stateWaiting && q.isExpired(t, now) {
-			t.state = stateExpired
-			t.Notify()
-		}
-	}
+	q.expireRequests(q.waiting, now)
+	q.expireRequests(q.expensive.deferred, now)
 	if now.Sub(q.recoveringSince) >= maxRecoveryDuration {
 		q.recoveringSince = time.Time{}
 	}
 	if now.Sub(q.fullAt) >= window {
+		q.expensive.hasIdleCores = false
 		q.tickedAt, q.recoveringSince, q.limit, q.overload = time.Time{}, time.Time{}, concurrencyLimit{base: q.policy.BaseLimit}, overloadDetector{}
 	}
 }
@@ -252,15 +287,33 @@ type Status struct {
 
 // GetStatus returns the current Status.
 func (q *Queue) GetStatus(now time.Time) Status {
-	status := Status{Limit: q.limit.getValue(), RunningCount: len(q.running), WaitingCount: len(q.waiting), IsOverloaded: q.overload.isOverloaded}
-	if len(q.waiting) > 0 {
-		status.Delay = max(0, now.Sub(q.waiting[0].request.ArrivedAt))
+	status := Status{
+		Limit: q.getLimit(), RunningCount: len(q.running), WaitingCount: len(q.waiting) + len(q.expensive.deferred),
+		IsOverloaded: q.overload.isOverloaded || q.expensive.isOverloaded(now),
+	}
+	for _, tickets := range [][]*Ticket{q.waiting, q.expensive.deferred} {
+		if len(tickets) > 0 {
+			status.Delay = max(status.Delay, now.Sub(tickets[0].request.ArrivedAt))
+		}
 	}
 	return status
 }
 
+func (q *Queue) expireRequests(tickets []*Ticket, now time.Time) {
+	for _, t := range tickets {
+		if t.state == stateWaiting && q.isExpired(t, now) {
+			t.state = stateExpired
+			t.Notify()
+		}
+	}
+}
+
 func (q *Queue) isExpired(t *Ticket, startAt time.Time) bool {
-	return q.overload.isOverloaded && !t.request.Deadline.IsZero() && !startAt.Before(t.request.Deadline)
+	isOverloaded := q.overload.isOverloaded
+	if t.hasComputed {
+		isOverloaded = q.policy.RefusesExpensive && (isOverloaded || q.expensive.isOverloaded(startAt))
+	}
+	return isOverloaded && !t.request.Deadline.IsZero() && !startAt.Before(t.request.Deadline)
 }
 
 func (q *Queue) observeFullServer(now time.Time) {
@@ -272,7 +325,8 @@ func (q *Queue) observeFullServer(now time.Time) {
 }
 
 func (q *Queue) startWaiting(now time.Time) {
-	for len(q.waiting) > 0 && len(q.running) < q.limit.getValue() {
+	q.releaseDeferred()
+	for len(q.waiting) > 0 && len(q.running) < q.getLimit() {
 		t := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.startTransaction(t, now)
@@ -281,7 +335,7 @@ func (q *Queue) startWaiting(now time.Time) {
 }
 
 func (q *Queue) startTransaction(t *Ticket, now time.Time) {
-	t.delay, t.startsTransaction = max(0, now.Sub(t.dueAt)), true
+	t.delay, t.startsTransaction, t.hasComputed = max(0, now.Sub(t.dueAt)), true, false
 	q.overload.current.startCount++
 	q.addRunning(t, now)
 }

@@ -45,6 +45,9 @@ func (f *queueFixture) advanceTime(duration time.Duration) {
 		f.now = f.now.Add(TickInterval)
 		if f.NeedsTicks() {
 			f.Tick(f.now)
+			for _, suspect := range f.TakeSuspects() {
+				f.ObserveComputing(suspect, false, f.now)
+			}
 		}
 	}
 }
@@ -92,14 +95,14 @@ func TestTheConcurrencyIsBoundedForAsLongAsTheServerIsCongested(t *testing.T) {
 }
 
 func TestAFollowUpRequestDoesNotWaitThroughTheBacklogAgain(t *testing.T) {
-	for pause, expected := range map[time.Duration]Decision{followUpInterval / 2: Start, followUpInterval: Wait} {
+	for isFollowUp, expected := range map[bool]Decision{true: Start, false: Wait} {
 		f, running := startFullRecovery(t)
 		for range 10 {
 			f.requireDecision(t, Wait, time.Second/2)
 		}
 		f.Finish(running[0], f.now)
-		f.now = f.now.Add(pause)
-		require.Equal(t, Wait, f.Admit(running[0], Request{ArrivedAt: f.now}, f.now))
+		f.now = f.now.Add(30 * time.Millisecond)
+		require.Equal(t, Wait, f.Admit(running[0], Request{ArrivedAt: f.now, IsFollowUp: isFollowUp}, f.now))
 		f.Finish(running[1], f.now)
 		require.Equal(t, expected, f.Admit(running[0], Request{}, f.now))
 	}
@@ -133,16 +136,17 @@ func TestEveryRequestStartsAlthoughNoOtherIsEverAnswered(t *testing.T) {
 			"finish":  func(t *rapid.T) { f.Finish(drawTicket(t), f.now) },
 			"remove":  func(t *rapid.T) { f.Remove(drawTicket(t), f.now) },
 			"recover": func(*rapid.T) { f.BeginRecovery(f.now) },
+			"compute": func(t *rapid.T) { f.ObserveComputing(drawTicket(t), rapid.Bool().Draw(t, "computes"), f.now) },
 			"idle":    func(t *rapid.T) { f.ObserveIdleShare(rapid.Float64Range(0, 1).Draw(t, "share"), f.now) },
 			"wait":    func(t *rapid.T) { f.advanceTime(time.Duration(rapid.IntRange(1, 60).Draw(t, "ticks")) * TickInterval) },
 			"": func(t *rapid.T) {
 				for index, running := range f.running {
 					require.Equal(t, [2]any{stateRunning, index}, [2]any{running.state, running.runningIndex})
 				}
-				require.True(t, len(f.waiting) == 0 || f.NeedsTicks())
+				require.True(t, f.GetStatus(f.now).WaitingCount == 0 || f.NeedsTicks())
 			},
 		})
 		f.advanceTime(time.Duration(len(tickets)+1) * testPolicy.SlowDuration)
-		require.Empty(t, f.waiting)
+		require.Zero(t, f.GetStatus(f.now).WaitingCount)
 	})
 }

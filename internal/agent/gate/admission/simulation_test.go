@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -30,6 +28,8 @@ type client struct {
 	// sleepsUntil ends the part of a request that needs no processor, and work is the share of the rest that remains.
 	sleepsUntil time.Time
 	work        float64
+	// receivesAt is when the last reply arrives.
+	receivesAt time.Time
 }
 
 // simulation has a server that loses throughput beyond 100 running requests: 16% at 200, and 44% at 1,000.
@@ -45,6 +45,9 @@ type simulation struct {
 	sleepDuration time.Duration
 	// extraWork is added to the work of each request, which is otherwise 1.
 	extraWork float64
+	// A reply takes between one and three times pathDelay.
+	pathDelay      time.Duration
+	marksFollowUps bool
 	// hasBusyHost makes other processes use all idle time.
 	hasBusyHost bool
 	idleTime    time.Duration
@@ -57,7 +60,7 @@ func newSimulation(policy Policy, clientCount int, timeout time.Duration) *simul
 	s := &simulation{queue: NewQueue(policy), now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, uint64(clientCount))), timeout: timeout}
 	for range clientCount {
 		c := new(client)
-		c.ticket.Notify = func() { c.isWaiting = false }
+		c.ticket.Notify, c.ticket.Owner = func() { c.isWaiting = false }, c
 		s.clients = append(s.clients, c)
 	}
 	return s
@@ -84,6 +87,9 @@ func (s *simulation) run(rate float64, duration time.Duration) {
 		s.advanceServer()
 		if s.queue.NeedsTicks() && s.now.UnixNano()%int64(TickInterval) == 0 {
 			s.queue.Tick(s.now)
+			for _, suspect := range s.queue.TakeSuspects() {
+				s.queue.ObserveComputing(suspect, !s.now.Before(suspect.Owner.(*client).sleepsUntil), s.now)
+			}
 		}
 		if sampleInterval := 4 * TickInterval; s.now.UnixNano()%int64(sampleInterval) == 0 {
 			s.queue.ObserveIdleShare(float64(s.idleTime)/float64(sampleInterval), s.now)
@@ -93,10 +99,11 @@ func (s *simulation) run(rate float64, duration time.Duration) {
 }
 
 func (s *simulation) advanceClient(c *client) {
-	if c.isRunning || c.isWaiting || len(c.dueTimes) == 0 {
+	if c.isRunning || c.isWaiting || len(c.dueTimes) == 0 || s.now.Before(c.receivesAt) {
 		return
 	}
-	switch s.queue.Admit(&c.ticket, Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout)}, s.now) {
+	isFollowUp := s.marksFollowUps && s.now.Sub(c.receivesAt) < s.pathDelay
+	switch s.queue.Admit(&c.ticket, Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout), IsFollowUp: isFollowUp}, s.now) {
 	case Start:
 		c.isRunning, c.sleepsUntil, c.work = true, s.now.Add(s.sleepDuration), 1+s.extraWork
 		s.running = append(s.running, c)
@@ -111,6 +118,9 @@ func (s *simulation) advanceClient(c *client) {
 
 func (s *simulation) finishRequest(c *client) {
 	s.longestWait, c.dueTimes, c.isRunning = max(s.longestWait, s.now.Sub(c.dueTimes[0])), c.dueTimes[1:], false
+	if s.pathDelay > 0 {
+		c.receivesAt = s.now.Add(time.Duration((1 + 2*s.random.Float64()) * float64(s.pathDelay)))
+	}
 }
 
 func (s *simulation) advanceServer() {
@@ -235,10 +245,68 @@ func TestTheBacklogOfAHoldDrainsAndEndsTheRecovery(t *testing.T) {
 	require.False(t, s.queue.IsRecovering())
 }
 
-func TestKnownBugExpensiveQueriesExceedTheLimit(t *testing.T) {
-	s := newSimulation(testPolicy, 1000, 5*time.Second)
-	s.extraWork = 19 // The server answers 100 a second, so BaseLimit of them take longer than SlowDuration.
-	s.run(200, 10*time.Second)
-	require.Positive(t, s.answeredCount)
-	knownbug.Expect(t, "T34", s.maxRunningCount > 4*testPolicy.BaseLimit, "requests that are slow only because of the overload stop counting")
+func TestExpensiveQueriesAreLimitedToo(t *testing.T) {
+	for _, extraWork := range []float64{19, 199} {
+		s := newSimulation(testPolicy, 1000, 5*time.Second)
+		s.extraWork = extraWork // BaseLimit of them take longer than SlowDuration.
+		rate := capacity / (1 + extraWork)
+		s.run(2*rate, 10*time.Second)
+		require.LessOrEqual(t, s.maxRunningCount, 4*testPolicy.BaseLimit)
+		require.Greater(t, float64(s.answeredCount), 10*rate*0.9)
+		require.Zero(t, s.refusedCount)
+	}
+}
+
+func TestExpensiveQueriesAreRefusedOnlyIfThePolicyAllows(t *testing.T) {
+	for _, refusesExpensive := range []bool{false, true} {
+		policy := testPolicy
+		policy.RefusesExpensive = refusesExpensive
+		s := newSimulation(policy, 250, 200*time.Millisecond)
+		s.extraWork = 99
+		s.run(40, 30*time.Second)
+		s.run(40, 20*time.Second)
+		require.Equal(t, refusesExpensive, s.refusedCount > 0)
+		require.Greater(t, s.answeredCount, 20*20*95/100)
+		require.LessOrEqual(t, s.maxRunningCount, 2*testPolicy.BaseLimit)
+	}
+}
+
+func TestLongReportsBlockNeitherShortRequestsNorOtherExpensiveOnes(t *testing.T) {
+	f := newQueueFixture(testPolicy)
+	computeFor := func(duration time.Duration) {
+		for end := f.now.Add(duration); f.now.Before(end); {
+			f.now = f.now.Add(TickInterval)
+			f.Tick(f.now)
+			for _, suspect := range f.TakeSuspects() {
+				f.ObserveComputing(suspect, true, f.now)
+			}
+		}
+	}
+	var reports []*Ticket
+	for range testPolicy.BaseLimit {
+		reports = append(reports, f.requireDecision(t, Start, 0))
+	}
+	f.Remove(f.requireDecision(t, Wait, 0), f.now)
+	computeFor(time.Second)
+	f.Finish(reports[0], f.now)
+	require.Equal(t, Wait, f.Admit(reports[0], Request{ArrivedAt: f.now}, f.now))
+	f.Finish(f.requireDecision(t, Start, 0), f.now)
+	computeFor(longRunDuration)
+	require.Equal(t, Start, f.Admit(reports[0], Request{}, f.now))
+	require.Equal(t, testPolicy.BaseLimit, f.GetStatus(f.now).Limit)
+}
+
+func TestServingEachClientsQueueAtOnceShortensTheLongestWaitAfterAHold(t *testing.T) {
+	measureWait := func(marksFollowUps bool) (longestWait time.Duration) {
+		s := newSimulation(testPolicy, 1000, 5*time.Second)
+		s.pathDelay, s.marksFollowUps = 14*time.Millisecond, marksFollowUps
+		s.queue.BeginRecovery(s.now)
+		for _, extraWork := range []float64{1, 1, 0, 0, 0, 0, 0, 0, 0, 0} {
+			s.extraWork = extraWork
+			s.run(0.8*capacity, time.Second)
+			longestWait = max(longestWait, s.longestWait)
+		}
+		return longestWait
+	}
+	require.Less(t, measureWait(true), measureWait(false)*2/3)
 }

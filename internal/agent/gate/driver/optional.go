@@ -129,6 +129,8 @@ type Description struct {
 	Interruption string
 	// IsInterruptionUnlikely is set if the session has never sent a request of the kind that would fail.
 	IsInterruptionUnlikely bool
+	// ProcessID is that of the server's process or thread for the session, or 0.
+	ProcessID int
 }
 
 // ReplyDelayer is a Session whose requests can start work that has to end before their reply is released.

@@ -184,7 +184,7 @@ func (s *Session) TakeDeferredReplies() []byte {
 
 // Describe implements driver.Describer.
 func (s *Session) Describe() driver.Description {
-	description := driver.Description{User: s.state.Credential.User, Application: cmp.Or(s.process.application, s.application)}
+	description := driver.Description{User: s.state.Credential.User, Application: cmp.Or(s.process.application, s.application), ProcessID: s.process.getPID()}
 	if effects := s.state.Effects; effects.ReadsSequenceValues || !effects.HasNoSequenceValues {
 		description.Interruption = "currval and lastval do not follow; a call before the next nextval closes the session"
 	}
