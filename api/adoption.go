@@ -78,8 +78,6 @@ type Inspection struct {
 	Changes        []SettingChange `json:"changes,omitempty"`
 	// IsManagedPrimary is set on an adopted PostgreSQL that takes writes.
 	IsManagedPrimary bool `json:"managed_primary,omitempty"`
-	// ForwardedSessionCount is the number of sessions that the proxies still have on a detached primary.
-	ForwardedSessionCount int `json:"forwarded_session_count,omitempty"`
 	// HighestEpoch is the last epoch that the site of a detached replica has used.
 	HighestEpoch domain.Epoch `json:"highest_epoch,omitempty"`
 	// DetachedPrimary is the agent that has kept the writable server, on a replica in ManagementDetached.

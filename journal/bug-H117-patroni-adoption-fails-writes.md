@@ -45,12 +45,22 @@ A process that runs for 5 s before it executes Patroni is not noticed, and that 
 In one run with three members, a mock of etcd and HAProxy at `inter 3s fall 3`, `adopt --all --stop-patroni` took 10.7 s, `detach --all --start-patroni` 13.4 s and a second adoption 10.1 s.
 All 1,168 writes, each on a new connection, succeeded. Not tried: real systemd units, Patroni 4, and more than one resource in a command.
 
-## Not built: proxies that follow another manager
+## Proxies that follow another manager
 
-A detached primary's gate already forwards without the barrier (`forwarding.go`), but only in the last epoch, and only on that server. A design for the general case:
+Clients could not move first, since a proxy served nothing before the adoption.
 
-1. Each agent of an unmanaged resource opens its gate while `patroniMember.ReadState` says that its server is the only primary, and redirects otherwise.
-2. Proxies order routes by epoch, and a foreign failover has none. So that agent records itself in the site store with a new transition, which uses the next epoch and leaves the record detached.
-3. An adoption must keep that gate open until the first managed epoch, and then move the sessions as a handoff does. Today it closes them, which is why it needs `--allow-restart`.
+| Design, by reading | Result |
+|---|---|
+| The proxy connects to the server itself | Its sessions would be direct clients, which an adoption must close. |
+| Each foreign primary records itself in the site store, with the next epoch | Changes the ownership protocol, needs a quorum to follow Patroni, and the two sites' epochs are unordered. |
+| **The gate forwards in the last managed epoch, or 0, and says so in its answer to a route query** | Built. A proxy takes such a route unless it knows a later managed one, so a stale or replaced host cannot attract the sessions of a managed resource. |
 
-Step 2 changes the ownership protocol and needs its simulation.
+- The role is checked on demand, so 320 unadopted resources without clients get no query. An open gate checks once a second, since a demotion need not close its sessions.
+- My first rule closed every gate while two primaries were visible, as the health check does. A returning Redis is a primary until Sentinel reconfigures it, which would have cut off the real one. The gate in use now stays.
+- An adoption could have drained the gate and moved the sessions as a handoff does, which closes long transactions. Instead `InheritSessions` counts every earlier epoch as the first managed one,
+  and a proxy no longer abandons a gate whose own agent has a new epoch and still answers. The drivers keep the old epoch: Redis cursors are tagged with it, and a pool with both tags would restart a scan at every call.
+- Replies skip the barrier until the node opens the gate, so that none fails for lack of a lease.
+
+**Measured** once, on 6 shared cores: one connection that wrote every 5 ms through a proxy waited at most 145 ms across an adoption, 39 ms across a detach, and 199 ms across a second adoption, onboarding and a handoff.
+
+**Limit.** Where the agent may not read PostgreSQL's memory, a session from before the adoption predates the definition log, and a handoff may have to close it.

@@ -41,7 +41,6 @@ type adoptionState struct {
 	changed, hasManagedPeer chan struct{}
 	lastInspection          atomic.Pointer[api.Inspection]
 	autoAdoptionBlocker     atomic.Pointer[string]
-	isForwarding            atomic.Bool
 
 	// mutex serializes the commands, and guards stopNode, which returns once the node has stopped.
 	mutex    sync.Mutex
@@ -52,6 +51,7 @@ type adoptionState struct {
 
 func (r *replica) openManagement() (err error) {
 	r.adoption.changed, r.adoption.hasManagedPeer, r.adoption.stopNode = make(chan struct{}, 1), make(chan struct{}, 1), func() {}
+	r.forwarding.requested = make(chan struct{}, 1)
 	if r.management, err = engine.OpenManagementFile(r.config.Kind, r.placement); err != nil {
 		return err
 	}
@@ -182,11 +182,6 @@ func (r *replica) inspectServer(ctx context.Context, primary *api.Inspection) ap
 	default:
 		inspection = r.supervisor.engine.Inspect(ctx, primary)
 		inspection.Problems = append(r.findPatroniProblems(), inspection.Problems...)
-		if management.ForwardedEpoch != 0 {
-			for forwarding := range r.listGates(management.ForwardedEpoch) {
-				inspection.ForwardedSessionCount += forwarding.CountSessions()
-			}
-		}
 		if blocker := r.adoption.autoAdoptionBlocker.Load(); blocker != nil && state == api.ManagementObserved {
 			// The empty replicas are adopted already, so the command would take this one for a replaced host.
 			inspection.Problems = append(inspection.Problems, *blocker)
@@ -340,6 +335,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	case len(restartNames) > 0 && !request.AllowRestart:
 		return fmt.Errorf("the settings %v need a restart", restartNames)
 	}
+	forwardedEpoch := r.getForwardingEpoch()
 	record, err := r.resetRecord(ctx, request.Primary != "")
 	if err != nil {
 		return err
@@ -366,7 +362,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	r.logger.Info("adopting the replica", "found", inspection.DescribeServer(), "primary", request.Primary)
 	return r.management.Update(func(m *engine.Management) {
 		*m = engine.Management{
-			IsAdopted: true, Adoption: adoption, Original: original, PreviousForwardedEpoch: m.ForwardedEpoch,
+			IsAdopted: true, Adoption: adoption, Original: original, PreviousForwardedEpoch: forwardedEpoch,
 			IsFinalized: request.IsFinalized, IsFinalizedAlone: request.IsFinalizedAlone,
 		}
 	})

@@ -146,7 +146,7 @@ func (r *replica) stopDetachedNode(ctx context.Context, needsRestart, terminates
 			// A reply that still waited for its barrier would fail with the node.
 			r.drainGates(ctx, epoch)
 		}
-		r.adoption.isForwarding.Store(true)
+		r.beginDetachedForwarding()
 	}
 	r.adoption.stopNode()
 	// The stopped node would go on reporting its last status.

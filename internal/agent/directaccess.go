@@ -20,7 +20,7 @@ func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierSta
 	server.Direct.Hooks = direct.Hooks{
 		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
 		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
-		IsDetached:   r.adoption.isForwarding.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
+		IsDetached:   r.forwarding.isOpen.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
 		NewReplyObserver: func() func(byte, []byte) {
 			var hasChange bool
 			return func(kind byte, body []byte) { server.Subscriptions.ObserveReply(&hasChange, kind, body) }

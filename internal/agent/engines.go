@@ -41,6 +41,8 @@ type engineBinding interface {
 	// watchServer does the kind's periodic checks until ctx ends.
 	watchServer(ctx context.Context)
 
+	// queryRole asks a server with another manager whether it is a primary or a standby.
+	queryRole(ctx context.Context) (api.MemberState, error)
 	// describeAdopted completes the inspection of an adopted replica.
 	describeAdopted(inspection *api.Inspection)
 	// findDivergedLogs returns a problem for each replica of request whose log the primary's does not contain.
@@ -62,10 +64,11 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 	r.node = ownership.NewNode(r.nodeConfig, clock.ReadBootTime())
 	gateConfig := gate.Config{
 		Resource: r.resource, Agent: r.agent.config.Name, BackendAddress: r.placement.Address,
-		RefillRate:   r.config.RefillRate,
-		ObserveDial:  s.directClients.ObserveGateDial,
-		GetPathDelay: r.agent.getPathDelay,
-		QueueTimeout: r.config.QueueTimeout,
+		RefillRate:     r.config.RefillRate,
+		ObserveDial:    s.directClients.ObserveGateDial,
+		ObserveRequest: r.observeProxyRequest,
+		GetPathDelay:   r.agent.getPathDelay,
+		QueueTimeout:   r.config.QueueTimeout,
 		StartBarrier: func(confirmsCommit bool, finish lease.BarrierCallback) {
 			server.StartBarrier(confirmsCommit, r.lease.AddCheck(finish))
 		},

@@ -2,20 +2,79 @@ package agent
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/lease"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-// The gate of a detached primary goes on forwarding sessions, so that a detach fails no transaction and the
-// clients can change their address later. It then guarantees no more than a direct connection does.
+// The gate of a resource that siteshift does not manage forwards sessions to the primary of its current manager, so
+// that clients can change their address before an adoption and after a detach. It then guarantees no more than a
+// direct connection does. It uses the last managed epoch, or 0, so every managed route supersedes its own.
+
+const (
+	// roleCheckInterval applies to an open gate. A closed one checks at each request of a proxy, up to once in memberSampleLifetime.
+	roleCheckInterval = time.Second
+	// forwardingIdleTimeout closes a gate without sessions or requests, so that an unused one sends its server no query.
+	forwardingIdleTimeout = 30 * time.Second
+)
+
+// forwardingMode says who decides whether a gate forwards.
+type forwardingMode int
+
+const (
+	// forwardingOff leaves the gate to the node.
+	forwardingOff forwardingMode = iota
+	// forwardingByRole opens the gate while the server is the primary.
+	forwardingByRole
+	// forwardingUntilManaged keeps the gate open while an adoption attaches to the server.
+	forwardingUntilManaged
+)
+
+// forwardingState is the state of a gate that no node controls.
+type forwardingState struct {
+	// isOpen is set while replies skip the barrier, and isConfirmed while the server is also known to be the primary.
+	isOpen, isConfirmed atomic.Bool
+	// record is the last one that the site store has sent.
+	record    atomic.Pointer[ownership.Record]
+	requested chan struct{}
+
+	mutex sync.Mutex
+	mode  forwardingMode
+	// modeCount changes with mode, and outdates a check that is running.
+	modeCount   int
+	epoch       domain.Epoch
+	requestedAt time.Duration
+}
+
+// roleEvidence is what decides whether a gate forwards to a server with another manager.
+type roleEvidence struct {
+	// own has neither role if the server did not answer.
+	own api.MemberState
+	// wasKeptByDetach is set on the replica that a detach has left as the primary.
+	isOpen, wasKeptByDetach bool
+}
+
+// permitsForwarding opens no gate beside a second primary. An open one stays with a server that still is a primary,
+// because a former primary may run as one for some seconds after it has returned.
+func (e roleEvidence) permitsForwarding(hasPeerPrimary func() bool) bool {
+	if e.own.IsPrimary {
+		return e.isOpen || !hasPeerPrimary()
+	}
+	return !e.own.IsStandby && (e.isOpen || e.wasKeptByDetach) && !hasPeerPrimary()
+}
 
 type barrierStarter = func(confirmsCommit bool, finish lease.BarrierCallback)
 
-// skipBarrierWhileForwarding wraps the gate's StartBarrier. A detached primary has no majority and no lease.
+// skipBarrierWhileForwarding wraps the gate's StartBarrier. An unmanaged primary has no majority and no lease.
 func (r *replica) skipBarrierWhileForwarding(startBarrier barrierStarter) barrierStarter {
 	return func(confirmsCommit bool, finish lease.BarrierCallback) {
-		if r.adoption.isForwarding.Load() {
+		if r.forwarding.isOpen.Load() {
 			finish(nil)
 		} else {
 			startBarrier(confirmsCommit, finish)
@@ -23,26 +82,161 @@ func (r *replica) skipBarrierWhileForwarding(startBarrier barrierStarter) barrie
 	}
 }
 
-// updateForwarding opens or closes the gate of a replica without a node, as its stored state says.
+// observeProxyRequest implements gate.Config.ObserveRequest.
+func (r *replica) observeProxyRequest() (isForwarding bool) {
+	f := &r.forwarding
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.requestedAt = clock.ReadBootTime(); f.mode == forwardingByRole {
+		sendSignal(f.requested)
+	}
+	return f.isConfirmed.Load()
+}
+
+// getForwardingEpoch returns the last epoch in which the resource was managed, or 0.
+func (r *replica) getForwardingEpoch() domain.Epoch {
+	management, epoch := r.management.Get(), r.readDetachedEpoch()
+	if management.GetState().IsAdopted() {
+		return management.PreviousForwardedEpoch
+	}
+	if record := r.forwarding.record.Load(); management.ForwardedEpoch == 0 && record != nil && record.Detached {
+		return max(epoch, record.Epoch)
+	}
+	return epoch
+}
+
+// updateForwarding applies the stored state to the gate of a replica whose node does not run.
 func (r *replica) updateForwarding() {
 	defer r.readOnly.setDetaching(false)
-	epoch := r.management.Get().ForwardedEpoch
-	if epoch == 0 {
-		r.gate.Redirect(domain.Route{})
-		r.readOnly.setRole(roleNone)
-		r.adoption.isForwarding.Store(false)
-	} else {
-		r.adoption.isForwarding.Store(true)
-		r.readOnly.setRole(rolePrimary)
-		for held, heldEpoch := range r.listGates(epoch) {
-			held.Open(heldEpoch)
-		}
+	f, management := &r.forwarding, r.management.Get()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	mode := forwardingOff
+	if !management.IsAdopted && !r.nodeConfig.IsReadReplica {
+		mode = forwardingByRole
+	} else if management.GetState().IsAdopted() && management.Adoption.Primary == r.agent.config.Name {
+		mode = forwardingUntilManaged
+	}
+	if mode == forwardingByRole && f.mode == mode {
+		return
+	}
+	f.mode, f.modeCount, f.requestedAt = mode, f.modeCount+1, clock.ReadBootTime()
+	// A detach has left its sessions in the gate.
+	isInherited := mode == forwardingByRole && f.isOpen.Load()
+	r.setForwardingLocked(mode == forwardingUntilManaged || isInherited, mode == forwardingUntilManaged)
+	if isInherited {
+		sendSignal(f.requested)
 	}
 }
 
-// drainForwardedSessions lets the sessions of a detached primary survive a restart of the agent.
+func (r *replica) setForwardingLocked(isOpen, isConfirmed bool) {
+	f := &r.forwarding
+	f.isConfirmed.Store(isOpen && isConfirmed)
+	if !isOpen {
+		r.gate.Redirect(domain.Route{})
+		r.readOnly.setRole(roleNone)
+		f.isOpen.Store(false)
+		return
+	}
+	f.epoch = r.getForwardingEpoch()
+	f.isOpen.Store(true)
+	r.readOnly.setRole(rolePrimary)
+	for held, heldEpoch := range r.listGates(f.epoch) {
+		held.Open(heldEpoch)
+	}
+}
+
+// followForeignPrimary checks the server's role for as long as a proxy has use for the gate, until ctx ends.
+func (r *replica) followForeignPrimary(ctx context.Context) {
+	for {
+		var due <-chan time.Time
+		if r.forwarding.isOpen.Load() {
+			due = time.After(clock.UntilTick(roleCheckInterval))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+		case <-r.forwarding.requested:
+		}
+		r.checkForeignRole()
+	}
+}
+
+func (r *replica) checkForeignRole() {
+	f, member := &r.forwarding, patroniMember{r}
+	f.mutex.Lock()
+	mode, modeCount, wasOpen := f.mode, f.modeCount, f.isOpen.Load()
+	f.mutex.Unlock()
+	if mode != forwardingByRole {
+		return
+	}
+	management, record := r.management.Get(), f.record.Load()
+	// A server on a replaced host may be an outdated copy of a managed resource.
+	isManaged := management.GetState() == api.ManagementObserved && record != nil && record.Initialized && !record.Unverified && !record.Detached
+	evidence := roleEvidence{own: member.readOwnState(), isOpen: wasOpen, wasKeptByDetach: management.ForwardedEpoch != 0}
+	isOpen := !isManaged && evidence.permitsForwarding(func() bool { return member.readPeerPrimary().IsPrimary })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isOpen = isOpen && (clock.ReadBootTime()-f.requestedAt < forwardingIdleTimeout || r.countForwardedSessionsLocked() > 0)
+	switch {
+	case f.modeCount != modeCount:
+	case isOpen == wasOpen:
+		f.isConfirmed.Store(isOpen && evidence.own.IsPrimary)
+	default:
+		r.logger.Info("forwarding to the unmanaged server changed", "is_open", isOpen)
+		r.setForwardingLocked(isOpen, evidence.own.IsPrimary)
+	}
+}
+
+func (r *replica) countForwardedSessionsLocked() (count int) {
+	for forwarding := range r.listGates(r.forwarding.epoch) {
+		count += forwarding.CountSessions()
+	}
+	return count
+}
+
+// endAttachedForwarding hands the gate of an adoption, with its sessions, to the node once output has a record. It
+// reports whether the gate is the node's. The barrier begins only when the node opens the gate, and so has a lease.
+func (r *replica) endAttachedForwarding(output ownership.Output) (isGateManaged bool) {
+	f := &r.forwarding
+	if !f.isOpen.Load() {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case f.mode != forwardingUntilManaged:
+	case output.Gate.Mode != ownership.GateRedirect:
+		f.isConfirmed.Store(false)
+		r.gate.InheritSessions(output.Gate.Route.Epoch)
+		if output.Gate.Mode == ownership.GateOpen {
+			f.mode = forwardingOff
+			f.isOpen.Store(false)
+			if readerGate := r.readOnly.findGate(); readerGate != nil {
+				readerGate.ReturnSessions()
+			}
+		}
+	case output.Adoption.Primary != "":
+		return false
+	default:
+		f.mode = forwardingOff
+		r.setForwardingLocked(false, false)
+	}
+	return true
+}
+
+// beginDetachedForwarding lets the replies of a primary skip the barrier before its node stops.
+func (r *replica) beginDetachedForwarding() { r.forwarding.isOpen.Store(true) }
+
+// drainForwardedSessions lets the sessions of an unmanaged primary survive a restart of the agent.
 func (r *replica) drainForwardedSessions(ctx context.Context) {
-	if epoch := r.management.Get().ForwardedEpoch; epoch != 0 {
+	f := &r.forwarding
+	f.mutex.Lock()
+	epoch := f.epoch
+	f.mode, f.modeCount = forwardingOff, f.modeCount+1
+	f.mutex.Unlock()
+	if f.isOpen.Load() {
 		r.drainGates(ctx, epoch)
 	}
 }

@@ -163,6 +163,7 @@ func (r *replica) start(ctx, leave context.Context, running *sync.WaitGroup) {
 		healthContext, stopHealthChecks := context.WithCancel(ctx)
 		defer stopHealthChecks()
 		healthChecks.Go(func() { r.servePatroniAPI(healthContext) })
+		healthChecks.Go(func() { r.followForeignPrimary(healthContext) })
 		r.run(ctx, leave.Done())
 	})
 }

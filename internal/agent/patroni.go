@@ -9,7 +9,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/patroni"
 	"siteshift.example/siteshift/internal/agent/peers"
-	"siteshift.example/siteshift/internal/agent/postgres"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -65,9 +64,9 @@ func (m patroniMember) ReadState() api.MemberState {
 func (m patroniMember) ReadPrimaryLSN() domain.LSN { return m.readPeerPrimary().LSN }
 
 func (m patroniMember) readOwnState() api.MemberState {
-	if server, isPostgres := m.supervisor.engine.(*postgres.Engine); isPostgres && m.management.Get().GetState() != api.ManagementManaged {
+	if m.management.Get().GetState() != api.ManagementManaged {
 		return m.patroni.server.getOrRefresh(memberQueryTimeout, func(ctx context.Context, state *api.MemberState) {
-			*state, _ = server.QueryMemberState(ctx) // The dry run of adopt reports a refused login.
+			*state, _ = m.binding.queryRole(ctx) // The dry run of adopt reports a refused login.
 			state.IsInQuorum = state.IsStandby && !m.nodeConfig.IsReadReplica
 		})
 	}

@@ -73,6 +73,10 @@ func (b postgresBinding) watchServer(ctx context.Context) {
 	b.yieldDamagedPrimary(ctx, b.getPostgresMaintainer())
 }
 
+func (b postgresBinding) queryRole(ctx context.Context) (api.MemberState, error) {
+	return b.server.QueryMemberState(ctx)
+}
+
 func (b postgresBinding) describeAdopted(inspection *api.Inspection) {
 	b.server.DescribeData(inspection)
 	inspection.IsManagedPrimary = b.getNodeStatus().Writable || inspection.AdoptedPrimary == b.agent.config.Name
@@ -101,9 +105,9 @@ func (a *agent) registerPostgresProcedures(mux *http.ServeMux) {
 	maintenance.Service{FindMaintainer: a.findMaintainer}.RegisterProcedures(mux)
 }
 
-// hasSharedHost is false after a detach.
+// hasSharedHost is false for an unmanaged server.
 func (r *replica) hasSharedHost() bool {
-	return !r.adoption.isForwarding.Load() && r.management.Get().GetState().IsAdopted() && r.getPostgresMaintainer().HasSharedHost()
+	return !r.forwarding.isOpen.Load() && r.management.Get().GetState().IsAdopted() && r.getPostgresMaintainer().HasSharedHost()
 }
 
 func newPostgresDriver(server *postgres.Engine) *session.Driver {
@@ -123,7 +127,7 @@ func newPostgresDriver(server *postgres.Engine) *session.Driver {
 // newChangeBarrier returns the gate's AwaitFlushedLog. A detached primary has no majority.
 func (r *replica) newChangeBarrier(server *postgres.Engine) func(context.Context) error {
 	return func(ctx context.Context) error {
-		if r.adoption.isForwarding.Load() {
+		if r.forwarding.isOpen.Load() {
 			return nil
 		}
 		return server.AwaitFlushedLog(ctx)

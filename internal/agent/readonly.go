@@ -126,7 +126,7 @@ func (s *readOnlyServer) stopServing(ctx context.Context) {
 	s.isPlainStandby.Store(false)
 	s.isFollowing.Store(false)
 	// The server of a Redis has no replica.
-	if s.replica != nil && !s.replica.adoption.isForwarding.Load() {
+	if s.replica != nil && !s.replica.forwarding.isOpen.Load() {
 		ctx, cancel := context.WithTimeout(ctx, exitDrainTimeout)
 		defer cancel()
 		_ = s.returnSessions(ctx)
@@ -186,7 +186,7 @@ func (s *readOnlyServer) checkLag(margin time.Duration) error {
 
 func (s *readOnlyServer) checkAdmission(heldFor time.Duration) error {
 	switch {
-	case s.getRole() == rolePrimary && (s.isDetaching() || s.replica.adoption.isForwarding.Load()):
+	case s.getRole() == rolePrimary && (s.isDetaching() || s.replica.forwarding.isOpen.Load()):
 		return nil
 	case !s.isPlainStandby.Load() && (!s.isFollowing.Load() || heldFor < lastResortDelay):
 		return errNotPlainStandby

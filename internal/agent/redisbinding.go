@@ -52,6 +52,10 @@ func (b redisBinding) refreshListeners() {
 	_ = b.server.RefreshListeners() // The next call repeats it, and the server's next start reports it.
 }
 
+func (b redisBinding) queryRole(ctx context.Context) (api.MemberState, error) {
+	return b.server.QueryMemberState(ctx)
+}
+
 func (redisBinding) updateSubscriptions(context.Context) error                   { return nil }
 func (redisBinding) watchServer(context.Context)                                 {}
 func (redisBinding) describeAdopted(*api.Inspection)                             {}

@@ -40,6 +40,7 @@ type replica struct {
 	management *engine.ManagementFile
 	adoption   adoptionState
 	patroni    patroniState
+	forwarding forwardingState
 	isLeaving  atomic.Bool
 	lastRoute  routeFile
 	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.
@@ -119,6 +120,7 @@ func (r *replica) observeStatus(status ownership.Status) {
 }
 
 func (r *replica) observeRecord(record ownership.Record) {
+	r.forwarding.record.Store(&record)
 	if r.nodeConfig.IsReadReplica {
 		sendSignal(r.adoption.changed)
 	}
@@ -237,10 +239,12 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 		sendSignal(r.agent.scheduler.changed)
 	}
 	r.supervisor.observeCatchUp(ctx, tasks, output)
-	if output.Gate != r.previous.Gate {
-		r.applyGateGoal(ctx, tasks, output.Gate)
+	if r.endAttachedForwarding(output) {
+		if output.Gate != r.previous.Gate {
+			r.applyGateGoal(ctx, tasks, output.Gate)
+		}
+		r.readOnly.observeOutput(output)
 	}
-	r.readOnly.observeOutput(output)
 	r.supervisor.applyOutput(output)
 	r.agent.datagrams.SendMessages(r.resource, output.Messages)
 	if output.Transition != nil {

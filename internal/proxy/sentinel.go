@@ -6,10 +6,10 @@ import (
 	"net"
 
 	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/redisproxy"
 	"siteshift.example/siteshift/internal/proxy/redisproxy/sentinel"
+	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
 func (s *server) buildSentinelEndpoint(inv *inventory.Inventory, node inventory.Proxy) endpoint {
@@ -36,5 +36,5 @@ func (s *server) buildSentinelEndpoint(inv *inventory.Inventory, node inventory.
 func (f *follower) getAdoption(resource string) (isAdopted, isKnown bool) {
 	isKnown = f.hasSnapshot.Load()
 	route, _ := f.table.GetRoute(resource)
-	return route.Agent != "" || route.Epoch > ownership.FirstEpoch, isKnown
+	return routing.IsManagedRoute(route), isKnown
 }

@@ -53,6 +53,10 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		}, testDebianLayoutIsAdoptedUnderLoadAndMoved},
 		{inventory.Resource{Name: "fenced", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testOwnListenersAreFencedUntilTheOnboardingClosesThem},
 		{inventory.Resource{Name: "undo", Kind: domain.KindPostgres}, testDetachRestoresThePrimaryAndItsStandby},
+		{inventory.Resource{Name: "forwarded", Kind: domain.KindPostgres}, testProxiesFollowAnUnmanagedPostgresThroughItsAdoption},
+		{inventory.Resource{
+			Name: "forwarded-redis", Kind: domain.KindRedis, Settings: map[string]string{"requirepass": password},
+		}, testProxiesFollowAnUnmanagedRedisThroughItsAdoption},
 		{inventory.Resource{Name: "restart", Kind: domain.KindPostgres}, testARestartNeedsTheFlag},
 		{inventory.Resource{Name: "stopped", Kind: domain.KindPostgres}, testAStoppedServerIsStartedAndAReplacedHostJoins},
 		{inventory.Resource{Name: "leftovers", Kind: domain.KindPostgres}, testAStaleRebuildFlagAndAStoppedCloneAreDeclined},

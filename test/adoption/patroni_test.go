@@ -143,6 +143,8 @@ func testARoundTripFromPatroniToPatroni(e *estate) {
 	rowCount := e.mustQuery(proxied, "SELECT count(*) FROM entries")
 	e.runScript(members + `patronictl -c patroni$LEADER.yaml switchover --force; wait_until has_role $STANDBY $STANDBY Leader
 		port=PORT$STANDBY; test "$(psql -h $PWD -p ${!port} -Atc 'SELECT count(*) FROM entries')" = ` + rowCount)
+	e.waitForValue(proxied, "SELECT host(inet_server_addr()) || ':' || inet_server_port()", e.resource.Replicas[standby].Address)
+	e.mustQuery(proxied, "INSERT INTO entries VALUES (-1)")
 
 	e.Log("a primary without Patroni fails its health check once another server is promoted")
 	e.runScript(members + `wait_until has_role $STANDBY $LEADER 'Sync Standby'; patronictl -c patroni$STANDBY.yaml pause --wait

@@ -42,8 +42,10 @@ func testRedisKeepsItsContents(e *estate) {
 	require.Empty(e, direct.FunctionList(ctx, goredis.FunctionListQuery{}).Val())
 	require.Equal(e, replicaConfig, replica.ConfigGet(ctx, "*").Val())
 
-	require.Contains(e, e.runCommand(exitDeclined, "adopt"), "the proxies have 1 sessions here")
-	e.runCommand(0, "adopt", "--wait-for-seeding", "--allow-restart")
+	clientID := forwarded.ClientID(ctx).Val()
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	require.NoError(e, forwarded.Set(ctx, "cart", "two books", 0).Err())
+	require.Equal(e, clientID, forwarded.ClientID(ctx).Val())
 	require.Greater(e, e.getStatus().Epoch, firstEpoch)
 	require.Contains(e, e.runCommand(exitDeclined, "resource handoff", "--to", "ridge"), `user "default", application "storefront"`)
 	require.NoError(e, errors.Join(direct.Do(ctx, "QUIT").Err(), replica.Do(ctx, "QUIT").Err()))

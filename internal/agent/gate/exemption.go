@@ -6,7 +6,7 @@ package gate
 func (s *session) tryExemptFromHold(current *status) bool {
 	holder := s.protocol.LockHolder
 	_, needsLogin := s.findLogin()
-	if holder == nil || s.server == nil && !needsLogin || current.epoch != s.route.Epoch {
+	if holder == nil || s.server == nil && !needsLogin || !current.belongsToEpoch(s.route.Epoch) {
 		return false
 	}
 	// The drain also waits until a session has removed the state that blocks the handoff, such as a held cursor.

@@ -49,6 +49,8 @@ type Config struct {
 	GetPathDelay func(site domain.Site) time.Duration
 	// QueueTimeout is the wait in the admission queue after which a request is refused under overload. Zero selects gatewire.HoldTimeout.
 	QueueTimeout time.Duration
+	// ObserveRequest, if set, is called for each new session and each route query. It reports whether the server is an unmanaged primary.
+	ObserveRequest func() (isForwarding bool)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
 	ObserveDial func(local net.Addr)
 }
@@ -77,10 +79,13 @@ type status struct {
 	// holdID is nonzero from the notice of HoldAfterNotice until the next Open or Redirect.
 	holdID uint64
 	// openingID is nonzero during a hold that ends once the reservations are active.
-	openingID uint64
+	openingID   uint64
+	inheritance inheritance
 }
 
-func (s *status) admitsEpoch(epoch domain.Epoch) bool { return s.mode == modeOpen && s.epoch == epoch }
+func (s *status) admitsEpoch(epoch domain.Epoch) bool {
+	return s.mode == modeOpen && s.belongsToEpoch(epoch)
+}
 
 // getRoute returns the route to report to a proxy that reached this gate by dialed. A held epoch is
 // not reported, because it may never open.
@@ -131,7 +136,7 @@ func (g *Gate) Open(epoch domain.Epoch) {
 		g.prepared.beginClaimPeriod(claimPeriod)
 		defer g.prepared.observeOpening()
 	}
-	defer g.abortSessions(func(s *session) bool { return s.route.Epoch != epoch })
+	defer g.abortSessions(func(s *session) bool { return previous.inheritance.resolveEpoch(s.route.Epoch) != epoch })
 	hasReservations := g.reservations.isReserving.Load() || len(g.prepared.listReservedEntries()) > 0
 	if previous.mode == modeOpen || (len(sessions) == 0 || !previous.isDetached) && !hasReservations {
 		g.updateStatus(func(next *status) { next.mode, next.epoch, next.holdID = modeOpen, epoch, 0 })

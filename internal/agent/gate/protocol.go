@@ -23,7 +23,7 @@ func resolveProtocol(created driver.Session, err error) (protocol, error) {
 }
 
 func (g *Gate) newProtocol(ctx context.Context, client gatewire.Client, epoch domain.Epoch, encodedState []byte) (protocol, error) {
-	endpoints := driver.Endpoints{Client: client, GateAddress: g.getOwnAddress(), Epoch: epoch}
+	endpoints := driver.Endpoints{Client: client, GateAddress: g.getOwnAddress(), Epoch: g.status.Load().inheritance.getDriverEpoch(epoch)}
 	endpoints.IsFromAgent = func() bool { return g.isFromAgent(encodedState) }
 	return resolveProtocol(g.config.Driver.NewSession(ctx, endpoints, encodedState))
 }

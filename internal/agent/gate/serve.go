@@ -102,7 +102,7 @@ func awaitProxyClose(proxy net.Conn) {
 func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *proxyConnection, hello gatewire.Hello) error {
 	switch hello.Purpose {
 	case gatewire.PurposeRoute:
-		return gatewire.WriteRedirect(proxy, 0, gatewire.Redirect{Route: g.status.Load().getRoute(hello.Route)})
+		return gatewire.WriteRedirect(proxy, 0, gatewire.Redirect{IsForwarded: g.observeRequest(), Route: g.status.Load().getRoute(hello.Route)})
 	case gatewire.PurposeWatch:
 		g.serveWatch(ctx, proxy, hello.Route)
 		return nil
@@ -119,6 +119,7 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *prox
 		g.returnSelectedSessions(func(s *session) bool { return s.relayID == hello.RelayID })
 		return nil
 	case gatewire.PurposeSession:
+		g.observeRequest()
 		if g.config.CheckAdmission != nil {
 			if err := g.config.CheckAdmission(hello.HeldFor); err != nil {
 				return err

@@ -69,7 +69,7 @@ func (s *session) awaitEpoch() error {
 	for s.ctx.Err() == nil {
 		current := s.gate.status.Load()
 		route := current.getRoute(s.route)
-		if current.mode != modeRedirecting && current.epoch == s.route.Epoch {
+		if current.mode != modeRedirecting && current.belongsToEpoch(s.route.Epoch) {
 			break
 		}
 		if route.Supersedes(s.route) || current.epoch > s.route.Epoch {

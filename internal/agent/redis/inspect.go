@@ -50,6 +50,13 @@ func (e *Engine) findServer(ctx context.Context) (engine.ProcessID, map[string]s
 	return id, fields, nil
 }
 
+// QueryMemberState asks the server for its role. It changes no state of the engine, so it works on a server with another manager.
+func (e *Engine) QueryMemberState(ctx context.Context) (api.MemberState, error) {
+	sections, err := e.client.InfoMap(ctx, "replication").Result()
+	role := sections["Replication"]["role"]
+	return api.MemberState{IsPrimary: role == "master", IsStandby: role == "slave"}, err
+}
+
 // listChanges returns the running server's configuration, and the settings that differ from it.
 func (e *Engine) listChanges(ctx context.Context) (current, changes map[string]string, err error) {
 	if current, err = e.client.ConfigGet(ctx, "*").Result(); err != nil {

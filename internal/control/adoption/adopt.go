@@ -194,10 +194,6 @@ func buildPlan(resource inventory.Resource, replicas []api.Inspection, allowsRes
 		if names := replica.ListRestartSettings(); len(names) > 0 && !allowsRestart {
 			addProblem("%s: %s must change by a restart; pass --allow-restart, or make the change first", replica.Agent, strings.Join(names, ", "))
 		}
-		if replica.ForwardedSessionCount > 0 && !allowsRestart {
-			addProblem("%s: the proxies have %d sessions here, and would serve none until the standbys have caught up; "+
-				"give their clients the server's own address, or pass --allow-restart", replica.Agent, replica.ForwardedSessionCount)
-		}
 		if replica.Server == api.ServerPrimary && lacksLocalQuorum(resource, replica, replicas) {
 			addProblem("%s has synchronous_standby_names and no running standby among the replicas of site %s, so its commits would wait for a whole copy; "+
 				"start a standby there, or clear that setting", replica.Agent, replica.Site)

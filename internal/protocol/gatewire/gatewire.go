@@ -73,6 +73,8 @@ type Hello struct {
 type Redirect struct {
 	// Route is the newest route that the gate knows. It may be older than the proxy's.
 	Route domain.Route `json:"route"`
+	// IsForwarded says, in the answer to a route query, that Route leads to the primary of an unmanaged resource.
+	IsForwarded bool `json:"is_forwarded,omitempty"`
 	Transfer
 }
 

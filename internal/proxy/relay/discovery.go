@@ -74,7 +74,9 @@ func (g *gateClient) observeRoute(multiplexer *eventloop.Multiplexer) error {
 		return err
 	}
 	redirect, err := gatewire.ReadRedirect(stream, frame)
-	if err == nil {
+	if err == nil && redirect.IsForwarded {
+		g.relay.Table.ObserveForwardedRoute(g.relay.Resource, redirect.Route)
+	} else if err == nil {
 		g.relay.Table.ObserveRoute(g.relay.Resource, redirect.Route)
 	}
 	return err

@@ -228,7 +228,13 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	if s.isReadOnly() {
 		workers.Go(func() { s.watchStandby(ctx, cancel, shared) })
 	}
-	workers.Go(func() { s.watchRoute(ctx, cancel, changed, &hasAnswered, isOverdue, shared) })
+	superseded := make(chan struct{})
+	workers.Go(func() {
+		if s.awaitOtherRoute(ctx, route.Agent, changed, &hasAnswered, isOverdue, shared) {
+			close(superseded)
+			s.abandonSilentGate(ctx, cancel, shared)
+		}
+	})
 
 	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
 	gate, err := target.openStream(dialCtx, shared)
@@ -262,7 +268,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 			cancel()
 		}
 	})
-	redirect, err := s.downloadReplies(gate, changed, &consumedCount, &hasAnswered)
+	redirect, err := s.downloadReplies(gate, superseded, &consumedCount, &hasAnswered)
 	cancel()
 	_ = s.client.SetReadDeadline(gatewire.ExpiredDeadline)
 	workers.Wait()
@@ -291,15 +297,18 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	return fmt.Errorf("the gate of %s does not serve epoch %d", route.Agent, route.Epoch)
 }
 
-// watchRoute abandons a gate that is paused or cut off once another primary is known. A healthy gate
-// redirects its sessions sooner.
-func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan struct{}, hasAnswered *atomic.Bool, isOverdue func() bool, shared *sharedConnection) {
+// awaitOtherRoute returns true once the route has changed, and false once ctx has ended. It ignores a new epoch of agent while
+// that answers: its gate redirects the session itself, or keeps it after an adoption.
+func (s *session) awaitOtherRoute(ctx context.Context, agent string, changed <-chan struct{}, hasAnswered *atomic.Bool, isOverdue func() bool, shared *sharedConnection) bool {
 	for silence := time.After(supersededTimeout); changed != nil; {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-changed:
-			changed = nil
+			var route domain.Route
+			if route, changed = s.Table.GetRoute(s.Resource); route.Agent != agent || shared.isSilentFor(maxSilence+s.LatencyAllowance) {
+				return true
+			}
 		case <-silence:
 			if hasAnswered.Load() {
 				continue
@@ -311,6 +320,11 @@ func (s *session) watchRoute(ctx context.Context, abandon func(), changed <-chan
 			silence = time.After(clock.UntilTick(supersededTimeout))
 		}
 	}
+	return true
+}
+
+// abandonSilentGate ends the session at a superseded gate that is paused or cut off. A healthy gate redirects its sessions sooner.
+func (s *session) abandonSilentGate(ctx context.Context, abandon func(), shared *sharedConnection) {
 	// The timeout is counted in steps, so that a pause of this process uses up only one of them and
 	// the session can still read a redirect that arrived during the pause.
 	const stepCount = 10

@@ -8,6 +8,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 // Table holds the newest known route of each resource. It is safe for concurrent use. Callers must
@@ -103,6 +104,25 @@ func (t *Table) GetRoute(resource string) (route domain.Route, changed <-chan st
 // ObserveRoute keeps route, such as a gate's redirect, if it supersedes the known route of resource.
 // A gate does not know its site, so the site of route's agent comes from the inventory.
 func (t *Table) ObserveRoute(resource string, route domain.Route) {
+	t.replaceRoute(resource, route, func(known domain.Route) bool {
+		return route.Supersedes(known) && (known.Agent == "" || IsManagedRoute(route))
+	})
+}
+
+// ObserveForwardedRoute keeps route, which leads to the primary of an unmanaged resource, unless the resource has been managed
+// in a later epoch. The failovers of another manager have no epochs, so the latest such route wins.
+func (t *Table) ObserveForwardedRoute(resource string, route domain.Route) {
+	t.replaceRoute(resource, route, func(known domain.Route) bool {
+		return route.Agent != "" && route.Agent != known.Agent && (route.Epoch >= known.Epoch || !IsManagedRoute(known))
+	})
+}
+
+// IsManagedRoute reports whether route shows that its resource has been adopted at some time.
+func IsManagedRoute(route domain.Route) bool {
+	return route.Epoch > ownership.FirstEpoch || route.Epoch > 0 && route.Agent != ""
+}
+
+func (t *Table) replaceRoute(resource string, route domain.Route, isNewer func(known domain.Route) bool) {
 	entry, found := t.topology.Load().resources[resource]
 	if !found {
 		return
@@ -112,7 +132,7 @@ func (t *Table) ObserveRoute(resource string, route domain.Route) {
 	}
 	for {
 		current := entry.current.Load()
-		if !route.Supersedes(current.route) {
+		if !isNewer(current.route) {
 			return
 		}
 		if entry.current.CompareAndSwap(current, &routeVersion{route: route, changed: make(chan struct{})}) {

@@ -69,3 +69,30 @@ func isClosed(channel <-chan struct{}) bool {
 		return false
 	}
 }
+
+func TestAForwardedRouteYieldsToAnyLaterManagedOne(t *testing.T) {
+	table := routing.NewTable(newInventory(), "north")
+	unadopted := domain.Route{Epoch: 2, Site: "north"}
+	for index, step := range []struct {
+		observe       func(string, domain.Route)
+		route         domain.Route
+		expectedAgent string
+	}{
+		{table.ObserveRoute, unadopted, ""},
+		{table.ObserveForwardedRoute, domain.Route{Agent: "north-1"}, "north-1"},
+		{table.ObserveRoute, unadopted, "north-1"},
+		{table.ObserveForwardedRoute, domain.Route{Agent: "ridge-1"}, "ridge-1"},
+		{table.ObserveRoute, domain.Route{Epoch: 2, Agent: "north-1"}, "north-1"},
+		{table.ObserveForwardedRoute, domain.Route{Agent: "ridge-1"}, "north-1"},
+		{table.ObserveRoute, domain.Route{Epoch: 7, Agent: "north-1"}, "north-1"},
+		{table.ObserveForwardedRoute, domain.Route{Epoch: 6, Agent: "ridge-1"}, "north-1"},
+		{table.ObserveForwardedRoute, domain.Route{Epoch: 7, Agent: "ridge-1"}, "ridge-1"},
+		{table.ObserveRoute, domain.Route{Epoch: 7, Agent: "north-1"}, "ridge-1"},
+		{table.ObserveRoute, domain.Route{Epoch: 8, Site: "north"}, ""},
+		{table.ObserveForwardedRoute, domain.Route{Epoch: 7, Agent: "ridge-1"}, ""},
+	} {
+		step.observe("orders-db", step.route)
+		route, _ := table.GetRoute("orders-db")
+		require.Equal(t, step.expectedAgent, route.Agent, "step %d", index)
+	}
+}
