@@ -21,7 +21,7 @@ type PinningPolicy struct {
 	Trials map[string]Trial `json:"trials,omitempty"`
 	// IsSourceClosed is set after a finalize. No pinned call then falls back to the source site.
 	IsSourceClosed bool `json:"is_source_closed,omitempty"`
-	// FinalizedBatches names the batches for whose services that holds before.
+	// FinalizedBatches names the batches whose services follow no affinity rule any more.
 	FinalizedBatches []string `json:"finalized_batches,omitempty"`
 }
 

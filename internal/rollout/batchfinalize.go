@@ -115,7 +115,7 @@ func (c *change) stepBatchFence(operation *Operation) {
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
 	default:
 		c.markBatchFinalized(name)
-		operation.HasEffect, operation.RoutedVersion = true, c.getNextVersion()
+		operation.HasEffect, operation.RoutedVersion, operation.Result.OwnershipDuration = true, c.getNextVersion(), 0
 		c.logEvent(operation, "finalized batch %s; site %s receives no further writes of it", name, c.Inventory.SourceSite)
 		c.enterPhase(operation, PhaseBatchFinalize)
 	}

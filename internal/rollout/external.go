@@ -131,6 +131,12 @@ func (c *change) stepExternals() {
 		h.operation, h.destination = c.findExternalOrder(service.Name)
 		if c.state.IsFinalized {
 			h.ExternalState = ExternalState{Route: h.Route, VerifiedEpoch: h.VerifiedEpoch}
+		} else if c.state.hasFinalizedBatch(c.findBatchOf(service.Name)) {
+			// No hook can find the owner after a restore, since the source site's server may be gone.
+			if !c.isExternalServedAt(service.Name, c.Inventory.TargetSite) {
+				h.Route = api.ExternalRoute{Owner: c.Inventory.TargetSite, Epoch: max(h.Route.Epoch+1, c.state.MinJobEpoch)}
+			}
+			h.ExternalState = ExternalState{Route: h.Route, VerifiedEpoch: c.state.MinJobEpoch}
 		} else if h.endCall() {
 			h.continueHandoff()
 		}

@@ -259,6 +259,21 @@ func TestExternalOwnerIsFoundAgainAfterBothStoresAreRestored(t *testing.T) {
 	require.Greater(t, b.getStatus(north).Epoch, domain.Epoch(2))
 }
 
+func TestTheExternalResourceOfAFinalizedBatchNeedsNoHookAfterARestore(t *testing.T) {
+	b := startBrokerCluster(t, 1)
+	b.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	b.waitUntilSettled()
+	b.requireOutcome(api.CommandDone, finalizeShopCommand)
+	restoreStores := b.backUpStores()
+	b.hookLog = nil
+	restoreStores()
+	b.runUntil("the state is unconfirmed", func() bool { return b.sites[north].state.Migration.IsUnconfirmed })
+	b.runFor(time.Second)
+	require.Equal(t, ridge, b.getStatus(north).Owner)
+	require.Len(t, b.sites[north].state.Migration.GetExternalRoutes(), 1)
+	require.Empty(t, b.hookLog)
+}
+
 func TestExternalResourceHasOneWriterUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

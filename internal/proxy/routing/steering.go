@@ -231,7 +231,8 @@ func (s *Steering) SteerCall(call Call) Decision {
 	default:
 		decision.Site = s.sourceSite
 	}
-	if index := findMatch(policy.rules, call); index >= 0 {
+	// The source site may have no instance of a finalized batch, so no rule pins a call to it.
+	if index := findMatch(policy.rules, call); index >= 0 && !slices.Contains(s.pinning.FinalizedBatches, policy.batch) {
 		s.applyRule(policy, policy.rules[index], call, &decision)
 	}
 	// At weight 0 the target's instances are untested or were rolled back, so they get no spill-over.
@@ -253,7 +254,7 @@ func (s *Steering) applyRule(policy servicePolicy, rule affinityRule, call Call,
 		site = s.sourceSite
 	}
 	decision.Resource, decision.IsPinned, decision.IsAwayFromOwner = rule.resource, site != decision.Site, site != owner
-	decision.Site, decision.AllowsFallback = site, site == s.targetSite && !s.pinning.IsSourceClosed && !slices.Contains(s.pinning.FinalizedBatches, policy.batch)
+	decision.Site, decision.AllowsFallback = site, site == s.targetSite && !s.pinning.IsSourceClosed
 	isShifted := call.Bucket != NoBucket && int(call.Bucket) < int(s.weights[rule.batch])
 	decision.IsMirrored = awaitsCutover && isShifted && findMatch(policy.safeOperations, call) >= 0
 }

@@ -108,6 +108,21 @@ func TestAffinityMatchesMethodAndWholeSegments(t *testing.T) {
 	}
 }
 
+func TestNoCallOfAFinalizedBatchIsPinnedToTheSource(t *testing.T) {
+	inv := newInventory()
+	inv.Services = []inventory.Service{{Name: "orders"}}
+	plan := &domain.Plan{
+		Batches:  []domain.Batch{{Name: "front", Members: []string{"orders"}}, {Name: "data", Members: []string{"orders-db"}}},
+		Affinity: []domain.AffinityRule{{Service: "orders", Operation: "POST /pay", Store: "orders-db"}},
+	}
+	for expected, finalized := range map[domain.Site][]string{"north": nil, "ridge": {"front"}} {
+		snapshot := api.Snapshot{Plan: plan, Weights: map[string]domain.Weight{"front": 100}, Pinning: &api.PinningPolicy{FinalizedBatches: finalized}}
+		decision := routing.NewSteering(inv, "north", routing.NewTable(inv, "north"), snapshot).SteerCall(routing.Call{Service: "orders", Method: "POST", Path: "/pay"})
+		require.Equal(t, expected, decision.Site)
+		require.False(t, decision.AllowsFallback)
+	}
+}
+
 func TestAServiceInNoBatchRunsAtTheTargetOnceTheSourceIsClosed(t *testing.T) {
 	inv := newInventory()
 	for isClosed, expected := range map[bool]domain.Site{false: "north", true: "ridge"} {
