@@ -112,3 +112,34 @@ A saturated proxy served 15,100 to 15,600 requests per CPU second, against 16,10
 - Latency ends at the response headers. A service that sends them before it does the work is not protected.
 - With many proxies, each needs a second or two to notice, in which the service's own queue grows. Critical calls wait in that too.
 - Shed calls are not retried or spilled, so the existing retry budget needed no change. The descriptor budget needs no counter: a new socket has the lowest free number.
+
+## Second design: measure the backlog (H121, H122)
+
+The detector above looked for a *shape*: three windows of rising latency, growth within the rise, and a plateau. A ramp of latency has that shape, and a proxy with few calls needs a second to see it.
+A harsher generator (`go test ./internal/proxy/overload -run FewRandom -scenarios 480 -v`) showed how often. Its slowdowns have 2 to 5 times the load, 3 to 10 times the latency, and timeouts from 1.15 times the new p98.
+
+A limit now starts on a *quantity*. If calls are answered in order, those that were open when a call started were answered during its latency, and those that are open at its end arrived during it. A few answers thus give
+the throughput, the arrival rate and the time to answer all open calls. That backlog must be 20 times the usual latency, and the throughput at least the usual one, since load alone lowers none. A ramp that ends at tenfold latency rarely gets there.
+
+| Of 480 scenarios; the worst loss | Before | After |
+|---|---|---|
+| Slowdowns that lose over 1% of their calls to the limiter | 120; 47% | 6; 16% |
+| Bursts that do | 32; 41% | 2; 12% |
+| Overloads of 2x and 4x with under 90% goodput in the first 15 s (5 to 100 ms, 1 to 50 proxies) | 65; 47% | 2; 15% |
+
+| Change | Its own effect, in 240 scenarios |
+|---|---|
+| The backlog as the trigger | Harmed slowdowns from 60 to 10; the worst overload at 50 proxies from 41% goodput to 80% |
+| No shedding after a wait of 10 s, and a queue as long as a listener's limit of open requests. A call is shed only if it would be lost anyway. | Harmed bursts from 17 to 0 |
+| A very slow answer ends an operation's exemption at once. It took 15 answers, in which the "limited" proxy still sent every call. | Overloads under 90% from 10 to 1. This was much of H122, and no detector could have cured it. |
+| A trial is judged on calls that started under the limit, which must outnumber the slower ones. It ends early if the backlog drains sooner than a queue would. After it, a new one needs 8 times its latency. | The worst slowdown from 60% to 16%. A falsely confirmed limit had fallen to 2 and stayed. |
+
+| Lost | Why |
+|---|---|
+| A trial that ends by the clock | Proxies whose trials ended just before the backlog drained stayed unlimited, and starved the others: 81 to 88% goodput. Each new maximum or minimum of the latency now extends it. |
+| Ending it at any early drain | With 50 proxies, a late one sees the effect of the others' limits: 35 of 240 overloads failed. The margin now grows as the calls get fewer. |
+| Requiring 15% more than the usual throughput | Overloads from 80% load were noticed late, and 11 of 480 failed instead of 4 |
+| A short pause of all calls as an experiment (reasoned only) | At 4x, an experiment at time s has its result at 4s, which is too late unless it starts before there is any sign of a queue |
+
+**What is left (H121).** A ramp that is steep enough produces exactly the observations of a queue until it ends, so some threshold must misjudge it. Of the six, all have 4 or 10 proxies and a latency that grows about sevenfold or more within a second.
+The cost of the higher threshold is a later start for slow services: at 4x, one of 90 ms with a 1 s timeout keeps about 85% over the first 15 s.

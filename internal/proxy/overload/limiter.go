@@ -1,27 +1,17 @@
 package overload
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// TickInterval is the resolution of the queue's timeouts.
 	TickInterval = 20 * time.Millisecond
-	// MaxQueueLength limits the queued calls of one service in any mode.
-	MaxQueueLength = 4096
+	// MaxQueueLength limits the queued calls of one service. It equals a listener's limit of open requests, which would refuse
+	// a larger burst also without a Limiter.
+	MaxQueueLength = 16384
 
 	// minStreakLength is the number of windows in a row that must show a symptom.
 	minStreakLength   = 3
 	minCollapseLength = 2
-	// A limit starts if calls arrive at overloadFactor times the rate of the answers and of their peak. Clients' timeouts reveal a smaller excess.
-	overloadFactor = 1.4
-	// The latency must also have grown by minGrowth. After a step to a slower service, its lower quartile grows by less.
-	minGrowth = 1.7
-	// minOverloadCallCount is the fewest open calls that count as a queue.
-	minOverloadCallCount = 16
-	// Calls whose clients keep waiting are shed only from a full queue, or after maxBurstWait.
-	maxBurstWait = 10 * time.Second
 	// criticalGracePeriod lets critical calls outlast the backlog from before the limit.
 	criticalGracePeriod = 2 * time.Second
 
@@ -53,13 +43,16 @@ type Limiter struct {
 	// open omits the calls that have lasted too long to be in the service's queue.
 	open, queue, criticalQueue ticketList
 
-	window     window
-	throughput throughputMeter
-	// earlyLatency is that of the second window of symptoms in mode Unlimited. The first may hold calls from before a change.
-	// It outlasts an interruption of the rise for as long as the deficit does.
-	lastLatency, earlyLatency time.Duration
-	// symptoms are windows with rising latency in mode Unlimited, and otherwise windows at the target latency.
-	symptoms, collapses streak
+	window      window
+	throughput  throughputMeter
+	lastLatency time.Duration
+	// isBacklogGrowing and hadDisorder describe the last window of mode Unlimited.
+	isBacklogGrowing, hadDisorder bool
+	// refutedLatency is that of the last backlog that was no queue.
+	refutedLatency time.Duration
+	refutedAt      time.Time
+	// saturation counts the windows of a limit that are at the target latency.
+	saturation, collapses streak
 	// areClientsLeaving is set from when clients give up until the queue is empty. The newest call then starts first.
 	areClientsLeaving                                    bool
 	lastRiseAt, lastQueuedAt, lastShedAt, lastAnsweredAt time.Time
@@ -166,7 +159,7 @@ func (l *Limiter) Finish(t *Ticket, result Result, now time.Time) {
 
 // mayHaveQueue keeps the start of an overload out of the operations' profiles.
 func (l *Limiter) mayHaveQueue(now time.Time) bool {
-	return l.mode != Unlimited || l.symptoms.windowCount >= minStreakLength-1 || now.Sub(l.lastRiseAt) < queueingMemory ||
+	return l.mode != Unlimited || l.isBacklogGrowing || now.Sub(l.lastRiseAt) < queueingMemory ||
 		l.window.abandonedCount+l.collapses.windowCount > 0 && l.exceedsPeak(now)
 }
 
@@ -184,9 +177,11 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 	if !l.mayHaveQueue(now) || t.class == classLong {
 		t.operation.recordProfile(latency, result, now)
 	}
+	// The client of a call that has waited for the end of a limit may give up on a healthy service.
+	wasReleased := l.mode == Unlimited && t.startedAt.After(t.arrivedAt)
 	switch {
 	case t.class == classLong, t.isExempt && result == Abandoned:
-	case result == Abandoned && t.class != classIrregular && latency > computeTarget(t.operation.baseline):
+	case result == Abandoned && t.class != classIrregular && !wasReleased && latency > computeTarget(t.operation.baseline):
 		l.window.abandonedCount++
 		l.window.lastAbandonedAge = latency
 	case result == Abandoned:
@@ -199,6 +194,9 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 		} else if !t.isExempt && (t.class != classFast || latency >= fastLatency) {
 			l.window.addSample(t, latency)
 			l.lastAnsweredAt = now
+			if l.trial != nil && l.trial.recordAnswer(t.startedAt, now) {
+				l.trial = nil
+			}
 		}
 	}
 }
@@ -216,10 +214,10 @@ func (l *Limiter) reviewWindow(now time.Time) {
 	if l.mode == Queueing && l.window.isQueueTimingOut() {
 		l.mode, l.lastShedAt = Shedding, now
 	}
-	if count := l.window.countEndedCalls(); count >= minWindowCallCount {
+	if count := l.window.countEndedCalls(); count >= minWindowCallCount || l.mode == Unlimited && l.window.abandonedCount == 0 && count >= minDetectionCallCount {
 		l.closeWindow(now)
 	} else if count == 0 && l.mode == Unlimited {
-		l.symptoms, l.collapses, l.lastLatency, l.earlyLatency = streak{}, streak{}, 0, 0
+		l.collapses, l.lastLatency, l.isBacklogGrowing = streak{}, 0, false
 		l.window.reset(now)
 	}
 }
@@ -227,29 +225,23 @@ func (l *Limiter) reviewWindow(now time.Time) {
 func (l *Limiter) closeWindow(now time.Time) {
 	w := &l.window
 	defer w.reset(now)
-	l.collapses.addWindow(w, w.isCollapsed(), now)
-	if l.trial != nil && len(w.latencies) > 0 {
-		isConfirmed, isRefuted := l.trial.judgeWindow(findLowerQuartile(w.latencies), now)
-		if isRefuted {
-			l.stopQueueing()
-			return
-		} else if isConfirmed {
-			l.trial = nil
-		}
+	l.collapses.addWindow(w, w.isCollapsed())
+	if l.trial != nil {
+		l.trial.recordWindow(w, now)
 	}
 	if w.isCollapsed() {
-		l.symptoms = streak{}
+		l.saturation = streak{}
 		if l.mode != Unlimited {
 			l.controller.recordCollapse(l.trial != nil)
 		} else if l.collapses.windowCount >= minCollapseLength && l.isCollapseCausedByLoad(now) {
-			l.startQueueing(l.findBaseline(), minLimit, w.lastAbandonedAge, now)
+			l.startQueueing(l.findBaseline(), minLimit, l.estimateAbandonedBacklog(now), now)
 			l.areClientsLeaving = true
 		}
 		return
 	}
 	latency, concurrency := findLowerQuartile(w.latencies), float64(w.concurrencySum)/float64(len(w.latencies))
 	if l.mode == Unlimited {
-		l.detectQueue(latency, concurrency, now)
+		l.detectQueue(concurrency, now)
 		return
 	}
 	o := observation{latency: latency, concurrency: concurrency, isStarved: float64(w.answerCount) < l.throughput.getPeak()/2*now.Sub(w.startedAt).Seconds()}
@@ -261,8 +253,8 @@ func (l *Limiter) closeWindow(now time.Time) {
 		return
 	}
 	l.controller.recordWindow(o)
-	l.symptoms.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt), now)
-	if l.mode == Queueing && l.symptoms.hasDeficit(1) && (l.areClientsLeaving || l.exceedsBurst(now)) {
+	l.saturation.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt))
+	if l.mode == Queueing && l.saturation.hasDeficit(1) && (l.areClientsLeaving || now.Sub(l.lastShedAt) < sheddingMemory) {
 		l.mode, l.lastShedAt = Shedding, now
 	}
 }
@@ -272,73 +264,15 @@ func (l *Limiter) isCollapseCausedByLoad(now time.Time) bool {
 	return now.Sub(l.lastRiseAt) < queueingMemory+l.window.lastAbandonedAge || l.collapses.exceedsRate(overloadFactor*l.throughput.getPeak(), now)
 }
 
-// findBaseline returns the usual latency of the open calls.
-func (l *Limiter) findBaseline() time.Duration {
-	baselines := l.window.baselines
-	for t := l.open.newest; t != nil && len(baselines) < maxWindowSampleCount; t = t.previous {
-		baselines = append(baselines, t.operation.baseline)
-	}
-	if len(baselines) == 0 {
-		return 0
-	}
-	return findLowerQuartile(baselines)
-}
-
-// areCallsInOrder reports whether few open calls have been overtaken by those with latency. That holds in a queue, but not
-// among long polls, whose events end them in any order.
-func (l *Limiter) areCallsInOrder(latency time.Duration, now time.Time) bool {
-	var youngerCount, overtakenCount int
-	for t := l.open.newest; t != nil && now.Sub(t.startedAt) < 4*latency; t = t.previous {
-		if age := now.Sub(t.startedAt); age < latency {
-			youngerCount++
-		} else if age > latency*3/2 {
-			overtakenCount++
-		}
-	}
-	return 4*overtakenCount < youngerCount
-}
-
-// detectQueue takes a window of mode Unlimited.
-func (l *Limiter) detectQueue(latency time.Duration, concurrency float64, now time.Time) {
-	l.symptoms.addWindow(&l.window, latency > l.lastLatency+l.lastLatency/50 && l.areCallsInOrder(latency, now), now)
-	l.lastLatency = latency
-	if l.symptoms.windowCount == 0 && float64(l.window.arrivalCount) < overloadFactor*float64(l.window.answerCount) {
-		l.earlyLatency = 0
-	} else if l.symptoms.windowCount == 2 && l.earlyLatency == 0 {
-		l.earlyLatency = latency
-	}
-	if !l.symptoms.hasDeficit(1) || l.open.length < minOverloadCallCount {
-		return
-	}
-	baseline := l.findBaseline()
-	target := computeTarget(baseline)
-	if latency < 2*target {
-		return
-	}
-	l.lastRiseAt = now
-	if latency > scaleDuration(l.earlyLatency, minGrowth) && l.symptoms.hasDeficit(overloadFactor) && l.symptoms.exceedsRate(overloadFactor*l.throughput.getPeak(), now) && l.symptoms.isPlateau {
-		l.startQueueing(baseline, concurrency*float64(target)/float64(latency)+minLimit, latency, now)
-	}
-}
-
-func (l *Limiter) startQueueing(baseline time.Duration, limit float64, latency time.Duration, now time.Time) {
-	l.mode, l.controller, l.trial = Queueing, newController(baseline, limit, now), newTrial(latency, computeTarget(baseline), now)
-	l.symptoms, l.lastQueuedAt, l.lastAnsweredAt = streak{}, now, now
+func (l *Limiter) startQueueing(baseline time.Duration, limit float64, b backlog, now time.Time) {
+	l.mode, l.controller, l.trial = Queueing, newController(baseline, limit, now), newTrial(b, computeTarget(baseline), limit, now)
+	l.saturation, l.lastQueuedAt, l.lastAnsweredAt = streak{}, now, now
 }
 
 // stopQueueing leaves the queued calls to Advance.
 func (l *Limiter) stopQueueing() {
-	l.mode, l.controller, l.trial, l.symptoms, l.collapses = Unlimited, nil, nil, streak{}, streak{}
-	l.areClientsLeaving, l.lastRiseAt, l.earlyLatency = false, time.Time{}, 0
-}
-
-// exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.
-func (l *Limiter) exceedsBurst(now time.Time) bool {
-	oldest := cmp.Or(l.queue.oldest, l.criticalQueue.oldest)
-	if oldest == nil || !l.symptoms.exceedsRate(l.throughput.getPeak(), now) {
-		return false
-	}
-	return now.Sub(l.lastShedAt) < sheddingMemory || now.Sub(oldest.arrivedAt) > maxBurstWait
+	l.mode, l.controller, l.trial, l.saturation, l.collapses = Unlimited, nil, nil, streak{}, streak{}
+	l.areClientsLeaving, l.lastRiseAt = false, time.Time{}
 }
 
 // Advance admits and sheds the queued calls that are due.
@@ -351,6 +285,11 @@ func (l *Limiter) Advance(now time.Time) {
 }
 
 func (l *Limiter) applyTimeouts(now time.Time) {
+	if l.trial != nil && !now.Before(l.trial.expiresAt) {
+		l.refutedLatency, l.refutedAt = l.trial.latency, now
+		l.stopQueueing()
+		return
+	}
 	l.controller.advance(now, l.trial == nil)
 	target := l.controller.target
 	for t := l.open.oldest; t != nil && now.Sub(t.startedAt) > computeLongLatency(target); t = l.open.oldest {
@@ -360,7 +299,7 @@ func (l *Limiter) applyTimeouts(now time.Time) {
 		l.shedExpiredCalls(&l.queue, l.getQueueTimeout(false), now)
 		l.shedExpiredCalls(&l.criticalQueue, criticalGracePeriod+l.getQueueTimeout(true), now)
 		if now.Sub(l.lastShedAt) > max(sheddingMemory, 2*target) {
-			l.mode, l.symptoms, l.areClientsLeaving = Queueing, streak{}, false
+			l.mode, l.saturation, l.areClientsLeaving = Queueing, streak{}, false
 		}
 	}
 	isIdle := l.GetStatus().QueuedCount == 0

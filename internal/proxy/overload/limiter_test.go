@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 var seedCount = flag.Uint64("seeds", 2, "simulations of each scenario")
@@ -161,6 +159,7 @@ func TestLoadThatTheServiceCanAbsorbIsNotShed(t *testing.T) {
 		"hold, 10 proxies":     {flows: []flow{steady(0.7)}, adjustWork: holdWork(10*second, 15*second), proxyCount: 10},
 		"hold, short timeouts": {flows: []flow{newFlow(0.5, 0, end, second)}, adjustWork: holdWork(10*second, 14*second)},
 		"burst of 3,000 calls": {flows: []flow{steady(0.5), newFlow(300, 10*second, 10*second+10*millisecond, timeout)}},
+		"burst of 9,000 calls": {flows: []flow{steady(0.5), newFlow(2.5, 10*second, 14500*millisecond, timeout)}},
 		"3x for 800 ms":        {flows: []flow{steady(0.5), newFlow(2.5, 10*second, 10*second+800*millisecond, timeout)}},
 		"host 50 times slower": {flows: []flow{steady(0.1)}, adjustWork: slowWork(50, 10*second, 20*second)},
 		"slower dependency":    {flows: []flow{{name: "GET /items", rate: capacity, end: end, delay: stepUp, timeout: timeout}}},
@@ -193,5 +192,5 @@ func TestLossOfCapacityKeepsTheRemainingGoodput(t *testing.T) {
 
 func TestSuddenOverloadKeepsGoodputFromItsStart(t *testing.T) {
 	start := runSimulation(newOverload(4, withProxies(50)), 0).summarize("", overloadStart, overloadStart+15*second)
-	knownbug.Expect(t, "H122", start.goodput < 0.9*capacity, "the backlog from before the limit outlasts its clients")
+	assert.GreaterOrEqual(t, start.goodput, 0.9*capacity)
 }

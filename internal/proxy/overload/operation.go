@@ -79,9 +79,13 @@ func (o *operation) recordPromptness(latency time.Duration, result Result, curre
 	if o.promptShare < queuedPromptShare {
 		o.queuedUnder = current
 	}
-	if latency > o.baseline+o.baseline/10+fastLatency/2 {
+	switch {
+	case latency >= 2*computeTarget(o.baseline):
+		// A proxy with few calls would otherwise exempt the operation for long after its queue has been detected.
+		o.promptShare /= 3
+	case latency > o.baseline+o.baseline/10+fastLatency/2:
 		o.promptShare -= o.promptShare / promptMemory
-	} else if result == Answered {
+	case result == Answered:
 		o.promptShare = min(maxPromptShare, o.promptShare+(1-o.promptShare)/promptMemory)
 	}
 }

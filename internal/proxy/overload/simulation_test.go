@@ -30,6 +30,8 @@ type scenario struct {
 	adjustWork func(now, work time.Duration) time.Duration
 	// clockSkew separates the wall clocks of consecutive proxies.
 	clockSkew time.Duration
+	// isUnlimited bypasses the limiters.
+	isUnlimited bool
 }
 
 type simulatedCall struct {
@@ -112,7 +114,9 @@ func (s *simulation) generateCalls(f *flow) {
 	}
 	s.calls = append(s.calls, c)
 	c.OnDecision = func() { s.applyDecision(c) }
-	s.limiters[c.proxy].Admit(&c.Ticket, []byte(f.name), s.getClock(c.proxy))
+	if !s.isUnlimited {
+		s.limiters[c.proxy].Admit(&c.Ticket, []byte(f.name), s.getClock(c.proxy))
+	}
 	s.applyDecision(c)
 	s.schedule(f.timeout, func() { s.endCall(c, Abandoned) })
 }
@@ -150,7 +154,9 @@ func (s *simulation) startWork() {
 func (s *simulation) endCall(c *simulatedCall, result Result) {
 	if !c.isEnded {
 		c.isEnded, c.isGood, c.endedAt = true, result == Answered, s.now
-		s.limiters[c.proxy].Finish(&c.Ticket, result, s.getClock(c.proxy))
+		if !s.isUnlimited {
+			s.limiters[c.proxy].Finish(&c.Ticket, result, s.getClock(c.proxy))
+		}
 	}
 }
 

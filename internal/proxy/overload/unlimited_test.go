@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // changeTime is when something happens to a service whose concurrency is unlimited.
@@ -59,6 +57,5 @@ func TestJumpOfLoadAndLatencyLosesNoCall(t *testing.T) {
 	added := usual
 	added.rate, added.start = 400, changeTime
 	calls := runSimulation(scenario{flows: []flow{usual, added}}, 0).summarize("", 0, time.Hour)
-	t.Log(calls)
-	knownbug.Expect(t, "H121", calls.goodCount < calls.callCount, "calls time out in the queue during the trial of a limit")
+	assert.Equal(t, calls.callCount, calls.goodCount)
 }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -9,12 +10,15 @@ const (
 	// A window ends once it has this many ended calls, this age, and a quarter of the last latency.
 	minWindowAge       = 50 * time.Millisecond
 	minWindowCallCount = 6
+	// minDetectionCallCount applies instead to answers in mode Unlimited. Each of many proxies gets few while the backlog grows.
+	minDetectionCallCount = 3
 	// maxWindowSampleCount limits the answers that a window keeps.
 	maxWindowSampleCount = 256
 
 	// The peak throughput is the highest over a ratePeriod within the last one or two peakPeriods.
-	ratePeriod = time.Second
-	peakPeriod = 30 * time.Second
+	ratePeriod      = time.Second
+	peakPeriod      = 30 * time.Second
+	usualRateMemory = 5 * time.Second
 )
 
 // window holds the calls since the last decision about the mode and the limit.
@@ -28,13 +32,18 @@ type window struct {
 	leftQueueCount       int
 	lastAbandonedAge     time.Duration
 	latencies, baselines []time.Duration
+	// startOffsets are the times by which the calls of latencies started before the window.
+	startOffsets []time.Duration
 	// concurrencySum adds up Ticket.concurrency for latencies.
 	concurrencySum int
+	// sampledCount includes the answers beyond maxWindowSampleCount.
+	sampledCount int
 }
 
 func (w *window) addSample(t *Ticket, latency time.Duration) {
-	if len(w.latencies) < maxWindowSampleCount {
+	if w.sampledCount++; w.sampledCount <= maxWindowSampleCount {
 		w.latencies, w.baselines = append(w.latencies, latency), append(w.baselines, t.operation.baseline)
+		w.startOffsets = append(w.startOffsets, w.startedAt.Sub(t.startedAt))
 		w.concurrencySum += t.concurrency
 	}
 }
@@ -54,7 +63,7 @@ func (w *window) isQueueTimingOut() bool {
 }
 
 func (w *window) reset(now time.Time) {
-	*w = window{startedAt: now, latencies: w.latencies[:0], baselines: w.baselines[:0]}
+	*w = window{startedAt: now, latencies: w.latencies[:0], baselines: w.baselines[:0], startOffsets: w.startOffsets[:0]}
 }
 
 // findLowerQuartile sorts durations, which must not be empty.
@@ -68,6 +77,8 @@ type throughputMeter struct {
 	countedSince, peakSince time.Time
 	answerCount             int
 	peak, previousPeak      float64
+	// usual is the mean over about usualRateMemory.
+	usual float64
 }
 
 func (m *throughputMeter) recordAnswer(now time.Time) {
@@ -81,7 +92,9 @@ func (m *throughputMeter) recordAnswer(now time.Time) {
 	} else if age >= peakPeriod {
 		m.peakSince, m.peak, m.previousPeak = now, 0, m.peak
 	}
-	m.peak = max(m.peak, float64(m.answerCount)/elapsed.Seconds())
+	rate := float64(m.answerCount) / elapsed.Seconds()
+	m.peak, m.usual = max(m.peak, rate), cmp.Or(m.usual, rate)
+	m.usual += (rate - m.usual) * min(1, float64(elapsed)/float64(usualRateMemory))
 	m.countedSince, m.answerCount = now, 0
 }
 
@@ -92,23 +105,17 @@ func (m *throughputMeter) getPeak() float64 { return max(m.peak, m.previousPeak)
 type streak struct {
 	startedAt                              time.Time
 	windowCount, arrivalCount, answerCount int
-	// isPlateau is set if the last window has not exceeded recentRate, the answers per second. That rate grows while a service
-	// without a queue catches up with new load.
-	isPlateau  bool
-	recentRate float64
 }
 
 // addWindow extends the streak by w if hasSymptom, and otherwise ends it.
-func (s *streak) addWindow(w *window, hasSymptom bool, now time.Time) {
+func (s *streak) addWindow(w *window, hasSymptom bool) {
 	if !hasSymptom {
 		*s = streak{}
 		return
 	}
-	rate := float64(w.answerCount) / now.Sub(w.startedAt).Seconds()
 	if s.windowCount == 0 {
-		s.startedAt, s.recentRate = w.startedAt, rate
+		s.startedAt = w.startedAt
 	}
-	s.isPlateau, s.recentRate = rate < 1.1*s.recentRate, (rate+s.recentRate)/2
 	s.windowCount++
 	s.arrivalCount += w.arrivalCount
 	s.answerCount += w.answerCount
