@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -55,6 +57,24 @@ func testBaseBackupsRestore(e *estate) {
 		tool.restores = append(tool.restores, "pg_combinebackup -N -o restored $(cat chain)"+prepareRecovery)
 	}
 	e.restoreAcrossPromotions(tool)
+}
+
+// The copies at the other site have data checksums, and pg_combinebackup takes the last backup's control file.
+func testAnIncrementalBackupOfACopyWithNewChecksums(e *estate) {
+	if e.getMajorVersion() < 17 {
+		e.Skip("incremental backups need PostgreSQL 17")
+	}
+	e.runScript(setupFunctions + `create_primary; pg_checksums -D data0 --disable || true; configure_address 0 data0/postgresql.conf
+		echo summarize_wal=on >> data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0; pg_basebackup -h $PWD -p $PORT0 -c fast -N -D full`)
+	e.runCommand(0, "adopt", "--wait-for-seeding")
+	e.runCommand(0, "resource handoff", "--to", "ridge")
+	e.runScriptOn(e.waitUntilHealthy(), "pg_basebackup -h $PWD -p $PORT -c fast -N -D incremental -i full/backup_manifest")
+	output := e.runScript(`pg_combinebackup -N -o restored full incremental; : > restored/postgresql.auto.conf
+		if pg_ctl -s -D restored -l restored.log -o "-h '' -k $PWD -p 1234" start; then
+			psql -h $PWD -p 1234 -Atc 'SELECT count(*) FROM entries' || true; pg_ctl -s -D restored stop -m immediate
+		fi; cat restored.log`)
+	knownbug.Expect(e, "D88", strings.Contains(output, "page verification failed"), "the restored server rejects the pages of the full backup")
+	e.runCommand(0, "detach")
 }
 
 func testArchivingContinuesAfterRestoresIntoTheSameArchive(e *estate) {

@@ -71,6 +71,7 @@ func TestServersThatWereStartedByHand(t *testing.T) {
 		{inventory.Resource{Name: "restored-stopped", Kind: domain.KindPostgres, AllowedDirectClients: administrator}, testTheMovedServerBehavesLikeTheAdoptedOne},
 		{inventory.Resource{Name: "cron", Kind: domain.KindPostgres}, testJobsAndVariablesThatACopyWouldLoseAreDeclined},
 		{inventory.Resource{Name: "basebackup", Kind: domain.KindPostgres}, testBaseBackupsRestore},
+		{inventory.Resource{Name: "incremental", Kind: domain.KindPostgres}, testAnIncrementalBackupOfACopyWithNewChecksums},
 		{inventory.Resource{Name: "drills", Kind: domain.KindPostgres}, testArchivingContinuesAfterRestoresIntoTheSameArchive},
 		{inventory.Resource{Name: "pgbackrest", Kind: domain.KindPostgres}, testPgBackRestRestores},
 		{inventory.Resource{Name: "barman", Kind: domain.KindPostgres}, testBarmanRestores},
