@@ -25,6 +25,8 @@ type DrainWatch struct {
 	WarmUp time.Duration `json:"warm_up,omitempty"`
 	// FirstReplyTimeout is the time in which a request is expected.
 	FirstReplyTimeout time.Duration `json:"first_reply_timeout,omitempty"`
+	// RequestsPerSecond is the rate of the paced sessions that the previous primary has served.
+	RequestsPerSecond float64 `json:"requests_per_second,omitempty"`
 }
 
 // ResourceLoad describes how the clients of a resource fare.
@@ -37,6 +39,8 @@ type ResourceLoad struct {
 	HasBacklog bool    `json:"backlog,omitempty"`
 	// SaturationDuration is how long the clients have sent without a pause. Delay is then a lower bound.
 	SaturationDuration time.Duration `json:"saturation_duration,omitempty"`
+	// IsDiverging is set if the backlog grows after a recent cutover, because the primary answers less than the previous one did.
+	IsDiverging bool `json:"diverging,omitempty"`
 }
 
 // IsSlow reports whether the clients have a backlog, or wait for a second.

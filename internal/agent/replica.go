@@ -45,6 +45,9 @@ type replica struct {
 	lastRoute  routeFile
 	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.
 	unleasedSampleCount atomic.Int64
+	// probation is set during startProbation, which sets divergedAt.
+	probation  atomic.Pointer[api.DrainWatch]
+	divergedAt atomic.Pointer[time.Time]
 	// recentDelay belongs to watchHost.
 	recentDelay health.PeakDelay
 	// wake asks the run loop for a step.

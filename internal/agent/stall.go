@@ -76,7 +76,7 @@ func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOr
 	kinds := r.gate.ListShortKinds()
 	request := &api.StallRequest{Resource: r.resource, ShortKinds: kinds.Keys, UsualDurations: kinds.UsualDurations}
 	if order.AwaitsDrain {
-		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost()}
+		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost(), RequestsPerSecond: load.RequestsPerSecond}
 		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
 			move := capacity.Move{Source: request.Drain.Source, Demand: load, FirstUseCount: r.gate.CountFirstUses(load, capacity.Window)}
 			request.Drain.WarmUp = min(move.PredictWarmUp(), ownership.DrainTimeout/2)
@@ -148,6 +148,10 @@ func (a *agent) readStall(ctx context.Context, request *api.StallRequest) (*api.
 		return nil, rpc.DenyCaller(ctx, "access resource %q", request.Resource)
 	}
 	r.gate.AddShortKinds(demand.ShortKinds{Keys: request.ShortKinds, UsualDurations: request.UsualDurations})
+	if request.Drain != nil && request.Drain.RequestsPerSecond > 0 {
+		r.gate.KeepShortKinds()
+		defer r.startProbation(ctx, request.Drain)
+	}
 	return new(r.awaitStall(ctx, *request)), nil
 }
 
@@ -158,6 +162,7 @@ func (r *replica) describeLoad(isWritable bool) *api.ResourceLoad {
 	}
 	load := r.gate.GetLoad()
 	summary := summarizeLoad(load)
+	summary.IsDiverging = r.hasDiverged()
 	summary.Headroom = capacity.MeasureHeadroom(load, r.agent.hostMonitor.DescribeHost())
 	return &summary
 }

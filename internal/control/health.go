@@ -79,7 +79,7 @@ func (l *leader) pollHealth(ctx context.Context) {
 	var polledPhaseStart time.Time
 	for {
 		current := l.views.GetLatest()
-		names, phaseStartedAt := l.getMachine().ListPolledResources(current.State.Migration)
+		names, phaseStartedAt := l.getMachine().ListPolledResources(current.State.Migration, time.Now())
 		isDue := !phaseStartedAt.Equal(polledPhaseStart) || l.clock.readTime().Sub(l.health.Load().PolledAt) >= healthPollInterval
 		if len(names) > 0 && isDue {
 			resources := slices.DeleteFunc(slices.Clone(l.getInventory().Resources), func(resource inventory.Resource) bool {

@@ -20,6 +20,9 @@ const (
 	DrainTimeout   = 30 * time.Second
 )
 
+// ProbationDuration is the time after a cutover in which a backlog that diverges returns the resource.
+const ProbationDuration = 10 * time.Minute
+
 // predictStall follows the confirmation of a sample. A lag beyond maxLag is a backlog, which the hold waits for only once.
 func (n *Node) predictStall(h *handoff) time.Duration {
 	lag := n.now - h.sampledAt

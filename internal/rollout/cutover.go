@@ -183,6 +183,8 @@ func (c *change) stepReturn(operation *Operation) {
 	case operation.Command.Kind == api.CommandRollback:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d, and site %s owns its resources",
 			operation.Command.Batch, *operation.Command.Weight, c.Inventory.SourceSite))
+	case operation.isAutomaticReturn():
+		c.finishOperation(operation, api.CommandDone, operation.Result.Reason)
 	case operation.HasEffect:
 		if !operation.HasChangedWeight {
 			operation.Result.UnroutedSites = nil
@@ -196,6 +198,9 @@ func (c *change) stepReturn(operation *Operation) {
 // buildReturnCommand returns the command that completes the operation's PhaseReturn.
 func (c *change) buildReturnCommand(operation *Operation) api.Command {
 	command := operation.Command
+	if operation.isAutomaticReturn() {
+		return command
+	}
 	if command.Kind == api.CommandHandoff {
 		return api.Command{Kind: api.CommandHandoff, Resource: command.Resource, Site: c.Inventory.GetOtherSite(command.Site)}
 	}

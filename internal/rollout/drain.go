@@ -27,9 +27,12 @@ func (c *change) getResultTimeout(transfer *Transfer) time.Duration {
 func findDivergence(operation *Operation) string {
 	for _, transfer := range operation.Transfers {
 		if transfer.Holds.IsDiverging {
-			return fmt.Sprintf("%s: its primary at site %s answered too slowly for its clients, whose backlog kept growing; "+
-				"add capacity there or lower the load, and repeat the command", transfer.Resource, transfer.Destination)
+			return describeDivergence(transfer) + "; add capacity there or lower the load, and repeat the command"
 		}
 	}
 	return ""
+}
+
+func describeDivergence(transfer Transfer) string {
+	return fmt.Sprintf("%s: its primary at site %s answered too slowly for its clients, whose backlog kept growing", transfer.Resource, transfer.Destination)
 }

@@ -30,15 +30,20 @@ type Health struct {
 	Link api.LinkLoad
 }
 
-// ListPolledResources returns the resources whose Health the running operations need. The home
+// ListPolledResources returns the resources whose Health the running operations and the recent cutovers need. The home
 // site's leader polls them at once whenever phaseStartedAt changes, and then periodically.
-func (m Machine) ListPolledResources(state State) (resources []string, phaseStartedAt time.Time) {
+func (m Machine) ListPolledResources(state State, wallTime time.Time) (resources []string, phaseStartedAt time.Time) {
 	for _, operation := range state.listRunning() {
 		if m.GetHomeSite(state) == m.Site && slices.Contains([]Phase{PhaseReadiness, PhaseAnalysis, PhaseCutover, PhaseReturn, PhaseFence, PhaseBatchFence}, operation.Phase) {
 			resources = append(resources, operation.Resources...)
 			if operation.PhaseStartedAt.After(phaseStartedAt) {
 				phaseStartedAt = operation.PhaseStartedAt
 			}
+		}
+	}
+	for _, command := range m.listProbations(state, wallTime) {
+		if m.GetHomeSite(state) == m.Site && !state.IsFinalized {
+			resources = append(resources, m.listMovedResources(state, command)...)
 		}
 	}
 	return resources, phaseStartedAt

@@ -47,6 +47,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.detectLostPlan()
 		c.submitLocalRollbacks()
 		c.rollBackSustainedFallbacks()
+		c.returnDivergingResources()
 		c.startDueRepeats()
 		for _, operation := range c.state.listRunning() {
 			c.adoptTimers(operation)

@@ -38,7 +38,7 @@ type drainMonitor struct {
 	stepDuration     time.Duration
 }
 
-// ObserveTrend takes a status several times a second during a measurement, whose delay should stay within limit. The trend is
+// ObserveTrend takes a status several times a second during or after a measurement, whose delay should stay within limit. The trend is
 // TrendBounded during the first warmUp, in which any server would be slow.
 func (m *Meter) ObserveTrend(status Status, limit, warmUp time.Duration, now time.Time) Trend {
 	m.mutex.Lock()

@@ -128,3 +128,13 @@ func (m *Meter) AddShortKinds(kinds ShortKinds) {
 		}
 	}
 }
+
+// KeepShortKinds sets whether the short kinds of a measurement stay so after its end.
+func (m *Meter) KeepShortKinds(keeps bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.keepsPins = keeps
+	for _, kind := range m.kinds {
+		kind.isPinned = kind.isPinned && (keeps || m.isMeasuring.Load())
+	}
+}

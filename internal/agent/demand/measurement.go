@@ -57,10 +57,10 @@ func (m *Meter) StopMeasurement(id uint64, now time.Time) {
 	if id != m.measurement.id {
 		return
 	}
-	m.measurement = measurement{id: id, longestWait: m.summarizeWaitsLocked(now).Longest}
+	m.measurement = measurement{id: id, longestWait: m.summarizeWaitsLocked(now).Longest, drain: m.measurement.drain}
 	m.isMeasuring.Store(false)
 	for _, kind := range m.kinds {
-		kind.longestWait, kind.isPinned = 0, false
+		kind.longestWait, kind.isPinned = 0, kind.isPinned && m.keepsPins
 	}
 }
 

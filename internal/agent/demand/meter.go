@@ -45,6 +45,7 @@ type Meter struct {
 
 	measurement measurement
 	isMeasuring atomic.Bool
+	keepsPins   bool
 }
 
 // Session is one client connection. Its caller must not call two methods of the Meter for it at a time.

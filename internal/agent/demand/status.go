@@ -39,6 +39,8 @@ type Status struct {
 	// The other fields omit the sessions whose rate follows the server's speed.
 	SessionCount      int
 	RequestsPerSecond float64
+	// RepliesPerSecond is lower than that while their queues grow.
+	RepliesPerSecond float64
 	// BusyCount is the mean number of sessions that await a reply.
 	BusyCount float64
 }
@@ -116,6 +118,11 @@ func (status *Status) addDemand(s *Session, interval time.Duration) {
 		status.FollowUpCount++
 	}
 	status.RequestsPerSecond += 1 / interval.Seconds()
+	if age := s.arrivedAt.Sub(s.period.startedAt); s.hasQueue() && age > 0 {
+		status.RepliesPerSecond += float64(s.period.requestCount) / age.Seconds()
+	} else {
+		status.RepliesPerSecond += 1 / interval.Seconds()
+	}
 	if s.recentInterval > 0 {
 		status.BusyCount += max(0, 1-s.recentPause.Seconds()/s.recentInterval.Seconds())
 	}

@@ -48,6 +48,12 @@ func (g *Gate) ListShortKinds() demand.ShortKinds { return g.meter.ListShortKind
 // AddShortKinds makes the requests of kinds count in full, even if this server is slow in all of their runs.
 func (g *Gate) AddShortKinds(kinds demand.ShortKinds) { g.meter.AddShortKinds(kinds) }
 
+// KeepShortKinds makes the kinds of AddShortKinds outlast the measurement, until ReleaseShortKinds.
+func (g *Gate) KeepShortKinds() { g.meter.KeepShortKinds(true) }
+
+// ReleaseShortKinds ends KeepShortKinds.
+func (g *Gate) ReleaseShortKinds() { g.meter.KeepShortKinds(false) }
+
 // startMetering precedes the session's first request, and observeEnd follows its last.
 func (s *session) startMetering(hello gatewire.Hello) {
 	s.pace.session = s.gate.meter.AddSession(s.client.Address.String(), demand.Pace(hello.Pace), len(hello.State) == 0, time.Now())
