@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	goredis "github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
@@ -56,7 +57,7 @@ func TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad(t *testing.T) {
 	balancerURL := formatURL("app", replacePort(orders.resource.Replicas[0].Address, balancerPort))
 	sentinelAddresses := []string{locks.getSentinelAddress(0), locks.getSentinelAddress(1)}
 	m.startPostgresClient("HAProxy before", balancerURL)
-	m.startRedisClient("Sentinel before", sentinelAddresses)
+	m.startRedisClient("Sentinel before", locks.newFailoverClient(sentinelAddresses...))
 
 	t.Log("the proxies take over the Sentinels' addresses, and serve the services")
 	m.applyInventory()
@@ -71,10 +72,11 @@ func TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad(t *testing.T) {
 	}
 	m.requireWeight(0)
 	m.startServiceClients()
+	m.startPostgresClient("proxied PostgreSQL", formatURL("app", orders.getProxyAddress()))
+	m.startRedisClient("proxied Redis", goredis.NewClient(&goredis.Options{Addr: locks.getProxyAddress(), Password: password, MaxRetries: -1, ReadTimeout: labtest.Timeout}))
 
 	m.runCommand("adopt", "--batch", "shop", "--stop-patroni", "--wait-for-seeding")
 	orders.runScript(patroniFunctions + "has_exited 0; has_exited 1")
-	m.startPostgresClient("proxied", formatURL("app", orders.getProxyAddress()))
 	m.stopClient("HAProxy before")
 	orders.waitUntilDirectClientsExpire()
 	locks.waitUntilDirectClientsExpire()
@@ -101,7 +103,7 @@ func TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad(t *testing.T) {
 	m.runCommand("detach", "orders", "--start-patroni", "--standby-upstream", fmt.Sprintf("host=%s port=%s user=replicator password=%s", host, port, password))
 	orders.runScript(fmt.Sprint("LEADER=", leader) + patroniFunctions + "has_role $LEADER $LEADER Leader; wait_until is_only_server $LEADER")
 	m.startPostgresClient("HAProxy after", balancerURL)
-	m.stopClient("proxied")
+	m.stopClient("proxied PostgreSQL")
 	redisPrimary := locks.waitUntilHealthy()
 	m.runCommand("detach", "locks")
 	for index, address := range sentinelAddresses {
@@ -109,18 +111,19 @@ func TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad(t *testing.T) {
 		m.applyInventory()
 		locks.startSentinel(address, redisPrimary)
 	}
-	m.startRedisClient("Sentinel after", sentinelAddresses)
+	m.startRedisClient("Sentinel after", locks.newFailoverClient(sentinelAddresses...))
 	m.stopClient("Sentinel before")
+	m.stopClient("proxied Redis")
 	m.load.StopClients(slices.Collect(maps.Keys(m.runningClients))...)
 
-	for _, name := range []string{"HAProxy before", "proxied", "HAProxy after", "Sentinel before", "Sentinel after", "storefront", "switch"} {
+	for _, name := range []string{"HAProxy before", "proxied PostgreSQL", "HAProxy after", "Sentinel before", "proxied Redis", "Sentinel after", "storefront", "switch"} {
 		require.Empty(t, m.load.GetFailures(name), "failures of %s", name)
 	}
 	storedIDs := strings.Fields(orders.mustQuery(balancerURL, "SELECT string_agg(id::text, ' ') FROM entries"))
-	m.load.RequireStored(t, parseUniqueIDs(t, storedIDs), "HAProxy before", "proxied", "HAProxy after")
+	m.load.RequireStored(t, parseUniqueIDs(t, storedIDs), "HAProxy before", "proxied PostgreSQL", "HAProxy after")
 	storedIDs, err := locks.newFailoverClient(sentinelAddresses...).SMembers(t.Context(), "orders").Result()
 	require.NoError(t, err)
-	m.load.RequireStored(t, parseUniqueIDs(t, storedIDs), "Sentinel before", "Sentinel after")
+	m.load.RequireStored(t, parseUniqueIDs(t, storedIDs), "Sentinel before", "proxied Redis", "Sentinel after")
 	// The handoff of an external resource closes its connections, so only the acknowledged writes are checked.
 	t.Log("failures of ledger:", m.load.GetFailures("ledger"))
 	rows, err := m.ledger[lab.North].ReadOrders(t.Context())
@@ -270,9 +273,8 @@ func (m *migration) startPostgresClient(name, url string) {
 	})
 }
 
-// startRedisClient adds to a set, since the client repeats a command when a Sentinel names another primary.
-func (m *migration) startRedisClient(name string, sentinelAddresses []string) {
-	client := m.locks.newFailoverClient(sentinelAddresses...)
+// startRedisClient adds to a set, since a failover client repeats a command when a Sentinel names another primary.
+func (m *migration) startRedisClient(name string, client *goredis.Client) {
 	m.startClient(name, client.Close, func(ctx context.Context, id int64) error { return client.SAdd(ctx, "orders", id).Err() })
 }
 
