@@ -13,11 +13,12 @@ linters:
           files:
             - "**/internal/agent/**"
             - "!$test"
-            - "!**/agent/{postgres,redis}/**"
-            - "!**/agent/{postgres,redis}*.go"
+            - "!**/agent/{mysql,postgres,redis}/**"
+            - "!**/agent/{mysql,postgres,redis}*.go"
             # The features that only PostgreSQL has.
             - "!**/agent/{directaccess,patroni,patronicontrol,readonly,verify}.go"
           deny:
+            - {pkg: "siteshift.example/siteshift/internal/agent/mysql", desc: only a kind's binding imports its engine}
             - {pkg: "siteshift.example/siteshift/internal/agent/postgres", desc: only a kind's binding imports its engine}
             - {pkg: "siteshift.example/siteshift/internal/agent/redis", desc: only a kind's binding imports its engine}
         product:
@@ -69,7 +70,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path: '_test\.go$|^(bench|test|internal/lab|internal/agent/(postgres|redis))/|^internal/(agent/engines|proxy/kinds)\.go$'}
+      - {linters: [forbidigo], path: '_test\.go$|^(bench|test|internal/lab|internal/agent/(mysql|postgres|redis))/|^internal/(agent/engines|proxy/kinds)\.go$'}
 formatters:
   enable: [gofmt, goimports]
   settings:

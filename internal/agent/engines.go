@@ -16,6 +16,7 @@ import (
 // bindingConstructors is the agent's only table of kinds. `make lint` limits the files that may import an engine.
 var bindingConstructors = map[domain.ResourceKind]func(*replica, engine.Config) (engineBinding, error){
 	domain.KindPostgres: newPostgresBinding,
+	domain.KindMySQL:    newMySQLBinding,
 	domain.KindRedis:    newRedisBinding,
 }
 

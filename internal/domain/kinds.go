@@ -13,6 +13,7 @@ type ResourceKind string
 const (
 	KindPostgres ResourceKind = "postgres"
 	KindRedis    ResourceKind = "redis"
+	KindMySQL    ResourceKind = "mysql"
 )
 
 // Ranking says how an election compares replicas.
@@ -54,6 +55,8 @@ func (c Capabilities) HasOrderedLog() bool { return c.Ranking == RankByPosition 
 type KindDescriptor struct {
 	// Name is the product's name in messages.
 	Name string
+	// IsUnreleased is set until the engine has passed all its checks. The inventory then accepts it only in tests.
+	IsUnreleased bool
 	// capabilities are those of a resource that holds data.
 	capabilities Capabilities
 
@@ -77,6 +80,11 @@ var descriptors = map[ResourceKind]KindDescriptor{
 		capabilities:      Capabilities{Ranking: RankByPosition, ReplaysLate: true, CanFetchLog: true, HasLongTransactions: true, IsHandoffExpensive: true},
 		HasReadOnlyAccess: true, HasPatroni: true, HasLogDirectory: true, ReplacesDataDirectory: true, CanVerify: true, DataMarkerName: "PG_VERSION",
 	},
+	KindMySQL: {
+		Name: "MySQL", IsUnreleased: true,
+		capabilities:          Capabilities{Ranking: RankByPosition, HasLongTransactions: true},
+		ReplacesDataDirectory: true, DataMarkerName: "mysql.ibd", StartsAsPrimary: true, NeedsStreamTimeout: true,
+	},
 	KindRedis: {
 		Name:         "Redis",
 		capabilities: Capabilities{Ranking: RankByMarker, StartsEmpty: true},
@@ -84,7 +92,7 @@ var descriptors = map[ResourceKind]KindDescriptor{
 	},
 }
 
-// ListKinds returns the supported kinds in alphabetical order.
+// ListKinds returns the kinds in alphabetical order, including the unreleased ones.
 func ListKinds() []ResourceKind { return slices.Sorted(maps.Keys(descriptors)) }
 
 // GetDescriptor returns a descriptor without any feature for a kind that ListKinds lacks.

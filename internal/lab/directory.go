@@ -44,7 +44,10 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 		Account: account, Password: rand.Text(), HasCachePassword: options.HasCachePassword,
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}
-	return l, tools, nil
+	if options.HasMySQL {
+		err = l.enableMySQL()
+	}
+	return l, tools, err
 }
 
 // getSocketDirectory returns the only directory that the lab keeps outside its own.
@@ -80,7 +83,7 @@ func (l *Lab) writeConfiguration(inv *inventory.Inventory) error {
 	for _, agent := range inv.Agents {
 		directories = append(directories, agent.SocketDirectory)
 	}
-	for _, spec := range l.listSpecs(RoleControl, RoleAgent, RoleProxy, RolePostgres, RoleRedis) {
+	for _, spec := range l.listSpecs(append([]Role{RoleControl, RoleAgent, RoleProxy}, serverRoles...)...) {
 		directories = append(directories, spec.DataDirectory)
 	}
 	for _, directory := range directories {

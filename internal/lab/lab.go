@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -48,9 +49,12 @@ const (
 	RoleProxy    Role = "proxy"
 	RolePostgres Role = "postgres"
 	RoleRedis    Role = "redis"
+	RoleMySQL    Role = "mysql"
 	RoleService  Role = "service"
 	RoleLink     Role = "link"
 )
+
+var serverRoles = []Role{RolePostgres, RoleRedis, RoleMySQL}
 
 // The link's settings at the start.
 const (
@@ -99,6 +103,7 @@ type state struct {
 	Loopback         toolchain.LoopbackRange `json:"loopback"`
 	Password         string                  `json:"password"`
 	HasCachePassword bool                    `json:"has_cache_password,omitempty"`
+	HasMySQL         bool                    `json:"has_mysql,omitempty"`
 	Link             linkemulator.Config     `json:"link"`
 	Processes        []processSpec           `json:"processes"`
 }
@@ -120,8 +125,8 @@ type processSpec struct {
 	URLs       map[string]string `json:"urls,omitempty"`
 }
 
-// isServer reports whether the process is a PostgreSQL or a Redis.
-func (p processSpec) isServer() bool { return p.Role == RolePostgres || p.Role == RoleRedis }
+// isServer reports whether the process is that of a replica.
+func (p processSpec) isServer() bool { return slices.Contains(serverRoles, p.Role) }
 
 // Open returns the lab that Up started in directory, whether or not it still runs.
 func Open(directory string) (*Lab, error) {

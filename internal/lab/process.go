@@ -25,7 +25,7 @@ const (
 	logTailLineCount     = 10
 )
 
-var serverPIDFiles = map[Role]string{RolePostgres: "postmaster.pid", RoleRedis: "redis.pid"}
+var serverPIDFiles = map[Role]string{RolePostgres: "postmaster.pid", RoleRedis: "redis.pid", RoleMySQL: "mysqld.pid"}
 
 // target is a named process as it was at one moment.
 type target struct {

@@ -118,7 +118,7 @@ func (l *Lab) GetStatus(ctx context.Context) (*Status, error) {
 		store := Store{Name: resource.Name, Batch: batches[resource.Name], URLs: map[domain.Site]string{
 			North: l.GetURL(resource.Name, North), Ridge: l.GetURL(resource.Name, Ridge),
 		}}
-		if resource.Kind == domain.KindPostgres {
+		if resource.Kind != domain.KindRedis {
 			status.Databases = append(status.Databases, store)
 		} else {
 			status.Caches = append(status.Caches, store)
@@ -228,7 +228,7 @@ func (l *Lab) WaitUntilHealthy(ctx context.Context) error {
 		defer cancel()
 		replicas := l.queryReplicas(callCtx, client)
 		primaryCounts := map[string]int{}
-		for _, spec := range l.listSpecs(RolePostgres, RoleRedis) {
+		for _, spec := range l.listSpecs(serverRoles...) {
 			if !replicas[spec.Name].Healthy {
 				return fmt.Errorf("%s is not healthy (blocker: %q); see %s", spec.Name, replicas[spec.Name].Blocker, l.getLogPath(spec.Agent))
 			}

@@ -140,8 +140,11 @@ func (l *Lab) listResources() []inventory.Resource {
 	for _, name := range caches {
 		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindRedis, Cache: true})
 	}
+	if l.state.HasMySQL {
+		resources = append(resources, inventory.Resource{Name: MySQLDatabase, Kind: domain.KindMySQL, Settings: l.buildMySQLSettings()})
+	}
 	// Process.DirectURL holds these users.
-	directUsers := map[domain.ResourceKind]string{domain.KindPostgres: toolchain.PostgresSuperuser, domain.KindRedis: "default"}
+	directUsers := map[domain.ResourceKind]string{domain.KindPostgres: toolchain.PostgresSuperuser, domain.KindRedis: "default", domain.KindMySQL: toolchain.MySQLSuperuser}
 	for index, resource := range resources {
 		resources[index].AutoAdopt, resources[index].AllowedDirectClients = true, []inventory.DirectClient{{User: directUsers[resource.Kind]}}
 	}
@@ -284,6 +287,12 @@ func (l *Lab) formatURL(role Role, user, address string) string {
 	}
 	if role == RoleRedis {
 		return "redis://" + address
+	}
+	if role == RoleMySQL {
+		if user != applicationName {
+			user = toolchain.MySQLSuperuser
+		}
+		return (&url.URL{Scheme: "mysql", User: url.UserPassword(user, l.state.Password), Host: address, Path: applicationName}).String()
 	}
 	return (&url.URL{
 		Scheme: "postgres", User: url.UserPassword(user, l.state.Password), Host: address, Path: applicationName, RawQuery: "sslmode=disable",

@@ -35,6 +35,8 @@ type Options struct {
 	HasReadReplicas bool
 	// HasCachePassword makes the caches require the password that their URLs then hold.
 	HasCachePassword bool
+	// HasMySQL adds MySQLDatabase, which is empty.
+	HasMySQL bool
 	// ExtraDatabases names empty PostgreSQL resources to run besides those of Size.
 	ExtraDatabases []string
 	// EditInventory, if set, changes the inventory before any node reads it.
@@ -157,7 +159,7 @@ func (l *Lab) startCluster(parent context.Context, options Options, tools server
 		{"link emulator started", func() error { return l.startLink(ctx, tools, options, fail) }},
 		// The control nodes elect their leaders while initdb runs.
 		{"databases initialized", func() error {
-			return errors.Join(spawnRoles(RoleControl), l.initializeDatabases(ctx, tools.postgresBinDirectory))
+			return errors.Join(spawnRoles(RoleControl), l.initializeDatabases(ctx, tools.postgresBinDirectory), l.initializeMySQL(ctx))
 		}},
 		{"control nodes, agents and proxies started", func() error {
 			if err := spawnRoles(RoleAgent, RoleProxy); err != nil {

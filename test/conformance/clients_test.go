@@ -2,17 +2,21 @@ package conformance
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/redis/go-redis/v9"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/test/labtest"
 )
 
 // subjects has the lab's resource and a client for each kind.
 var subjects = map[domain.ResourceKind]subject{
 	domain.KindPostgres: {resource: "orders-db", connect: connectPostgres},
+	domain.KindMySQL:    {resource: lab.MySQLDatabase, connect: connectMySQL},
 	domain.KindRedis:    {resource: "catalog-cache", connect: connectRedis},
 }
 
@@ -85,3 +89,44 @@ func (c redisClient) listMembers(ctx context.Context) (members []int, err error)
 }
 
 func (c redisClient) close() { _ = c.pool.Close() }
+
+type mysqlClient struct {
+	pool       *sql.DB
+	connection *sql.Conn
+}
+
+func connectMySQL(ctx context.Context, url string) (setClient, error) {
+	pool, err := labtest.OpenMySQL(url)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := pool.Conn(ctx)
+	if err != nil {
+		return nil, errors.Join(err, pool.Close())
+	}
+	return mysqlClient{pool, connection}, nil
+}
+
+func (c mysqlClient) createSet(ctx context.Context) error {
+	_, err := c.connection.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS members (id int PRIMARY KEY)")
+	return err
+}
+
+func (c mysqlClient) addMember(ctx context.Context, member int) error {
+	_, err := c.connection.ExecContext(ctx, "INSERT IGNORE INTO members VALUES (?)", member)
+	return err
+}
+
+func (c mysqlClient) listMembers(ctx context.Context) (members []int, err error) {
+	rows, err := c.connection.QueryContext(ctx, "SELECT id FROM members")
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for member := 0; err == nil && rows.Next(); members = append(members, member) {
+		err = rows.Scan(&member)
+	}
+	return members, errors.Join(err, rows.Err())
+}
+
+func (c mysqlClient) close() { _, _ = c.connection.Close(), c.pool.Close() }

@@ -32,12 +32,17 @@ func TestEachKindHasASubject(t *testing.T) {
 }
 
 func TestEachKindKeepsThePromises(t *testing.T) {
-	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
+	mysqlError := labtest.CheckMySQL(t)
+	l := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, HasMySQL: mysqlError == nil, EditInventory: func(inv *inventory.Inventory) {
 		for index := range inv.Resources {
 			inv.Resources[index].Cache = false
 		}
 	}})
 	for _, kind := range domain.ListKinds() {
+		if kind == domain.KindMySQL && mysqlError != nil {
+			t.Run(string(kind), func(t *testing.T) { t.Skip(mysqlError) })
+			continue
+		}
 		s := &suite{Lab: l, subject: subjects[kind]}
 		for _, scenario := range []struct {
 			name string

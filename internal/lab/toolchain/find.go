@@ -86,20 +86,26 @@ func listPostgresCandidates() []string {
 	return slices.Concat(directories, packaged, listToolDirectories())
 }
 
-// listToolDirectories returns the .tools/bin directories of the checkouts that contain the working
-// directory or the running executable.
-func listToolDirectories() []string {
-	workingDirectory, _ := os.Getwd()
-	executable, _ := os.Executable()
-	var directories []string
-	for _, directory := range slices.Concat(listAncestors(filepath.Join(workingDirectory, "go.mod")), listAncestors(executable)) {
-		_, moduleError := os.Stat(filepath.Join(directory, "go.mod"))
-		toolDirectory := filepath.Join(directory, ".tools", "bin")
-		if _, err := os.Stat(toolDirectory); err == nil && moduleError == nil && !slices.Contains(directories, toolDirectory) {
-			directories = append(directories, toolDirectory)
+// listToolDirectories returns the .tools/bin directories that listCheckouts have.
+func listToolDirectories() (directories []string) {
+	for _, checkout := range listCheckouts() {
+		if _, err := os.Stat(filepath.Join(checkout, ".tools", "bin")); err == nil {
+			directories = append(directories, filepath.Join(checkout, ".tools", "bin"))
 		}
 	}
 	return directories
+}
+
+// listCheckouts returns those that contain the working directory or the running executable.
+func listCheckouts() (checkouts []string) {
+	workingDirectory, _ := os.Getwd()
+	executable, _ := os.Executable()
+	for _, directory := range slices.Concat(listAncestors(filepath.Join(workingDirectory, "go.mod")), listAncestors(executable)) {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil && !slices.Contains(checkouts, directory) {
+			checkouts = append(checkouts, directory)
+		}
+	}
+	return checkouts
 }
 
 // listAncestors returns the directories that contain path, innermost first.

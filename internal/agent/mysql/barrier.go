@@ -1,0 +1,57 @@
+package mysql
+
+import (
+	"context"
+	"math"
+
+	"golang.org/x/sys/unix"
+)
+
+// StartBarrier implements engine.Engine.
+func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) error)) {
+	c := e.capture.Load()
+	if c == nil {
+		finish(func(context.Context) error { return errNotPrimary })
+		return
+	}
+	if end, isSaved := c.measureBinlog(); isSaved {
+		finish(nil)
+	} else {
+		finish(func(ctx context.Context) error { return c.awaitSaved(ctx, end) })
+	}
+}
+
+// measureBinlog returns the end of the file that the stream has reached. If the server has begun a later file, that end is never
+// saved in this one. A removed file has no end, since the server may be writing to another of the same name.
+func (c *capture) measureBinlog() (end binlogPosition, isSaved bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	end = binlogPosition{fileIndex: c.fileIndex, offset: math.MaxInt64}
+	var status unix.Stat_t
+	if unix.Fstat(int(c.file.Fd()), &status) == nil && status.Nlink > 0 {
+		end.offset = status.Size
+	}
+	return end, c.saved.covers(end)
+}
+
+// awaitSaved returns once end is saved, and the later files that existed when end was measured.
+func (c *capture) awaitSaved(ctx context.Context, end binlogPosition) error {
+	for {
+		advanced := c.advanced.GetChannel()
+		saved := c.getSaved()
+		if saved.fileIndex > end.fileIndex {
+			end, _ = c.measureBinlog()
+			continue
+		}
+		if saved.covers(end) {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

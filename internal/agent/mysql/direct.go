@@ -1,0 +1,125 @@
+package mysql
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/transport/link"
+)
+
+const directLoginTimeout = 10 * time.Second
+
+// directListener holds the replica's address, since the server listens only on a private one.
+type directListener struct {
+	mutex    sync.Mutex
+	listener net.Listener
+	stop     context.CancelFunc
+	isClosed bool
+	lastID   int64
+	clients  map[int64]directClient
+}
+
+type directClient struct {
+	engine.Connection
+	socket net.Conn
+}
+
+// RefreshListener binds the replica's address, unless it is bound.
+func (e *Engine) RefreshListener() error {
+	d := &e.direct
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.listener != nil || d.isClosed {
+		return nil
+	}
+	listener, err := net.Listen("tcp", e.Replica.Address)
+	if err != nil {
+		return err
+	}
+	var ctx context.Context
+	ctx, d.stop = context.WithCancel(context.Background())
+	d.listener, d.clients = listener, map[int64]directClient{}
+	go link.ServeConnections(ctx, listener, e.serveDirectClient)
+	return nil
+}
+
+func (d *directListener) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed = true; d.listener != nil {
+		_ = d.listener.Close()
+		d.stop()
+	}
+}
+
+func (d *directListener) addClient(client directClient) (remove func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.lastID++
+	client.ID = d.lastID
+	d.clients[client.ID] = client
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.clients, client.ID)
+	}
+}
+
+func (d *directListener) closeConnections() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, client := range d.clients {
+		_ = client.socket.Close()
+	}
+}
+
+// serveDirectClient relays a client of the primary for one epoch. Each reply passes the barrier and the lease check.
+func (e *Engine) serveDirectClient(ctx context.Context, socket net.Conn) {
+	c := e.capture.Load()
+	awaitRelease := func(ctx context.Context) error {
+		if err := engine.RepeatBarrier(ctx, e.AwaitRelease); err != nil || e.capture.Load() == c {
+			return err
+		}
+		return errNotPrimary
+	}
+	_ = socket.SetDeadline(time.Now().Add(directLoginTimeout))
+	relayed, err := e.Driver.AcceptDirect(ctx, socket, c != nil, func() (net.Conn, error) {
+		return link.DialFrom(ctx, link.FindSourceAddress(e.Replica.Address), e.GetServerAddress())
+	})
+	if err != nil {
+		slog.Debug("a direct client has not logged in", "resource", e.Resource.Name, "error", err)
+		return
+	}
+	_ = socket.SetDeadline(time.Time{})
+	defer e.direct.addClient(directClient{socket: socket, Connection: engine.Connection{
+		Address: socket.RemoteAddr().String(), User: relayed.User, Application: relayed.Application, StartedAt: time.Now(),
+	}})()
+	_ = engine.Relay(ctx, relayed.Client, relayed.Server, relayed.CopyRequests, func(ctx context.Context, client io.Writer, server io.Reader) error {
+		return engine.CopyAfterBarrier(ctx, client, relayed.RewriteReplies(server), awaitRelease)
+	})
+}
+
+// ListConnections implements engine.Adopter.
+func (e *Engine) ListConnections(context.Context) (connections []engine.Connection, _ error) {
+	e.direct.mutex.Lock()
+	defer e.direct.mutex.Unlock()
+	for _, client := range e.direct.clients {
+		connections = append(connections, client.Connection)
+	}
+	return connections, nil
+}
+
+// TerminateConnection implements engine.Adopter.
+func (e *Engine) TerminateConnection(_ context.Context, connection engine.Connection) error {
+	e.direct.mutex.Lock()
+	defer e.direct.mutex.Unlock()
+	if client, isOpen := e.direct.clients[connection.ID]; isOpen {
+		_ = client.socket.Close()
+	}
+	return nil
+}

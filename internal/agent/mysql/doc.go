@@ -1,0 +1,20 @@
+// Package mysql is the engine for MySQL 8.4 with InnoDB and GTIDs.
+//
+// The servers do not replicate from each other. The primary's agent is its only replica: it copies each transaction from the binary
+// log into a transaction log (package txlog), which the agents replicate byte for byte. A standby's agent is the source of its
+// server. So an LSN is a byte offset, the timeline is the epoch, and no promise depends on a relay log or on a setting.
+//
+// No confirmed write is lost, and no reply shows data that could be:
+//
+//  1. A transaction is in the binary log before it is visible. A reply is released only once all that the binary log had
+//     after the reply was produced is saved (barrier.go). No setting that a client can change is trusted for that.
+//  2. The log is saved up to an LSN once this agent and a standby's agent have flushed it (downstream.go, follow.go).
+//  3. The agent acknowledges only saved transactions to the semi-synchronous primary, which keeps the others prepared and
+//     invisible. Before it restarts a crashed server, it cuts them from the binary log, and recovery rolls them back (rewind.go).
+//  4. A standby's server is given only what its agent has flushed (replay.go). So its GTID set is a subset of the log's, and any
+//     other transaction is errant: the replica then promises as an empty one, and is copied or left to the operator.
+//  5. Each run of a server has a new UUID, so a GTID never names two transactions.
+//
+// A write that bypasses the binary log is not replicated. The gate ends a session that sets sql_log_bin=0, but an administrator can hide
+// that from it, as in a stored procedure.
+package mysql

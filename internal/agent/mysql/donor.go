@@ -1,0 +1,133 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/transport/link"
+)
+
+// donorSlot admits one copy at a time, as a server does.
+type donorSlot struct {
+	mutex sync.Mutex
+	// released is nil while the slot is free. preempt is nil unless the other site has it.
+	released chan struct{}
+	preempt  context.CancelFunc
+}
+
+// acquire ends a copy to the other site, which can take days, for one that restores this site's majority. cancel ends the caller's copy.
+func (d *donorSlot) acquire(ctx context.Context, isRemote bool, cancel context.CancelFunc) (release func(), err error) {
+	for {
+		d.mutex.Lock()
+		released := d.released
+		if released == nil {
+			if d.released, d.preempt = make(chan struct{}), nil; isRemote {
+				d.preempt = cancel
+			}
+		} else if !isRemote && d.preempt != nil {
+			d.preempt()
+		}
+		d.mutex.Unlock()
+		if released == nil {
+			return d.release, nil
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (d *donorSlot) release() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	close(d.released)
+	d.released = nil
+}
+
+// ServeCopy implements engine.CopySource.
+func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream *engine.Downstream, part engine.CopyPart, monitor engine.CopyMonitor) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	running, err := e.getReadyServer()
+	if err != nil {
+		return err
+	}
+	if part == engine.CopyFiles {
+		if err := awaitAdmission(ctx, connection, running, monitor); err != nil {
+			return err
+		}
+		release, err := e.donor.acquire(ctx, downstream.IsRemote, cancel)
+		if err != nil {
+			return err
+		}
+		defer release()
+		if err := e.offerCopy(ctx, connection, running, downstream); err != nil {
+			return err
+		}
+	}
+	// The server's login timeout must not begin before the recipient has connected.
+	if _, err := io.ReadFull(connection, make([]byte, 1)); err != nil {
+		return err
+	}
+	// The recipient has no TLS, and so needs the password in the server's cache.
+	login, err := running.logIn(ctx)
+	if err != nil {
+		return err
+	}
+	_ = login.Close()
+	donor, err := new(net.Dialer).DialContext(ctx, "unix", running.socketPath)
+	if err != nil {
+		return err
+	}
+	return engine.Relay(ctx, connection, donor, engine.CopyBytes, func(ctx context.Context, destination io.Writer, source io.Reader) error {
+		if part == engine.CopyFiles {
+			source = io.TeeReader(source, progressWriter{monitor})
+		}
+		return engine.CopyBytes(ctx, destination, source)
+	})
+}
+
+type progressWriter struct{ monitor engine.CopyMonitor }
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w.monitor.ReportProgress(len(data))
+	return len(data), nil
+}
+
+func awaitAdmission(ctx context.Context, connection net.Conn, running *server, monitor engine.CopyMonitor) error {
+	var request copyRequest
+	if err := link.ReadFrame(connection, &request); err != nil {
+		return err
+	}
+	order := engine.CopyOrder{Reason: request.Reason}
+	err := running.admin.QueryRowContext(ctx, "SELECT COALESCE(SUM(FILE_SIZE), 0) FROM information_schema.INNODB_TABLESPACES").Scan(&order.TotalBytes)
+	if err != nil {
+		return err
+	}
+	return monitor.WaitForAdmission(ctx, order)
+}
+
+func (e *Engine) offerCopy(ctx context.Context, connection net.Conn, running *server, downstream *engine.Downstream) error {
+	executed, err := running.readExecuted(ctx)
+	log := e.log.Load()
+	if err != nil || log == nil {
+		return errors.Join(errNotRunning, err)
+	}
+	base, err := log.FindBase(func(state txlog.State) bool {
+		isSendable := downstream.IsVoter() || state.LSN <= e.Downstreams.GetMajorityLSN()
+		return isSendable && state.LSN > domain.LSN(e.damagedLSN.Load()) && executed.Covers(state.GTIDs)
+	})
+	if err != nil {
+		return err
+	}
+	return link.WriteFrame(connection, copyOffer{Base: base, Password: running.password})
+}

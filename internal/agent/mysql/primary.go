@@ -1,0 +1,179 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/mysql/gtid"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+const (
+	commitWatchInterval = time.Second
+	demotionTimeout     = 5 * time.Second
+	// maxDumpOffset is the highest offset that COM_BINLOG_DUMP can name.
+	maxDumpOffset = 1<<32 - 1
+)
+
+// Promote implements engine.Engine.
+func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
+	if c := e.capture.Load(); c != nil && c.epoch == goal.Epoch {
+		c.unseal()
+		return nil
+	}
+	e.demoteServer(ctx)
+	if e.IsEmpty() {
+		return fmt.Errorf("%w: it is empty", engine.ErrDiskChanged)
+	}
+	replay, err := e.ensureReplayer(ctx)
+	if err != nil {
+		return err
+	}
+	state := replay.log.GetState()
+	if err := checkMinPosition(state, goal.MinPosition); err != nil {
+		return err
+	}
+	if last := state.GetLastEpoch().Number; last >= goal.Epoch {
+		return fmt.Errorf("%w: the log has reached epoch %d", engine.ErrEpochInUse, last)
+	}
+	if err := replay.awaitEnd(ctx); err != nil {
+		return err
+	}
+	// From here on, only a demotion or a reset restores a standby.
+	if err := e.beginEpoch(context.WithoutCancel(ctx), replay, goal.Epoch); err != nil {
+		e.Reset()
+		return err
+	}
+	return nil
+}
+
+func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.Epoch) error {
+	running, log := replay.server, replay.log
+	replay.setFeeding(false)
+	start := binlogPosition{serverUUID: running.uuid}
+	var includedSchemas, excludedSchemas, executedText string
+	if err := running.admin.QueryRowContext(ctx, "SHOW BINARY LOG STATUS").Scan(&start.fileName, &start.offset, &includedSchemas, &excludedSchemas, &executedText); err != nil {
+		return err
+	}
+	executed, err := gtid.Parse(executedText)
+	if err == nil {
+		err = checkExecuted(executed, log.GetState())
+	}
+	switch {
+	case err != nil:
+		return err
+	case includedSchemas+excludedSchemas != "":
+		return errors.New("binlog-do-db or binlog-ignore-db keeps writes from the replicas; remove them")
+	case start.offset > maxDumpOffset:
+		return fmt.Errorf("%s has %d bytes, expected at most %d", start.fileName, start.offset, maxDumpOffset)
+	}
+	if err := errors.Join(log.AppendEpoch(epoch, running.uuid), log.Publish(), running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = ON")); err != nil {
+		return err
+	}
+	c, err := startCapture(ctx, running, log, e.Replica.DataDirectory, start)
+	if err != nil {
+		return err
+	}
+	e.capture.Store(c)
+	return running.runStatements(ctx, "SET GLOBAL read_only = OFF")
+}
+
+// WriteMarker implements engine.Engine. The marker exists only in the agents' log.
+func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
+	return e.saveEnd(ctx, false)
+}
+
+// Seal implements engine.Engine. It changes nothing in the server: a later commit is never acknowledged, so it stays invisible, and
+// its reply does not pass the barrier. super_read_only would wait for such a commit.
+func (e *Engine) Seal(ctx context.Context) (domain.Position, error) { return e.saveEnd(ctx, true) }
+
+func (e *Engine) saveEnd(ctx context.Context, seals bool) (domain.Position, error) {
+	c := e.capture.Load()
+	if c == nil {
+		return domain.Position{}, errNotPrimary
+	}
+	end, err := c.appendMarker(seals)
+	if err == nil {
+		err = e.Downstreams.WaitForMajority(ctx, end.LSN)
+	}
+	return end, err
+}
+
+func (e *Engine) endCapture() {
+	if c := e.capture.Swap(nil); c != nil {
+		e.savedBinlog = c.close()
+	}
+	e.direct.closeConnections()
+}
+
+// demoteServer makes a primary a standby. It kills one that has an unsaved transaction, which the next start rolls back.
+func (e *Engine) demoteServer(ctx context.Context) {
+	c := e.capture.Load()
+	if c == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), demotionTimeout)
+	defer cancel()
+	if err := e.demoteWithoutRestart(ctx, c); err != nil {
+		slog.Info("restarting the former primary", "resource", e.Resource.Name, "reason", err)
+		e.Reset()
+	}
+}
+
+func (e *Engine) demoteWithoutRestart(ctx context.Context, c *capture) error {
+	running := e.server.Load()
+	end, err := c.appendMarker(true)
+	if err != nil {
+		return err
+	}
+	// The statement waits for the running commits, so the second check is final.
+	for _, statements := range [][]string{nil, {"SET GLOBAL super_read_only = ON"}} {
+		if err := running.runStatements(ctx, statements...); err != nil {
+			return err
+		}
+		if _, isSaved := c.measureBinlog(); !isSaved {
+			return errors.New("it has a transaction that is not saved")
+		}
+	}
+	e.endCapture()
+	e.savedBinlog = binlogPosition{}
+	return errors.Join(running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = OFF"), running.replay.Load().skipTo(end.LSN))
+}
+
+// WatchCommits implements engine.CommitWatcher. It also reports the end of the capture, after which nothing can be saved.
+func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
+	c := e.capture.Load()
+	if c == nil {
+		return errNotPrimary
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	flushedLSN, advancedAt := domain.LSN(0), time.Now()
+	for clock.Sleep(ctx, clock.UntilTick(commitWatchInterval)) == nil {
+		progress := c.log.GetProgress()
+		if progress.Err != nil {
+			return progress.Err
+		}
+		if progress.Flushed != flushedLSN || progress.Flushed == progress.Published && !c.hasUncapturedBytes() {
+			flushedLSN, advancedAt = progress.Flushed, time.Now()
+		} else if time.Since(advancedAt) >= timeout {
+			return fmt.Errorf("commits have waited for the disk for %s", timeout)
+		}
+	}
+	return context.Cause(c.ctx)
+}
+
+// hasUncapturedBytes reports whether the server has written to its binary log what it has not flushed and sent.
+func (c *capture) hasUncapturedBytes() bool {
+	end, isSaved := c.measureBinlog()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !isSaved && (len(c.unsaved) == 0 || !c.unsaved[len(c.unsaved)-1].end.covers(end)) && !c.saved.covers(end)
+}

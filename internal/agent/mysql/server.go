@@ -1,0 +1,151 @@
+package mysql
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	mysqldriver "github.com/go-sql-driver/mysql"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/mysql/gtid"
+	"siteshift.example/siteshift/internal/agent/mysql/session"
+	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/protocol/mysqlwire"
+)
+
+const (
+	// adminUser can log in only over the Unix socket, and is not replicated.
+	adminUser = "siteshift_agent"
+	// The agent's two pools hold this many connections of max_connections each.
+	adminConnectionCount = 4
+	startPollInterval    = 20 * time.Millisecond
+	// sourceServerID is that of the agent as a source. Every run of a server has a higher, random one, since a
+	// replica ignores the transactions with its own.
+	sourceServerID = 1
+)
+
+// server is one run of mysqld.
+type server struct {
+	session.Server
+	id                  uint32
+	uuid, password      string
+	address, socketPath string
+	admin               *sql.DB
+	isReady             atomic.Bool
+	replay              atomic.Pointer[replayer]
+	lifetime            context.Context
+	endLifetime         context.CancelFunc
+	backgroundTasks     sync.WaitGroup
+}
+
+// newServer writes the file with which the server creates the agent's account, and then runs statements.
+func newServer(socketPath, statements string) (*server, error) {
+	// The prefix satisfies validate_password.
+	s := &server{id: sourceServerID + 1 + mathrand.Uint32N(1<<31), uuid: newUUID(), password: "Aa1-" + rand.Text(), socketPath: socketPath}
+	script := fmt.Sprintf(`SET SESSION sql_log_bin = OFF;
+SET GLOBAL super_read_only = OFF;
+CREATE USER IF NOT EXISTS %[1]s@localhost IDENTIFIED BY '%[2]s';
+ALTER USER %[1]s@localhost IDENTIFIED WITH caching_sha2_password BY '%[3]s' PASSWORD EXPIRE NEVER PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY ACCOUNT UNLOCK;
+GRANT ALL ON *.* TO %[1]s@localhost;
+%[4]s`, adminUser, "Aa1-"+rand.Text(), s.password, statements)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(socketPath), 0o700), os.WriteFile(s.getInitFilePath(), []byte(script), 0o600)); err != nil {
+		return nil, err
+	}
+	// The process id in the lock file of a killed server may belong to another process by now.
+	_ = os.Remove(socketPath + ".lock")
+	s.admin, s.Inspector = s.openPool(), s.openPool()
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	return s, nil
+}
+
+func newUUID() string {
+	var random [16]byte
+	_, _ = rand.Read(random[:])
+	return fmt.Sprintf("%x-%x-%x-%x-%x", random[:4], random[4:6], random[6:8], random[8:10], random[10:])
+}
+
+func (s *server) getInitFilePath() string { return s.socketPath + ".sql" }
+
+// buildAdminConfig overrides the global values that would change what the agent's statements do.
+func (s *server) buildAdminConfig() *mysqldriver.Config {
+	config := mysqldriver.NewConfig()
+	config.Net, config.Addr, config.User, config.Passwd = "unix", s.socketPath, adminUser, s.password
+	config.InterpolateParams, config.Logger = true, &mysqldriver.NopLogger{}
+	config.Params = map[string]string{
+		"autocommit": "1", "sql_mode": "''", "sql_select_limit": "18446744073709551615", "max_execution_time": "0", "sql_big_selects": "1",
+		"wait_timeout": "31536000", "lock_wait_timeout": "1", "sql_log_bin": "0",
+	}
+	return config
+}
+
+func (s *server) openPool() *sql.DB {
+	connector, _ := mysqldriver.NewConnector(s.buildAdminConfig()) // Only the name of a TLS configuration or of a key can be invalid.
+	pool := sql.OpenDB(connector)
+	pool.SetMaxOpenConns(adminConnectionCount)
+	pool.SetMaxIdleConns(adminConnectionCount)
+	return pool
+}
+
+func (s *server) close() {
+	s.isReady.Store(false)
+	s.endLifetime()
+	s.backgroundTasks.Wait()
+	_, _ = s.admin.Close(), s.Inspector.Close()
+}
+
+// awaitStart has no timeout, since a crash recovery can take any time.
+func (s *server) awaitStart(ctx context.Context, process *engine.Process) error {
+	for s.admin.PingContext(ctx) != nil {
+		if process.GetPID() == 0 {
+			return errors.New("the server has exited; see " + process.GetLogPath())
+		}
+		if err := clock.Sleep(ctx, startPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) runStatements(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		if _, err := s.admin.ExecContext(ctx, statement); err != nil {
+			return fmt.Errorf("%.40s: %w", statement, err)
+		}
+	}
+	return nil
+}
+
+func (s *server) readExecuted(ctx context.Context) (gtid.Set, error) {
+	var text string
+	if err := s.admin.QueryRowContext(ctx, "SELECT @@global.gtid_executed").Scan(&text); err != nil {
+		return nil, err
+	}
+	return gtid.Parse(text)
+}
+
+// logIn opens a connection of the agent's account without a driver.
+func (s *server) logIn(ctx context.Context) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", s.socketPath)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	greeting, err := mysqlwire.ReadGreeting(connection)
+	if err == nil {
+		_, err = mysqlwire.LogIn(connection, greeting, mysqlwire.Login{User: adminUser, Collation: mysqlwire.DefaultCollation}, s.password, true)
+	}
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}

@@ -1,0 +1,119 @@
+package session
+
+import (
+	"context"
+
+	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/mysqlwire"
+)
+
+// Session implements driver.Session. It has at most one request at the server.
+type Session struct {
+	driver   *Driver
+	ctx      context.Context
+	client   gatewire.Client
+	state    state
+	deferred []byte
+	connection
+	requests requestScanner
+	replies  replyScanner
+}
+
+// connection describes the current server connection.
+type connection struct {
+	server *Server
+	// threadID is that of the Performance Schema.
+	threadID     uint64
+	connectionID uint32
+	activeRoles  string
+	status       uint16
+	// hasCharacteristics is set from SET TRANSACTION to the end of the transaction that it applies to.
+	hasCharacteristics bool
+	// isUncertain is set after a reply that does not show those two. An error can begin or end a transaction.
+	isUncertain bool
+	// skipsBinlog ends the session.
+	skipsBinlog bool
+	// longDataCount is the number of statements with hasLongData.
+	longDataCount int
+	// hasUnrecordedStatement is set once the client has prepared more than one packet.
+	hasUnrecordedStatement bool
+}
+
+// GetCapabilities implements driver.Session.
+func (s *Session) GetCapabilities() driver.Capabilities {
+	return driver.Capabilities{Authenticator: s, CommitReporter: s, ReplyRewriter: s, Terminator: s, EmptyTransactionEnder: s, LockHolder: s, Describer: s}
+}
+
+func (s *Session) getServerCapabilities() uint32 {
+	return s.state.Startup.Login.Capabilities | mysqlwire.ClientSessionTrack
+}
+
+func (s *Session) isInTransaction() bool {
+	return s.status&mysqlwire.StatusInTransaction != 0 || s.hasCharacteristics || s.isUncertain || s.longDataCount > 0
+}
+
+func (s *Session) isBetweenRequests() bool {
+	return s.replies.phase == phaseNone && !s.requests.isIncomplete()
+}
+
+// IsIdle implements driver.Session.
+func (s *Session) IsIdle() bool {
+	return s.isBetweenRequests() && !s.isInTransaction() && len(s.replies.partial) == 0
+}
+
+// NeedsRequest implements driver.Session.
+func (s *Session) NeedsRequest() bool {
+	return s.requests.isIncomplete() || s.replies.phase == phaseNone && s.isInTransaction()
+}
+
+// HasEmptyTransaction implements driver.EmptyTransactionEnder, for a session that may have no transaction at all.
+func (s *Session) HasEmptyTransaction() bool { return s.isBetweenRequests() && s.isUncertain }
+
+// EndEmptyTransaction implements driver.EmptyTransactionEnder. The reply to a ping has the status.
+func (s *Session) EndEmptyTransaction() []byte {
+	s.replies.begin(mysqlwire.CommandPing, phaseResult)
+	s.replies.isHidden, s.state.IsDisturbed = true, true
+	return mysqlwire.AppendCommand(nil, mysqlwire.CommandPing, "")
+}
+
+// MayUnblockOthers implements driver.LockHolder. A session with a lock blocks the handoff, which lets it run in any case.
+func (*Session) MayUnblockOthers([]byte) bool { return false }
+
+// IsTermination implements driver.Terminator.
+func (s *Session) IsTermination(input []byte) bool {
+	return s.IsIdle() && string(input) == "\x01\x00\x00\x00\x01"
+}
+
+// TakeDeferredReplies implements driver.Session.
+func (s *Session) TakeDeferredReplies() (deferred []byte) {
+	deferred, s.deferred = s.deferred, nil
+	return deferred
+}
+
+// Describe implements driver.Describer.
+func (s *Session) Describe() driver.Description {
+	description := driver.Description{User: s.state.Startup.Login.User, Application: s.state.Startup.Login.GetProgramName()}
+	if !s.isBetweenRequests() {
+		description.Activity = "is running a statement"
+	} else if s.isInTransaction() {
+		description.Activity = "is idle in a transaction"
+	}
+	return description
+}
+
+// EncodeError implements driver.Session.
+func (s *Session) EncodeError(message string) []byte {
+	sequence := byte(1)
+	if s.state.Phase == awaitsStartup && s.client.IsTLS {
+		sequence = 3
+	} else if s.state.Phase == awaitsStartup {
+		sequence = 2
+	} else if s.state.Phase != loggedIn {
+		sequence = s.state.Startup.Sequence + 2
+	}
+	return mysqlwire.NewRetryableError(message).Encode(sequence)
+}
+
+// EncodeRequestError implements driver.Session. Every request that ScanRequest rejects can succeed on a new connection.
+func (s *Session) EncodeRequestError(message string) []byte { return s.EncodeError(message) }

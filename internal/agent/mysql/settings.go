@@ -1,0 +1,79 @@
+package mysql
+
+import (
+	"cmp"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"siteshift.example/siteshift/internal/agent/mysql/session"
+	"siteshift.example/siteshift/internal/platform/files"
+)
+
+const (
+	// ServerVariable names the executable, unless that is mysqld on PATH.
+	ServerVariable = "SITESHIFT_MYSQL_SERVER"
+	// optionFileName is the only option file that a server reads. It lies in the data directory, and survives a copy.
+	optionFileName = "my.cnf"
+	binlogName     = "binlog"
+)
+
+// requiredSettings override the option file and the inventory.
+var requiredSettings = map[string]string{
+	"gtid-mode": "ON", "enforce-gtid-consistency": "ON", "log-bin": binlogName, "log-replica-updates": "ON", "log-bin-index": binlogName + ".index",
+	"binlog-format": "ROW", "binlog-checksum": "CRC32", "binlog-encryption": "OFF", "binlog-error-action": "ABORT_SERVER",
+	"sync-binlog": "1", "innodb-flush-log-at-trx-commit": "1",
+	// The other engines are neither copied nor rolled back, and a standby logs a TRUNCATE of its own for a MEMORY table.
+	"disabled-storage-engines": "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB", "default-tmp-storage-engine": "InnoDB",
+	// SET PERSIST would override the command line.
+	"persisted-globals-load": "OFF",
+	"skip-name-resolve":      "ON", "skip-networking": "OFF", "mysqlx": "OFF", "daemonize": "OFF", "pid-file": "mysqld.pid", "read-only": "ON",
+
+	"rpl-semi-sync-source-enabled": "OFF", "rpl-semi-sync-source-timeout": "4294967295", "rpl-semi-sync-source-wait-point": "AFTER_SYNC",
+	"rpl-semi-sync-source-wait-no-replica": "ON", "rpl-semi-sync-source-wait-for-replica-count": "1", "rpl-semi-sync-replica-enabled": "ON",
+
+	// Each start discards the relay log, and the agent sends no heartbeat.
+	"skip-replica-start": "ON", "relay-log": "relay", "sync-relay-log": "0", "relay-log-recovery": "OFF", "replica-net-timeout": "31536000",
+	"replica-preserve-commit-order": "ON", "replica-skip-errors": "OFF", "replica-exec-mode": "STRICT", "replica-max-allowed-packet": "1073741824",
+
+	"clone-max-concurrency": "1", "clone-autotune-concurrency": "OFF", "clone-donor-timeout-after-network-failure": "0",
+}
+
+func getServerPath() string { return cmp.Or(os.Getenv(ServerVariable), processName) }
+
+func (e *Engine) getSocketDirectory() string {
+	return filepath.Join(cmp.Or(e.Agent.SocketDirectory, e.Agent.StateDirectory), e.Resource.Name)
+}
+
+// buildArguments returns the option file, the inventory's settings, and then each of overrides.
+func (e *Engine) buildArguments(overrides ...map[string]string) []string {
+	arguments := []string{"--no-defaults"}
+	if path := e.getPath(optionFileName); files.IsPresent(path) {
+		arguments[0] = "--defaults-file=" + path
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--user=root")
+	}
+	settings := map[string]string{}
+	for _, layer := range append([]map[string]string{e.Resource.Settings}, overrides...) {
+		for name, value := range layer {
+			settings[strings.ReplaceAll(name, "_", "-")] = value
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		arguments = append(arguments, "--"+name+"="+settings[name])
+	}
+	return arguments
+}
+
+// buildServerArguments returns the command line of running, whose data is in directory.
+func (e *Engine) buildServerArguments(running *server, directory string, overrides map[string]string) []string {
+	own := map[string]string{
+		"datadir": directory, "socket": running.socketPath, "init-file": running.getInitFilePath(), "server-id": strconv.FormatUint(uint64(running.id), 10),
+	}
+	arguments := e.buildArguments(requiredSettings, session.RequiredSettings, own, overrides)
+	return append(arguments, "--plugin-load-add=semisync_source.so;semisync_replica.so;mysql_clone.so")
+}

@@ -1,0 +1,147 @@
+package mysqlwire
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// The capability flags.
+const (
+	clientLongPassword    = 1 << 0
+	clientFoundRows       = 1 << 1
+	clientLongFlag        = 1 << 2
+	clientConnectWithDB   = 1 << 3
+	clientODBC            = 1 << 6
+	clientLocalFiles      = 1 << 7
+	clientIgnoreSpace     = 1 << 8
+	clientProtocol41      = 1 << 9
+	clientInteractive     = 1 << 10
+	ClientSSL             = 1 << 11
+	clientTransactions    = 1 << 13
+	clientSecureAuth      = 1 << 15
+	ClientMultiStatements = 1 << 16
+	clientMultiResults    = 1 << 17
+	clientPSMultiResults  = 1 << 18
+	clientPluginAuth      = 1 << 19
+	clientConnectAttrs    = 1 << 20
+	clientLengthAuthData  = 1 << 21
+	ClientSessionTrack    = 1 << 23
+	ClientDeprecateEOF    = 1 << 24
+
+	// BaseCapabilities are those of a login by the agent.
+	BaseCapabilities = clientLongPassword | clientProtocol41 | clientSecureAuth | clientPluginAuth | clientLengthAuthData
+	// OfferedCapabilities lack compression, query attributes, optional metadata, expired passwords and further factors.
+	OfferedCapabilities = BaseCapabilities | clientFoundRows | clientLongFlag | clientConnectWithDB | clientODBC | clientLocalFiles | clientIgnoreSpace |
+		clientInteractive | clientTransactions | ClientMultiStatements | clientMultiResults | clientPSMultiResults | clientConnectAttrs |
+		ClientSessionTrack | ClientDeprecateEOF
+)
+
+const (
+	protocolVersion = 10
+	// ServerVersion is sent before any server is known.
+	ServerVersion = "8.4.0-siteshift"
+	// DefaultCollation is utf8mb4_0900_ai_ci.
+	DefaultCollation = 255
+	nonceSize        = 20
+	// tlsRequestSize is that of the part of a login that precedes the TLS handshake.
+	tlsRequestSize = 32
+)
+
+// Greeting is the first message of a server.
+type Greeting struct {
+	ConnectionID uint32
+	Capabilities uint32
+	Nonce        []byte
+}
+
+// NewNonce returns a challenge without a zero byte.
+func NewNonce() []byte { return []byte(rand.Text()[:nonceSize]) }
+
+// Encode returns the packet, which asks for PluginCachingSHA2.
+func (g Greeting) Encode() []byte {
+	payload := binary.LittleEndian.AppendUint32(append([]byte{protocolVersion}, ServerVersion+"\x00"...), g.ConnectionID)
+	flags := binary.LittleEndian.AppendUint32(nil, g.Capabilities)
+	return AppendMessage(nil, 0, slices.Concat(payload, g.Nonce[:8], []byte{0}, flags[:2], []byte{DefaultCollation, StatusAutocommit, 0}, flags[2:],
+		[]byte{nonceSize + 1}, make([]byte, 10), g.Nonce[8:], []byte("\x00"+PluginCachingSHA2+"\x00")))
+}
+
+// DecodeGreeting reads the payload of a greeting.
+func DecodeGreeting(payload []byte) (greeting Greeting, err error) {
+	d := Decoder{Rest: payload}
+	if version := d.ReadInteger(1); version != protocolVersion {
+		return greeting, fmt.Errorf("the protocol version is %d, expected %d", version, protocolVersion)
+	}
+	d.ReadTerminated()
+	greeting.ConnectionID, greeting.Nonce = uint32(d.ReadInteger(4)), d.ReadBytes(8)
+	d.ReadBytes(1)
+	greeting.Capabilities = uint32(d.ReadInteger(2))
+	d.ReadBytes(3)
+	greeting.Capabilities |= uint32(d.ReadInteger(2)) << 16
+	d.ReadBytes(11)
+	greeting.Nonce = append(greeting.Nonce, d.ReadBytes(nonceSize-8)...)
+	return greeting, d.Err
+}
+
+// Login is a client's handshake response.
+type Login struct {
+	Capabilities   uint32
+	Collation      byte
+	User, Database string
+	// Proof is the first message of the authentication method Plugin.
+	Plugin string
+	Proof  []byte
+	// Attributes holds the encoded connection attributes.
+	Attributes []byte
+}
+
+// IsTLSRequest reports whether payload asks for a TLS handshake, after which the Login follows.
+func IsTLSRequest(payload []byte) bool {
+	return len(payload) == tlsRequestSize && binary.LittleEndian.Uint32(payload)&ClientSSL != 0
+}
+
+// DecodeLogin reads the answer to a greeting with OfferedCapabilities. It keeps no other capability.
+func DecodeLogin(payload []byte) (login Login, err error) {
+	const required = clientProtocol41 | clientPluginAuth
+	d := Decoder{Rest: payload}
+	if login.Capabilities = uint32(d.ReadInteger(4)) & OfferedCapabilities; login.Capabilities&required != required {
+		return login, errors.New("the client lacks CLIENT_PROTOCOL_41 or CLIENT_PLUGIN_AUTH")
+	}
+	d.ReadBytes(4)
+	login.Collation = byte(d.ReadInteger(1))
+	d.ReadBytes(23)
+	login.User = string(d.ReadTerminated())
+	if login.Capabilities&clientLengthAuthData != 0 {
+		login.Proof = d.ReadText()
+	} else {
+		login.Proof = d.ReadBytes(d.ReadInteger(1))
+	}
+	if login.Capabilities&clientConnectWithDB != 0 {
+		login.Database = string(d.ReadTerminated())
+	}
+	login.Plugin = string(d.ReadTerminated())
+	if login.Capabilities&clientConnectAttrs != 0 && len(d.Rest) > 0 {
+		login.Attributes = d.ReadText()
+	}
+	return login, d.Err
+}
+
+// Encode returns the payload.
+func (l Login) Encode() []byte {
+	payload := binary.LittleEndian.AppendUint32(nil, l.Capabilities|BaseCapabilities|clientConnectWithDB|clientConnectAttrs)
+	payload = append(binary.LittleEndian.AppendUint32(payload, MaxPacketSize), l.Collation)
+	payload = AppendText(append(append(payload, make([]byte, 23)...), l.User+"\x00"...), string(l.Proof))
+	return AppendText(append(payload, l.Database+"\x00"+l.Plugin+"\x00"...), string(l.Attributes))
+}
+
+// GetProgramName returns the attribute by which a client names its application, or "".
+func (l Login) GetProgramName() string {
+	for d := (Decoder{Rest: l.Attributes}); len(d.Rest) > 0; {
+		if name, value := d.ReadText(), d.ReadText(); string(name) == "program_name" {
+			return string(value)
+		}
+	}
+	return ""
+}

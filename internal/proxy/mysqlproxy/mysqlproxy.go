@@ -1,0 +1,50 @@
+// Package mysqlproxy is the proxy's MySQL listener. It greets each client, negotiates TLS, and relays the
+// session to the gate of the current primary.
+package mysqlproxy
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"siteshift.example/siteshift/internal/protocol/mysqlwire"
+	"siteshift.example/siteshift/internal/proxy/clienttls"
+	"siteshift.example/siteshift/internal/proxy/relay"
+	"siteshift.example/siteshift/internal/transport/tlsserver"
+)
+
+// startupTimeout equals the default of connect_timeout.
+const startupTimeout = 10 * time.Second
+
+// Serve accepts the MySQL clients of one resource. It stops as relay.Serve does.
+func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
+	config.AnswersOnlyRequests = true
+	relay.Serve(ctx, listener, config, func(message string) []byte { return mysqlwire.NewRetryableError(message).Encode(1) }, serveClient)
+}
+
+func serveClient(sessions *relay.Relay, client net.Conn) {
+	_ = client.SetDeadline(time.Now().Add(startupTimeout))
+	client, startup, err := mysqlwire.AcceptStartup(client, func(client net.Conn) (net.Conn, error) { return acceptTLS(sessions.TLS, client) })
+	if _, isEncrypted := client.(*clienttls.Connection); isEncrypted {
+		defer client.Close()
+	}
+	if err != nil {
+		slog.Debug("a client has sent no login", "resource", sessions.Resource, "error", err)
+		return
+	}
+	_ = client.SetDeadline(time.Time{})
+	sessions.RunSession(client, startup.Encode(), startup.Login.GetProgramName())
+}
+
+func acceptTLS(configured *clienttls.Server, client net.Conn) (net.Conn, error) {
+	if configured != nil {
+		return configured.Accept(client, func(*tls.Config) {})
+	}
+	config, err := mysqlwire.GetSelfSignedConfig()
+	if err != nil {
+		return nil, err
+	}
+	return tlsserver.Accept(client, config.Clone())
+}
