@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,11 @@ func (b mysqlBinding) refreshListeners() {
 	if err := b.server.RefreshListener(); err != nil {
 		b.logger.Debug("cannot listen for direct clients", "error", err)
 	}
+}
+
+// queryRole fails, so that no proxy passes sessions to a MySQL with another manager. The agent has no account there.
+func (mysqlBinding) queryRole(context.Context) (api.MemberState, error) {
+	return api.MemberState{}, errors.ErrUnsupported
 }
 
 func (mysqlBinding) closeListeners(context.Context, bool) error                  { return nil }
