@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}
 	if options.HasMySQL {
-		err = l.enableMySQL()
+		err = l.enableMySQL(cmp.Or(options.MySQLName, MySQLDatabase))
 	}
 	return l, tools, err
 }

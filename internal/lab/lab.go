@@ -103,7 +103,7 @@ type state struct {
 	Loopback         toolchain.LoopbackRange `json:"loopback"`
 	Password         string                  `json:"password"`
 	HasCachePassword bool                    `json:"has_cache_password,omitempty"`
-	HasMySQL         bool                    `json:"has_mysql,omitempty"`
+	MySQLName        string                  `json:"mysql_name,omitempty"`
 	Link             linkemulator.Config     `json:"link"`
 	Processes        []processSpec           `json:"processes"`
 }

@@ -12,16 +12,16 @@ import (
 const MySQLDatabase = "archive-db"
 
 // enableMySQL gives the lab's nodes the server and the permission to use it.
-func (l *Lab) enableMySQL() error {
+func (l *Lab) enableMySQL(name string) error {
 	path, err := toolchain.FindMySQL()
-	l.state.HasMySQL = true
+	l.state.MySQLName = name
 	l.state.Environment = append([]string{toolchain.MySQLVariable + "=" + path, inventory.UnreleasedKindVariable + "=" + string(domain.KindMySQL)}, l.state.Environment...)
 	return err
 }
 
 // initializeMySQL gives the first replica its data. The agents seed the others.
 func (l *Lab) initializeMySQL(ctx context.Context) error {
-	if !l.state.HasMySQL {
+	if l.state.MySQLName == "" {
 		return nil
 	}
 	return toolchain.InitializeMySQL(ctx, l.state.Account, l.listSpecs(RoleMySQL)[0].DataDirectory, applicationName, l.state.Password)

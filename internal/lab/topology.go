@@ -140,8 +140,9 @@ func (l *Lab) listResources() []inventory.Resource {
 	for _, name := range caches {
 		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindRedis, Cache: true})
 	}
-	if l.state.HasMySQL {
-		resources = append(resources, inventory.Resource{Name: MySQLDatabase, Kind: domain.KindMySQL, Settings: l.buildMySQLSettings()})
+	if name := l.state.MySQLName; name != "" {
+		resources = slices.DeleteFunc(resources, func(resource inventory.Resource) bool { return resource.Name == name })
+		resources = append(resources, inventory.Resource{Name: name, Kind: domain.KindMySQL, Settings: l.buildMySQLSettings()})
 	}
 	// Process.DirectURL holds these users.
 	directUsers := map[domain.ResourceKind]string{domain.KindPostgres: toolchain.PostgresSuperuser, domain.KindRedis: "default", domain.KindMySQL: toolchain.MySQLSuperuser}

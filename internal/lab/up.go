@@ -37,6 +37,8 @@ type Options struct {
 	HasCachePassword bool
 	// HasMySQL adds MySQLDatabase, which is empty.
 	HasMySQL bool
+	// MySQLName, if set, is its name instead. It replaces a database of SizeMinimal with that name.
+	MySQLName string
 	// ExtraDatabases names empty PostgreSQL resources to run besides those of Size.
 	ExtraDatabases []string
 	// EditInventory, if set, changes the inventory before any node reads it.

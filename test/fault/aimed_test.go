@@ -122,10 +122,7 @@ func (e *experiment) runCommandUntilPhase(command api.Command, a aim) <-chan api
 	if a.phase == "back_off" {
 		command.TransactionTimeout = new(time.Duration(0))
 		// An open transaction keeps every drain from finishing.
-		session := labtest.ConnectPostgres(e.t, e.GetURL(database, a.getSource()))
-		_, err := session.Exec(e.t.Context(), "BEGIN; SELECT 1")
-		require.NoError(e.t, err)
-		e.undoActions = append(e.undoActions, func() { _ = session.PgConn().Conn().Close() })
+		e.undoActions = append(e.undoActions, e.openTransaction(e.GetURL(database, a.getSource())))
 	}
 	cut := e.buildCutFault(getOtherSite(a.getSource()))
 	for range maxAimCount {
@@ -150,4 +147,18 @@ func (e *experiment) runCommandUntilPhase(command api.Command, a aim) <-chan api
 	}
 	require.FailNow(e.t, "the fault cannot be aimed", "%s did not reach phase %s in %d commands", database, a.phase, maxAimCount)
 	return nil
+}
+
+func (e *experiment) openTransaction(url string) (end func()) {
+	if *isMySQL {
+		pool, err := labtest.OpenMySQL(url)
+		require.NoError(e.t, err)
+		transaction, err := pool.Begin()
+		require.NoError(e.t, err)
+		return func() { _, _ = transaction.Rollback(), pool.Close() }
+	}
+	session := labtest.ConnectPostgres(e.t, url)
+	_, err := session.Exec(e.t.Context(), "BEGIN; SELECT 1")
+	require.NoError(e.t, err)
+	return func() { _ = session.PgConn().Conn().Close() }
 }

@@ -66,6 +66,10 @@ func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *clu
 	}
 	// Go listens with Multipath TCP by default, whose sockets accept no packet filter. No client uses it.
 	options := lab.Options{Size: lab.SizeMinimal, Executable: executable, Environment: []string{"GODEBUG=multipathtcp=0"}, EditInventory: editInventory}
+	if *isMySQL {
+		require.NoError(t, labtest.CheckMySQL(t))
+		options.HasMySQL, options.MySQLName = true, database
+	}
 	c := &cluster{Lab: labtest.StartLab(t, options), hasDurableRedis: holdsData}
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -27,6 +27,7 @@ var (
 	shardIndex       = flag.Int("shard", 0, "index, from 0, of the shard to run")
 	shardCount       = flag.Int("shards", 1, "number of disjoint shards into which each test divides its selected scenarios")
 	redisHoldsData   = flag.Bool("redis-data", false, "make the Redis hold data in every scenario, and check it as a database")
+	isMySQL          = flag.Bool("mysql", false, "aim the faults at a MySQL; the scenarios that need PostgreSQL's own features then fail, so select with -run")
 	historyDirectory = flag.String("histories", "", "existing directory that receives every scenario's history (default: the lab's logs)")
 	operationRate    = flag.Float64("rate", history.DefaultRate, "operations a second on each resource")
 )

@@ -72,7 +72,7 @@ func (e *Engine) buildArguments(overrides ...map[string]string) []string {
 // buildServerArguments returns the command line of running, whose data is in directory.
 func (e *Engine) buildServerArguments(running *server, directory string, overrides map[string]string) []string {
 	own := map[string]string{
-		"datadir": directory, "socket": running.socketPath, "init-file": running.getInitFilePath(), "server-id": strconv.FormatUint(uint64(running.id), 10),
+		"report-host": e.Agent.Name, "datadir": directory, "socket": running.socketPath, "init-file": running.getInitFilePath(), "server-id": strconv.FormatUint(uint64(running.id), 10),
 	}
 	arguments := e.buildArguments(requiredSettings, session.RequiredSettings, own, overrides)
 	return append(arguments, "--plugin-load-add=semisync_source.so;semisync_replica.so;mysql_clone.so")

@@ -68,6 +68,9 @@ func InitializeMySQL(ctx context.Context, account Account, dataDirectory, name, 
 	}
 	arguments := []string{"--no-defaults", "--initialize-insecure", "--datadir=" + dataDirectory, "--init-file=" + scriptPath, "--innodb-flush-method=nosync",
 		"--tmpdir=" + filepath.Dir(dataDirectory)}
+	if account == AccountCurrent && os.Geteuid() == 0 {
+		arguments = append(arguments, "--user=root")
+	}
 	for name, value := range BuildSmallMySQLSettings() {
 		arguments = append(arguments, "--"+name+"="+value)
 	}

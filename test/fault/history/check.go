@@ -137,7 +137,7 @@ func (c *resourceChecker) checkResource(epochWriters map[resourceEpoch]*Operatio
 		return
 	}
 	state, found := c.history.FinalStates[c.name]
-	if !state.IsRedis {
+	if !state.IsRedis && !state.IsMySQL {
 		c.checkEpochs(epochWriters)
 	}
 	c.checkStalls()

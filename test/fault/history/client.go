@@ -66,6 +66,8 @@ func (r *Recorder) buildClients() (clients []*workloadClient) {
 					c.connections = append(c.connections, &cacheConnection{url: text, keyPrefix: r.history.ID})
 				case resource.isRedis():
 					c.connections = append(c.connections, &redisListConnection{cacheConnection{url: text, keyPrefix: r.history.ID}})
+				case resource.isMySQL():
+					c.connections = append(c.connections, &mysqlConnection{url: text, prefix: r.history.ID, isProbe: p.isProbe, random: c.random})
 				default:
 					c.connections = append(c.connections, &databaseConnection{url: text, schema: r.history.ID, profile: p, random: c.random})
 				}

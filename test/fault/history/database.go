@@ -143,11 +143,17 @@ func (c *databaseConnection) runStatements(ctx context.Context, o *Operation) (m
 	}
 }
 
+// drawTransfer returns a source that is the lower account.
+func drawTransfer(random *rand.Rand) (source, destination, amount int) {
+	source = random.IntN(accountCount - 1)
+	destination = source + 1 + random.IntN(accountCount-1-source)
+	return source, destination, random.IntN(2*maxAmount) - maxAmount
+}
+
 // runTransfer commits in a second round trip, so that holds meet open transactions.
 func (c *databaseConnection) runTransfer(ctx context.Context, o *Operation) (mayHaveCommitted bool, err error) {
-	source := c.random.IntN(accountCount - 1)
-	destination := source + 1 + c.random.IntN(accountCount-1-source)
-	statements := fmt.Sprintf(transferStatements, o.Value, source, destination, c.random.IntN(2*maxAmount)-maxAmount)
+	source, destination, amount := drawTransfer(c.random)
+	statements := fmt.Sprintf(transferStatements, o.Value, source, destination, amount)
 	results, err := c.session.PgConn().Exec(ctx, statements).ReadAll()
 	if err != nil {
 		return false, err

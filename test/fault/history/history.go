@@ -196,7 +196,9 @@ type Command struct {
 // FinalState is the content of a database after the clients have stopped.
 type FinalState struct {
 	// IsRedis is set for a Redis that holds data, which has no accounts and names no epoch in its replies.
-	IsRedis  bool              `json:"is_redis,omitempty"`
+	IsRedis bool `json:"is_redis,omitempty"`
+	// IsMySQL is set for a MySQL, which names no epoch either.
+	IsMySQL  bool              `json:"is_mysql,omitempty"`
 	Lists    map[int64][]int64 `json:"lists"`
 	Balances map[int64]int64   `json:"balances"`
 	Ledger   []LedgerEntry     `json:"ledger"`

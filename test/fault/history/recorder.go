@@ -25,7 +25,7 @@ const (
 	routingPollInterval = 5 * time.Second
 )
 
-// Resource locates one database or cache. The scheme of its URLs, postgres or redis, gives its kind.
+// Resource locates one database or cache. The scheme of its URLs, postgres, mysql or redis, gives its kind.
 type Resource struct {
 	Name      string
 	ProxyURLs []string
@@ -38,6 +38,8 @@ type Resource struct {
 func (r Resource) isCache() bool { return r.isRedis() && !r.HoldsData }
 
 func (r Resource) isRedis() bool { return strings.HasPrefix(r.ProxyURLs[0], "redis") }
+
+func (r Resource) isMySQL() bool { return strings.HasPrefix(r.ProxyURLs[0], "mysql") }
 
 // Config describes a recording.
 type Config struct {
@@ -84,7 +86,9 @@ func StartRecording(ctx context.Context, config Config) (*Recorder, error) {
 	}}
 	err = r.learnServerSites(ctx)
 	for _, resource := range config.Resources {
-		if err == nil && !resource.isRedis() {
+		if err == nil && resource.isMySQL() {
+			err = createMySQLTables(ctx, resource, r.history.ID)
+		} else if err == nil && !resource.isRedis() {
 			err = createTables(ctx, resource, r.history.ID)
 		}
 	}
@@ -110,7 +114,7 @@ func (c Config) checkFields() error {
 			return fmt.Errorf("resource %q has no proxy URL", resource.Name)
 		}
 		for _, text := range slices.Concat(resource.ProxyURLs, resource.ServerURLs) {
-			if parsed, err := url.Parse(text); err != nil || parsed.Hostname() == "" || !slices.Contains([]string{"postgres", "postgresql", "redis"}, parsed.Scheme) {
+			if parsed, err := url.Parse(text); err != nil || parsed.Hostname() == "" || !slices.Contains([]string{"postgres", "postgresql", "mysql", "redis"}, parsed.Scheme) {
 				return fmt.Errorf("a URL of resource %q is not of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE or redis://HOST:PORT", resource.Name)
 			}
 		}
@@ -253,9 +257,12 @@ func (r *Recorder) readFinalState(ctx context.Context, resource Resource) (state
 	for attempt := 0; ; attempt++ {
 		proxyURL := resource.ProxyURLs[attempt%len(resource.ProxyURLs)]
 		attemptCtx, cancel := context.WithTimeout(ctx, 4*operationTimeout)
-		if resource.isRedis() {
+		switch {
+		case resource.isRedis():
 			state, err = readRedisLists(attemptCtx, proxyURL, r.history.ID, keyLimit)
-		} else {
+		case resource.isMySQL():
+			state, err = readMySQLTables(attemptCtx, proxyURL, r.history.ID)
+		default:
 			state, err = readTables(attemptCtx, proxyURL, r.history.ID)
 		}
 		cancel()
