@@ -131,6 +131,9 @@ func (e *Engine) Close() {
 	e.direct.close()
 	if e.Process.IsOwned() {
 		e.demoteServer(ctx)
+		if running := e.server.Load(); running != nil {
+			running.close() // A shutdown waits 2 s for an idle connection.
+		}
 		e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
 	}
 	e.Reset()

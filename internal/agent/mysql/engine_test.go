@@ -1,0 +1,183 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+)
+
+const listItems = "SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM shop.items"
+
+// startPair returns a primary with the table items, which has the row 1.
+func startPair(t *testing.T) (primary, standby *testReplica) {
+	t.Parallel()
+	replicas := startReplicas(t, 2)
+	primary, standby = replicas[0], replicas[1]
+	primary.lead(1, standby)
+	primary.runStatements(primary.connect("shop"), "CREATE TABLE items (id int PRIMARY KEY, content longblob); INSERT INTO items (id) VALUES (1)")
+	return primary, standby
+}
+
+// startUnsavedInsert returns once the primary's log has the row 2, which no standby is given.
+func startUnsavedInsert(primary, standby *testReplica, preparation string) <-chan error {
+	connection, result := primary.connect(toolchain.MySQLSuperuser), make(chan error, 1)
+	primary.runStatements(connection, preparation)
+	standby.stopFollowing()
+	previous := primary.log.Load().GetState().GTIDs
+	go func() {
+		_, err := connection.ExecContext(primary.t.Context(), "INSERT INTO items (id) VALUES (2)")
+		result <- err
+	}()
+	primary.waitUntil(func() error {
+		if previous.Covers(primary.log.Load().GetState().GTIDs) {
+			return errors.New("the log lacks the insert")
+		}
+		return nil
+	})
+	return result
+}
+
+func TestEveryKindOfTransactionReachesTheStandbyAndReturns(t *testing.T) {
+	first, second := startPair(t)
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, `INSERT INTO items VALUES (2, REPEAT('x', 17000000));
+		FLUSH BINARY LOGS;
+		SET gtid_next = 'AUTOMATIC:batch'; INSERT INTO items (id) VALUES (3);
+		SET gtid_next = '3e11fa47-71ca-11e1-9e33-c80aa9429562:300'; BEGIN; COMMIT; SET gtid_next = AUTOMATIC;
+		XA START 'a'; INSERT INTO items (id) VALUES (4); XA END 'a'; XA PREPARE 'a';
+		SET binlog_transaction_compression = ON; INSERT INTO items VALUES (5, REPEAT('y', 100000));
+		FLUSH BINARY LOGS; FLUSH BINARY LOGS;
+		CREATE TABLE copies (PRIMARY KEY (id)) SELECT id FROM items WHERE id = 1; ANALYZE TABLE items`)
+	end, err := first.Seal(first.getContext())
+	require.NoError(t, err)
+	second.awaitReplay(first)
+	pid := first.Process.GetPID()
+	second.lead(2, first)
+	second.runStatements(second.connect(toolchain.MySQLSuperuser), "XA COMMIT 'a'; INSERT INTO items (id) VALUES (6)")
+	first.awaitReplay(second)
+	require.Equal(t, end.LSN, second.log.Load().GetState().GetLastEpoch().Start)
+	require.Equal(t, pid, first.Process.GetPID(), "a sealed primary follows without a restart")
+	require.Equal(t, "1,2,3,4,5,6", first.readValue(listItems))
+	require.Equal(t, "17000000", second.readValue("SELECT LENGTH(content) FROM shop.items WHERE id = 2"))
+	executed, err := first.server.Load().readExecuted(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, executed, first.log.Load().GetState().GTIDs)
+}
+
+func TestADeposedPrimaryRollsBackItsUnsavedCommitWithoutACopy(t *testing.T) {
+	first, second := startPair(t)
+	result := startUnsavedInsert(first, second, "DO 0")
+	require.Equal(t, "1", first.readValue(listItems), "an unsaved commit is invisible")
+	second.lead(2, first)
+	require.Error(t, <-result)
+	second.runStatements(second.connect("shop"), "INSERT INTO items (id) VALUES (3)")
+	first.awaitReplay(second)
+	require.Equal(t, "1,3", first.readValue(listItems))
+	require.Zero(t, first.getCopyCount())
+}
+
+func TestACrashedPrimaryThatWinsAppliesItsRolledBackCommitAgain(t *testing.T) {
+	first, second := startPair(t)
+	result := startUnsavedInsert(first, second, "DO 0")
+	first.Reset()
+	require.Error(t, <-result)
+	_, defect := first.freeze()
+	require.NoError(t, defect)
+	require.Equal(t, "1", first.readValue(listItems))
+	first.lead(2, second)
+	second.awaitReplay(first)
+	require.Equal(t, []string{"1,2", "1,2"}, []string{first.readValue(listItems), second.readValue(listItems)})
+}
+
+func TestWithoutTheSemisynchronousWaitNoReplyPassesAndTheReplicaIsCopied(t *testing.T) {
+	first, second := startPair(t)
+	reader := first.connect("shop")
+	result := startUnsavedInsert(first, second, "SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+	first.waitUntil(func() error {
+		if first.readValue(listItems) != "1,2" {
+			return errors.New("the server has not committed the insert")
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
+	defer cancel()
+	_, err := reader.ExecContext(ctx, "INSERT IGNORE INTO items (id) VALUES (2)")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	second.lead(2, first)
+	require.Error(t, <-result)
+	first.awaitReplay(second)
+	require.Equal(t, "1", first.readValue(listItems))
+	require.Positive(t, first.getCopyCount())
+}
+
+func TestAWriteAfterTheSealWaitsUntilTheSealIsUndone(t *testing.T) {
+	first, second := startPair(t)
+	connection, result := first.connect("shop"), make(chan error, 1)
+	end, err := first.Seal(first.getContext())
+	require.NoError(t, err)
+	go func() {
+		_, err := connection.ExecContext(t.Context(), "INSERT INTO items (id) VALUES (2)")
+		result <- err
+	}()
+	first.waitUntil(func() error {
+		if _, isSaved := first.capture.Load().measureBinlog(); isSaved {
+			return errors.New("the binary log lacks the insert")
+		}
+		return nil
+	})
+	marker, err := first.WriteMarker(first.getContext())
+	require.NoError(t, err)
+	require.Equal(t, end, marker)
+	require.Empty(t, result)
+	first.lead(1, second)
+	require.NoError(t, <-result)
+}
+
+func TestAReplicaWithWritesOfItsOwnIsLeftToTheOperator(t *testing.T) {
+	first, second := startPair(t)
+	second.awaitReplay(first)
+	second.stopFollowing()
+	connection, err := second.server.Load().admin.Conn(t.Context())
+	require.NoError(t, err)
+	for _, statement := range []string{"SET GLOBAL read_only = OFF", "SET sql_log_bin = 1", "INSERT INTO shop.items (id) VALUES (9)"} {
+		second.runStatements(connection, statement)
+	}
+	require.NoError(t, connection.Close())
+	_, defect := second.freeze()
+	require.ErrorContains(t, defect, "errant transactions")
+	require.ErrorIs(t, second.Follow(second.getContext(), testUpstream{source: first, receiver: second}), engine.ErrNeedsOperator)
+	require.Equal(t, "1,9", second.readValue(listItems))
+
+	second.Reset()
+	require.NoError(t, os.WriteFile(second.getPath(identityFileName), []byte("[auto]\nserver-uuid="+newUUID()+"\n"), 0o600))
+	_, defect = second.freeze()
+	require.ErrorIs(t, defect, errUnsupervisedRun)
+}
+
+func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
+	first, second := startPair(t)
+	for statement, expected := range map[string]string{
+		"CREATE TABLE other (id int) ENGINE = MyISAM":       "disabled",
+		"CREATE TABLE other (id int) ENGINE = MEMORY":       "disabled",
+		"/*!80000 SET @@SESSION.SQL_LOG_BIN= 0 */":          "--set-gtid-purged=OFF",
+		"CREATE TEMPORARY TABLE t (id int) ENGINE = MEMORY": "disabled",
+	} {
+		_, err := first.connect(toolchain.MySQLSuperuser).ExecContext(first.getContext(), statement)
+		require.ErrorContains(t, err, expected, statement)
+	}
+	require.NoError(t, first.Preflight(first.getContext()))
+	first.runStatements(first.connect("shop"), "CREATE EVENT cleanup ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 DAY DO DELETE FROM items")
+	require.ErrorContains(t, first.Preflight(first.getContext()), "shop.cleanup")
+
+	second.stopFollowing()
+	second.Reset()
+	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\nreplicate-ignore-db = shop\n"), 0o600))
+	_, defect := second.freeze()
+	require.ErrorContains(t, defect, "replicate_ignore_db")
+}
