@@ -54,7 +54,8 @@ func createTemplate(t *testing.T) {
 		data := filepath.Join(templateDirectory, "data")
 		require.NoError(t, toolchain.InitializeMySQL(t.Context(), toolchain.AccountCurrent, data, "shop", testPassword))
 		first := newTestReplica(t, data)
-		first.freeze()
+		_, defect := first.freeze()
+		require.NoError(t, defect)
 		first.Close()
 	})
 }

@@ -57,7 +57,7 @@ func ReadFormat(path string) (Event, error) {
 func TruncateCrashed(path string, isRemoved func(offset int64, transaction Transaction) bool) (removedSize int64, err error) {
 	format, err := ReadFormat(path)
 	if err != nil || format[flagsOffset]&flagInUse == 0 {
-		return 0, nil //nolint:nilerr // The server repairs a file without a header.
+		return 0, nil // The server repairs a file without a header.
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {

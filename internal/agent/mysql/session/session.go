@@ -105,11 +105,12 @@ func (s *Session) Describe() driver.Description {
 // EncodeError implements driver.Session.
 func (s *Session) EncodeError(message string) []byte {
 	sequence := byte(1)
-	if s.state.Phase == awaitsStartup && s.client.IsTLS {
+	switch {
+	case s.state.Phase == awaitsStartup && s.client.IsTLS:
 		sequence = 3
-	} else if s.state.Phase == awaitsStartup {
+	case s.state.Phase == awaitsStartup:
 		sequence = 2
-	} else if s.state.Phase != loggedIn {
+	case s.state.Phase != loggedIn:
 		sequence = s.state.Startup.Sequence + 2
 	}
 	return mysqlwire.NewRetryableError(message).Encode(sequence)
