@@ -3,7 +3,6 @@ package h2c
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -17,13 +16,13 @@ import (
 // clientStream is a sent request. It implements httpmessage.ResponseBody.
 type clientStream struct {
 	stream
-	response         *http.Response
-	stopCancellation func() bool
+	response     *http.Response
+	cancellation httpmessage.Registration
 }
 
 // completeRequest sends the body of request, whose head has been sent, and returns the final response.
 func (s *clientStream) completeRequest(request httpmessage.Outbound) (*http.Response, error) {
-	s.stopCancellation = context.AfterFunc(request.Context(), func() { s.reset(http2.ErrCodeCancel) })
+	s.cancellation = httpmessage.CallOnCancel(request.Context(), func() { s.reset(http2.ErrCodeCancel) })
 	s.startBody(request)
 	for {
 		response, err := s.waitForResponse()
@@ -104,7 +103,7 @@ func (s *clientStream) AwaitUpload() {
 }
 
 func (s *clientStream) Close() error {
-	s.stopCancellation()
+	s.cancellation.Stop()
 	s.reset(http2.ErrCodeCancel)
 	return nil
 }

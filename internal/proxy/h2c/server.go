@@ -108,13 +108,14 @@ func (c *serverConnection) receiveHeadLocked(frame *http2.MetaHeadersFrame, _ *s
 	}
 	s := &serverStream{server: c, handler: c.handler}
 	s.openLocked(&c.connection, frame.StreamID)
-	ctx, cancel := context.WithCancel(c.baseContext)
-	s.request, s.onFailure = new(http.Request).WithContext(ctx), cancel
+	s.ctx = &s.requestContext
+	s.ctx.Start(c.baseContext)
+	s.request = new(http.Request).WithContext(s.ctx)
 	if frame.Truncated {
 		s.request.ContentLength, s.handler = -1, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 		})
-	} else if !c.parseRequestLocked(frame, s.request) {
+	} else if !c.parseRequestLocked(frame, s.request, &s.requestURL) {
 		return s.newError(http2.ErrCodeProtocol)
 	}
 	c.pending = append(c.pending, s)
@@ -123,7 +124,7 @@ func (c *serverConnection) receiveHeadLocked(frame *http2.MetaHeadersFrame, _ *s
 }
 
 // parseRequestLocked admits only requests that have the same meaning in HTTP/1.1.
-func (c *serverConnection) parseRequestLocked(frame *http2.MetaHeadersFrame, request *http.Request) (isValid bool) {
+func (c *serverConnection) parseRequestLocked(frame *http2.MetaHeadersFrame, request *http.Request, urlStorage *url.URL) (isValid bool) {
 	header := c.fields.buildHeader(frame)
 	request.Method, request.RequestURI, request.Host = frame.PseudoValue("method"), frame.PseudoValue("path"), frame.PseudoValue("authority")
 	request.Proto, request.ProtoMajor, request.RemoteAddr = "HTTP/2.0", 2, c.remoteAddress
@@ -139,7 +140,7 @@ func (c *serverConnection) parseRequestLocked(frame *http2.MetaHeadersFrame, req
 		request.URL = &url.URL{Host: request.Host}
 	} else if target := request.RequestURI; frame.PseudoValue("scheme") != "" &&
 		(target == "*" || strings.HasPrefix(target, "/")) && !strings.Contains(target, " ") {
-		request.URL, _ = url.ParseRequestURI(target)
+		request.URL, _ = httpmessage.ParseTarget(target, urlStorage)
 	}
 	request.ContentLength, isValid = httpmessage.ParseContentLength(header)
 	return isValid && request.URL != nil && frame.PseudoValue("protocol") == "" && !hasConnectionField(header) &&

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -20,7 +21,11 @@ type serverStream struct {
 	server  *serverConnection
 	handler http.Handler
 	request *http.Request
-	header  http.Header
+	// These are stored here to save their allocations.
+	requestContext httpmessage.Context
+	requestURL     url.URL
+	// header is nil until it is used.
+	header, outgoingTrailer http.Header
 	// The head is sent only once it is known whether it ends the stream, as a gRPC error does.
 	status          int
 	isHeadSent      bool
@@ -48,12 +53,15 @@ func (b requestBody) Close() error { return nil }
 
 func (s *serverStream) runHandler() {
 	httpmessage.GrowStack()
-	defer s.onFailure()
-	s.request.Body, s.header = requestBody{s}, http.Header{}
+	defer s.ctx.Cancel(nil)
+	s.request.Body = requestBody{s}
 	s.expectsContinue = httpguts.HeaderValuesContainsToken(s.request.Header["Expect"], "100-continue")
 	hasReturned := httpmessage.RunHandler(s.handler, s, s.request)
 	s.WriteHeader(http.StatusOK)
-	trailer := httpmessage.ExtractTrailer(s.header)
+	trailer := s.outgoingTrailer
+	if trailer == nil {
+		trailer = httpmessage.ExtractTrailer(s.header)
+	}
 
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
@@ -77,14 +85,30 @@ func (s *serverStream) sendContinue() {
 	}
 }
 
-func (s *serverStream) Header() http.Header { return s.header }
+func (s *serverStream) Header() http.Header {
+	if s.header == nil {
+		s.header = http.Header{}
+	}
+	return s.header
+}
+
+// AdoptHeader implements httpmessage.HeaderAdopter.
+func (s *serverStream) AdoptHeader(header http.Header) (isAdopted bool) {
+	if isAdopted = len(s.header) == 0; isAdopted {
+		s.header = header
+	}
+	return isAdopted
+}
+
+// AdoptTrailer implements httpmessage.HeaderAdopter.
+func (s *serverStream) AdoptTrailer(trailer http.Header) { s.outgoingTrailer = trailer }
 
 func (s *serverStream) WriteHeader(status int) {
 	switch {
 	case s.status != 0:
 	case status >= http.StatusOK:
 		s.status = status
-		httpmessage.AddMissingDate(s.header)
+		httpmessage.AddMissingDate(s.Header())
 		if s.header["Connection"] != nil {
 			// As in net/http, "Connection: close" becomes GOAWAY.
 			delete(s.header, "Connection")

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 var errOutputEnded = errors.New("the stream's output has ended")
@@ -20,8 +22,8 @@ type stream struct {
 	id         uint32
 	// changed wakes the stream's reader and its writer.
 	changed sync.Cond
-	// onFailure, unless nil, runs if the stream ends abnormally.
-	onFailure func()
+	// ctx, unless nil, is cancelled if the stream ends abnormally.
+	ctx *httpmessage.Context
 
 	// hasHead is set once the request or the final response has arrived.
 	hasHead bool
@@ -73,8 +75,8 @@ func (s *stream) endLocked(inputError, outputError error) {
 func (s *stream) failLocked(cause error) {
 	s.endLocked(cause, cause)
 	s.connection.hasCapacity.Broadcast()
-	if s.onFailure != nil {
-		s.onFailure()
+	if s.ctx != nil {
+		s.ctx.Cancel(nil)
 	}
 }
 

@@ -18,6 +18,9 @@ const (
 	minSpliceSize  = 64 << 10
 )
 
+// processStart lets time.Since read only the monotonic clock.
+var processStart = time.Now()
+
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
 // sizedBody is a body with a Content-Length. Its Read returns io.EOF together with the last bytes.
@@ -52,9 +55,9 @@ func CopyBody(destination io.Writer, source io.Reader, flush func() error) (wait
 	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
 	defer copyBuffers.Put(buffer)
 	for {
-		startTime := time.Now()
+		startTime := time.Since(processStart)
 		size, readError := source.Read(buffer[:])
-		waitTime += time.Since(startTime)
+		waitTime += time.Since(processStart) - startTime
 		if size > 0 {
 			if _, err := destination.Write(buffer[:size]); err != nil {
 				return waitTime, err

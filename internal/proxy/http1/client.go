@@ -2,7 +2,6 @@ package http1
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -67,20 +66,20 @@ type exchange struct {
 	plain http.Response
 	sized sizedBody
 	// uploadEnded is nil without a streamed body. isUploaded is valid once it is closed.
-	uploadEnded      chan struct{}
-	isUploaded       bool
-	stopCancellation func() bool
-	isFinished       atomic.Bool
-	readError        error
+	uploadEnded  chan struct{}
+	isUploaded   bool
+	cancellation httpmessage.Registration
+	isFinished   atomic.Bool
+	readError    error
 }
 
 // SendRequest returns the final response to request.
 // The connection is closed by any other error than ErrStale, by the end of the request's context, and by
 // closing a body before its end. The body of a 101 response is the connection.
 func (c *ClientConnection) SendRequest(request httpmessage.Outbound) (*http.Response, error) {
-	e := &exchange{connection: c, stopCancellation: context.AfterFunc(request.Context(), c.closeSocket)}
+	e := &exchange{connection: c, cancellation: httpmessage.CallOnCancel(request.Context(), c.closeSocket)}
 	err := e.writeRequest(request)
-	if errors.Is(err, ErrStale) && e.stopCancellation() {
+	if errors.Is(err, ErrStale) && e.cancellation.Stop() {
 		return nil, err
 	}
 	if err == nil {
@@ -167,7 +166,6 @@ func (e *exchange) readResponse(request httpmessage.Outbound) error {
 	}
 	e.plain.Header = http.Header{}
 	if parseResponse(head, request.Method, &e.plain) {
-		recordSpellings(e.plain.Header, head)
 		_, _ = c.reader.Discard(len(head))
 		e.sized.remainingSize.Store(e.plain.ContentLength)
 		e.sized.socket, e.body, e.plain.Body, e.response = c.bufferedSocket, &e.sized, e, &e.plain
@@ -217,7 +215,7 @@ func (e *exchange) Read(buffer []byte) (size int, err error) {
 		return 0, e.readError
 	}
 	size, e.readError = e.body.Read(buffer)
-	if errors.Is(e.readError, io.EOF) && e.isReusable() && !e.isFinished.Swap(true) && e.stopCancellation() {
+	if errors.Is(e.readError, io.EOF) && e.isReusable() && !e.isFinished.Swap(true) && e.cancellation.Stop() {
 		e.connection.release()
 	}
 	return size, e.readError
@@ -240,7 +238,7 @@ func (e *exchange) isReusable() bool {
 
 func (e *exchange) Close() error {
 	if !e.isFinished.Swap(true) {
-		e.stopCancellation()
+		e.cancellation.Stop()
 		e.connection.closeSocket()
 	}
 	return nil

@@ -55,31 +55,50 @@ func startsWithPreface(reader *bufio.Reader) bool {
 	return true
 }
 
+// tokenBytes marks the bytes of a field name.
+var tokenBytes = httpmessage.NewByteSet("!#$%&'*+-.^_`|~")
+
 // parseFields adds lines, which end with an empty one, to header. contentLength is -1 without such a field.
-func parseFields(lines string, header http.Header) (contentLength int64, isPlain bool) {
+// hasSpellings is set if a name is not canonical.
+func parseFields(lines string, header http.Header) (contentLength int64, hasSpellings, isPlain bool) {
 	values := make([]string, max(strings.Count(lines, "\n")-1, 1))
 	for index := 0; lines != lineEnd; index++ {
-		lineSize := strings.IndexByte(lines, '\n') + 1
-		line, hasLineEnd := strings.CutSuffix(lines[:lineSize], lineEnd)
-		name, value, hasColon := strings.Cut(line, ":")
-		if !hasLineEnd || !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
-			return 0, false
+		name := lines[:tokenBytes.CountPrefix(lines)]
+		rest, hasColon := strings.CutPrefix(lines[len(name):], ":")
+		valueSize := countValueBytes(rest)
+		if lines, isPlain = strings.CutPrefix(rest[valueSize:], lineEnd); !isPlain || !hasColon || name == "" {
+			return 0, false, false
 		}
-		lines, name, values[index] = lines[lineSize:], http.CanonicalHeaderKey(name), textproto.TrimString(value)
+		if !isCanonicalName(name) {
+			name, hasSpellings = http.CanonicalHeaderKey(name), true
+		}
 		if name == "Transfer-Encoding" || name == "Upgrade" || name == "Expect" {
-			return 0, false
+			return 0, false, false
 		}
+		values[index] = textproto.TrimString(rest[:valueSize])
 		httpmessage.AddField(header, name, values[index:])
 	}
-	return httpmessage.ParseContentLength(header)
+	contentLength, isPlain = httpmessage.ParseContentLength(header)
+	return contentLength, hasSpellings, isPlain
+}
+
+// countValueBytes returns the length of the longest prefix of text that is a valid field value.
+func countValueBytes(text string) (size int) {
+	for {
+		size += httpmessage.CountPrintablePrefix(text[size:])
+		if size == len(text) || text[size] != '\t' {
+			return size
+		}
+		size++
+	}
 }
 
 func hasCloseOption(header http.Header) bool {
 	return httpguts.HeaderValuesContainsToken(header["Connection"], "close")
 }
 
-// parseRequest fills in request, whose Header must be empty, except for its Body.
-func parseRequest(head string, request *http.Request) (isPlain bool) {
+// parseRequest fills in request, whose Header must be empty, except for its Body. It may store the URL in urlStorage.
+func parseRequest(head string, request *http.Request, urlStorage *url.URL) (isPlain bool) {
 	line, fields, _ := strings.Cut(head, lineEnd)
 	line, hasProtocol := strings.CutSuffix(line, " "+protocol)
 	method, target, _ := strings.Cut(line, " ")
@@ -87,16 +106,19 @@ func parseRequest(head string, request *http.Request) (isPlain bool) {
 	if !hasProtocol || !isTargetPlain || !httpguts.ValidHeaderFieldName(method) || method == http.MethodConnect {
 		return false
 	}
-	contentLength, isPlain := parseFields(fields, request.Header)
+	contentLength, hasSpellings, isPlain := parseFields(fields, request.Header)
 	hosts := request.Header["Host"]
 	if !isPlain || len(hosts) != 1 || !httpguts.ValidHostHeader(hosts[0]) {
 		return false
 	}
 	var err error
-	if request.URL, err = url.ParseRequestURI(target); err != nil {
+	if request.URL, err = httpmessage.ParseTarget(target, urlStorage); err != nil {
 		return false
 	}
 	delete(request.Header, "Host")
+	if hasSpellings {
+		recordSpellings(request.Header, fields)
+	}
 	request.Method, request.RequestURI, request.Host = method, target, cmp.Or(request.URL.Host, hosts[0])
 	request.Proto, request.ProtoMajor, request.ProtoMinor = protocol, 1, 1
 	request.ContentLength, request.Close = max(contentLength, 0), hasCloseOption(request.Header)
@@ -119,17 +141,20 @@ func parseResponse(head, requestMethod string, response *http.Response) (isPlain
 		return false
 	}
 	*response = http.Response{Status: status, StatusCode: code, Proto: protocol, ProtoMajor: 1, ProtoMinor: 1, Header: response.Header}
-	response.ContentLength, isPlain = parseFields(fields, response.Header)
-	response.Close = hasCloseOption(response.Header)
+	contentLength, hasSpellings, isPlain := parseFields(fields, response.Header)
+	if hasSpellings {
+		recordSpellings(response.Header, fields)
+	}
+	response.ContentLength, response.Close = contentLength, hasCloseOption(response.Header)
 	return isPlain && response.ContentLength >= 0
 }
 
 // appendField omits a field that could change the framing of the message.
 func appendField(buffer []byte, name, value string) []byte {
-	if !httpguts.ValidHeaderFieldName(name) || strings.IndexByte(value, '\n') >= 0 || strings.IndexByte(value, '\r') >= 0 {
+	if name == "" || tokenBytes.CountPrefix(name) < len(name) || !httpmessage.IsPrintable(value) && strings.ContainsAny(value, lineEnd) {
 		return buffer
 	}
-	return appendStrings(buffer, name, ": ", value, lineEnd)
+	return append(append(append(append(buffer, name...), ": "...), value...), lineEnd...)
 }
 
 // appendFields appends the fields of header, except those that frame a body, and the empty line.
@@ -137,7 +162,9 @@ func appendFields(buffer []byte, header http.Header) []byte {
 	spellings := header[httpmessage.NameCaseHeader]
 	for name, values := range header {
 		if name != "Content-Length" && name != "Transfer-Encoding" && name != httpmessage.NameCaseHeader {
-			name = cmp.Or(findSpelling(spellings, name), name)
+			if spellings != nil {
+				name = cmp.Or(findSpelling(spellings, name), name)
+			}
 			for _, value := range values {
 				buffer = appendField(buffer, name, value)
 			}

@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http/httpguts"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 var fieldSeeds = []string{
@@ -31,6 +34,8 @@ func requireSameMessage(t *testing.T, expected, actual http.Header, expectedBody
 	if hasCloseOption(actual) {
 		expected["Connection"] = actual["Connection"]
 	}
+	delete(expected, httpmessage.NameCaseHeader)
+	delete(actual, httpmessage.NameCaseHeader)
 	require.Equal(t, expected, actual)
 	body, _ := io.ReadAll(expectedBody)
 	require.Equal(t, rest[:min(length, int64(len(rest)))], string(body))
@@ -44,7 +49,7 @@ func FuzzPlainRequestMeansTheSameToNetHTTP(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input string) {
 		head, _ := peekHead(newReader(input))
 		actual := &http.Request{Header: http.Header{}}
-		if !parseRequest(head, actual) {
+		if !parseRequest(head, actual, new(url.URL)) {
 			return
 		}
 		expected, err := http.ReadRequest(newReader(input))
@@ -79,7 +84,7 @@ func FuzzPlainResponseMeansTheSameToNetHTTP(f *testing.F) {
 }
 
 func TestCommonMessagesArePlain(t *testing.T) {
-	require.True(t, parseRequest("POST http://orders/a?b HTTP/1.1\r\nhost: orders\r\ncontent-length: 3\r\n\r\n", &http.Request{Header: http.Header{}}))
+	require.True(t, parseRequest("POST http://orders/a?b HTTP/1.1\r\nhost: orders\r\ncontent-length: 3\r\n\r\n", &http.Request{Header: http.Header{}}, new(url.URL)))
 	require.True(t,
 		parseResponse("HTTP/1.1 201 Created\r\nContent-Length: 0\r\nConnection: keep-alive\r\n\r\n", http.MethodPost, &http.Response{Header: http.Header{}}))
 }

@@ -14,8 +14,9 @@ import (
 // fields with http.TrailerPrefix.
 type responseWriter struct {
 	connection *serverConnection
-	header     http.Header
-	output     messageWriter
+	// header is ownHeader, unless another has been adopted.
+	header, ownHeader, trailer http.Header
+	output                     messageWriter
 
 	requestMethod string
 	// isBodyBuffered is set if the whole request body arrived with its head.
@@ -26,12 +27,24 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) startResponse(request *http.Request, isBodyBuffered bool) {
-	clear(w.header)
+	clear(w.ownHeader)
+	w.header, w.trailer = w.ownHeader, nil
 	w.requestMethod, w.isBodyBuffered, w.isClosing = request.Method, isBodyBuffered, request.Close
 	w.hasHead, w.remainingSize, w.connection.isUploadRejected = false, 0, false
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
+
+// AdoptHeader implements httpmessage.HeaderAdopter.
+func (w *responseWriter) AdoptHeader(header http.Header) (isAdopted bool) {
+	if isAdopted = len(w.header) == 0; isAdopted {
+		w.header = header
+	}
+	return isAdopted
+}
+
+// AdoptTrailer implements httpmessage.HeaderAdopter.
+func (w *responseWriter) AdoptTrailer(trailer http.Header) { w.trailer = trailer }
 
 func (w *responseWriter) WriteHeader(status int) {
 	if w.hasHead {
@@ -110,10 +123,9 @@ func (w *responseWriter) spliceFrom(source *net.TCPConn, size int64) (int64, err
 }
 
 func (w *responseWriter) finishResponse() (isReusable bool) {
-	var trailer http.Header
 	w.WriteHeader(http.StatusOK)
-	if w.output.isChunked {
-		trailer = httpmessage.ExtractTrailer(w.header)
+	if w.output.isChunked && w.trailer == nil {
+		w.trailer = httpmessage.ExtractTrailer(w.header)
 	}
-	return w.output.finishMessage(trailer) == nil && !w.isClosing && (!w.hasBody || w.remainingSize == 0)
+	return w.output.finishMessage(w.trailer) == nil && !w.isClosing && (!w.hasBody || w.remainingSize == 0)
 }

@@ -78,10 +78,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			_ = socket.Close()
 			return
 		}
-		connection := newServerConnection(ctx, s, socket)
+		parent, cancel := context.WithCancel(ctx)
 		if s.extendContext != nil {
-			connection.ctx = s.extendContext(connection.ctx, socket)
+			parent = s.extendContext(parent, socket)
 		}
+		connection := newServerConnection(parent, s, socket)
+		connection.cancelParent = cancel
 		s.connections[connection] = struct{}{}
 		s.requestSweep()
 		go connection.serveProtocol()
@@ -135,6 +137,9 @@ func (s *Server) closeExpiredConnections(closesAll bool) (isIdle bool) {
 	now, isIdle := time.Now(), !s.isShuttingDown.Load()
 	for connection := range s.connections {
 		isExpired, isActive := connection.checkExpiry(now)
+		if closesAll {
+			connection.cancel()
+		}
 		if closesAll || isExpired {
 			_ = connection.Conn.Close()
 		}
@@ -176,14 +181,14 @@ func (s *Server) serveStandardRequest(writer http.ResponseWriter, request *http.
 		panic(http.ErrAbortHandler)
 	}
 	connection.restoreInput(buffers.Reader)
-	go connection.serveRequests(request.WithContext(connection.ctx))
+	go connection.serveRequests(request.WithContext(&connection.ctx))
 }
 
 // runStandardHandler replaces the context of request, which net/http also ends at a half-close.
 func (s *Server) runStandardHandler(connection *serverConnection, writer http.ResponseWriter, request *http.Request) {
 	connection.probe.startResponse()
 	defer context.AfterFunc(request.Context(), connection.probeClient)()
-	ctx, cancel := context.WithCancel(connection.ctx)
+	ctx, cancel := context.WithCancel(&connection.ctx)
 	defer cancel()
 	request = request.WithContext(ctx)
 	body := &cancellingBody{ReadCloser: request.Body, cancel: cancel}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -41,8 +42,9 @@ type serverConnection struct {
 	*bufferedSocket
 	server *Server
 	// ctx ends when the client has disconnected.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx    httpmessage.Context
+	// cancelParent, unless nil, ends the context that the values of ctx were made with.
+	cancelParent context.CancelFunc
 	writer responseWriter
 	probe  closeProbe
 	head   headScanner
@@ -65,13 +67,20 @@ type serverConnection struct {
 
 func newServerConnection(ctx context.Context, server *Server, socket net.Conn) *serverConnection {
 	c := &serverConnection{bufferedSocket: newBufferedSocket(socket), server: server}
-	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.writer = responseWriter{connection: c, header: http.Header{}, output: messageWriter{socket: c.Conn, probe: &c.probe}}
+	c.ctx.Start(ctx)
+	c.writer = responseWriter{connection: c, ownHeader: http.Header{}, output: messageWriter{socket: c.Conn, probe: &c.probe}}
 	return c
 }
 
+func (c *serverConnection) cancel() {
+	c.ctx.Cancel(nil)
+	if c.cancelParent != nil {
+		c.cancelParent()
+	}
+}
+
 // Context gives the HTTP/2 server the values of the connection.
-func (c *serverConnection) Context() context.Context { return c.ctx }
+func (c *serverConnection) Context() context.Context { return &c.ctx }
 
 // Write carries the output of the other servers.
 func (c *serverConnection) Write(data []byte) (int, error) {
@@ -133,8 +142,9 @@ func (c *serverConnection) serveProtocol() {
 // serveRequests serves first, unless that is nil, and the plain requests that follow.
 func (c *serverConnection) serveRequests(first *http.Request) {
 	defer panics.Recover(func(error) { c.abort() })
-	emptyRequest := (&http.Request{Header: http.Header{}, RemoteAddr: c.RemoteAddr().String()}).WithContext(c.ctx)
+	emptyRequest := (&http.Request{Header: http.Header{}, RemoteAddr: c.RemoteAddr().String()}).WithContext(&c.ctx)
 	var request http.Request
+	var requestURL url.URL
 	for isReusable := first == nil || c.serveRequest(first); isReusable; isReusable = c.serveRequest(&request) {
 		skipEmptyLines(c.reader)
 		head, err := peekHead(c.reader)
@@ -143,11 +153,10 @@ func (c *serverConnection) serveRequests(first *http.Request) {
 		}
 		clear(emptyRequest.Header)
 		request = *emptyRequest
-		if !parseRequest(head, &request) {
+		if !parseRequest(head, &request, &requestURL) {
 			c.server.passToStandardServer(c)
 			return
 		}
-		recordSpellings(request.Header, head)
 		_, _ = c.reader.Discard(len(head))
 	}
 	_ = c.Close()

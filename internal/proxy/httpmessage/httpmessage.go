@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +58,14 @@ type ResponseBody interface {
 	AwaitUpload()
 }
 
+// HeaderAdopter is an http.ResponseWriter that can take over a map, which saves a copy.
+type HeaderAdopter interface {
+	// AdoptHeader makes header the result of Header, unless that already has a field.
+	AdoptHeader(header http.Header) (isAdopted bool)
+	// AdoptTrailer replaces the fields with http.TrailerPrefix.
+	AdoptTrailer(trailer http.Header)
+}
+
 // ReaderFunc implements io.Reader.
 type ReaderFunc func(buffer []byte) (int, error)
 
@@ -78,11 +87,24 @@ func ParseContentLength(header http.Header) (length int64, isValid bool) {
 	return -1, len(values) == 0
 }
 
+type formattedDate struct {
+	unixTime int64
+	text     string
+}
+
+var lastDate atomic.Pointer[formattedDate]
+
 // AddMissingDate completes the header of a final response.
 func AddMissingDate(header http.Header) {
-	if _, found := header["Date"]; !found {
-		header["Date"] = []string{time.Now().UTC().Format(http.TimeFormat)}
+	if _, found := header["Date"]; found {
+		return
 	}
+	now, date := time.Now(), lastDate.Load()
+	if date == nil || date.unixTime != now.Unix() {
+		date = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(date)
+	}
+	header["Date"] = []string{date.text}
 }
 
 // ExtractTrailer returns the fields of header that have http.TrailerPrefix, without it, or nil.
@@ -119,12 +141,12 @@ func AddField(header http.Header, name string, storage []string) {
 	}
 }
 
-// GrowStack gives a new goroutine the stack that a handler needs. Copying it now, with two frames, is
+// GrowStack gives a new goroutine the 16 KiB of stack that a handler needs. Copying it now, with two frames, is
 // far cheaper than in the middle of a call.
 //
 //go:noinline
 func GrowStack() {
-	var frame [5 << 10]byte
+	var frame [9 << 10]byte
 	runtime.KeepAlive(&frame)
 }
 

@@ -2,6 +2,7 @@ package httpmessage
 
 import (
 	"net/http"
+	"net/url"
 	"strings"
 )
 
@@ -24,4 +25,18 @@ func GetTarget(request *http.Request) string {
 func GetEncodedPath(request *http.Request) string {
 	path, _, _ := strings.Cut(GetTarget(request), "?")
 	return path
+}
+
+// plainPathBytes marks the bytes that url.URL neither decodes nor encodes in a path.
+var plainPathBytes = NewByteSet("-_.~$&+,/:;=@")
+
+// ParseTarget returns the result of url.ParseRequestURI, which it stores in storage if target is an ordinary path with an optional query.
+func ParseTarget(target string, storage *url.URL) (*url.URL, error) {
+	pathSize := plainPathBytes.CountPrefix(target)
+	query, hasQuery := strings.CutPrefix(target[pathSize:], "?")
+	if pathSize == 0 || target[0] != '/' || hasQuery != (query != "") || !IsPrintable(query) {
+		return url.ParseRequestURI(target)
+	}
+	*storage = url.URL{Path: target[:pathSize], RawQuery: query}
+	return storage, nil
 }

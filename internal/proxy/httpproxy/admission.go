@@ -5,9 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/proxy/overload"
@@ -16,6 +19,11 @@ import (
 // errShed marks a call that no instance has received, and that must not be tried elsewhere: a retry would add to the
 // overload, and a spill-over would carry it across the link.
 var errShed = errors.New("the service is overloaded")
+
+// The calls that wait at the start of an overload are gone memoryReleaseDelay after the shedding starts. The runtime would keep their memory for minutes.
+const memoryReleaseDelay = time.Second
+
+var memoryReleases = rate.Sometimes{Interval: 2 * time.Second}
 
 // admissionQueue applies an overload.Limiter to the calls that this proxy sends to the instances of one service.
 type admissionQueue struct {
@@ -95,6 +103,9 @@ func (q *admissionQueue) advanceLimiter(serviceName string) {
 		startsShedding := mode == overload.Shedding && !q.isShedding
 		q.isTicking, q.isShedding = isTicking, isTicking && (q.isShedding || startsShedding)
 		q.mutex.Unlock()
+		if startsShedding || !isTicking {
+			time.AfterFunc(memoryReleaseDelay, func() { memoryReleases.Do(debug.FreeOSMemory) })
+		}
 		if startsShedding {
 			slog.Warn("a service is overloaded; excess calls are shed", "service", serviceName)
 		}

@@ -35,11 +35,17 @@ func (p *Proxy) forwardCall(c *call) {
 	}
 	if isGRPCCall || acceptsOnlyEvents(c.request.Header) {
 		// A server sends its headers only with its first message, so until then a stream looks like any other call.
-		ctx, cancel := context.WithCancelCause(c.request.Context())
-		defer cancel(nil)
-		c.request, c.body.abortCall = c.request.WithContext(ctx), func() { cancel(errServiceMoved) }
+		if ctx, isOwn := c.request.Context().(*httpmessage.Context); isOwn && c.request.ProtoMajor == 2 {
+			c.body.abortCall = func() { ctx.Cancel(errServiceMoved) }
+		} else {
+			// The context of an HTTP/1 request is that of its connection.
+			ctx, cancel := context.WithCancelCause(c.request.Context())
+			defer cancel(nil)
+			c.request, c.body.abortCall = c.request.WithContext(ctx), func() { cancel(errServiceMoved) }
+		}
 	}
 	stopWatch := p.watchSourceStream(c, p.getMinDrainDelay(), c.body.abortCall)
+	defer stopWatch()
 	response, err := p.dispatchRequest(c)
 	stopWatch()
 	c.markAnswered()
@@ -165,20 +171,15 @@ func (c *call) writeHead(status int) {
 
 // writeResponse sends the head together with the start of the body if isBodyDue, and otherwise at once.
 func (c *call) writeResponse(isBodyDue bool) error {
+	deleteHopByHopFields(c.response.Header)
+	adopter, canAdopt := c.writer.(httpmessage.HeaderAdopter)
+	if !canAdopt || !adopter.AdoptHeader(c.response.Header) {
+		// A nil entry stops net/http from guessing a type, or a length that would exclude trailers.
+		c.writer.Header()["Content-Type"], c.writer.Header()["Content-Length"] = nil, nil
+		maps.Copy(c.writer.Header(), c.response.Header)
+	}
 	header, flush := c.writer.Header(), http.NewResponseController(c.writer).Flush
-	deleteConnectionOptions(c.response.Header)
-	for name, values := range c.response.Header {
-		if !isHopByHopName(name) {
-			header[name] = values
-		}
-	}
 	announceTrailer(header, c.response.Trailer)
-	for _, name := range [...]string{"Content-Type", "Content-Length"} {
-		if _, found := header[name]; !found {
-			// A nil entry stops net/http from guessing a type, or a length that would exclude trailers.
-			header[name] = nil
-		}
-	}
 	if endsUpload(c.response.StatusCode) || c.response.Close {
 		c.closeIfUploading()
 	}
@@ -193,6 +194,10 @@ func (c *call) writeResponse(isBodyDue bool) error {
 	c.bodyWaitTime = c.body.excludeUpload(waitTime)
 	if err != nil {
 		return err
+	}
+	if canAdopt && len(c.response.Trailer) > 0 {
+		adopter.AdoptTrailer(c.response.Trailer)
+		return nil
 	}
 	for name, values := range c.response.Trailer {
 		header[http.TrailerPrefix+name] = values

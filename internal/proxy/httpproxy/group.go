@@ -30,11 +30,11 @@ func (g upstreamGroup) iterateUpstreams(isLastResort bool) iter.Seq[*upstream] {
 						continue
 					}
 					yieldedCount++
-					startTime := time.Now()
+					startTime := getUptime()
 					if !yield(candidate) || isLastResort && yieldedCount == maxLastResortCount {
 						return
 					}
-					if time.Since(startTime) >= probeTimeout/2 {
+					if time.Duration(getUptime()-startTime) >= probeTimeout/2 {
 						// The others may be silent too, and the call must not wait for each in turn.
 						g.startProbes()
 					}

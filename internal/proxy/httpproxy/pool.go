@@ -85,7 +85,7 @@ func (p *connectionPool) openConnection(ctx context.Context) (*pooledConnection,
 }
 
 func (p *connectionPool) takeIdleConnection() *pooledConnection {
-	now := time.Now()
+	now := getMonotonicTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	lastIndex := len(p.idle) - 1
@@ -112,7 +112,7 @@ func (p *connectionPool) getIdleLimitLocked(now time.Time) time.Duration {
 }
 
 func (p *connectionPool) releaseConnection(connection *pooledConnection) {
-	connection.idleSince = time.Now()
+	connection.idleSince = getMonotonicTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == maxIdleConnectionCount {

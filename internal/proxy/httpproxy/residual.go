@@ -10,31 +10,34 @@ import (
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
-// An open stream counts as one residual call in each streamCountInterval.
-const streamCountInterval = time.Second
+const (
+	// An open stream counts as one residual call in each streamCountInterval.
+	streamCountInterval = time.Second
+	// Most gRPC calls and many connections end within watchDelay, and so need no watch.
+	watchDelay = 100 * time.Millisecond
+)
 
 // watchSourceStream counts a stream at the source site as residual traffic, and calls endStream delay after the start of a rehearsal, unless stop is called first.
 func (p *Proxy) watchSourceStream(c *call, delay time.Duration, endStream func()) (stop func()) {
 	if p.node.Site != p.inv.SourceSite || endStream == nil {
 		return func() {}
 	}
-	counter := p.table.Inbound.GetEdgeCounter(api.CallerOpenStream, c.service.Name)
-	ctx, cancel := context.WithCancel(c.request.Context())
-	// Most gRPC calls and many connections end before the timer starts its goroutine.
-	timer := time.AfterFunc(streamCountInterval, func() {
-		for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, streamCountInterval) {
+	ctx, cancel := context.WithCancel(context.Background())
+	serviceName := c.service.Name
+	timer := time.AfterFunc(watchDelay, func() {
+		defer p.table.Refusal.CallWhenActive(func() {
+			if clock.Sleep(ctx, delay) == nil {
+				endStream()
+			}
+		})()
+		counter := p.table.Inbound.GetEdgeCounter(api.CallerOpenStream, serviceName)
+		for interval := streamCountInterval - watchDelay; clock.Sleep(ctx, interval) == nil; interval = streamCountInterval {
 			counter.Add(1)
-		}
-	})
-	stopRefusal := p.table.Refusal.CallWhenActive(func() {
-		if clock.Sleep(ctx, delay) == nil {
-			endStream()
 		}
 	})
 	return func() {
 		timer.Stop()
 		cancel()
-		stopRefusal()
 	}
 }
 
