@@ -130,7 +130,7 @@ the throughput, the arrival rate and the time to answer all open calls. That bac
 | Change | Its own effect, in 240 scenarios |
 |---|---|
 | The backlog as the trigger | Harmed slowdowns from 60 to 10; the worst overload at 50 proxies from 41% goodput to 80% |
-| No shedding after a wait of 10 s, and a queue as long as a listener's limit of open requests. A call is shed only if it would be lost anyway. | Harmed bursts from 17 to 0 |
+| A queue of 10,240 calls instead of 4,096, which all services share | Harmed bursts from 17 to 0 |
 | A very slow answer ends an operation's exemption at once. It took 15 answers, in which the "limited" proxy still sent every call. | Overloads under 90% from 10 to 1. This was much of H122, and no detector could have cured it. |
 | A trial is judged on calls that started under the limit, which must outnumber the slower ones. It ends early if the backlog drains sooner than a queue would. After it, a new one needs 8 times its latency. | The worst slowdown from 60% to 16%. A falsely confirmed limit had fallen to 2 and stayed. |
 
@@ -138,6 +138,7 @@ the throughput, the arrival rate and the time to answer all open calls. That bac
 |---|---|
 | A trial that ends by the clock | Proxies whose trials ended just before the backlog drained stayed unlimited, and starved the others: 81 to 88% goodput. Each new maximum or minimum of the latency now extends it. |
 | Ending it at any early drain | With 50 proxies, a late one sees the effect of the others' limits: 35 of 240 overloads failed. The margin now grows as the calls get fewer. |
+| A queue as long as the listener's limit, and no shedding after a wait of 10 s | A model that tested it found that clients with a timeout of 60 s then filled the listener, and 70% of another service's critical calls were refused |
 | Requiring 15% more than the usual throughput | Overloads from 80% load were noticed late, and 11 of 480 failed instead of 4 |
 | A short pause of all calls as an experiment (reasoned only) | At 4x, an experiment at time s has its result at 4s, which is too late unless it starts before there is any sign of a queue |
 

@@ -42,7 +42,7 @@ func (p *Proxy) sendAdmitted(c *call, options attemptOptions) (response *http.Re
 	queue := c.service.admission
 	isStream := c.isTunnel || c.request.Header["Upgrade"] != nil || acceptsOnlyEvents(c.request.Header)
 	if !isStream && !c.service.DisableOverloadControl {
-		err = queue.awaitAdmission(c)
+		err = queue.awaitAdmission(c, &p.queuedCount)
 		defer func() { queue.finishCall(c, err) }()
 	}
 	if err == nil {
@@ -56,14 +56,16 @@ func (p *Proxy) sendAdmitted(c *call, options attemptOptions) (response *http.Re
 	return response, err
 }
 
-func (q *admissionQueue) awaitAdmission(c *call) error {
+func (q *admissionQueue) awaitAdmission(c *call, totalQueuedCount *atomic.Int32) error {
 	var buffer [maxOperationNameLength]byte
 	name := appendOperationName(buffer[:0], c.request.Method, httpmessage.GetEncodedPath(c.request))
-	c.ticket.IsCritical = c.baggage.isCritical
+	c.ticket.IsCritical, c.ticket.TotalQueuedCount = c.baggage.isCritical, int(totalQueuedCount.Load())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.limiter.Admit(&c.ticket, name, time.Now())
 	if c.ticket.State == overload.Queued {
+		totalQueuedCount.Add(1)
+		defer totalQueuedCount.Add(-1)
 		q.waitLocked(c.request.Context(), &c.ticket, c.service.Name)
 	}
 	switch c.ticket.State {

@@ -39,6 +39,8 @@ type Proxy struct {
 	streams        streamTable
 	externals      externalTable
 	droppedBaggage droppedBaggageTable
+	// queuedCount adds up the admissionQueues.
+	queuedCount atomic.Int32
 	// breakers maps the domain.OperationKey of each called affinity rule to its *fallbackBreaker.
 	breakers sync.Map
 	exchange fallbackExchange

@@ -8,8 +8,8 @@
 //   - Queueing. Calls beyond an adaptive concurrency limit wait in the proxy, where they cost the service nothing. It starts when
 //     the open calls, answered in order at the measured throughput, are a backlog of many times the usual latency that still grows, or when
 //     clients give up after such a rise. A hold and a slower service show neither. It ends if the limit does not lower the latency.
-//   - Shedding. A call that has waited briefly is refused. It starts only when calls would be lost in any case: clients give up
-//     while the service stays saturated under a proven limit, more calls time out in the queue than are answered, or the queue is full.
+//   - Shedding. A call that has waited briefly is refused. It starts when clients give up
+//     while the service stays saturated under a proven limit, more calls time out in the queue than are answered, or the queue is full or very old.
 //
 // The limit keeps the lower quartile of the latency at a target. Critical calls have a limit of their own with twice that
 // target, so they also displace the ordinary calls of other proxies. The target follows the latency without a queue, which

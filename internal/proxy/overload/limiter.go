@@ -1,17 +1,22 @@
 package overload
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// TickInterval is the resolution of the queue's timeouts.
 	TickInterval = 20 * time.Millisecond
-	// MaxQueueLength limits the queued calls of one service. It equals a listener's limit of open requests, which would refuse
-	// a larger burst also without a Limiter.
-	MaxQueueLength = 16384
+	// MaxQueueLength limits the queued calls of one service, and the ordinary ones of all services together. It leaves
+	// other calls over a third of a listener's open requests.
+	MaxQueueLength = 10240
 
 	// minStreakLength is the number of windows in a row that must show a symptom.
 	minStreakLength   = 3
 	minCollapseLength = 2
+	// Calls whose clients keep waiting are shed only from a full queue, or if it still grows after a wait of maxBurstWait.
+	maxBurstWait = 10 * time.Second
 	// criticalGracePeriod lets critical calls outlast the backlog from before the limit.
 	criticalGracePeriod = 2 * time.Second
 
@@ -93,7 +98,7 @@ func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
 		l.startCall(t, now)
 		return
 	}
-	if l.queue.length+l.criticalQueue.length >= MaxQueueLength {
+	if l.queue.length+l.criticalQueue.length >= MaxQueueLength || !t.IsCritical && t.TotalQueuedCount >= MaxQueueLength {
 		if l.queue.length == 0 {
 			t.State, l.lastShedAt = Shed, now
 			return
@@ -254,7 +259,7 @@ func (l *Limiter) closeWindow(now time.Time) {
 	}
 	l.controller.recordWindow(o)
 	l.saturation.addWindow(w, latency > l.controller.target*3/4 && l.lastQueuedAt.After(w.startedAt))
-	if l.mode == Queueing && l.saturation.hasDeficit(1) && (l.areClientsLeaving || now.Sub(l.lastShedAt) < sheddingMemory) {
+	if l.mode == Queueing && l.saturation.hasDeficit(1) && (l.areClientsLeaving || l.exceedsBurst(now)) {
 		l.mode, l.lastShedAt = Shedding, now
 	}
 }
@@ -273,6 +278,15 @@ func (l *Limiter) startQueueing(baseline time.Duration, limit float64, b backlog
 func (l *Limiter) stopQueueing() {
 	l.mode, l.controller, l.trial, l.saturation, l.collapses = Unlimited, nil, nil, streak{}, streak{}
 	l.areClientsLeaving, l.lastRiseAt = false, time.Time{}
+}
+
+// exceedsBurst is false while the service has recently answered as many calls as now arrive: its slowness should pass.
+func (l *Limiter) exceedsBurst(now time.Time) bool {
+	oldest := cmp.Or(l.queue.oldest, l.criticalQueue.oldest)
+	if oldest == nil || !l.saturation.exceedsRate(l.throughput.getPeak(), now) {
+		return false
+	}
+	return now.Sub(l.lastShedAt) < sheddingMemory || now.Sub(oldest.arrivedAt) > maxBurstWait
 }
 
 // Advance admits and sheds the queued calls that are due.

@@ -194,3 +194,14 @@ func TestSuddenOverloadKeepsGoodputFromItsStart(t *testing.T) {
 	start := runSimulation(newOverload(4, withProxies(50)), 0).summarize("", overloadStart, overloadStart+15*second)
 	assert.GreaterOrEqual(t, start.goodput, 0.9*capacity)
 }
+
+func TestQueuesOfAllServicesShareOneLimit(t *testing.T) {
+	const roomCount = 500
+	s := runSimulation(newOverload(4, withLatency(work, time.Minute), func(s *scenario) { s.otherQueuedCount = MaxQueueLength - roomCount }), 0)
+	assert.Equal(t, roomCount, s.maxQueuedCount)
+}
+
+func TestLastingOverloadIsShedAlthoughClientsWait(t *testing.T) {
+	s := runSimulation(scenario{workerCount: 2, flows: []flow{newFlow(0.1, 0, overloadEnd, time.Hour), newFlow(0.3, overloadStart, overloadEnd, time.Hour)}}, 0)
+	assert.Less(t, s.summarize("", overloadStart+25*second, overloadEnd).p99, second)
+}

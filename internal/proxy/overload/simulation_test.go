@@ -30,6 +30,8 @@ type scenario struct {
 	adjustWork func(now, work time.Duration) time.Duration
 	// clockSkew separates the wall clocks of consecutive proxies.
 	clockSkew time.Duration
+	// otherQueuedCount is the number of calls that each proxy has queued for other services.
+	otherQueuedCount int
 	// isUnlimited bypasses the limiters.
 	isUnlimited bool
 }
@@ -115,6 +117,7 @@ func (s *simulation) generateCalls(f *flow) {
 	s.calls = append(s.calls, c)
 	c.OnDecision = func() { s.applyDecision(c) }
 	if !s.isUnlimited {
+		c.TotalQueuedCount = s.otherQueuedCount + s.limiters[c.proxy].GetStatus().QueuedCount
 		s.limiters[c.proxy].Admit(&c.Ticket, []byte(f.name), s.getClock(c.proxy))
 	}
 	s.applyDecision(c)

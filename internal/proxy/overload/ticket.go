@@ -29,6 +29,8 @@ const (
 // Ticket is one call. It must not be copied between Admit and Finish.
 type Ticket struct {
 	IsCritical bool
+	// TotalQueuedCount is the number of calls that the proxy has queued for all services.
+	TotalQueuedCount int
 	// OnDecision is called when a queued ticket is admitted or shed.
 	OnDecision func()
 	State      State
