@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -128,7 +129,7 @@ func (c *ClientConnection) openStream(request httpmessage.Outbound) *clientStrea
 	}
 	s := &clientStream{stream: stream{method: request.Method}}
 	pseudoFields := []string{":method", request.Method, ":scheme", cmp.Or(request.Scheme, "http"), ":authority", request.Host, ":path", httpmessage.GetTarget(request.Request)}
-	if getHeaderListSize(request.Header, pseudoFields) > c.peerMaxHeaderSize {
+	if c.peerMaxHeaderSize != math.MaxInt64 && getHeaderListSize(request.Header, pseudoFields) > c.peerMaxHeaderSize {
 		// The server may answer this header with a connection error, which would fail the other streams.
 		s.connection, s.inputError, s.outputError = &c.connection, io.EOF, errOutputEnded
 		s.responses = []*http.Response{{Status: "431", StatusCode: http.StatusRequestHeaderFieldsTooLarge, ProtoMajor: 2, Header: http.Header{}}}

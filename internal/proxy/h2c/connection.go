@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -94,7 +93,7 @@ func (c *connection) exchangeSettings(preface string, setting http2.Setting) err
 	c.peerMaxHeaderSize = math.MaxInt64
 	c.fields.initialize()
 	c.framer = http2.NewFramer(outputWriter{c}, bufio.NewReaderSize(&c.input, maxFrameSize))
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTableSize, nil), oversizeFactor*c.input.maxHeaderSize
+	c.input.decoder.initialize(int(c.input.maxHeaderSize))
 	c.framer.SetMaxReadFrameSize(maxFrameSize)
 	c.framer.SetReuseFrames()
 

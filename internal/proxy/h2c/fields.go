@@ -37,6 +37,14 @@ func convertName(cache map[string]string, name string, convert func(string) stri
 	return converted
 }
 
+// convertToWireName returns "" for an invalid name.
+func convertToWireName(name string) string {
+	if !httpguts.ValidHeaderFieldName(name) {
+		return ""
+	}
+	return strings.ToLower(name)
+}
+
 // encodeBlock returns a block that is valid until the next call. pseudoFields alternates names and values.
 func (f *fieldCodec) encodeBlock(header http.Header, pseudoFields []string) []byte {
 	f.block.Reset()
@@ -44,9 +52,9 @@ func (f *fieldCodec) encodeBlock(header http.Header, pseudoFields []string) []by
 		_ = f.encoder.WriteField(hpack.HeaderField{Name: pseudoFields[index], Value: pseudoFields[index+1]})
 	}
 	for name, values := range header {
-		if httpguts.ValidHeaderFieldName(name) {
+		if name = convertName(f.lowercaseNames, name, convertToWireName); name != "" {
 			for _, value := range values {
-				_ = f.encoder.WriteField(hpack.HeaderField{Name: convertName(f.lowercaseNames, name, strings.ToLower), Value: value})
+				_ = f.encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
 			}
 		}
 	}

@@ -2,11 +2,9 @@ package h2c
 
 import (
 	"io"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 // oversizeFactor is the multiple of the header limit up to which a block fails only its own stream. The
@@ -24,7 +22,8 @@ type headerLimiter struct {
 	// blockSize includes the headers of the frames, since a CONTINUATION frame may be empty.
 	blockSize int
 	// timer runs only for a block that needs another read.
-	timer *time.Timer
+	timer   *time.Timer
+	decoder blockDecoder
 }
 
 func (l *headerLimiter) Read(buffer []byte) (int, error) {
@@ -42,7 +41,7 @@ func (l *headerLimiter) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// readFrame returns the next frame of framer, which reads from l. It marks an oversized header as Truncated.
+// readFrame returns the next frame of framer, which reads from l. A header block becomes a MetaHeadersFrame, which is valid until the next call.
 func (l *headerLimiter) readFrame(framer *http2.Framer) (http2.Frame, error) {
 	header, err := framer.ReadFrameHeader()
 	if err != nil {
@@ -50,23 +49,12 @@ func (l *headerLimiter) readFrame(framer *http2.Framer) (http2.Frame, error) {
 	}
 	l.isInBlock = header.Type == http2.FrameHeaders
 	frame, err := framer.ReadFrameForHeader(header)
+	if headers, isHeaders := frame.(*http2.HeadersFrame); isHeaders && err == nil {
+		frame, err = l.decoder.decodeBlock(headers, framer)
+	}
 	if l.timer != nil {
 		l.timer.Stop()
 	}
 	l.isInBlock, l.blockSize, l.timer = false, 0, nil
-	if block, isBlock := frame.(*http2.MetaHeadersFrame); isBlock && getDecodedSize(block) > int(l.maxHeaderSize) {
-		block.Fields, block.Truncated = nil, true
-	}
 	return frame, err
-}
-
-// getDecodedSize counts each announced trailer as a field, since it becomes an entry of a map.
-func getDecodedSize(block *http2.MetaHeadersFrame) (size int) {
-	for _, field := range block.Fields {
-		size += int(field.Size())
-		if field.Name == "trailer" {
-			size += strings.Count(field.Value, ",") * int(hpack.HeaderField{}.Size())
-		}
-	}
-	return size
 }

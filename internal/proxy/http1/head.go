@@ -55,15 +55,12 @@ func startsWithPreface(reader *bufio.Reader) bool {
 	return true
 }
 
-// tokenBytes marks the bytes of a field name.
-var tokenBytes = httpmessage.NewByteSet("!#$%&'*+-.^_`|~")
-
 // parseFields adds lines, which end with an empty one, to header. contentLength is -1 without such a field.
 // hasSpellings is set if a name is not canonical.
 func parseFields(lines string, header http.Header) (contentLength int64, hasSpellings, isPlain bool) {
 	values := make([]string, max(strings.Count(lines, "\n")-1, 1))
 	for index := 0; lines != lineEnd; index++ {
-		name := lines[:tokenBytes.CountPrefix(lines)]
+		name := lines[:httpmessage.TokenBytes.CountPrefix(lines)]
 		rest, hasColon := strings.CutPrefix(lines[len(name):], ":")
 		valueSize := countValueBytes(rest)
 		if lines, isPlain = strings.CutPrefix(rest[valueSize:], lineEnd); !isPlain || !hasColon || name == "" {
@@ -151,7 +148,7 @@ func parseResponse(head, requestMethod string, response *http.Response) (isPlain
 
 // appendField omits a field that could change the framing of the message.
 func appendField(buffer []byte, name, value string) []byte {
-	if name == "" || tokenBytes.CountPrefix(name) < len(name) || !httpmessage.IsPrintable(value) && strings.ContainsAny(value, lineEnd) {
+	if name == "" || httpmessage.TokenBytes.CountPrefix(name) < len(name) || !httpmessage.IsPrintable(value) && strings.ContainsAny(value, lineEnd) {
 		return buffer
 	}
 	return append(append(append(append(buffer, name...), ": "...), value...), lineEnd...)

@@ -42,12 +42,12 @@ type serverConnection struct {
 	*bufferedSocket
 	server *Server
 	// ctx ends when the client has disconnected.
-	ctx    httpmessage.Context
+	ctx httpmessage.Context
 	// cancelParent, unless nil, ends the context that the values of ctx were made with.
 	cancelParent context.CancelFunc
-	writer responseWriter
-	probe  closeProbe
-	head   headScanner
+	writer       responseWriter
+	probe        closeProbe
+	head         headScanner
 	// hasUnreadBody is set once a handler of the standard server has returned before the end of its request.
 	hasUnreadBody bool
 	// isUploadRejected describes the status of the current response.

@@ -3,6 +3,9 @@ package httpmessage
 // ByteSet is a table with an entry for each byte.
 type ByteSet [256]bool
 
+// TokenBytes marks the bytes of a field name.
+var TokenBytes = NewByteSet("!#$%&'*+-.^_`|~")
+
 // NewByteSet returns the ASCII letters and digits, and the bytes of others.
 func NewByteSet(others string) (set ByteSet) {
 	for _, character := range []byte(others + "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ") {
