@@ -40,6 +40,7 @@ type replyForwarder struct {
 
 // forwardReplies runs until the session is parked or ends. deferred precedes the server's replies.
 func (s *session) forwardReplies(server *serverConnection, deferred []byte) (err error) {
+	eventloop.Unwrap(server.Conn).Follow(eventloop.Unwrap(s.proxy))
 	f := &replyForwarder{session: s, server: server}
 	f.finishBarrier = func(wait func(context.Context) error) {
 		f.wait = wait

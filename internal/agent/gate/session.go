@@ -98,6 +98,9 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 		pendingRequest: pendingRequest{input: eventloop.NewReader(proxy), heldSince: time.Now().Add(-hello.HeldFor), wasHeld: hello.WasHeld},
 		capturedState:  capturedState{encodedState: hello.State},
 	}
+	if connection != nil {
+		eventloop.Unwrap(proxy).Distribute()
+	}
 	s.ticket.Notify = s.signalWakeup
 	defer s.leaveQueue()
 	if hello.ReconnectsAtOnce {

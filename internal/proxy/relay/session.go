@@ -73,6 +73,7 @@ func (r *Relay) RunSession(client net.Conn, startup []byte, clientName string) {
 }
 
 func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
+	eventloop.Unwrap(client).Distribute()
 	spool := &inputSpool{Conn: client}
 	defer spool.discardContent()
 	s := &session{
@@ -243,6 +244,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
+	eventloop.Unwrap(gate).Follow(eventloop.Unwrap(s.client))
 
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
 	if s.spool.hasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {

@@ -68,7 +68,15 @@ func (d *chainDetector) observeData(now time.Duration, isInput bool) (isChainTur
 
 func (s *stream) observeData(isInput bool) {
 	if now := getUptime(); s.chain.observeData(now, isInput) && hasSpareProcessors && !isBusyPollDisabled.Load() {
-		s.conn.loop.Load().busyPollEnd.Store(int64(now + busyPollTime))
+		s.conn.loop.Load().extendBusyPoll(now)
+		s.multiplexer.socket.loop.Load().extendBusyPoll(now)
+	}
+}
+
+// extendBusyPoll skips small extensions, since several threads may call it for each message.
+func (l *Loop) extendBusyPoll(now time.Duration) {
+	if end := int64(now + busyPollTime); end-l.busyPollEnd.Load() > int64(busyPollTime/32) {
+		l.busyPollEnd.Store(end)
 	}
 }
 

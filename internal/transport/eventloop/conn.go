@@ -31,6 +31,8 @@ type Conn struct {
 	transport                   transport
 	loop                        atomic.Pointer[Loop]
 	signal                      atomic.Uint32
+	// unsentSize is unsent.Len(), for callers that must not wait for a system call under the mutex.
+	unsentSize atomic.Int64
 
 	mutex         sync.Mutex
 	input, output direction
@@ -43,6 +45,7 @@ type Conn struct {
 	isCorked, isOutputEnded bool
 	writeErr                error
 	notifySignal            func()
+	affinity                affinity
 }
 
 // direction holds the goroutines that wait to read or to flush, and their deadline.
@@ -151,6 +154,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	}
 	if sentCount < len(data) {
 		c.unsent.Append(data[sentCount:])
+		c.publishUnsentSizeLocked()
 	}
 	return len(data), nil
 }
@@ -166,6 +170,7 @@ func (c *Conn) sendUnsentLocked() {
 		sentCount = c.unsent.Len()
 	}
 	c.unsent.Discard(sentCount)
+	c.publishUnsentSizeLocked()
 	if c.unsent.Len() == 0 {
 		if c.isOutputEnded {
 			c.transport.closeWrite()
@@ -180,15 +185,19 @@ func (c *Conn) setCorked(isCorked bool) {
 	c.isCorked = isCorked
 	if !isCorked {
 		c.sendUnsentLocked()
+		c.publishUnsentSizeLocked()
+	}
+}
+
+// publishUnsentSizeLocked leaves out the bytes that only a cork keeps.
+func (c *Conn) publishUnsentSizeLocked() {
+	if !c.isCorked {
+		c.unsentSize.Store(int64(c.unsent.Len()))
 	}
 }
 
 // GetUnsentSize returns the number of written bytes that wait for the transport.
-func (c *Conn) GetUnsentSize() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.unsent.Len()
-}
+func (c *Conn) GetUnsentSize() int { return int(c.unsentSize.Load()) }
 
 // IsCongested reports whether written bytes are waiting for the transport.
 func (c *Conn) IsCongested() bool { return c.GetUnsentSize() > 0 }
@@ -233,7 +242,9 @@ func (c *Conn) Close() error {
 func (c *Conn) closeLocked() {
 	c.isClosed = true
 	c.transport.close()
+	c.setAffinityLocked(affinity{})
 	c.unsent.Discard(c.unsent.Len())
+	c.unsentSize.Store(0)
 	c.input.changed.Broadcast()
 	c.output.changed.Broadcast()
 }

@@ -2,6 +2,9 @@
 // system call for all the streams that share a connection. A Conn is an ordinary net.Conn to blocking
 // code, such as a handshake or a login, except that Write buffers instead of blocking. For the steady
 // state, its goroutine calls Reader.Consume and sleeps, while an epoll loop runs its handler.
+//
+// The number of threads follows the load. All loops share one at first. A busy loop gets its own (threads.go), and
+// if that is not enough, workers take over the connections of its sessions (workers.go).
 package eventloop
 
 import (
@@ -15,6 +18,8 @@ import (
 const (
 	maxLoopCount  = 8
 	maxEventCount = 128
+	// maxDeferredPassCount covers a barrier, its replies and their write. Actions from other threads must not keep a loop from its events.
+	maxDeferredPassCount = 4
 )
 
 var (
@@ -29,20 +34,29 @@ type Loop struct {
 	index int32
 	// busyPollEnd is the uptime until which a stream expects data.
 	busyPollEnd atomic.Int64
+	// busyTime sums the durations of the dispatches on a dedicated thread.
+	busyTime atomic.Int64
+	// hasQueuedWork lets a polling thread check deferred and postponed without the mutex.
+	hasQueuedWork atomic.Bool
+	workers       workerPool
 
 	mutex sync.Mutex
 	// poller watches the sockets. It is nil before the first one.
-	poller        *poller
-	sockets       map[int32]*socket
-	isDispatching bool
-	deferred      []func()
-	postponed     []*Reader
+	poller  *poller
+	sockets map[int32]*socket
+	// isAwake is set while the thread will run deferred without a further event.
+	isAwake bool
+	// wakeUp is set for a running worker.
+	wakeUp func()
+	// running is the previous value of deferred, which only the thread uses.
+	deferred, running []func()
+	postponed         []*Reader
 }
 
 func createLoops(count int) []Loop {
 	created := make([]Loop, count)
 	for index := range created {
-		created[index] = Loop{index: int32(index), sockets: map[int32]*socket{}}
+		created[index].index, created[index].sockets = int32(index), map[int32]*socket{}
 	}
 	return created
 }
@@ -64,7 +78,7 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
 	var ready [maxEventCount]*socket
 	l.mutex.Lock()
 	postponed := l.postponed
-	l.isDispatching, l.postponed = true, nil
+	l.isAwake, l.postponed = true, nil
 	for index, event := range events {
 		ready[index] = l.sockets[event.Fd]
 	}
@@ -81,13 +95,13 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
 }
 
 // postponeReader resumes reader after the next events, unless the loop is waiting for some.
-func (l *Loop) postponeReader(reader *Reader) (isPostponed bool) {
+func (l *Loop) postponeReader(reader *Reader) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isDispatching && !reader.isPostponed.Swap(true) {
+	if l.isAwake && !reader.isPostponed.Swap(true) {
 		l.postponed = append(l.postponed, reader)
+		l.hasQueuedWork.Store(true)
 	}
-	return l.isDispatching
 }
 
 // RunAfterEvents calls action once the loop has dispatched its current events, so that one call can
@@ -98,29 +112,50 @@ func (l *Loop) RunAfterEvents(action func()) {
 	}
 }
 
-// deferAction does nothing if the loop is waiting.
+// deferAction does nothing if the loop is waiting, unless it is a worker, which it wakes.
 func (l *Loop) deferAction(action func()) (isDeferred bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isDispatching {
-		l.deferred = append(l.deferred, action)
+	if !l.isAwake {
+		if l.wakeUp == nil {
+			return false
+		}
+		l.isAwake = true
+		l.wakeUp()
 	}
-	return l.isDispatching
+	l.deferred = append(l.deferred, action)
+	l.hasQueuedWork.Store(true)
+	return true
 }
 
-// runDeferred also runs the actions that actions defer.
-func (l *Loop) runDeferred() (hasPostponed bool) {
+// runDeferred runs the deferred actions, and then those that were deferred meanwhile, up to maxPassCount times.
+func (l *Loop) runDeferred(maxPassCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for index := 0; index < len(l.deferred); index++ {
-		action := l.deferred[index]
-		l.deferred[index] = nil
+	for ; len(l.deferred) > 0 && maxPassCount > 0; maxPassCount-- {
+		l.running, l.deferred = l.deferred, l.running[:0]
 		l.mutex.Unlock()
-		action()
+		for _, action := range l.running {
+			action()
+		}
+		clear(l.running)
 		l.mutex.Lock()
 	}
-	l.isDispatching, l.deferred = false, l.deferred[:0]
-	return len(l.postponed) > 0
+	l.hasQueuedWork.Store(len(l.deferred)+len(l.postponed) > 0)
+}
+
+// beginWait reports whether the thread may sleep, which it may not with queued work.
+func (l *Loop) beginWait() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isAwake = len(l.deferred)+len(l.postponed) > 0
+	return !l.isAwake
+}
+
+// runEvents is one round of the loop. It leaves the loop awake.
+func (l *Loop) runEvents(events []unix.EpollEvent) {
+	l.dispatchEvents(events)
+	l.runDeferred(maxDeferredPassCount)
 }
 
 func (l *Loop) addSocket(s *socket) (err error) {

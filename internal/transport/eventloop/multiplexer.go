@@ -171,6 +171,7 @@ func (m *Multiplexer) addStreamLocked(id uint32) *stream {
 	s := &stream{multiplexer: m, id: id, credit: windowSize}
 	s.conn, m.streams[id] = newConn(s, m.socket), s
 	s.conn.loop.Store(m.socket.loop.Load())
+	s.notifyPostedFunc = s.notifyPosted
 	return s
 }
 
@@ -242,7 +243,7 @@ func (m *Multiplexer) sendBatch() {
 	if m.isSending {
 		return
 	}
-	for m.isSending = true; m.output.Len() > 0; m.batch.Discard(m.batch.Len()) {
+	for m.isSending = true; m.output.Len() > 0; {
 		m.output, m.batch = m.batch, m.output
 		m.mutex.Unlock()
 		// TLS makes one write for each record of 16 KiB.
@@ -250,6 +251,12 @@ func (m *Multiplexer) sendBatch() {
 		_, _ = m.connection.Write(m.batch.Bytes())
 		m.socket.setCorked(false)
 		m.mutex.Lock()
+		m.batch.Discard(m.batch.Len())
+		// Workers may add frames for as long as the loop sends, and it has to receive too.
+		if size := m.output.Len(); size > 0 && size < maxBatchSize && m.socket.loop.Load().deferAction(m.sendBatchFunc) {
+			m.isSending = false
+			return
+		}
 	}
 	m.isScheduled, m.isSending = false, false
 }

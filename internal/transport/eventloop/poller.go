@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -17,8 +18,8 @@ type poller struct {
 	events     [maxEventCount]unix.EpollEvent
 	busyPoll   busyPollState
 	// These have the indexes of loops. busyTimes sums the durations of their dispatches.
-	hasPostponed [maxLoopCount]bool
-	busyTimes    [maxLoopCount]time.Duration
+	hasQueuedWork [maxLoopCount]bool
+	busyTimes     [maxLoopCount]time.Duration
 }
 
 func newPoller() (*poller, error) {
@@ -38,37 +39,63 @@ func (p *poller) unwatchSocket(s *socket) {
 	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil) // It fails only if watchSocket has.
 }
 
-func (p *poller) hasPostponedReader() bool { return slices.Contains(p.hasPostponed[:], true) }
-
-// runRound waits for events, and passes each loop its own.
-func (p *poller) runRound(timeout time.Duration) (hasTimedOut bool) {
-	isBusyPolling := p.busyPoll.isActive(getUptime())
-	if isBusyPolling || p.hasPostponedReader() {
+// awaitEvents returns at once while the thread is polling.
+func (p *poller) awaitEvents(timeout time.Duration, isBusyPolling bool, hasQueuedWork func() bool) (events []unix.EpollEvent, hasTimedOut bool) {
+	if isBusyPolling || hasQueuedWork() {
 		timeout = 0
 	}
 	events, isInterrupted := pollEvents(p.descriptor, p.events[:], timeout)
 	if isInterrupted {
-		runtime.Gosched()
+		acceptPreemption()
 	} else if isBusyPolling {
-		p.busyPoll.finishPoll(len(events) > 0)
+		p.busyPoll.finishPoll(len(events) > 0 || hasQueuedWork())
 	}
-	hasTimedOut = len(events) == 0 && !isInterrupted && timeout > 0
+	return events, len(events) == 0 && !isInterrupted && timeout > 0
+}
+
+// acceptPreemption must be a call, since only a function's prologue stops the goroutine for the garbage collector. Gosched
+// has none and clears that request, so a collector that waits for the same CPU would repeat it forever.
+//
+//go:noinline
+func acceptPreemption() { runtime.Gosched() }
+
+// runSharedRound waits for events, and passes each loop its own.
+func (p *poller) runSharedRound(timeout time.Duration) (hasTimedOut bool) {
+	events, hasTimedOut := p.awaitEvents(timeout, p.busyPoll.isActive(getUptime()), func() bool { return slices.Contains(p.hasQueuedWork[:], true) })
 	slices.SortStableFunc(events, func(a, b unix.EpollEvent) int { return cmp.Compare(a.Pad, b.Pad) })
 	for index := range loops {
-		eventCount := 0
+		l, eventCount := &loops[index], 0
 		for eventCount < len(events) && int(events[eventCount].Pad) == index {
 			eventCount++
 		}
-		if eventCount > 0 || p.hasPostponed[index] {
-			startTime := time.Now()
-			loops[index].dispatchEvents(events[:eventCount])
-			p.hasPostponed[index] = loops[index].runDeferred()
-			p.busyPoll.end = max(p.busyPoll.end, time.Duration(loops[index].busyPollEnd.Load()))
-			p.busyTimes[index] += time.Since(startTime)
+		if eventCount > 0 || p.hasQueuedWork[index] {
+			startTime := getUptime()
+			l.runEvents(events[:eventCount])
+			p.hasQueuedWork[index] = !l.beginWait()
+			p.busyPoll.end = max(p.busyPoll.end, time.Duration(l.busyPollEnd.Load()))
+			p.busyTimes[index] += getUptime() - startTime
 		}
 		events = events[eventCount:]
 	}
 	return hasTimedOut
+}
+
+// runDedicated runs l alone, until isStopping is set and l has no queued work. While it polls, l stays awake, so that it
+// batches the actions of other threads.
+func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool) {
+	defer shortenTimeSlice()()
+	for {
+		p.busyPoll.end = time.Duration(l.busyPollEnd.Load())
+		isBusyPolling, mustStop := p.busyPoll.isActive(getUptime()), isStopping.Load()
+		if (mustStop || !isBusyPolling) && l.beginWait() && mustStop {
+			return
+		}
+		if events, _ := p.awaitEvents(sharedWindow, isBusyPolling, l.hasQueuedWork.Load); len(events) > 0 || l.hasQueuedWork.Load() {
+			startTime := getUptime()
+			l.runEvents(events)
+			l.busyTime.Add(int64(getUptime() - startTime))
+		}
+	}
 }
 
 // pollEvents waits without telling the scheduler, which would wake up to two more threads for each event. The caller counts as running,

@@ -38,16 +38,25 @@ func (l *Loop) Attach(connection net.Conn) (*Conn, error) {
 
 // MoveToLoop passes a socket to loop. A stream stays on the loop of its Multiplexer.
 func (c *Conn) MoveToLoop(loop *Loop) error {
-	s, isSocket := c.transport.(*socket)
-	if !isSocket {
+	if _, isSocket := c.transport.(*socket); !isSocket {
 		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.setAffinityLocked(affinity{})
+	return c.setLoopLocked(loop)
+}
+
+func (c *Conn) setLoopLocked(loop *Loop) error {
 	if c.isClosed || c.loop.Load() == loop {
 		return nil
 	}
-	if previous := c.loop.Swap(loop); previous != nil {
+	previous := c.loop.Swap(loop)
+	s, isSocket := c.transport.(*socket)
+	if !isSocket {
+		return nil
+	}
+	if previous != nil {
 		previous.removeSocket(s)
 	}
 	return loop.addSocket(s)

@@ -29,6 +29,9 @@ type stream struct {
 	isInputEnded, isEndAnnounced, hasPeerClosed bool
 	// isBlocked belongs to the multiplexer's mutex.
 	isBlocked bool
+	// isPosted is set while the stream's loop has yet to call notifyPostedFunc.
+	isPosted         bool
+	notifyPostedFunc func()
 }
 
 // receiveFrame ignores the frames of a stream that is nil, since it has been closed on this side.
@@ -62,8 +65,27 @@ func (s *stream) receiveFrame(kind frameKind, size int, payload []byte) error {
 		s.isInputEnded, s.hasPeerClosed = true, kind == frameClose
 		s.conn.sendUnsentLocked()
 	}
-	s.conn.notifyInputLocked()
+	s.dispatchInputLocked()
 	return nil
+}
+
+// dispatchInputLocked runs the stream's handler on the stream's loop, which may be a worker of the multiplexer's.
+func (s *stream) dispatchInputLocked() {
+	if s.isPosted {
+		return
+	}
+	loop := s.conn.loop.Load()
+	s.isPosted = s.conn.step != nil && loop != s.multiplexer.socket.loop.Load() && loop.deferAction(s.notifyPostedFunc)
+	if !s.isPosted {
+		s.conn.notifyInputLocked()
+	}
+}
+
+func (s *stream) notifyPosted() {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	s.isPosted = false
+	s.conn.notifyInputLocked()
 }
 
 func (s *stream) read(buffer []byte) (int, error) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -20,9 +21,6 @@ const (
 	// The shared thread gives up its busiest loop after a sharedWindow with more than maxSharedUtilization.
 	sharedWindow         = 50 * time.Millisecond
 	maxSharedUtilization = 0.7
-	// That loop returns after a dedicatedWindow with less than minDedicatedUtilization.
-	dedicatedWindow         = time.Second
-	minDedicatedUtilization = 0.25
 	// parkTimeout is the time without events after which the shared thread returns to the scheduler.
 	parkTimeout = 5 * time.Millisecond
 )
@@ -72,7 +70,7 @@ func (t sharedThread) runLoops() {
 	for {
 		startTime := time.Now()
 		for time.Since(startTime) < sharedWindow {
-			if t.runRound(parkTimeout) {
+			if t.runSharedRound(parkTimeout) {
 				t.parkUntilEvent()
 			}
 		}
@@ -110,27 +108,21 @@ func (t sharedThread) detachLoop(index int) {
 	if err != nil {
 		return
 	}
-	dedicated.hasPostponed[index], t.hasPostponed[index] = t.hasPostponed[index], false
-	loops[index].moveToPoller(dedicated)
+	l := &loops[index]
+	t.hasQueuedWork[index] = false
+	l.moveToPoller(dedicated)
+	var isStopping atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
-		dedicated.runWhileBusy()
-		loops[index].moveToPoller(t.poller)
+		dedicated.runDedicated(l, &isStopping)
+		l.moveToPoller(t.poller)
 		_ = unix.Close(dedicated.descriptor)
 	})
 	// The loop must not wait for the reservation.
 	go func() {
 		defer processors.ReserveProcessor()()
+		l.adjustWorkersWhileBusy()
+		isStopping.Store(true)
 		running.Wait()
 	}()
-}
-
-func (p *poller) runWhileBusy() {
-	for isBusy := true; isBusy; clear(p.busyTimes[:]) {
-		startTime := time.Now()
-		for time.Since(startTime) < dedicatedWindow {
-			p.runRound(sharedWindow)
-		}
-		isBusy = p.computeUtilization(startTime) >= minDedicatedUtilization || p.hasPostponedReader()
-	}
 }

@@ -1,0 +1,63 @@
+package eventloop
+
+import (
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A loop gets its first workers after a sample with more than maxLoopUtilization, and further ones after one in
+	// which they have more than maxWorkerUtilization. A request waits for its thread longer than it needs it beyond a half.
+	maxLoopUtilization   = 0.7
+	maxWorkerUtilization = 0.5
+	firstWorkerCount     = 2
+	// After each shrinkWindow, the loop keeps the workers that its load would fill to shrunkUtilization.
+	shrinkWindow      = time.Second
+	shrunkUtilization = 0.35
+	// Below minThreadUtilization, the last worker ends, and then the loop returns to the shared thread.
+	minThreadUtilization = 0.25
+	// processorsPerWorker leaves most processors to the clients or the servers.
+	processorsPerWorker = 4
+)
+
+var (
+	// maxWorkerCount limits totalWorkerCount, which counts the workers of all loops.
+	maxWorkerCount   = runtime.GOMAXPROCS(0) / processorsPerWorker
+	totalWorkerCount atomic.Int32
+)
+
+// loadSample is the time for which a loop's thread, and all of its workers together, were busy within duration.
+type loadSample struct{ duration, loopTime, workerTime time.Duration }
+
+func (s loadSample) computeUtilization(busyTime time.Duration) float64 {
+	return busyTime.Seconds() / s.duration.Seconds()
+}
+
+// threadPolicy decides how many workers a loop with a dedicated thread has. It adds them quickly, and removes them slowly.
+type threadPolicy struct {
+	// window sums the samples since the last decision.
+	window loadSample
+}
+
+// observeLoad returns the next number of workers. It raises that only up to limit.
+func (p *threadPolicy) observeLoad(sample loadSample, workerCount, limit int) (nextCount int, isIdle bool) {
+	isSaturated := sample.computeUtilization(sample.workerTime) > maxWorkerUtilization*float64(workerCount)
+	if workerCount == 0 {
+		isSaturated = sample.computeUtilization(sample.loopTime) > maxLoopUtilization
+	}
+	if isSaturated && workerCount < limit {
+		p.window = loadSample{}
+		return min(max(firstWorkerCount, workerCount+(workerCount+1)/2), limit), false
+	}
+	window := loadSample{p.window.duration + sample.duration, p.window.loopTime + sample.loopTime, p.window.workerTime + sample.workerTime}
+	if p.window = window; window.duration < shrinkWindow {
+		return workerCount, false
+	}
+	p.window = loadSample{}
+	if busyCount := window.computeUtilization(window.workerTime); workerCount > 0 && busyCount >= minThreadUtilization {
+		return min(workerCount, int(math.Ceil(busyCount/shrunkUtilization))), false
+	}
+	return 0, workerCount == 0 && window.computeUtilization(window.loopTime) < minThreadUtilization
+}
