@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -19,8 +21,9 @@ const (
 	waitTimeout  = 2 * time.Minute
 	pollInterval = 200 * time.Millisecond
 	// settlingTime separates a disturbance from the next measurement.
-	settlingTime = 4 * time.Second
-	statusCount  = 10
+	settlingTime            = 4 * time.Second
+	statusCount             = 10
+	simultaneousStatusCount = 100
 	// registrationInterval separates the instance changes of the deployment phase.
 	registrationInterval = 500 * time.Millisecond
 )
@@ -210,7 +213,30 @@ func (b *benchmark) measureStatus(ctx context.Context) error {
 		durations = append(durations, time.Since(startedAt))
 	}
 	printDurations("status", durations)
+	for range 3 {
+		b.measureSimultaneousStatus(ctx)
+	}
 	return nil
+}
+
+// measureSimultaneousStatus includes the decoding of every answer in this one process.
+func (b *benchmark) measureSimultaneousStatus(ctx context.Context) {
+	durations, startedAt := make([]time.Duration, simultaneousStatusCount), time.Now()
+	var calls errgroup.Group
+	for index := range durations {
+		calls.Go(func() error {
+			status, err := b.operator.GetStatus(ctx)
+			durations[index] = time.Since(startedAt)
+			if err == nil && slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool { return len(resource.UnreachableAgents) > 0 }) {
+				return errors.New("a status reports running agents as unreachable")
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		fmt.Printf("%d simultaneous status calls: %v\n", len(durations), err)
+	}
+	printDurations(fmt.Sprint(len(durations), " simultaneous status calls"), durations)
 }
 
 // measureLeaderKills times a rollback that is ordered at the instant at which the leader is killed.
