@@ -62,7 +62,9 @@ type node struct {
 	clock         monotonicClock
 	crossings     reports.CrossingMeter
 	dashboardPoll sharedPoll
-	watchers      trafficWatchers
+	// statusGroups maps an api.GetStatusRequest to its coalesce.Group.
+	statusGroups sync.Map
+	watchers     trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
 	// dispatcher is nil unless the node is the leader.

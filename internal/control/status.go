@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,17 +14,35 @@ import (
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/platform/coalesce"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/rollout/diagnosis"
 	"siteshift.example/siteshift/internal/rollout/forecast"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
+const (
+	// maxStatusDelay keeps a poll that waits for an unreachable agent from delaying the next request.
+	maxStatusDelay = 200 * time.Millisecond
+	statusTimeout  = 10 * time.Second
+)
+
 // checkQuorumProcedure fails unless the called control node has a quorum.
 var checkQuorumProcedure = rpc.NewUnary[api.Empty, api.Empty]("/siteshift.v1.Control/CheckQuorum", rpc.Control)
 
-// getStatus serves rpc.GetStatus. It answers from the mirror if the home site does not.
+// getStatus serves rpc.GetStatus. Simultaneous equal requests share one result, which began after each of them, and which they must not modify.
 func (n *node) getStatus(ctx context.Context, request *api.GetStatusRequest) (*api.Status, error) {
+	group, _ := n.statusGroups.LoadOrStore(*request, &coalesce.Group[*api.Status]{MaxDelay: maxStatusDelay})
+	return group.(*coalesce.Group[*api.Status]).Run(ctx, func() (*api.Status, error) {
+		// A caller that leaves must not fail the others.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
+		defer cancel()
+		return n.buildStatus(ctx, new(*request))
+	})
+}
+
+// buildStatus answers from the mirror if the home site does not.
+func (n *node) buildStatus(ctx context.Context, request *api.GetStatusRequest) (*api.Status, error) {
 	if !request.IsForwarded && n.canReachHomeSite() {
 		request.IsForwarded = true
 		if status, err := forwardToHomeSite(ctx, n, rpc.GetStatus, request); err == nil {

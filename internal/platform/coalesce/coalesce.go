@@ -5,12 +5,16 @@ package coalesce
 import (
 	"context"
 	"sync"
+	"time"
 
 	"siteshift.example/siteshift/internal/platform/panics"
 )
 
 // Group performs one run at a time. The zero value is ready.
 type Group[T any] struct {
+	// MaxDelay, if positive, limits how long a run waits for the previous one, with which it then overlaps.
+	MaxDelay time.Duration
+
 	mutex sync.Mutex
 	// next is the run that callers can still join, and started the last one that has begun.
 	next, started *run[T]
@@ -49,7 +53,14 @@ func (g *Group[T]) Start(function func() (T, error)) (awaitResult func(context.C
 
 func (g *Group[T]) performRun(previous, current *run[T], function func() (T, error)) {
 	if previous != nil {
-		<-previous.done
+		var timeout <-chan time.Time
+		if g.MaxDelay > 0 {
+			timeout = time.After(g.MaxDelay)
+		}
+		select {
+		case <-previous.done:
+		case <-timeout:
+		}
 	}
 	g.mutex.Lock()
 	g.next, g.started = nil, current

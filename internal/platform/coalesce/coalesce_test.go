@@ -3,6 +3,7 @@ package coalesce
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,5 +25,20 @@ func TestCallersDuringARunShareTheNextOne(t *testing.T) {
 		close(release)
 		synctest.Wait()
 		require.Equal(t, []int{1, 2, 2}, results)
+	})
+}
+
+func TestASlowRunDelaysTheNextByAtMostMaxDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, startedAt := Group[time.Duration]{MaxDelay: time.Second}, time.Now()
+		run := func() (time.Duration, error) {
+			defer time.Sleep(time.Minute)
+			return time.Since(startedAt), nil
+		}
+		group.Start(run)
+		synctest.Wait()
+		delay, err := group.Run(t.Context(), run)
+		require.NoError(t, err)
+		require.Equal(t, time.Second, delay)
 	})
 }
