@@ -9,6 +9,8 @@ type MemberStateRequest struct {
 
 // MemberState describes a PostgreSQL for Patroni's health checks. The zero value is a server that must get no client.
 type MemberState struct {
+	// IsUnused is set on a server with neither data nor replicas, such as the Redis that a package starts.
+	IsUnused  bool `json:"unused,omitempty"`
 	IsPrimary bool `json:"is_primary,omitempty"`
 	IsStandby bool `json:"is_standby,omitempty"`
 	// IsInQuorum is set on a standby whose acknowledgements count toward a commit.

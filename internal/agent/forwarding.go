@@ -56,17 +56,21 @@ type forwardingState struct {
 type roleEvidence struct {
 	// own has neither role if the server did not answer.
 	own api.MemberState
-	// wasKeptByDetach is set on the replica that a detach has left as the primary.
-	isOpen, wasKeptByDetach bool
+	// wasKeptByDetach is set on the replica that a detach has left as the primary, and isFirst on its site's first one in the inventory.
+	isOpen, wasKeptByDetach, isFirst bool
 }
 
-// permitsForwarding opens no gate beside a second primary. An open one stays with a server that still is a primary,
-// because a former primary may run as one for some seconds after it has returned.
+// permitsForwarding opens no gate beside a second primary that is in use. An open one stays with a server that still is a
+// primary, because a former primary may run as one for some seconds after it has returned.
 func (e roleEvidence) permitsForwarding(hasPeerPrimary func() bool) bool {
-	if e.own.IsPrimary {
-		return e.isOpen || !hasPeerPrimary()
+	switch {
+	case e.own.IsStandby:
+		return false
+	case !e.own.IsPrimary:
+		return (e.isOpen || e.wasKeptByDetach) && !hasPeerPrimary()
+	default:
+		return e.isOpen || (!e.own.IsUnused || e.wasKeptByDetach || e.isFirst) && !hasPeerPrimary()
 	}
-	return !e.own.IsStandby && (e.isOpen || e.wasKeptByDetach) && !hasPeerPrimary()
 }
 
 type barrierStarter = func(confirmsCommit bool, finish lease.BarrierCallback)
@@ -171,11 +175,12 @@ func (r *replica) checkForeignRole() {
 	if mode != forwardingByRole {
 		return
 	}
-	management, record := r.management.Get(), f.record.Load()
-	// A server on a replaced host may be an outdated copy of a managed resource.
-	isManaged := management.GetState() == api.ManagementObserved && record != nil && record.Initialized && !record.Unverified && !record.Detached
-	evidence := roleEvidence{own: member.readOwnState(), isOpen: wasOpen, wasKeptByDetach: management.ForwardedEpoch != 0}
-	isOpen := !isManaged && evidence.permitsForwarding(func() bool { return member.readPeerPrimary().IsPrimary })
+	evidence := roleEvidence{isOpen: wasOpen, wasKeptByDetach: r.management.Get().ForwardedEpoch != 0, isFirst: r.nodeConfig.FirstAgent == r.agent.config.Name}
+	isOpen := r.isAtUnmanagedOwner()
+	if isOpen {
+		evidence.own = member.readOwnState()
+		isOpen = evidence.permitsForwarding(member.hasLocalPrimaryInUse)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isOpen = isOpen && (clock.ReadBootTime()-f.requestedAt < forwardingIdleTimeout || r.countForwardedSessionsLocked() > 0)
@@ -187,6 +192,19 @@ func (r *replica) checkForeignRole() {
 		r.logger.Info("forwarding to the unmanaged server changed", "is_open", isOpen)
 		r.setForwardingLocked(isOpen, evidence.own.IsPrimary)
 	}
+}
+
+// isAtUnmanagedOwner reports whether the resource is unmanaged, and this site had it last. A server at the other site, or on a
+// replaced host of a managed resource, may be an outdated copy.
+func (r *replica) isAtUnmanagedOwner() bool {
+	if keeper, isDetached := r.agent.inventory.Get().FindAgent(r.management.Get().DetachedPrimary); isDetached {
+		return keeper.Site == r.agent.config.Site
+	}
+	record := r.forwarding.record.Load()
+	if record != nil && record.Initialized && !record.Unverified {
+		return record.Detached && record.Role == ownership.RoleOwner
+	}
+	return r.nodeConfig.IsSourceSite
 }
 
 func (r *replica) countForwardedSessionsLocked() (count int) {

@@ -128,7 +128,7 @@ func TestAFailedWriteOfTheFinalizationIsRepeated(t *testing.T) {
 	management, err := engine.OpenManagementFile(domain.KindPostgres, inventory.Replica{DataDirectory: filepath.Join(parent, "data")})
 	require.NoError(t, errors.Join(err, os.WriteFile(parent, nil, 0o600)))
 	s := &supervisor{management: management, logger: slog.New(slog.DiscardHandler)}
-	output := ownership.Output{Tunnel: ownership.TunnelPolicy{IsFinalized: true}}
+	output := ownership.Output{Tunnel: ownership.TunnelPolicy{IsFinalized: true, IsSourceSiteClosed: true}}
 	s.applyOutput(output)
 	require.False(t, management.Get().IsFinalized)
 	require.NoError(t, os.Remove(parent))

@@ -26,8 +26,8 @@ const (
 
 // patroniState is a replica's state for Patroni's health checks.
 type patroniState struct {
-	listener            patroni.Listener
-	server, peerPrimary memberSample
+	listener                          patroni.Listener
+	server, peerPrimary, localPrimary memberSample
 }
 
 // memberSample caches a state for memberSampleLifetime.
@@ -82,8 +82,19 @@ func (m patroniMember) readOwnState() api.MemberState {
 
 // readPeerPrimary returns the state of another replica that is a primary. If none answers, only the last LSN is set.
 func (m patroniMember) readPeerPrimary() api.MemberState {
-	return m.patroni.peerPrimary.getOrRefresh(peers.OptionalCallTimeout, func(ctx context.Context, state *api.MemberState) {
-		names := m.listPossiblePrimaries()
+	return m.findPrimaryInUse(&m.patroni.peerPrimary, m.listPossiblePrimaries)
+}
+
+func (m patroniMember) hasLocalPrimaryInUse() bool {
+	return m.findPrimaryInUse(&m.patroni.localPrimary, func() []string {
+		local, _ := listPeers(m.agent.inventory.Get(), m.membership.getResource(), m.agent.config)
+		return local
+	}).IsPrimary
+}
+
+func (m patroniMember) findPrimaryInUse(sample *memberSample, listAgents func() []string) api.MemberState {
+	return sample.getOrRefresh(peers.OptionalCallTimeout, func(ctx context.Context, state *api.MemberState) {
+		names := listAgents()
 		answers := make(chan *api.MemberState, len(names))
 		for _, name := range names {
 			go func() {
@@ -93,7 +104,7 @@ func (m patroniMember) readPeerPrimary() api.MemberState {
 		}
 		state.IsPrimary = false
 		for range names {
-			if answer := <-answers; answer != nil && answer.IsPrimary {
+			if answer := <-answers; answer != nil && answer.IsPrimary && !answer.IsUnused {
 				*state = *answer
 				return
 			}

@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -53,22 +54,43 @@ func testProxiesFollowAnUnmanagedPostgresThroughItsAdoption(e *estate) {
 func testProxiesFollowAnUnmanagedRedisThroughItsAdoption(e *estate) {
 	e.runScript(`mkdir data0 data1; options="--daemonize yes --requirepass $PGPASSWORD --masterauth $PGPASSWORD --repl-diskless-sync-delay 1"
 		$REDIS_SERVER --dir data0 --bind $HOST0 --port $PORT0 --pidfile pid $options
-		$REDIS_SERVER --dir data1 --bind $HOST1 --port $PORT1 --pidfile pid $options --replicaof $HOST0 $PORT0`)
+		$REDIS_SERVER --dir data1 --bind $HOST1 --port $PORT1 --pidfile pid $options --replicaof $HOST0 $PORT0
+		mkdir data2 data3
+		$REDIS_SERVER --dir data2 --bind $HOST2 --port $PORT2 --pidfile pid $options
+		$REDIS_SERVER --dir data3 --bind $HOST3 --port $PORT3 --pidfile pid $options`)
 	ctx := e.Context()
 	first, second := e.connectRedis(e.resource.Replicas[0].Address), e.connectRedis(e.resource.Replicas[1].Address)
-	e.runCommand(0, "adopt", "--dry-run")
+	unused, remote := e.connectRedis(e.resource.Replicas[2].Address), e.connectRedis(e.resource.Replicas[3].Address)
+	require.NoError(e, remote.Set(ctx, "cart", "outdated", 0).Err())
+	labtest.WaitUntil(e, func() error { return errors.Join(first.Set(ctx, "probe", 1, 0).Err(), second.Get(ctx, "probe").Err()) })
+	e.runCommand(exitDeclined, "adopt", "--dry-run")
 	require.NoError(e, e.connectRedis(e.getProxyAddress()).Set(ctx, "cart", "two books", 0).Err())
 	labtest.WaitUntil(e, func() error { return second.Get(ctx, "cart").Err() })
 
 	host, port, _ := net.SplitHostPort(e.resource.Replicas[1].Address)
-	require.NoError(e, second.Do(ctx, "REPLICAOF", "NO", "ONE").Err())
+	e.Log("without a primary, neither an unused server nor one of the other site gets a session")
 	require.NoError(e, first.Do(ctx, "REPLICAOF", host, port).Err())
+	labtest.WaitUntil(e, func() error {
+		client := goredis.NewClient(&goredis.Options{Addr: e.getProxyAddress(), Password: password, MaxRetries: -1, ReadTimeout: labtest.Timeout})
+		defer client.Close()
+		value, err := client.Get(ctx, "cart").Result()
+		require.False(e, errors.Is(err, goredis.Nil) || value == "outdated", "another server has answered")
+		if err == nil {
+			return errors.New("the former primary still answers")
+		}
+		return nil
+	})
+	require.NoError(e, second.Do(ctx, "REPLICAOF", "NO", "ONE").Err())
 	var proxied *goredis.Conn
 	labtest.WaitUntil(e, func() error {
 		proxied = e.connectRedis(e.getProxyAddress())
 		return proxied.Incr(ctx, "visits").Err()
 	})
 	require.Equal(e, "1", second.Get(ctx, "visits").Val())
+
+	_, _ = unused.ShutdownNoSave(ctx).Result()
+	_, _ = remote.ShutdownNoSave(ctx).Result()
+	e.runScript("while [ -e data2/pid -o -e data3/pid ]; do sleep 0.1; done")
 
 	adopted := make(chan error, 1)
 	go func() {

@@ -52,9 +52,11 @@ func (e *Engine) findServer(ctx context.Context) (engine.ProcessID, map[string]s
 
 // QueryMemberState asks the server for its role. It changes no state of the engine, so it works on a server with another manager.
 func (e *Engine) QueryMemberState(ctx context.Context) (api.MemberState, error) {
-	sections, err := e.client.InfoMap(ctx, "replication").Result()
-	role := sections["Replication"]["role"]
-	return api.MemberState{IsPrimary: role == "master", IsStandby: role == "slave"}, err
+	sections, err := e.client.InfoMap(ctx, "replication", "keyspace").Result()
+	replication := sections["Replication"]
+	// A promoted standby has a second offset.
+	isUnused := len(sections["Keyspace"]) == 0 && replication["connected_slaves"] == "0" && replication["second_repl_offset"] == "-1"
+	return api.MemberState{IsPrimary: replication["role"] == "master", IsStandby: replication["role"] == "slave", IsUnused: isUnused}, err
 }
 
 // listChanges returns the running server's configuration, and the settings that differ from it.
