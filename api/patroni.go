@@ -17,6 +17,15 @@ type MemberState struct {
 	IsInQuorum bool `json:"is_in_quorum,omitempty"`
 	// LSN is a primary's saved position or a standby's replay position.
 	LSN domain.LSN `json:"lsn,omitempty"`
+	// Timeline is that of an unmanaged PostgreSQL primary. LogID names the log of an unmanaged Redis, and ParentLogID the one that it followed before.
+	Timeline    domain.Timeline `json:"timeline,omitempty"`
+	LogID       string          `json:"log_id,omitempty"`
+	ParentLogID string          `json:"parent_log_id,omitempty"`
+}
+
+// Succeeds reports whether the server was promoted from a standby of other.
+func (s MemberState) Succeeds(other MemberState) bool {
+	return other.Timeline > 0 && s.Timeline > other.Timeline || s.ParentLogID != "" && s.ParentLogID == other.LogID
 }
 
 // PatroniStep is a step of taking a member over from Patroni, or of handing it back. Each is idempotent.

@@ -59,6 +59,7 @@ Clients could not move first, since a proxy served nothing before the adoption.
 - My first rule closed every gate while two primaries were visible, as the health check does. A returning Redis is a primary until Sentinel reconfigures it, which would have cut off the real one. The gate in use now stays.
 - A model tester then got wrong data from the first version, twice: the empty Redis that a package starts, at another replica's address, drew the proxies at the other site and whenever the real primary's
   agent was down. "No other primary answers" is no evidence. Now only the last owning site forwards, and an unused server counts neither as a candidate nor as a rival.
+- The same tester lost 214 of 398 writes in `SENTINEL FAILOVER`, which leaves the old primary writable for 11 s: "the gate in use stays" was wrong there. Timelines and replication ids now say which of two primaries is the later.
 - An adoption could have drained the gate and moved the sessions as a handoff does, which closes long transactions. Instead `InheritSessions` counts every earlier epoch as the first managed one,
   and a proxy no longer abandons a gate whose own agent has a new epoch and still answers. The drivers keep the old epoch: Redis cursors are tagged with it, and a pool with both tags would restart a scan at every call.
 - Replies skip the barrier until the node opens the gate, so that none fails for lack of a lease.

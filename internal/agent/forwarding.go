@@ -2,12 +2,14 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/lease"
+	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -18,8 +20,9 @@ import (
 // direct connection does. It uses the last managed epoch, or 0, so every managed route supersedes its own.
 
 const (
-	// roleCheckInterval applies to an open gate. A closed one checks at each request of a proxy, up to once in memberSampleLifetime.
-	roleCheckInterval = time.Second
+	// roleCheckInterval applies to an open gate. Each gate also checks at a request of a proxy, up to once in minRoleCheckInterval.
+	roleCheckInterval    = time.Second
+	minRoleCheckInterval = memberSampleLifetime
 	// forwardingIdleTimeout closes a gate without sessions or requests, so that an unused one sends its server no query.
 	forwardingIdleTimeout = 30 * time.Second
 )
@@ -60,17 +63,13 @@ type roleEvidence struct {
 	isOpen, wasKeptByDetach, isFirst bool
 }
 
-// permitsForwarding opens no gate beside a second primary that is in use. An open one stays with a server that still is a
-// primary, because a former primary may run as one for some seconds after it has returned.
-func (e roleEvidence) permitsForwarding(hasPeerPrimary func() bool) bool {
-	switch {
-	case e.own.IsStandby:
-		return false
-	case !e.own.IsPrimary:
-		return (e.isOpen || e.wasKeptByDetach) && !hasPeerPrimary()
-	default:
-		return e.isOpen || (!e.own.IsUnused || e.wasKeptByDetach || e.isFirst) && !hasPeerPrimary()
-	}
+// permitsForwarding selects the later of two primaries of which one was promoted from the other, as in a switchover by Sentinel.
+// Of two others, it keeps the one that has sessions: a former primary may run as one for some seconds after it has returned.
+func (e roleEvidence) permitsForwarding(listPeerPrimaries func() []api.MemberState) bool {
+	isCandidate := e.isOpen || e.wasKeptByDetach || e.own.IsPrimary && (!e.own.IsUnused || e.isFirst)
+	return isCandidate && !e.own.IsStandby && !slices.ContainsFunc(listPeerPrimaries(), func(peer api.MemberState) bool {
+		return peer.Succeeds(e.own) || !peer.IsUnused && !e.own.Succeeds(peer) && (!e.isOpen || !e.own.IsPrimary)
+	})
 }
 
 type barrierStarter = func(confirmsCommit bool, finish lease.BarrierCallback)
@@ -163,11 +162,12 @@ func (r *replica) followForeignPrimary(ctx context.Context) {
 		case <-due:
 		case <-r.forwarding.requested:
 		}
-		r.checkForeignRole()
+		r.checkForeignRole(ctx)
+		_ = clock.Sleep(ctx, minRoleCheckInterval)
 	}
 }
 
-func (r *replica) checkForeignRole() {
+func (r *replica) checkForeignRole(ctx context.Context) {
 	f, member := &r.forwarding, patroniMember{r}
 	f.mutex.Lock()
 	mode, modeCount, wasOpen := f.mode, f.modeCount, f.isOpen.Load()
@@ -179,7 +179,12 @@ func (r *replica) checkForeignRole() {
 	isOpen := r.isAtUnmanagedOwner()
 	if isOpen {
 		evidence.own = member.readOwnState()
-		isOpen = evidence.permitsForwarding(member.hasLocalPrimaryInUse)
+		isOpen = evidence.permitsForwarding(r.listLocalPrimaries)
+	}
+	// The engine learns from an inspection where the server listens. A running command makes its own.
+	if isOpen && !wasOpen && r.adoption.mutex.TryLock() {
+		r.inspectServer(ctx, nil)
+		r.adoption.mutex.Unlock()
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -192,6 +197,14 @@ func (r *replica) checkForeignRole() {
 		r.logger.Info("forwarding to the unmanaged server changed", "is_open", isOpen)
 		r.setForwardingLocked(isOpen, evidence.own.IsPrimary)
 	}
+}
+
+// listLocalPrimaries omits the replicas whose agents do not answer.
+func (r *replica) listLocalPrimaries() []api.MemberState {
+	ctx, cancel := context.WithTimeout(context.Background(), peers.OptionalCallTimeout)
+	defer cancel()
+	local, _ := listPeers(r.agent.inventory.Get(), r.membership.getResource(), r.agent.config)
+	return slices.Collect(patroniMember{r}.askForPrimaries(ctx, local))
 }
 
 // isAtUnmanagedOwner reports whether the resource is unmanaged, and this site had it last. A server at the other site, or on a

@@ -9,24 +9,31 @@ import (
 )
 
 func TestAGateForwardsOnlyToTheCurrentManagersPrimary(t *testing.T) {
-	primary, standby := api.MemberState{IsPrimary: true}, api.MemberState{IsStandby: true}
-	unused := api.MemberState{IsPrimary: true, IsUnused: true}
+	primary, standby, unused := api.MemberState{IsPrimary: true, LogID: "a"}, api.MemberState{IsStandby: true}, api.MemberState{IsPrimary: true, IsUnused: true}
+	unrelated, promoted := api.MemberState{IsPrimary: true, LogID: "b"}, api.MemberState{IsPrimary: true, LogID: "c", ParentLogID: "a"}
+	first, second := api.MemberState{IsPrimary: true, Timeline: 1}, api.MemberState{IsPrimary: true, Timeline: 2}
 	for name, test := range map[string]struct {
-		evidence                 roleEvidence
-		hasPeerPrimary, expected bool
+		evidence roleEvidence
+		peers    []api.MemberState
+		expected bool
 	}{
-		"the only primary":                         {roleEvidence{own: primary}, false, true},
-		"a former primary that has returned":       {roleEvidence{own: primary, wasKeptByDetach: true}, true, false},
-		"the primary in use, beside such a one":    {roleEvidence{own: primary, isOpen: true}, true, true},
-		"an unused server":                         {roleEvidence{own: unused}, false, false},
-		"an unused server that is listed first":    {roleEvidence{own: unused, isFirst: true}, false, true},
-		"such a server beside one that is in use":  {roleEvidence{own: unused, isFirst: true}, true, false},
-		"a demoted primary":                        {roleEvidence{own: standby, isOpen: true, wasKeptByDetach: true}, false, false},
-		"a server that has never answered":         {roleEvidence{}, false, false},
-		"a primary in use that refuses the query":  {roleEvidence{isOpen: true}, false, true},
-		"a detached primary that refuses it":       {roleEvidence{wasKeptByDetach: true}, false, true},
-		"a silent primary that has been succeeded": {roleEvidence{isOpen: true}, true, false},
+		"the only primary":                         {roleEvidence{own: primary}, nil, true},
+		"a primary beside an unused server":        {roleEvidence{own: primary}, []api.MemberState{unused}, true},
+		"a former primary that has returned":       {roleEvidence{own: primary, wasKeptByDetach: true}, []api.MemberState{unrelated}, false},
+		"the primary in use, beside such a one":    {roleEvidence{own: primary, isOpen: true}, []api.MemberState{unrelated}, true},
+		"a primary whose standby was promoted":     {roleEvidence{own: primary, isOpen: true}, []api.MemberState{unused, promoted}, false},
+		"that standby":                             {roleEvidence{own: promoted}, []api.MemberState{primary}, true},
+		"a primary on the earlier timeline":        {roleEvidence{own: first, isOpen: true}, []api.MemberState{second}, false},
+		"a primary on the later timeline":          {roleEvidence{own: second}, []api.MemberState{first}, true},
+		"an unused server":                         {roleEvidence{own: unused}, nil, false},
+		"an unused server that is listed first":    {roleEvidence{own: unused, isFirst: true}, nil, true},
+		"such a server beside one that is in use":  {roleEvidence{own: unused, isFirst: true}, []api.MemberState{primary}, false},
+		"a demoted primary":                        {roleEvidence{own: standby, isOpen: true, wasKeptByDetach: true}, nil, false},
+		"a server that has never answered":         {roleEvidence{isFirst: true}, nil, false},
+		"a primary in use that refuses the query":  {roleEvidence{isOpen: true}, nil, true},
+		"a detached primary that refuses it":       {roleEvidence{wasKeptByDetach: true}, nil, true},
+		"a silent primary that has been succeeded": {roleEvidence{isOpen: true}, []api.MemberState{unrelated}, false},
 	} {
-		require.Equal(t, test.expected, test.evidence.permitsForwarding(func() bool { return test.hasPeerPrimary }), name)
+		require.Equal(t, test.expected, test.evidence.permitsForwarding(func() []api.MemberState { return test.peers }), name)
 	}
 }

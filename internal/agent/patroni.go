@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"iter"
 	"path/filepath"
 	"sync"
 	"time"
@@ -26,8 +27,8 @@ const (
 
 // patroniState is a replica's state for Patroni's health checks.
 type patroniState struct {
-	listener                          patroni.Listener
-	server, peerPrimary, localPrimary memberSample
+	listener            patroni.Listener
+	server, peerPrimary memberSample
 }
 
 // memberSample caches a state for memberSampleLifetime.
@@ -82,34 +83,30 @@ func (m patroniMember) readOwnState() api.MemberState {
 
 // readPeerPrimary returns the state of another replica that is a primary. If none answers, only the last LSN is set.
 func (m patroniMember) readPeerPrimary() api.MemberState {
-	return m.findPrimaryInUse(&m.patroni.peerPrimary, m.listPossiblePrimaries)
-}
-
-func (m patroniMember) hasLocalPrimaryInUse() bool {
-	return m.findPrimaryInUse(&m.patroni.localPrimary, func() []string {
-		local, _ := listPeers(m.agent.inventory.Get(), m.membership.getResource(), m.agent.config)
-		return local
-	}).IsPrimary
-}
-
-func (m patroniMember) findPrimaryInUse(sample *memberSample, listAgents func() []string) api.MemberState {
-	return sample.getOrRefresh(peers.OptionalCallTimeout, func(ctx context.Context, state *api.MemberState) {
-		names := listAgents()
-		answers := make(chan *api.MemberState, len(names))
-		for _, name := range names {
-			go func() {
-				answer, _ := callPeer(ctx, m.agent, name, rpc.ReadMemberState, &api.MemberStateRequest{Resource: m.resource})
-				answers <- answer
-			}()
-		}
+	return m.patroni.peerPrimary.getOrRefresh(peers.OptionalCallTimeout, func(ctx context.Context, state *api.MemberState) {
 		state.IsPrimary = false
-		for range names {
-			if answer := <-answers; answer != nil && answer.IsPrimary && !answer.IsUnused {
-				*state = *answer
+		for *state = range m.askForPrimaries(ctx, m.listPossiblePrimaries()) {
+			break
+		}
+	})
+}
+
+// askForPrimaries yields the state of each of the agents whose server is a primary, as their answers arrive.
+func (m patroniMember) askForPrimaries(ctx context.Context, agents []string) iter.Seq[api.MemberState] {
+	answers := make(chan *api.MemberState, len(agents))
+	for _, name := range agents {
+		go func() {
+			answer, _ := callPeer(ctx, m.agent, name, rpc.ReadMemberState, &api.MemberStateRequest{Resource: m.resource})
+			answers <- answer
+		}()
+	}
+	return func(yield func(api.MemberState) bool) {
+		for range agents {
+			if answer := <-answers; answer != nil && answer.IsPrimary && !yield(*answer) {
 				return
 			}
 		}
-	})
+	}
 }
 
 func (m patroniMember) listPossiblePrimaries() []string {

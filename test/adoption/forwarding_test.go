@@ -19,14 +19,15 @@ func testProxiesFollowAnUnmanagedPostgresThroughItsAdoption(e *estate) {
 		fail_over() { pg_ctl -D data$1 stop; pg_ctl -D data$2 promote; start_standby $1 $2; }
 	`
 	const addressQuery = "SELECT host(inet_server_addr()) || ':' || inet_server_port()"
+	e.runCommand(exitDeclined, "adopt", "--dry-run") // The agents read the resource from their inventory file.
 	e.runScript(functions + `create_primary; configure_address 0 data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0; start_standby 1 0`)
-	e.runCommand(0, "adopt", "--dry-run") // The agents read the resource from their inventory file.
 	ctx, proxied := e.Context(), formatURL("app", e.getProxyAddress())
 	e.waitForValue(proxied, addressQuery, e.resource.Replicas[0].Address)
 
-	e.Log("the proxy follows a failover of the current manager")
-	e.runScript(functions + "fail_over 0 1")
+	e.Log("the proxy follows a promotion, although the former primary still runs")
+	e.runScript(functions + "pg_ctl -D data1 promote")
 	e.waitForValue(proxied, addressQuery, e.resource.Replicas[1].Address)
+	e.runScript(functions + "pg_ctl -D data0 stop; start_standby 0 1")
 
 	e.Log("the sessions and their open transactions outlast the adoption")
 	session := labtest.ConnectPostgres(e, proxied)

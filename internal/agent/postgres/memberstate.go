@@ -24,8 +24,9 @@ func (e *Engine) QueryMemberState(ctx context.Context) (state api.MemberState, e
 		return state, err
 	}
 	defer connection.Close(ctx)
-	const query = `SELECT NOT standby, standby, (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::int8
+	const query = `SELECT NOT standby, standby, (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::int8,
+		CASE WHEN standby THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::int8 END
 		FROM pg_is_in_recovery() AS standby`
-	err = connection.QueryRow(ctx, query).Scan(&state.IsPrimary, &state.IsStandby, &state.LSN)
+	err = connection.QueryRow(ctx, query).Scan(&state.IsPrimary, &state.IsStandby, &state.LSN, &state.Timeline)
 	return state, err
 }

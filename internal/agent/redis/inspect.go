@@ -56,7 +56,10 @@ func (e *Engine) QueryMemberState(ctx context.Context) (api.MemberState, error) 
 	replication := sections["Replication"]
 	// A promoted standby has a second offset.
 	isUnused := len(sections["Keyspace"]) == 0 && replication["connected_slaves"] == "0" && replication["second_repl_offset"] == "-1"
-	return api.MemberState{IsPrimary: replication["role"] == "master", IsStandby: replication["role"] == "slave", IsUnused: isUnused}, err
+	return api.MemberState{
+		IsPrimary: replication["role"] == "master", IsStandby: replication["role"] == "slave", IsUnused: isUnused,
+		LogID: replication["master_replid"], ParentLogID: replication["master_replid2"],
+	}, err
 }
 
 // listChanges returns the running server's configuration, and the settings that differ from it.
