@@ -6,12 +6,15 @@
 - **Cause:** A copy from the other site gets checksums, as does a converted standby, and no WAL records that. The incremental backup therefore omits the unchanged pages,
   while its control file declares checksums. PostgreSQL 17 has none by default.
 - **Why the tests missed it:** They create the server with `--data-checksums`, and their chain of backups ends after a rollback.
-- **State:** Open. No data is lost, since the pages are intact. `testAnIncrementalBackupOfACopyWithNewChecksums` is the expected failure.
+- **Fix:** A replica that has gained its checksums writes the second kind of summary below at each new timeline. `testAnIncrementalBackupOfACopyWithNewChecksums` is the test.
 
 | Option, by reading | Assessment |
 |---|---|
 | Remove the older WAL summaries | The incremental backup then fails at once, which is safe, but also after every promotion that needs no full backup. |
 | Write a summary at the fork, with relation number 0 and limit block 0 for each database and tablespace | PostgreSQL takes that for a `CREATE DATABASE` by file copy, so the next incremental backup holds whole files. `Log.SummarizeForks` already writes summaries there. |
 
-Both need to know at which forks the primary before had no checksums, on every replica that is promoted later. Nothing stores that yet.
-Without it, the second option would make the first backup after each promotion as large as a full one.
+Nothing stores at which forks the primary before had no checksums. A replica only knows that it has gained them, which a copy passes on, so the first incremental backup after each
+promotion is a full one for such a database. A marker file in the data directory would have been simpler to pass on, but `pg_rewind` removes it.
+
+The summary covers the whole previous timeline and ends at the fork. On the new timeline, the summarizer would have resumed at its end, which need not begin a record.
+No summary can help a chain that changes from a server without checksums to a standby with them, since no promotion lies between; the manual says to use the primary.

@@ -363,7 +363,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	return r.management.Update(func(m *engine.Management) {
 		*m = engine.Management{
 			IsAdopted: true, Adoption: adoption, Original: original, PreviousForwardedEpoch: forwardedEpoch,
-			IsFinalized: request.IsFinalized, IsFinalizedAlone: request.IsFinalizedAlone,
+			IsFinalized: request.IsFinalized, IsFinalizedAlone: request.IsFinalizedAlone, HasInheritedChecksums: m.HasInheritedChecksums,
 		}
 	})
 }

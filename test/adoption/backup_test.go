@@ -6,13 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -73,7 +71,8 @@ func testAnIncrementalBackupOfACopyWithNewChecksums(e *estate) {
 		if pg_ctl -s -D restored -l restored.log -o "-h '' -k $PWD -p 1234" start; then
 			psql -h $PWD -p 1234 -Atc 'SELECT count(*) FROM entries' || true; pg_ctl -s -D restored stop -m immediate
 		fi; cat restored.log`)
-	knownbug.Expect(e, "D88", strings.Contains(output, "page verification failed"), "the restored server rejects the pages of the full backup")
+	require.Regexp(e, `(?m)^0$`, output)
+	require.NotContains(e, output, "page verification failed")
 	e.runCommand(0, "detach")
 }
 

@@ -92,6 +92,8 @@ type Management struct {
 	PreviousForwardedEpoch domain.Epoch `json:"previous_forwarded_epoch,omitempty"`
 	// HasAddedChecksums is set once the agent has begun to enable data checksums on the replica.
 	HasAddedChecksums bool `json:"has_added_checksums,omitempty"`
+	// HasInheritedChecksums is set if a copy, of this replica or of one that it was copied from, has enabled them. It outlasts a detach.
+	HasInheritedChecksums bool `json:"has_inherited_checksums,omitempty"`
 	// Original is nil unless a server was running at the adoption.
 	Original *OriginalServer `json:"original,omitempty"`
 	Lineage  Lineage         `json:"lineage,omitzero"`
@@ -202,3 +204,8 @@ func (f *ManagementFile) Update(change func(*Management)) error {
 
 // IsFinal reports whether the resource has left the source site for good.
 func (m Management) IsFinal() bool { return m.IsFinalized || m.IsFinalizedAlone }
+
+// DescendsFromDataWithoutChecksums reports whether siteshift has enabled the replica's data checksums.
+func (m Management) DescendsFromDataWithoutChecksums() bool {
+	return m.HasAddedChecksums || m.HasInheritedChecksums
+}

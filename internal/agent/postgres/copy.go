@@ -35,6 +35,9 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 		LinkTablespace: e.LinkTablespace, OnComplete: e.finishRebuild,
 		// The replicas of an adopted site keep their setting, since their own tools may rewind one from another after a detach.
 		AddsChecksums: upstream.IsRemote(),
+		OnGainedChecksums: func() error {
+			return e.Management.Update(func(m *engine.Management) { m.HasInheritedChecksums = true })
+		},
 	}
 	err := target.ReceiveCopy(ctx, e.copyReason)
 	switch {
@@ -51,6 +54,7 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 // ServeCopy implements engine.CopySource.
 func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream *engine.Downstream, part engine.CopyPart, monitor engine.CopyMonitor) error {
 	source := seeding.Source{DataDirectory: e.DataDirectory, Server: copiedServer{engine: e, isRemote: downstream.IsRemote}}
+	source.HasGainedChecksums = e.Management.Get().DescendsFromDataWithoutChecksums()
 	source.Server, monitor = e.retainForCopy(source.Server, monitor, downstream, part)
 	return source.ServeCopy(ctx, connection, part, monitor)
 }

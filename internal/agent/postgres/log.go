@@ -51,10 +51,20 @@ func (e *Engine) prepareFork(end domain.Position, timeline domain.Timeline) erro
 func (e *Engine) summarizeForks() {
 	const delay = 50 * time.Millisecond
 	time.AfterFunc(delay, func() {
-		if err := e.withLog(pgdata.Log.SummarizeForks); err != nil && !e.IsEmpty() {
+		if err := e.withLog(e.writeForkSummaries); err != nil && !e.IsEmpty() {
 			slog.Warn("an incremental backup cannot cross the last promotion", "resource", e.Resource.Name, "error", err)
 		}
 	})
+}
+
+// writeForkSummaries assumes that the previous primary had no data checksums if this replica has gained them. No WAL shows that change of its pages.
+func (e *Engine) writeForkSummaries(log pgdata.Log) error {
+	if e.Management.Get().DescendsFromDataWithoutChecksums() && !e.LacksChecksums() {
+		if err := log.SummarizeAsRewritten(e.DataDirectory); err != nil {
+			return err
+		}
+	}
+	return log.SummarizeForks()
 }
 
 // repairLastSegment completes the padding of a stopped server whose log ends at end.

@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// relationDirectoryPatterns match the directories of shared relations, and those of each database in each tablespace.
+var relationDirectoryPatterns = []string{"global", "base/[0-9]*", tablespaceLinksName + "/*/PG_*/[0-9]*"}
+
 // GetNotePath returns the path of a file of the agent's that moves with dataDirectory, and that backups, copies and rewinds omit.
 func GetNotePath(dataDirectory, name string) string {
 	return filepath.Join(dataDirectory, "base", stampPrefix+name)
@@ -23,7 +26,7 @@ func ListRelationFiles(dataDirectory string) (paths []string, err error) {
 
 func listForkFiles(dataDirectory string, isSelected func(forkSuffix string) bool) (paths []string, err error) {
 	root := os.DirFS(dataDirectory)
-	for _, pattern := range []string{"global", "base/[0-9]*", tablespaceLinksName + "/*/PG_*/[0-9]*"} {
+	for _, pattern := range relationDirectoryPatterns {
 		// The pattern is valid.
 		directories, _ := fs.Glob(root, pattern)
 		for _, directory := range directories {

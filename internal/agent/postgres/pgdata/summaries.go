@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
@@ -57,4 +60,46 @@ func (l Log) SummarizeForks() error {
 		timeline = fork.Timeline
 	}
 	return err
+}
+
+// SummarizeAsRewritten makes an incremental backup that crosses the last promotion hold every file whole. It writes a summary of the
+// previous timeline in which each database has relation number 0, as after a CREATE DATABASE that copies files.
+func (l Log) SummarizeAsRewritten(dataDirectory string) error {
+	_, ancestors, err := ReadNewestHistory(l.Directory)
+	if err != nil || len(ancestors) == 0 || !l.HasSummaryDirectory() {
+		return err
+	}
+	content := binary.NativeEndian.AppendUint32(nil, summaryMagic)
+	for _, pattern := range relationDirectoryPatterns {
+		directories, _ := fs.Glob(os.DirFS(dataDirectory), pattern) // The pattern is valid.
+		for _, directory := range directories {
+			tablespaceOID, databaseOID := parseRelationDirectory(directory)
+			content = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(content, tablespaceOID), databaseOID)
+			// The relation number, the fork, the limit block and the number of chunks are 0.
+			content = append(content, make([]byte, 16)...)
+		}
+	}
+	fork := ancestors[len(ancestors)-1]
+	path := filepath.Join(l.Directory, SummaryDirectoryName, fmt.Sprintf(summaryNameFormat, uint64(fork.Timeline), 0, uint64(fork.LSN)))
+	if files.IsPresent(path) {
+		return nil
+	}
+	return durable.WriteFile(path, appendChecksum(append(content, make([]byte, summaryTerminatorSize)...)))
+}
+
+// parseRelationDirectory takes a match of relationDirectoryPatterns.
+func parseRelationDirectory(directory string) (tablespaceOID, databaseOID uint32) {
+	const defaultTablespaceOID, globalTablespaceOID = 1663, 1664
+	parseOID := func(name string) uint32 {
+		oid, _ := strconv.ParseUint(name, 10, 32) // An entry with another name affects no database.
+		return uint32(oid)
+	}
+	switch names := strings.Split(directory, "/"); names[0] {
+	case "global":
+		return globalTablespaceOID, 0
+	case "base":
+		return defaultTablespaceOID, parseOID(names[1])
+	default:
+		return parseOID(names[1]), parseOID(names[3])
+	}
 }

@@ -31,6 +31,8 @@ type origin struct {
 	Reason      string     `json:"reason"`
 	// AddsChecksums is set by the receiver, which then has enabled them in Control.
 	AddsChecksums bool `json:"adds_checksums,omitempty"`
+	// HasGainedChecksums is Source.HasGainedChecksums.
+	HasGainedChecksums bool `json:"has_gained_checksums,omitempty"`
 }
 
 // fileProgress states that the receiver has everything that sorts before Offset in Path.

@@ -54,6 +54,8 @@ type Server interface {
 type Source struct {
 	DataDirectory string
 	Server        Server
+	// HasGainedChecksums is set if the data had no checksums when siteshift adopted it.
+	HasGainedChecksums bool
 }
 
 type sendFunc = filestream.SendFunc[header]
@@ -143,7 +145,8 @@ func (s Source) sendOrigin(ctx context.Context, received request, send sendFunc)
 	if err != nil {
 		return err
 	}
-	return send(header{Origin: &origin{Control: control, SegmentSize: log.SegmentSize, Reason: received.Reason}, Progress: &fileProgress{Bound: bound.Position}}, nil)
+	start := origin{Control: control, SegmentSize: log.SegmentSize, Reason: received.Reason, HasGainedChecksums: s.HasGainedChecksums}
+	return send(header{Origin: &start, Progress: &fileProgress{Bound: bound.Position}}, nil)
 }
 
 // ensureCheckpoint runs a checkpoint unless the last one began at or after minRedo.

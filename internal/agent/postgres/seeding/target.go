@@ -42,6 +42,8 @@ type Target struct {
 	Budget *budget.Budget
 	// AddsChecksums enables data checksums in a new copy of a server without them.
 	AddsChecksums bool
+	// OnGainedChecksums, if set, precedes a copy that does so, or whose source has gained them.
+	OnGainedChecksums func() error
 }
 
 // ReceiveCopy continues the unfinished copy in the directory if it can, and otherwise starts one
@@ -136,6 +138,11 @@ func (t Target) startCopy(connection net.Conn, reader *filestream.Reader[header]
 	state := &copyState{origin: *first.Origin, files: *first.Progress, wal: domain.Position{LSN: first.Origin.getWALStart()}}
 	if t.AddsChecksums && !state.origin.Control.HasChecksums() {
 		state.origin.Control, state.origin.AddsChecksums = state.origin.Control.WithChecksums(true), true
+	}
+	if (state.origin.AddsChecksums || state.origin.HasGainedChecksums) && t.OnGainedChecksums != nil {
+		if err := t.OnGainedChecksums(); err != nil {
+			return nil, err
+		}
 	}
 	return state, t.createState(state)
 }
