@@ -62,7 +62,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	}
 	e.primaryEpoch = goal.Epoch
 	e.StandbyPID.Store(0)
-	isSignalled := false
+	isSignalled, finishStartupWatch := false, func(bool) {}
 	// A server that is starting neither handles the signal nor tolerates a placeholder history.
 	signalPromotion := func(position domain.Position) error {
 		if isSignalled {
@@ -70,6 +70,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 		}
 		isSignalled = true
 		e.barrier.Connect()
+		finishStartupWatch = e.WatchStartupProcess()
 		if err := pgdata.ReserveTimeline(e.WALDirectory, timeline); err != nil {
 			return err
 		}
@@ -91,12 +92,12 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 		}
 		return e.Process.Signal(syscall.SIGUSR1)
 	}
-	if err := runWatched(ctx, func(ctx context.Context) error { return e.waitUntilPrimary(ctx, signalPromotion) }, e.watchReplay); err != nil {
+	err := runWatched(ctx, func(ctx context.Context) error { return e.waitUntilPrimary(ctx, signalPromotion) }, e.watchReplay)
+	if finishStartupWatch(err == nil); err != nil {
 		return err
 	}
 	e.stallCount.Store(0)
 	go e.finishUnloggedInstallation()
-	go e.DeprioritizeStartupProcess() // It reads the title of up to every server process.
 	current, _, err := pgdata.ReadNewestHistory(e.WALDirectory)
 	if err == nil && current != timeline {
 		return fmt.Errorf("the promotion began timeline %d, expected timeline %d", current, timeline)

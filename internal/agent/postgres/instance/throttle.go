@@ -37,14 +37,25 @@ func (i *Instance) ThrottleRecovery(ctx context.Context) {
 	i.Budget.ThrottleProcess(ctx, pause, resume)
 }
 
-// DeprioritizeStartupProcess follows a promotion. The exit of that process unmaps each buffer that it has used, which
+// WatchStartupProcess precedes a promotion, and the caller must call finish after it. The exit of that process unmaps each buffer that it has used, which
 // takes about 100 ms of CPU time a gigabyte, while the held transactions need every processor.
-func (i *Instance) DeprioritizeStartupProcess() {
+// finish lowers its priority if isPromoted is set. A search after its exit would read the title of every server process.
+func (i *Instance) WatchStartupProcess() (finish func(isPromoted bool)) {
 	// The server starts its archiver and its WAL writer only after that exit, which must therefore not starve.
 	const niceValue = 10
-	if startup := i.findStartupProcess(); startup != nil {
-		_ = errors.Join(syscall.Setpriority(syscall.PRIO_PROCESS, startup.Pid, niceValue), startup.Release()) // It may have exited.
-	}
+	results := make(chan bool, 1)
+	go func() {
+		startup := i.findStartupProcess()
+		if startup == nil {
+			return
+		}
+		// The signal fails once it has exited, so a reused process ID is not affected.
+		if <-results && startup.Signal(syscall.Signal(0)) == nil {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, startup.Pid, niceValue)
+		}
+		_ = startup.Release()
+	}()
+	return func(isPromoted bool) { results <- isPromoted }
 }
 
 // findStartupProcess returns nil if there is none. A server in recovery answers no query, so it goes by the process title.
