@@ -36,6 +36,8 @@ type inboundStream struct {
 	lastQuery string
 	ancestors pgdata.History
 	gaps      gapDetector
+	// startCalls are those of Streams.OnStart.
+	startCalls sync.WaitGroup
 }
 
 // Receive relays one connection of the server's WAL receiver to upstream.
@@ -45,6 +47,7 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 		return errors.Join(err, receiver.Close())
 	}
 	stream := &inboundStream{streams: s, log: log, upstream: upstream}
+	defer stream.startCalls.Wait()
 	// verifyReceived reads files, which the event loop must not wait for.
 	inspectSteadily := func(messageType byte, body []byte) error {
 		if isWriteReport(messageType, body) {
@@ -78,6 +81,7 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	}
 	s.streams.MessageCount.Add(1)
 	if isFeedback(messageType, prefix) {
+		s.startCalls.Wait()
 		s.streams.ReplayLSN.Store(uint64(getReplayLSN(prefix)))
 		flushed := domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)}
 		if err := s.verifyReceived(flushed); err != nil {
@@ -98,7 +102,8 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	if s.ancestors, err = pgdata.ReadHistory(s.log.Directory, start.Timeline); err != nil {
 		return err
 	}
-	s.streams.OnStart()
+	s.startCalls.Wait()
+	s.startCalls.Go(s.streams.OnStart)
 	if next := s.nextStart.Load(); next != nil && *next == start {
 		return nil
 	}
