@@ -1,4 +1,4 @@
-// Package knownbug marks a test as an expected failure of a bug in the README's known issues.
+// Package knownbug marks a test as an expected failure of a bug in docs/known-issues.md.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, bugID string, hasSymptom bool, symptom string) {
 	t.Helper()
 	if !hasSymptom {
-		t.Fatalf("bug %s no longer shows (%s): assert the right result, and remove it from the README's known issues", bugID, symptom)
+		t.Fatalf("bug %s no longer shows (%s): assert the right result, and remove it from docs/known-issues.md", bugID, symptom)
 	}
 	t.Logf("expected failure %s: %s", bugID, symptom)
 }
