@@ -25,7 +25,7 @@ type Verification struct {
 // VerifiedDatabase describes the snapshot of one database.
 type VerifiedDatabase struct {
 	Name string `json:"name"`
-	// Position closely follows the snapshot.
+	// Position closely follows the first snapshot.
 	Position domain.Position `json:"position"`
 	// HasCheckedIndexes is set if the database has the extension amcheck.
 	HasCheckedIndexes bool `json:"indexes_checked"`

@@ -1,10 +1,11 @@
 // Package verification compares the tables of a PostgreSQL primary with those of its standbys while
-// writes and replay continue. Every server reads each database in the same MVCC snapshot, taken on the
+// writes and replay continue. Every server reads each table in the same MVCC snapshot, taken on the
 // primary, and only digests travel. The primary's open transaction keeps vacuum from removing a row
-// that a standby still has to read.
+// that a standby still has to read, so an old snapshot is replaced before the next table.
 package verification
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 
 const (
 	maxSnapshotAttemptCount = 10
+	defaultSnapshotLifetime = time.Minute
 	pollInterval            = 50 * time.Millisecond
 	replayPollInterval      = 2 * time.Millisecond
 	replayTimeout           = time.Minute
@@ -58,6 +60,8 @@ type Comparison struct {
 	WriteMarker func(context.Context) (domain.Position, error)
 	// ReportProgress receives the result so far after each table.
 	ReportProgress func(api.Verification)
+	// SnapshotLifetime is the age from which a snapshot is replaced before the next table. Zero selects one minute.
+	SnapshotLifetime time.Duration
 }
 
 // CompareDatabases compares every database that allows connections, and reports the others as skipped.
@@ -106,7 +110,7 @@ func (s Server) connect(ctx context.Context, database string) (*pgx.Conn, error)
 	return connection, nil
 }
 
-// databaseComparison holds one snapshot of one database.
+// databaseComparison holds the current snapshot of one database.
 type databaseComparison struct {
 	Comparison
 	name    string
@@ -141,10 +145,17 @@ func (d *databaseComparison) runOnStandbys(run func(index int) error) error {
 	return group.Wait()
 }
 
-// openSnapshot keeps the holders for at most holdTimeout, since their older xmin can hold up replay.
+// openSnapshot replaces the readers, and keeps the previous ones if it fails. It keeps the holders for at most holdTimeout, since
+// their older xmin can hold up replay.
 func (d *databaseComparison) openSnapshot(ctx context.Context) (err error) {
-	closeConnections(ctx, d.readers)
+	unused := d.readers
 	d.readers = make([]*pgx.Conn, 1+len(d.Standbys))
+	defer func(ctx context.Context) {
+		if err != nil {
+			d.readers, unused = unused, d.readers
+		}
+		closeConnections(ctx, unused)
+	}(ctx)
 	holders, held := make([]*pgx.Conn, len(d.Standbys)), make([]exportedSnapshot, len(d.Standbys))
 	defer closeConnections(ctx, holders)
 	if d.readers[0], err = d.Primary.connect(ctx, d.name); err != nil {
@@ -210,30 +221,54 @@ func (d *databaseComparison) compareTables(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open a common snapshot: %w", err)
 	}
-	position, err := d.waitForReplay(ctx)
+	tables, position, err := d.describeSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	tables, err := listTables(ctx, d.readers[0])
-	if err != nil {
-		return err
-	}
-	indexChecker, err := adminpool.FindExtensionFunction(ctx, d.readers[0], indexCheckerExtension, indexCheckerSignature)
-	if err != nil {
-		return err
-	}
-	d.checksIndexes = indexChecker != 0
 	d.result.Databases = append(d.result.Databases, api.VerifiedDatabase{Name: d.name, Position: position, HasCheckedIndexes: d.checksIndexes})
-	if d.checksIndexes || slices.ContainsFunc(tables, func(t table) bool { return t.NeedsPlan }) {
-		if d.guard, err = d.Primary.connect(ctx, d.name); err != nil {
-			return err
+	current, openedAt := indexTables(tables), time.Now()
+	for _, listed := range tables {
+		// A failed attempt leaves the old snapshot usable for the next table.
+		if time.Since(openedAt) >= cmp.Or(d.SnapshotLifetime, defaultSnapshotLifetime) && d.openSnapshot(ctx) == nil {
+			renewed, _, err := d.describeSnapshot(ctx)
+			if err != nil {
+				return err
+			}
+			current, openedAt = indexTables(renewed), time.Now()
 		}
-	}
-	for _, next := range tables {
-		if err := d.compareTable(ctx, next); err != nil {
+		if next, isListed := current[listed.OID]; !isListed {
+			d.result.Skipped = append(d.result.Skipped, api.TableFinding{Database: d.name, Table: listed.Name, Detail: errReplaced.Error()})
+		} else if err := d.compareTable(ctx, next); err != nil {
 			return fmt.Errorf("table %s: %w", next.Name, err)
 		}
 		d.ReportProgress(*d.result)
 	}
 	return nil
+}
+
+// describeSnapshot waits until the standbys can read the new snapshot, and connects the guard if its tables need that.
+func (d *databaseComparison) describeSnapshot(ctx context.Context) (tables []table, position domain.Position, err error) {
+	if position, err = d.waitForReplay(ctx); err != nil {
+		return nil, position, err
+	}
+	if tables, err = listTables(ctx, d.readers[0]); err != nil {
+		return nil, position, err
+	}
+	indexChecker, err := adminpool.FindExtensionFunction(ctx, d.readers[0], indexCheckerExtension, indexCheckerSignature)
+	if err != nil {
+		return nil, position, err
+	}
+	d.checksIndexes = d.checksIndexes || indexChecker != 0
+	if d.guard == nil && (d.checksIndexes || slices.ContainsFunc(tables, func(t table) bool { return t.NeedsPlan })) {
+		d.guard, err = d.Primary.connect(ctx, d.name)
+	}
+	return tables, position, err
+}
+
+func indexTables(tables []table) map[int64]table {
+	byOID := make(map[int64]table, len(tables))
+	for _, listed := range tables {
+		byOID[listed.OID] = listed
+	}
+	return byOID
 }

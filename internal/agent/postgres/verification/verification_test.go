@@ -76,3 +76,30 @@ func TestATableWithAGeneratedColumnIsComparedDuringAutovacuum(t *testing.T) {
 	require.Empty(t, slices.Concat(result.Skipped, result.Differences))
 	require.EqualValues(t, 20000, result.RowCount)
 }
+
+func TestAnOldSnapshotIsReplacedBeforeTheNextTable(t *testing.T) {
+	server := testserver.StartPostgres(t)
+	primary := connectAndExecute(t, server, "CREATE TABLE a (n int); CREATE TABLE rewritten (n int); CREATE TABLE renamed (n int); CREATE TABLE z ()")
+	comparison := newComparison(t, server, primary)
+	comparison.SnapshotLifetime = time.Nanosecond
+	changes := map[int]string{2: "TRUNCATE rewritten; INSERT INTO rewritten VALUES (1); ALTER TABLE renamed RENAME TO b; INSERT INTO b VALUES (2); DROP TABLE z"}
+	var horizons []int
+	comparison.ReportProgress = func(partial api.Verification) {
+		if len(partial.Databases) > 1 {
+			return
+		}
+		var horizon int
+		const query = "SELECT min(backend_xmin::text::int), txid_current() FROM pg_stat_activity WHERE pid <> pg_backend_pid()"
+		require.NoError(t, primary.QueryRow(t.Context(), query).Scan(&horizon, nil))
+		horizons = append(horizons, horizon)
+		if change, isDue := changes[len(horizons)]; isDue {
+			_, err := primary.Exec(t.Context(), change)
+			require.NoError(t, err)
+		}
+	}
+	result, err := comparison.CompareDatabases(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, horizons[len(horizons)-1], horizons[1], "the horizon of vacuum")
+	require.EqualValues(t, 2, result.RowCount)
+	require.Equal(t, []api.TableFinding{{Database: "postgres", Table: "public.z", Detail: errReplaced.Error()}}, result.Skipped)
+}
