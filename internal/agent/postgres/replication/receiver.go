@@ -32,12 +32,12 @@ type inboundStream struct {
 	// timeline is the one that the receiver has asked for last, and nextStart the start of its successor.
 	timeline  atomic.Uint64
 	nextStart atomic.Pointer[domain.Position]
+	// started is closed once the last call of Streams.OnStart has returned.
+	started atomic.Pointer[chan struct{}]
 	// lastQuery and the ancestors of timeline belong to inspectQuery, and gaps to inspectReply.
 	lastQuery string
 	ancestors pgdata.History
 	gaps      gapDetector
-	// startCalls are those of Streams.OnStart.
-	startCalls sync.WaitGroup
 }
 
 // Receive relays one connection of the server's WAL receiver to upstream.
@@ -47,7 +47,7 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 		return errors.Join(err, receiver.Close())
 	}
 	stream := &inboundStream{streams: s, log: log, upstream: upstream}
-	defer stream.startCalls.Wait()
+	defer stream.awaitOnStart()
 	// verifyReceived reads files, which the event loop must not wait for.
 	inspectSteadily := func(messageType byte, body []byte) error {
 		if isWriteReport(messageType, body) {
@@ -81,7 +81,6 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	}
 	s.streams.MessageCount.Add(1)
 	if isFeedback(messageType, prefix) {
-		s.startCalls.Wait()
 		s.streams.ReplayLSN.Store(uint64(getReplayLSN(prefix)))
 		flushed := domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)}
 		if err := s.verifyReceived(flushed); err != nil {
@@ -102,8 +101,7 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	if s.ancestors, err = pgdata.ReadHistory(s.log.Directory, start.Timeline); err != nil {
 		return err
 	}
-	s.startCalls.Wait()
-	s.startCalls.Go(s.streams.OnStart)
+	s.callOnStart()
 	if next := s.nextStart.Load(); next != nil && *next == start {
 		return nil
 	}
@@ -119,7 +117,26 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	return err
 }
 
+// callOnStart does not wait, so that the request reaches the upstream meanwhile.
+func (s *inboundStream) callOnStart() {
+	s.awaitOnStart()
+	started := make(chan struct{})
+	s.started.Store(&started)
+	go func() {
+		defer close(started)
+		s.streams.OnStart()
+	}()
+}
+
+func (s *inboundStream) awaitOnStart() {
+	if started := s.started.Load(); started != nil {
+		<-*started
+	}
+}
+
 func (s *inboundStream) inspectReply(_ context.Context, messageType byte, prefix []byte, bodySize int) error {
+	// All WAL follows a CopyBothResponse, which the event loop never forwards.
+	s.awaitOnStart()
 	timeline := domain.Timeline(s.timeline.Load())
 	if tail, found := s.gaps.findTail(messageType, prefix, bodySize); found {
 		tail.timeline = timeline

@@ -10,19 +10,19 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-func TestRecordingANewTimelineDelaysItsAcknowledgementButNotItsRequest(t *testing.T) {
+func TestRecordingANewTimelineDelaysItsWALButNotItsRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const query = "START_REPLICATION 0/3000000 TIMELINE 1\x00"
-		isRecorded, acknowledged := make(chan struct{}), make(chan error, 1)
+		isRecorded, forwarded := make(chan struct{}), make(chan error, 1)
 		stream := &inboundStream{streams: &Streams{OnStart: func() { <-isRecorded }}, log: pgdata.Log{Directory: t.TempDir()}}
 		stream.nextStart.Store(&domain.Position{Timeline: 1, LSN: 0x3000000})
 		require.NoError(t, stream.inspectQuery(t.Context(), 'Q', []byte(query), len(query)))
 
-		feedback := append([]byte{'r'}, make([]byte, feedbackSize)...)
-		go func() { acknowledged <- stream.inspectQuery(t.Context(), 'd', feedback, len(feedback)) }()
+		const copyBothResponse = 'W'
+		go func() { forwarded <- stream.inspectReply(t.Context(), copyBothResponse, nil, 0) }()
 		synctest.Wait()
-		require.Empty(t, acknowledged)
+		require.Empty(t, forwarded)
 		close(isRecorded)
-		require.NoError(t, <-acknowledged)
+		require.NoError(t, <-forwarded)
 	})
 }

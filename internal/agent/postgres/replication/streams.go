@@ -25,8 +25,8 @@ type Streams struct {
 	MessageCount atomic.Uint64
 	// ObserveReadReplica takes each position that a read replica has flushed.
 	ObserveReadReplica func(agent string, position domain.Position)
-	// OnStart is called when the WAL receiver asks for a timeline, whose history file it then has. It runs while the first WAL
-	// is fetched and flushed, and returns before the next acknowledgement is forwarded.
+	// OnStart is called when the WAL receiver asks for a timeline, whose history file it then has. It runs while
+	// the upstream answers, and returns before the receiver gets any WAL.
 	OnStart func()
 	// CheckTimeline, if set, returns an error while no downstream may learn of the server's newest timeline.
 	CheckTimeline func() error
