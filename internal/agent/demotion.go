@@ -13,7 +13,20 @@ const (
 	maxDemotionDelay     = 15 * time.Second
 	backgroundSpacing    = 700 * time.Millisecond
 	demotionPollInterval = 50 * time.Millisecond
+	// backlogDelayPerProcess is about the time for which each session prolongs the new primary's backlog.
+	backlogDelayPerProcess = time.Millisecond
 )
+
+// awaitBacklog keeps the exits of a former primary's processCount processes out of its own write stall, since proxies or the
+// new primary may share its host. It does not delay an order to return.
+func (s *supervisor) awaitBacklog(ctx context.Context, processCount int) {
+	deadline := time.Now().Add(time.Duration(processCount) * backlogDelayPerProcess)
+	for time.Now().Before(deadline) && time.Since(s.sealedAt) < maxDemotionDelay && !s.outbound.hasPeerHandoff() {
+		if clock.Sleep(ctx, min(demotionPollInterval, time.Until(deadline))) != nil {
+			return
+		}
+	}
+}
 
 // awaitOtherHolds keeps the crash recovery of a former primary out of the holds that its batch still has to run on
 // this host. The site's other two replicas serve meanwhile, unless the resource is ordered back.

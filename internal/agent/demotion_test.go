@@ -45,3 +45,19 @@ func TestAFormerPrimaryRestartsAfterOtherHoldsUnlessItIsOrderedBack(t *testing.T
 		require.Zero(t, measureDelay())
 	})
 }
+
+func TestAFormerPrimaryRestartsLaterTheMoreProcessesItHasUnlessItIsOrderedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s supervisor
+		measureDelay := func(processCount int) time.Duration {
+			s.sealedAt = time.Now()
+			s.awaitBacklog(t.Context(), processCount)
+			return time.Since(s.sealedAt)
+		}
+		require.Zero(t, measureDelay(0))
+		require.Equal(t, 1020*time.Millisecond, measureDelay(1020))
+		require.Equal(t, maxDemotionDelay, measureDelay(1_000_000))
+		s.outbound.handoffSource = "owner"
+		require.Zero(t, measureDelay(1020))
+	})
+}

@@ -33,6 +33,10 @@ var errNotStandby = errors.New("the server runs as a primary, expected a standby
 func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal) error {
 	switch goal.Mode {
 	case ownership.ModeFollow:
+		if !s.sealedAt.IsZero() {
+			processes, _ := engine.ListChildren(s.process.GetPID()) // A server that has exited has none.
+			s.awaitBacklog(ctx, len(processes))
+		}
 		s.awaitOtherHolds(ctx)
 		if err := ctx.Err(); err != nil {
 			return err
