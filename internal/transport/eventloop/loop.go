@@ -46,6 +46,8 @@ type Loop struct {
 	sockets map[int32]*socket
 	// isAwake is set while the thread will run deferred without a further event.
 	isAwake bool
+	// batchCount is the number of running calls of RunBatch.
+	batchCount int
 	// wakeUp is set for a running worker.
 	wakeUp func()
 	// running is the previous value of deferred, which only the thread uses.
@@ -112,11 +114,34 @@ func (l *Loop) RunAfterEvents(action func()) {
 	}
 }
 
+// RunBatch calls work, whose calls of RunAfterEvents are batched even if the loop is waiting. The caller then runs those
+// actions after work, so it must hold no mutex.
+func (l *Loop) RunBatch(work func()) {
+	l.mutex.Lock()
+	l.batchCount++
+	l.mutex.Unlock()
+	work()
+	for passCount, isLast := 1, false; !isLast; passCount++ {
+		var actions []func()
+		l.mutex.Lock()
+		if !l.isAwake {
+			actions, l.deferred = l.deferred, nil
+		}
+		if isLast = len(actions) == 0 || passCount == maxDeferredPassCount; isLast {
+			l.batchCount--
+		}
+		l.mutex.Unlock()
+		for _, action := range actions {
+			action()
+		}
+	}
+}
+
 // deferAction does nothing if the loop is waiting, unless it is a worker, which it wakes.
 func (l *Loop) deferAction(action func()) (isDeferred bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isAwake {
+	if !l.isAwake && l.batchCount == 0 {
 		if l.wakeUp == nil {
 			return false
 		}

@@ -82,7 +82,7 @@ func (p *poller) runSharedRound(timeout time.Duration) (hasTimedOut bool) {
 
 // runDedicated runs l alone, until isStopping is set and l has no queued work. While it polls, l stays awake, so that it
 // batches the actions of other threads.
-func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool) {
+func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool, runEvents func([]unix.EpollEvent)) {
 	defer shortenTimeSlice()()
 	for {
 		p.busyPoll.end = time.Duration(l.busyPollEnd.Load())
@@ -92,7 +92,7 @@ func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool) {
 		}
 		if events, _ := p.awaitEvents(sharedWindow, isBusyPolling, l.hasQueuedWork.Load); len(events) > 0 || l.hasQueuedWork.Load() {
 			startTime := getUptime()
-			l.runEvents(events)
+			runEvents(events)
 			l.busyTime.Add(int64(getUptime() - startTime))
 		}
 	}

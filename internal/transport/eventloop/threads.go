@@ -114,7 +114,7 @@ func (t sharedThread) detachLoop(index int) {
 	var isStopping atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
-		dedicated.runDedicated(l, &isStopping)
+		dedicated.runDedicated(l, &isStopping, l.runEvents)
 		l.moveToPoller(t.poller)
 		_ = unix.Close(dedicated.descriptor)
 	})

@@ -114,13 +114,14 @@ func (p *workerPool) listWorkers() (workers []*worker, memberCount int) {
 	return p.workers, len(p.members)
 }
 
-// resizePool leaves fewer than workerCount workers if no descriptor is free. Calls must not overlap.
-func (p *workerPool) resizePool(workerCount int) {
+// resizeWorkerPool leaves fewer than workerCount workers if no descriptor is free. Calls must not overlap.
+func (l *Loop) resizeWorkerPool(workerCount int) {
+	p := &l.workers
 	previous, _ := p.listWorkers()
 	keptCount := min(workerCount, len(previous))
 	workers := slices.Clone(previous[:keptCount])
 	for len(workers) < workerCount {
-		started, err := startWorker()
+		started, err := startWorker(l)
 		if err != nil {
 			break
 		}
@@ -141,7 +142,7 @@ func (p *workerPool) resizePool(workerCount int) {
 	}
 }
 
-func startWorker() (*worker, error) {
+func startWorker(home *Loop) (*worker, error) {
 	dedicated, err := newPoller()
 	if err != nil {
 		return nil, err
@@ -164,7 +165,7 @@ func startWorker() (*worker, error) {
 	totalWorkerCount.Add(1)
 	releaseProcessor := processors.ReserveProcessor()
 	go func() {
-		dedicated.runDedicated(&w.Loop, &w.isStopping)
+		dedicated.runDedicated(&w.Loop, &w.isStopping, func(events []unix.EpollEvent) { home.RunBatch(func() { w.runEvents(events) }) })
 		closeDescriptors()
 		releaseProcessor()
 	}()
@@ -197,7 +198,7 @@ func (l *Loop) adjustWorkersWhileBusy() {
 		limit := min(len(workers)+maxWorkerCount-int(totalWorkerCount.Load()), memberCount/2)
 		workerCount, isIdle := policy.observeLoad(sample, len(workers), limit)
 		if workerCount != len(workers) {
-			l.workers.resizePool(workerCount)
+			l.resizeWorkerPool(workerCount)
 		} else if isIdle {
 			return
 		}

@@ -14,10 +14,10 @@ import (
 
 // startUnmanagedLoop returns a loop whose workers only the test adjusts.
 func startUnmanagedLoop(t *testing.T) *Loop {
-	home, err := startWorker()
+	home, err := startWorker(&Loop{})
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		home.workers.resizePool(0)
+		home.resizeWorkerPool(0)
 		home.stopWorker()
 	})
 	return &home.Loop
@@ -65,7 +65,7 @@ func TestNoByteIsLostWhileConnectionsChangeTheirWorker(t *testing.T) {
 	result := make(chan error, 1)
 	go func() { result <- sessions.Wait() }()
 	for range resizeCount {
-		home.workers.resizePool(rand.IntN(4))
+		home.resizeWorkerPool(rand.IntN(4))
 		select {
 		case <-echoed:
 		case err := <-result:
@@ -86,7 +86,7 @@ func TestAFollowerSharesTheThreadOfItsLeader(t *testing.T) {
 		followers[index].Follow(leaders[index])
 	}
 	for _, workerCount := range []int{3, 2, 0} {
-		home.workers.resizePool(workerCount)
+		home.resizeWorkerPool(workerCount)
 		usedLoops := map[*Loop]bool{}
 		for index, leader := range leaders {
 			require.Same(t, leader.loop.Load(), followers[index].loop.Load())
@@ -101,4 +101,18 @@ func TestAFollowerSharesTheThreadOfItsLeader(t *testing.T) {
 	}
 	_, memberCount := home.workers.listWorkers()
 	require.Zero(t, memberCount)
+}
+
+func TestABatchOnAWaitingLoopRunsItsActionsAfterItsWork(t *testing.T) {
+	var loop Loop
+	var steps []string
+	loop.RunBatch(func() {
+		loop.RunAfterEvents(func() {
+			loop.RunAfterEvents(func() { steps = append(steps, "write") })
+			steps = append(steps, "barrier")
+		})
+		steps = append(steps, "work")
+	})
+	loop.RunAfterEvents(func() { steps = append(steps, "later") })
+	require.Equal(t, []string{"work", "barrier", "write", "later"}, steps)
 }
