@@ -24,6 +24,7 @@ var (
 
 // markerWriter is the state of a primary's markers.
 type markerWriter struct {
+	rounds roundQueue
 	// startedCount is the number of checks that have begun. One check serves all who waited for its start.
 	startedCount atomic.Uint64
 
@@ -50,10 +51,7 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 		finish(nil)
 		return
 	}
-	finish(func(ctx context.Context) error {
-		_, err := e.WriteMarker(ctx)
-		return err
-	})
+	e.joinRound(finish)
 }
 
 // saveConfiguration is the barrier after a client has changed the configuration. A replica that acknowledges
