@@ -165,3 +165,17 @@ func openRedisClient(ctx context.Context, url string) (client, error) {
 		return checkAnswer(value, key*valueFactor, err)
 	}}, nil
 }
+
+// openRedisWriteClient increments a counter of its own.
+func openRedisWriteClient(ctx context.Context, url string) (client, error) {
+	connection, err := connectRedis(url)
+	if err != nil {
+		return client{}, err
+	}
+	key, expected := fmt.Sprint("counter:", rand.Uint64()), 0
+	return client{finish: connection.Close, call: func() error {
+		expected++
+		value, err := connection.Incr(ctx, key).Result()
+		return checkAnswer(int(value), expected, err)
+	}}, nil
+}

@@ -8,12 +8,15 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/bench/internal/peer"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
@@ -38,7 +41,9 @@ type pathKind struct {
 	cluster     *cluster
 	url         string
 	poolerCount int
-	usesProxy   bool
+	// isParallel puts the poolers side by side on one port, instead of one behind the other.
+	isParallel bool
+	usesProxy  bool
 	// isEmbedded selects the proxy in the process of the primary's agent.
 	isEmbedded bool
 	// isStock replaces the lab's servers, whose replication passes through agents on every other path.
@@ -68,13 +73,15 @@ func (c *cluster) listPathKinds() []pathKind {
 		{name: "stock", cluster: c, isStock: true},
 		{name: "direct", cluster: c},
 		{name: "pgbouncer", cluster: c, poolerCount: 1},
+		// A proxy and an agent together have about that many threads for one resource.
+		{name: "pgbouncers", cluster: c, poolerCount: max(runtime.NumCPU()/2, 2), isParallel: true},
 		{name: "chained", cluster: c, poolerCount: 2},
 		{name: "siteshift", cluster: c, usesProxy: true},
 		{name: "embedded", cluster: c, usesProxy: true, isEmbedded: true},
 	}
 }
 
-func startCluster(ctx context.Context, executable string, hasEmbeddedProxy bool) (*cluster, error) {
+func startCluster(ctx context.Context, o *options, executable string, hasEmbeddedProxy bool) (*cluster, error) {
 	directory, err := os.MkdirTemp("", "siteshift-database-")
 	if err != nil {
 		return nil, err
@@ -89,9 +96,12 @@ func startCluster(ctx context.Context, executable string, hasEmbeddedProxy bool)
 		for index, resource := range inv.Resources {
 			if resource.Name == estate.OrdersDatabase {
 				inv.Resources[index].Settings = map[string]string{
-					"max_connections": strconv.Itoa(serverConnectionCount), "shared_buffers": "128MB", "wal_keep_size": "512MB",
+					"max_connections": strconv.Itoa(serverConnectionCount), "shared_buffers": "1GB", "wal_keep_size": "512MB",
 					"ssl": "on", "ssl_cert_file": certificatePath, "ssl_key_file": certificatePath,
 				}
+			}
+			if resource.Name == estate.CatalogCache {
+				inv.Resources[index].Cache = !o.hasDurableRedis
 			}
 		}
 	}
@@ -145,8 +155,9 @@ func (kind pathKind) openPath(ctx context.Context, resource string) (opened path
 		return path{url: c.stockURL}, err
 	}
 	primary, _ := c.status.FindPrimary(resource)
+	serverAddress := findServerAddress(primary)
 	if resource == estate.OrdersDatabase {
-		opened.directURL = primary.DirectURL
+		opened.directURL = strings.Replace(primary.DirectURL, primary.Address, serverAddress, 1)
 	}
 	if kind.usesProxy {
 		agent, _ := c.status.FindProcess(primary.Agent)
@@ -164,14 +175,29 @@ func (kind pathKind) openPath(ctx context.Context, resource string) (opened path
 	if err != nil {
 		return opened, err
 	}
-	target.Host = primary.Address
+	target.Host = serverAddress
 	opened.poolers = peer.ProcessSet{Directory: c.GetDirectory(), Account: c.GetAccount()}
-	for index := 0; index < kind.poolerCount && err == nil; index++ {
+	hopCount, processCount := kind.poolerCount, 1
+	if kind.isParallel {
+		hopCount, processCount = 1, kind.poolerCount
+	}
+	for index := 0; index < hopCount && err == nil; index++ {
 		// The first PgBouncer is next to the server, and the last one takes the clients.
-		target.Host, err = startPooler(ctx, &opened.poolers, primary.DirectURL, target, index == kind.poolerCount-1)
+		target.Host, err = startPooler(ctx, &opened.poolers, primary.DirectURL, target, index == hopCount-1, processCount)
 	}
 	opened.url, opened.pids = target.String(), opened.poolers.ListPIDs()
 	return opened, err
+}
+
+// findServerAddress returns the address on which the process of primary listens. Its public one belongs to the agent.
+func findServerAddress(primary lab.Process) string {
+	config := engine.Config{Replica: inventory.Replica{Address: primary.Address, DataDirectory: primary.DataDirectory}}
+	host := config.FindPrivateHost(primary.PID)
+	if host == nil {
+		return primary.Address
+	}
+	_, port, _ := net.SplitHostPort(primary.Address)
+	return net.JoinHostPort(*host, port)
 }
 
 // queryValue runs one query on a new connection.
@@ -185,9 +211,9 @@ func queryValue[T any](ctx context.Context, url, query string, arguments ...any)
 	return value, err
 }
 
-// startPooler starts a PgBouncer in front of server, and returns its address. Like the gate, it gives each
-// client a server connection of its own, and logs in with the client's SCRAM key.
-func startPooler(ctx context.Context, poolers *peer.ProcessSet, adminURL string, server *url.URL, isOutermost bool) (string, error) {
+// startPooler starts processCount PgBouncers in front of server, and returns their address. Like the gate, they give each
+// client a server connection of its own, and log in with the client's SCRAM key.
+func startPooler(ctx context.Context, poolers *peer.ProcessSet, adminURL string, server *url.URL, isOutermost bool, processCount int) (string, error) {
 	secret, err := queryValue[string](ctx, adminURL, "SELECT rolpassword FROM pg_authid WHERE rolname = $1", server.User.Username())
 	if err != nil {
 		return "", err
@@ -212,6 +238,7 @@ func startPooler(ctx context.Context, poolers *peer.ProcessSet, adminURL string,
 listen_addr = %s
 listen_port = %d
 unix_socket_dir =
+so_reuseport = 1
 auth_type = scram-sha-256
 auth_file = %s
 pool_mode = session
@@ -221,8 +248,10 @@ pkt_buf = 65536
 log_connections = 0
 log_disconnections = 0
 %s
-`, server.Hostname(), server.Port(), host, poolerPort, poolers.GetPath(name+".users"), maxConnectionCount, 2*maxConnectionCount, encryption)),
-		poolers.StartProcess(name, "pgbouncer", poolers.GetPath(name+".ini")))
+`, server.Hostname(), server.Port(), host, poolerPort, poolers.GetPath(name+".users"), maxConnectionCount, 2*maxConnectionCount, encryption)))
+	for range processCount {
+		err = errors.Join(err, poolers.StartProcess(name, "pgbouncer", poolers.GetPath(name+".ini")))
+	}
 	if err != nil {
 		return "", err
 	}

@@ -1,5 +1,5 @@
 // Command database measures what the proxy and the gate add to PostgreSQL and Redis calls, beside a
-// direct connection, one PgBouncer and two chained ones. It checks every answer, and prints one line
+// direct connection, one PgBouncer, several side by side and two chained ones. It checks every answer, and prints one line
 // for each case, round and path.
 package main
 
@@ -27,6 +27,9 @@ type options struct {
 	roundCount int
 	// rate, unless zero, replaces that of each open-loop case.
 	rate float64
+	// scale is that of pgbench's tables.
+	scale           int
+	hasDurableRedis bool
 }
 
 // benchmarkCase is one workload. A rate of zero makes each connection send its next call at once.
@@ -40,6 +43,8 @@ type benchmarkCase struct {
 	// backgroundCommitRate is that of other clients, which connect directly.
 	backgroundCommitRate float64
 	isRedis, needsQuorum bool
+	// pgbench, if set, replaces openClient.
+	pgbench *pgbenchScript
 }
 
 var benchmarkCases = []benchmarkCase{
@@ -48,6 +53,8 @@ var benchmarkCases = []benchmarkCase{
 	{name: "query-paced", openClient: openQueryClient, connectionCount: 64, rate: 2000},
 	{name: "query-64", openClient: openQueryClient, connectionCount: 64},
 	{name: "query-1000", openClient: openQueryClient, connectionCount: maxConnectionCount},
+	{name: "pgbench-read", pgbench: &readScript, connectionCount: 64},
+	{name: "pgbench-tpcb", pgbench: &tpcbScript, connectionCount: 64, durationFactor: 2},
 	{name: "commit", openClient: openCommitClient, connectionCount: 64, rate: 2500, durationFactor: 4, needsQuorum: true},
 	{name: "commit-1000", openClient: openCommitClient, connectionCount: maxConnectionCount, needsQuorum: true},
 	{name: "overload", openClient: openCommitClient, connectionCount: maxConnectionCount, rate: 200_000, durationFactor: 4, needsQuorum: true},
@@ -60,16 +67,19 @@ var benchmarkCases = []benchmarkCase{
 	{name: "redis-1", openClient: openRedisClient, connectionCount: 1, isRedis: true},
 	{name: "redis-paced", openClient: openRedisClient, connectionCount: 64, rate: 2000, isRedis: true},
 	{name: "redis-64", openClient: openRedisClient, connectionCount: 64, isRedis: true},
+	{name: "redis-write-64", openClient: openRedisWriteClient, connectionCount: 64, isRedis: true},
 }
 
 func main() {
 	var o options
 	executables := flag.String("siteshift", "bin/siteshift", "the siteshift binary, or several to compare, separated by commas")
 	flag.TextVar(&o.cases, "cases", regexp.MustCompile(""), "regular expression that selects the cases")
-	flag.TextVar(&o.paths, "paths", regexp.MustCompile(""), "regular expression that selects among stock, direct, pgbouncer, chained, siteshift and embedded")
+	flag.TextVar(&o.paths, "paths", regexp.MustCompile(""), "regular expression that selects among stock, direct, pgbouncer, pgbouncers, chained, siteshift and embedded")
 	flag.DurationVar(&o.duration, "duration", 3*time.Second, "duration of one case on one path")
 	flag.IntVar(&o.roundCount, "rounds", 1, "how often each case runs on all paths in turn")
 	flag.Float64Var(&o.rate, "rate", 0, "calls per second of the open-loop cases, in place of their own")
+	flag.IntVar(&o.scale, "scale", 30, "scale of pgbench's tables, which take 15 MB for each on six servers")
+	flag.BoolVar(&o.hasDurableRedis, "durable-redis", false, "make the Redis durable, instead of a cache")
 	flag.Func("url", "NAME=URL of a path to a PostgreSQL that runs already, in place of a lab; repeatable", func(text string) error {
 		name, url, found := strings.Cut(text, "=")
 		if !found || strings.Contains(name, "/") {
@@ -100,7 +110,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		}
 	}
 	for index := 0; index < len(o.executables) && len(o.external) == 0; index++ {
-		c, startErr := startCluster(ctx, o.executables[index], index == 0 && o.paths.MatchString("embedded"))
+		c, startErr := startCluster(ctx, o, o.executables[index], index == 0 && o.paths.MatchString("embedded"))
 		if startErr != nil {
 			return startErr
 		}
@@ -118,6 +128,13 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		}
 		if workload.rate > 0 {
 			workload.rate = cmp.Or(o.rate, workload.rate)
+		}
+		for _, kind := range kinds {
+			if workload.pgbench != nil && !kind.isStock {
+				if err := createPgbenchTables(ctx, kind, o.scale); err != nil {
+					return fmt.Errorf("path %s: %w", kind.name, err)
+				}
+			}
 		}
 		for range o.roundCount {
 			if err := runRound(ctx, o, workload, kinds); err != nil {

@@ -22,6 +22,8 @@ const (
 )
 
 type result struct {
+	callCount int
+	// latencies may be a sample.
 	latencies []float64
 	elapsed   time.Duration
 	// pathUsage is that of the processes on the path, and barrierUsage that of the agent's sessions inside PostgreSQL.
@@ -37,7 +39,7 @@ type usage struct {
 }
 
 func (r result) formatLine(caseName, pathName string) string {
-	callCount, latency := float64(len(r.latencies)), load.SummarizeLatencies(r.latencies)
+	callCount, latency := float64(r.callCount), load.SummarizeLatencies(r.latencies)
 	return fmt.Sprintf("%s\t%s\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%d", caseName, pathName,
 		callCount/r.elapsed.Seconds(), 1000*latency.Median, 1000*latency.P99,
 		float64(r.pathUsage.processorTime.Microseconds())/callCount, float64(r.barrierUsage.processorTime.Microseconds())/callCount,
@@ -57,7 +59,7 @@ func measureCase(ctx context.Context, workload benchmarkCase, kind pathKind, dur
 			err = fmt.Errorf("%w; PgBouncer has logged:\n%s", err, log)
 		}
 	}()
-	if err == nil {
+	if err == nil && workload.pgbench == nil {
 		clients, err = openClients(ctx, workload, opened.url)
 	}
 	if err == nil && workload.backgroundCommitRate > 0 {
@@ -78,8 +80,13 @@ func measureCase(ctx context.Context, workload benchmarkCase, kind pathKind, dur
 		return err
 	})
 	start, getPathUsage, getBarrierUsage := time.Now(), startUsageMeter(opened.pids), startUsageMeter(barrierPIDs)
-	measured.latencies, err = runLoad(ctx, clients, workload.rate, duration)
-	measured.elapsed, measured.pathUsage, measured.barrierUsage = time.Since(start), getPathUsage(), getBarrierUsage()
+	if workload.pgbench == nil {
+		measured.latencies, err = runLoad(ctx, clients, workload.rate, duration)
+		measured.callCount, measured.elapsed = len(measured.latencies), time.Since(start)
+	} else {
+		measured, err = runPgbench(ctx, workload, opened.url, duration)
+	}
+	measured.pathUsage, measured.barrierUsage = getPathUsage(), getBarrierUsage()
 	if kind.cluster != nil {
 		err = errors.Join(err, kind.cluster.checkPrimary(ctx, resource))
 	}
