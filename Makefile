@@ -73,6 +73,7 @@ race-lab-test: tools
 
 fault-test: tools
 	go test -timeout 0 -count 1 -v ./test/fault -long $(FAULT_FLAGS)
+	go test -timeout 0 -count 1 -v ./test/conformance -long -run 'Takeover|WaitsForBothSites'
 
 bench: tools
 	@go run ./bench --siteshift bin/siteshift

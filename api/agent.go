@@ -13,8 +13,10 @@ type HandoffRequest struct {
 
 // ReplicaList is the response of ListReplicas.
 type ReplicaList struct {
-	Replicas []ReplicaStatus `json:"replicas"`
-	Link     LinkLoad        `json:"link"`
+	// CanTakeOver is set by every release after cc449ca.
+	CanTakeOver bool            `json:"can_take_over,omitempty"`
+	Replicas    []ReplicaStatus `json:"replicas"`
+	Link        LinkLoad        `json:"link"`
 }
 
 // ReplicaStatus describes one replica.
@@ -55,7 +57,8 @@ type ReplicaStatus struct {
 	// Replication is set on the owner's primary only.
 	Replication *ReplicationStatus `json:"replication,omitempty"`
 	// Load is set on the writable replica only.
-	Load *ResourceLoad `json:"load,omitempty"`
+	Load    *ResourceLoad `json:"load,omitempty"`
+	Arrival *Arrival      `json:"arrival,omitempty"`
 	// WALRetention is set on a running PostgreSQL that votes.
 	WALRetention *WALRetention `json:"wal_retention,omitempty"`
 }

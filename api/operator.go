@@ -27,6 +27,9 @@ const (
 	CommandRehearse      CommandKind = "rehearse"
 	CommandEndRehearsal  CommandKind = "end_rehearsal"
 	CommandFinalize      CommandKind = "finalize"
+	CommandTakeover      CommandKind = "takeover"
+	CommandOpenSite      CommandKind = "open_site"
+	CommandRejoinSite    CommandKind = "rejoin_site"
 	CommandFinalizeBatch CommandKind = "finalize_batch"
 )
 
@@ -51,7 +54,7 @@ type Command struct {
 	Weight *domain.Weight `json:"weight,omitempty"`
 	// Weights maps each batch of a confirmation to its weight.
 	Weights map[string]domain.Weight `json:"weights,omitempty"`
-	// Site is the destination of a resource or of the migration state.
+	// Site is the destination of a resource or of the migration state, or the lost site of a takeover.
 	Site         domain.Site `json:"site,omitempty"`
 	DryRun       bool        `json:"dry_run,omitempty"`
 	SkipAnalysis bool        `json:"skip_analysis,omitempty"`
@@ -67,6 +70,8 @@ type Command struct {
 	Force bool `json:"force,omitempty"`
 	// StartsJobs states, with Force, that the other site runs no job.
 	StartsJobs bool `json:"starts_jobs,omitempty"`
+	// IsStatelessOnly limits a takeover to the routing of the services.
+	IsStatelessOnly bool `json:"stateless_only,omitempty"`
 	// AcceptsOutage lets a rollback run although it would make working calls fail.
 	AcceptsOutage bool `json:"accepts_outage,omitempty"`
 	// ThrottlesWrites lets a rollback slow the clients of a resource whose stream lags, beyond its stall limit.
@@ -156,6 +161,9 @@ type CommandResult struct {
 	// resource was at its destination.
 	OwnershipDuration time.Duration `json:"ownership_duration,omitempty"`
 	Warnings          []string      `json:"warnings,omitempty"`
+	// Takeover is set by a takeover, and DivergentCopies by the commands for the lost site's return.
+	Takeover        *TakeoverReport `json:"takeover,omitempty"`
+	DivergentCopies []DivergentCopy `json:"divergent_copies,omitempty"`
 }
 
 // HasUnrestoredRouting reports whether the command has rolled a weight back, and a site has not acknowledged that.
@@ -242,6 +250,8 @@ type Status struct {
 	Jobs              []JobStatus      `json:"jobs,omitempty"`
 	ExternalResources []ExternalStatus `json:"external_resources,omitempty"`
 	Closing           *Closing         `json:"closing,omitempty"`
+	// Takeover is set while a site that was taken over has not rejoined.
+	Takeover *TakeoverReport `json:"takeover,omitempty"`
 	// ConfirmationAction is set while the weights are unconfirmed, after the loss of both stores. It says how to confirm them.
 	ConfirmationAction string `json:"confirmation_action,omitempty"`
 	// Blocker says why no site can write the migration state.

@@ -1,8 +1,10 @@
 # Taking over from a lost site
 
-**Problem.** With every process of one site gone, nothing can move to the other, although it has a current copy. Only the model exists so far (`spec/handoff.pml`, `SURVIVOR`).
+**Problem.** With every process of one site gone, nothing can move to the other, although it has a current copy.
 
-The model takes the worst case: the "lost" site keeps running, and every old message may still arrive.
+## The model
+
+`spec/handoff.pml` (`SURVIVOR`) takes the worst case: the "lost" site keeps running, and every old message may still arrive.
 
 | Finding | Consequence for the code |
 |---|---|
@@ -12,7 +14,43 @@ The model takes the worst case: the "lost" site keeps running, and every old mes
 | After a takeover by a released source, its sealed primary reopens in the old epoch, as it does after a revocation | Harmless, since the election freezes a majority first. The lost site's promotion then lacks that write, so the properties had to ignore it. |
 | A write on one replica of the survivor can lose the election | The reported position, and a resource that waits for both sites, must use the follower's majority position. |
 
-Not modelled: restarts and old disks during a takeover, the migration state and jobs (`control move --force` covers part of that), and the lost site's return as a follower.
+## Epochs that the lost site can never issue
+
+| Option | Why not |
+|---|---|
+| A large jump, as the model suggested | PostgreSQL finds the next timeline by probing history files one by one, and a WAL receiver fetches each. A jump of a million needs a million synced files on each replica. |
+| A jump of a few hundred | Affordable, but a site that is cut off and fails promotions in a loop reaches it. |
+| A ceiling that the other site must raise | A long link cut would then stop failovers, which work today. |
+| Residue classes for the two sites | Distinct, but not ordered, and proxies compare routes by epoch. |
+| **An era above the timeline** (chosen) | `epoch = era * 1,000,000,000 + timeline`. Nine conversions between the two changed. Decimal, so that an operator can read it. |
+
+The timelines of the two sites can still collide, which is harmless because their logs never meet. A gap of 8 keeps the usual case out of a shared WAL archive.
+Release cc449ca would take such an epoch for a timeline and write a billion placeholders. So a record with an era is encoded with format version 2 and without `initialized`, on which that
+release does not act, and the command is declined while such a node answers at the survivor.
+
+## The return
+
+A rewind would be cheap, but erases the divergent writes, and Redis has none. Each replica therefore sets its data aside and is copied. That costs a full copy across the link for each
+resource that changed owner, and disk space until the operator removes the directories. Hard links make it instant and restartable, and work if the data directory is a mount point. Whether a disk has
+been set aside is stored on that disk, so a replica that was down during the rejoin does it later. The servers stay stopped until `site open`, because a direct client would read frozen data.
+
+The marks in the record only increase, so the record, the hosts' files and the other site's statuses are simply merged. That is what lets a survivor recover its store alone.
+
+Found on the way:
+
+- The simulation: a replica that had set its data aside copied the divergent log back from its site's primary, which had not yet. A deposed replica now serves no downstream.
+- The simulation: an owner stopped waiting for both sites just as the follower recorded that it did. It now also needs the follower's word that it no longer expects the wait.
+- By reading: the lost site's read-only replicas report a higher position than the survivor's, which a later election would take for two old disks.
+- By reading: `keepRollbacksAfterForcedMove` would have turned the lost site's lower weights into rollbacks on its return.
+- The lab: a former Redis primary refuses direct clients until it has caught up, so `site open` showed nothing.
+- An approval cannot be stored in the migration state, whose writer may be the lost site. It has a field in the site's own state.
+
+## Waiting for both sites
+
+The follower's primary streams its majority position, and the gate waits for it after the barrier and the lease. Statuses were rejected as the carrier because each would need a step of the node and a signature;
+a call for each batch of replies would add half a round trip on average. Only replies that end a transaction wait, since one inside a transaction would hold its row locks for a round trip.
+
+During a link cut the resource confirms nothing. Falling back after a timeout would lose exactly the writes that the option exists for: a site is usually cut off before it is known to be lost.
 
 **A related trap for finalizing one batch.** `recoverFinalization` takes any finalized record as proof that the whole migration is finalized, also in the released version. A single batch
 therefore needs a mark of its own in the record and in the agent's stored state.

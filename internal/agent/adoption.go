@@ -132,6 +132,8 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 	config := r.nodeConfig
 	config.Adoption, config.Seed, config.StartTime = management.Adoption, rand.Uint64(), time.Now()
 	config.IsFinalized, config.IsFinalizedAlone = management.IsFinalized, management.IsFinalizedAlone
+	config.Takeovers = management.Takeovers
+	r.supervisor.setAsideEpoch.Store(uint64(management.SetAsideEpoch))
 	r.node, r.previous = ownership.NewNode(config, clock.ReadBootTime()), ownership.Output{}
 	r.mutex.Unlock()
 	r.supervisor.forgetServer()
@@ -347,7 +349,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 	if err != nil {
 		return err
 	}
-	adoption := ownership.Adoption{Primary: request.Primary, MinEpoch: max(request.MinEpoch, domain.Epoch(archivedTimeline))}
+	adoption := ownership.Adoption{Primary: request.Primary, MinEpoch: max(request.MinEpoch, request.MinEpoch.WithTimeline(archivedTimeline))}
 	var original *engine.OriginalServer
 	if inspection.PID != 0 {
 		if original, err = r.supervisor.engine.DescribeOriginal(ctx, restartNames); err != nil {

@@ -10,14 +10,15 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-// skipEpochs returns once the owner's next epoch is above last.
+// skipEpochs returns once the owner's next epoch has a timeline above last.
 func (r *replica) skipEpochs(ctx context.Context, last domain.Epoch) error {
 	return clock.WaitUntil(ctx, storeRetryDelay, func() error {
 		record := r.getNodeStatus().Record
-		if max(record.Epoch, record.HighestUsedEpoch) >= last {
+		epoch := record.Epoch.WithTimeline(domain.Timeline(last))
+		if max(record.Epoch, record.HighestUsedEpoch) >= epoch {
 			return nil
 		}
-		record = r.agent.store.submitTransition(ctx, r, ownership.Transition{Kind: ownership.AbortRelease, Basis: record, Epoch: last})
+		record = r.agent.store.submitTransition(ctx, r, ownership.Transition{Kind: ownership.AbortRelease, Basis: record, Epoch: epoch})
 		if record != (ownership.Record{}) {
 			r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveRecord(now, record) })
 		}

@@ -61,6 +61,10 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 	}
 	s, server := r.supervisor, r.binding.getEngine()
 	s.engine, s.traits = server, serverTraits{r.nodeConfig.Capabilities, server.GetTraits()}
+	r.remoteFlush.majority = &s.downstreams
+	if tracker, isTracker := server.(engine.MajorityTracker); isTracker {
+		r.remoteFlush.majority = tracker
+	}
 	r.binding.configureNode(&r.nodeConfig)
 	r.node = ownership.NewNode(r.nodeConfig, clock.ReadBootTime())
 	gateConfig := gate.Config{
@@ -71,7 +75,7 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 		GetPathDelay:   r.agent.getPathDelay,
 		QueueTimeout:   r.config.QueueTimeout,
 		StartBarrier: func(confirmsCommit bool, finish lease.BarrierCallback) {
-			server.StartBarrier(confirmsCommit, r.lease.AddCheck(finish))
+			server.StartBarrier(confirmsCommit, r.addReplyChecks(confirmsCommit, finish))
 		},
 	}
 	r.binding.configureGate(&gateConfig)

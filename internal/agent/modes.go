@@ -50,6 +50,8 @@ func (s *supervisor) pursueGoal(ctx context.Context, goal ownership.Goal) error 
 	case ownership.ModeStop:
 		s.engine.Reset()
 		return nil
+	case ownership.ModeSetAside:
+		return s.setAsideData(ctx, goal)
 	case ownership.ModeFreeze:
 		if extender, canExtend := s.maintenance.(engine.LogExtender); canExtend && goal.Upstream != "" {
 			extender.ExtendLog(ctx, goal.Upstream, goal.MinPosition)

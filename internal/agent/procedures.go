@@ -36,6 +36,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.MovePrimaries.Register(mux, a.movePrimaries)
 	rpc.ReadSavedPosition.Register(mux, a.readSavedPosition)
 	rpc.ReadRedisVersions.Register(mux, a.readRedisVersions)
+	watchFlushProcedure.Register(mux, a.streamFlushes)
 	relayUpdateRecordProcedure.Register(mux, a.relayUpdateRecord)
 	a.registerPostgresProcedures(mux)
 	monitoring.RegisterEndpoints(mux, a)
@@ -68,7 +69,7 @@ func (a *agent) runHandoff(ctx context.Context, request *api.HandoffRequest) (*o
 }
 
 func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, error) {
-	list := &api.ReplicaList{Link: a.scheduler.pacer.GetLoad()}
+	list := &api.ReplicaList{Link: a.scheduler.pacer.GetLoad(), CanTakeOver: true}
 	for _, replica := range a.listAllReplicas() {
 		status := replica.getReplicaStatus()
 		status.Findings = replica.supervisor.maintenance.GetFindings()

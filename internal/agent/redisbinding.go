@@ -65,7 +65,9 @@ func (redisBinding) needsRestartForRelease() bool                               
 
 func (r *replica) buildRedisHooks(startBarrier barrierStarter) *redis.DirectHooks {
 	return &redis.DirectHooks{
-		IsStreaming: func() bool { return r.supervisor.getReport().IsStreaming },
+		IsStreaming: func() bool {
+			return r.supervisor.getReport().IsStreaming || r.supervisor.getTunnelPolicy().Takeovers.IsDeposed()
+		},
 		AwaitBarrier: func(ctx context.Context) error {
 			if !r.supervisor.isLeading() {
 				return lease.ErrNotPrimary

@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/health"
 	"siteshift.example/siteshift/internal/agent/lease"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -23,16 +24,17 @@ import (
 
 // replica connects one ownership.Node to its gate, its supervisor, the network and the site store.
 type replica struct {
-	agent      *agent
-	resource   string
-	logger     *slog.Logger
-	gate       *gate.Gate
-	readOnly   readOnlyServer
-	supervisor *supervisor
-	binding    engineBinding
-	lease      lease.Holder
-	config     inventory.Resource
-	placement  inventory.Replica
+	agent       *agent
+	resource    string
+	logger      *slog.Logger
+	gate        *gate.Gate
+	readOnly    readOnlyServer
+	supervisor  *supervisor
+	binding     engineBinding
+	lease       lease.Holder
+	remoteFlush remoteFlush
+	config      inventory.Resource
+	placement   inventory.Replica
 	// The peers in nodeConfig are guarded by mutex.
 	nodeConfig ownership.Config
 	membership membership
@@ -157,7 +159,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		return status
 	}
 	r.mutex.Lock()
-	status, blocker := r.node.GetStatus(), r.node.GetBlocker()
+	status, blocker, arrival := r.node.GetStatus(), r.node.GetBlocker(), r.describeArrival()
 	r.mutex.Unlock()
 	if r.nodeConfig.IsReadReplica {
 		blocker = ""
@@ -175,6 +177,7 @@ func (r *replica) getReplicaStatus() api.ReplicaStatus {
 		IsReadReplica: r.nodeConfig.IsReadReplica, Replication: replication, Copies: r.supervisor.outbound.listCopyStatuses(),
 		SlowHost:           r.agent.getSlowness(),
 		IsStoreUnreachable: r.agent.store.isUnreachable(), Load: r.describeLoad(status.Writable),
+		Arrival:           arrival,
 		WALRetention:      r.supervisor.getWALRetention(),
 		IsDiskFull:        r.supervisor.isDiskFull(),
 		HasBlockingClient: slices.ContainsFunc(clients, func(client api.DirectClient) bool { return client.IsBlocking }),
@@ -218,9 +221,12 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.Output {
 	r.mutex.Lock()
 	report := r.supervisor.getReport()
+	report.ExpectsWait, report.IsWaiting = r.membership.resource.Load().WaitsForBothSites, r.remoteFlush.isRequired.Load()
+	report.MajorityPosition, report.SetAsideEpoch = r.remoteFlush.majority.GetMajorityPosition(), domain.Epoch(r.supervisor.setAsideEpoch.Load())
 	r.node.ObserveReplica(report.ReplicaState)
 	r.node.ObservePartialRecord(clock.ReadBootTime(), report.PartialLSN)
 	output := r.node.Step(clock.ReadBootTime())
+	r.applyWaitPolicy(ctx, tasks, output)
 	r.lease.Publish(output.Lease)
 	r.lastRoute.queueWrite(r.node.GetLastRoute())
 	var waiters []chan ownership.HandoffResult

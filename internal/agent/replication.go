@@ -183,6 +183,9 @@ func (s *supervisor) admitDownstream(peer identity.Peer, hello replicationHello,
 	if policy := s.getTunnelPolicy(); !policy.Accepts || policy.AcceptEpoch != hello.Epoch {
 		return nil, fmt.Errorf("it is not the primary of epoch %d", hello.Epoch)
 	}
+	if peer.Site != s.agent.config.Site && s.getTunnelPolicy().Takeovers.IsOtherSiteDeposed() {
+		return nil, fmt.Errorf("site %s has not rejoined since the takeover", peer.Site)
+	}
 	downstream := s.downstreams.Register(peer.Site != s.agent.config.Site, hello.IsCopy, cancel)
 	if downstream == nil {
 		return nil, fmt.Errorf("it has not opened epoch %d yet", hello.Epoch)
@@ -190,7 +193,7 @@ func (s *supervisor) admitDownstream(peer identity.Peer, hello replicationHello,
 	return downstream, nil
 }
 
-// isRemoteStreamUrgent reports whether a handoff or a dry run depends on the latency of the stream to the other site.
+// isRemoteStreamUrgent reports whether a handoff, a dry run or a reply depends on the latency of the stream to the other site.
 func (s *supervisor) isRemoteStreamUrgent() bool {
-	return s.outbound.handoffState.Load() != handoffNone || s.outbound.isCatchingUp.Load()
+	return s.outbound.handoffState.Load() != handoffNone || s.outbound.isCatchingUp.Load() || s.getTunnelPolicy().WaitsForBothSites
 }

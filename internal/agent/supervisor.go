@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/directclients"
@@ -22,6 +23,7 @@ import (
 type supervisor struct {
 	agent         *agent
 	resource      string
+	dataDirectory string
 	traits        serverTraits
 	logger        *slog.Logger
 	engine        engine.Engine
@@ -32,6 +34,8 @@ type supervisor struct {
 	directClients directclients.Tracker
 	maintenance   engine.Maintainer
 	management    *engine.ManagementFile
+	// setAsideEpoch copies that of management, whose mutex is held during an fsync.
+	setAsideEpoch atomic.Uint64
 	// sampleMutex orders the samples of the clients, which must not overtake each other.
 	sampleMutex sync.Mutex
 	// resumedGoal is zero unless the node starts with the primary of the agent's previous run.
@@ -41,6 +45,8 @@ type supervisor struct {
 	cancelSealWatch       context.CancelFunc
 	// isFinalizationPending belongs to applyOutput. It is set while the write of Management.IsFinalized fails.
 	isFinalizationPending bool
+	// storedTakeovers belongs to it too.
+	storedTakeovers ownership.Takeovers
 	// goalChanged wakes the run loop, trackingChanged the position poller, and peerTailsChanged freezeReplica.
 	goalChanged, trackingChanged, peerTailsChanged chan struct{}
 
@@ -61,7 +67,7 @@ type serverTraits struct {
 // newSupervisor completes config, with which the caller must create the engine.
 func newSupervisor(a *agent, config *engine.Config, logger *slog.Logger, onChange func()) *supervisor {
 	s := &supervisor{
-		agent: a, resource: config.Resource.Name, logger: logger, onChange: onChange,
+		agent: a, resource: config.Resource.Name, dataDirectory: config.Replica.DataDirectory, logger: logger, onChange: onChange,
 		goalChanged: make(chan struct{}, 1), trackingChanged: make(chan struct{}, 1), cancelGoal: func() {}, cancelSealWatch: func() {},
 		peerTailsChanged: make(chan struct{}, 1),
 	}
@@ -97,6 +103,7 @@ func (s *supervisor) getTunnelPolicy() ownership.TunnelPolicy {
 
 func (s *supervisor) applyOutput(output ownership.Output) {
 	// The file is synced without the mutex, which every reader of the report needs.
+	s.storeTakeovers(output.Tunnel.Takeovers)
 	tunnel, previous := output.Tunnel, s.getTunnelPolicy()
 	isNewlyFinalized := tunnel.IsFinalized && (!previous.IsFinalized || tunnel.IsSourceSiteClosed && !previous.IsSourceSiteClosed)
 	if isNewlyFinalized || s.isFinalizationPending {

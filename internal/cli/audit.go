@@ -26,6 +26,7 @@ var actingCommands = []string{"adopt", "onboard", "detach"}
 var submittingCommands = []string{
 	"apply", "batch advance", "batch rollback", "batch finalize", "resource handoff", "migrate", "migrate pause",
 	"migrate resume", "migrate abort", "control move", "control confirm", "rehearse", "rehearse stop", "finalize",
+	"site takeover", "site open", "site rejoin",
 }
 
 // addAttributionFlags adds --reason to both kinds, and --approve-for to submittingCommands.

@@ -86,6 +86,14 @@ func (p *printer) confirmFinalize(ctx context.Context, controls *client.Client, 
 func (p *printer) askForName(ctx context.Context, consequence, name string) error {
 	p.setActivity("")
 	p.printProgress("This cannot be undone: %s. No data is deleted.\nType %s to continue:", consequence, name)
+	if !readConfirmation(ctx, name) {
+		return withExitCode(exitDeclined, fmt.Errorf("finalize was not confirmed: type %s, or add --yes", name))
+	}
+	return nil
+}
+
+// readConfirmation reports whether the next line of standard input is name.
+func readConfirmation(ctx context.Context, name string) bool {
 	answers := make(chan string, 1)
 	go func() {
 		answer, _ := bufio.NewReader(io.LimitReader(os.Stdin, 1<<10)).ReadString('\n') // No answer is a refusal.
@@ -93,10 +101,8 @@ func (p *printer) askForName(ctx context.Context, consequence, name string) erro
 	}()
 	select {
 	case answer := <-answers:
-		if strings.EqualFold(strings.TrimSpace(answer), name) {
-			return nil
-		}
+		return strings.EqualFold(strings.TrimSpace(answer), name)
 	case <-ctx.Done():
+		return false
 	}
-	return withExitCode(exitDeclined, fmt.Errorf("finalize was not confirmed: type %s, or add --yes", name))
 }

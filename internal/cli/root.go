@@ -42,7 +42,7 @@ func newRootCommand(output *printer) *cobra.Command {
 	addHelpGroup(root, "Take over and give back servers", newAdoptCommand(output), newOnboardCommand(output), newDetachCommand(output))
 	addHelpGroup(root, "Close the source site", newResidualCommand(output), newRehearseCommand(output), newFinalizeCommand(output))
 	addHelpGroup(root, "Run the cluster", newValidateCommand(output), newInventoryCommand(output), newServeCommand(output), newCredentialCommand(output),
-		newControlCommand(output), newEvacuateCommand(output),
+		newControlCommand(output), newSiteCommand(output), newEvacuateCommand(output),
 		newInstanceCommand(output), newJobCommand(output), newRecordCommand(output))
 	addHelpGroup(root, "Try it on one machine", newDemoCommand(output), newLabCommand(output))
 	root.InitDefaultCompletionCmd()

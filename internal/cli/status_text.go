@@ -34,9 +34,12 @@ func summarizeStatus(status *api.Status) string {
 		}
 	}
 	heading := fmt.Sprintf("migration state at %s, link DOWN", status.HomeSite)
-	if status.IsFinalized {
+	switch {
+	case status.IsFinalized:
 		heading = fmt.Sprintf("finalized at %s", status.HomeSite)
-	} else if status.IsLinkUp {
+	case status.Takeover != nil:
+		heading = fmt.Sprintf("%s has TAKEN OVER from %s, which has not rejoined", status.HomeSite, status.Takeover.LostSite)
+	case status.IsLinkUp:
 		heading = fmt.Sprintf("migration state at %s, link up", status.HomeSite)
 	}
 	return fmt.Sprintf("%s\nbatches:   %s\nresources: %s\n", heading,

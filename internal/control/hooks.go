@@ -33,6 +33,7 @@ func (l *leader) runHooks(ctx context.Context) {
 		current := l.views.GetLatest()
 		machine := l.getMachine()
 		calls := append(machine.ListHookCalls(current.State.Migration, l.termID), machine.ListExternalCalls(current.State.Migration, l.termID)...)
+		calls = append(calls, machine.ListFenceCalls(current.State.Migration, l.termID)...)
 		l.hooks.mutex.Lock()
 		for sequence, cancel := range cancels {
 			if slices.ContainsFunc(calls, func(call rollout.DueHookCall) bool { return call.Sequence == sequence }) {
@@ -83,7 +84,7 @@ func (l *leader) startHookCall(ctx context.Context, call rollout.DueHookCall) co
 
 // getHookTimeout returns the configured timeout of a batch's hook. That of an external resource's also depends on the time left for the hold.
 func (l *leader) getHookTimeout(call rollout.DueHookCall, timeLeft time.Duration) time.Duration {
-	if call.Resource != "" {
+	if call.From != "" {
 		return timeLeft.Round(100 * time.Millisecond)
 	}
 	hook, _ := l.getInventory().FindHook(call.Hook)
@@ -93,6 +94,9 @@ func (l *leader) getHookTimeout(call rollout.DueHookCall, timeLeft time.Duration
 func (l *leader) executeHook(ctx context.Context, call rollout.HookCall) error {
 	if call.Resource != "" {
 		return external.ExecuteResourceHook(ctx, l.getInventory(), call)
+	}
+	if fence := l.getInventory().SiteFence; call.From != "" && fence != nil {
+		return external.ExecuteAction(ctx, fence.Action, call)
 	}
 	hook, found := l.getInventory().FindHook(call.Hook)
 	action := &hook.Run

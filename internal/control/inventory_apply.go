@@ -122,7 +122,7 @@ func (c *changeCheck) checkControls() {
 			c.addProblem("control node %s already has version %d; repeat the command", control.Name, version)
 		}
 	}
-	if !hasAnswered[c.otherSite] && !c.isClosed(c.otherSite) {
+	if !hasAnswered[c.otherSite] && !c.isClosed(c.otherSite) && c.current.State.Migration.GetLostSite() != c.otherSite {
 		c.addProblem("no control node of site %s answers; a change of the inventory needs both sites", c.otherSite)
 	}
 }

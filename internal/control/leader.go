@@ -57,7 +57,7 @@ func (n *node) runTerm(ctx context.Context) {
 		l.followPeer, l.storePeerRecords, l.driveRollout, l.raiseFences, l.answerDriftChecks, l.publishInstances, l.publishEndpoints,
 		l.correctAffinity, l.watchFinalization,
 		l.pollHealth, l.evaluateQueries, l.writeAuditLog, l.runHooks, l.monitorReversibility, l.recordLatencies, l.mirrorInventory, l.admitReplicas,
-		l.deliverNotifications,
+		l.deliverNotifications, l.takeOverRecords,
 	} {
 		l.tasks.Go(func() { task(ctx) })
 	}

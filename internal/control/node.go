@@ -159,6 +159,8 @@ func (n *node) buildHandler() http.Handler {
 	rpc.ReportLink.Register(mux, n.grantBandwidth)
 	rpc.ReportProxy.Register(mux, n.receiveProxyReport)
 	rpc.SubmitCommand.Register(mux, n.submitCommand)
+	rpc.InspectTakeover.Register(mux, n.inspectTakeover)
+	probeOtherSiteProcedure.Register(mux, n.probeOtherSite)
 	rpc.GetProgress.Register(mux, n.getProgress)
 	rpc.PredictCommands.Register(mux, n.predictCommands)
 	rpc.Evacuate.Register(mux, n.evacuateAgent)

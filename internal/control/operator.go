@@ -34,6 +34,9 @@ func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequ
 			return nil, rpc.DenyCaller(ctx, "%s", denial)
 		}
 	}
+	if request.Command.Kind == api.CommandTakeover {
+		return n.submitTakeover(ctx, request.Command)
+	}
 	if progress := n.checkRollback(ctx, request.Command); progress != nil {
 		return progress, nil
 	}

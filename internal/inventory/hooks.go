@@ -30,6 +30,16 @@ type Action struct {
 	TokenFile string `yaml:"token_file,omitempty"`
 }
 
+// SiteFence makes sure that a lost site stays down, for example by cutting its power or its clients' routes.
+type SiteFence struct {
+	Action `yaml:",inline"`
+	// Timeout limits the call. The default is 1 minute.
+	Timeout time.Duration `yaml:"timeout,omitempty"`
+}
+
+// GetTimeout returns Timeout or its default.
+func (f SiteFence) GetTimeout() time.Duration { return Hook{Timeout: f.Timeout}.GetTimeout() }
+
 // Job is work without inbound traffic, such as a cron job or a queue consumer, that runs at one site.
 type Job struct {
 	Name string `yaml:"name"`
@@ -69,6 +79,10 @@ func (inv *Inventory) FindJob(name string) (Job, bool) {
 
 func (v *validator) checkHooks() {
 	v.checkValue("hooks", strconv.Itoa(len(v.inv.Hooks)), len(v.inv.Hooks) <= maxHookCount, fmt.Sprintf("at most %d hooks", maxHookCount))
+	if fence := v.inv.SiteFence; fence != nil {
+		v.checkValue("site_fence.timeout", fence.Timeout.String(), fence.Timeout >= 0 && fence.Timeout <= maxHookTimeout, "a positive duration of at most 1h")
+		v.checkAction("site_fence", fence.Action)
+	}
 	for index, hook := range v.inv.Hooks {
 		field := fmt.Sprintf("hooks[%d]", index)
 		v.checkName(field+".name", "hooks", hook.Name)

@@ -34,6 +34,8 @@ type Inventory struct {
 	Jobs       []Job       `yaml:"jobs,omitempty"`
 	Teams      []Team      `yaml:"teams,omitempty"`
 	Security   Security    `yaml:"security,omitempty"`
+	// SiteFence, if set, runs before a takeover.
+	SiteFence *SiteFence `yaml:"site_fence,omitempty"`
 	// KubernetesClusters supply the instances that Service.Kubernetes names.
 	KubernetesClusters []KubernetesCluster `yaml:"kubernetes_clusters,omitempty"`
 	// Path is the file that Load read.
@@ -164,6 +166,9 @@ type Resource struct {
 	GraphNodes []string `yaml:"graph_nodes,omitempty"`
 	// Cache declares that a Redis may be emptied after an unplanned restart or promotion.
 	Cache bool `yaml:"cache,omitempty"`
+	// WaitsForBothSites confirms a write only once two replicas of the other site have flushed it, so that a takeover loses nothing. It is off
+	// because each commit then costs a round trip, and none is confirmed while the link is cut; see journal/site-takeover.md.
+	WaitsForBothSites bool `yaml:"wait_for_both_sites,omitempty"`
 	// RefillRate is the number of misses a second that an emptied cache allows. The default is 1,000.
 	RefillRate int `yaml:"refill_rate,omitempty"`
 	// QueueTimeout is the wait for room in an overloaded server after which a request fails retryably. The default is 4.8 s, and none for a Redis.

@@ -134,6 +134,8 @@ func (v *validator) checkResources() {
 			v.addProblem(field+".kind", "is %q, expected %s", resource.Kind, strings.ReplaceAll(strings.Trim(fmt.Sprintf("%q", listAcceptedKinds()), "[]"), " ", " or "))
 		case resource.RefillRate < 0 || resource.RefillRate > 0 && !resource.Cache:
 			v.addProblem(field+".refill_rate", "is %d, expected a positive number, and only for a cache", resource.RefillRate)
+		case resource.WaitsForBothSites && resource.Cache:
+			v.addProblem(field+".wait_for_both_sites", "does not apply to a cache, which a takeover empties")
 		case resource.QueueTimeout < 0:
 			v.addProblem(field+".queue_timeout", "is %s, expected a positive duration", resource.QueueTimeout)
 		case resource.Cache && !resource.Kind.GetDescriptor().CanBeCache:

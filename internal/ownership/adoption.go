@@ -59,14 +59,14 @@ func (n *Node) buildAttachedRecord() (record Record, blocker string) {
 	if len(ready) < n.getReplicaCount() {
 		return record, fmt.Sprintf("the adoption waits for %v", n.listMissingAgents(ready))
 	}
-	var timelineEpoch domain.Epoch
+	epoch := max(firstEpoch, n.adoption.MinEpoch, n.unverified.HighestUsedEpoch+1)
 	// Only PostgreSQL's 32-bit timelines are epochs. That of a Redis is part of its replication id.
 	if timeline := n.replica.Position.Timeline; timeline <= math.MaxUint32 {
-		timelineEpoch = domain.Epoch(timeline)
+		epoch = max(epoch, epoch.WithTimeline(timeline))
 	}
 	return Record{
 		FormatVersion: RecordFormatVersion, Version: n.getVersionAbove(0), Role: RoleOwner,
-		Epoch:   max(firstEpoch, timelineEpoch, n.adoption.MinEpoch, n.unverified.HighestUsedEpoch+1),
+		Epoch:   epoch,
 		Primary: n.config.Agent, Incarnation: n.replica.Incarnation, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(),
 	}, ""
 }

@@ -29,8 +29,8 @@ func (n *Node) chooseElectionResult() *Transition {
 	if blocker != "" {
 		return nil
 	}
-	if timeline := domain.Epoch(winner.Promise.Position.Timeline); timeline >= n.record.Epoch {
-		return &Transition{Kind: StartElection, Epoch: timeline + 1}
+	if timeline := winner.Promise.Position.Timeline; n.record.Epoch.IsReachedBy(timeline) {
+		return &Transition{Kind: StartElection, Epoch: n.record.Epoch.WithTimeline(timeline) + 1}
 	}
 	return &Transition{Kind: Appoint, Agent: winner.Agent, Incarnation: winner.Incarnation, Position: winner.Promise.Position}
 }
@@ -41,6 +41,9 @@ func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	promises := n.listPromises(n.record.Epoch)
 	if n.opensEmpty(promises) {
 		return slices.MinFunc(promises, func(a, b Status) int { return cmp.Compare(a.Agent, b.Agent) }), ""
+	}
+	if n.isAwaitingThirdPromise(promises) {
+		return winner, n.describeMissingPromises("the takeover", n.record.Epoch)
 	}
 	voters := filterStatuses(promises, func(status Status) bool { return status.Promise.CaughtUp })
 	hasMinPosition := slices.ContainsFunc(voters, func(status Status) bool { return n.hasMinPosition(status.Promise.Position) })
@@ -174,6 +177,8 @@ func (n *Node) GetBlocker() string {
 		return "the site store has not answered"
 	case n.record.Detached:
 		return "the detach is incomplete; run it again"
+	case n.isDeposed():
+		return n.describeDeposition()
 	case n.record.IsElecting():
 		_, blocker := n.findElectionWinner()
 		return blocker

@@ -19,6 +19,10 @@ func (n *Node) updateGoal() {
 func (n *Node) chooseGoal() Goal {
 	record := n.record
 	switch {
+	case n.needsSetAside():
+		return Goal{Mode: ModeSetAside, Epoch: n.takeovers.Lost.Epoch}
+	case record.isVerified() && n.isDeposed() && !n.needsSurvey():
+		return n.chooseDeposedGoal()
 	case n.config.IsReadReplica:
 		return n.chooseReadReplicaGoal()
 	case n.isAttaching():
@@ -102,9 +106,12 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	if n.record.Primary == n.config.Agent || n.goal.Mode == ModeAttach {
 		policy = TunnelPolicy{DialEpoch: n.remoteRecord.Epoch, Accepts: true, AcceptEpoch: n.record.Epoch}
 	}
+	// A peer that has set its own data aside must not copy this replica's.
+	policy.Accepts = policy.Accepts && !n.isDeposed() && !n.needsSetAside()
 	policy.IsDryRun, policy.IsMarkerOverdue = n.findOwnerRequest().DryRun, n.isMarkerOverdue()
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
 	policy.RemotePrimary, policy.IsFinalized, policy.IsSourceSiteClosed = n.remoteRecord.Primary, n.isFinalized(), n.isSourceSiteClosed()
+	policy.Takeovers, policy.WaitsForBothSites = n.takeovers, n.record.WaitsForBothSites
 	policy.OwnerPrimary = n.getBestRoute().Agent
 	policy.Rebuild, policy.IsStalled, policy.PeerPositions = n.decideRebuild(), n.stall.isStalled, n.listPeerPositions()
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp

@@ -142,7 +142,7 @@ func (n *Node) isRemoteWaiting() bool {
 	return n.handoff != nil || n.record.Role == RoleReleased || n.unverified != Record{} || n.now < n.gossip.urgentUntil ||
 		n.findRemoteRequest() != HandoffRequest{} ||
 		slices.ContainsFunc(n.listRecentStatuses(n.config.RemotePeers, requestMaxAge), func(status Status) bool {
-			return status.Record.Role == RoleReleased || status.Recovery.Active
+			return status.Record.Role == RoleReleased || status.Recovery.Active || n.predatesTakeover(status)
 		})
 }
 

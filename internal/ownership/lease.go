@@ -118,6 +118,6 @@ func (n *Node) buildPromise() Promise {
 	}
 	return Promise{
 		Given: true, Epoch: epoch, Position: n.replica.Position, CaughtUp: n.replica.CaughtUp, Empty: n.replica.Empty, RemoteLog: n.remoteLog,
-		DataState: n.replica.DataState, FailedPromotionCount: n.promotions.failureCount, UnopenedStart: n.promotions.unopenedStarts[n.replica.Position.Timeline],
+		DataState: n.replica.DataState, FailedPromotionCount: n.promotions.failureCount, UnopenedStart: n.promotions.unopenedStarts[domain.Epoch(n.replica.Position.Timeline).GetTimeline()],
 	}
 }

@@ -55,6 +55,7 @@ type machine struct {
 	// isCache makes the agent's next run report as that of a cache, whose own log counts as a majority.
 	isCache bool
 	redisState
+	setAsideState
 
 	node                 *ownership.Node
 	isPaused, isIsolated bool
@@ -110,6 +111,7 @@ func (m *machine) startAgent() {
 	if m.isCache {
 		config.Capabilities = domain.KindRedis.GetCapabilities(true)
 	}
+	config.Takeovers = m.takeovers
 	config.IsFinalized, config.IsFinalizedAlone, config.IsReadReplica = m.isFinalized, m.isFinalizedAlone, slices.Contains(m.readReplicas, m)
 	if m.isRedis {
 		config.Capabilities, config.GetDurableRank = domain.KindRedis.GetCapabilities(false), redis.GetDurableRank
@@ -167,11 +169,15 @@ func (m *machine) deliverRecord(record ownership.Record) {
 }
 
 func (m *machine) runStep() {
-	m.node.ObserveReplica(m.state)
+	state := m.state
+	state.SetAsideEpoch, state.MajorityPosition = m.setAsideEpoch, m.downstreams.GetMajorityPosition()
+	state.ExpectsWait, state.IsWaiting = m.expectsWait && !m.expectsNoWait, m.output.Tunnel.WaitsForBothSites
+	m.node.ObserveReplica(state)
 	previous, output := m.output, m.node.Step(m.now)
 	m.output, m.observedState, m.steppedAt = output, m.state, m.now
 	m.adoption, m.lastRoute = output.Adoption, m.node.GetLastRoute()
 	m.isFinalized, m.isFinalizedAlone = output.Tunnel.IsSourceSiteClosed, output.Tunnel.IsFinalized && !output.Tunnel.IsSourceSiteClosed
+	m.takeovers = output.Tunnel.Takeovers
 	if output.Goal != previous.Goal {
 		m.logEvent("%s goal %s epoch %d upstream %q at %s", m.name, output.Goal.Mode, output.Goal.Epoch, output.Goal.Upstream, getPosition(m.log))
 		m.scheduleForNode(m.drawDuration(40*time.Millisecond), func() { m.pursueGoal(output.Goal) })
@@ -280,6 +286,9 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 	}
 	m.goal, m.isStreaming, m.needsOperator = goal, false, false
 	switch goal.Mode {
+	case ownership.ModeSetAside:
+		m.setAsideData(goal.Epoch)
+		return
 	case ownership.ModeAttach:
 		m.timeline = getPosition(m.log).Timeline
 		m.appendEntry()
@@ -289,12 +298,12 @@ func (m *machine) pursueGoal(goal ownership.Goal) {
 		if isAttached {
 			m.primaryEpoch = goal.Epoch
 		}
-		if len(m.log) == 0 || m.primaryEpoch != goal.Epoch && getPosition(m.log).Timeline >= domain.Timeline(goal.Epoch) {
+		if len(m.log) == 0 || m.primaryEpoch != goal.Epoch && getPosition(m.log).Timeline >= goal.Epoch.GetTimeline() {
 			m.crashServer()
 			return
 		}
 		if m.primaryEpoch != goal.Epoch {
-			m.primaryEpoch, m.timeline = goal.Epoch, domain.Timeline(goal.Epoch)
+			m.primaryEpoch, m.timeline = goal.Epoch, goal.Epoch.GetTimeline()
 			if !m.attemptPromotion() {
 				return
 			}
@@ -362,7 +371,7 @@ func (m *machine) replicateLog() {
 
 func (m *machine) admitsDownstream(downstream *machine) bool {
 	policy := m.output.Tunnel
-	if policy.IsFinalized && downstream.site != m.site || !m.view.isMember(downstream) {
+	if (policy.IsFinalized || policy.Takeovers.IsOtherSiteDeposed()) && downstream.site != m.site || !m.view.isMember(downstream) {
 		return false
 	}
 	if !downstream.isStreaming && (!policy.Accepts || policy.AcceptEpoch != downstream.output.Tunnel.DialEpoch) {
@@ -434,7 +443,7 @@ func (m *machine) serveClient() {
 		m.state.ReachedGoalID, m.state.CaughtUp = m.goal.ID, true
 	}
 	if m.canReply() {
-		m.checkReply(m, trimToMarker(m.getSavedLog()))
+		m.checkReply(m, trimToMarker(m.getConfirmableLog()))
 	}
 	if m.output.Gate.Mode == ownership.GateOpen && m.fragmentLength == 0 {
 		m.appendEntry()

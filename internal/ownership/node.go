@@ -26,6 +26,8 @@ type Config struct {
 	// IsFinalized and IsFinalizedAlone are set if an earlier run of the agent has seen these marks of the record. A site that
 	// loses its store then recovers without the other site.
 	IsFinalized, IsFinalizedAlone bool
+	// Takeovers is the last TunnelPolicy.Takeovers of an earlier run. It has the same purpose.
+	Takeovers Takeovers
 	// GetDurableRank, if set, returns the part of a promised position that a restart of the server keeps.
 	GetDurableRank func(domain.Position) domain.Position
 	// IsReadReplica marks a replica that is no peer of the others. Its LocalPeers are all voters of its site.
@@ -83,6 +85,9 @@ type Node struct {
 	unverified Record
 	recovery   recoveryState
 	adoption   Adoption
+	// takeovers is ahead of record.Takeovers until the site store has recorded the other site's takeover.
+	takeovers Takeovers
+	arrival   arrivalState
 
 	store              storeState
 	replica            ReplicaState
@@ -113,7 +118,7 @@ type Node struct {
 // NewNode returns the node of a replica whose agent starts at now.
 func NewNode(config Config, now time.Duration) *Node {
 	return &Node{
-		config: config, adoption: config.Adoption,
+		config: config, adoption: config.Adoption, takeovers: config.Takeovers,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 		now:    now,
 		store:  storeState{requestedReads: 1},
@@ -208,6 +213,7 @@ func (n *Node) adoptRecord(record Record) {
 // Step advances the node to now and returns what the caller must do.
 func (n *Node) Step(now time.Duration) Output {
 	n.now = now
+	n.mergeTakeovers()
 	if n.config.IsReadReplica {
 		return n.stepReadReplica()
 	}
@@ -222,6 +228,7 @@ func (n *Node) Step(now time.Duration) Output {
 	n.sampleWriteRate()
 	n.updateGoal()
 	n.trackFormerPrimary()
+	n.trackArrival()
 	output := Output{
 		Adoption:      n.adoption,
 		Gate:          n.chooseGateGoal(),
@@ -263,6 +270,10 @@ func (n *Node) GetStatus() Status {
 		Agent: n.config.Agent, Sequence: n.gossip.sequence, SentAt: n.now, Position: n.replica.Position,
 		Grant: n.lease.grant, SavedRank: n.replica.SavedRank, HostLoad: n.placement.hostLoad, Announcement: n.buildAnnouncement(),
 	}
+	if n.record.Primary == n.config.Agent {
+		status.MajorityPosition, status.IsWaiting = n.replica.MajorityPosition, n.replica.IsWaiting && n.record.WaitsForBothSites
+		status.ExpectsWait = n.replica.ExpectsWait
+	}
 	if n.config.HasOrderedLog() && n.record.Primary == n.config.Agent {
 		status.SitePosition = n.findSitePosition()
 	}
@@ -284,6 +295,8 @@ func (n *Node) chooseTransition() *Transition {
 		}
 	case !n.record.isVerified():
 	case n.record.Detached && n.handoff == nil:
+	case n.takeovers.Lost != n.record.Takeovers.Lost:
+		transition = &Transition{Kind: AcceptTakeover, Takeover: n.takeovers.Lost}
 	case n.record.Role == RoleReleased:
 		if decision, decided := n.remoteRecord.findDecision(n.record.Release); decided {
 			transition = &Transition{Kind: ApplyReleaseDecision, Decision: decision}
@@ -292,6 +305,7 @@ func (n *Node) chooseTransition() *Transition {
 		if !n.record.Closed {
 			transition = &Transition{Kind: Close}
 		}
+	case n.isDeposed():
 	case n.record.Role == RoleFollower:
 		transition = n.chooseTargetTransition()
 		if transition == nil {
@@ -306,6 +320,9 @@ func (n *Node) chooseTransition() *Transition {
 	case n.handoff != nil:
 		transition = n.chooseHandoffTransition()
 	}
+	if transition == nil && n.unverified == (Record{}) && n.handoff == nil && !n.record.Detached {
+		transition = n.chooseWaitTransition()
+	}
 	if transition != nil {
 		transition.Basis = n.record
 	} else if !n.store.hasRead(n.store.requestedReads) {
@@ -318,7 +335,7 @@ func (n *Node) chooseTransition() *Transition {
 // that has written last before a release.
 func (n *Node) isOwnerPrimary() bool {
 	return n.record.Role != RoleFollower && n.record.Primary == n.config.Agent &&
-		n.record.Incarnation == n.replica.Incarnation && !n.needsSurvey()
+		n.record.Incarnation == n.replica.Incarnation && !n.needsSurvey() && !n.isDeposed()
 }
 
 func (n *Node) hasReached(mode Mode) bool {

@@ -78,6 +78,9 @@ const (
 	ModeIdle Mode = "idle"
 	// ModeStop stops the server of a closed site, and keeps its files.
 	ModeStop Mode = "stop"
+	// ModeSetAside stops the server, moves its files to where nothing erases them, and stores Epoch as
+	// ReplicaState.SetAsideEpoch. The replica then begins a new incarnation.
+	ModeSetAside Mode = "set_aside"
 	// ModeFollow runs a standby that replicates from Upstream, if there is one.
 	ModeFollow Mode = "follow"
 	// ModeFreeze ends replication in both directions and all writes, then measures the log.
@@ -123,6 +126,10 @@ type TunnelPolicy struct {
 	OwnerPrimary string
 	// IsFinalized is set once no connection of the other site is to be served, and IsSourceSiteClosed if that holds for every resource.
 	IsFinalized, IsSourceSiteClosed bool
+	// Takeovers must be stored on the agent's host. No connection of the other site is served while it IsOtherSiteDeposed.
+	Takeovers Takeovers
+	// WaitsForBothSites is set while the owner's primary must confirm no write before two replicas of the other site have flushed it.
+	WaitsForBothSites bool
 	// IsDryRun is set while the other site's handoff is a dry run, which must not end a standby's readers.
 	IsDryRun bool
 	// IsMarkerOverdue is set while the site takes no write because its new primary waits for a standby.
@@ -166,6 +173,13 @@ type ReplicaState struct {
 	Damaged bool
 	// DiskFull is set in ModeFollow and ModeFreeze while the replica lacks the space to take writes.
 	DiskFull bool
+	// MajorityPosition is the end of the log that a standby of this site has flushed. Unlike Position, it is current at each Step.
+	MajorityPosition domain.Position
+	// ExpectsWait is the inventory's wait_for_both_sites. IsWaiting is set if the gate has applied TunnelPolicy.WaitsForBothSites
+	// before MajorityPosition was read.
+	ExpectsWait, IsWaiting bool
+	// SetAsideEpoch is that of the last goal of ModeSetAside that this disk has reached.
+	SetAsideEpoch domain.Epoch
 	// Empty is set while the replica holds no usable data.
 	Empty   bool
 	Restart RestartPhase

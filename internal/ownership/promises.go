@@ -33,7 +33,7 @@ func (n *Node) listPromises(epoch domain.Epoch) (promises []Status) {
 		return len(systemCounts) > 1 && promise.SystemID != 0 && promise.SystemID != majoritySystemID
 	}
 	// No earlier election has begun a timeline from epoch on. Only a majority of such logs shows that the epoch is too low.
-	isAhead := func(promise Promise) bool { return domain.Epoch(promise.Position.Timeline) >= epoch }
+	isAhead := func(promise Promise) bool { return epoch.IsReachedBy(promise.Position.Timeline) }
 	expected := filterStatuses(given, func(status Status) bool {
 		return !isAhead(status.Promise) && (!status.Promise.Empty || status.isUnderRepair())
 	})

@@ -35,14 +35,14 @@ func (n *Node) trackPromotion(next Goal) {
 			state.unopenedStarts = map[domain.Timeline]domain.Position{}
 		}
 		if n.config.HasOrderedLog() {
-			state.unopenedStarts[domain.Timeline(n.goal.Epoch)] = state.start
+			state.unopenedStarts[n.goal.Epoch.GetTimeline()] = state.start
 		}
 	case next.Mode != ModeLead:
 		state.isPending = false
 	case n.hasReached(ModeFreeze) || n.goal.Mode == ModeFollow:
 		// A primary that is attached, resumed or reopened comes from another mode, and has saved writes in its epoch.
 		end := slices.MaxFunc([]domain.Position{n.replica.Position, n.record.MinPosition}, domain.Position.Compare)
-		state.isPending, state.start = true, cmp.Or(state.unopenedStarts[end.Timeline], end)
+		state.isPending, state.start = true, cmp.Or(state.unopenedStarts[domain.Epoch(end.Timeline).GetTimeline()], end)
 	}
 }
 

@@ -8,7 +8,7 @@ func (n *Node) stepReadReplica() Output {
 	rebuild := RebuildDecision{Request: n.replica.Rebuild, IsAllowed: n.replica.Rebuild.Phase == RebuildRequested}
 	output := Output{
 		Adoption: n.adoption, Gate: GateGoal{Mode: GateRedirect}, Goal: n.goal,
-		Tunnel:  TunnelPolicy{DialEpoch: n.record.Epoch, CanRestart: n.replica.Restart == RestartRequested, Rebuild: rebuild},
+		Tunnel:  TunnelPolicy{DialEpoch: n.record.Epoch, CanRestart: n.replica.Restart == RestartRequested, Rebuild: rebuild, Takeovers: n.takeovers},
 		CanExit: n.leaving, StepInterval: steadyTickInterval,
 	}
 	if !n.store.isCallInFlight && n.now >= n.store.nextCallAt && !n.store.hasRead(n.store.requestedReads) {

@@ -74,7 +74,11 @@ type Record struct {
 	Unverified bool `json:"unverified,omitempty"`
 	// Initialized is set by the first verification. Agents do not act on a record without it, since
 	// a new record may stand in a store that has lost its disks.
-	Initialized bool `json:"initialized,omitempty"`
+	Initialized bool      `json:"initialized,omitempty"`
+	Takeovers   Takeovers `json:"takeovers,omitzero"`
+	// WaitsForBothSites is set at the owner while its replies wait for the other site's flush, and at the follower while
+	// it holds every write that the owner has confirmed.
+	WaitsForBothSites bool `json:"waits_for_both_sites,omitempty"`
 }
 
 // EpochReservation is a follower's undertaking to decide on the release of one epoch within a timeout.
@@ -129,7 +133,7 @@ func (r Record) isVerified() bool { return r.Initialized && !r.Unverified }
 // findDecision returns the decision that r, a record of the other site, implies for release.
 func (r Record) findDecision(release Release) (decision ReleaseDecision, decided bool) {
 	epoch := release.Epoch
-	if r.Version < release.TargetVersion {
+	if r.Version < release.TargetVersion || r.Takeovers.Won.Epoch > epoch {
 		return decision, false
 	}
 	if r.Role != RoleFollower && r.Epoch >= epoch {

@@ -75,7 +75,7 @@ func (n *Node) needsSurvey() bool {
 }
 
 func (n *Node) buildRecovery() Recovery {
-	recovery := Recovery{Active: true, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(), Nonce: n.recovery.nonce, LastRoute: n.GetLastRoute()}
+	recovery := Recovery{Active: true, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(), Nonce: n.recovery.nonce, LastRoute: n.GetLastRoute(), Takeovers: n.takeovers}
 	for _, agent := range n.config.LocalPeers {
 		peer := n.peers[agent].Recovery
 		recovery.Finalized, recovery.FinalizedAlone = recovery.Finalized || peer.Finalized, recovery.FinalizedAlone || peer.FinalizedAlone
@@ -120,25 +120,31 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		Generation:     known.Generation,
 		Role:           RoleFollower,
 		SealedPosition: cmp.Or(known.SealedPosition, n.unverified.SealedPosition),
+		Takeovers:      n.takeovers,
 	}
-	ownEpoch := max(domain.Epoch(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
+	// A timeline lacks the era, which the other sources supply.
+	takeoverEpoch := max(n.takeovers.Won.Epoch, n.takeovers.Lost.Epoch)
+	newestEpoch := max(takeoverEpoch, known.Epoch, survey.LastRoute.Epoch, n.remoteRecord.Epoch, n.adoption.Epoch, n.unverified.HighestUsedEpoch)
+	ownEpoch := max(newestEpoch.WithTimeline(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
 	if survey.LastRoute.Site == n.config.Site {
 		ownEpoch = max(ownEpoch, survey.LastRoute.Epoch)
 	}
 	record.Finalized, record.FinalizedAlone, record.Closed = survey.Finalized, survey.FinalizedAlone, known.Closed || n.unverified.Closed
 	isOwner := record.IsFinal()
-	if !isOwner && !record.Closed {
+	isOwner = (isOwner || n.takeovers.IsOtherSiteLost()) && !n.takeovers.IsDeposed()
+	if !isOwner && !record.Closed && !n.takeovers.IsDeposed() {
 		isOwner, blocker = n.decideOwnership(survey, ownEpoch)
 	}
 	if isOwner {
 		record.Role, record.MinPosition = RoleOwner, survey.Position
 		record.Epoch = max(firstEpoch, ownEpoch+1, known.getNextEpoch(), n.remoteRecord.getNextEpoch(), n.adoption.Epoch+1, n.unverified.HighestUsedEpoch+1)
-		record.Epoch = max(record.Epoch, n.getEpochAboveRoutes(survey))
+		record.Epoch = max(record.Epoch, n.getEpochAboveRoutes(survey), takeoverEpoch+1)
+		record.WaitsForBothSites = (known.WaitsForBothSites || n.remoteRecord.WaitsForBothSites) && !n.takeovers.IsOtherSiteLost()
 		if n.unverified.isReset() && survey.Position == (domain.Position{}) {
 			record.ReadoptionEpoch = record.Epoch
 		}
 	} else {
-		record.Epoch, record.HighestUsedEpoch = n.remoteRecord.Epoch, n.remoteRecord.getNextEpoch()-1
+		record.Epoch, record.HighestUsedEpoch = max(n.remoteRecord.Epoch, takeoverEpoch), n.remoteRecord.getNextEpoch()-1
 	}
 	if record.Closed {
 		record.Epoch = max(record.Epoch, survey.LastRoute.Epoch)
@@ -190,7 +196,7 @@ func (n *Node) decideOwnership(survey Recovery, ownEpoch domain.Epoch) (isOwner 
 // outranksSite compares the surveys of the two sites. It is true at no more than one of them.
 func (n *Node) outranksSite(own, remote Recovery) bool {
 	switch order := own.Position.Compare(remote.Position); {
-	case remote.Finalized || remote.FinalizedAlone:
+	case remote.Finalized || remote.FinalizedAlone, remote.Takeovers.IsOtherSiteLost():
 		return false
 	case order != 0:
 		return order > 0

@@ -18,7 +18,7 @@ type RemoteLog struct {
 }
 
 func (s Status) hasFollowerPosition() bool {
-	return s.Record.Role == RoleFollower && s.Ready && !s.Recovery.Active
+	return s.Record.Role == RoleFollower && s.Ready && !s.Recovery.Active && !s.Record.Takeovers.IsDeposed()
 }
 
 func (n *Node) observeRemoteLog(status Status) {
@@ -27,7 +27,7 @@ func (n *Node) observeRemoteLog(status Status) {
 		// Only saved WAL crosses the link.
 		position = status.Position
 	}
-	if status.hasFollowerPosition() && position.Compare(n.remoteLog.Position) > 0 {
+	if status.hasFollowerPosition() && !n.predatesTakeover(status) && position.Compare(n.remoteLog.Position) > 0 {
 		n.remoteLog = RemoteLog{Agent: status.Agent, Position: position}
 	}
 }

@@ -26,6 +26,7 @@ type simulation struct {
 	noticeTimeout time.Duration
 	firstAgent    string
 	engineDefects
+	takeoverState
 	// isRedis replaces the model of PostgreSQL by that of a Redis that holds data.
 	isRedis bool
 	// endsCallsAtRestore models that a restore needs every control node stopped.
@@ -200,6 +201,10 @@ func (s *simulation) checkReply(m *machine, log []logEntry) {
 		s.reportViolation("%s and %s both replied in epoch %d", writer, m.name, epoch)
 	}
 	s.epochWriters[epoch] = m.name
+	if epoch < s.takeoverEpoch {
+		s.checkDivergentReply(m, log)
+		return
+	}
 	if !isPrefix(s.savedLog, m.log) {
 		s.reportViolation("%s replied in epoch %d without saved write %v", m.name, epoch, s.savedLog[len(s.savedLog)-1])
 	}

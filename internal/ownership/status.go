@@ -20,6 +20,10 @@ type Status struct {
 	HostLoad Load `json:"host_load,omitempty"`
 	// SavedRank is ReplicaState.SavedRank.
 	SavedRank domain.Position `json:"saved_rank,omitzero"`
+	// MajorityPosition, IsWaiting and ExpectsWait are sent by a primary, from its ReplicaState.
+	MajorityPosition domain.Position `json:"majority_position,omitzero"`
+	IsWaiting        bool            `json:"is_waiting,omitempty"`
+	ExpectsWait      bool            `json:"expects_wait,omitempty"`
 	// SitePosition is sent by a primary. It is the lowest position of its site's replicas that could replace it.
 	SitePosition domain.Position `json:"site_position,omitzero"`
 	// StandbyLSN and Obstacle are sent by a follower's primary during a handoff. They are the replay
@@ -119,6 +123,7 @@ type Recovery struct {
 	Position domain.Position `json:"position,omitzero"`
 	// LastRoute is the newest Node.GetLastRoute of the sender's site. Release d60c6e8 omits it.
 	LastRoute domain.Route `json:"last_route,omitzero"`
+	Takeovers Takeovers    `json:"takeovers,omitzero"`
 }
 
 // Message is a Status addressed to one agent.

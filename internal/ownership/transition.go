@@ -14,7 +14,7 @@ const finalizedReason = "the resource is finalized, and stays at its site"
 // TransitionKind selects the change that a Transition requests.
 type TransitionKind string
 
-// The transition kinds. Control nodes request RaiseGeneration, Finalize and FinalizeAlone; agents request the others.
+// The transition kinds. Control nodes request RaiseGeneration, Finalize, FinalizeAlone, TakeOver and AdvanceLostSite; agents request the others.
 const (
 	// Read changes nothing, and returns the current record.
 	Read TransitionKind = "read"
@@ -49,21 +49,32 @@ const (
 	Detach TransitionKind = "detach"
 	// Reset makes a detached record new again, for another adoption.
 	Reset TransitionKind = "reset"
+	// TakeOver makes the site the owner without a release. Epoch is the last one that the other site is known to have used.
+	TakeOver TransitionKind = "take_over"
+	// AdvanceLostSite sets the phase of the site that has lost the resource in a takeover.
+	AdvanceLostSite TransitionKind = "advance_lost_site"
+	// AcceptTakeover records the other site's takeover, or its new phase.
+	AcceptTakeover TransitionKind = "accept_takeover"
+	// StartWaiting and StopWaiting change Record.WaitsForBothSites.
+	StartWaiting TransitionKind = "start_waiting"
+	StopWaiting  TransitionKind = "stop_waiting"
 )
 
 // Transition is a requested change to a Record. Each kind reads only the fields that it needs.
 type Transition struct {
 	Kind TransitionKind `json:"kind"`
 	// Basis is the record that the requester acted on.
-	Basis       Record            `json:"basis,omitzero"`
-	Epoch       domain.Epoch      `json:"epoch,omitempty"`
-	Agent       string            `json:"agent,omitempty"`
-	Incarnation Incarnation       `json:"incarnation,omitempty"`
-	Generation  domain.Generation `json:"generation,omitempty"`
-	Position    domain.Position   `json:"position,omitzero"`
-	Reservation EpochReservation  `json:"arm,omitzero"`
-	Release     Release           `json:"release,omitzero"`
-	Decision    ReleaseDecision   `json:"verdict,omitzero"`
+	Basis        Record            `json:"basis,omitzero"`
+	Epoch        domain.Epoch      `json:"epoch,omitempty"`
+	Agent        string            `json:"agent,omitempty"`
+	Incarnation  Incarnation       `json:"incarnation,omitempty"`
+	Generation   domain.Generation `json:"generation,omitempty"`
+	Position     domain.Position   `json:"position,omitzero"`
+	Reservation  EpochReservation  `json:"arm,omitzero"`
+	Release      Release           `json:"release,omitzero"`
+	Decision     ReleaseDecision   `json:"verdict,omitzero"`
+	Takeover     TakeoverMark      `json:"takeover,omitzero"`
+	IsSourceSite bool              `json:"is_source_site,omitempty"`
 }
 
 // Apply returns the record after transition. If the transition is rejected, it returns the record
@@ -109,6 +120,11 @@ var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	Verify:               (*Record).verifyRecord,
 	Detach:               (*Record).detachResource,
 	Reset:                (*Record).resetRecord,
+	TakeOver:             (*Record).takeOver,
+	AdvanceLostSite:      (*Record).advanceLostSite,
+	AcceptTakeover:       (*Record).acceptTakeover,
+	StartWaiting:         (*Record).changeWaiting,
+	StopWaiting:          (*Record).changeWaiting,
 }
 
 // checkBasis requires role, and the same epoch and primary as the requester saw.
@@ -183,6 +199,9 @@ func (r *Record) releaseOwnership(t Transition) error {
 	}
 	if r.IsFinal() {
 		return errors.New(finalizedReason)
+	}
+	if r.Takeovers.IsOtherSiteLost() {
+		return errors.New("the other site is declared lost")
 	}
 	if t.Generation < r.Generation {
 		return fmt.Errorf("the handoff was ordered in generation %d, but the generation is now %d", t.Generation, r.Generation)

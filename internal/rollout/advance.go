@@ -32,6 +32,8 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.startFinalize(operation)
 	case !isConfirmed:
 		c.waitForPeer(operation)
+	case operation.Command.Kind == api.CommandOpenSite, operation.Command.Kind == api.CommandRejoinSite:
+		c.startLostSitePhase(operation)
 	case operation.Command.Kind == api.CommandMoveControl:
 		c.releaseState(operation, operation.Command.Site)
 	case operation.Command.Kind == api.CommandFinalize:

@@ -319,7 +319,7 @@ func (c *change) declineAfterFinalize(command api.Command) bool {
 
 // findFinalizationConflict returns the reason of declineAfterFinalize, or "".
 func (c *change) findFinalizationConflict(command api.Command) string {
-	isHarmless := slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandFinalize, api.CommandFinalizeBatch}, command.Kind) ||
+	isHarmless := slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandFinalize, api.CommandFinalizeBatch, api.CommandOpenSite}, command.Kind) ||
 		command.Site == c.Inventory.TargetSite && (command.Kind == api.CommandHandoff || command.Kind == api.CommandMoveControl)
 	name := cmp.Or(command.Batch, c.findBatchOf(command.Resource))
 	if isHarmless || !c.isBatchFinalized(name) {
@@ -339,7 +339,7 @@ func (c *change) recoverFinalization() {
 	for _, operation := range c.state.listRunning() {
 		c.finishOperation(operation, api.CommandDeclined, finalizedReason)
 	}
-	c.addUnplannedMembers()
+	c.addUnplannedMembers("finalized")
 	c.state.Batches, c.state.Hooks, c.state.Trials, c.state.Mode = map[string]Batch{}, nil, nil, ""
 	for _, batch := range c.state.Plan.Batches {
 		c.state.Batches[batch.Name] = Batch{Weight: fullWeight}
@@ -362,13 +362,13 @@ func (c *change) hasFinalizedRecord() bool {
 }
 
 // addUnplannedMembers gives the services and resources that the plan lacks a batch of their own.
-func (c *change) addUnplannedMembers() {
-	plan, added := domain.Plan{FormatVersion: domain.PlanFormatVersion}, domain.Batch{Name: "finalized"}
+func (c *change) addUnplannedMembers(name string) {
+	plan, added := domain.Plan{FormatVersion: domain.PlanFormatVersion}, domain.Batch{Name: name}
 	if c.state.Plan != nil {
 		plan = *c.state.Plan
 	}
 	for number := 2; listMembers(&plan, added.Name) != nil; number++ {
-		added.Name = fmt.Sprintf("finalized-%d", number)
+		added.Name = fmt.Sprintf("%s-%d", name, number)
 	}
 	added.Members = c.listAllResources()
 	for _, service := range c.Inventory.Services {

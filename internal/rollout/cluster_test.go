@@ -238,6 +238,7 @@ func (c *modelCluster) runTick() {
 		c.mirrorPeer(name)
 		c.stepLeader(name)
 		c.finalizeRecords(name)
+		c.stepTakeovers(name)
 		c.stepProxy(c.sites[name])
 	}
 	c.stepAgents()

@@ -272,6 +272,8 @@ func (h *externalHandoff) continueHandoff() {
 			h.enterStep(externalUnfence)
 		}
 	case h.Step == externalPromote && !h.isCommitAtBothSites():
+	case h.Step == externalFollow && h.state.GetLostSite() == h.From:
+		// That hook may erase the writes that only the lost site has.
 	case !h.Now.Before(h.Deadline):
 		h.startCall(h.service.External.GetTimeout())
 	}

@@ -15,7 +15,7 @@ func (c *change) rollBackSustainedFallbacks() {
 	for _, report := range c.Reports {
 		sustained = append(sustained, report.Routing.SustainedFallbacks...)
 	}
-	if len(sustained) == 0 || c.state.Plan == nil || c.state.IsFinalized || c.state.IsUnconfirmed || c.state.Mode == api.ModePaused || !c.isLinkUp() {
+	if len(sustained) == 0 || c.state.Plan == nil || c.state.IsFinalized || c.state.IsUnconfirmed || c.state.GetLostSite() != "" || c.state.Mode == api.ModePaused || !c.isLinkUp() {
 		return
 	}
 	for _, rule := range c.Inventory.ListAffinityRules(*c.state.Plan, c.state.Affinity) {

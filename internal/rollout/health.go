@@ -34,7 +34,7 @@ type Health struct {
 // site's leader polls them at once whenever phaseStartedAt changes, and then periodically.
 func (m Machine) ListPolledResources(state State, wallTime time.Time) (resources []string, phaseStartedAt time.Time) {
 	for _, operation := range state.listRunning() {
-		if m.GetHomeSite(state) == m.Site && slices.Contains([]Phase{PhaseReadiness, PhaseAnalysis, PhaseCutover, PhaseReturn, PhaseFence, PhaseBatchFence}, operation.Phase) {
+		if m.GetHomeSite(state) == m.Site && slices.Contains([]Phase{PhaseReadiness, PhaseAnalysis, PhaseCutover, PhaseReturn, PhaseFence, PhaseTakeover, PhaseBatchFence}, operation.Phase) {
 			resources = append(resources, operation.Resources...)
 			if operation.PhaseStartedAt.After(phaseStartedAt) {
 				phaseStartedAt = operation.PhaseStartedAt

@@ -40,7 +40,12 @@ func (c *change) adoptPeerState() {
 	c.site.UnverifiedRollbackIDs = nil
 	if isPeerNewer {
 		hasLostState = hasLostState || c.GetHomeSite(*c.state) == c.Site
-		c.keepRollbacksAfterForcedMove(peer)
+		if peer.TakeoverVersion.Compare(c.state.Version) > 0 {
+			// A takeover has replaced every weight that this site knows.
+			c.site.LocalRollbacks = nil
+		} else {
+			c.keepRollbacksAfterForcedMove(peer)
+		}
 		c.base, *c.state = peer, peer.clone()
 	}
 	if hasLostState && c.GetHomeSite(*c.state) == c.Site {
@@ -171,6 +176,14 @@ func (c *change) acceptState(operation *Operation) {
 // takeStateByForce makes this site the writer of its own copy. The other site adopts that copy, and
 // keeps only its own later rollbacks, when it next hears this site.
 func (c *change) takeStateByForce(command api.Command) {
+	c.seizeState()
+	operation := c.createOperation(command)
+	c.takeJobsByForce(operation)
+	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))
+}
+
+// seizeState is the part of takeStateByForce that a takeover shares.
+func (c *change) seizeState() {
 	c.startEpoch(c.Site)
 	switch {
 	case c.site.IsVerified(c.RestoreID):
@@ -181,9 +194,6 @@ func (c *change) takeStateByForce(command api.Command) {
 		c.revokeAllJobs()
 	}
 	c.markVerified()
-	operation := c.createOperation(command)
-	c.takeJobsByForce(operation)
-	c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s has taken the migration state without a release", c.Site))
 }
 
 // storeLocalRollback lowers this site's weight until the home site has the command.
@@ -218,7 +228,7 @@ func (c *change) submitLocalRollbacks() {
 		commands = slices.Concat(commands, c.Peer.LocalRollbacks)
 	}
 	for _, command := range commands {
-		if c.state.findOperation(command.ID) == nil && !c.declineAfterFinalize(command) {
+		if c.state.findOperation(command.ID) == nil && !c.declineAfterFinalize(command) && !c.declineWhileSiteIsLost(command) {
 			c.submitRollback(command)
 		}
 	}

@@ -156,6 +156,12 @@ func (c *change) stepOperation(operation *Operation) {
 			c.stepBatchFence(operation)
 		case PhaseBatchFinalize:
 			c.stepBatchFinalize(operation)
+		case PhaseFenceSite:
+			c.stepSiteFence(operation)
+		case PhaseTakeover:
+			c.stepTakeover(operation)
+		case PhaseLostSite:
+			c.stepLostSitePhase(operation)
 		case PhaseReleased:
 			c.acceptState(operation)
 		case PhaseFinished:

@@ -33,7 +33,7 @@ func (m Machine) listMovedResources(state State, command api.Command) []string {
 
 // returnDivergingResources reverses a finished cutover whose primary has since become too slow for clients that the source site had served.
 func (c *change) returnDivergingResources() {
-	if c.state.IsFinalized || c.state.IsUnconfirmed || c.state.Mode == api.ModePaused || !c.isLinkUp() || c.Now.Sub(c.Health.PolledAt) > healthTimeout {
+	if c.state.IsFinalized || c.state.IsUnconfirmed || c.state.GetLostSite() != "" || c.state.Mode == api.ModePaused || !c.isLinkUp() || c.Now.Sub(c.Health.PolledAt) > healthTimeout {
 		return
 	}
 	for _, moved := range c.listProbations(*c.state, c.WallTime) {

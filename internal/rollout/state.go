@@ -3,7 +3,7 @@
 // caller repeats these steps in order: observe the site; call Machine.Step or Machine.Submit; store
 // the returned SiteState by compare-and-swap; only then send the returned orders to the agents; and
 // raise the site's records to SiteState.ListFences. The caller may crash between any two steps.
-// Beside these, it makes the calls of Machine.ListHookCalls and ListExternalCalls, polls Machine.ListPolledResources, and
+// Beside these, it makes the calls of Machine.ListHookCalls, ListExternalCalls and ListFenceCalls, applies ListTakeoverTransitions, polls Machine.ListPolledResources, and
 // applies Machine.ListFinalizations to the site's records.
 package rollout
 
@@ -49,6 +49,8 @@ type SiteState struct {
 	// UnverifiedRollbackIDs names the LocalRollbacks that the site accepted after a restore, and before it
 	// was verified. It is replaced, and never modified.
 	UnverifiedRollbackIDs []string `json:"unverified_rollback_ids,omitempty"`
+	// TakeoverApproval is stored outside Migration, whose writer may be the lost site.
+	TakeoverApproval Approval `json:"takeover_approval,omitzero"`
 }
 
 // State is the migration state, which the home site writes and the other site mirrors.
@@ -76,6 +78,9 @@ type State struct {
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// FinalizedBatches names the batches that were finalized singly, in order. It is replaced, and never shrinks.
 	FinalizedBatches []string `json:"finalized_batches,omitempty"`
+	// TakeoverVersion is the state that has committed the last takeover, also one of stateless services.
+	TakeoverVersion Version       `json:"takeover_version,omitzero"`
+	Takeover        *SiteTakeover `json:"takeover,omitempty"`
 	// Hooks has an entry for each batch with an applied hook. HookSequence counts the hook calls.
 	Hooks        map[string]HookState `json:"hooks,omitempty"`
 	HookSequence uint64               `json:"hook_sequence,omitempty"`
@@ -154,6 +159,11 @@ const (
 	// PhaseBatchFence and PhaseBatchFinalize are the same for one batch. Release cc449ca would close the whole site in PhaseFence.
 	PhaseBatchFence    Phase = "batch_fence"
 	PhaseBatchFinalize Phase = "batch_finalize"
+	// PhaseFenceSite precedes the commit point of a takeover, and PhaseTakeover follows it.
+	PhaseFenceSite Phase = "fence_site"
+	PhaseTakeover  Phase = "takeover"
+	// PhaseLostSite waits for the records to open the lost site, or to let it rejoin.
+	PhaseLostSite Phase = "lost_site"
 	// PhaseFinished is final.
 	PhaseFinished Phase = "finished"
 )
@@ -191,6 +201,8 @@ type Operation struct {
 	HookLevel      int    `json:"hook_level,omitempty"`
 	HookSequence   uint64 `json:"hook_sequence,omitempty"`
 	HasAwaitedJobs bool   `json:"has_awaited_jobs,omitempty"`
+	// FenceTermID is the leader's term that has started the call of PhaseFenceSite.
+	FenceTermID string `json:"fence_term_id,omitempty"`
 	// HasPassedExternals is set once a dry run has checked the external resources.
 	HasPassedExternals bool `json:"has_passed_externals,omitempty"`
 	// AnalyzedWeight is the last stage that the operation has analyzed.

@@ -26,6 +26,9 @@ func (m Machine) GetStatus(site SiteState, observation Observation) api.Status {
 	for _, job := range m.Inventory.Jobs {
 		status.Jobs = append(status.Jobs, m.GetJobSignal(site, c.RestoreID, job).JobStatus)
 	}
+	if c.state.GetLostSite() != "" {
+		status.Takeover = &c.state.Takeover.Report
+	}
 	status.ExternalResources = c.describeExternals()
 	if !c.isWriter() && (!c.isLinkUp() || !site.IsVerified(c.RestoreID)) {
 		status.Blocker = c.describeWriter()

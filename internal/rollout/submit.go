@@ -38,7 +38,9 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 	isForced := command.Kind == api.CommandMoveControl && command.Force && command.Site == m.Site && !c.isLinkUp()
 	switch {
 	case c.state.findOperation(command.ID) != nil:
-	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineWhileUnconfirmed(command) || c.declineOnChangedBatch(command)):
+	case c.isWriter() && (c.declineAfterFinalize(command) || c.declineWhileUnconfirmed(command) || c.declineWhileSiteIsLost(command) || c.declineOnChangedBatch(command)):
+	case c.state.GetLostSite() == m.Site:
+		return site, fmt.Errorf("%w: site %s has been taken over", ErrNotWriter, m.Site)
 	case isForced && command.StartsJobs && !m.IsClosed(*c.state, m.Site):
 		c.takeStateByForce(command)
 	case c.isWriter():
@@ -79,7 +81,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 	if command.Kind != api.CommandAdvance && command.Kind != api.CommandRollback && command.Kind != api.CommandFinalizeBatch && command.Batch != "" {
 		return fmt.Errorf("%s takes no batch", command.Kind)
 	}
-	if command.DryRun && !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRollback, api.CommandHandoff, api.CommandFinalize, api.CommandFinalizeBatch}, command.Kind) {
+	if command.DryRun && !slices.Contains([]api.CommandKind{api.CommandAdvance, api.CommandRollback, api.CommandHandoff, api.CommandFinalize, api.CommandFinalizeBatch, api.CommandTakeover}, command.Kind) {
 		return fmt.Errorf("%s has no dry run", command.Kind)
 	}
 	switch command.Kind {
@@ -105,7 +107,7 @@ func (m Machine) checkCommand(command *api.Command) error {
 		}
 		command.Resource = resource.Name
 		fallthrough
-	case api.CommandMoveControl:
+	case api.CommandMoveControl, api.CommandTakeover, api.CommandOpenSite, api.CommandRejoinSite:
 		if !slices.Contains(m.listSites(), command.Site) {
 			return fmt.Errorf("site %q is not in the inventory, expected one of %v", command.Site, m.listSites())
 		}
@@ -129,6 +131,8 @@ func (c *change) submitToWriter(command api.Command) error {
 		c.submitMode(command)
 	case api.CommandRehearse, api.CommandFinalize:
 		c.submitClosing(command)
+	case api.CommandOpenSite, api.CommandRejoinSite:
+		c.submitLostSitePhase(command)
 	case api.CommandEndRehearsal:
 		c.submitRehearsalEnd(command)
 	default:
@@ -376,6 +380,12 @@ func describeCommand(command api.Command) string {
 		line = "migrate " + string(command.Kind)
 	case api.CommandRehearse:
 		line = fmt.Sprintf("rehearse --duration %s", command.Duration)
+	case api.CommandTakeover:
+		line = fmt.Sprintf("site takeover --lost %s", command.Site)
+	case api.CommandOpenSite:
+		line = fmt.Sprintf("site open %s", command.Site)
+	case api.CommandRejoinSite:
+		line = fmt.Sprintf("site rejoin %s", command.Site)
 	case api.CommandEndRehearsal:
 		line = "rehearse stop"
 	case api.CommandFinalize, api.CommandFinalizeBatch:
@@ -386,6 +396,9 @@ func describeCommand(command api.Command) string {
 			line += " --moved " + quoteShellWord(name)
 		}
 	case api.CommandApply:
+	}
+	if command.IsStatelessOnly {
+		line += " --stateless"
 	}
 	if command.DryRun {
 		line += " --dry-run"

@@ -90,6 +90,9 @@ type Management struct {
 	ForwardedEpoch domain.Epoch `json:"forwarded_epoch,omitempty"`
 	// PreviousForwardedEpoch is the ForwardedEpoch before the last adoption. A detach that undoes that adoption restores it.
 	PreviousForwardedEpoch domain.Epoch `json:"previous_forwarded_epoch,omitempty"`
+	// Takeovers outlives the site store too. SetAsideEpoch is ownership.ReplicaState.SetAsideEpoch.
+	Takeovers     ownership.Takeovers `json:"takeovers,omitzero"`
+	SetAsideEpoch domain.Epoch        `json:"set_aside_epoch,omitempty"`
 	// HasAddedChecksums is set once the agent has begun to enable data checksums on the replica.
 	HasAddedChecksums bool `json:"has_added_checksums,omitempty"`
 	// HasInheritedChecksums is set if a copy, of this replica or of one that it was copied from, has enabled them. It outlasts a detach.

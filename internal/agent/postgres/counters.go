@@ -12,7 +12,7 @@ import (
 // NewRestoration returns the restoration of autovacuum's counters on the primary of epoch. It returns
 // nil for a primary that was adopted while it ran, and so has not been promoted.
 func (e *Engine) NewRestoration(epoch domain.Epoch, logger *slog.Logger) *statistics.Restoration {
-	historyFile, err := os.Stat(pgdata.GetHistoryPath(e.WALDirectory, domain.Timeline(epoch)))
+	historyFile, err := os.Stat(pgdata.GetHistoryPath(e.WALDirectory, epoch.GetTimeline()))
 	if err != nil {
 		return nil
 	}

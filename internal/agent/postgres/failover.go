@@ -24,7 +24,7 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 	if goal.Lossless {
 		return e.promoteStandby(ctx, goal)
 	}
-	if err := e.checkTimelineIsUnused(ctx, domain.Timeline(goal.Epoch)); err != nil {
+	if err := e.checkTimelineIsUnused(ctx, goal.Epoch.GetTimeline()); err != nil {
 		return err
 	}
 	e.freeSpaceForStart()

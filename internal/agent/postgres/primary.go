@@ -50,7 +50,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 }
 
 func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error {
-	timeline := domain.Timeline(goal.Epoch)
+	timeline := goal.Epoch.GetTimeline()
 	if err := e.demoteServer(); err != nil {
 		return err
 	}

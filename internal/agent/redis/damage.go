@@ -43,14 +43,18 @@ func (e *Engine) replaceDamagedFiles(ctx context.Context, upstream engine.Upstre
 	return e.ensureReplica(ctx)
 }
 
-// quarantineFiles moves the files of a stopped server to a new subdirectory. The snapshot goes first, since a
-// server without an append-only file would load it.
+// quarantineFiles moves the files of a stopped server to a new subdirectory.
 func (e *Engine) quarantineFiles() error {
 	directory, err := os.MkdirTemp(e.Replica.DataDirectory, "damaged-")
 	if err != nil {
 		return err
 	}
 	slog.Warn("moving files that the server cannot load", "resource", e.Resource.Name, "directory", directory)
+	return e.moveFiles(directory)
+}
+
+// moveFiles moves the snapshot first, since a server without an append-only file would load it.
+func (e *Engine) moveFiles(directory string) error {
 	for _, path := range append([]string{e.getFilePath("dbfilename"), e.getFilePath("appendfilename")}, e.listAppendOnlyFiles(".*")...) {
 		if err := os.Rename(path, filepath.Join(directory, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

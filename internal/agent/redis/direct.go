@@ -24,7 +24,7 @@ var (
 type DirectHooks struct {
 	// AwaitBarrier returns nil once all that the primary had made visible before the call is saved, and its lease is valid.
 	AwaitBarrier func(context.Context) error
-	// IsStreaming reports whether the server is a standby that has caught up with its upstream.
+	// IsStreaming reports whether the server is a standby that has caught up with its upstream, or that `site open` has started.
 	IsStreaming func() bool
 }
 

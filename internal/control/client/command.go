@@ -49,6 +49,8 @@ func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent
 	switch {
 	case command.Kind == api.CommandRollback:
 		groups = slices.Collect(maps.Values(c.siteNodes))
+	case command.Kind == api.CommandTakeover && c.findSurvivor(command.Site) != nil:
+		groups = []*AddressGroup{c.findSurvivor(command.Site)}
 	case command.Force && c.siteNodes[command.Site] != nil:
 		groups = []*AddressGroup{c.siteNodes[command.Site]}
 	}

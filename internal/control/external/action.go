@@ -40,7 +40,7 @@ func runHookCommand(ctx context.Context, arguments []string, call rollout.HookCa
 		"SITESHIFT_HOOK="+call.Hook, "SITESHIFT_BATCH="+call.Batch, "SITESHIFT_STAGE="+call.Stage, "SITESHIFT_IDEMPOTENCY_KEY="+call.IdempotencyKey,
 		fmt.Sprint("SITESHIFT_WEIGHT=", call.Weight), fmt.Sprint("SITESHIFT_UNDO=", call.IsUndo), fmt.Sprint("SITESHIFT_SEQUENCE=", call.Sequence),
 	)
-	if call.Resource != "" {
+	if call.From != "" {
 		command.Env = append(command.Env,
 			"SITESHIFT_RESOURCE="+call.Resource, fmt.Sprint("SITESHIFT_FROM=", call.From), fmt.Sprint("SITESHIFT_TO=", call.To), fmt.Sprint("SITESHIFT_EPOCH=", call.Epoch))
 	}

@@ -89,6 +89,12 @@ func (d diagnoser) diagnoseLink() {
 			problem.NextAction = fmt.Sprintf("restore the link, or start every control node of %s", site.Name)
 		}
 	}
+	if takeover := d.Takeover; takeover != nil {
+		problem.Title, problem.Detail = fmt.Sprintf("site %s has been taken over", takeover.LostSite), "no resource has a copy at a second site"
+		problem.NextAction = fmt.Sprintf("once it is back, reconcile with `siteshift site open %[1]s`, and run `siteshift site rejoin %[1]s`", takeover.LostSite)
+		d.addProblem(problem)
+		return
+	}
 	var shifting, hazardous []string
 	for _, batch := range d.Batches {
 		if batch.RollbackHazard != "" {

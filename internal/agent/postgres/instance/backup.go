@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -22,7 +21,7 @@ func (i *Instance) GetBackupPath() string { return filepath.Clean(i.DataDirector
 func (i *Instance) CreateBackup(ctx context.Context) error {
 	backupPath := i.GetBackupPath()
 	var totalSize uint64
-	walkErr := i.walkServerFiles(".", func(_ string, info fs.FileInfo) error {
+	walkErr := i.WalkServerFiles(func(_ string, info fs.FileInfo) error {
 		totalSize += uint64(info.Size())
 		return ctx.Err()
 	})
@@ -37,12 +36,12 @@ func (i *Instance) CreateBackup(ctx context.Context) error {
 	slog.Warn("backing up the replica before its rebuild, since it may hold the second copy of a saved write", "resource", i.Resource.Name, "path", backupPath)
 	i.KillServer()
 	directories := []string{filepath.Dir(backupPath)}
-	err = i.walkServerFiles(".", func(name string, info fs.FileInfo) error {
+	err = i.WalkServerFiles(func(name string, info fs.FileInfo) error {
 		if info.IsDir() {
 			directories = append(directories, filepath.Join(backupPath, name))
 			return os.Mkdir(filepath.Join(backupPath, name), 0o700)
 		}
-		return errors.Join(ctx.Err(), copyFile(filepath.Join(i.DataDirectory, name), filepath.Join(backupPath, name)))
+		return errors.Join(ctx.Err(), durable.CopyFile(filepath.Join(i.DataDirectory, name), filepath.Join(backupPath, name)))
 	})
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(backupPath))
@@ -51,6 +50,11 @@ func (i *Instance) CreateBackup(ctx context.Context) error {
 		err = errors.Join(err, durable.SyncDirectory(directory))
 	}
 	return err
+}
+
+// WalkServerFiles visits the directories and regular files of the server, with its WAL and its tablespaces.
+func (i *Instance) WalkServerFiles(visit func(name string, info fs.FileInfo) error) error {
+	return i.walkServerFiles(".", visit)
 }
 
 // walkServerFiles visits the directories and regular files of the server from name on, parents first. It follows links.
@@ -75,19 +79,4 @@ func (i *Instance) walkServerFiles(name string, visit func(name string, info fs.
 		}
 	}
 	return err
-}
-
-// copyFile shares the blocks where the file system can.
-func copyFile(sourcePath, destinationPath string) error {
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(destination, source)
-	return errors.Join(err, destination.Sync(), destination.Close())
 }

@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/supervision"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
+)
+
+const setAsideRetryDelay = 5 * time.Second
+
+var errDataSetAside = errors.New("its data from before the takeover is set aside")
+
+// storeTakeovers precedes the pursuit of a goal, so that the host knows of every takeover that its server has acted on.
+func (s *supervisor) storeTakeovers(takeovers ownership.Takeovers) {
+	if takeovers == s.storedTakeovers {
+		return
+	}
+	err := s.management.Update(func(m *engine.Management) { m.Takeovers = takeovers })
+	if err == nil {
+		s.storedTakeovers = takeovers
+	} else if takeovers != s.getTunnelPolicy().Takeovers {
+		s.logger.Warn("the takeover is not recorded on this host yet", "error", err)
+	}
+}
+
+// setAsideData pursues ownership.ModeSetAside. It ends the incarnation, which has reported the divergent log.
+func (s *supervisor) setAsideData(ctx context.Context, goal ownership.Goal) error {
+	s.engine.Reset()
+	for {
+		err := s.moveDivergentFiles(ctx, goal.Epoch)
+		if err == nil {
+			err = s.management.Update(func(m *engine.Management) {
+				m.SetAsideEpoch, m.Lineage = goal.Epoch, engine.Lineage{SystemID: m.Lineage.SystemID}
+			})
+		}
+		if err == nil {
+			// The node must see the new incarnation no later than the epoch.
+			s.endIncarnation(errDataSetAside)
+			s.setAsideEpoch.Store(uint64(goal.Epoch))
+			return nil
+		}
+		s.updateReport(goal, func(report *supervision.Report) {
+			report.Blocker = "it cannot set aside its data from before the takeover: " + err.Error()
+		})
+		if err := clock.Sleep(ctx, setAsideRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *supervisor) moveDivergentFiles(ctx context.Context, epoch domain.Epoch) error {
+	if s.traits.IsCache() {
+		return nil
+	}
+	path := s.agent.findResource(s.resource).Kind.GetSetAsidePath(s.dataDirectory, epoch)
+	s.logger.Info("setting aside the data from before the takeover", "path", path)
+	if keeper, isKeeper := s.engine.(engine.DataKeeper); isKeeper {
+		return keeper.SetAsideData(ctx, path)
+	}
+	return engine.SetAsideDirectory(ctx, s.dataDirectory, path)
+}
+
+// describeArrival needs mutex.
+func (r *replica) describeArrival() *api.Arrival {
+	report := r.supervisor.getReport()
+	arrival := &api.Arrival{HasData: report.Position != domain.Position{} || report.SavedRank != domain.Position{} || report.KeyCount > 0}
+	arrival.RemoteAgent, arrival.RemoteSilence = r.node.GetRemoteSilence(clock.ReadBootTime())
+	if completeAt, isKnown := r.node.GetCompleteTime(); isKnown {
+		arrival.Age = new(clock.ReadBootTime() - completeAt)
+	}
+	return arrival
+}

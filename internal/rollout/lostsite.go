@@ -1,0 +1,111 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+var lostSitePhases = map[api.CommandKind]ownership.LostSitePhase{
+	api.CommandOpenSite: ownership.LostSiteReadable, api.CommandRejoinSite: ownership.LostSiteRejoined,
+}
+
+// declineWhileSiteIsLost declines a command that would send traffic, data or the migration state to a lost site.
+func (c *change) declineWhileSiteIsLost(command api.Command) bool {
+	lostSite, needsLostSite := c.state.GetLostSite(), false
+	switch command.Kind {
+	case api.CommandRollback, api.CommandAbort:
+		needsLostSite = lostSite == c.Inventory.SourceSite
+	case api.CommandAdvance, api.CommandFinalize, api.CommandFinalizeBatch:
+		needsLostSite = lostSite == c.Inventory.TargetSite
+	case api.CommandHandoff, api.CommandMoveControl:
+		needsLostSite = lostSite == command.Site
+	case api.CommandRehearse:
+		needsLostSite = lostSite != ""
+	default:
+	}
+	if needsLostSite {
+		c.finishUnsubmitted(command, api.CommandDeclined, fmt.Sprintf("site %s has been taken over, and has not rejoined", lostSite),
+			fmt.Sprintf("once it is back, run `siteshift site rejoin %s`", lostSite))
+	}
+	return needsLostSite
+}
+
+// submitLostSitePhase goes by the records too, which outlast a restore of the migration state.
+func (c *change) submitLostSitePhase(command api.Command) {
+	if c.attachCommand(command, func(running api.Command) bool { return running.Site == command.Site }) {
+		return
+	}
+	operation := c.createOperation(command)
+	hasMark := slices.ContainsFunc(slices.Collect(maps.Values(c.Records[c.Site])), func(record ownership.Record) bool { return record.Takeovers.IsOtherSiteLost() })
+	switch {
+	case command.Site == c.Site || c.state.GetLostSite() != command.Site && !hasMark:
+		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("site %s has not been taken over, or has rejoined", command.Site))
+	default:
+		c.declineOnConflict(operation)
+	}
+}
+
+// startLostSitePhase follows the preflight. A site must have stored the takeover before it is sent any log.
+func (c *change) startLostSitePhase(operation *Operation) {
+	lostSite := operation.Command.Site
+	if unaware := c.listUnawareResources(ownership.LostSiteStopped); len(unaware) > 0 {
+		if reason := fmt.Sprintf("the agents of site %s have not recorded the takeover of %s", lostSite, joinNames(unaware)); c.measureSince(operation.PhaseStartedAt) < fenceTimeout {
+			c.reportWait(operation, reason)
+		} else {
+			c.stopOperation(operation, reason, "start its agents and control nodes with the current release, and repeat the command")
+		}
+		return
+	}
+	takeover := SiteTakeover{Report: api.TakeoverReport{LostSite: lostSite, Survivor: c.Site, Time: c.WallTime}}
+	if c.state.GetLostSite() == lostSite {
+		takeover = *c.state.Takeover
+	}
+	c.raiseGeneration(operation)
+	takeover.Report.Phase, takeover.PhaseGeneration = max(takeover.Report.Phase, lostSitePhases[operation.Command.Kind]), operation.Generation
+	c.state.Takeover, operation.HasEffect = &takeover, true
+	operation.Result.DivergentCopies = c.listDivergentCopies()
+	c.enterPhase(operation, PhaseLostSite)
+}
+
+// listDivergentCopies names the last primary of each resource that the lost site has lost, which has the longest log.
+func (c *change) listDivergentCopies() (copies []api.DivergentCopy) {
+	for _, resource := range c.Inventory.Resources {
+		marks, remote := c.Records[c.Site][resource.Name].Takeovers, c.Records[c.getOtherSite()][resource.Name]
+		if replica, found := resource.FindReplica(cmp.Or(remote.Primary, remote.LastPrimary)); found && marks.IsOtherSiteDeposed() && !resource.Cache {
+			copies = append(copies, api.DivergentCopy{
+				Resource: resource.Name, Agent: replica.Agent, Address: replica.Address, SetAsidePath: resource.Kind.GetSetAsidePath(replica.DataDirectory, marks.Won.Epoch),
+			})
+		}
+	}
+	return copies
+}
+
+// listUnawareResources returns the resources whose record at the lost site has not reached phase of this site's takeover.
+func (c *change) listUnawareResources(phase ownership.LostSitePhase) []string {
+	return slices.DeleteFunc(c.listAllResources(), func(resource string) bool {
+		own, remote := c.Records[c.Site][resource], c.Records[c.getOtherSite()][resource].Takeovers.Lost
+		won := own.Takeovers.Won
+		return own.Detached || won.Epoch <= own.Takeovers.Lost.Epoch || remote.Epoch == won.Epoch && remote.Phase >= phase
+	})
+}
+
+func (c *change) stepLostSitePhase(operation *Operation) {
+	lostSite, phase := operation.Command.Site, lostSitePhases[operation.Command.Kind]
+	waiting := slices.Concat(c.listUnawareResources(phase), slices.Sorted(maps.Keys(c.ListTakeoverTransitions(c.site, c.RestoreID, c.Records))))
+	reason := "these records have not changed yet: " + joinNames(slices.Compact(slices.Sorted(slices.Values(waiting))))
+	switch {
+	case len(waiting) > 0 && c.measureSince(operation.PhaseStartedAt) < takeoverTimeout:
+		c.reportWait(operation, reason)
+	case len(waiting) > 0:
+		c.stopOperation(operation, reason, removeBlockerAction)
+	case phase == ownership.LostSiteReadable:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("the servers of site %s start read-only, with their data from before the takeover", lostSite))
+	default:
+		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s follows again; `siteshift status` shows its copies", lostSite))
+	}
+}

@@ -1,0 +1,205 @@
+package rollout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// stepTakeovers models the leader's changes of the records, and the agents of a site that hears of a takeover.
+func (c *modelCluster) stepTakeovers(name domain.Site) {
+	site := c.sites[name]
+	for resource, transition := range site.machine.ListTakeoverTransitions(site.state, site.restoreID, site.records) {
+		c.applyTransition(name, resource, transition)
+	}
+	for _, resource := range resourceNames {
+		if won := c.getRecord(c.inv.GetOtherSite(name), resource).Takeovers.Won; won.Epoch != 0 && !c.isCut {
+			c.applyTransition(name, resource, ownership.Transition{Kind: ownership.AcceptTakeover, Takeover: won})
+		}
+	}
+}
+
+// loseSite cuts the link. The lost site's leader keeps running, which is the worst case.
+func (c *modelCluster) loseSite() *modelCluster {
+	c.isCut, c.history.allowsTwoWriters, c.handoffs = true, true, nil
+	c.runFor(modelLinkTimeout + tickInterval)
+	return c
+}
+
+func (c *modelCluster) inspectTakeover(survivor domain.Site, isStatelessOnly bool, probe LostSiteProbe) api.TakeoverReport {
+	site, observation := c.sites[survivor], c.observeSite(survivor)
+	for _, replicas := range observation.Health.Replicas {
+		for index := range replicas {
+			replicas[index].Position = domain.Position{Timeline: 2, LSN: domain.LSN(100 - index)}
+			replicas[index].Arrival = &api.Arrival{HasData: true, Age: new(time.Duration(index+1) * time.Second)}
+		}
+	}
+	return site.machine.InspectTakeover(site.state, isStatelessOnly, probe, observation)
+}
+
+// submitTakeover returns the command's id, and its result if that is immediate.
+func (c *modelCluster) submitTakeover(command api.Command, probe LostSiteProbe) (string, *api.CommandResult) {
+	c.commandCount++
+	command.ID, command.Kind = fmt.Sprintf("command-%d", c.commandCount), api.CommandTakeover
+	survivor := c.inv.GetOtherSite(command.Site)
+	site := c.sites[survivor]
+	next, result, err := site.machine.SubmitTakeover(site.state, command, c.inspectTakeover(survivor, command.IsStatelessOnly, probe), c.observeSite(survivor))
+	require.NoError(c.t, err)
+	c.storeState(survivor, next)
+	return command.ID, result
+}
+
+func (c *modelCluster) requireTakeover(expected api.CommandOutcome, command api.Command) api.CommandResult {
+	c.t.Helper()
+	commandID, result := c.submitTakeover(command, LostSiteProbe{})
+	if survivor := c.inv.GetOtherSite(command.Site); result == nil {
+		c.runUntil("the takeover has ended", func() bool { return c.getProgress(survivor, commandID).Result.Outcome != "" })
+		result = new(c.getProgress(survivor, commandID).Result)
+	}
+	require.Equal(c.t, expected, result.Outcome, result.Reason)
+	return *result
+}
+
+func TestATakeoverServesEverythingUntilTheLostSiteRejoins(t *testing.T) {
+	for lostSite, weight := range map[domain.Site]domain.Weight{north: fullWeight, ridge: 0} {
+		c := startCluster(t, 1)
+		survivor := c.inv.GetOtherSite(lostSite)
+		c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+		c.requireOutcome(api.CommandDone, buildAdvance("accounts", 20))
+		c.loseSite()
+		c.submitCommand(lostSite, buildRollback("accounts", 5))
+		report := c.requireTakeover(api.CommandDone, api.Command{Site: lostSite}).Takeover
+		for _, resource := range report.Resources {
+			wasOwned := (resource.Name == "users") == (survivor == north)
+			require.Equal(t, map[bool]api.Loss{true: api.LossNone, false: api.LossRecentWrites}[wasOwned], resource.Loss, resource.Name)
+			require.Equal(t, ownership.RoleOwner, c.getRecord(survivor, resource.Name).Role)
+			if !wasOwned {
+				require.Equal(t, []any{domain.LSN(99), report.Time.Add(-2 * time.Second)}, []any{resource.Position.LSN, resource.CompleteUntil})
+			}
+		}
+		require.Equal(t, report.Resources, c.requireTakeover(api.CommandDone, api.Command{Site: lostSite}).Takeover.Resources)
+		rejoin := api.Command{Kind: api.CommandRejoinSite, Site: lostSite}
+		c.requireOutcome(api.CommandDeclined, rejoin)
+
+		c.isCut = false
+		c.runFor(2 * time.Second)
+		for _, site := range c.sites {
+			require.Equal(t, map[string]domain.Weight{"shop": weight, "accounts": weight}, site.state.GetWeights())
+		}
+		returning := map[domain.Site]api.Command{north: buildRollback("shop", 0), ridge: buildAdvance("shop", 100)}[lostSite]
+		for _, command := range []api.Command{returning, {Kind: api.CommandHandoff, Resource: "orders", Site: lostSite}, {Kind: api.CommandMoveControl, Site: lostSite}} {
+			require.Contains(t, c.requireOutcome(api.CommandDeclined, command).Reason, "has not rejoined")
+		}
+		_, err := c.trySubmit(lostSite, buildRollback("shop", 0))
+		require.ErrorIs(t, err, ErrNotWriter)
+		require.NotEmpty(t, c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandOpenSite, Site: lostSite}).DivergentCopies)
+		c.requireOutcome(api.CommandDone, rejoin)
+		c.requireOutcome(api.CommandDeclined, rejoin)
+		c.requireOutcome(api.CommandDone, returning)
+		c.requireShop(map[domain.Site]api.BatchState{north: api.BatchPending, ridge: api.BatchMoved}[lostSite], fullWeight-weight, lostSite)
+	}
+}
+
+func TestATakeoverThatIsDeclinedOrDryChangesNothing(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	before := c.sites[ridge].state
+	for expected, probe := range map[string]LostSiteProbe{"is not lost": {AnsweringNodes: []string{"north-0"}}, "upgrade": {OutdatedNodes: []string{"ridge-1"}}} {
+		_, result := c.submitTakeover(api.Command{Site: north}, probe)
+		require.Equal(t, api.CommandDeclined, result.Outcome)
+		require.Contains(t, result.Reason, expected)
+	}
+	c.requireTakeover(api.CommandDone, api.Command{Site: north, DryRun: true})
+	require.Equal(t, before, c.sites[ridge].state)
+}
+
+func TestATakeoverNeedsItsOwnApprovalAtTheSurvivor(t *testing.T) {
+	c := startClusterWithApproval(t).loseSite()
+	takeover := attributeTo("alice", api.Command{Site: north, IsStatelessOnly: true})
+	require.Contains(t, c.requireTakeover(api.CommandDeclined, takeover).NextAction, "--approve-for alice")
+	c.requireTakeover(api.CommandDone, buildApprovalForAlice("bob", takeover))
+	require.Equal(t, north, c.sites[ridge].machine.GetHomeSite(c.sites[ridge].state.Migration))
+	c.requireTakeover(api.CommandDeclined, attributeTo("alice", api.Command{Site: north}))
+	c.requireTakeover(api.CommandDeclined, attributeTo("bob", takeover))
+	c.requireTakeover(api.CommandDone, takeover)
+	c.requireTakeover(api.CommandDeclined, takeover)
+}
+
+func TestATakeoverOfStatelessServicesMovesNoResourceOrJob(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob().loseSite()
+	c.inv.SiteFence = &inventory.SiteFence{}
+	c.inv.Services = append(c.inv.Services, inventory.Service{Name: "unplanned"})
+	require.Contains(t, c.requireTakeover(api.CommandDone, api.Command{Site: north, IsStatelessOnly: true}).Warnings[0], "runs no hook")
+	c.runFor(time.Minute)
+	require.Equal(t, map[string]domain.Weight{"shop": 100, "accounts": 100, "takeover": 100}, c.sites[ridge].state.GetWeights())
+	require.Equal(t, []any{north, ownership.RoleFollower}, []any{c.effects.lastRun.ActiveSite, c.getRecord(ridge, "orders").Role})
+	c.isCut = false
+	c.runFor(time.Second)
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.requireShop(api.BatchPending, 0, north)
+}
+
+func TestATakeoverWaitsForItsFenceAndStopsIfThatFails(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	c.inv.SiteFence = &inventory.SiteFence{}
+	site := c.sites[ridge]
+	for index, expected := range []api.CommandOutcome{api.CommandDeclined, api.CommandDone} {
+		commandID, _ := c.submitTakeover(api.Command{Site: north}, LostSiteProbe{})
+		c.runFor(time.Second)
+		c.crashLeader(ridge)
+		c.runFor(time.Second)
+		calls := site.machine.ListFenceCalls(site.state.Migration, site.clockOffset.String())
+		require.Equal(t, []any{north, ownership.RoleFollower, domain.Weight(0)}, []any{calls[0].From, c.getRecord(ridge, "orders").Role, site.state.GetWeights()["shop"]})
+		site.hookResults[calls[0].Sequence] = []string{"exit status 1", ""}[index]
+		require.Equal(t, expected, c.waitForResult(commandID).Outcome)
+	}
+}
+
+func TestATakeoverStartsTheJobsAboveEveryEpochOfTheLostSite(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob().loseSite()
+	// The site is down, so its control nodes renew no lease.
+	c.sites[north].restoreID = "down"
+	c.requireTakeover(api.CommandDone, api.Command{Site: north})
+	c.runUntil("the job runs at ridge", func() bool { return c.effects.lastRun.ActiveSite == ridge })
+	require.Equal(t, domain.Epoch(3), c.effects.lastRun.Epoch)
+}
+
+func TestATakeoverPromotesAnExternalResourceAndFollowsOnlyAfterTheRejoin(t *testing.T) {
+	b := startBrokerCluster(t, 1)
+	b.loseSite()
+	b.isWritable[north], b.writeCount[north] = false, 0
+	report := b.requireTakeover(api.CommandDone, api.Command{Site: north}).Takeover
+	require.Contains(t, report.Resources, api.ResourceTakeover{Name: brokerName, IsExternal: true, Loss: api.LossUnknown})
+	b.isCut = false
+	b.runFor(time.Minute)
+	require.Equal(t, []string{"promote"}, b.hookLog)
+	b.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: north})
+	require.Equal(t, ridge, b.waitUntilSettled())
+}
+
+func TestATakeoverLeavesAFinalizedBatchAtTheLostSite(t *testing.T) {
+	c := startCluster(t, 1).moveAllBatches()
+	c.requireOutcome(api.CommandDone, finalizeShopCommand)
+	c.runFor(time.Second)
+	result := c.loseSite().requireTakeover(api.CommandIncomplete, api.Command{Site: ridge})
+	require.Equal(t, "site north serves everything but carts, orders", result.Reason)
+	require.Equal(t, map[string]domain.Weight{"shop": 100, "accounts": 0}, c.sites[north].state.GetWeights())
+	require.Equal(t, []ownership.Role{ownership.RoleFollower, ownership.RoleOwner}, []ownership.Role{c.getRecord(north, "orders").Role, c.getRecord(north, "users").Role})
+}
+
+func TestAMigrationCanBeFinalizedAfterATakeoverFromTheSourceSite(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	c.requireTakeover(api.CommandDone, api.Command{Site: north})
+	// The model's checks read the lost site's records too.
+	for _, resource := range resourceNames {
+		c.applyTransition(north, resource, ownership.Transition{Kind: ownership.AcceptTakeover, Takeover: c.getRecord(ridge, resource).Takeovers.Won})
+	}
+	c.requireOutcome(api.CommandDone, finalizeCommand)
+	require.Contains(t, c.requireTakeover(api.CommandDeclined, api.Command{Site: north}).Reason, "is finalized")
+}

@@ -1,0 +1,113 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// LostSiteProbe is what this site has found when it tried to reach the other.
+type LostSiteProbe struct {
+	// AnsweringNodes are those of the other site that have answered on some path.
+	AnsweringNodes []string
+	// OutdatedNodes are those of this site whose release cannot take part in a takeover.
+	OutdatedNodes []string
+}
+
+// InspectTakeover states what a takeover from the other site would lose. observation.Health must hold a poll that has ended at observation.WallTime.
+func (m Machine) InspectTakeover(site SiteState, isStatelessOnly bool, probe LostSiteProbe, observation Observation) api.TakeoverReport {
+	c := m.beginChange(site, observation)
+	report := api.TakeoverReport{LostSite: c.getOtherSite(), Survivor: m.Site, Time: c.WallTime}
+	addBlocker := func(isBlocked bool, format string, values ...any) {
+		if isBlocked {
+			report.Blockers = append(report.Blockers, fmt.Sprintf(format, values...))
+		}
+	}
+	addBlocker(len(probe.AnsweringNodes) > 0, "site %s is not lost, since these nodes answer: %s", report.LostSite, joinNames(probe.AnsweringNodes))
+	addBlocker(len(probe.OutdatedNodes) > 0, "these nodes need an upgrade first: %s", joinNames(probe.OutdatedNodes))
+	addBlocker(c.state.IsFinalized, "the migration is finalized, and site %s is closed", m.Inventory.SourceSite)
+	addBlocker(c.state.GetLostSite() == m.Site, "site %s has been taken over, and has not rejoined", m.Site)
+	var unserved []string
+	for _, service := range m.Inventory.Services {
+		if count, isProbed := c.Reports[m.Site].Instances[service.Name]; isProbed && count.Healthy == 0 {
+			unserved = append(unserved, service.Name)
+		}
+	}
+	if len(unserved) > 0 {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("services without a healthy instance at site %s: %s", m.Site, joinNames(unserved)))
+	}
+	if isStatelessOnly {
+		return report
+	}
+	for _, resource := range m.Inventory.Resources {
+		report.Resources = append(report.Resources, c.inspectResource(resource))
+	}
+	for _, service := range m.Inventory.ListExternalResources() {
+		entry := api.ResourceTakeover{Name: service.Name, IsExternal: true, Loss: api.LossUnknown}
+		if entry.IsOwned = c.getExternalRoute(service.Name).Owner == m.Site; entry.IsOwned {
+			entry.Loss = api.LossNone
+		} else if c.isBatchFinalized(c.findBatchOf(service.Name)) {
+			entry.Loss, entry.Blocker = api.LossUnavailable, "its batch is finalized at the other site"
+		}
+		report.Resources = append(report.Resources, entry)
+	}
+	return report
+}
+
+// inspectResource reports the second best replica, since the winner of an election holds at least what a majority does.
+func (c *change) inspectResource(resource inventory.Resource) api.ResourceTakeover {
+	record := c.Records[c.Site][resource.Name]
+	entry := api.ResourceTakeover{Name: resource.Name, Loss: api.LossNone, IsOwned: record.Role == ownership.RoleOwner, WaitedForBothSites: record.WaitsForBothSites}
+	if record.Role == ownership.RoleReleased {
+		// The other site confirms no write until this one follows, if its own record has the wait.
+		entry.WaitedForBothSites = entry.WaitedForBothSites && c.Records[c.getOtherSite()][resource.Name].WaitsForBothSites
+	}
+	var positions []domain.Position
+	var ages []time.Duration
+	var answerCount int
+	var hasPrimaryData bool
+	for _, replica := range c.Health.Replicas[resource.Name] {
+		if replica.Site != c.Site || replica.Arrival == nil {
+			continue
+		}
+		if answerCount++; replica.Arrival.HasData {
+			positions, hasPrimaryData = append(positions, replica.Position), hasPrimaryData || replica.Agent == record.Primary
+		}
+		if age := replica.Arrival.Age; age != nil && replica.Arrival.HasData {
+			ages = append(ages, *age)
+		}
+	}
+	replicaCount := len(c.Inventory.ListReplicaAgents(resource, c.Site))
+	majorityCount := replicaCount/2 + 1
+	if isOnlyCopy := len(positions) == 1 && hasPrimaryData && answerCount == replicaCount; isOnlyCopy {
+		majorityCount = 1
+	}
+	switch entry.Blocker = record.FindTakeoverBlocker(); {
+	case entry.Blocker != "", entry.IsOwned:
+	case c.Records[c.getOtherSite()][resource.Name].IsFinal() || c.state.hasFinalizedBatch(c.findBatchOf(resource.Name)):
+		entry.Blocker = "it is finalized at the other site, and this site's copy is no longer updated"
+	case resource.Cache:
+		entry.Loss = api.LossCacheContents
+	case len(positions) < majorityCount:
+		entry.Blocker = fmt.Sprintf("%d replicas answer and have a copy, expected at least %d", len(positions), majorityCount)
+	default:
+		slices.SortFunc(positions, func(a, b domain.Position) int { return b.Compare(a) })
+		slices.Sort(ages)
+		if entry.Position = positions[majorityCount-1]; len(ages) >= majorityCount {
+			// The age was read at some time during the poll.
+			entry.CompleteUntil = c.WallTime.Add(-ages[majorityCount-1] - c.Now.Sub(c.Health.PolledAt))
+		}
+		if !entry.WaitedForBothSites {
+			entry.Loss = api.LossRecentWrites
+		}
+	}
+	if entry.Blocker != "" {
+		entry.Loss = api.LossUnavailable
+	}
+	return entry
+}
