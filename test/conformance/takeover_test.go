@@ -51,12 +51,17 @@ type takeoverLab struct {
 // startTakeoverLab writes to every kind through the proxies of both sites, until the test ends. lostSite owns every resource.
 func startTakeoverLab(t *testing.T, lostSite domain.Site, doAllWait bool) *takeoverLab {
 	l := &takeoverLab{lostSite: lostSite, survivor: lab.Ridge}
-	l.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
+	// Six more MySQL servers would double the duration of the case that is not long.
+	hasMySQL := *isLong && labtest.CheckMySQL(t) == nil
+	l.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, HasMySQL: hasMySQL, EditInventory: func(inv *inventory.Inventory) {
 		for index, resource := range inv.Resources {
 			inv.Resources[index].Cache, inv.Resources[index].WaitsForBothSites = false, doAllWait || resource.Name == ledgerName
 		}
 	}})
 	for _, s := range append(slices.Collect(maps.Values(subjects)), subject{resource: ledgerName, connect: connectPostgres}) {
+		if s.resource == lab.MySQLDatabase && !hasMySQL {
+			continue
+		}
 		l.histories = append(l.histories, &writeHistory{subject: s, confirmedAt: map[int]time.Time{}, lastSentAt: map[domain.Site]time.Time{}})
 	}
 	var writers sync.WaitGroup
