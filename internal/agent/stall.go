@@ -21,9 +21,9 @@ const (
 	stallWindow         = capacity.Window
 	backlogPollInterval = 10 * time.Millisecond
 	loadPollInterval    = 100 * time.Millisecond
-	// A new primary has to answer one request, unless none arrives in firstReplyIntervalCount mean intervals or maxFirstReplyTimeout.
-	firstReplyIntervalCount = 4
-	maxFirstReplyTimeout    = time.Second
+	// A new primary has to answer the requests of firstReplyWindow, and at least one, unless they do not arrive within firstReplyTimeout.
+	firstReplyWindow  = 100 * time.Millisecond
+	firstReplyTimeout = time.Second
 )
 
 // stopAfterBacklog calls stop after stallWindow, or when the backlog has drained.
@@ -80,7 +80,7 @@ func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOr
 		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
 			move := capacity.Move{Source: request.Drain.Source, Demand: load, FirstUseCount: r.gate.CountFirstUses(load, capacity.Window)}
 			request.Drain.WarmUp = min(move.PredictWarmUp(), ownership.DrainTimeout/2)
-			request.Drain.FirstReplyTimeout = min(maxFirstReplyTimeout, time.Duration(firstReplyIntervalCount*float64(time.Second)/load.RequestsPerSecond))
+			request.Drain.FirstReplyTimeout = firstReplyTimeout
 		}
 	}
 	var latest *api.StallResponse
@@ -118,8 +118,10 @@ func (r *replica) awaitStall(ctx context.Context, request api.StallRequest) api.
 				return api.StallResponse{Stall: waits.Longest, IsGrowing: true, IsDiverging: true}
 			}
 		}
-		awaitsReply := watch != nil && waits.ShortReplyCount == 0 && time.Since(startedAt) < watch.FirstReplyTimeout
-		if err != nil || waits.IsSettled && !awaitsReply || waits.IsPastPeak && !load.MayHaveBacklog() {
+		// The meter sees a request only once it has left the admission queue, and its session has arrived.
+		hasUnseenRequests := r.gate.HasBacklog() && r.gate.GetQueueStatus().WaitingCount > 0 && !waits.IsPastPeak ||
+			watch != nil && float64(waits.ShortReplyCount) <= watch.RequestsPerSecond*firstReplyWindow.Seconds() && time.Since(startedAt) < watch.FirstReplyTimeout
+		if err != nil || waits.IsSettled && !hasUnseenRequests || waits.IsPastPeak && !load.MayHaveBacklog() {
 			response.CanContinue = err != nil && load.MayHaveBacklog() && summarizeLoad(load).IsSlow()
 			return response
 		}

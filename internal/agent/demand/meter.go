@@ -128,16 +128,19 @@ func (m *Meter) ExportPace(s *Session, heldSince time.Time, pathDelay time.Durat
 	return estimator.pace
 }
 
-// IsFollowUp reports whether the next request of the paced session s has probably become due before the last reply.
-// It must precede ObserveRequest.
-func (m *Meter) IsFollowUp(s *Session, arrivedAt time.Time, pathDelay time.Duration) bool {
+// FindFollowUpInterval returns the usual interval of s if its next request has probably become due before the last reply,
+// and otherwise zero. It must precede ObserveRequest.
+func (m *Meter) FindFollowUpInterval(s *Session, arrivedAt time.Time, pathDelay time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !s.pace.isPaced() || s.repliedAt.IsZero() {
-		return false
+		return 0
 	}
 	pause := max(0, arrivedAt.Sub(s.repliedAt)-pathDelay)
-	return pause-min(m.cohorts.observePause(s.cohortID, pause), maxFollowUpDelay) < maxFollowUpPause
+	if pause-min(m.cohorts.observePause(s.cohortID, pause), maxFollowUpDelay) >= maxFollowUpPause {
+		return 0
+	}
+	return s.pace.Interval
 }
 
 // NeedsKey reports whether the transaction that s starts next needs a Request.Key.

@@ -241,10 +241,10 @@ func TestAFollowUpIsRecognizedDespiteTheSharedDelay(t *testing.T) {
 		meter.ObserveRequest(session, Request{ArrivedAt: epoch, SentAt: epoch, StartsTransaction: true})
 		meter.ObserveReply(session, epoch)
 	}
-	require.True(t, meter.IsFollowUp(sessions[0], epoch.Add(60*time.Millisecond), 0))
-	require.True(t, meter.IsFollowUp(sessions[1], epoch.Add(70*time.Millisecond), 0))
-	require.False(t, meter.IsFollowUp(sessions[1], epoch.Add(100*time.Millisecond), 0))
-	require.False(t, meter.IsFollowUp(sessions[2], epoch, 0), "a session that never pauses has no queue")
+	require.Equal(t, time.Second, meter.FindFollowUpInterval(sessions[0], epoch.Add(60*time.Millisecond), 0))
+	require.Equal(t, time.Second, meter.FindFollowUpInterval(sessions[1], epoch.Add(70*time.Millisecond), 0))
+	require.Zero(t, meter.FindFollowUpInterval(sessions[1], epoch.Add(100*time.Millisecond), 0))
+	require.Zero(t, meter.FindFollowUpInterval(sessions[2], epoch, 0), "a session that never pauses has no queue")
 }
 
 func BenchmarkRoundTrip(b *testing.B) {

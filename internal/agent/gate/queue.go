@@ -137,7 +137,7 @@ func (q *requestQueue) observeOpening(needsRecovery bool) {
 }
 
 // admitRequest takes a zero heldSince for a request that has just arrived.
-func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Time, isFollowUp bool) admission.Decision {
+func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Time, followUpInterval time.Duration) admission.Decision {
 	if q.isUnlimited {
 		return admission.Start
 	}
@@ -148,7 +148,7 @@ func (q *requestQueue) admitRequest(ticket *admission.Ticket, heldSince time.Tim
 	if arrivedAt.Before(q.openedAt) {
 		timeout = max(timeout, gatewire.HoldTimeout)
 	}
-	return q.core.Admit(ticket, admission.Request{ArrivedAt: arrivedAt, Deadline: arrivedAt.Add(timeout), IsFollowUp: isFollowUp}, now)
+	return q.core.Admit(ticket, admission.Request{ArrivedAt: arrivedAt, Deadline: arrivedAt.Add(timeout), FollowUpInterval: followUpInterval}, now)
 }
 
 // updateTicket calls a method of admission.Queue.
@@ -224,11 +224,14 @@ func (s *session) isQueuedLocked(input []byte) bool {
 	if terminator := s.protocol.Terminator; terminator != nil && terminator.IsTermination(input) {
 		return false
 	}
-	isFollowUp := s.gate.queue.isRecovering.Load() && s.gate.meter.IsFollowUp(s.pace.session, cmp.Or(s.heldSince, time.Now()), s.pace.pathDelay)
+	var followUpInterval time.Duration
+	if s.gate.queue.isRecovering.Load() {
+		followUpInterval = s.gate.meter.FindFollowUpInterval(s.pace.session, cmp.Or(s.heldSince, time.Now()), s.pace.pathDelay)
+	}
 	if s.ticket.Owner == nil {
 		s.ticket.Owner = s
 	}
-	decision, cause := s.gate.queue.admitRequest(&s.ticket, s.heldSince, isFollowUp), driver.CauseOverload
+	decision, cause := s.gate.queue.admitRequest(&s.ticket, s.heldSince, followUpInterval), driver.CauseOverload
 	if wasCanceled {
 		cause = driver.CauseCancellation
 	}

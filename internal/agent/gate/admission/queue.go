@@ -28,7 +28,11 @@ const (
 	minIdleShare = 0.25
 	// maxRecoveryDuration ends a recovery whose backlog does not drain.
 	maxRecoveryDuration = time.Minute
-	// maxFollowUpCredit limits how far a Request with IsFollowUp overtakes others.
+	// For coldCacheDuration after BeginRecovery, a request that computes for long says nothing about its session.
+	coldCacheDuration = 5 * time.Second
+	// A client's queue is served without interruption if its interval is minExhaustiveRatio times a round trip.
+	minExhaustiveRatio = 5
+	// maxFollowUpCredit limits how far a Request with a FollowUpInterval overtakes others.
 	maxFollowUpCredit = 3 * time.Second
 )
 
@@ -63,8 +67,9 @@ type Request struct {
 	ArrivedAt time.Time
 	// Deadline may be zero.
 	Deadline time.Time
-	// IsFollowUp is set if the request has probably waited inside the client. It matters only while the queue IsRecovering.
-	IsFollowUp bool
+	// FollowUpInterval is the session's usual interval if the request has probably waited inside the client, and otherwise zero.
+	// It matters only while the queue IsRecovering.
+	FollowUpInterval time.Duration
 }
 
 type ticketState int
@@ -87,15 +92,24 @@ type Ticket struct {
 
 	state   ticketState
 	request Request
-	// dueAt is the estimated time since which the client has been waiting, and delay the time from then to the last start.
+	// dueAt is the estimated time since which the client has been waiting.
 	dueAt             time.Time
-	delay             time.Duration
 	startedAt         time.Time
 	startsTransaction bool
 	// hasComputed is set if a request of the latest transaction has been expensive. The others mean membership in expensiveRequests.
 	hasComputed, isCounted, isDeferred bool
 	// runningIndex is the position in Queue.running.
 	runningIndex int
+}
+
+// computeCredit returns how much older than its arrival a follow-up counts. Its client would otherwise wait through the whole backlog
+// once for each request that is due. One that needs many round trips to catch up takes turns. See journal/cutover-at-peak.md.
+func (t *Ticket) computeCredit(request Request) time.Duration {
+	credit := request.ArrivedAt.Sub(t.dueAt)
+	if request.FollowUpInterval < minExhaustiveRatio*request.ArrivedAt.Sub(t.startedAt) {
+		credit -= request.FollowUpInterval / 2
+	}
+	return min(max(0, credit), maxFollowUpCredit)
 }
 
 // Queue is the admission queue of one server.
@@ -122,11 +136,11 @@ func NewQueue(policy Policy) *Queue {
 // Admit decides on request. It may be repeated until Finish or Remove, and then ignores request.
 func (q *Queue) Admit(t *Ticket, request Request, now time.Time) Decision {
 	if t.state == stateIdle {
-		t.request, t.dueAt = request, request.ArrivedAt
-		if q.IsRecovering() && request.IsFollowUp {
-			// A client with several requests due would otherwise wait through the whole backlog once for each.
-			t.dueAt = t.dueAt.Add(-min(t.delay, maxFollowUpCredit))
+		var credit time.Duration
+		if q.IsRecovering() && request.FollowUpInterval > 0 && !t.startedAt.IsZero() {
+			credit = t.computeCredit(request)
 		}
+		t.request, t.dueAt = request, request.ArrivedAt.Add(-credit)
 		q.overload.current.arrivalCount++
 		if t.hasComputed && q.expensive.countFreeSlots(q.policy.BaseLimit) <= 0 {
 			q.expensive.deferRequest(t, now)
@@ -254,7 +268,10 @@ func (q *Queue) Tick(now time.Time) {
 	for _, t := range slices.Backward(q.running) {
 		if now.Sub(t.startedAt) >= q.policy.SlowDuration {
 			q.removeRunning(t)
-			t.state, q.expensive.suspects = stateSlow, append(q.expensive.suspects, t)
+			t.state = stateSlow
+			if now.Sub(q.recoveringSince) >= coldCacheDuration {
+				q.expensive.suspects = append(q.expensive.suspects, t)
+			}
 			q.overload.current.slowCount++
 		}
 	}
@@ -335,7 +352,7 @@ func (q *Queue) startWaiting(now time.Time) {
 }
 
 func (q *Queue) startTransaction(t *Ticket, now time.Time) {
-	t.delay, t.startsTransaction, t.hasComputed = max(0, now.Sub(t.dueAt)), true, false
+	t.startsTransaction, t.hasComputed = true, false
 	q.overload.current.startCount++
 	q.addRunning(t, now)
 }

@@ -95,14 +95,14 @@ func TestTheConcurrencyIsBoundedForAsLongAsTheServerIsCongested(t *testing.T) {
 }
 
 func TestAFollowUpRequestDoesNotWaitThroughTheBacklogAgain(t *testing.T) {
-	for isFollowUp, expected := range map[bool]Decision{true: Start, false: Wait} {
+	for interval, expected := range map[time.Duration]Decision{time.Second: Start, 100 * time.Millisecond: Start, 0: Wait} {
 		f, running := startFullRecovery(t)
 		for range 10 {
 			f.requireDecision(t, Wait, time.Second/2)
 		}
 		f.Finish(running[0], f.now)
 		f.now = f.now.Add(30 * time.Millisecond)
-		require.Equal(t, Wait, f.Admit(running[0], Request{ArrivedAt: f.now, IsFollowUp: isFollowUp}, f.now))
+		require.Equal(t, Wait, f.Admit(running[0], Request{ArrivedAt: f.now, FollowUpInterval: interval}, f.now))
 		f.Finish(running[1], f.now)
 		require.Equal(t, expected, f.Admit(running[0], Request{}, f.now))
 	}

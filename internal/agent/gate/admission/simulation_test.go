@@ -46,8 +46,8 @@ type simulation struct {
 	// extraWork is added to the work of each request, which is otherwise 1.
 	extraWork float64
 	// A reply takes between one and three times pathDelay.
-	pathDelay      time.Duration
-	marksFollowUps bool
+	pathDelay        time.Duration
+	followUpInterval time.Duration
 	// hasBusyHost makes other processes use all idle time.
 	hasBusyHost bool
 	idleTime    time.Duration
@@ -102,8 +102,11 @@ func (s *simulation) advanceClient(c *client) {
 	if c.isRunning || c.isWaiting || len(c.dueTimes) == 0 || s.now.Before(c.receivesAt) {
 		return
 	}
-	isFollowUp := s.marksFollowUps && s.now.Sub(c.receivesAt) < s.pathDelay
-	switch s.queue.Admit(&c.ticket, Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout), IsFollowUp: isFollowUp}, s.now) {
+	request := Request{ArrivedAt: s.now, Deadline: s.now.Add(s.timeout)}
+	if s.now.Sub(c.receivesAt) < s.pathDelay {
+		request.FollowUpInterval = s.followUpInterval
+	}
+	switch s.queue.Admit(&c.ticket, request, s.now) {
 	case Start:
 		c.isRunning, c.sleepsUntil, c.work = true, s.now.Add(s.sleepDuration), 1+s.extraWork
 		s.running = append(s.running, c)
@@ -297,9 +300,9 @@ func TestLongReportsBlockNeitherShortRequestsNorOtherExpensiveOnes(t *testing.T)
 }
 
 func TestServingEachClientsQueueAtOnceShortensTheLongestWaitAfterAHold(t *testing.T) {
-	measureWait := func(marksFollowUps bool) (longestWait time.Duration) {
+	measureWait := func(followUpInterval time.Duration) (longestWait time.Duration) {
 		s := newSimulation(testPolicy, 1000, 5*time.Second)
-		s.pathDelay, s.marksFollowUps = 14*time.Millisecond, marksFollowUps
+		s.pathDelay, s.followUpInterval = 14*time.Millisecond, followUpInterval
 		s.queue.BeginRecovery(s.now)
 		for _, extraWork := range []float64{1, 1, 0, 0, 0, 0, 0, 0, 0, 0} {
 			s.extraWork = extraWork
@@ -308,5 +311,5 @@ func TestServingEachClientsQueueAtOnceShortensTheLongestWaitAfterAHold(t *testin
 		}
 		return longestWait
 	}
-	require.Less(t, measureWait(true), measureWait(false)*2/3)
+	require.Less(t, measureWait(625*time.Millisecond), measureWait(0)*2/3)
 }
