@@ -8,6 +8,8 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/capacity"
+	"siteshift.example/siteshift/internal/agent/demand"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -30,7 +32,8 @@ type backlogForecast struct {
 	cause string
 }
 
-// startBacklogForecast updates its result until ctx ends, except while writes are held.
+// startBacklogForecast updates its result until ctx ends, except while writes are held. It keeps the lowest, since the later
+// samples include the load of the preparation, which ends before the hold.
 func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *backlogForecast {
 	f := &backlogForecast{isReady: make(chan struct{})}
 	markReady := sync.OnceFunc(func() { close(f.isReady) })
@@ -43,17 +46,25 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *ba
 			}
 			previousAt, previousTime := sampledAt, serverTime
 			sampledAt, serverTime = time.Now(), capacity.ReadServerTime(s.process.GetPID())
-			move := capacity.Move{ServerCoreCount: max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds(), Demand: g.GetLoad()}
-			move.FirstUseCount = g.CountFirstUses(move.Demand, capacity.Window)
+			move := s.describeMove(g, g.GetLoad())
+			move.ServerCoreCount = max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds()
 			move.Source, move.Target = s.describeHosts(ctx)
 			f.mutex.Lock()
-			f.delay, f.cause = move.PredictBacklog()
+			if predicted, cause := move.PredictBacklog(); delay == firstForecastDelay || predicted < f.delay {
+				f.delay, f.cause = predicted, cause
+			}
 			f.mutex.Unlock()
 			s.logger.Debug("predicted the backlog", "move", move)
 			markReady()
 		}
 	}()
 	return f
+}
+
+// describeMove leaves the hosts and the server's CPU use to the caller.
+func (s *supervisor) describeMove(g *gate.Gate, load demand.Status) capacity.Move {
+	inspector, canInspect := s.engine.(engine.WorkloadInspector)
+	return capacity.Move{Demand: load, FirstUseCount: g.CountFirstUses(load, capacity.Window), KeepsCaches: canInspect && inspector.KeepsCachesAtPromotion()}
 }
 
 func (f *backlogForecast) awaitPrediction() (delay time.Duration, cause string) {

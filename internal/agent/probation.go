@@ -7,6 +7,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/demand"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -17,6 +18,9 @@ const (
 	// A target is to blame for a backlog if it answers less than maxRateShare of what the source did, or maxSharedRateShare
 	// on an overloaded host that both share. Otherwise the demand has risen, and a return would only add a stall.
 	maxRateShare, maxSharedRateShare = 0.9, 0.5
+	// The workload is inspected from a delay of minInspectedDelay. A cause in it explains the backlog for workloadCauseValidity.
+	minInspectedDelay     = 250 * time.Millisecond
+	workloadCauseValidity = 10 * time.Second
 )
 
 // startProbation follows the backlog of a new primary for ownership.ProbationDuration, unless it does so already.
@@ -27,12 +31,17 @@ func (r *replica) startProbation(ctx context.Context, watch *api.DrainWatch) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ownership.ProbationDuration)
 		defer cancel()
+		var explainedAt time.Time
 		for r.isOwnerPrimary() && r.getNodeStatus().Record.Generation <= watch.Generation && r.probation.Load() == watch {
 			load, delay := r.gate.GetLoad(), loadPollInterval
-			if load.AnsweredDelay < demand.ShortDuration {
+			if load.Delay < demand.ShortDuration {
 				delay = clock.UntilTick(5 * loadPollInterval)
 			}
-			if trend := r.gate.ObserveTrend(load, watch.WarmUp); trend != demand.TrendBounded && r.isSlowerThanSource(*watch, load, trend) {
+			trend := r.gate.ObserveTrend(load, watch.WarmUp)
+			if load.Delay >= minInspectedDelay && r.isDelayedByWorkload(ctx, load) {
+				explainedAt = time.Now()
+			}
+			if trend != demand.TrendBounded && time.Since(explainedAt) >= workloadCauseValidity && r.isSlowerThanSource(*watch, load, trend) {
 				r.divergedAt.Store(new(time.Now()))
 			}
 			if clock.Sleep(ctx, delay) != nil {
@@ -43,6 +52,18 @@ func (r *replica) startProbation(ctx context.Context, watch *api.DrainWatch) {
 			r.gate.ReleaseShortKinds()
 		}
 	}()
+}
+
+// isDelayedByWorkload reports whether locks or long requests delay the short ones, as they would at any site.
+func (r *replica) isDelayedByWorkload(ctx context.Context, load demand.Status) bool {
+	inspector, canInspect := r.supervisor.engine.(engine.WorkloadInspector)
+	if !canInspect || load.LongRequestCount > 0 && r.agent.hostMonitor.IsSaturated() {
+		return load.LongRequestCount > 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, minInspectedDelay)
+	defer cancel()
+	isWaiting, _ := inspector.IsWaitingForLocks(ctx) // A server that is too slow to answer has shown no such cause.
+	return isWaiting
 }
 
 func (r *replica) isSlowerThanSource(watch api.DrainWatch, load demand.Status, trend demand.Trend) bool {

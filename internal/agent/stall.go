@@ -78,7 +78,8 @@ func (r *replica) readTargetStall(ctx context.Context, order ownership.HandoffOr
 	if order.AwaitsDrain {
 		request.Drain = &api.DrainWatch{Generation: order.Generation, Source: r.agent.hostMonitor.DescribeHost(), RequestsPerSecond: load.RequestsPerSecond}
 		if load.RequestsPerSecond > 0 && r.supervisor.traits.IsHandoffExpensive {
-			move := capacity.Move{Source: request.Drain.Source, Demand: load, FirstUseCount: r.gate.CountFirstUses(load, capacity.Window)}
+			move := r.supervisor.describeMove(r.gate, load)
+			move.Source = request.Drain.Source
 			request.Drain.WarmUp = min(move.PredictWarmUp(), ownership.DrainTimeout/2)
 			request.Drain.FirstReplyTimeout = firstReplyTimeout
 		}
@@ -119,7 +120,7 @@ func (r *replica) awaitStall(ctx context.Context, request api.StallRequest) api.
 			}
 		}
 		// The meter sees a request only once it has left the admission queue, and its session has arrived.
-		hasUnseenRequests := r.gate.HasBacklog() && r.gate.GetQueueStatus().WaitingCount > 0 && !waits.IsPastPeak ||
+		hasUnseenRequests := r.gate.HasQueuedBacklog() && !waits.IsPastPeak ||
 			watch != nil && float64(waits.ShortReplyCount) <= watch.RequestsPerSecond*firstReplyWindow.Seconds() && time.Since(startedAt) < watch.FirstReplyTimeout
 		if err != nil || waits.IsSettled && !hasUnseenRequests || waits.IsPastPeak && !load.MayHaveBacklog() {
 			response.CanContinue = err != nil && load.MayHaveBacklog() && summarizeLoad(load).IsSlow()

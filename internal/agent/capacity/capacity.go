@@ -13,14 +13,18 @@ import (
 const (
 	// Window is the time after a handoff in which a wait counts as its stall.
 	Window = 10 * time.Second
-	// firstRequestCost is the CPU time that a server process needs to refill its caches.
-	firstRequestCost = 3 * time.Millisecond
+	// firstRequestCost is the CPU time that a server process needs to refill its caches, with the agent's part. warmRequestCost
+	// is what remains if it keeps them.
+	firstRequestCost = 2400 * time.Microsecond
+	warmRequestCost  = 500 * time.Microsecond
 	// firstUseCost is that for each statement, which it has to plan again. A promotion of PostgreSQL 17 or earlier discards all plans.
-	firstUseCost = 700 * time.Microsecond
+	firstUseCost = 400 * time.Microsecond
 	// hostCostRatio adds the agent and the network to the CPU time of a server.
 	hostCostRatio = 1.5
 	// promotionCostRatio adds the page images and the cold caches after a promotion.
 	promotionCostRatio = 1.3
+	// replayCostRatio is the CPU time of a standby, which ends with its promotion, relative to that of its primary.
+	replayCostRatio = 0.15
 	// Differences between two hosts below these limits may be noise.
 	minSlowdown   = 1.25
 	minFlushDelay = 20 * time.Millisecond
@@ -34,6 +38,16 @@ type Move struct {
 	Demand          demand.Status
 	// FirstUseCount is the number of statements that the sessions will plan again within Window.
 	FirstUseCount float64
+	// KeepsCaches is set if a promotion discards no plan.
+	KeepsCaches bool
+}
+
+// getRefillWork returns the CPU time of the sessions' first requests, and that of planning within Window.
+func (m Move) getRefillWork() (firstRequests, firstUses float64) {
+	if m.KeepsCaches {
+		return m.Demand.ActiveCount * float64(warmRequestCost), 0
+	}
+	return m.Demand.ActiveCount * float64(firstRequestCost), m.FirstUseCount * float64(firstUseCost)
 }
 
 // PredictBacklog returns what the backlog will add to the stall, and the largest cause of that.
@@ -44,6 +58,7 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 	}
 	var addedCoreCount float64
 	slowdown := 1.0
+	firstRequestWork, firstUseWork := m.getRefillWork()
 	if target.CoreCount <= 0 || target.BootID == source.BootID {
 		target = source
 	} else {
@@ -51,7 +66,8 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 			slowdown = float64(target.WorkDuration) / float64(source.WorkDuration)
 		}
 		addedCoreCount = min(hostCostRatio*m.ServerCoreCount, source.BusyCoreCount) * promotionCostRatio * slowdown
-		addedCoreCount += m.FirstUseCount * firstUseCost.Seconds() / Window.Seconds() * slowdown
+		addedCoreCount += firstUseWork / float64(Window) * slowdown
+		target.BusyCoreCount -= min(replayCostRatio*m.ServerCoreCount, target.BusyCoreCount/2)
 	}
 	freeCoreCount := target.CoreCount - target.BusyCoreCount
 
@@ -64,7 +80,7 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 	}
 	// The held sessions outnumber the other runnable threads, and so get at least half of the processors.
 	refillCoreCount := max(freeCoreCount-addedCoreCount, target.CoreCount/2)
-	addDelay(time.Duration(m.Demand.ActiveCount*slowdown*float64(firstRequestCost)/refillCoreCount),
+	addDelay(time.Duration(firstRequestWork*slowdown/refillCoreCount),
 		"%.0f sessions have to refill their caches on %.1f cores", m.Demand.ActiveCount, refillCoreCount)
 	addDelay(predictOverload(target.BusyCoreCount+addedCoreCount, target.CoreCount),
 		"the server will need %.1f cores of the target's host, which has %.1f free", addedCoreCount, freeCoreCount)
@@ -76,15 +92,15 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 	return delay, cause
 }
 
-// PredictWarmUp returns for how long even an equal target may fall behind, while a quarter of its processors refill the sessions'
+// PredictWarmUp returns for how long even an equal target may fall behind, while a small share of its processors refill the sessions'
 // caches. A return would have to repeat that work.
 func (m Move) PredictWarmUp() time.Duration {
-	const refillShare = 0.25
+	const refillShare = 0.15
 	if m.Source.CoreCount <= 0 {
 		return 0
 	}
-	work := m.Demand.ActiveCount*float64(firstRequestCost) + m.FirstUseCount*float64(firstUseCost)
-	return time.Duration(work / (refillShare * m.Source.CoreCount))
+	firstRequestWork, firstUseWork := m.getRefillWork()
+	return time.Duration((firstRequestWork + firstUseWork) / (refillShare * m.Source.CoreCount))
 }
 
 // predictOverload returns the wait of the last request of the Window.

@@ -41,3 +41,16 @@ func TestOnlyATargetThatCannotKeepUpExceedsTheBudget(t *testing.T) {
 		}
 	}
 }
+
+// The figures are those of bench/peak on four cores, where the clients then waited for 1.8 s.
+func TestAThousandSessionsAtFourFifthsOfTheCapacityFitTheBudget(t *testing.T) {
+	move := Move{
+		Source: api.HostLoad{BootID: "a", CoreCount: 4, BusyCoreCount: 2.85}, Target: api.HostLoad{BootID: "b", CoreCount: 4, BusyCoreCount: 0.36},
+		ServerCoreCount: 2.39, FirstUseCount: 9927, Demand: demand.Status{ActiveCount: 1000, SessionCount: 1000, RequestsPerSecond: 4781, BusyCount: 60},
+	}
+	delay, _ := move.PredictBacklog()
+	require.InEpsilon(t, 1800*time.Millisecond, delay, 0.25)
+	move.KeepsCaches = true
+	delay, _ = move.PredictBacklog()
+	require.Less(t, delay, time.Second/2)
+}

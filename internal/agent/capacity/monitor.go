@@ -20,18 +20,24 @@ import (
 const (
 	sampleInterval = 2 * time.Second
 	maxSampleCount = 5
+	// The processor's speed is measured with each of the first workSampleCount samples.
+	workSampleCount = 64
 )
 
 // Monitor follows the use of a host's processors. The zero value is ready to use.
 type Monitor struct {
-	mutex   sync.Mutex
-	samples []api.HostLoad
+	mutex        sync.Mutex
+	samples      []api.HostLoad
+	workDuration time.Duration
 }
 
 // Run samples until ctx ends.
 func (m *Monitor) Run(ctx context.Context, listServerPIDs func() []int) {
 	previous := ReadCPU(listServerPIDs())
-	for clock.Sleep(ctx, clock.UntilTick(sampleInterval)) == nil {
+	for count := 0; clock.Sleep(ctx, clock.UntilTick(sampleInterval)) == nil; count++ {
+		if count < workSampleCount {
+			m.measureWork()
+		}
 		current := ReadCPU(listServerPIDs())
 		sample := current.Summarize(previous)
 		load := api.HostLoad{BootID: sample.ID, CoreCount: sample.CoreCount, BusyCoreCount: sample.CoreCount - sample.FreeCoreCount}
@@ -54,8 +60,8 @@ func (m *Monitor) DescribeHost() (load api.HostLoad) {
 		// A primary may just have left.
 		load = slices.MaxFunc([]api.HostLoad{median, m.samples[count-1]}, compareFreeCores)
 	}
+	load.WorkDuration = m.workDuration
 	m.mutex.Unlock()
-	load.WorkDuration = measureWork()
 	return load
 }
 
@@ -70,9 +76,10 @@ func (m *Monitor) IsSaturated() bool {
 	return last.BusyCoreCount > health.SaturatedShare*last.CoreCount
 }
 
-// measureWork returns the least CPU time of a fixed computation.
-var measureWork = sync.OnceValue(func() time.Duration {
-	const runCount, elementCount = 10, 4096
+// measureWork lowers workDuration to the CPU time of a fixed computation. Other work on the same physical core lengthens a run,
+// so only runs at many times find the processor's speed.
+func (m *Monitor) measureWork() {
+	const runCount, elementCount = 2, 4096
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	readThreadTime := func() time.Duration {
@@ -80,11 +87,12 @@ var measureWork = sync.OnceValue(func() time.Duration {
 		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading) // A duration of zero counts as unknown.
 		return time.Duration(reading.Nano())
 	}
-	var durations []time.Duration
 	for seed := range uint64(runCount) {
 		elements, start := rand.New(rand.NewPCG(seed, 0)).Perm(elementCount), readThreadTime()
 		slices.Sort(elements)
-		durations = append(durations, readThreadTime()-start)
+		duration := readThreadTime() - start
+		m.mutex.Lock()
+		m.workDuration = min(cmp.Or(m.workDuration, duration), duration)
+		m.mutex.Unlock()
 	}
-	return slices.Min(durations)
-})
+}

@@ -34,6 +34,8 @@ type Status struct {
 	SaturationDuration time.Duration
 	// FollowUpCount is the number of paced sessions whose latest request has followed a reply without their usual pause.
 	FollowUpCount int
+	// LongRequestCount is the number of requests that are slow by themselves, and have run for ShortDuration.
+	LongRequestCount int
 	// ActiveCount is the number of sessions that are expected to send a request during a stall.
 	ActiveCount float64
 	// The other fields omit the sessions whose rate follows the server's speed.
@@ -89,7 +91,10 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 			answeredDelay = s.answeredWait
 		}
 		if isUnanswered {
-			openDelay, _ = m.getOpenWaitLocked(s, now)
+			var isShort bool
+			if openDelay, isShort = m.getOpenWaitLocked(s, now); !isShort && now.Sub(s.sentAt) >= ShortDuration {
+				status.LongRequestCount++
+			}
 		}
 		delays, answeredDelays = append(delays, max(answeredDelay, openDelay)), append(answeredDelays, answeredDelay)
 		clientDelays = append(clientDelays, s.getClientWait())

@@ -203,6 +203,11 @@ func (g *Gate) HasBacklog() bool {
 	return g.status.Load().mode == modeHolding || g.queue.isRecovering.Load()
 }
 
+// HasQueuedBacklog reports whether transactions still wait in the queue since the last hold.
+func (g *Gate) HasQueuedBacklog() bool {
+	return g.queue.isRecovering.Load() && g.GetQueueStatus().WaitingCount > 0
+}
+
 // queueState is what a cancel request needs to know of a session's next request.
 type queueState int
 

@@ -13,9 +13,9 @@ import (
 const (
 	// maxPlannedStatementCount bounds the time that warming one server process takes.
 	maxPlannedStatementCount = 64
-	// Before firstCacheKeepingVersion, a promotion discards the caches. The process keeps only their memory, for which
+	// FirstCacheKeepingVersion is the first whose promotion does not discard the caches. An earlier process keeps only their memory, for which
 	// minPlannedStatementCount suffices, and each further plan makes the discarding slower.
-	firstCacheKeepingVersion = 18
+	FirstCacheKeepingVersion = 18
 	minPlannedStatementCount = 2
 	// customPlanCount is how often PostgreSQL plans a statement before it considers its generic plan.
 	customPlanCount = 5
@@ -45,7 +45,7 @@ func (s *Session) sampleParameters(body []byte) {
 // kind of plan, as the previous server had.
 func (s *Session) WarmCaches(server io.ReadWriter) error {
 	plannedLimit := maxPlannedStatementCount
-	if s.process.majorVersion < firstCacheKeepingVersion {
+	if s.process.majorVersion < FirstCacheKeepingVersion {
 		plannedLimit = minPlannedStatementCount
 	}
 	var explanations []string
