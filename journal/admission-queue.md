@@ -68,3 +68,17 @@ Earlier builds of the queue had failovers of all of a host's resources in two ru
 - A cgroup's quota looks like idle cores, so such a server gets no limit. Redis was tested, but not measured.
 - With all three replicas on one core of a busy host, the goodput at 120% and 200% with 1,000 sessions was 70% to 83% of the capacity in three runs. cc449ca had 71% to 106% in two, and
   collapsed to 5% with failovers in a third. There the queue shows no gain short of a collapse.
+
+## Expensive requests (T34)
+
+A request stopped counting after 250 ms, so 64 more started in each such time. Queries of 20 ms of CPU time then all ran at once, and the agent had one share of the processors in 250.
+
+| Option | Outcome |
+|---|---|
+| Let slow requests count while the server has runnable processes | Rejected on paper. Sixty-four reports would block every checkout, and sleeping requests would wait for computing ones. |
+| Limit by the kind of the transaction | Rejected on paper. With an ORM every kind is `BEGIN`. |
+| A lower priority for the server | Rejected on paper. It also yields to other programs, and cannot be raised again without a privilege. |
+| Look at the request's own process when it turns slow, and make that session's next transaction take turns | Chosen. Each expensive request pays afterwards, so it bounds any mix, and sessions with short requests never wait for it. |
+
+A quarter of the base limit may compute. A first wave beyond that lowers the ordinary limit, to no less than an eighth. A request older than 5 s only lowers the number beside it, so no report blocks the others for good.
+In the simulation with 1,000 sessions, at most 256 run. Such a wait is ordinary for a batch job, so only an explicit `queue_timeout` refuses it. The first 5 s after a hold are not sampled, since every first request computes.

@@ -45,3 +45,35 @@ backlog. The effect on throughput was not measured by itself.
   delay looked like the clients' pauses, and the delay read 0.03 to 0.3 s against a true 1 to 4 s. Subtracting a measured scheduling delay was rejected, since closed-loop
   clients with short think times would then have queues. Kernel receive timestamps would settle it. The test is
   `TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses`.
+
+## A busy gate (T30, closed)
+
+Traces of both gates under `bench/peak` (2 cores a site, 100 to 500 sessions) were replayed through the meter, and compared with the clients' own times. They showed four causes, not one.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The gate's scheduling delay | Sessions that had a queue paused for 11.7 ms at the median and 21 ms at the 90th percentile. Less the shortest pause among 8 replies that left together, that is 0.05 and 3.4 ms. Cohorts of 16 and 32 gave 6.5 and 9.6 ms. | `cohort.go` |
+| A stale interval | It averages 20 s. Seven seconds after a step from 60% to 90%, the estimated queues drained while the real ones grew. | `rate.go` scales all intervals by the last second of all sessions |
+| The worst session is not the mean one | The worst wait was 2 to 4 times the median, since each session's queue is a random walk. | `hindsight.go` |
+| The measurement ended too early | It counted as settled before the sessions had reached the new gate: 0.28 s against 3.8 s. | It awaits the replies of 100 ms, and an empty admission queue |
+
+The reported share of the clients' worst wait, for the same four recorded cutovers with 200 sessions, whose waits were 1.5, 1.6, 6.2 and 1.6 s:
+
+| Meter | Share |
+|---|---|
+| Before | 0.50, 0.58, 0.47, 0.41 |
+| With cohorts, and the interval corrected in hindsight | 0.65, 0.61, 0.86, 0.60 |
+| With the total rate (its 90th percentile of the long one rose from 1.7 to 3.6 s, against a true 4.2 s) | 0.65, 0.64, 0.86, 0.70 |
+| With the random walk's excursion | 0.77, 0.74, 0.90, 0.75 |
+
+Three cutovers with 100 sessions gave 0.52 to 0.76, and two with 500 gave 0.83 and 0.88. Kernel receive timestamps were not built: they miss the proxy's delay, and one connection carries all sessions.
+
+**What went wrong on the way.**
+
+- Subtracting the cohort's shortest pause from every session gives a fixed think time a queue. It applies only to sessions whose pauses usually exceed it (`Spread`).
+- The total rate first took in the start of a hold, which hid the rise. It now lags by one interval.
+- A closed loop that has paused once, as between a benchmark's logins and its run, was reported as 2 to 4 s behind, against a true 0.2 s. An interval now needs three ordinary pauses. That cleared the
+  90th percentile, which decisions use, in all four traces. In two of them one session's estimate still reached 0.9 and 2.5 s.
+
+**Limits.** Random think times far below the gate's delay (16 against 80 ms) are taken for a queue. With 1,000 pooled sessions at 95%, the simulation overstates 0.5 s by up to 2.3 times. A demand above the capacity
+is still only a lower bound. A round trip costs the meter 0.2 µs on one thread, and 0.6 µs when four contend, so it keeps its one mutex.
