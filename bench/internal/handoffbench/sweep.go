@@ -73,7 +73,7 @@ func (s *sweep) run(ctx context.Context, percentages []int) (err error) {
 	}
 	writes, checkError := s.workload.stopAndCheck(ctx)
 	failoverCount, auditError := s.system.countFailovers(ctx, start)
-	fmt.Printf("load capacity to    exit before_ms clients_ms reported_ms predicted_ms command_ms errors\n%s", strings.Join(s.rows, ""))
+	fmt.Printf("load capacity to    exit before_ms clients_ms reported_ms predicted_ms command_ms goodput_pct errors\n%s", strings.Join(s.rows, ""))
 	fmt.Printf("write_count=%d error_count=%d failover_count=%d\n", len(writes), countFailures(writes), failoverCount)
 	isFatal := func(w write) bool {
 		_, isRefusal := errors.AsType[*pgconn.PgError](w.err)
@@ -91,16 +91,22 @@ func (s *sweep) measureCapacity(ctx context.Context) (float64, error) {
 	s.workload.start(ctx, math.Inf(1))
 	err := clock.Sleep(ctx, capacityWarmUp+capacityDuration)
 	s.workload.pause()
+	capacity := computeGoodput(s.workload.writes, from, from.Add(capacityDuration))
+	if err == nil && capacity == 0 {
+		err = fmt.Errorf("no write succeeded in %s", capacityDuration)
+	}
+	return capacity, errors.Join(err, s.system.waitUntilHealthy(ctx), clock.Sleep(ctx, s.options.interval))
+}
+
+// computeGoodput returns the successful writes a second that have ended between from and to.
+func computeGoodput(writes []write, from, to time.Time) float64 {
 	var count float64
-	for _, w := range s.workload.writes {
-		if age := w.intendedStart.Add(w.latency).Sub(from); w.err == nil && age >= 0 && age < capacityDuration {
+	for _, w := range writes {
+		if end := w.intendedStart.Add(w.latency); w.err == nil && !end.Before(from) && end.Before(to) {
 			count++
 		}
 	}
-	if err == nil && count == 0 {
-		err = fmt.Errorf("no write succeeded in %s", capacityDuration)
-	}
-	return count / capacityDuration.Seconds(), errors.Join(err, s.system.waitUntilHealthy(ctx), clock.Sleep(ctx, s.options.interval))
+	return count / to.Sub(from).Seconds()
 }
 
 func (s *sweep) measureLoad(ctx context.Context, percentage int) error {
@@ -149,10 +155,12 @@ func (s *sweep) measureCommands(ctx context.Context, percentage int, capacity fl
 		for _, warning := range current.warnings {
 			fmt.Println("  warning:", warning)
 		}
-		s.rows = append(s.rows, fmt.Sprintf("%3d%% %8.0f %s %4d %9d %10d %11d %12d %10d %6d\n", percentage, capacity, site, current.exitCode,
+		// This compares the command with the time after it. Under a closed loop at the capacity, that of a dry run shows the preparation's cost.
+		goodputShare := computeGoodput(writes, current.start, current.end) / computeGoodput(writes, current.end, windowEnd)
+		s.rows = append(s.rows, fmt.Sprintf("%3d%% %8.0f %s %4d %9d %10d %11d %12d %10d %11.0f %6d\n", percentage, capacity, site, current.exitCode,
 			findSlowestWrite(writes, time.Time{}, current.start).latency.Milliseconds(), findSlowestWrite(writes, current.start, windowEnd).latency.Milliseconds(),
 			current.figures["reported_stall"].Milliseconds(), current.figures["predicted_stall"].Milliseconds(),
-			current.end.Sub(current.start).Milliseconds(), countFailures(writes)))
+			current.end.Sub(current.start).Milliseconds(), 100*goodputShare, countFailures(writes)))
 		if s.options.scenario != scenarioRollback || current.commandError != nil {
 			break
 		}
