@@ -30,7 +30,7 @@ const (
 	LossCacheContents Loss = "cache_contents"
 	// LossUnavailable is that of a resource which the survivor cannot serve, and leaves as it is.
 	LossUnavailable Loss = "unavailable"
-	// LossUnknown is that of an external resource, whose replication siteshift does not see.
+	// LossUnknown is that of an external resource, whose replication siteshift does not see, and of any after the report was lost with a site store.
 	LossUnknown Loss = "unknown"
 )
 

@@ -221,11 +221,13 @@ func (r *replica) runNode(ctx context.Context, leave <-chan struct{}) {
 func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.Output {
 	r.mutex.Lock()
 	report := r.supervisor.getReport()
+	// The step is dated before the position is read, so its status never claims a later time for that.
+	now := clock.ReadBootTime()
 	report.ExpectsWait, report.IsWaiting = r.membership.resource.Load().WaitsForBothSites, r.remoteFlush.isRequired.Load()
 	report.MajorityPosition, report.SetAsideEpoch = r.remoteFlush.majority.GetMajorityPosition(), domain.Epoch(r.supervisor.setAsideEpoch.Load())
 	r.node.ObserveReplica(report.ReplicaState)
-	r.node.ObservePartialRecord(clock.ReadBootTime(), report.PartialLSN)
-	output := r.node.Step(clock.ReadBootTime())
+	r.node.ObservePartialRecord(now, report.PartialLSN)
+	output := r.node.Step(now)
 	r.applyWaitPolicy(ctx, tasks, output)
 	r.lease.Publish(output.Lease)
 	r.lastRoute.queueWrite(r.node.GetLastRoute())

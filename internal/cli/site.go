@@ -72,8 +72,8 @@ func (p *printer) runTakeover(ctx context.Context, controls *client.Client, orde
 	if order.DryRun {
 		return result, nil
 	}
-	writeTakeoverReport(p.stderr, inspection)
 	if !isConfirmed {
+		writeTakeoverReport(p.stderr, inspection)
 		p.printProgress("Site %[1]s does not answer. If it is only cut off, it keeps confirming writes, which site %[2]s will not have.\nType %[1]s to confirm that it is down:",
 			order.Site, inspection.Survivor)
 		if !readConfirmation(ctx, string(order.Site)) {
@@ -147,8 +147,10 @@ func describeLoss(resource api.ResourceTakeover, survivor domain.Site) string {
 		return "nothing"
 	case resource.Loss == api.LossCacheContents:
 		return "its contents: the cache starts empty"
-	case resource.Loss == api.LossUnknown:
+	case resource.IsExternal:
 		return "unknown: it is external"
+	case resource.Loss == api.LossUnknown:
+		return "unknown: the first report was lost with the site store"
 	case resource.CompleteUntil.IsZero():
 		return "writes after that position; its time is unknown"
 	default:

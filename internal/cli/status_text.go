@@ -84,7 +84,7 @@ func (r statusReport) writeText(writer io.Writer) {
 		fmt.Fprintln(writer, formatEvent(event))
 	}
 	hasHazard := slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.RollbackHazard != "" })
-	if r.IsLinkUp && !r.IsFinalized && !hasHazard && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight > 0 && batch.State != api.BatchFinalized }) {
+	if r.IsLinkUp && !r.IsFinalized && r.Takeover == nil && !hasHazard && slices.ContainsFunc(r.Batches, func(batch api.BatchStatus) bool { return batch.Weight > 0 && batch.State != api.BatchFinalized }) {
 		fmt.Fprintln(writer, "\n`siteshift batch rollback BATCH` brings a batch back")
 	}
 	if isShortened {

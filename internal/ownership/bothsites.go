@@ -8,13 +8,15 @@ import (
 )
 
 const (
-	// maxStatusDelay is the time that a status is assumed to take across the link, at most.
+	// maxStatusDelay is the time that the fastest recent status is assumed to have taken across the link, at most.
 	maxStatusDelay = time.Second
+	// clockDriftDivisor lets two monotonic clocks differ in rate by one part in that many.
+	clockDriftDivisor = 1000
 	// waitStartLag is the lag below which an owner begins to wait for the other site. It includes the age of that site's status.
 	waitStartLag = 2 * remoteHeartbeatInterval
 )
 
-// logSample is a saved position of the owner, and the time at which this node has learned it.
+// logSample is a saved position of the owner, and the time on this node's clock at which it was read.
 type logSample struct {
 	position domain.Position
 	takenAt  time.Duration
@@ -30,6 +32,19 @@ type arrivalState struct {
 	replayed, flushed logSample
 	// isFlushed is set while the last flushed sample was reached in time.
 	isFlushed bool
+	// clockOffset is the least difference between the arrival and the SentAt of a recent status of sender, as of offsetAt.
+	clockOffset, offsetAt time.Duration
+	sender                Incarnation
+}
+
+// estimateSendTime dates status by the sender's clock, so that one which was delayed, or read late, does not count as recent.
+func (s *arrivalState) estimateSendTime(status *receivedStatus) time.Duration {
+	offset := status.receivedAt - status.SentAt
+	if s.sender == status.Incarnation {
+		offset = min(offset, s.clockOffset+(status.receivedAt-s.offsetAt)/clockDriftDivisor)
+	}
+	s.sender, s.clockOffset, s.offsetAt = status.Incarnation, offset, status.receivedAt
+	return status.SentAt + offset
 }
 
 // GetCompleteTime returns a time before which every confirmed write is in this replica's log, as far as this run of the agent has seen.
@@ -56,7 +71,7 @@ func (n *Node) trackArrival() {
 	case n.record.Role == RoleFollower:
 		var latest logSample
 		if remote.Writable {
-			latest = logSample{position: remote.MajorityPosition, takenAt: remote.receivedAt, isWaiting: remote.IsWaiting}
+			latest = logSample{position: remote.MajorityPosition, takenAt: state.estimateSendTime(&remote), isWaiting: remote.IsWaiting}
 		}
 		if n.hasReached(ModeFollow) && n.hasCovered(n.replica.Position, state.replayed.position) {
 			state.completeAt, state.replayed = max(state.completeAt, state.replayed.takenAt-maxStatusDelay), logSample{}

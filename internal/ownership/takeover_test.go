@@ -361,3 +361,18 @@ func TestAnOwnerStopsWaitingForALostSiteUntilThatHasRejoined(t *testing.T) {
 	s.advanceLostSite(ownership.LostSiteRejoined)
 	require.True(t, s.runUntil(10*time.Second, s.areBothSitesWaiting))
 }
+
+func TestAReplicaHoldsEveryWriteBeforeItsCompleteTimeAlthoughStatusesAreLate(t *testing.T) {
+	s := newSimulation(1)
+	s.runFor(3 * time.Second)
+	follower := s.findMachine(s.stores["ridge"].record.Primary)
+	follower.receiveDelay = 4 * time.Second
+	s.runFor(2 * time.Second)
+	s.setLinkCut(true)
+	cutAt := s.now
+	s.runFor(10 * time.Second)
+	completeAt, isKnown := follower.node.GetCompleteTime()
+	require.True(t, isKnown)
+	require.Less(t, completeAt, cutAt)
+	require.Greater(t, completeAt, cutAt-4*time.Second)
+}

@@ -203,7 +203,9 @@ func (c *modelCluster) pollAgents(name domain.Site, now time.Time) Health {
 					replica.Replication.Lag, replica.Replication.LagBytes = c.lag, uint64(c.lag/time.Microsecond)
 				}
 			}
-			if agent.Site == name || !c.isCut {
+			if index := len(health.Replicas[resource]); agent.Site == name || !c.isCut {
+				replica.Position = domain.Position{Timeline: 2, LSN: domain.LSN(100 - index)}
+				replica.Arrival = &api.Arrival{HasData: true, Age: new(time.Duration(index+1) * time.Second)}
 				health.Replicas[resource] = append(health.Replicas[resource], replica)
 			}
 		}

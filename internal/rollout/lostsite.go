@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -41,9 +42,12 @@ func (c *change) submitLostSitePhase(command api.Command) {
 		return
 	}
 	operation := c.createOperation(command)
-	hasMark := slices.ContainsFunc(slices.Collect(maps.Values(c.Records[c.Site])), func(record ownership.Record) bool { return record.Takeovers.IsOtherSiteLost() })
 	switch {
-	case command.Site == c.Site || c.state.GetLostSite() != command.Site && !hasMark:
+	case command.Site == c.Site && c.hasRecord(c.getOtherSite(), isOtherSiteLost):
+		// Each site has declared the other lost.
+		operation.Result.NextAction = fmt.Sprintf("let site %[1]s rejoin if it has not, run `siteshift control move --to %[1]s`, and repeat the command", c.getOtherSite())
+		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("the command must run at site %s, which has taken over from this one", c.getOtherSite()))
+	case command.Site == c.Site || c.state.GetLostSite() != command.Site && !c.hasRecord(c.Site, isOtherSiteLost):
 		c.finishOperation(operation, api.CommandDeclined, fmt.Sprintf("site %s has not been taken over, or has rejoined", command.Site))
 	default:
 		c.declineOnConflict(operation)
@@ -109,3 +113,37 @@ func (c *change) stepLostSitePhase(operation *Operation) {
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s follows again; `siteshift status` shows its copies", lostSite))
 	}
 }
+
+// recoverTakeover commits a takeover again that this site's records show and its state lacks, as after a restore. The lost site's
+// state would otherwise send the services and the jobs back to where no data is.
+func (c *change) recoverTakeover() {
+	known := cmp.Or(c.state.Takeover, &SiteTakeover{})
+	isUnknown := func(record ownership.Record) bool {
+		marks := record.Takeovers
+		return marks.IsOtherSiteLost() && marks.DeclaredGeneration > max(known.Generation, known.PhaseGeneration) && record.FindTakeoverBlocker() == ""
+	}
+	if !c.hasRecord(c.Site, isUnknown) || c.state.IsFinalized || c.state.GetLostSite() == c.Site {
+		return
+	}
+	report := api.TakeoverReport{LostSite: c.getOtherSite(), Survivor: c.Site, Time: c.WallTime}
+	for _, name := range c.listAllResources() {
+		if record := c.Records[c.Site][name]; record.Takeovers.IsOtherSiteLost() {
+			report.Resources = append(report.Resources, api.ResourceTakeover{Name: name, Loss: api.LossUnknown})
+		}
+	}
+	c.startTakeover(api.Command{ID: fmt.Sprintf("recovered-takeover-%d", c.WallTime.UnixMilli()), Kind: api.CommandTakeover, Site: report.LostSite}, report)
+	operation := &c.state.Operations[len(c.state.Operations)-1]
+	c.logEvent(operation, "the agents report a takeover that the migration state lacks")
+	c.commitTakeover(operation)
+}
+
+func (c *change) hasRecord(site domain.Site, isSelected func(ownership.Record) bool) bool {
+	for _, record := range c.Records[site] {
+		if isSelected(record) {
+			return true
+		}
+	}
+	return false
+}
+
+func isOtherSiteLost(record ownership.Record) bool { return record.Takeovers.IsOtherSiteLost() }

@@ -41,6 +41,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 		c.adoptPeerState()
 	}
 	c.recoverFinalization()
+	c.recoverTakeover()
 	if c.isWriter() {
 		c.recoverFinalizedBatches()
 		c.settleFinalizedBatches()

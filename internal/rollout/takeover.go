@@ -17,6 +17,8 @@ const (
 	takeoverEpochStep = 1 << 20
 	// takeoverTimeout limits how long a command waits for the records and the replicas. They continue without it.
 	takeoverTimeout = time.Minute
+	// lateReplicaTimeout is how long a takeover waits for the replicas of a resource that had not answered before it.
+	lateReplicaTimeout = 15 * time.Second
 	// FenceSiteHook is the HookCall.Hook of the inventory's site_fence.
 	FenceSiteHook = "site_fence"
 )
@@ -135,7 +137,7 @@ func (c *change) commitTakeover(operation *Operation) {
 		c.raiseGeneration(operation)
 		report := mergeTakeoverReports(c.state, *operation.Result.Takeover)
 		c.state.Takeover, operation.Result.Takeover = &SiteTakeover{Report: report, Generation: operation.Generation}, &report
-		operation.Resources = listTakenResources(report)
+		operation.Resources = c.listAllResources()
 		c.takeOverJobs()
 		c.takeOverExternals()
 	}
@@ -241,12 +243,33 @@ func (c *change) takeOverExternals() {
 	c.state.Externals = externals
 }
 
+// addLateResources includes the resources whose replicas have answered since the first inspection, which a busy agent may miss. It returns those that still may.
+func (c *change) addLateResources(operation *Operation) (late []string) {
+	for index, entry := range operation.Result.Takeover.Resources {
+		resource, found := c.Inventory.FindResource(entry.Name)
+		if entry.Loss != api.LossUnavailable || !found || c.findLastingBlocker(resource.Name) != "" || c.measureSince(operation.PhaseStartedAt) >= lateReplicaTimeout {
+			continue
+		}
+		if entry = c.inspectResource(resource); entry.Loss == api.LossUnavailable || !c.hasCurrentHealth(operation) {
+			late = append(late, entry.Name)
+			continue
+		}
+		takeover := *c.state.Takeover
+		takeover.Report.Resources = slices.Clone(takeover.Report.Resources)
+		takeover.Report.Resources[index] = entry
+		c.state.Takeover, operation.Result.Takeover = &takeover, &takeover.Report
+	}
+	return late
+}
+
 // stepTakeover only waits. Nothing undoes a takeover.
 func (c *change) stepTakeover(operation *Operation) {
+	late := c.addLateResources(operation)
 	isRouted, report := c.collectAcknowledgements(operation), operation.Result.Takeover
-	waiting := slices.DeleteFunc(slices.Clone(operation.Resources), func(resource string) bool {
+	waiting := slices.DeleteFunc(listTakenResources(*report), func(resource string) bool {
 		return c.Records[c.Site][resource].Takeovers.DeclaredGeneration >= operation.Generation && c.hasCurrentHealth(operation) && c.findPrimary(resource, c.Site).Writable
 	})
+	waiting = append(waiting, late...)
 	var unavailable []string
 	for _, resource := range report.Resources {
 		if resource.Loss == api.LossUnavailable {

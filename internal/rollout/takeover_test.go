@@ -35,12 +35,6 @@ func (c *modelCluster) loseSite() *modelCluster {
 
 func (c *modelCluster) inspectTakeover(survivor domain.Site, isStatelessOnly bool, probe LostSiteProbe) api.TakeoverReport {
 	site, observation := c.sites[survivor], c.observeSite(survivor)
-	for _, replicas := range observation.Health.Replicas {
-		for index := range replicas {
-			replicas[index].Position = domain.Position{Timeline: 2, LSN: domain.LSN(100 - index)}
-			replicas[index].Arrival = &api.Arrival{HasData: true, Age: new(time.Duration(index+1) * time.Second)}
-		}
-	}
 	return site.machine.InspectTakeover(site.state, isStatelessOnly, probe, observation)
 }
 
@@ -202,4 +196,50 @@ func TestAMigrationCanBeFinalizedAfterATakeoverFromTheSourceSite(t *testing.T) {
 	}
 	c.requireOutcome(api.CommandDone, finalizeCommand)
 	require.Contains(t, c.requireTakeover(api.CommandDeclined, api.Command{Site: north}).Reason, "is finalized")
+}
+
+func TestATakeoverOutlastsARestoreOfTheSurvivorsStore(t *testing.T) {
+	for _, isLostSiteBack := range []bool{false, true} {
+		c := startCluster(t, 1)
+		backup := c.sites[ridge].state
+		c.loseSite().requireTakeover(api.CommandDone, api.Command{Site: north})
+		c.sites[ridge].state, c.sites[ridge].restoreID, c.isCut = backup, "restored", !isLostSiteBack
+		c.crashLeader(ridge)
+		c.runFor(10 * time.Second)
+		c.isCut = false
+		c.requireShop(api.BatchMoved, 100, ridge)
+		require.Equal(t, north, c.sites[north].state.Migration.GetLostSite())
+		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: north})
+		c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	}
+}
+
+func TestTwoSitesThatTookEachOtherOverCanBothRejoin(t *testing.T) {
+	c := startCluster(t, 1)
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.loseSite().requireTakeover(api.CommandDone, api.Command{Site: north})
+	c.requireTakeover(api.CommandDone, api.Command{Site: ridge})
+	c.isCut = false
+	c.runFor(2 * time.Second)
+	first := c.getHomeSite()
+	second := c.inv.GetOtherSite(first)
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: second})
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, api.Command{Kind: api.CommandRejoinSite, Site: first}).NextAction, "control move --to "+string(second))
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: second})
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: first})
+	c.moveAllBatches().requireShop(api.BatchMoved, 100, ridge)
+}
+
+func TestATakeoverIncludesAResourceWhoseReplicasAnswerLate(t *testing.T) {
+	for delay, expected := range map[time.Duration]api.CommandOutcome{lateReplicaTimeout / 2: api.CommandDone, time.Hour: api.CommandIncomplete} {
+		c := startCluster(t, 1).loseSite()
+		answersAt := c.now.Add(delay)
+		c.editObservation = func(observation *Observation) {
+			if c.now.Before(answersAt) {
+				observation.Health.Replicas["orders"] = observation.Health.Replicas["orders"][:1]
+			}
+		}
+		c.requireTakeover(expected, api.Command{Site: north})
+		require.Equal(t, expected == api.CommandDone, c.getRecord(ridge, "orders").Role == ownership.RoleOwner)
+	}
 }

@@ -87,10 +87,8 @@ func (c *change) inspectResource(resource inventory.Resource) api.ResourceTakeov
 	if isOnlyCopy := len(positions) == 1 && hasPrimaryData && answerCount == replicaCount; isOnlyCopy {
 		majorityCount = 1
 	}
-	switch entry.Blocker = record.FindTakeoverBlocker(); {
+	switch entry.Blocker = c.findLastingBlocker(resource.Name); {
 	case entry.Blocker != "", entry.IsOwned:
-	case c.Records[c.getOtherSite()][resource.Name].IsFinal() || c.state.hasFinalizedBatch(c.findBatchOf(resource.Name)):
-		entry.Blocker = "it is finalized at the other site, and this site's copy is no longer updated"
 	case resource.Cache:
 		entry.Loss = api.LossCacheContents
 	case len(positions) < majorityCount:
@@ -110,4 +108,13 @@ func (c *change) inspectResource(resource inventory.Resource) api.ResourceTakeov
 		entry.Loss = api.LossUnavailable
 	}
 	return entry
+}
+
+// findLastingBlocker says why resource cannot be taken over, whatever its replicas hold, or returns "".
+func (c *change) findLastingBlocker(resource string) string {
+	record := c.Records[c.Site][resource]
+	if record.Role != ownership.RoleOwner && (c.Records[c.getOtherSite()][resource].IsFinal() || c.state.hasFinalizedBatch(c.findBatchOf(resource))) {
+		return "it is finalized at the other site, and this site's copy is no longer updated"
+	}
+	return record.FindTakeoverBlocker()
 }

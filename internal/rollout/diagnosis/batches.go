@@ -34,6 +34,11 @@ func (d diagnoser) diagnoseBatches() {
 		if d.IsFinalized || batch.State == api.BatchFinalized {
 			continue
 		}
+		if d.Takeover != nil {
+			// The problem of the takeover covers the lost site's weights, and that nothing returns there.
+			d.diagnoseState(*batch)
+			continue
+		}
 		d.diagnoseRouting(*batch)
 		d.diagnoseState(*batch)
 		isHandingOver := batch.State == api.BatchRollingBack || batch.State == api.BatchCuttingOver && batch.Weight < fullWeight
@@ -123,7 +128,7 @@ func (d diagnoser) diagnoseTraffic(batch *api.BatchStatus) {
 			isSourceFailing = isSourceFailing || !site.IsTarget
 		}
 	}
-	isRollbackAdvised := batch.Weight > 0 && batch.RollbackHazard == "" && !d.IsFinalized && batch.State != api.BatchFinalized && !isSourceFailing
+	isRollbackAdvised := batch.Weight > 0 && batch.RollbackHazard == "" && !d.IsFinalized && d.Takeover == nil && batch.State != api.BatchFinalized && !isSourceFailing
 	if len(failures) > 0 {
 		nextAction := d.findRepairAction(*batch)
 		if d.isLinkDown() {

@@ -192,7 +192,9 @@ func (d diagnoser) checkReplication(resource api.ResourceStatus, primary api.Rep
 	if !stream.IsStreaming {
 		key.label, key.nextAction = "not replicating", "repair the replicas at the other site"
 	}
-	if d.isLinkDown() {
+	if d.Takeover != nil && !stream.IsStreaming {
+		key.nextAction = describeRejoin(d.Takeover.LostSite)
+	} else if d.isLinkDown() {
 		key.nextAction = "restore the link"
 	}
 	return []symptom{{symptomKey: key, detail: fmt.Sprintf("the other site is %s behind", stream.Lag.Round(time.Second))}}
@@ -215,6 +217,9 @@ func (d diagnoser) checkRedundancy(resource api.ResourceStatus, isSeeding bool) 
 	}
 	for _, site := range slices.Sorted(maps.Keys(blockers)) {
 		key := symptomKey{api.ProblemRedundancyLost, site, "degraded at " + string(site), "wait for the agents to repair the replicas, unless a blocker names a host"}
+		if d.Takeover != nil && d.Takeover.LostSite == site {
+			key.nextAction = describeRejoin(site)
+		}
 		symptoms = append(symptoms, d.attributeToDownAgents(resource, symptom{symptomKey: key, detail: strings.Join(blockers[site], "; ")}))
 	}
 	return symptoms

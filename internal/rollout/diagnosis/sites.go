@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 func (d diagnoser) diagnoseNodes(site api.SiteStatus) {
@@ -91,7 +92,7 @@ func (d diagnoser) diagnoseLink() {
 	}
 	if takeover := d.Takeover; takeover != nil {
 		problem.Title, problem.Detail = fmt.Sprintf("site %s has been taken over", takeover.LostSite), "no resource has a copy at a second site"
-		problem.NextAction = fmt.Sprintf("once it is back, reconcile with `siteshift site open %[1]s`, and run `siteshift site rejoin %[1]s`", takeover.LostSite)
+		problem.NextAction = "once it is back, " + describeRejoin(takeover.LostSite)
 		d.addProblem(problem)
 		return
 	}
@@ -110,4 +111,8 @@ func (d diagnoser) diagnoseLink() {
 		problem.NextAction += "; do not roll back " + joinNames(hazardous)
 	}
 	d.addProblem(problem)
+}
+
+func describeRejoin(lostSite domain.Site) string {
+	return fmt.Sprintf("reconcile with `siteshift site open %[1]s`, and run `siteshift site rejoin %[1]s`", lostSite)
 }
