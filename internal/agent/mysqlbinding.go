@@ -36,6 +36,7 @@ func (mysqlBinding) configureNode(*ownership.Config) {}
 func (b mysqlBinding) configureGate(config *gate.Config) {
 	config.Driver, config.GetServerAddress, config.ObserveDial = &b.server.Driver, b.server.GetServerAddress, nil
 	startBarrier := config.StartBarrier
+	b.server.IsDeposed = func() bool { return b.supervisor.getTunnelPolicy().Takeovers.IsDeposed() }
 	b.server.AwaitRelease = func(ctx context.Context) error {
 		if !b.supervisor.isLeading() {
 			return lease.ErrNotPrimary

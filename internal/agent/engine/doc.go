@@ -13,7 +13,7 @@
 //  5. Add the kind's package to the engines rule of .golangci.yml, and a client to test/conformance, which fails
 //     for a kind that has none. It checks the promises through a handoff, a rollback, crashes and a lost disk.
 //
-// A takeover needs DataKeeper or MajorityTracker only if the defaults there do not fit.
+// A takeover needs DataKeeper or MajorityTracker only if the defaults there do not fit. A standby of a deposed site must serve direct reads.
 // Leases, elections, handoffs, the gate's hold, the link's budget, the schedule of copies and host health need no change.
 //
 // # What an engine must guarantee

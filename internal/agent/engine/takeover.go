@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
@@ -46,9 +47,14 @@ func (d *Downstreams) AwaitMajorityAfter(ctx context.Context, previous domain.Po
 }
 
 // SetAsideDirectory is DataKeeper.SetAsideData for an engine that has all its files in directory, which may be a mount point.
-func SetAsideDirectory(ctx context.Context, directory, destination string) error {
+// The entries called keptNames stay there too.
+func SetAsideDirectory(ctx context.Context, directory, destination string, keptNames ...string) error {
+	const recoveryDirectoryName = "lost+found"
 	err := LinkFiles(ctx, directory, destination, func(visit FileVisitor) error {
 		return fs.WalkDir(os.DirFS(directory), ".", func(name string, _ fs.DirEntry, err error) error {
+			if name == recoveryDirectoryName {
+				return fs.SkipDir
+			}
 			info, statErr := os.Stat(filepath.Join(directory, name))
 			if err != nil || statErr != nil || !info.IsDir() && !info.Mode().IsRegular() {
 				return ignoreMissing(errors.Join(err, statErr))
@@ -61,7 +67,9 @@ func SetAsideDirectory(ctx context.Context, directory, destination string) error
 	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		if entry.Name() != recoveryDirectoryName && !slices.Contains(keptNames, entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
 	}
 	return ignoreMissing(errors.Join(err, durable.SyncDirectory(directory)))
 }

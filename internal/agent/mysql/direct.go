@@ -81,14 +81,18 @@ func (d *directListener) closeConnections() {
 // serveDirectClient relays a client of the primary for one epoch. Each reply passes the barrier and the lease check.
 func (e *Engine) serveDirectClient(ctx context.Context, socket net.Conn) {
 	c := e.capture.Load()
+	isOpened := func() bool { return c == nil && e.capture.Load() == nil && e.IsDeposed != nil && e.IsDeposed() }
 	awaitRelease := func(ctx context.Context) error {
+		if isOpened() {
+			return nil
+		}
 		if err := engine.RepeatBarrier(ctx, e.AwaitRelease); err != nil || e.capture.Load() == c {
 			return err
 		}
 		return errNotPrimary
 	}
 	_ = socket.SetDeadline(time.Now().Add(directLoginTimeout))
-	relayed, err := e.Driver.AcceptDirect(ctx, socket, c != nil, func() (net.Conn, error) {
+	relayed, err := e.Driver.AcceptDirect(ctx, socket, c != nil || isOpened(), func() (net.Conn, error) {
 		return link.DialFrom(ctx, link.FindSourceAddress(e.Replica.Address), e.GetServerAddress())
 	})
 	if err != nil {

@@ -37,6 +37,8 @@ type Engine struct {
 	Driver session.Driver
 	// AwaitRelease returns nil once the barrier and the lease check of a direct client's reply have passed.
 	AwaitRelease func(context.Context) error
+	// IsDeposed, if set, reports whether the replica belongs to a site that was taken over. Its standby then serves direct clients.
+	IsDeposed func() bool
 
 	// sourceListener is the address that the server replicates from.
 	sourceListener *engine.ServerListener
