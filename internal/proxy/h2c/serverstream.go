@@ -52,7 +52,7 @@ func (b requestBody) Read(buffer []byte) (int, error) {
 func (b requestBody) Close() error { return nil }
 
 func (s *serverStream) runHandler() {
-	httpmessage.GrowStack()
+	httpmessage.GrowStack[httpmessage.LargeFrame]()
 	defer s.ctx.Cancel(nil)
 	s.request.Body = requestBody{s}
 	s.expectsContinue = httpguts.HeaderValuesContainsToken(s.request.Header["Expect"], "100-continue")

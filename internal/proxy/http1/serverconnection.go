@@ -130,7 +130,7 @@ func (c *serverConnection) delayReset() {
 }
 
 func (c *serverConnection) serveProtocol() {
-	httpmessage.GrowStack()
+	httpmessage.GrowStack[httpmessage.SmallFrame]()
 	defer panics.Recover(func(error) { c.abort() })
 	if startsWithPreface(c.reader) && c.leaveIdleState() {
 		c.server.serveHTTP2(c)

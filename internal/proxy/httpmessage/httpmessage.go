@@ -141,12 +141,18 @@ func AddField(header http.Header, name string, storage []string) {
 	}
 }
 
-// GrowStack gives a new goroutine the 16 KiB of stack that a handler needs. Copying it now, with two frames, is
+// SmallFrame makes GrowStack allocate 8 KiB.
+type SmallFrame [5 << 10]byte
+
+// LargeFrame makes GrowStack allocate 16 KiB.
+type LargeFrame [9 << 10]byte
+
+// GrowStack gives a new goroutine the stack that a handler needs. Copying it now, with two frames, is
 // far cheaper than in the middle of a call.
 //
 //go:noinline
-func GrowStack() {
-	var frame [9 << 10]byte
+func GrowStack[Frame SmallFrame | LargeFrame]() {
+	var frame Frame
 	runtime.KeepAlive(&frame)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/proxy/routing"
 )
 
@@ -84,7 +85,20 @@ func hasCriticalMember(header http.Header) bool {
 	return strings.Contains(header.Get(baggageHeader), criticalKey) && parseBaggage(header).isCritical
 }
 
+// plainBaggageBytes marks the bytes that are neither decoded nor encoded.
+var plainBaggageBytes = httpmessage.NewByteSet("-_.~")
+
+func encodeBaggageText(text string) string {
+	if plainBaggageBytes.CountPrefix(text) == len(text) {
+		return text
+	}
+	return url.PathEscape(text)
+}
+
 func decodeBaggageText(text string) string {
+	if plainBaggageBytes.CountPrefix(text) == len(text) {
+		return text
+	}
 	if strings.Contains(text, "%") {
 		if decoded, err := url.PathUnescape(text); err == nil {
 			text = decoded
@@ -112,12 +126,12 @@ func (b baggage) writeHeader(header http.Header) {
 		addMember(criticalKey+"=", "true")
 	}
 	if b.batch != "" {
-		addMember(batchKey+"=", url.PathEscape(b.batch))
+		addMember(batchKey+"=", encodeBaggageText(b.batch))
 	}
 	if b.resource != "" {
-		addMember(resourceKey+"=", url.PathEscape(b.resource))
+		addMember(resourceKey+"=", encodeBaggageText(b.resource))
 	}
-	addMember(serviceKey+"=", url.PathEscape(b.service))
+	addMember(serviceKey+"=", encodeBaggageText(b.service))
 	for _, member := range b.foreignMembers {
 		if len(line)+len(member) <= maxBaggageSize && memberCount < maxBaggageMemberCount {
 			addMember(member, "")

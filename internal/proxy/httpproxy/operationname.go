@@ -2,13 +2,16 @@ package httpproxy
 
 import (
 	"strings"
-	"unicode"
+
+	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
 const (
 	maxOperationNameLength   = 128
 	maxOperationSegmentCount = 6
 )
+
+var wordBytes = httpmessage.NewByteSet("._-")
 
 // appendOperationName appends the method and the path, with {id} for each segment that is neither a word nor a version
 // such as v2. The proxy has no route template for an unpinned call. A path that exceeds a limit ends in "/...".
@@ -30,9 +33,9 @@ func appendOperationName(name []byte, method, path string) []byte {
 }
 
 func isIdentifier(segment string) bool {
-	for index, character := range segment {
-		isVersion := index > 0 && segment[index-1] == 'v' && (index == 1 || segment[index-2] == '.') && unicode.IsDigit(character)
-		if character > unicode.MaxASCII || !unicode.IsLetter(character) && !isVersion && !strings.ContainsRune("._-", character) {
+	for index, character := range []byte(segment) {
+		isVersion := index > 0 && segment[index-1] == 'v' && (index == 1 || segment[index-2] == '.')
+		if !wordBytes[character] || '0' <= character && character <= '9' && !isVersion {
 			return true
 		}
 	}

@@ -113,7 +113,7 @@ func (w *socketWriter) AcceptTunnel() (io.ReadWriteCloser, error) { return w.soc
 
 // serveSocket turns a refusal into a reset.
 func serveSocket(ctx context.Context, socket *prefixedSocket, serviceName string, handler http.HandlerFunc) {
-	httpmessage.GrowStack()
+	httpmessage.GrowStack[httpmessage.SmallFrame]()
 	writer := &socketWriter{socket: socket}
 	handler(writer, newTunnelRequest(ctx, serviceName, socket.RemoteAddr().String()))
 	if writer.Len() > 0 {
