@@ -69,7 +69,9 @@ func (d *chainDetector) observeData(now time.Duration, isInput bool) (isChainTur
 func (s *stream) observeData(isInput bool) {
 	if now := getUptime(); s.chain.observeData(now, isInput) && hasSpareProcessors && !isBusyPollDisabled.Load() {
 		s.conn.loop.Load().extendBusyPoll(now)
-		s.multiplexer.socket.loop.Load().extendBusyPoll(now)
+		if s.localPeer == nil {
+			s.multiplexer.socket.loop.Load().extendBusyPoll(now)
+		}
 	}
 }
 

@@ -50,3 +50,39 @@ func (m *Multiplexer) takeLocalFrames() {
 	m.reader.input, peer.output = peer.output, m.reader.input
 	peer.isScheduled = false
 }
+
+// findLocalPeer returns nil unless the other end of s is in this process, and open. It needs the mutex of s.
+func (s *stream) findLocalPeer() *stream {
+	if peer := s.multiplexer.localPeer.Load(); peer != nil && s.localPeer == nil {
+		s.localPeer = peer.findStream(s.id)
+	}
+	return s.localPeer
+}
+
+// deliverLocally bypasses the multiplexers, so that a session stays on one thread. It does nothing if payload would overtake
+// a frame, or if it would wait for the peer's mutex, whose holder may be waiting for that of s.
+func (s *stream) deliverLocally(payload []byte) (isDelivered bool) {
+	peer := s.findLocalPeer()
+	if peer == nil || !peer.conn.mutex.TryLock() {
+		return false
+	}
+	defer peer.conn.mutex.Unlock()
+	if peer.receivedFrameCount != s.sentFrameCount || peer.isInputEnded || peer.conn.isClosed {
+		return false
+	}
+	if peer.isPosted = peer.isPosted || peer.conn.loop.Load().deferAction(peer.notifyPostedFunc); peer.isPosted {
+		peer.input.Append(payload)
+		peer.observeData(true)
+	}
+	return peer.isPosted
+}
+
+// findLocalPeer returns nil for a socket too.
+func (c *Conn) findLocalPeer() *Conn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s, isStream := c.transport.(*stream); isStream && s.findLocalPeer() != nil {
+		return s.localPeer.conn
+	}
+	return nil
+}

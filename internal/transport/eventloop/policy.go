@@ -9,13 +9,13 @@ import (
 
 const (
 	// A loop gets its first workers after a sample with more than maxLoopUtilization, and further ones after one in
-	// which they have more than maxWorkerUtilization. A request waits for its thread longer than it needs it beyond a half.
+	// which they have more than maxWorkerUtilization. Beyond that, requests queue behind the slow wake-ups of others.
 	maxLoopUtilization   = 0.7
-	maxWorkerUtilization = 0.5
+	maxWorkerUtilization = 0.4
 	firstWorkerCount     = 2
 	// After each shrinkWindow, the loop keeps the workers that its load would fill to shrunkUtilization.
 	shrinkWindow      = time.Second
-	shrunkUtilization = 0.35
+	shrunkUtilization = 0.3
 	// Below minThreadUtilization, the last worker ends, and then the loop returns to the shared thread.
 	minThreadUtilization = 0.25
 	// processorsPerWorker leaves most processors to the clients or the servers.
@@ -23,10 +23,18 @@ const (
 )
 
 var (
-	// maxWorkerCount limits totalWorkerCount, which counts the workers of all loops.
-	maxWorkerCount   = runtime.GOMAXPROCS(0) / processorsPerWorker
+	initialProcessorCount = runtime.GOMAXPROCS(0)
+	// totalWorkerCount counts the workers of all loops.
 	totalWorkerCount atomic.Int32
 )
+
+// getMaxWorkerCount limits totalWorkerCount. An agent with a proxy has the shares of both.
+func getMaxWorkerCount() int {
+	if isLocalDeliveryEnabled.Load() {
+		return 2 * (initialProcessorCount / processorsPerWorker)
+	}
+	return initialProcessorCount / processorsPerWorker
+}
 
 // loadSample is the time for which a loop's thread, and all of its workers together, were busy within duration.
 type loadSample struct{ duration, loopTime, workerTime time.Duration }

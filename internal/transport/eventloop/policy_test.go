@@ -32,7 +32,7 @@ func TestTheNumberOfWorkersFollowsTheLoad(t *testing.T) {
 		"the limit holds":            {limit: 3, load: 6, duration: time.Minute, expectedCount: 3},
 		"a small host has none":      {load: 6, duration: time.Minute},
 		"a short lull removes none":  {initialCount: 8, limit: 8, duration: shrinkWindow / 2, expectedCount: 8},
-		"a lower load removes some":  {initialCount: 8, limit: 8, load: 1, duration: time.Minute, expectedCount: 3},
+		"a lower load removes some":  {initialCount: 8, limit: 8, load: 0.8, duration: time.Minute, expectedCount: 3},
 		"an idle loop has no thread": {initialCount: 8, limit: 8, load: 0.1, duration: 2 * shrinkWindow, expectsIdle: true},
 	} {
 		workerCount, isIdle := simulatePolicy(c.initialCount, c.limit, c.load, c.duration)

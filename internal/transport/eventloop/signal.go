@@ -15,7 +15,7 @@ func (c *Conn) sendUrgentFrame(kind frameKind, value uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s, isStream := c.transport.(*stream); isStream && !c.isClosed && !s.hasPeerClosed {
-		s.multiplexer.sendFrame(kind, s.id, int(value), nil)
+		s.sendFrame(kind, int(value), nil)
 	}
 }
 

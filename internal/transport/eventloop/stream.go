@@ -29,6 +29,9 @@ type stream struct {
 	isInputEnded, isEndAnnounced, hasPeerClosed bool
 	// isBlocked belongs to the multiplexer's mutex.
 	isBlocked bool
+	// These count the frames that pass through the multiplexers. localPeer is the other end, if that is in this process.
+	sentFrameCount, receivedFrameCount uint64
+	localPeer                          *stream
 	// isPosted is set while the stream's loop has yet to call notifyPostedFunc.
 	isPosted         bool
 	notifyPostedFunc func()
@@ -41,6 +44,7 @@ func (s *stream) receiveFrame(kind frameKind, size int, payload []byte) error {
 	}
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
+	s.receivedFrameCount++
 	switch kind {
 	case frameData:
 		if s.readCount+s.input.Len()+size > windowSize {
@@ -88,6 +92,11 @@ func (s *stream) notifyPosted() {
 	s.conn.notifyInputLocked()
 }
 
+func (s *stream) sendFrame(kind frameKind, size int, payload []byte) {
+	s.sentFrameCount++
+	s.multiplexer.sendFrame(kind, s.id, size, payload)
+}
+
 func (s *stream) read(buffer []byte) (int, error) {
 	size := copy(buffer, s.input.Bytes())
 	switch {
@@ -99,7 +108,7 @@ func (s *stream) read(buffer []byte) (int, error) {
 	s.input.Discard(size)
 	s.readCount += size
 	if s.readCount >= creditInterval {
-		s.multiplexer.sendFrame(frameCredit, s.id, s.readCount, nil)
+		s.sendFrame(frameCredit, s.readCount, nil)
 		s.readCount = 0
 	}
 	return size, nil
@@ -112,7 +121,9 @@ func (s *stream) write(data []byte) (sentCount int, err error) {
 	for sentCount < len(data) && s.credit > 0 && s.multiplexer.admitWrite(s, len(data)) {
 		size := min(len(data)-sentCount, s.credit, maxPayloadSize)
 		s.observeData(false)
-		s.multiplexer.sendFrame(frameData, s.id, size, data[sentCount:sentCount+size])
+		if payload := data[sentCount : sentCount+size]; !s.deliverLocally(payload) {
+			s.sendFrame(frameData, size, payload)
+		}
 		sentCount, s.credit = sentCount+size, s.credit-size
 	}
 	return sentCount, nil
@@ -120,13 +131,13 @@ func (s *stream) write(data []byte) (sentCount int, err error) {
 
 func (s *stream) closeWrite() {
 	if !s.hasPeerClosed {
-		s.multiplexer.sendFrame(frameEnd, s.id, 0, nil)
+		s.sendFrame(frameEnd, 0, nil)
 	}
 }
 
 func (s *stream) close() {
 	if !s.hasPeerClosed {
-		s.multiplexer.sendFrame(frameClose, s.id, 0, nil)
+		s.sendFrame(frameClose, 0, nil)
 	}
 	s.input.Discard(s.input.Len())
 	s.multiplexer.removeStream(s.id)

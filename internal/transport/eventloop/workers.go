@@ -42,8 +42,11 @@ type worker struct {
 }
 
 // Distribute lets a worker of the loop of c serve c, whenever that loop has workers. They take their connections in turn.
-// MoveToLoop undoes that.
+// A stream whose other end is in this process follows that. MoveToLoop undoes either.
 func (c *Conn) Distribute() {
+	if peer := c.findLocalPeer(); peer != nil {
+		c.Follow(peer)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.affinity.home == nil {
@@ -194,8 +197,8 @@ func (l *Loop) adjustWorkersWhileBusy() {
 		for _, w := range workers {
 			sample.workerTime += time.Duration(w.busyTime.Swap(0))
 		}
-		// A session has two members.
-		limit := min(len(workers)+maxWorkerCount-int(totalWorkerCount.Load()), memberCount/2)
+		// A session has at least two members.
+		limit := min(len(workers)+getMaxWorkerCount()-int(totalWorkerCount.Load()), memberCount/2)
 		workerCount, isIdle := policy.observeLoad(sample, len(workers), limit)
 		if workerCount != len(workers) {
 			l.resizeWorkerPool(workerCount)
