@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
@@ -101,6 +102,8 @@ func (s *status) getRoute(dialed domain.Route) domain.Route {
 type Gate struct {
 	config Config
 	traits driver.Traits
+	// connectionCount is the number of shared connections from proxies.
+	connectionCount atomic.Int32
 	serverDialer
 	admissionState
 	holdCoordinator

@@ -21,6 +21,8 @@ const (
 	answerTimeout = 5 * time.Second
 	// lingerTimeout is how long a finished connection waits for a paused proxy to read the last frame.
 	lingerTimeout = 10 * time.Minute
+	// maxPinnedConnectionCount is the number of shared connections that stay on a gate's loop when that has workers.
+	maxPinnedConnectionCount = 2
 )
 
 // Serve accepts proxy connections for the gates that findGate returns by resource name. Closing listener
@@ -76,6 +78,10 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 	}
 	if err := eventloop.Unwrap(proxy).MoveToLoop(gate.config.Loop); err != nil {
 		return err
+	}
+	defer gate.connectionCount.Add(-1)
+	if gate.connectionCount.Add(1) > maxPinnedConnectionCount {
+		eventloop.Unwrap(proxy).Distribute()
 	}
 	shared = &proxyConnection{site: link.GetPeer(proxy).Site}
 	shared.confirmedAt.Store(new(time.Now()))

@@ -39,6 +39,8 @@ type Loop struct {
 	// hasQueuedWork lets a polling thread check deferred and postponed without the mutex.
 	hasQueuedWork atomic.Bool
 	workers       workerPool
+	// home is the loop that a worker works for.
+	home *Loop
 
 	mutex sync.Mutex
 	// poller watches the sockets. It is nil before the first one.

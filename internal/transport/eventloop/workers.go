@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"os"
@@ -18,6 +19,9 @@ import (
 // Most of a loop's time goes into the system calls of its sessions' own sockets, and into waking their readers. Workers take
 // those sockets and the sessions' handlers over. The loop keeps what gains from batching: the shared connections, and whatever
 // calls RunAfterEvents. No peer can tell, and an idle loop has no worker. See journal/database-workers.md.
+
+// maxFollowingStreamCount is the number of streams that share the worker of a distributed multiplexer, which saves them two changes of thread.
+const maxFollowingStreamCount = 9
 
 // affinity selects the worker of a connection. The zero value is that of one which stays on its loop.
 type affinity struct {
@@ -42,15 +46,17 @@ type worker struct {
 }
 
 // Distribute lets a worker of the loop of c serve c, whenever that loop has workers. They take their connections in turn.
-// A stream whose other end is in this process follows that. MoveToLoop undoes either.
+// A stream whose other end is in this process follows that, and one of few follows its multiplexer's socket. MoveToLoop undoes each.
 func (c *Conn) Distribute() {
 	if peer := c.findLocalPeer(); peer != nil {
 		c.Follow(peer)
+	} else if s, isStream := c.transport.(*stream); isStream && s.multiplexer.CountStreams() <= maxFollowingStreamCount {
+		c.Follow(s.multiplexer.socket)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.affinity.home == nil {
-		home := c.loop.Load()
+		home := cmp.Or(c.loop.Load().home, c.loop.Load())
 		c.setAffinityLocked(affinity{home, home.workers.lastKey.Add(1)})
 		c.applyAffinityLocked()
 	}
@@ -161,7 +167,7 @@ func startWorker(home *Loop) (*worker, error) {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	w, increment := &worker{}, binary.NativeEndian.AppendUint64(nil, 1)
-	w.poller, w.sockets = dedicated, map[int32]*socket{}
+	w.home, w.poller, w.sockets = home, dedicated, map[int32]*socket{}
 	w.wakeUp = func() {
 		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(signal), uintptr(unsafe.Pointer(&increment[0])), uintptr(len(increment)))
 	}
