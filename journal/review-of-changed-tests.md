@@ -29,3 +29,13 @@ Sixteen test functions disappeared, and no existing test gained a skip.
 | `TestARetriedDrainEndsUnderSteadyNestedTransactions`, `TestSessionsShareConnections…` | A count in place of 30 s; a fixture with longer timeouts | As strict on an idle host |
 | `test/fault` | The sum of a session's stalls omits only the new load's writes, which have their own rule. No overload excuses a `peak` scenario. | Stricter |
 | `test/dashboard`, `test/monitoring`, `test/manual`, `test/labtest`, `test/kubernetes`, the other packages | Additions, renames, `test/loopback`, and longer waits in the setup | No assertion changed |
+
+## After 7616d52: the data path, the stall and peak load
+
+| Test | Finding | Result |
+|---|---|---|
+| `TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses` | Replaced by a test with another delay and without its pool. **The old one still shows T30:** 0.5 s reported, 9.8 s true. In the new model, Poisson schedules are now right, but periodic and pooled ones still read 0.56 s for 10 s. The case that the new test omits is a regression: closed-loop clients with random think times, behind turns of 80 ms, read 10.1 s for 0.56 s and count as diverging. At 7616d52 they read 0.56 s. | **Restored** in `demand/starvedgate_test.go`, with an expected failure for the omitted cases. T30 is narrowed, not fixed. |
+| `TestKnownBugExpensiveQueriesExceedTheLimit` | Now asserts the same bound on the same workload, and on one more | Stricter |
+| `TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover` | Its single client is still not covered by the fix. The successor has 16 paced sessions. | Accepted, since `e2e/slowsession_test.go` keeps the single session |
+| `TestAFollowUpRequestDoesNotWaitThroughTheBacklogAgain` | The meter now recognizes a follow-up, and tests both sides of its threshold | As strict, in two parts |
+| `TestEveryRequestStartsAlthoughNoOtherIsEverAnswered` | One more action, and it counts both queues | Stricter |

@@ -1,0 +1,31 @@
+package demand
+
+import (
+	"testing"
+	"time"
+
+	"siteshift.example/siteshift/test/knownbug"
+)
+
+// The gate reads a request only when its own process runs, and so takes its scheduling delay for a pause of the client.
+func TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses(t *testing.T) {
+	s := buildHandoff(modelPool, 64, 0.4)
+	s.getRate, s.getCapacity, s.jitter = holdConstant(1280), changeAt(handoffAt, 1600, 640), 150*time.Millisecond
+	result := simulate(s)
+	knownbug.Expect(t, "T30", result.reported < result.actual/2, "the reported wait is less than half of the clients'")
+}
+
+// These are the cases that TestAStarvedGateFindsTheQueuesOfSessionsWithShortPauses omits.
+func TestKnownBugAStarvedGateMisjudgesPoolsAndRandomThinkTimes(t *testing.T) {
+	simulateStarvedGate := func(model clientModel) outcome {
+		s := buildHandoff(model, 64, 0.4)
+		s.getRate, s.getCapacity, s.schedulingPeriod = holdConstant(2400), changeAt(handoffAt, 4000, 1600), 80*time.Millisecond
+		return simulate(s)
+	}
+	for _, model := range []clientModel{modelPeriodic, modelPool} {
+		result := simulateStarvedGate(model)
+		knownbug.Expect(t, "T30", result.reported < result.actual/2, "the reported wait is less than half of the clients'")
+	}
+	result := simulateStarvedGate(modelExponentialThinkTime)
+	knownbug.Expect(t, "T30", result.reported > 2*result.actual && result.trend != TrendBounded, "closed-loop clients count as a diverging backlog")
+}
