@@ -9,6 +9,8 @@ type MemberStateRequest struct {
 
 // MemberState describes a PostgreSQL for Patroni's health checks. The zero value is a server that must get no client.
 type MemberState struct {
+	// HasReplicationHistory is set on an unmanaged primary that has a standby, or was promoted from one.
+	HasReplicationHistory bool `json:"has_replication_history,omitempty"`
 	// IsUnused is set on a server with neither data nor replicas, such as the Redis that a package starts.
 	IsUnused  bool `json:"unused,omitempty"`
 	IsPrimary bool `json:"is_primary,omitempty"`

@@ -60,6 +60,10 @@ Clients could not move first, since a proxy served nothing before the adoption.
 - A model tester then got wrong data from the first version, twice: the empty Redis that a package starts, at another replica's address, drew the proxies at the other site and whenever the real primary's
   agent was down. "No other primary answers" is no evidence. Now only the last owning site forwards, and an unused server counts neither as a candidate nor as a rival.
 - The same tester lost 214 of 398 writes in `SENTINEL FAILOVER`, which leaves the old primary writable for 11 s: "the gate in use stays" was wrong there. Timelines and replication ids now say which of two primaries is the later.
+- A third find was a standby that had restarted as a primary, with data, while the real primary's agent was down. A candidate now needs a standby, a promotion or the first position in the inventory.
+  Redis keeps the former primary's id across such a restart too, so only a backlog from before the second id proves a promotion.
+- My rule for the route of an unadopted resource also hid an election from one test's proxy, which then retried at the old gate every 20 ms. Its request was refused after 7.7 s on a saturated host: each attempt
+  took its waiting time from the gate, without the time in transit. The proxy now keeps its own clock for a request of which nothing was consumed.
 - An adoption could have drained the gate and moved the sessions as a handoff does, which closes long transactions. Instead `InheritSessions` counts every earlier epoch as the first managed one,
   and a proxy no longer abandons a gate whose own agent has a new epoch and still answers. The drivers keep the old epoch: Redis cursors are tagged with it, and a pool with both tags would restart a scan at every call.
 - Replies skip the barrier until the node opens the gate, so that none fails for lack of a lease.

@@ -66,7 +66,7 @@ type roleEvidence struct {
 // permitsForwarding selects the later of two primaries of which one was promoted from the other, as in a switchover by Sentinel.
 // Of two others, it keeps the one that has sessions: a former primary may run as one for some seconds after it has returned.
 func (e roleEvidence) permitsForwarding(listPeerPrimaries func() []api.MemberState) bool {
-	isCandidate := e.isOpen || e.wasKeptByDetach || e.own.IsPrimary && (!e.own.IsUnused || e.isFirst)
+	isCandidate := e.isOpen || e.wasKeptByDetach || e.own.IsPrimary && (e.own.HasReplicationHistory || e.isFirst)
 	return isCandidate && !e.own.IsStandby && !slices.ContainsFunc(listPeerPrimaries(), func(peer api.MemberState) bool {
 		return peer.Succeeds(e.own) || !peer.IsUnused && !e.own.Succeeds(peer) && (!e.isOpen || !e.own.IsPrimary)
 	})

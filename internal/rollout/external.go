@@ -129,15 +129,16 @@ func (c *change) stepExternals() {
 	for _, service := range c.Inventory.ListExternalResources() {
 		h := externalHandoff{change: c, ExternalState: c.state.Externals[service.Name], service: service}
 		h.operation, h.destination = c.findExternalOrder(service.Name)
-		if c.state.IsFinalized {
+		switch {
+		case c.state.IsFinalized:
 			h.ExternalState = ExternalState{Route: h.Route, VerifiedEpoch: h.VerifiedEpoch}
-		} else if c.state.hasFinalizedBatch(c.findBatchOf(service.Name)) {
+		case c.state.hasFinalizedBatch(c.findBatchOf(service.Name)):
 			// No hook can find the owner after a restore, since the source site's server may be gone.
 			if !c.isExternalServedAt(service.Name, c.Inventory.TargetSite) {
 				h.Route = api.ExternalRoute{Owner: c.Inventory.TargetSite, Epoch: max(h.Route.Epoch+1, c.state.MinJobEpoch)}
 			}
 			h.ExternalState = ExternalState{Route: h.Route, VerifiedEpoch: c.state.MinJobEpoch}
-		} else if h.endCall() {
+		case h.endCall():
 			h.continueHandoff()
 		}
 		if h.ExternalState != c.state.Externals[service.Name] {

@@ -25,8 +25,9 @@ func (e *Engine) QueryMemberState(ctx context.Context) (state api.MemberState, e
 	}
 	defer connection.Close(ctx)
 	const query = `SELECT NOT standby, standby, (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::int8,
-		CASE WHEN standby THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::int8 END
+		CASE WHEN standby THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::int8 END, EXISTS (SELECT FROM pg_stat_replication)
 		FROM pg_is_in_recovery() AS standby`
-	err = connection.QueryRow(ctx, query).Scan(&state.IsPrimary, &state.IsStandby, &state.LSN, &state.Timeline)
+	err = connection.QueryRow(ctx, query).Scan(&state.IsPrimary, &state.IsStandby, &state.LSN, &state.Timeline, &state.HasReplicationHistory)
+	state.HasReplicationHistory = state.HasReplicationHistory || state.Timeline > 1
 	return state, err
 }

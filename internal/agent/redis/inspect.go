@@ -54,12 +54,15 @@ func (e *Engine) findServer(ctx context.Context) (engine.ProcessID, map[string]s
 func (e *Engine) QueryMemberState(ctx context.Context) (api.MemberState, error) {
 	sections, err := e.client.InfoMap(ctx, "replication", "keyspace").Result()
 	replication := sections["Replication"]
-	// A promoted standby has a second offset.
-	isUnused := len(sections["Keyspace"]) == 0 && replication["connected_slaves"] == "0" && replication["second_repl_offset"] == "-1"
-	return api.MemberState{
-		IsPrimary: replication["role"] == "master", IsStandby: replication["role"] == "slave", IsUnused: isUnused,
-		LogID: replication["master_replid"], ParentLogID: replication["master_replid2"],
-	}, err
+	state := api.MemberState{IsPrimary: replication["role"] == "master", IsStandby: replication["role"] == "slave", LogID: replication["master_replid"]}
+	// A server that has restarted from a standby's snapshot has a second id too, but no backlog from before it.
+	firstOffset, _ := strconv.ParseInt(replication["repl_backlog_first_byte_offset"], 10, 64)
+	if secondOffset, _ := strconv.ParseInt(replication["second_repl_offset"], 10, 64); firstOffset > 0 && firstOffset < secondOffset {
+		state.ParentLogID = replication["master_replid2"]
+	}
+	state.HasReplicationHistory = state.ParentLogID != "" || replication["connected_slaves"] != "0"
+	state.IsUnused = !state.HasReplicationHistory && len(sections["Keyspace"]) == 0
+	return state, err
 }
 
 // listChanges returns the running server's configuration, and the settings that differ from it.

@@ -291,7 +291,12 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	}
 	s.Table.ObserveRoute(s.Resource, redirect.Route)
 	s.pace = redirect.Pace
-	s.state, s.heldSince = redirect.State, time.Now().Add(-redirect.HeldFor)
+	s.state = redirect.State
+	// The gate's figure omits the time in transit, which would add up over the attempts of one request. A larger difference
+	// means that the gate has waited for the rest of the request.
+	if reported := time.Now().Add(-redirect.HeldFor); !hasRequest || consumedCount.Load() > 0 || reported.Sub(s.heldSince) > supersededTimeout {
+		s.heldSince = reported
+	}
 	s.reconnectsAtOnce, s.reconnectAfter = redirect.ReconnectsAtOnce, redirect.ReconnectAfter
 	if consumedCount.Load() > 0 {
 		s.startupSize = 0

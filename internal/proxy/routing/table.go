@@ -105,7 +105,7 @@ func (t *Table) GetRoute(resource string) (route domain.Route, changed <-chan st
 // A gate does not know its site, so the site of route's agent comes from the inventory.
 func (t *Table) ObserveRoute(resource string, route domain.Route) {
 	t.replaceRoute(resource, route, func(known domain.Route) bool {
-		return route.Supersedes(known) && (known.Agent == "" || IsManagedRoute(route))
+		return route.Supersedes(known) && (known.Agent == "" || known.Epoch > 0 || IsManagedRoute(route))
 	})
 }
 
