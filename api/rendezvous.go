@@ -16,7 +16,7 @@ type RendezvousRequest struct {
 	Group   string        `json:"group,omitempty"`
 	// Hosts are the distinct machines that the hold loads.
 	Hosts []string `json:"hosts,omitempty"`
-	// CoreCount is that of the sender's host. Release cc449ca sends none.
+	// CoreCount is that of the sender's host, or zero to allow it one hold at a time.
 	CoreCount int `json:"core_count,omitempty"`
 	// HasEnded reports instead that the handoff is over.
 	HasEnded bool `json:"has_ended,omitempty"`

@@ -164,3 +164,5 @@ Most stall figures in the manual were measured with that shortcut.
 
 On an otherwise idle host at 2,500 writes/s, over the first five handoffs of three alternating runs each, a build shortly before 1891e65 had a median stall of 104 ms against 94 ms at cc449ca,
 and a worst of 111 against 129. The hold phase went from about 10 to 22 ms. Which change caused that was not measured.
+
+[stall-floor.md](stall-floor.md) has the cause, and continues from here.

@@ -22,8 +22,11 @@ func (s *supervisor) callRendezvous(ctx context.Context, order ownership.Handoff
 	request := &api.RendezvousRequest{
 		Generation: order.Generation, Resource: s.resource, Count: rendezvous.Count, Timeout: rendezvous.Timeout, Group: rendezvous.Group, HasEnded: hasEnded,
 	}
-	if s.traits.IsHandoffExpensive {
+	// Concurrent holds end sooner and stall for longer, which only a return is worth.
+	if order.IsReturn {
 		request.CoreCount = runtime.NumCPU()
+	}
+	if s.traits.IsHandoffExpensive {
 		request.Hosts = slices.Compact([]string{s.agent.findHost(s.agent.config.Name), s.agent.findHost(s.getTunnelPolicy().RemotePrimary)})
 	}
 	for isQueued := rendezvous.Agent != ""; isQueued; {

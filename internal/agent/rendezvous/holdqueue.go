@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxHoldCount limits the concurrent seals and promotions for each coreGroupSize cores of a host; see journal/placement.md. The stores
+	// maxHoldCount limits the concurrent seals and promotions of a host, in a return for each coreGroupSize of its cores; see journal/placement.md. The stores
 	// that one request uses may take maxGroupHoldCount of an idle host, since that request would wait for each in turn.
 	maxHoldCount      = 1
 	coreGroupSize     = 8
