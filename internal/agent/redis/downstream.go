@@ -66,6 +66,9 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 	defer releaseAddress()
 	defer e.copies.removeCopy(downstream)
 	relay := &downstreamRelay{engine: e, connection: connection, downstream: downstream, isVoter: !e.Resource.Cache && !downstream.IsRemote}
+	if downstream.IsUrgent != nil {
+		server = engine.ReadInBatches(server, func() bool { return !relay.isStreaming.Load() || downstream.IsUrgent() })
+	}
 	return engine.Relay(ctx, connection, server, relay.forwardCommands, relay.forwardStream)
 }
 
@@ -76,6 +79,8 @@ type downstreamRelay struct {
 	downstream *engine.Downstream
 	isVoter    bool
 	timeline   atomic.Uint64
+	// isStreaming is set by the first acknowledgement, which follows the handshake and any snapshot.
+	isStreaming atomic.Bool
 }
 
 func (r *downstreamRelay) forwardStream(ctx context.Context, replica io.Writer, server io.Reader) error {
@@ -103,7 +108,11 @@ func (r *downstreamRelay) forwardStream(ctx context.Context, replica io.Writer, 
 
 func (r *downstreamRelay) forwardCommands(ctx context.Context, server io.Writer, replica io.Reader) error {
 	return readReplicaCommands(replica, func(command resp.Value) error {
-		switch offset, isAcknowledgement := parseAcknowledgement(command); {
+		offset, isAcknowledgement := parseAcknowledgement(command)
+		if isAcknowledgement {
+			r.isStreaming.Store(true)
+		}
+		switch {
 		case !isAcknowledgement:
 			command = r.engine.fork.Load().translateRequest(command)
 		case r.engine.copies.removeCopy(r.downstream):

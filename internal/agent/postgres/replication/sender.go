@@ -102,7 +102,7 @@ func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net
 	if downstream.IsUrgent == nil {
 		return relayStream(ctx, loop, connection, server, toServer, toClient)
 	}
-	batches := newBatchingConnection(server, func() bool { return !stream.isStreaming.Load() || downstream.IsUrgent() })
+	batches := engine.ReadInBatches(server, func() bool { return !stream.isStreaming.Load() || downstream.IsUrgent() })
 	return engine.Relay(ctx, connection, batches, toServer.forward, toClient.forward)
 }
 

@@ -1,16 +1,27 @@
-package replication
+package engine
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/loopback"
 )
 
 func TestSlowStreamIsReadInBatchesUnlessItIsUrgent(t *testing.T) {
-	sender, receiver := openSocketPair(t)
+	listener, err := loopback.Listen()
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	receiver, err := listener.Accept()
+	require.NoError(t, err)
+	defer receiver.Close()
 	isUrgent := false
-	batches := newBatchingConnection(receiver, func() bool { return isUrgent })
+	batches := ReadInBatches(receiver, func() bool { return isUrgent }).(*batchingConnection)
 	measureFastestRead := func() time.Duration {
 		fastest := time.Hour
 		for range 8 {

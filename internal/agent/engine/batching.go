@@ -1,4 +1,4 @@
-package replication
+package engine
 
 import (
 	"net"
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxBatchInterval is the longest time that WAL waits for its batch.
+	// maxBatchInterval is the longest time that the log waits for its batch.
 	maxBatchInterval = 200 * time.Millisecond
 	// urgencyCheckInterval is the longest time that the start of a handoff waits for a batch.
 	urgencyCheckInterval = 50 * time.Millisecond
@@ -21,7 +21,7 @@ const (
 	targetBatchSize = 32 << 10
 )
 
-// batchingConnection leaves the output of a WAL sender in its socket until a batch is due. No commit waits for
+// batchingConnection leaves the output of a replication connection in its socket until a batch is due. No commit waits for
 // the other site, where each message would wake three agents and make three servers sync their log.
 type batchingConnection struct {
 	net.Conn
@@ -34,8 +34,9 @@ type batchingConnection struct {
 	isComplete bool
 }
 
-func newBatchingConnection(server *net.UnixConn, isUrgent func() bool) *batchingConnection {
-	raw, _ := server.SyscallConn() // It fails only for a nil connection.
+// ReadInBatches delays the reads of server, a TCP or Unix socket, while isUrgent returns false.
+func ReadInBatches(server net.Conn, isUrgent func() bool) net.Conn {
+	raw, _ := server.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
 	return &batchingConnection{Conn: link.NewRawSocket(server), raw: raw, isUrgent: isUrgent, startedAt: time.Now()}
 }
 
