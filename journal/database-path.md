@@ -151,7 +151,7 @@ of the agent closes its clients, and they have to be given a data host's address
 | Parking an idle loop at once, to let the runtime's monitor sleep (a939b89) | 369, 408, 459 switches a second in an idle agent against 412, 573, 431 |
 
 **Not tried.** With 1,000 sessions the agent ran for up to a core and waited as long for one, while two or three were idle. Several loops for one
-resource should raise that rate, and would need the barrier's rounds for each loop.
+resource should raise that rate, and would need the barrier's rounds for each loop. [database-workers.md](database-workers.md) did that later.
 
 ## Polling during a chain of calls
 
