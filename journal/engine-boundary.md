@@ -32,4 +32,4 @@ its own: go-redis's `ScanSlice` drops the command's error.
 | (epoch, transactions in the epoch) | `Downstreams` and the lag compare LSNs across a promotion, and expect them not to fall. |
 | (epoch, transactions in the history) | Chosen. One epoch has one writer, so the agents' logs form a tree, as PostgreSQL's timelines do. The set only shows whether a log is in that tree. |
 
-This is a design on paper: no engine uses it yet.
+No engine uses this. MySQL's agents keep a log of their own instead, with byte offsets (`mysql-engine.md`).

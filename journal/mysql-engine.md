@@ -22,10 +22,24 @@ or wrongly confirmed writes in five ways: a timeout of the wait, a commit that o
   so finding one shows a run without the agent, even with `gtid_mode=OFF`.
 - A standby's server gets only flushed records. Feeding it during the flush would save one local round trip, but after a power loss it could have more than its log.
 
-The barrier trusts no setting: it compares the size of the binary log file with the saved offset.
+## The barrier
 
-A tester (a model) found these by reading, before any run: replication filters drop rows but keep the GTID; a stock `mysqldump` sets `sql_log_bin=0`; a standby logs a `TRUNCATE` of a
+| Option | Result |
+|---|---|
+| Trust the semi-synchronous wait | An administrator, a timeout or a shutdown ends it, and the commit is then confirmed. |
+| Wait until the binary log's size, read after the reply, is saved | Needs no trust, and is the fallback. Every statement then waits for the other sessions' running commits, which are not even visible. |
+| Query the plugin's status for each batch of replies | Not built: a round trip for each. |
+| Read the plugin's variables from the server's memory | Chosen: `fstat`, and `process_vm_readv` only if a commit is running. |
+
+The library exports none of its variables. The plugin interface's declarations point to them, and to the count of times that the wait was switched off, which also shows
+a change that has been undone. The first version found no setting, because the server prefixes their names in place.
+
+## Findings of a tester
+
+A model found these by reading, before any run: replication filters drop rows but keep the GTID; a stock `mysqldump` sets `sql_log_bin=0`; a standby logs a `TRUNCATE` of a
 `MEMORY` table; a clone lacks MyISAM rows. Filters and such tables are now refused at the start, the other engines are disabled, and the gate ends a session whose tracker reports `sql_log_bin`.
+Its runs lost no acknowledged write (odd DDL, tables without keys, a 20 MB row, compression, tagged GTIDs, XA across a failover). They found that `SET PERSIST time_zone` silently
+ended with a handoff, now the finding `mysql_setting`, and an error that advised repeating a completed statement.
 
 ## Sessions
 
@@ -37,3 +51,23 @@ An error packet has no status, so a session is not idle after one until a hidden
 
 ## What is left
 
+The inventory accepts the kind only with `SITESHIFT_TEST_UNRELEASED_KIND=mysql`. The conformance suite passes, and so does the history checker in the 11 short aimed and 3 short random scenarios
+(`go test ./test/fault -mysql -rate 100 -run 'StepBoundary|RandomFaults'`, which CI does not run). In order:
+
+1. **Adoption of a running server.** Only stopped data can be adopted, and it serves nothing until the first copy is complete. `adopt` itself is untested; the lab uses `auto_adopt`.
+   Design: log in as an `auth_socket` account; require GTIDs and CRC32; install the plugins and set the trackers online; create the log at `SHOW BINARY LOG STATUS`; capture without the wait until a standby
+   has caught up; close its own listener by a switchover, with the watchdog until then. The binary log's path must then come from the server, and its option files must be compared with `settings`.
+   Existing standbys have no log, and need a copy. `queryRole` needs the same account, for forwarding before an adoption.
+2. **`detach`** is refused. Design: drain, restart the primary with its own address and without `read_only`, write `auto.cnf`, and remove the log; stop the standbys.
+3. **`verify`** skips the kind. Design: stop each standby's applier, and suspend `checkThreads`; hold `writeMutex` until the primary has committed the whole log, and take a snapshot; run each applier
+   `UNTIL SQL_AFTER_GTIDS`, and take its snapshot; compare digests table by table. A scan must yield to a waiting metadata lock.
+4. **An agent's restart** is a failover, and restarts a standby: `ResumePrimary` and `ReattachStandby` need the account's password and the capture's position in a file.
+5. **Sessions.** No `driver.Preparer`, so each capture and login is inside the stall, and a blocking session aborts a handoff where PostgreSQL's would be awaited. Named locks block and do not move:
+   the server does not show how often one was taken, and only `RELEASE_ALL_LOCKS()` after the drain would. No `Refuser`, so no request is shed. `COM_CHANGE_USER`, binary log clients, compression, client certificates,
+   `sha256_password` and expired passwords are refused. A session whose password has changed is closed at a move. Direct clients get the self-signed certificate, and no standby.
+6. **Accounts** must admit the agent's address too. A more specific account for the client's address is not considered.
+7. **Copies** are not resumable, and one runs at a time from each server. A replica that fails at each start is not copied. Nothing checks pages. A damaged record in the primary's last segment blocks copies until the next one.
+8. **Writes outside the binary log:** an administrator can hide `sql_log_bin=0` in a procedure or a multi-statement request, and `SET gtid_purged` makes the primary errant. A hung redo log is not detected.
+   `CREATE TEMPORARY TABLE ... ENGINE=MEMORY` fails. A primary whose agent has died commits its logged but unsaved transactions in recovery, and then needs a copy: only the agent's memory has the saved offset.
+9. **Checks:** the long fault sets, the overlapping and socket faults, and a real application. The history has no epochs for MySQL, so the two rules on epochs do not apply.
+10. **Release:** an inventory key in place of `SITESHIFT_MYSQL_SERVER`, the manual's page, `lab up --mysql` unhidden, and `IsUnreleased` removed.

@@ -83,7 +83,7 @@ var descriptors = map[ResourceKind]KindDescriptor{
 	KindMySQL: {
 		Name: "MySQL", IsUnreleased: true,
 		capabilities:          Capabilities{Ranking: RankByPosition, HasLongTransactions: true},
-		ReplacesDataDirectory: true, DataMarkerName: "mysql.ibd", StartsAsPrimary: true, NeedsStreamTimeout: true,
+		ReplacesDataDirectory: true, DataMarkerName: "mysql.ibd", NeedsStreamTimeout: true,
 	},
 	KindRedis: {
 		Name:         "Redis",

@@ -3,8 +3,8 @@
 //
 // # Adding an engine
 //
-//  1. Add its kind to the table in domain/kinds.go. The inventory accepts it from then on, so do this last on a
-//     shared branch. The zero value of domain.Capabilities holds data and has the strictest elections.
+//  1. Add its kind to the table in domain/kinds.go. Set IsUnreleased, so that the inventory accepts it only in
+//     tests. The zero value of domain.Capabilities holds data and has the strictest elections.
 //  2. Implement Engine and Maintainer in a package below internal/agent. CheckInterfaces names the optional
 //     interfaces that the capabilities require, and the agent refuses an engine without them.
 //  3. Implement the client protocol twice: a gate/driver for the sessions, and a server for proxy/kinds.go.
@@ -31,17 +31,7 @@
 // supply positions with the log matching property: of two logs whose positions have the same timeline, one is a prefix
 // of the other, and every log that has reached a timeline contains all that was saved on the earlier ones.
 //
-// An engine whose native position is only partly ordered, such as a MySQL GTID set, has that property for the logs that
-// the agents have produced, since one epoch has one writer and a standby applies in commit order. Its Timeline is the
-// epoch of the last epoch marker in the log. Its LSN counts the transactions from the start of the history, not of the
-// epoch, because Downstreams and the reported lag subtract and compare LSNs across a promotion. The marker is a transaction, and
-// must be the first of its epoch. The count includes what is received and flushed, as the relay log, for Freeze, and
-// only what is applied for ReadProgress; the engine therefore sets ReplaysLate.
-//
-// The native position never decides which log is longer. It decides whether a log is one that the agents have produced.
-// Freeze reports a digest of it as ownership.DataState.TailChecksum, and LogMatcher compares a peer's with that of its own
-// log's prefix of the same length. A set with a transaction that no epoch accounts for, an errant GTID, is a defect for
-// Inspector: the replica promises as an empty one. Follow requires the replica's set to be a subset of the upstream's. It
-// rebuilds if the excess is the unsaved end of an epoch, and otherwise returns ErrNeedsOperator.
-// The rates and the lag in the status assume that an LSN counts bytes.
+// The status takes an LSN for a number of bytes. An engine whose native position is only partly ordered, such as a MySQL GTID set, can
+// keep a log of its own, as package mysql does. The native position then never decides which log is longer. It only shows whether
+// the log accounts for the server's data: any other transaction is a defect for Inspector, and the replica promises as an empty one.
 package engine

@@ -7,14 +7,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartBarrier implements engine.Engine.
+const unknownOffset = math.MaxInt64
+
+// StartBarrier implements engine.Engine. Without the monitor's proof, a reply also waits for the commits that are still invisible.
 func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) error)) {
 	c := e.capture.Load()
 	if c == nil {
 		finish(func(context.Context) error { return errNotPrimary })
 		return
 	}
-	if end, isSaved := c.measureBinlog(); isSaved {
+	if end, isSaved := c.measureBinlog(); isSaved || end.offset != unknownOffset && c.isOpen.Load() && c.monitor.HasAlwaysWaited() {
 		finish(nil)
 	} else {
 		finish(func(ctx context.Context) error { return c.awaitSaved(ctx, end) })
@@ -26,7 +28,7 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 func (c *capture) measureBinlog() (end binlogPosition, isSaved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	end = binlogPosition{fileIndex: c.fileIndex, offset: math.MaxInt64}
+	end = binlogPosition{fileIndex: c.fileIndex, offset: unknownOffset}
 	var status unix.Stat_t
 	if unix.Fstat(int(c.file.Fd()), &status) == nil && status.Nlink > 0 {
 		end.offset = status.Size

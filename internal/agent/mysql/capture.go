@@ -10,9 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/semisync"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/wakeup"
@@ -52,6 +54,10 @@ type capture struct {
 	log        *txlog.Log
 	directory  string
 	connection net.Conn
+	// monitor is nil if the agent cannot read the server's memory.
+	monitor *semisync.Monitor
+	// isOpen is set once the epoch's first entry is saved. What the server had before may be visible without that.
+	isOpen atomic.Bool
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -72,7 +78,7 @@ type capture struct {
 	advanced  wakeup.Signal
 }
 
-// startCapture follows the entry of epoch. The binary log must have no transaction after start that the log has.
+// startCapture follows the entry that begins an epoch. The log must have every transaction before start, and none after it.
 func startCapture(ctx context.Context, running *server, log *txlog.Log, directory string, start binlogPosition) (*capture, error) {
 	file, err := os.Open(filepath.Join(directory, start.fileName))
 	if err != nil {
@@ -281,6 +287,7 @@ func (c *capture) observeSaved(lsn domain.LSN) {
 		c.saved = c.unsaved[0].end
 	}
 	if c.saved != previous {
+		c.isOpen.Store(true)
 		c.advanced.NotifyAll()
 	}
 }

@@ -40,6 +40,8 @@ type copyOffer struct {
 	// Base is a state of the log whose transactions are all in the copy.
 	Base     txlog.State `json:"base"`
 	Password string      `json:"password"`
+	// Options is the content of the upstream's option file, for a replica that has none.
+	Options string `json:"options,omitempty"`
 }
 
 // IsEmpty implements engine.Engine.
@@ -140,6 +142,11 @@ func (e *Engine) copyUpstream(ctx context.Context, upstream engine.Upstream, rea
 	var offer copyOffer
 	if err := errors.Join(link.WriteFrame(connection, copyRequest{Reason: reason}), link.ReadFrame(connection, &offer)); err != nil {
 		return fmt.Errorf("the upstream has offered no copy: %w", err)
+	}
+	if offer.Options != "" && !files.IsPresent(e.getPath(optionFileName)) {
+		// The options can apply to the initialization of the recipient too.
+		e.hasRecipient = false
+		return durable.WriteFile(e.getPath(optionFileName), []byte(offer.Options))
 	}
 	upstream.ReportRebuild()
 	cloned := e.getPath(copyDirectoryName, "data")

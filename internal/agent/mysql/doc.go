@@ -7,7 +7,7 @@
 // No confirmed write is lost, and no reply shows data that could be:
 //
 //  1. A transaction is in the binary log before it is visible. A reply is released only once all that the binary log had
-//     after the reply was produced is saved (barrier.go). No setting that a client can change is trusted for that.
+//     after the reply was produced is saved, or the server's memory shows that point 3 has held throughout the epoch (barrier.go).
 //  2. The log is saved up to an LSN once this agent and a standby's agent have flushed it (downstream.go, follow.go).
 //  3. The agent acknowledges only saved transactions to the semi-synchronous primary, which keeps the others prepared and
 //     invisible. Before it restarts a crashed server, it cuts them from the binary log, and recovery rolls them back (rewind.go).

@@ -10,6 +10,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -129,5 +130,9 @@ func (e *Engine) offerCopy(ctx context.Context, connection net.Conn, running *se
 	if err != nil {
 		return err
 	}
-	return link.WriteFrame(connection, copyOffer{Base: base, Password: running.password})
+	options, err := files.ReadIfPresent(e.getPath(optionFileName))
+	if err != nil {
+		return err
+	}
+	return link.WriteFrame(connection, copyOffer{Base: base, Password: running.password, Options: options})
 }

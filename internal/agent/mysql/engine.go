@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	mysqldriver "github.com/go-sql-driver/mysql"
+
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
@@ -142,9 +144,9 @@ func (e *Engine) Close() {
 	_ = e.sourceListener.Close()
 }
 
-// GetTraits implements engine.Engine.
+// GetTraits implements engine.Engine. The agent writes a probe to the commit directory, which would be a foreign file in an empty replica.
 func (e *Engine) GetTraits() engine.Traits {
-	return engine.Traits{StorageDirectories: []string{e.Replica.DataDirectory}, CommitDirectory: e.Replica.DataDirectory}
+	return engine.Traits{StorageDirectories: []string{e.Replica.DataDirectory}, CommitDirectory: e.getPath(logDirectoryName)}
 }
 
 // Ping implements engine.Engine. A server that is still recovering after a crash does not answer.
@@ -153,7 +155,11 @@ func (e *Engine) Ping(ctx context.Context) error {
 	if running == nil {
 		return errNotRunning
 	}
-	return running.admin.PingContext(ctx)
+	err := running.admin.PingContext(ctx)
+	if _, hasAnswered := errors.AsType[*mysqldriver.MySQLError](err); hasAnswered { // such as "Too many connections"
+		return nil
+	}
+	return err
 }
 
 // ReadProgress implements engine.Engine.

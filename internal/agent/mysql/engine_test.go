@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,9 +26,8 @@ func startPair(t *testing.T) (primary, standby *testReplica) {
 }
 
 // startUnsavedInsert returns once the primary's log has the row 2, which no standby is given.
-func startUnsavedInsert(primary, standby *testReplica, preparation string) <-chan error {
+func startUnsavedInsert(primary, standby *testReplica) <-chan error {
 	connection, result := primary.connect(toolchain.MySQLSuperuser), make(chan error, 1)
-	primary.runStatements(connection, preparation)
 	standby.stopFollowing()
 	previous := primary.log.Load().GetState().GTIDs
 	go func() {
@@ -72,8 +72,9 @@ func TestEveryKindOfTransactionReachesTheStandbyAndReturns(t *testing.T) {
 
 func TestADeposedPrimaryRollsBackItsUnsavedCommitWithoutACopy(t *testing.T) {
 	first, second := startPair(t)
-	result := startUnsavedInsert(first, second, "DO 0")
+	result := startUnsavedInsert(first, second)
 	require.Equal(t, "1", first.readValue(listItems), "an unsaved commit is invisible")
+	require.NoError(t, first.awaitBarrier(first.getContext()), "and so delays no other reply")
 	second.lead(2, first)
 	require.Error(t, <-result)
 	second.runStatements(second.connect("shop"), "INSERT INTO items (id) VALUES (3)")
@@ -84,7 +85,7 @@ func TestADeposedPrimaryRollsBackItsUnsavedCommitWithoutACopy(t *testing.T) {
 
 func TestACrashedPrimaryThatWinsAppliesItsRolledBackCommitAgain(t *testing.T) {
 	first, second := startPair(t)
-	result := startUnsavedInsert(first, second, "DO 0")
+	result := startUnsavedInsert(first, second)
 	first.Reset()
 	require.Error(t, <-result)
 	_, defect := first.freeze()
@@ -98,7 +99,15 @@ func TestACrashedPrimaryThatWinsAppliesItsRolledBackCommitAgain(t *testing.T) {
 func TestWithoutTheSemisynchronousWaitNoReplyPassesAndTheReplicaIsCopied(t *testing.T) {
 	first, second := startPair(t)
 	reader := first.connect("shop")
-	result := startUnsavedInsert(first, second, "SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+	result := startUnsavedInsert(first, second)
+	first.waitUntil(func() error {
+		if first.readValue("SELECT VARIABLE_VALUE FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Rpl_semi_sync_source_wait_sessions'") == "0" {
+			return errors.New("the insert does not wait yet")
+		}
+		return nil
+	})
+	// No barrier runs between the two.
+	require.NoError(t, first.server.Load().runStatements(t.Context(), "SET GLOBAL rpl_semi_sync_source_enabled = OFF", "SET GLOBAL rpl_semi_sync_source_enabled = ON"))
 	first.waitUntil(func() error {
 		if first.readValue(listItems) != "1,2" {
 			return errors.New("the server has not committed the insert")
@@ -109,10 +118,12 @@ func TestWithoutTheSemisynchronousWaitNoReplyPassesAndTheReplicaIsCopied(t *test
 	defer cancel()
 	_, err := reader.ExecContext(ctx, "INSERT IGNORE INTO items (id) VALUES (2)")
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\nwait_timeout = 1234\n"), 0o600))
 	second.lead(2, first)
 	require.Error(t, <-result)
 	first.awaitReplay(second)
 	require.Equal(t, "1", first.readValue(listItems))
+	require.Equal(t, "1234", first.readValue("SELECT @@global.wait_timeout"), "a copy takes the upstream's option file")
 	require.Positive(t, first.getCopyCount())
 }
 
@@ -171,7 +182,12 @@ func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 		_, err := first.connect(toolchain.MySQLSuperuser).ExecContext(first.getContext(), statement)
 		require.ErrorContains(t, err, expected, statement)
 	}
-	require.NoError(t, first.Preflight(first.getContext()))
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, "SET SESSION time_zone = '+01:00'; SET PERSIST time_zone = '+02:00'")
+	require.ErrorContains(t, first.Preflight(first.getContext()), "this server only: time_zone;")
+	require.ErrorContains(t, first.checkPersistedSettings(), persistedFileName)
+	first.runStatements(admin, "SET GLOBAL time_zone = SYSTEM; RESET PERSIST")
+	require.NoError(t, errors.Join(first.Preflight(first.getContext()), first.checkPersistedSettings()))
 	first.runStatements(first.connect("shop"), "CREATE EVENT cleanup ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 DAY DO DELETE FROM items")
 	require.ErrorContains(t, first.Preflight(first.getContext()), "shop.cleanup")
 
@@ -180,4 +196,11 @@ func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\nreplicate-ignore-db = shop\n"), 0o600))
 	_, defect := second.freeze()
 	require.ErrorContains(t, defect, "replicate_ignore_db")
+}
+
+func TestTheProbeOfTheDiskLeavesAnEmptyReplicaEmpty(t *testing.T) {
+	e := &Engine{}
+	e.Replica.DataDirectory = t.TempDir()
+	_ = os.WriteFile(filepath.Join(e.GetTraits().CommitDirectory, "probe"), nil, 0o600) // A missing directory is not probed.
+	require.NoError(t, e.checkForeignFiles())
 }

@@ -71,7 +71,7 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 	}
 	executed, err := running.readExecuted(ctx)
 	if err == nil && e.log.Load() == nil {
-		if err := running.checkStorageEngines(ctx); err != nil {
+		if err := errors.Join(running.checkStorageEngines(ctx), e.checkPersistedSettings()); err != nil {
 			return state, err
 		}
 		err = errors.Join(txlog.Create(e.getPath(logDirectoryName), txlog.State{SystemID: rand.Uint64() | 1, LSN: firstLSN, GTIDs: executed}), e.openLog())

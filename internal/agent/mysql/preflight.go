@@ -9,12 +9,21 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
-const maxNamedObjectCount = 5
+const (
+	maxNamedObjectCount = 5
+	persistedFileName   = "mysqld-auto.cnf"
+)
 
 // check is one kind of finding. Its query returns a name for each object.
 type check struct{ name, query, problem, remedy string }
+
+var settingsCheck = check{
+	name: "mysql_setting", problem: "SET GLOBAL or SET PERSIST has changed these settings on this server only",
+	remedy: "put them into the resource's settings and restart its agents, or set them back",
+}
 
 var checks = []check{
 	{
@@ -39,17 +48,48 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range checks {
-		names, err := running.listNames(ctx, fmt.Sprintf("%s ORDER BY 1 LIMIT %d", c.query, maxNamedObjectCount))
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", c.name, err)
-		}
+	addFinding := func(c check, names []string) {
 		if len(names) > 0 {
 			message := c.problem + ": " + strings.Join(names, ", ")
 			findings = append(findings, domain.Finding{Name: c.name, Message: message, Remedy: c.remedy, Blocking: !slices.Contains(e.ListWaivers(), c.name)})
 		}
 	}
+	changedNames, err := running.listChangedSettings(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", settingsCheck.name, err)
+	}
+	addFinding(settingsCheck, changedNames)
+	for _, c := range checks {
+		names, err := running.listNames(ctx, fmt.Sprintf("%s ORDER BY 1 LIMIT %d", c.query, maxNamedObjectCount))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", c.name, err)
+		}
+		addFinding(c, names)
+	}
 	return findings, nil
+}
+
+// listChangedSettings returns those that a client has set to another global value than the server had at its start.
+func (s *server) listChangedSettings(ctx context.Context) (names []string, err error) {
+	assignments, err := s.listNames(ctx, `SELECT CONCAT(VARIABLE_NAME, '=', COALESCE(VARIABLE_VALUE, '')) FROM performance_schema.global_variables
+		WHERE VARIABLE_NAME IN (SELECT VARIABLE_NAME FROM performance_schema.variables_info WHERE VARIABLE_SOURCE IN ('DYNAMIC', 'PERSISTED'))
+		AND VARIABLE_NAME NOT IN ('read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
+	for _, assignment := range assignments {
+		if name, value, _ := strings.Cut(assignment, "="); value != s.Defaults[name] {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// checkPersistedSettings refuses data whose settings of SET PERSIST would silently cease to apply.
+func (e *Engine) checkPersistedSettings() error {
+	content, err := files.ReadIfPresent(e.getPath(persistedFileName))
+	if strings.Contains(content, `"Value"`) {
+		return fmt.Errorf("%w: the other replicas would lack the settings in %s; move them to the resource's settings, and remove that file",
+			engine.ErrNeedsOperator, e.getPath(persistedFileName))
+	}
+	return err
 }
 
 func (s *server) listNames(ctx context.Context, query string) (names []string, err error) {

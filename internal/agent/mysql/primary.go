@@ -9,6 +9,8 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
+	"siteshift.example/siteshift/internal/agent/mysql/semisync"
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -79,6 +81,9 @@ func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.
 	c, err := startCapture(ctx, running, log, e.Replica.DataDirectory, start)
 	if err != nil {
 		return err
+	}
+	if c.monitor, err = semisync.NewMonitor(e.Process.GetPID()); err != nil {
+		slog.Warn("each reply will wait for the running commits of all sessions", "resource", e.Resource.Name, "error", err)
 	}
 	e.capture.Store(c)
 	return running.runStatements(ctx, "SET GLOBAL read_only = OFF")
@@ -155,14 +160,17 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	flushedLSN, advancedAt := domain.LSN(0), time.Now()
+	// A large transaction advances only the sizes of the two files.
+	var previous txlog.Progress
+	var previousEnd binlogPosition
+	advancedAt := time.Now()
 	for clock.Sleep(ctx, clock.UntilTick(commitWatchInterval)) == nil {
 		progress := c.log.GetProgress()
 		if progress.Err != nil {
 			return progress.Err
 		}
-		if progress.Flushed != flushedLSN || progress.Flushed == progress.Published && !c.hasUncapturedBytes() {
-			flushedLSN, advancedAt = progress.Flushed, time.Now()
+		if end, _ := c.measureBinlog(); progress != previous || end != previousEnd || progress.Flushed == progress.Published && c.hasCaptured(end) {
+			previous, previousEnd, advancedAt = progress, end, time.Now()
 		} else if time.Since(advancedAt) >= timeout {
 			return fmt.Errorf("commits have waited for the disk for %s", timeout)
 		}
@@ -170,10 +178,9 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 	return context.Cause(c.ctx)
 }
 
-// hasUncapturedBytes reports whether the server has written to its binary log what it has not flushed and sent.
-func (c *capture) hasUncapturedBytes() bool {
-	end, isSaved := c.measureBinlog()
+// hasCaptured reports whether the server has flushed and sent its binary log up to end.
+func (c *capture) hasCaptured(end binlogPosition) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !isSaved && (len(c.unsaved) == 0 || !c.unsaved[len(c.unsaved)-1].end.covers(end)) && !c.saved.covers(end)
+	return c.saved.covers(end) || len(c.unsaved) > 0 && c.unsaved[len(c.unsaved)-1].end.covers(end)
 }

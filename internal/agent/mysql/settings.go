@@ -16,7 +16,7 @@ import (
 const (
 	// ServerVariable names the executable, unless that is mysqld on PATH.
 	ServerVariable = "SITESHIFT_MYSQL_SERVER"
-	// optionFileName is the only option file that a server reads. It lies in the data directory, and survives a copy.
+	// optionFileName is the only option file that a server reads. It lies in the data directory, and a copy keeps it or takes the upstream's.
 	optionFileName = "my.cnf"
 	binlogName     = "binlog"
 )

@@ -4,7 +4,7 @@
 // COM_STMT_PREPARE. With any other state that the server can have, Capture names that state and the session is closed: temporary tables,
 // statements of PREPARE, cursors, and every kind of lock. The server does not show how often a session has taken a named lock.
 //
-// CONNECTION_ID() changes with the server. ROW_COUNT(), FOUND_ROWS() and the warnings describe the last statement, which a capture
+// RAND() gets a new seed, and CONNECTION_ID() a new value. Only the id of the greeting stays valid for KILL. ROW_COUNT(), FOUND_ROWS() and the warnings describe the last statement, which a capture
 // replaces. A session whose next statement names one of them is therefore closed with a retryable error.
 package session
 

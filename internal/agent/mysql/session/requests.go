@@ -28,7 +28,7 @@ var (
 	rowCountPattern  = regexp.MustCompile(`(?i)\b(FOUND_ROWS|ROW_COUNT)\s*\(|\bDIAGNOSTICS\b`)
 	conditionPattern = regexp.MustCompile(`(?i)\b(WARNINGS|ERRORS|warning_count|error_count)\b`)
 
-	errDiagnosticsLost = errors.New("the row counts and warnings of the previous statement were lost in a change of the primary, or in its preparation; repeat both statements")
+	errDiagnosticsLost = errors.New("the previous statement has completed, but a change of the primary, or its preparation, has discarded its row count and warnings")
 	errTypesLost       = errors.New("the request is too large to add the parameter types that the new primary lacks; prepare the statement again")
 )
 
