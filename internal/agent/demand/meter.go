@@ -133,7 +133,7 @@ func (m *Meter) ExportPace(s *Session, heldSince time.Time, pathDelay time.Durat
 func (m *Meter) FindFollowUpInterval(s *Session, arrivedAt time.Time, pathDelay time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !s.pace.isPaced() || s.repliedAt.IsZero() {
+	if !s.pace.isPaced() || !s.pace.hasInterval() || s.repliedAt.IsZero() {
 		return 0
 	}
 	pause := max(0, arrivedAt.Sub(s.repliedAt)-pathDelay)

@@ -27,6 +27,8 @@ type expensiveRequests struct {
 	suspects     []*Ticket
 	sampledAt    time.Time
 	hasIdleCores bool
+	// sampleCount is that of sampleRunning.
+	sampleCount int
 }
 
 // countFreeSlots is negative if too many expensive requests run.
@@ -90,10 +92,25 @@ func (q *Queue) TakeSuspects() (suspects []*Ticket) {
 
 // ObserveComputing ignores a request that has been answered meanwhile.
 func (q *Queue) ObserveComputing(t *Ticket, isComputing bool, now time.Time) {
-	if t.state == stateSlow {
+	if t.state == stateRunning {
+		q.limit.observeSample(isComputing)
+	} else if t.state == stateSlow {
 		t.hasComputed = t.hasComputed || isComputing
 		q.expensive.setCounted(t, isComputing)
 		q.startWaiting(now)
+	}
+}
+
+// sampleRunning picks one running request in turn, while others wait.
+func (q *Queue) sampleRunning(now time.Time) {
+	if !q.policy.IsParallel || len(q.waiting) == 0 || len(q.running) == 0 || now.Sub(q.recoveringSince) < coldCacheDuration {
+		return
+	}
+	q.expensive.sampleCount++
+	if t := q.running[q.expensive.sampleCount%len(q.running)]; now.Sub(t.startedAt) >= minComputingAge {
+		q.expensive.suspects = append(q.expensive.suspects, t)
+	} else {
+		q.limit.observeSample(false)
 	}
 }
 

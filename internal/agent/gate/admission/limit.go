@@ -2,6 +2,13 @@ package admission
 
 import "time"
 
+// The base limit falls to that of expensive requests once minComputingShare of the running ones need a processor, and until
+// under half as many do. More would only make each step of a commit wait longer for one. Those below minComputingAge count as waiting.
+const (
+	minComputingShare = 0.6
+	minComputingAge   = 5 * time.Millisecond
+)
+
 // concurrencyLimit is the greatest of four bounds on the running requests.
 type concurrencyLimit struct {
 	// deficit is subtracted from base. Each reply lowers it.
@@ -12,10 +19,26 @@ type concurrencyLimit struct {
 	quickCount float64
 	replyCount int
 	probe      latencyProbe
+	// computingShare is a moving average of samples of the running requests.
+	computingShare float64
+	isComputeBound bool
 }
 
 func (l *concurrencyLimit) getValue() int {
-	return max(l.base-l.deficit, l.idleLimit, int(l.quickCount), l.probe.limit)
+	base := l.base - l.deficit
+	if l.isComputeBound {
+		base = max(1, l.base/expensiveRatio)
+	}
+	return max(base, l.idleLimit, int(l.quickCount), l.probe.limit)
+}
+
+func (l *concurrencyLimit) observeSample(isComputing bool) {
+	const sampleCount = 32
+	l.computingShare -= l.computingShare / sampleCount
+	if isComputing {
+		l.computingShare += 1.0 / sampleCount
+	}
+	l.isComputeBound = l.computingShare >= minComputingShare || l.isComputeBound && l.computingShare >= minComputingShare/2
 }
 
 func (l *concurrencyLimit) observeReply() {

@@ -1,6 +1,6 @@
 // Package admission decides when the transactions of one server start. It bounds the requests that the server works on, since
 // hundreds at once lengthen the time for which each holds its locks, and lower the throughput for good. The others wait in one queue,
-// oldest first. Under overload, and only then, a request expires that cannot start by its deadline. The package has no clock, goroutine or I/O.
+// oldest first, except that the sessions with quick requests get a bounded lead. Under overload, and only then, a request expires that cannot start by its deadline. The package has no clock, goroutine or I/O.
 //
 // The queue cannot deadlock, and delays long queries and lock waits only briefly:
 //   - Only the start of a transaction waits. Its further requests count as running, but pass at once.
@@ -28,6 +28,9 @@ const (
 	minIdleShare = 0.25
 	// maxRecoveryDuration ends a recovery whose backlog does not drain.
 	maxRecoveryDuration = time.Minute
+	// A request counts as costRatio times its session's mean duration younger, up to maxCostDelay, so that cheap ones pass costly ones.
+	costRatio    = 4
+	maxCostDelay = 500 * time.Millisecond
 	// For coldCacheDuration after BeginRecovery, a request that computes for long says nothing about its session.
 	coldCacheDuration = 5 * time.Second
 	// A client's queue is served without interruption if its interval is minExhaustiveRatio times a round trip.
@@ -96,6 +99,8 @@ type Ticket struct {
 	dueAt             time.Time
 	startedAt         time.Time
 	startsTransaction bool
+	// meanDuration is the moving average of about eight requests.
+	meanDuration time.Duration
 	// hasComputed is set if a request of the latest transaction has been expensive. The others mean membership in expensiveRequests.
 	hasComputed, isCounted, isDeferred bool
 	// runningIndex is the position in Queue.running.
@@ -137,7 +142,9 @@ func NewQueue(policy Policy) *Queue {
 func (q *Queue) Admit(t *Ticket, request Request, now time.Time) Decision {
 	if t.state == stateIdle {
 		var credit time.Duration
-		if q.IsRecovering() && request.FollowUpInterval > 0 && !t.startedAt.IsZero() {
+		if !q.IsRecovering() {
+			credit = -min(costRatio*t.meanDuration, maxCostDelay)
+		} else if request.FollowUpInterval > 0 && !t.startedAt.IsZero() {
 			credit = t.computeCredit(request)
 		}
 		t.request, t.dueAt = request, request.ArrivedAt.Add(-credit)
@@ -184,7 +191,7 @@ func (q *Queue) insertWaiting(t *Ticket) (index int) {
 func (q *Queue) getLimit() int {
 	if len(q.expensive.counted) > 0 {
 		if freeCount := q.expensive.countFreeSlots(q.policy.BaseLimit); freeCount < 0 {
-			return max(1, q.policy.BaseLimit/minLimitRatio, q.policy.BaseLimit+freeCount, int(q.limit.quickCount))
+			return max(1, q.policy.BaseLimit/minLimitRatio, min(q.limit.getValue(), q.policy.BaseLimit+freeCount), int(q.limit.quickCount))
 		}
 	}
 	return q.limit.getValue()
@@ -207,6 +214,7 @@ func (q *Queue) Finish(t *Ticket, now time.Time) {
 		q.limit.observeReply()
 	}
 	if t.state == stateRunning || t.state == stateSlow {
+		t.meanDuration += (min(now.Sub(t.startedAt), maxCostDelay) - t.meanDuration) / 8
 		q.limit.probe.sample.observeReply(t, now)
 		q.Remove(t, now)
 	}
@@ -275,14 +283,15 @@ func (q *Queue) Tick(now time.Time) {
 			q.overload.current.slowCount++
 		}
 	}
-	if q.IsRecovering() {
-		// Cold caches and a standby that attaches would make any limit look harmless.
+	if q.IsRecovering() || q.limit.isComputeBound {
+		// Cold caches and a standby that attaches would make any limit look harmless. Requests that compute need no probe.
 		q.limit.probe = latencyProbe{sample: latencySample{startedAt: now}}
 	} else if q.policy.IsParallel {
 		q.limit.probe.advanceTime(now, q.limit.getValue(), len(q.waiting))
 	}
 	q.startWaiting(now)
-	q.overload.advanceTime(now, len(q.waiting) > 0, !q.policy.IsParallel || q.limit.probe.hasFoundBottleneck(now))
+	q.sampleRunning(now)
+	q.overload.advanceTime(now, len(q.waiting) > 0, q.hasBottleneck(now))
 	q.expireRequests(q.waiting, now)
 	q.expireRequests(q.expensive.deferred, now)
 	if now.Sub(q.recoveringSince) >= maxRecoveryDuration {
@@ -292,6 +301,12 @@ func (q *Queue) Tick(now time.Time) {
 		q.expensive.hasIdleCores = false
 		q.tickedAt, q.recoveringSince, q.limit, q.overload = time.Time{}, time.Time{}, concurrencyLimit{base: q.policy.BaseLimit}, overloadDetector{}
 	}
+}
+
+// hasBottleneck reports whether more running requests would get no more work done, and refusals are allowed for that.
+func (q *Queue) hasBottleneck(now time.Time) bool {
+	areCheap := int(q.limit.quickCount) >= q.policy.BaseLimit/expensiveRatio
+	return !q.policy.IsParallel || q.limit.probe.hasFoundBottleneck(now) || q.limit.isComputeBound && (areCheap || q.policy.RefusesExpensive)
 }
 
 // Status is a snapshot of a Queue.

@@ -150,3 +150,22 @@ func TestEveryRequestStartsAlthoughNoOtherIsEverAnswered(t *testing.T) {
 		require.Zero(t, f.GetStatus(f.now).WaitingCount)
 	})
 }
+
+func TestAQuickSessionPassesTheQueueOfCostlyOnesButNotForLong(t *testing.T) {
+	for age, isQuickFirst := range map[time.Duration]bool{300 * time.Millisecond: true, maxCostDelay + time.Millisecond: false} {
+		f := newQueueFixture(Policy{BaseLimit: 1, SlowDuration: time.Hour})
+		quick, costly := f.createTicket(), f.createTicket()
+		for range 20 {
+			for ticket, duration := range map[*Ticket]time.Duration{quick: 10 * time.Millisecond, costly: 200 * time.Millisecond} {
+				require.Equal(t, Start, f.Admit(ticket, Request{ArrivedAt: f.now}, f.now))
+				f.now = f.now.Add(duration)
+				f.Finish(ticket, f.now)
+			}
+		}
+		running := f.requireDecision(t, Start, 0)
+		require.Equal(t, Wait, f.Admit(costly, Request{ArrivedAt: f.now.Add(-age)}, f.now))
+		require.Equal(t, Wait, f.Admit(quick, Request{ArrivedAt: f.now}, f.now))
+		f.Finish(running, f.now)
+		require.Equal(t, [2]bool{isQuickFirst, !isQuickFirst}, [2]bool{f.isNotified[quick], f.isNotified[costly]})
+	}
+}

@@ -313,3 +313,12 @@ func TestServingEachClientsQueueAtOnceShortensTheLongestWaitAfterAHold(t *testin
 	}
 	require.Less(t, measureWait(625*time.Millisecond), measureWait(0)*2/3)
 }
+
+func TestRequestsThatOnlyComputeGetAQuarterOfTheLimitWithoutLossOfGoodput(t *testing.T) {
+	s := newSimulation(testPolicy, 200, 5*time.Second)
+	s.extraWork = 3
+	s.run(capacity/2, 5*time.Second)
+	s.run(capacity/2, 10*time.Second)
+	require.LessOrEqual(t, s.maxRunningCount, testPolicy.BaseLimit/expensiveRatio)
+	require.Greater(t, s.answeredCount, 10*capacity/4*98/100)
+}
