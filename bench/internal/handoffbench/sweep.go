@@ -116,7 +116,11 @@ func (s *sweep) measureLoad(ctx context.Context, percentage int) error {
 	}
 	fmt.Printf("%d%% of %.0f writes/s\n", percentage, capacity)
 	// Clients that are overloaded from their first request on cannot be told from a closed loop.
-	for _, share := range []int{min(percentage, leadInPercentage), percentage} {
+	shares := []int{min(percentage, leadInPercentage), percentage}
+	if s.options.workload.isClosedLoop {
+		shares = shares[1:]
+	}
+	for _, share := range shares {
 		s.workload.pause()
 		s.workload.start(ctx, capacity*float64(share)/100)
 		err = errors.Join(err, clock.Sleep(ctx, s.options.warmUp))

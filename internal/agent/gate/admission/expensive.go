@@ -94,7 +94,8 @@ func (q *Queue) TakeSuspects() (suspects []*Ticket) {
 func (q *Queue) ObserveComputing(t *Ticket, isComputing bool, now time.Time) {
 	if t.state == stateRunning {
 		q.limit.observeSample(isComputing)
-	} else if t.state == stateSlow {
+	}
+	if t.state == stateSlow {
 		t.hasComputed = t.hasComputed || isComputing
 		q.expensive.setCounted(t, isComputing)
 		q.startWaiting(now)
