@@ -111,7 +111,7 @@ func (n *Node) chooseTunnelPolicy() TunnelPolicy {
 	policy.IsDryRun, policy.IsMarkerOverdue = n.findOwnerRequest().DryRun, n.isMarkerOverdue()
 	policy.SealedPosition, policy.CanRestart = n.record.SealedPosition, n.canRestart()
 	policy.RemotePrimary, policy.IsFinalized, policy.IsSourceSiteClosed = n.remoteRecord.Primary, n.isFinalized(), n.isSourceSiteClosed()
-	policy.Takeovers, policy.WaitsForBothSites = n.takeovers, n.record.WaitsForBothSites
+	policy.Takeovers, policy.WaitsForBothSites = n.takeovers, n.record.WaitsForBothSites && !n.record.Detached
 	policy.OwnerPrimary = n.getBestRoute().Agent
 	policy.Rebuild, policy.IsStalled, policy.PeerPositions = n.decideRebuild(), n.stall.isStalled, n.listPeerPositions()
 	policy.IsUpstreamCatchingUp = n.record.Role == RoleFollower && n.peers[n.record.Primary].CatchingUp

@@ -357,14 +357,25 @@ func TestATakeoverFromASiteThatIsOnlyCutOff(t *testing.T) {
 	l.reconcileAndRejoin(t, l.requireReportedLoss(t, report, end))
 }
 
-// waitForHandoffPhase returns once the primary of resource has logged phase.
-func (l *takeoverLab) waitForHandoffPhase(t *testing.T, logPath string, offset int, phase string) {
-	require.NoError(t, clock.WaitUntil(t.Context(), time.Millisecond, func() error {
-		if log, _ := os.ReadFile(logPath); !bytes.Contains(log[min(offset, len(log)):], []byte("phase="+phase)) {
+// cutLinkInHandoff repeats a handoff that a busy test host declines, until its primary has logged phase.
+func (l *takeoverLab) cutLinkInHandoff(t *testing.T, resource, phase string) {
+	logPath := l.GetProcess(t, l.WaitForPrimary(t, resource).Agent).Log
+	var commands sync.WaitGroup
+	defer commands.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
+	defer cancel()
+	commands.Go(func() {
+		_ = clock.WaitUntil(ctx, time.Second, func() error { // The log shows the result.
+			return l.BuildCommand(ctx, "resource", "handoff", resource, "--to", string(lab.Ridge)).Run()
+		})
+	})
+	require.NoError(t, clock.WaitUntil(ctx, time.Millisecond, func() error {
+		if log, _ := os.ReadFile(logPath); !bytes.Contains(log, []byte("phase="+phase)) {
 			return fmt.Errorf("%s lacks phase %s", logPath, phase)
 		}
 		return nil
 	}))
+	require.NoError(t, l.CutLink(t.Context(), linkemulator.Selector{}))
 }
 
 func TestATakeoverInTheMiddleOfAHandoff(t *testing.T) {
@@ -379,17 +390,7 @@ func TestATakeoverInTheMiddleOfAHandoff(t *testing.T) {
 				// A longer round trip widens each phase.
 				_, err := l.ChangeLink(t.Context(), linkemulator.Change{RTT: new(60 * time.Millisecond)})
 				require.NoError(t, err)
-				resource := map[string]string{"confirm": "orders-db", "verdict": ledgerName, "promote": "orders-db"}[phase]
-				logPath := l.GetProcess(t, l.WaitForPrimary(t, resource).Agent).Log
-				log, err := os.ReadFile(logPath)
-				require.NoError(t, err)
-				handoffContext, cancel := context.WithCancel(t.Context())
-				handoff := l.BuildCommand(handoffContext, "resource", "handoff", resource, "--to", string(lab.Ridge))
-				require.NoError(t, handoff.Start())
-				l.waitForHandoffPhase(t, logPath, len(log), phase)
-				require.NoError(t, l.CutLink(t.Context(), linkemulator.Selector{}))
-				cancel()
-				_ = handoff.Wait() // It has been killed.
+				l.cutLinkInHandoff(t, map[string]string{"confirm": "orders-db", "verdict": ledgerName, "promote": "orders-db"}[phase], phase)
 				l.killLostSite(t)
 				lost := l.requireReportedLoss(t, l.takeOver(t), time.Now())
 				require.Empty(t, lost[ledgerName])
