@@ -43,6 +43,8 @@ Found on the way:
 - By reading: the lost site's read-only replicas report a higher position than the survivor's, which a later election would take for two old disks.
 - By reading: `keepRollbacksAfterForcedMove` would have turned the lost site's lower weights into rollbacks on its return.
 - The lab: a former Redis primary refuses direct clients until it has caught up, so `site open` showed nothing.
+- A model as tester: a returning site's control nodes served their old state for 0.1 to 0.3 s, and started a job that the survivor was running. A node that has started now first waits up to 2 s for the other site's version.
+- The same tester: after a restore of the survivor's store, the lost site's migration state won. The records' marks now commit the takeover again.
 - An approval cannot be stored in the migration state, whose writer may be the lost site. It has a field in the site's own state.
 
 ## Waiting for both sites

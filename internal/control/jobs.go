@@ -23,6 +23,9 @@ func (n *node) getJobSignal(ctx context.Context, request *api.GetJobSignalReques
 	if err != nil {
 		return nil, err
 	}
+	if err := n.checkStartupComparison(current); err != nil {
+		return nil, err
+	}
 	if request.HasPlan && current.State.Migration.Plan == nil {
 		return &api.JobSignal{JobStatus: api.JobStatus{Name: job.Name}, Site: n.self.Site}, nil
 	}

@@ -67,6 +67,7 @@ type node struct {
 	watchers     trafficWatchers
 	// hasQuorum is set while the node's view is confirmed to be current.
 	hasQuorum atomic.Bool
+	startup   startupComparison
 	// dispatcher is nil unless the node is the leader.
 	dispatcher atomic.Pointer[notify.Dispatcher]
 }
@@ -187,7 +188,9 @@ func (n *node) buildHandler() http.Handler {
 func (n *node) monitorQuorum(ctx context.Context) error {
 	for {
 		_, err := n.views.ReadCurrent(ctx)
-		n.hasQuorum.Store(err == nil)
+		if n.hasQuorum.Store(err == nil); err == nil {
+			n.startup.observeQuorum(time.Now())
+		}
 		select {
 		case <-ctx.Done():
 			return nil

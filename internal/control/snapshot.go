@@ -25,6 +25,11 @@ func (n *node) streamSnapshots(ctx context.Context, request *api.WatchSnapshotRe
 		return rpc.DenyCaller(ctx, "watch the snapshot of %q", request.Node)
 	}
 	if proxy, found := n.getInventory().FindProxy(request.Node); found && proxy.Site == n.self.Site {
+		if len(n.getInventory().ListExternalResources()) > 0 {
+			if err := n.checkStartupComparison(n.views.GetLatest()); err != nil {
+				return err
+			}
+		}
 		return n.streamProxySnapshots(ctx, request.Known, send)
 	}
 	if agent, found := n.getInventory().FindAgent(request.Node); found && agent.Site == n.self.Site {
