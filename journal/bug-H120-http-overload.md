@@ -144,3 +144,15 @@ the throughput, the arrival rate and the time to answer all open calls. That bac
 
 **What is left (H121).** A ramp that is steep enough produces exactly the observations of a queue until it ends, so some threshold must misjudge it. Of the six, all have 4 or 10 proxies and a latency that grows about sevenfold or more within a second.
 The cost of the higher threshold is a later start for slow services: at 4x, one of 90 ms with a 1 s timeout keeps about 85% over the first 15 s.
+
+With real processes (`bench/http -overloads 2,4 -duration 15s`), in three alternating runs on an idle machine with four benchmarks side by side:
+
+| Goodput; critical calls; MiB at the end, from about 72 | Before | After |
+|---|---|---|
+| 2x | 99%; 100%; 111 to 123 | 98 to 99%; 100%; 101 to 115 |
+| 4x | 95 to 96%; 94 to 96%; 177 to 194 | 98 to 100%; 100%; 117 to 118 |
+| 4x, 4 proxies | 87 to 92%; 86 to 92%; 101 to 110 | 99%; 100%; 94 to 95 |
+| 4x, gRPC | 98 to 100%; 99 to 100%; 94 to 95 | 98 to 100%; 100%; 97 to 99 |
+
+Every run was normal within 0.1 s. **Memory is not flat.** Until the first client gives up, an overload looks like a burst, so about 4,000 calls wait, each with its connection and goroutine. A second after shedding starts,
+the proxy now returns their memory to the system, and halfway through the 4x runs it still had 137 to 140 MiB. Only shedding before any client has given up would avoid the rise, and that is what harmed bursts.

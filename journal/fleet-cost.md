@@ -83,3 +83,19 @@ That build got the same inventory without the keys `trial_percent` and `batch_co
 The same estate answered all of 1,500 requests/s, and about 1,650 a second when it was offered 3,000 or 6,000 for 12 s. No primary failed over, and the checker found no violation.
 Requests then waited for up to 15 s, and the proxy grew from 66 to 619 MiB, until it had used its 20,000 descriptors. It ejected healthy instances 273 times because its own dials failed,
 which it no longer does. It has no limit on open calls below that on connections, since it cannot tell a queue from slow calls.
+
+## A profile of every process
+
+One machine with 4 cores ran 46 services and 4 databases at 600 requests/s, so each database had about the scale benchmark's rate. Proxies took 316 millicores, the owning site's agents 349 and the others 141, which is 13.4 cores for 10,000 requests/s.
+
+| Share of the process | Source proxy | Agent, owning site | Agent, other site |
+|---|---|---|---|
+| The kernel | 35% | 40% | 35% |
+| HTTP calls | 56% | | |
+| Event loops: database sessions and WAL | 26% | 32% | 5% |
+| Go's scheduler and its monitor | 9% | 14% | 18% |
+| A standby's check of received WAL | | 8% | 2% |
+| Redis replication | | 6% | 4% |
+| The state machine and its datagrams | | 6% | 15% |
+
+The kernel alone is about 5 cores for 10,000 requests/s, and the whole of HTTP in user space under 3. No single cost is worth a tenth of the total, so the goal of 5 needs fewer hops and messages.

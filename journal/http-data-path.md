@@ -49,3 +49,29 @@ The remaining profile is flat. About half is the kernel. Allocation, garbage col
 
 h2spec passed 135 of its 145 cases. Most of the others send frames on closed streams or invalid priorities, which are ignored, or expect the
 socket to close sooner. One, a request on a lower stream id, is now a connection error.
+
+## Second round: allocations and parsing
+
+**Roofline.** A call in HTTP/1.1 needs two `recvfrom`, two `sendto` and two wake-ups of other processes. The proxy adds a `ppoll` that finds a stale connection, one `recvfrom` that would block, and a share
+of an `epoll_pwait`. On a busy host, a Go relay that only copies bytes took 18 µs, HAProxy 26 and the proxy 45, of which 16 were the kernel's. The two extra calls are 3% together, and entering the kernel is 2%. So neither
+batched submission nor a rewritten poller can close the gap, and they were not built. To pass HAProxy, the proxy's own 27 µs must fall to 10, and steering, admission, the choice of an instance and the counters alone take 6.
+In gRPC the kernel was only 12% of 90 µs.
+
+| Change | Its share of the profile before; after |
+|---|---|
+| A stream's goroutine gets 16 KiB of stack at once. It had outgrown 8 KiB, and was copied in the middle of each call. | gRPC: 10.8%; 4.2% |
+| A call is watched as a stream only after 100 ms. Two watches had cost four contexts and two timers. | gRPC: 4.8%; 3.1% |
+| One cancellation function for each served context, without `context.AfterFunc` | gRPC: 3.0%; under 1.4% |
+| Writers adopt the response's header and trailer maps | Not isolated |
+| Fields are validated, canonicalized and checked for spellings in one pass, eight bytes at once; ordinary targets skip `url.ParseRequestURI` | HTTP/1.1: 12% before; not isolated after |
+| The five together, in three alternating runs on a busy host | HTTP/1.1 22,900 to 26,100 requests per CPU-second; gRPC 11,600 to 14,500; across the sites 8,200 to 9,600 |
+| Header blocks are decoded into reused storage. The framer's `ReadMetaHeaders` was a quarter of a gRPC call's allocated bytes. | gRPC: about 14,500 to 15,700, in separate runs |
+
+| Lost | Result |
+|---|---|
+| Profile-guided optimization, from four of the benchmark's workloads | +4% in HTTP/1.1 and -2% in gRPC, both within the noise, for six more CPU-minutes of compilation |
+| `GOGC=300` | +3% and +8%, for 25 to 42 MB more memory |
+| Passing unknown fields through as bytes | Not built. The proxy reads three to five of a call's nine fields anyway, so the estimate was 4%. |
+| An HPACK codec of our own | Not built. It would save about 8% of a gRPC call, for a second implementation of the library's. |
+
+No function of the proxy now has 2% of the profile. Passing HAProxy would need a second path without net/http's types and without a goroutine for each call, and so steering, holds and retries twice.
