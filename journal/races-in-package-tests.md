@@ -46,3 +46,18 @@ Two more failed in a later run, under the race detector:
 
 The next run failed in a lab, also on a bug. `detach` stops the agent's work and then drops the WAL retention slot, but a backend whose query was cancelled holds a temporary slot until it exits.
 The drop now waits up to 10 s for that.
+
+## The hold timeout in the configuration
+
+The eight tests that were left were paused again, for up to 2 s.
+
+- `TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared` failed in 4 of 21 runs, always by the hold timeout. Its last login waits for every idle session, since the test extends the claim period to 30 s.
+  The gate and the relay now take that timeout from their configuration, and this test and the large request of `TestPostgresProtocolFeatures` extend it. Both then passed 25 of 25 runs. No assertion changed, and other tests check the 5 s.
+  The large request had not failed again, so its cause is not confirmed.
+- `TestAnOpenStreamAtTheSourceSiteIsResidualTraffic…` failed in 1 of 20 runs. Reading both streams concurrently was a wrong guess: with pauses below 1 s, the test passed over 400 runs either way.
+  That leaves a pause beyond `messageTimeout`, which is still a constant.
+- `TestStateFromCodeThatNoCatalogReadHasSeen…`, `TestInstanceThatOnlyTheOtherSiteKnows…` and `TestProxiesFallBackOnTheFailures…` passed about 20 runs each, and are unchanged.
+- `TestNodesRejoinAndRecoverAfterASnapshot` and `TestLoadOnRealStores` were not run again. Their logs show timeouts of 30 s and 15 s on starved cores.
+
+`test/stopwatch` omits only the time in which the whole process is stopped. `TestPostgresFencing` once took 5.48 s at a load average of 90, probably because a single thread waited.
+Subtracting each thread's time in the run queue was rejected, since the limit would then never apply on a saturated host.

@@ -114,6 +114,7 @@ func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.C
 	if configs[0].Driver != nil && !configs[0].Driver.GetTraits().HasProcessPerSession {
 		serveProxy = redisproxy.Serve
 	}
+	relayConfig.HoldTimeout = configs[0].HoldTimeout
 	relayConfig.Resource, relayConfig.Table, relayConfig.Credential = resourceName, f.table, proxyCredential
 	servers.Go(func() {
 		serveProxy(t.Context(), f.proxyListener, relayConfig)

@@ -4,6 +4,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type Config struct {
 	GetPathDelay func(site domain.Site) time.Duration
 	// QueueTimeout is the wait in the admission queue after which a request is refused under overload. Zero selects gatewire.HoldTimeout.
 	QueueTimeout time.Duration
+	// HoldTimeout is the longest wait of a request for a primary, and must equal that of the proxies. Zero selects gatewire.HoldTimeout.
+	HoldTimeout time.Duration
 	// ObserveRequest, if set, is called for each new session and each route query. It reports whether the server is an unmanaged primary.
 	ObserveRequest func() (isForwarding bool)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
@@ -115,6 +118,7 @@ func New(config Config) *Gate {
 	if config.Loop == nil {
 		config.Loop = eventloop.GetResourceLoop(config.Resource)
 	}
+	config.HoldTimeout = cmp.Or(config.HoldTimeout, gatewire.HoldTimeout)
 	gate := &Gate{config: config}
 	if config.Driver != nil {
 		gate.traits, gate.capturePreparer = config.Driver.GetTraits(), config.Driver.GetCapturePreparer()

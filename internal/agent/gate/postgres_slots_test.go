@@ -50,6 +50,8 @@ func TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared(t *testing.T) 
 				server := testserver.StartPostgres(t, test.settings...)
 				// Unlike the agent's pool, that of the fixture would take further slots of the clients.
 				config := buildPostgresConfig(t, &testserver.Postgres{Server: server.Server, SocketURL: server.SocketURL + "&pool_max_conns=1"})
+				// The last login waits for every idle session, since moveUnprepared extends the claim period beyond the usual timeout.
+				config.HoldTimeout = testTimeout
 				f := postgresFixture{server: server, fixture: startFixture(t, config)}
 				f.connectDirectly("CREATE USER shop PASSWORD 'pw'", "CREATE DATABASE shop", test.limit)
 				url := strings.Replace(f.getURL("shop", "pw"), "/postgres?", "/shop?", 1)

@@ -254,7 +254,9 @@ func TestPostgresProtocolFeatures(t *testing.T) {
 	})
 
 	t.Run("a large held request and its reply arrive intact", func(t *testing.T) {
-		f := startPostgresFixture(t, server)
+		config := buildPostgresConfig(t, server)
+		config.HoldTimeout = testTimeout // The request is sent twice within one hold.
+		f := postgresFixture{server: server, fixture: startFixture(t, config)}
 		connection := f.connect()
 		value := bytes.Repeat([]byte("0123456789abcdefg"), 5<<20)
 		var echoed []byte

@@ -64,7 +64,7 @@ type capturedState struct {
 // awaitEpoch returns nil once the gate is open or holding in the epoch of a new session, and
 // otherwise redirects the session.
 func (s *session) awaitEpoch() error {
-	timeout := time.NewTimer(min(newEpochTimeout, gatewire.HoldTimeout-time.Since(s.heldSince)))
+	timeout := time.NewTimer(min(newEpochTimeout, s.gate.config.HoldTimeout-time.Since(s.heldSince)))
 	defer timeout.Stop()
 	for s.ctx.Err() == nil {
 		current := s.gate.status.Load()
@@ -138,8 +138,8 @@ func (s *session) serveParked(current *status) error {
 	select {
 	case <-s.wakeup:
 		return nil
-	case <-time.After(gatewire.HoldTimeout - time.Since(s.heldSince)):
-		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, gatewire.HoldTimeout))
+	case <-time.After(s.gate.config.HoldTimeout - time.Since(s.heldSince)):
+		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, s.gate.config.HoldTimeout))
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *session) attemptStandbys() error {
 		}
 		refusals = append(refusals, fmt.Sprintf("%s: %v", route.Agent, failure))
 	}
-	if time.Since(s.heldSince) < gatewire.HoldTimeout-queryTimeout {
+	if time.Since(s.heldSince) < s.getHoldTimeout()-queryTimeout {
 		return clock.Sleep(s.ctx, retryInterval)
 	}
 	err := fmt.Errorf("no standby of this site serves %q: %s", s.Resource, strings.Join(refusals, "; "))

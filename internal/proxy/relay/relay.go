@@ -4,6 +4,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -37,11 +38,15 @@ type Config struct {
 	Handover *net.UnixListener
 	// LatencyAllowance extends the timeouts after which a gate that is slow to answer a Hello or a heartbeat gets a new connection.
 	LatencyAllowance time.Duration
+	// HoldTimeout is the longest wait of a request for a primary. Zero selects gatewire.HoldTimeout.
+	HoldTimeout time.Duration
 	// FirstReplyAllowance is the least time for which an unanswered first request causes no route query.
 	FirstReplyAllowance time.Duration
 	// AnswersOnlyRequests closes a session that has no request without an error.
 	AnswersOnlyRequests bool
 }
+
+func (c *Config) getHoldTimeout() time.Duration { return cmp.Or(c.HoldTimeout, gatewire.HoldTimeout) }
 
 // Relay serves the sessions of one resource.
 type Relay struct {

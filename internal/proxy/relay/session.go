@@ -186,10 +186,10 @@ func (s *session) attemptRoute() error {
 			return err
 		}
 	}
-	if time.Since(s.heldSince) < gatewire.HoldTimeout {
+	if time.Since(s.heldSince) < s.getHoldTimeout() {
 		return nil
 	}
-	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.Resource, gatewire.HoldTimeout, failure)
+	err := fmt.Errorf("resource %q accepted no request for %s: %w", s.Resource, s.getHoldTimeout(), failure)
 	s.writeError(err.Error())
 	return err
 }
@@ -237,7 +237,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 		}
 	})
 
-	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(gatewire.HoldTimeout))
+	dialCtx, cancelDial := context.WithDeadline(ctx, s.heldSince.Add(s.getHoldTimeout()))
 	gate, err := target.openStream(dialCtx, shared)
 	cancelDial()
 	if err != nil {
