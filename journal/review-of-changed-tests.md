@@ -39,3 +39,17 @@ Sixteen test functions disappeared, and no existing test gained a skip.
 | `TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover` | Its single client is still not covered by the fix. The successor has 16 paced sessions. | Accepted, since `e2e/slowsession_test.go` keeps the single session |
 | `TestAFollowUpRequestDoesNotWaitThroughTheBacklogAgain` | The meter now recognizes a follow-up, and tests both sides of its threshold | As strict, in two parts |
 | `TestEveryRequestStartsAlthoughNoOtherIsEverAnswered` | One more action, and it counts both queues | Stricter |
+
+## After 7616d52: the takeover, MySQL, HTTP, forwarding and `batch finalize`
+
+No test function of these areas disappeared, and no existing one gained a skip. The new skips are for a missing MySQL, PostgreSQL before 17, and the takeover's long cases.
+
+| Test | Finding | Result |
+|---|---|---|
+| The expected failures H121 and H122 | Each asserts the negated symptom, on the same workload. H121's remainder has a new expected failure. | As strict |
+| `http1/head_test.go` | The comparison with `net/http` ignores the field with the names' spellings, which the parser now sets and `net/http` never did | As strict |
+| `testRedisKeepsItsContents` | It expected a refusal that forwarding has removed. It now requires the same server connection after the adoption. | Rightly replaced |
+| The simulation of `ownership` | A reply of an epoch before a takeover has a check of its own, and the wait for both sites shortens the confirmable log. Neither applies in an earlier scenario. | As strict |
+| The simulation of `rollout` | It calls the product's `ListFinalizations`, and has one more invariant | Stricter |
+| `TestAFailedWriteOfTheFinalizationIsRepeated`, `test/fault/aimed_test.go` | One more field of the input; an extracted function | No assertion changed |
+| `test/external`, Patroni's and Sentinel's scenarios, `httpproxy/nginx_test.go` | The reviewer's own change: their fixtures are now shared. A stopped client finishes its last request, HAProxy has a third server, and the Sentinel's quorum is 3. | Not independently reviewed |
