@@ -35,11 +35,10 @@ const (
 func main() {
 	executable := flag.String("siteshift", "bin/siteshift", "the siteshift binary")
 	databaseCount := flag.Int("databases", 12, "PostgreSQL resources, each with a replica on all six agents; at least 2")
-	redisCount := flag.Int("redis", 0, "further Redis resources that hold data, which need far less memory and disk")
 	roundCount := flag.Int("rounds", 3, "rounds of the hot row, with and without the wait")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runBenchmark(ctx, *executable, *databaseCount, *redisCount, *roundCount)
+	err := runBenchmark(ctx, *executable, *databaseCount, *roundCount)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "takeover:", err)
@@ -47,18 +46,15 @@ func main() {
 	}
 }
 
-func runBenchmark(ctx context.Context, executable string, databaseCount, redisCount, roundCount int) (err error) {
+func runBenchmark(ctx context.Context, executable string, databaseCount, roundCount int) (err error) {
 	options := lab.Options{Size: lab.SizeMinimal}
-	for number := 3; number <= databaseCount+redisCount; number++ {
+	for number := 3; number <= databaseCount; number++ {
 		options.ExtraDatabases = append(options.ExtraDatabases, fmt.Sprintf("shard%d-db", number))
 	}
 	var resources []inventory.Resource
 	options.EditInventory = func(inv *inventory.Inventory) {
 		for index := range inv.Resources {
-			resource := &inv.Resources[index]
-			if resource.WaitsForBothSites = resource.Name == estate.PaymentsDatabase; index >= databaseCount {
-				resource.Kind, resource.Settings, resource.AllowedDirectClients = domain.KindRedis, nil, nil
-			}
+			inv.Resources[index].WaitsForBothSites = inv.Resources[index].Name == estate.PaymentsDatabase
 		}
 		resources = inv.Resources
 	}
