@@ -67,6 +67,7 @@ func (d *chainDetector) observeData(now time.Duration, isInput bool) (isChainTur
 }
 
 func (s *stream) observeData(isInput bool) {
+	s.conn.loop.Load().messageCount.Add(1)
 	if now := getUptime(); s.chain.observeData(now, isInput) && hasSpareProcessors && !isBusyPollDisabled.Load() {
 		s.conn.loop.Load().extendBusyPoll(now)
 		if s.localPeer == nil {

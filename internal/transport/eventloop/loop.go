@@ -34,8 +34,8 @@ type Loop struct {
 	index int32
 	// busyPollEnd is the uptime until which a stream expects data.
 	busyPollEnd atomic.Int64
-	// busyTime sums the durations of the dispatches on a dedicated thread.
-	busyTime atomic.Int64
+	// busyTime sums the loads of the rounds on a dedicated thread. messageCount counts the data frames of the loop's streams.
+	busyTime, messageCount atomic.Int64
 	// hasQueuedWork lets a polling thread check deferred and postponed without the mutex.
 	hasQueuedWork atomic.Bool
 	workers       workerPool

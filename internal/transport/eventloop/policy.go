@@ -18,6 +18,11 @@ const (
 	shrunkUtilization = 0.3
 	// Below minThreadUtilization, the last worker ends, and then the loop returns to the shared thread.
 	minThreadUtilization = 0.25
+	// A round with this many messages and this duration has kept most of them waiting, and counts backlogWeight times. A proxy and
+	// a gate can pass one such batch back and forth, so that neither is busy for much more than half of the time.
+	minBacklogMessageCount = 8
+	minBacklogDuration     = 200 * time.Microsecond
+	backlogWeight          = 3
 	// processorsPerWorker leaves most processors to the clients or the servers.
 	processorsPerWorker = 4
 )
@@ -34,6 +39,27 @@ func getMaxWorkerCount() int {
 		return 2 * (initialProcessorCount / processorsPerWorker)
 	}
 	return initialProcessorCount / processorsPerWorker
+}
+
+// roundMeter measures one round of a loop.
+type roundMeter struct {
+	loop         *Loop
+	startTime    time.Duration
+	initialCount int64
+}
+
+func (l *Loop) beginRound() roundMeter { return roundMeter{l, getUptime(), l.messageCount.Load()} }
+
+func (r roundMeter) measureLoad() time.Duration {
+	return computeLoad(getUptime()-r.startTime, r.loop.messageCount.Load()-r.initialCount)
+}
+
+// computeLoad returns the busy time that a round counts for.
+func computeLoad(duration time.Duration, messageCount int64) time.Duration {
+	if duration >= minBacklogDuration && messageCount >= minBacklogMessageCount {
+		return backlogWeight * duration
+	}
+	return duration
 }
 
 // loadSample is the time for which a loop's thread, and all of its workers together, were busy within duration.

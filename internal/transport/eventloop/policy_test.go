@@ -50,3 +50,12 @@ func TestAConstantLoadReachesAConstantNumberOfWorkers(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopThatHandlesLargeBatchesGetsWorkersAtAThirdOfAThread(t *testing.T) {
+	for messageCount, expectedCount := range map[int64]int{2: 0, 32: firstWorkerCount} {
+		const roundDuration = time.Millisecond
+		sample := loadSample{duration: 3 * roundDuration, loopTime: computeLoad(roundDuration, messageCount)}
+		workerCount, _ := new(threadPolicy).observeLoad(sample, 0, 8)
+		require.Equal(t, expectedCount, workerCount, "%d messages", messageCount)
+	}
+}

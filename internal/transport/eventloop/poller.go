@@ -17,7 +17,7 @@ type poller struct {
 	descriptor int
 	events     [maxEventCount]unix.EpollEvent
 	busyPoll   busyPollState
-	// These have the indexes of loops. busyTimes sums the durations of their dispatches.
+	// These have the indexes of loops. busyTimes sums the loads of their rounds.
 	hasQueuedWork [maxLoopCount]bool
 	busyTimes     [maxLoopCount]time.Duration
 }
@@ -69,11 +69,11 @@ func (p *poller) runSharedRound(timeout time.Duration) (hasTimedOut bool) {
 			eventCount++
 		}
 		if eventCount > 0 || p.hasQueuedWork[index] {
-			startTime := getUptime()
+			round := l.beginRound()
 			l.runEvents(events[:eventCount])
 			p.hasQueuedWork[index] = !l.beginWait()
 			p.busyPoll.end = max(p.busyPoll.end, time.Duration(l.busyPollEnd.Load()))
-			p.busyTimes[index] += getUptime() - startTime
+			p.busyTimes[index] += round.measureLoad()
 		}
 		events = events[eventCount:]
 	}
@@ -91,9 +91,9 @@ func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool, runEvents func([
 			return
 		}
 		if events, _ := p.awaitEvents(sharedWindow, isBusyPolling, l.hasQueuedWork.Load); len(events) > 0 || l.hasQueuedWork.Load() {
-			startTime := getUptime()
+			round := l.beginRound()
 			runEvents(events)
-			l.busyTime.Add(int64(getUptime() - startTime))
+			l.busyTime.Add(int64(round.measureLoad()))
 		}
 	}
 }
