@@ -44,11 +44,14 @@ Sessions move between threads while they run, no peer can tell, and an idle loop
 | A time slice of 100 µs for dedicated threads, so that a backend which they wake does not preempt them | On 7 saturated cores, 49 against 39 without workers, and 56 against 50 with two. It is within the noise on 32. |
 | A worker batches its own barrier and write while the loop sleeps | Not measured apart |
 | With an embedded proxy, data passes from stream to stream on one thread | A prototype with a connection for each worker: 109 with 16 workers and 130 with 32, against 69 to 81 |
-| From a gate's third connection on, a worker serves the connection with its first eight sessions | MANY |
+| From a gate's third connection on, a worker serves the connection with its first eight sessions | Not measured apart |
 | Durable Redis: one goroutine checks the stream for all waiting replies | On 7 busy cores, 41 against 72 µs of CPU time for a read and 55 against 89 for a write, at about the same rate |
 | Redis's stream crosses the link in batches, as WAL does | All six agents at 500 writes/s: 0.28 and 0.30 cores against 0.34 to 0.40, of which about 0.23 is idle cost |
 
 The cost is CPU time under load: polling workers are busy for about 40% of the time that they take. `--busy-poll=false` gives the lower figures above.
+
+**A wrong trigger.** Workers first started at 70% utilization. In the first alternating runs, reads stayed at 17, 18 and 27, although a forced number of workers gave 70. With
+a single thread each, the proxy and the gate pass one large batch back and forth, and are busy for 36% and 65% of the time. A round of at least 8 messages and 200 µs now counts three times.
 
 ## What lost
 
