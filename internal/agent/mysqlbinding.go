@@ -94,6 +94,16 @@ func (m *mysqlMaintenance) Run(ctx context.Context) {
 	}
 }
 
+// StartHandoff checks the findings in the task that a dry run has too. None of them loses data, so none declines a rollback.
+func (m *mysqlMaintenance) StartHandoff(_ context.Context, order ownership.HandoffOrder, _ func(string)) engine.TaskRunner {
+	return func(ctx context.Context, kind ownership.TaskKind) error {
+		if kind != ownership.TaskCheck || order.IsReturn {
+			return nil
+		}
+		return m.server.CheckFindings(ctx)
+	}
+}
+
 func (m *mysqlMaintenance) GetFindings() []domain.Finding {
 	if findings := m.findings.Load(); findings != nil {
 		return *findings

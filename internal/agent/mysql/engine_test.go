@@ -184,12 +184,12 @@ func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 	}
 	admin := first.connect(toolchain.MySQLSuperuser)
 	first.runStatements(admin, "SET SESSION time_zone = '+01:00'; SET PERSIST time_zone = '+02:00'")
-	require.ErrorContains(t, first.Preflight(first.getContext()), "this server only: time_zone;")
+	require.ErrorContains(t, first.CheckFindings(first.getContext()), "this server only: time_zone;")
 	require.ErrorContains(t, first.checkPersistedSettings(), persistedFileName)
 	first.runStatements(admin, "SET GLOBAL time_zone = SYSTEM; RESET PERSIST")
-	require.NoError(t, errors.Join(first.Preflight(first.getContext()), first.checkPersistedSettings()))
+	require.NoError(t, errors.Join(first.CheckFindings(first.getContext()), first.checkPersistedSettings()))
 	first.runStatements(first.connect("shop"), "CREATE EVENT cleanup ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 DAY DO DELETE FROM items")
-	require.ErrorContains(t, first.Preflight(first.getContext()), "shop.cleanup")
+	require.ErrorContains(t, first.CheckFindings(first.getContext()), "shop.cleanup")
 
 	second.stopFollowing()
 	second.Reset()

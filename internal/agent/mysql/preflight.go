@@ -108,8 +108,11 @@ func (s *server) listNames(ctx context.Context, query string) (names []string, e
 	return names, rows.Err()
 }
 
-// Preflight implements engine.Engine.
-func (e *Engine) Preflight(ctx context.Context) error {
+// Preflight implements engine.Engine. The log has all the data, and the seal needs no preparation.
+func (*Engine) Preflight(context.Context) error { return nil }
+
+// CheckFindings returns the findings that are not waived.
+func (e *Engine) CheckFindings(ctx context.Context) error {
 	findings, err := e.ListFindings(ctx)
 	for _, finding := range findings {
 		if finding.Blocking {

@@ -1,0 +1,86 @@
+package mysql_test
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/labtest"
+)
+
+// visit writes a row on a client's one connection, and returns the name of the agent whose server has answered.
+type visit func() string
+
+// startClient runs a program that answers each request with one line.
+func startClient(t *testing.T, request, program string, arguments ...string) visit {
+	command := exec.Command(program, arguments...)
+	command.Stderr = os.Stderr
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		require.NoError(t, input.Close())
+		require.NoError(t, command.Wait())
+	})
+	lines := bufio.NewReader(output)
+	return func() string {
+		_, err := io.WriteString(input, request+"\n")
+		require.NoError(t, err)
+		line, err := lines.ReadString('\n')
+		require.NoError(t, err, program)
+		return strings.TrimSpace(line)
+	}
+}
+
+func (f *fixture) testClients(t *testing.T) {
+	labtest.RequireTool(t, "mysql-jdbc")
+	serverPath, err := toolchain.FindMySQL()
+	require.NoError(t, err)
+	host, port, _ := net.SplitHostPort(f.config.Addr)
+	connection := f.connect(t, withTLS)
+	insert, err := connection.PrepareContext(t.Context(), "INSERT INTO visits (client) VALUES (?)")
+	require.NoError(t, err)
+	visits := map[string]visit{
+		"go": func() (name string) {
+			_, err := insert.ExecContext(t.Context(), "go")
+			require.NoError(t, err)
+			require.NoError(t, connection.QueryRowContext(t.Context(), "SELECT @@report_host").Scan(&name))
+			return name
+		},
+		"mysql": startClient(t, "INSERT INTO visits (client) VALUES ('mysql'); SELECT @@report_host;", filepath.Join(filepath.Dir(serverPath), "mysql"),
+			"--no-defaults", "--batch", "--unbuffered", "--skip-column-names", "--skip-reconnect", "-h", host, "-P", port, "-u", f.config.User, "-p"+f.config.Passwd, f.config.DBName),
+		// This driver sends a statement's parameter types only once.
+		"jdbc": startClient(t, "", "java", "-cp", "/usr/share/java/mariadb-java-client.jar", "testdata/Client.java",
+			"jdbc:mariadb://"+f.config.Addr+"/shop?useServerPrepStmts=true&allowPublicKeyRetrieval=true", f.config.User, f.config.Passwd),
+	}
+	requireSite := func(site domain.Site) {
+		for _, name := range members {
+			require.Equal(t, site, f.WaitForPrimary(t, name).Site, name)
+		}
+		for name, visit := range visits {
+			require.Regexp(t, "^"+site+"-agent", visit(), name)
+		}
+	}
+	requireSite(lab.North)
+	f.runUntilDone(t, api.Command{Kind: api.CommandAdvance, Batch: batchName, Weight: new(domain.Weight(100)), SkipAnalysis: true})
+	requireSite(lab.Ridge)
+	f.runUntilDone(t, api.Command{Kind: api.CommandRollback, Batch: batchName})
+	requireSite(lab.North)
+	var counts string
+	require.NoError(t, connection.QueryRowContext(t.Context(),
+		"SELECT GROUP_CONCAT(client, total ORDER BY client) FROM (SELECT client, COUNT(*) total FROM visits GROUP BY client) totals").Scan(&counts))
+	require.Equal(t, "go3,jdbc3,mysql3", counts)
+}
