@@ -39,7 +39,11 @@ a change that has been undone. The first version found no setting, because the s
 A model found these by reading, before any run: replication filters drop rows but keep the GTID; a stock `mysqldump` sets `sql_log_bin=0`; a standby logs a `TRUNCATE` of a
 `MEMORY` table; a clone lacks MyISAM rows. Filters and such tables are now refused at the start, the other engines are disabled, and the gate ends a session whose tracker reports `sql_log_bin`.
 Its runs lost no acknowledged write (odd DDL, tables without keys, a 20 MB row, compression, tagged GTIDs, XA across a failover). They found that `SET PERSIST time_zone` silently
-ended with a handoff, now the finding `mysql_setting`, and an error that advised repeating a completed statement.
+ended with a handoff, now the finding `mysql_setting`, and an error that advised repeating a completed statement. Two more changed data:
+
+- `ADD id int AUTO_INCREMENT PRIMARY KEY` numbered the rows of a table without a key differently at the two sites, after two overlapping inserts. New tables now get an invisible key, and data
+  with a table that has none is not adopted.
+- After `RESET BINARY LOGS AND GTIDS`, the former primary was given its whole log again. Each log now begins with a GTID of its own, whose loss forces a copy.
 
 ## Sessions
 
@@ -67,7 +71,8 @@ The inventory accepts the kind only with `SITESHIFT_TEST_UNRELEASED_KIND=mysql`.
    `sha256_password` and expired passwords are refused. A session whose password has changed is closed at a move. Direct clients get the self-signed certificate, and no standby.
 6. **Accounts** must admit the agent's address too. A more specific account for the client's address is not considered.
 7. **Copies** are not resumable, and one runs at a time from each server. A replica that fails at each start is not copied. Nothing checks pages. A damaged record in the primary's last segment blocks copies until the next one.
-8. **Writes outside the binary log:** an administrator can hide `sql_log_bin=0` in a procedure or a multi-statement request, and `SET gtid_purged` makes the primary errant. A hung redo log is not detected.
+8. **A table can lose its key** by `DROP PRIMARY KEY`, or be created without one by an administrator, and a later `AUTO_INCREMENT` column can then differ between replicas. This needs a fix, and `verify`, before the release.
+   **Writes outside the binary log:** an administrator can hide `sql_log_bin=0` in a procedure or a multi-statement request, and `SET gtid_purged` makes the primary errant. A hung redo log is not detected.
    `CREATE TEMPORARY TABLE ... ENGINE=MEMORY` fails. A primary whose agent has died commits its logged but unsaved transactions in recovery, and then needs a copy: only the agent's memory has the saved offset.
 9. **Checks:** the long fault sets, the overlapping and socket faults, and a real application. The history has no epochs for MySQL, so the two rules on epochs do not apply.
 10. **Release:** an inventory key in place of `SITESHIFT_MYSQL_SERVER`, the manual's page, `lab up --mysql` unhidden, and `IsUnreleased` removed.

@@ -204,3 +204,25 @@ func TestTheProbeOfTheDiskLeavesAnEmptyReplicaEmpty(t *testing.T) {
 	_ = os.WriteFile(filepath.Join(e.GetTraits().CommitDirectory, "probe"), nil, 0o600) // A missing directory is not probed.
 	require.NoError(t, e.checkForeignFiles())
 }
+
+func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
+	first, _ := startPair(t)
+	require.NoError(t, first.server.Load().runStatements(first.getContext(), "RESET BINARY LOGS AND GTIDS"))
+	first.Reset()
+	_, defect := first.freeze()
+	require.ErrorIs(t, defect, errDiverged)
+}
+
+func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
+	first, second := startPair(t)
+	early, late := first.connect("shop"), first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(early, "CREATE TABLE names (name text); BEGIN; INSERT INTO names VALUES ('a')")
+	first.runStatements(late, "INSERT INTO names VALUES ('b')")
+	first.runStatements(early, "COMMIT; ALTER TABLE names DROP my_row_id, ADD id int AUTO_INCREMENT PRIMARY KEY")
+	second.awaitReplay(first)
+	require.Equal(t, "1a,2b", second.readValue("SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.names"))
+
+	require.NoError(t, first.server.Load().checkTables(first.getContext()))
+	first.runStatements(late, "SET sql_generate_invisible_primary_key = OFF; CREATE TABLE unordered (name text)")
+	require.ErrorContains(t, first.server.Load().checkTables(first.getContext()), "shop.unordered; add a primary key")
+}

@@ -69,13 +69,12 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 	if err != nil {
 		return state, err
 	}
-	executed, err := running.readExecuted(ctx)
-	if err == nil && e.log.Load() == nil {
-		if err := errors.Join(running.checkStorageEngines(ctx), e.checkPersistedSettings()); err != nil {
+	if e.log.Load() == nil {
+		if err := e.createLog(ctx, running); err != nil {
 			return state, err
 		}
-		err = errors.Join(txlog.Create(e.getPath(logDirectoryName), txlog.State{SystemID: rand.Uint64() | 1, LSN: firstLSN, GTIDs: executed}), e.openLog())
 	}
+	executed, err := running.readExecuted(ctx)
 	if err != nil {
 		return state, err
 	}
@@ -86,6 +85,22 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 	state = replay.log.GetState()
 	_, err = replay.log.AwaitFlushed(ctx, state.LSN)
 	return state, errors.Join(err, replay.getDamage(), checkExecuted(executed, state))
+}
+
+// createLog first gives the data a GTID of its own. After RESET BINARY LOGS AND GTIDS, a server then lacks the start of every
+// segment, and is copied. It would otherwise be given the whole log again.
+func (e *Engine) createLog(ctx context.Context, running *server) error {
+	if err := errors.Join(running.checkTables(ctx), e.checkPersistedSettings()); err != nil {
+		return err
+	}
+	if err := running.runStatements(context.WithoutCancel(ctx), "SET GLOBAL gtid_purged = '+"+newUUID()+":1'"); err != nil {
+		return err
+	}
+	executed, err := running.readExecuted(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(txlog.Create(e.getPath(logDirectoryName), txlog.State{SystemID: rand.Uint64() | 1, LSN: firstLSN, GTIDs: executed}), e.openLog())
 }
 
 // GetDataState implements engine.Inspector.

@@ -122,12 +122,25 @@ func (e *Engine) CheckFindings(ctx context.Context) error {
 	return err
 }
 
-// checkStorageEngines decides whether data can be adopted. No other engine's table can be created afterwards.
-func (s *server) checkStorageEngines(ctx context.Context) error {
-	names, err := s.listNames(ctx, fmt.Sprintf(`SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) FROM information_schema.TABLES
-		WHERE TABLE_TYPE = 'BASE TABLE' AND ENGINE <> 'InnoDB' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') ORDER BY 1 LIMIT %d`, maxNamedObjectCount))
-	if err == nil && len(names) > 0 {
-		return fmt.Errorf("%w: a copy would lack the rows of %s; run ALTER TABLE ... ENGINE = InnoDB", engine.ErrNeedsOperator, strings.Join(names, ", "))
+// adoptionChecks decide whether data can be adopted. requiredSettings keeps such tables from being created afterwards.
+var adoptionChecks = []check{
+	{query: "ENGINE <> 'InnoDB'", problem: "a copy would lack the rows of", remedy: "run ALTER TABLE ... ENGINE = InnoDB"},
+	{
+		query:   `NOT EXISTS (SELECT 1 FROM information_schema.COLUMNS c WHERE c.TABLE_SCHEMA = t.TABLE_SCHEMA AND c.TABLE_NAME = t.TABLE_NAME AND COLUMN_KEY = 'PRI')`,
+		problem: "the replicas would order the rows differently in", remedy: "add a primary key",
+	},
+}
+
+func (s *server) checkTables(ctx context.Context) error {
+	for _, c := range adoptionChecks {
+		names, err := s.listNames(ctx, fmt.Sprintf(`SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) FROM information_schema.TABLES t
+			WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') AND %s ORDER BY 1 LIMIT %d`, c.query, maxNamedObjectCount))
+		if err == nil && len(names) > 0 {
+			err = fmt.Errorf("%w: %s %s; %s", engine.ErrNeedsOperator, c.problem, strings.Join(names, ", "), c.remedy)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

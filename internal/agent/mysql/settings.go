@@ -28,6 +28,8 @@ var requiredSettings = map[string]string{
 	"sync-binlog": "1", "innodb-flush-log-at-trx-commit": "1",
 	// The other engines are neither copied nor rolled back, and a standby logs a TRUNCATE of its own for a MEMORY table.
 	"disabled-storage-engines": "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB", "default-tmp-storage-engine": "InnoDB",
+	// Without a key, rows are in the order of their inserts on the primary and of their commits on a standby. A new AUTO_INCREMENT column would differ.
+	"sql-generate-invisible-primary-key": "ON",
 	// SET PERSIST would override the command line.
 	"persisted-globals-load": "OFF",
 	"skip-name-resolve":      "ON", "skip-networking": "OFF", "mysqlx": "OFF", "daemonize": "OFF", "pid-file": "mysqld.pid", "read-only": "ON",
