@@ -74,7 +74,9 @@ func (f *fixture) awaitDryRun(t *testing.T, expectedTexts ...string) {
 	})
 }
 
-func asAdmin(config *mysql.Config) { config.User, config.MultiStatements = toolchain.MySQLSuperuser, true }
+func asAdmin(config *mysql.Config) {
+	config.User, config.MultiStatements = toolchain.MySQLSuperuser, true
+}
 
 func withTLS(config *mysql.Config) { config.TLSConfig = "skip-verify" }
 
