@@ -46,7 +46,7 @@ backlog. The effect on throughput was not measured by itself.
   clients with short think times would then have queues. Kernel receive timestamps would settle it. The test is
   `TestKnownBugAStarvedGateMissesTheQueueOfSessionsWithShortPauses`.
 
-## A busy gate (T30, closed)
+## A busy gate (T30, narrowed)
 
 Traces of both gates under `bench/peak` (2 cores a site, 100 to 500 sessions) were replayed through the meter, and compared with the clients' own times. They showed four causes, not one.
 
@@ -75,5 +75,5 @@ Three cutovers with 100 sessions gave 0.52 to 0.76, and two with 500 gave 0.83 a
 - A closed loop that has paused once, as between a benchmark's logins and its run, was reported as 2 to 4 s behind, against a true 0.2 s. An interval now needs three ordinary pauses. That cleared the
   90th percentile, which decisions use, in all four traces. In two of them one session's estimate still reached 0.9 and 2.5 s.
 
-**Limits.** Random think times far below the gate's delay (16 against 80 ms) are taken for a queue. With 1,000 pooled sessions at 95%, the simulation overstates 0.5 s by up to 2.3 times. A demand above the capacity
+**Limits.** Behind a gate that runs only every 40 ms or less often, periodic and pooled sessions with shorter pauses are still missed. Random think times far below the gate's delay (16 against 80 ms) are taken for a queue. With 1,000 pooled sessions at 95%, the simulation overstates 0.5 s by up to 2.3 times. A demand above the capacity
 is still only a lower bound. A round trip costs the meter 0.2 µs on one thread, and 0.6 µs when four contend, so it keeps its one mutex.

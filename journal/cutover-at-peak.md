@@ -66,12 +66,40 @@ That was enough on 2 cores, where 120% was declined in two runs, but not here. T
 The tolerance was then raised to three times the previous wait, and at most 50 ms. In one run each, 120% was declined before any work (3,694 ms at the clients, 124 reported), and 90% moved
 (3,195 ms, **996** reported).
 
-## Open
+## Moving at 80% with 1,000 sessions
 
-**T30 remains for sessions that each send over about 25 requests/s on a saturated host.** Their usual pause is then close to the gate's scheduling delay, so the delay is understated and an overload
-may not be declined. Kernel receive timestamps, or a saturation that is timed for the whole gate, are the next things to try.
+**The forecast.** With the meter mended ([client-delay.md](client-delay.md)), forced cutovers at 60% to 80% took 1.4 to 3.0 s where 4.4 to 11.4 s were predicted. The guess above, that busy cores say too little, was mostly wrong: the
+source was 67% to 77% busy. Later samples counted the preparation's own load at both hosts, the target's replay was counted although it ends, and the processors' speed was measured once, under load. The forecast now keeps its
+lowest sample, and uses the measured 2.4 ms for a first request and 0.4 ms for a plan (0.5 ms and nothing from PostgreSQL 18 on). A bound by the highest throughput seen was not needed.
 
-**The forecast is too careful between 60% and 80% with 1,000 sessions.** Group commit keeps a host about 85% busy over that whole range, so the share of busy cores says little. The highest
-throughput that the gate has seen would be a better bound on the capacity.
+**The drain.** The worst wait was 3 to 4 times the median. A request that follows its reply at once overtakes others, so that a client's queue is served in one go, but "at once" meant 30 ms from the server's reply. On a busy host
+a part of them missed that, and each miss waited through the whole backlog again. The longest wait in a simulation with 500 sessions, at 60%, 80% and 90%, in ms:
 
-A target that becomes too slow after the command has ended only fires an alert (`TestKnownBugABacklogGrowsAtASlowTargetAfterTheCutover`).
+| Policy | Longest wait |
+|---|---|
+| No overtaking | 1,238; 2,783; 3,587 |
+| Within 30 ms, where replies take 14 to 42 ms | 1,396; **3,468**; **4,268** |
+| Follow-ups recognized, as the meter now does | 820; 1,374; 1,816 |
+| And served without interruption | 727; 1,191; 1,689 |
+
+The last policy doubled the wait with 100 sessions, which need many round trips to catch up. It applies only where the interval is five round trips or more. Ordering by the estimated due time was no better than no overtaking
+with 1,000 sessions. No policy came below about twice the mean deficit, so **1 s needs a deficit of 0.5 s**, which PostgreSQL 15's refill of 1,000 sessions on four cores alone exceeds.
+
+## After the command (T3, C5)
+
+The new primary follows the backlog for 10 minutes, and the control plane polls the resources of the commands that finished in that time, so nothing new is stored. A return needs evidence against the site: the primary answers
+less than the source did. A tester's job that locked a table every 0.5 s reversed a good cutover in the first version. Lock waits of half the sessions, or long queries on a saturated host, now explain a backlog for 10 s, so a slow
+target with hot rows only fires the alert. A lone session with a few requests of history is still left late or never (`TestKnownBugABacklogGrowsAfterTheReleaseToASlowTarget`).
+
+## Ordinary sessions beside an overload (T33)
+
+`peak/advance/overloaded_cpu` on five cores of a busy machine, one run each. The figure is the worst sum of one session's waits.
+
+| Change | Advance | Rollback |
+|---|---|---|
+| Expensive requests take turns; these take 110 ms, so that does not apply | 15.7 s | 8.4 s |
+| Quick sessions pass costly ones in the queue | 13.5 s | 10.0 s |
+| A quarter of the limit while the requests only compute | 7.1 s | 9.7 s |
+| No latency probe then, no overtaking for closed loops, and pauses of 200 ms in the preparation | 4.2 s | 3.6 s |
+
+The queue was the wrong guess. With 16 runnable processes for each core, each step of a commit waited for a processor, and the preparation took 32 s. `peak/advance/slow_host@target` passed with 1.2 s.

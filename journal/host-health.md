@@ -69,3 +69,9 @@ a kill, and `supervision` a hung standby. Those need no peer, and must work when
 - A primary whose callers do not wait stays. The old primary restarts by crash recovery from its last checkpoint, since the move waits for none.
 - Other programs inside the same cgroup quota are not counted, nor is a processor that has only become slower. A host without PostgreSQL has no disk probe. On a host with no free core, the disk and the network are not judged.
 - Slow disks, slow networks, quotas and stolen time were tested only in the simulation and with synthetic counters.
+
+## 1,000 sessions (T35, open)
+
+One further run, at 2,500 writes/s on a busy machine, captured 244 sessions in the 1.7 s of the hold and closed 756, and clients waited 18 s. A session's first capture costs about 7 ms there, against 0.5 ms for a prepared one,
+and the successor then has to log all of them in. It also kept the closed sessions' connection slots, and so refused their reconnections for 3 s; that is fixed. What is left needs the captures and the logins before the hold,
+or no capture of a session that has provably changed no state.

@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestLimitedCapturesKeepEverySessionUntilTheirDeadline(t *testing.T) {
@@ -42,4 +44,39 @@ func TestLimitedCapturesKeepEverySessionUntilTheirDeadline(t *testing.T) {
 		require.Error(t, f.execute(connection, "SELECT 1"))
 	}
 	f.connect("SELECT 1")
+}
+
+// moveWithoutCaptureTime returns the only session of a user with a limit of one, after a move whose captures had no time.
+func moveWithoutCaptureTime(t *testing.T) (postgresFixture, *pgx.Conn) {
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	f.connectDirectly("CREATE USER shop PASSWORD 'pw' CONNECTION LIMIT 1")
+	connection := f.connectTo(f.getURL("shop", "pw"), "SELECT")
+	expired, cancel := context.WithDeadline(t.Context(), time.Now().Add(-time.Second))
+	t.Cleanup(cancel)
+	source, target := f.getPrimary(), f.gates[(f.epoch+1)%2]
+	source.BeginHandoff(false)
+	t.Cleanup(source.LimitCaptures(expired))
+	source.Hold(f.epoch)
+	require.NoError(t, source.WaitDrained(t.Context()))
+	require.NoError(t, source.SendReservations(t.Context(), true, func(_ context.Context, sent api.Reservations) error { return target.ReserveServers(sent) }))
+	source.DetachSessions()
+	f.switchPrimary()
+	target.ExtendClaimPeriod(2 * testTimeout)
+	return f, connection
+}
+
+func TestNoSlotIsKeptForASessionThatTheMoveCloses(t *testing.T) {
+	t.Parallel()
+	f, _ := moveWithoutCaptureTime(t)
+	// The old server process holds the slot until it has exited.
+	require.Eventually(t, func() bool {
+		connection, err := pgx.Connect(t.Context(), f.getURL("shop", "pw"))
+		return err == nil && connection.Close(t.Context()) == nil
+	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestKnownBugASlowHostClosesSessionsThatHaveNoState(t *testing.T) {
+	t.Parallel()
+	f, connection := moveWithoutCaptureTime(t)
+	knownbug.Expect(t, "T35", f.execute(connection, "SELECT") != nil, "a session that its slow host has not captured in time is closed")
 }

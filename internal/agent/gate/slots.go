@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 const (
@@ -30,10 +31,11 @@ type slotLedger struct {
 	connecting map[*session][]byte
 }
 
-// listSlots describes the sessions of a drained gate, and those that it still expects itself.
+// listSlots describes the sessions of a drained gate that can move, and those that it still expects itself.
 func (g *Gate) listSlots() (slots []api.SessionSlot) {
+	report := g.report.Load()
 	for _, s := range g.listSessions() {
-		if slot := s.slot.Load(); slot != nil {
+		if slot := s.slot.Load(); slot != nil && (report == nil || report.getEntry(s).Effect != domain.SessionWillClose) {
 			slots = append(slots, *slot)
 		}
 	}
