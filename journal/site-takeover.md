@@ -54,5 +54,21 @@ a call for each batch of replies would add half a round trip on average. Only re
 
 During a link cut the resource confirms nothing. Falling back after a timeout would lose exactly the writes that the option exists for: a site is usually cut off before it is known to be lost.
 
+## Costs, and what was not shown
+
+Two runs of `bench/takeover` with 10 databases, on 3 cores that other work shared, with a round trip of 9 ms:
+
+| | Without the wait | With it |
+|---|---|---|
+| One client, median of each round | 1.56, 1.57, 1.48, 1.18, 1.19, 1.48 ms | 14.1, 12.9, 13.1, 12.8, 13.3, 14.3 ms |
+| 32 clients on one row, commits/s | 325, 475, 521, 481, 506, 403 | 315, 275, 419, 490, 347, 470 |
+
+The hot row is a closed loop, and was limited by the cores, so the prototype's 1,000 commits/s were not reached with or without the wait. Both takeovers served everything after 5.3 s.
+320 databases need about 130 GB as a lab, and were not run. Redis resources as a cheaper stand-in did not start, probably because the lab prepares each extra database as a PostgreSQL.
+The parts that grow with the count are one store transaction for each resource, and one poll of the agents with a timeout of 0.7 s. A resource whose agents miss that poll is added for up to 15 s.
+
+A control node that starts while the other site is silent grants no job for 2 s. Limits that remain: a site that is only cut off confirms writes until it hears the survivor, and a proxy that starts before its
+control nodes uses its saved route to an external resource. A cache that the survivor owns is not emptied, since that would load the databases at the worst time.
+
 **A related trap for finalizing one batch.** `recoverFinalization` takes any finalized record as proof that the whole migration is finalized, also in the released version. A single batch
 therefore needs a mark of its own in the record and in the agent's stored state.

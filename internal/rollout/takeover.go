@@ -266,8 +266,9 @@ func (c *change) addLateResources(operation *Operation) (late []string) {
 func (c *change) stepTakeover(operation *Operation) {
 	late := c.addLateResources(operation)
 	isRouted, report := c.collectAcknowledgements(operation), operation.Result.Takeover
+	isPolled := c.hasCurrentHealth(operation)
 	waiting := slices.DeleteFunc(listTakenResources(*report), func(resource string) bool {
-		return c.Records[c.Site][resource].Takeovers.DeclaredGeneration >= operation.Generation && c.hasCurrentHealth(operation) && c.findPrimary(resource, c.Site).Writable
+		return c.Records[c.Site][resource].Takeovers.DeclaredGeneration >= operation.Generation && isPolled && c.findPrimary(resource, c.Site).Writable
 	})
 	waiting = append(waiting, late...)
 	var unavailable []string
