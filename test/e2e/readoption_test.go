@@ -32,9 +32,10 @@ func TestADetachedResourceIsAdoptedAgainAfterFinalize(t *testing.T) {
 	l.MustRunCommand(t, "detach", database)
 	forwarded := labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge))
 	executeSQL(t, forwarded, "BEGIN")
-	require.Contains(t, l.RunCommand(t, "adopt", database).RequireExitCode(t, exitDeclined).Stderr, "the proxies have")
+	executeSQL(t, forwarded, insertSQL, 0)
+	l.MustRunCommand(t, "adopt", database)
 	executeSQL(t, forwarded, "COMMIT")
-	l.MustRunCommand(t, "adopt", database, "--allow-restart")
+	require.Equal(t, []int{0}, listEntries(t, forwarded))
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.Ridge)), insertSQL, 1)
 
 	t.Log("the record of a detached resource is restored from a backup")

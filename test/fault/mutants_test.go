@@ -90,8 +90,8 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 // The closest black-box check sends a stale epoch to the gates of a running lab.
 func TestStaleSessionIsDetectedWithoutTheEpochCheck(t *testing.T) {
 	overlay := mutant.WriteOverlay(t,
-		mutant.Edit{File: "internal/agent/gate/gate.go", Old: "s.mode == modeOpen && s.epoch == epoch", New: "s.mode == modeOpen"},
-		mutant.Edit{File: "internal/agent/gate/transfer.go", Old: "current.mode != modeRedirecting && current.epoch == s.route.Epoch", New: "current.mode != modeRedirecting"},
+		mutant.Edit{File: "internal/agent/gate/gate.go", Old: "s.mode == modeOpen && s.belongsToEpoch(epoch)", New: "s.mode == modeOpen"},
+		mutant.Edit{File: "internal/agent/gate/transfer.go", Old: "current.mode != modeRedirecting && current.belongsToEpoch(s.route.Epoch)", New: "current.mode != modeRedirecting"},
 	)
 	selectScenarios(t, []scenario{{name: "mutant/no_epoch_check"}})
 	command := exec.Command("go", "test", "-count=1", "-run", "/^stale_epoch$", "../compat")
