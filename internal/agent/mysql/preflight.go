@@ -73,7 +73,7 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 func (s *server) listChangedSettings(ctx context.Context) (names []string, err error) {
 	assignments, err := s.listNames(ctx, `SELECT CONCAT(VARIABLE_NAME, '=', COALESCE(VARIABLE_VALUE, '')) FROM performance_schema.global_variables
 		WHERE VARIABLE_NAME IN (SELECT VARIABLE_NAME FROM performance_schema.variables_info WHERE VARIABLE_SOURCE IN ('DYNAMIC', 'PERSISTED'))
-		AND VARIABLE_NAME NOT IN ('read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
+		AND VARIABLE_NAME NOT IN ('gtid_purged', 'read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
 	for _, assignment := range assignments {
 		if name, value, _ := strings.Cut(assignment, "="); value != s.Defaults[name] {
 			names = append(names, name)
