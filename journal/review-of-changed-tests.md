@@ -53,3 +53,4 @@ No test function of these areas disappeared, and no existing one gained a skip. 
 | The simulation of `rollout` | It calls the product's `ListFinalizations`, and has one more invariant | Stricter |
 | `TestAFailedWriteOfTheFinalizationIsRepeated`, `test/fault/aimed_test.go` | One more field of the input; an extracted function | No assertion changed |
 | `test/external`, Patroni's and Sentinel's scenarios, `httpproxy/nginx_test.go` | The reviewer's own change: their fixtures are now shared. A stopped client finishes its last request, HAProxy has a third server, and the Sentinel's quorum is 3. | Not independently reviewed |
+| `replication/batching_test.go` | Moved to `agent/engine` with its code, on a TCP pair | The same assertions |
