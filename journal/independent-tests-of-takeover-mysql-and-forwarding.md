@@ -26,17 +26,17 @@ and MySQL 8.4. For the takeover and MySQL, eight clients for each resource recor
 | | `site open` of a MySQL | **Its address refused every login.** Changed. |
 | MySQL | Kills of the server and of the agents during an unsaved `TRUNCATE`, `XA PREPARE` and `XA COMMIT`; `KILL` of a waiting commit; a semi-synchronous timeout | No confirmed write was lost, and no reply showed an unsaved one. |
 | | A row of 20 MB, compressed and tagged transactions, partial JSON, cascades, partitions, a purge; 19 kinds of session state through a handoff | Equal, or closed as announced. `rand_seed1` and `CONNECTION_ID()` change silently. |
-| | `SET PERSIST time_zone` | **The next primary silently used another zone.** Changed: it is a finding. |
-| | Overlapping inserts into a table without a primary key, then `ADD id AUTO_INCREMENT PRIMARY KEY` | **The sites gave the rows different ids.** The statement is replayed, and numbers rows in the order of insertion on the primary, but of commit on a replica. |
-| | `RESET BINARY LOGS AND GTIDS` | Writes stalled for 20 s, and none was lost. **The former primary replayed its old log over its data,** until an error stopped it. |
+| | `SET PERSIST time_zone` | **The next primary silently used another zone.** Repaired: it blocks a handoff, but a failover still drops it. |
+| | Overlapping inserts into a table without a primary key, then `ADD id AUTO_INCREMENT PRIMARY KEY` | **The sites gave the rows different ids.** The statement is replayed, and numbers rows in the order of insertion on the primary, but of commit on a replica. Repaired: each table gets an invisible key, which such a statement must now drop. |
+| | `RESET BINARY LOGS AND GTIDS` | Writes stalled for 20 s, and none was lost. **The former primary replayed its old log over its data,** until an error stopped it. Repaired, except for the stall. That fix **declined every handoff of the first primary** for some minutes; repaired. |
 
 By reading, before MySQL had landed: replication filters, `sql_log_bin=0` in a dump, and MEMORY and MyISAM tables would each have lost rows. All four are now refused; only the engines were tried.
 
-Not tried: a takeover with read replicas, tablespaces, an archive or a node of cc449ca; the adoption of a stopped MySQL; forwarding under the race detector, or at a read-only address.
+Not tried: a takeover with read replicas, tablespaces, an archive or a node of cc449ca; the adoption of a stopped MySQL; forwarding at a read-only address.
 
 ## The test of a whole estate
 
-`TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad` passed at its first run. It takes 85 to 96 s on three cores, and 137 s beside six busy loops. Its analysis judges only errors, since a saturated host
+`TestAnEstateIsAdoptedMovedRolledBackAndHandedBackUnderLoad` passed at its first run. It takes 85 to 96 s on three cores, 137 s beside six busy loops, and 283 s with every node under the race detector, which reported nothing. Its analysis judges only errors, since a saturated host
 delays either site at random. Only MariaDB's client may see errors, because the handoff of an external resource closes connections: it saw two in each run.
 
 The tester's own mistakes: pausing a standby's `mysqld` does not keep a commit from its agent's log, so four cases showed less than intended and three were repeated with paused agents. One script started an agent before its kill had taken

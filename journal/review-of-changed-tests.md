@@ -49,6 +49,8 @@ No test function of these areas disappeared, and no existing one gained a skip. 
 | The expected failures H121 and H122 | Each asserts the negated symptom, on the same workload. H121's remainder has a new expected failure. | As strict |
 | `http1/head_test.go` | The comparison with `net/http` ignores the field with the names' spellings, which the parser now sets and `net/http` never did | As strict |
 | `testRedisKeepsItsContents` | It expected a refusal that forwarding has removed. It now requires the same server connection after the adoption. | Rightly replaced |
+| `TestADetachedResourceIsAdoptedAgainAfterFinalize` | The same refusal. An open transaction must now commit after the adoption. | Rightly replaced |
+| `TestStaleSessionIsDetectedWithoutTheEpochCheck` | Its mutation follows the renamed check, and removes the same two conditions | As strict |
 | The simulation of `ownership` | A reply of an epoch before a takeover has a check of its own, and the wait for both sites shortens the confirmable log. Neither applies in an earlier scenario. | As strict |
 | The simulation of `rollout` | It calls the product's `ListFinalizations`, and has one more invariant | Stricter |
 | `TestAFailedWriteOfTheFinalizationIsRepeated`, `test/fault/aimed_test.go` | One more field of the input; an extracted function | No assertion changed |
