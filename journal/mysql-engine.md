@@ -53,10 +53,29 @@ unless `client_tls` is set, as a stock server has. The gate connects by TCP to a
 The gate always negotiates session tracking, and strips it for clients without it. Nothing else shows a pending `SET TRANSACTION`, which Go's driver sends as a request of its own.
 An error packet has no status, so a session is not idle after one until a hidden ping has answered.
 
+## Measurements
+
+`bench/mysql/run 16 200` and `bench/mysql/run 16 2500`: MySQL 8.4.2, 16 sessions, 40,000 rows, a 9 ms link, and every flush real. All 40 processes and sysbench shared 3 cores, and one disk with other
+heavy work, so the figures are noisy. "Direct" is the primary's private address, with the same replication. Stock semi-synchronous replication was not measured.
+
+| Measure | Runs | Target |
+|---|---|---|
+| `oltp_read_write`, proxy over direct (165 to 276 transactions/s) | 75%, 102%, 49%, 85%, 66%, 85% | 85%: missed, the median is 80% |
+| The hold at 200 inserts/s | 58 to 83 ms in six handoffs | |
+| The worst latency at 200 inserts/s, with a handoff and its return | 256, 190 and 261 ms; without them 70, 41 and 53 ms | 250 ms at 2,500/s: missed |
+| 2,500 inserts/s offered | 390 to 520/s completed, so the stall at that rate is unmeasured | |
+
+No session reconnected. Nothing has been profiled, and the gain of the memory check was not measured by itself. Suspects, in order: the logins and restores after the hold; a commit's three flushes in a row
+(redo log, binary log, the agents' logs), of which tailing the file would overlap the last two; `fdatasync` on a growing segment; and the standbys' own two flushes for each group.
+
+Two bugs showed only on a busy host or in the benchmark. The probe of the disk put a file into an empty replica, which then refused its copy. And `mysql_setting` reported the log's own first GTID,
+which the conformance suite missed because it restarts the primary before its handoff.
+
 ## What is left
 
 The inventory accepts the kind only with `SITESHIFT_TEST_UNRELEASED_KIND=mysql`. The conformance suite passes, and so does the history checker in the 11 short aimed and 3 short random scenarios
-(`go test ./test/fault -mysql -rate 100 -run 'StepBoundary|RandomFaults'`, which CI does not run). In order:
+(`go test ./test/fault -mysql -rate 100 -run 'StepBoundary|RandomFaults'`, which CI does not run).
+Those ran before the barrier read the server's memory, and must be repeated. In order:
 
 1. **Adoption of a running server.** Only stopped data can be adopted, and it serves nothing until the first copy is complete. `adopt` itself is untested; the lab uses `auto_adopt`.
    Design: log in as an `auth_socket` account; require GTIDs and CRC32; install the plugins and set the trackers online; create the log at `SHOW BINARY LOG STATUS`; capture without the wait until a standby
@@ -74,5 +93,5 @@ The inventory accepts the kind only with `SITESHIFT_TEST_UNRELEASED_KIND=mysql`.
 8. **A table can lose its key** by `DROP PRIMARY KEY`, or be created without one by an administrator, and a later `AUTO_INCREMENT` column can then differ between replicas. This needs a fix, and `verify`, before the release.
    **Writes outside the binary log:** an administrator can hide `sql_log_bin=0` in a procedure or a multi-statement request, and `SET gtid_purged` makes the primary errant. A hung redo log is not detected.
    `CREATE TEMPORARY TABLE ... ENGINE=MEMORY` fails. A primary whose agent has died commits its logged but unsaved transactions in recovery, and then needs a copy: only the agent's memory has the saved offset.
-9. **Checks:** the long fault sets, the overlapping and socket faults, and a real application. The history has no epochs for MySQL, so the two rules on epochs do not apply.
+9. **Checks:** the long fault sets, the overlapping and socket faults, a real application, Connector/J (the test has MariaDB's driver), a configured `client_tls`, the log's purge on a full disk, and the two speed targets. The history has no epochs for MySQL, so the two rules on epochs do not apply.
 10. **Release:** an inventory key in place of `SITESHIFT_MYSQL_SERVER`, the manual's page, `lab up --mysql` unhidden, and `IsUnreleased` removed.
