@@ -21,6 +21,8 @@ Three cores start no worker. So one build chose 0 to 3 workers at random every 5
 | Random workers | Handoffs, failovers | Passed |
 | Random workers, Redis's shared rounds, and half of the nodes of cc449ca | Failovers | Passed |
 | Random workers, and three quarters of the sessions on a proxy in the primary's agent | Handoffs, evacuations, failovers | Passed |
+| The same under the race detector, on PostgreSQL 18 and Valkey | Handoffs | **Failed** in the first cutover: the primaries failed over without a fault, which closed the sessions. No reply was wrong. Starvation is the probable cause, and is not confirmed. |
+| The same, with 24 sessions | Failovers | Stopped unfinished, after two of five rounds. No wrong reply, and no data race in either run. |
 
 ## Finds
 
@@ -31,6 +33,7 @@ Three cores start no worker. So one build chose 0 to 3 workers at random every 5
 | By reading: a standby flushed a new timeline's WAL before its agent had recorded that timeline | A crash in between would have made the replica count as lost | Fixed before it was reproduced |
 | A starved gate, in simulation | [T30 is only narrowed](review-of-changed-tests.md) | Open |
 | 100 sessions of expensive queries wait about 5 s for their turns, and a handoff with `--terminate-sessions` holds them | 18 were closed at once with `57P03`, since the time in the queue counts toward the hold's 4.8 s. One run. | Open. The error is retryable, and the requests did not run. |
+| `evacuate` during repeated failovers of the starved race build | The command apparently did not return until the test's timeout of 5 minutes. `runSwitchover` gives `FlushBuffers` and `WriteMarker` no timeout, which may be the cause. | Seen once. Two attempts that deposed the primary of an unchanged build returned within 5 s. |
 | By reading: `LISTEN a; UNLISTEN b`, or an `UNLISTEN` that is rolled back | The session is no residual traffic until its next capture ([R30](bug-R30-residual-misses-a-blocked-worker.md)) | Open, not run |
 
 ## No fault found
