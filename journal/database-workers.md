@@ -44,14 +44,16 @@ Sessions move between threads while they run, no peer can tell, and an idle loop
 | A time slice of 100 µs for dedicated threads, so that a backend which they wake does not preempt them | On 7 saturated cores, 49 against 39 without workers, and 56 against 50 with two. It is within the noise on 32. |
 | A worker batches its own barrier and write while the loop sleeps | Not measured apart |
 | With an embedded proxy, data passes from stream to stream on one thread | A prototype with a connection for each worker: 109 with 16 workers and 130 with 32, against 69 to 81 |
-| From a gate's third connection on, a worker serves the connection with its first eight sessions | Not measured apart |
+| From a gate's third connection on, a worker serves the connection with its first eight sessions | With 16 connections of 4 sessions, 73, 74 and 74 against 61, 65 and 64 |
 | Durable Redis: one goroutine checks the stream for all waiting replies | On 7 busy cores, 41 against 72 µs of CPU time for a read and 55 against 89 for a write, at about the same rate |
 | Redis's stream crosses the link in batches, as WAL does | All six agents at 500 writes/s: 0.28 and 0.30 cores against 0.34 to 0.40, of which about 0.23 is idle cost |
 
-The cost is CPU time under load: polling workers are busy for about 40% of the time that they take. `--busy-poll=false` gives the lower figures above.
+The cost is CPU time under load: a read takes 173 to 184 µs in place of 62 to 66, since workers poll, and a TPC-B transaction 2.6 to 3.0 ms in place of 0.6 to 0.9. Without any polling, 8 workers gave 46 to 49
+at about 115 µs. A checkout at 40 a second has the latency of cc449ca, but 16 to 20 ms of CPU time against 14 to 16; the cause was not found. An idle replica's agent took 9.6 and 10.6 millicores
+against 11.3 and 8.6 before, with 8 databases on a busy host.
 
 **A wrong trigger.** Workers first started at 70% utilization. In the first alternating runs, reads stayed at 17, 18 and 27, although a forced number of workers gave 70. With
-a single thread each, the proxy and the gate pass one large batch back and forth, and are busy for 36% and 65% of the time. A round of at least 8 messages and 200 µs now counts three times.
+a single thread each, the proxy and the gate pass one large batch back and forth, and are busy for 36% and 65% of the time. A round of at least 8 messages and 200 µs now counts three times, and the same runs gave 72, 68 and 72.
 
 ## What lost
 
