@@ -103,3 +103,39 @@ target with hot rows only fires the alert. A lone session with a few requests of
 | No latency probe then, no overtaking for closed loops, and pauses of 200 ms in the preparation | 4.2 s | 3.6 s |
 
 The queue was the wrong guess. With 16 runnable processes for each core, each step of a commit waited for a processor, and the preparation took 32 s. `peak/advance/slow_host@target` passed with 1.2 s.
+
+## Sweep
+
+`bench/peak` on a 32-core virtual machine, with PostgreSQL 15, fsync on, one disk and a window of 5 s. Times are in ms, and each figure is one run.
+
+**Forced to move, on a quiet machine,** before the changes to the forecast and for T33. Each agent had four cores; in the rows marked "shared" each site had four, and two labs ran at once.
+
+| Sessions | Load, of the measured capacity | Clients | Reported |
+|---|---|---|---|
+| 1,000 | 60% of 6,876; 80% of 6,027 | 1,364; 1,839 | 1,932; 2,334 |
+| 1,000, shared | 60% of 4,955; 80% of 4,132 | 2,981; 2,137 | 2,759; 2,311 |
+| 200 | 80% of 6,683; 95% of 5,062 | 1,342; 659 | 1,451; **247** |
+| 200, shared | 80% of 5,699; 95% of 4,095 | 2,301; 741 | 3,736; 397 |
+
+The second capacity of a run was always 12% to 28% lower than the first, so its loads are lighter than they read.
+
+**cc449ca against 0f3523ec, alternately and unforced.** Three labs ran at once, with four cores a site, and the hypervisor withheld 12 to 165 core-seconds a run, so the capacity moved within a run. A run was stopped after 66 s.
+
+| Sessions, load | cc449ca: outcome, clients, reported | 0f3523ec |
+|---|---|---|
+| 200, 50% | moved, 613, 470 | moved, 563, 484 |
+| 200, 80%, four hot rows | moved, 898, 380 | moved, 623, 437 |
+| 200, 80%, connections of 5 s | moved, 3,022, 1,408 | moved, 1,653, **650** |
+| 200, 95% | moved, 13,579, 1,371 | **stopped**, with a write unanswered for 8.1 s |
+| 200, 120% | moved, 6,361, 551 | **moved**, 4,361, **1,037** |
+| 1,000, 80% | stopped | **declined** in the preparation, **5,116**, 1,986 |
+| 1,000, 80% | moved, 1,180, 1,170 | **stopped** |
+| 1,000, 80% | declined, 2,802, 2,558 | **declined** for a prediction of 2,598; 807, 569 |
+| A dry run beside a closed loop at the capacity: its goodput, against the 5 s after it | 102% | **79%** |
+
+The new build measured a higher capacity in every pair, by 2% to 41%, and so ran at a higher rate. **None of its three unforced runs with 1,000 sessions is known to have moved,** so the goal is not shown, and neither are
+5 s at 95% and a preparation within 3%. A dry run's inspection pauses for only 40 ms a session, which is the first thing to change. The sweep needs repeating with one lab at a time on a quiet machine.
+
+## What was not merged
+
+The refill of a cache and the deferral of long transactions still have their own rules ([admission-queue.md](admission-queue.md)), and the four detectors remain ([host-health.md](host-health.md)).
