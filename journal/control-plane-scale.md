@@ -49,3 +49,14 @@ simpler, but they repeat after a restore and do not survive in the proxy's files
 - Saving a proxy's instances at most every 5 s made a restarted proxy of a small estate use old instances, which an end-to-end test caught. The limit is now in bytes.
 - A report that omitted its counts replaced a queued one that had new counts. Its unit test caught that.
 - The new store layout would have stopped the two older nodes during a rolling upgrade. It now waits until all nodes of the site show that they read it.
+
+## A hundred simultaneous `status` calls
+
+Each call polled every agent. Equal requests now share a result that began after each of them, and a run waits at most 200 ms for the previous one, so that an unreachable agent does not double the time.
+
+| Three alternating runs on 32 cores, one client process | Before | After |
+|---|---|---|
+| The last of 100 calls | 3.1 and 4.5 s; the third run's figure was cut off | 0.25 to 0.40 s, in nine rounds |
+| Running agents reported as unreachable | Yes; the link emulator ran out of file descriptors | No |
+
+The figures before are therefore partly the emulator's.

@@ -56,3 +56,8 @@ No test function of these areas disappeared, and no existing one gained a skip. 
 | `TestAFailedWriteOfTheFinalizationIsRepeated`, `test/fault/aimed_test.go` | One more field of the input; an extracted function | No assertion changed |
 | `test/external`, Patroni's and Sentinel's scenarios, `httpproxy/nginx_test.go` | The reviewer's own change: their fixtures are now shared. A stopped client finishes its last request, HAProxy has a third server, and the Sentinel's quorum is 3. | Not independently reviewed |
 | `replication/batching_test.go` | Moved to `agent/engine` with its code, on a TCP pair | The same assertions |
+
+## Two longer hold timeouts
+
+A second model reviewed the fixtures that had been given a hold timeout of 30 s. That of `TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared` stays: the test itself extends the claim
+period beyond 4.8 s, so it was wrong. That of "a large held request" was taken back, since the cause of its one failure under forced pauses is not known, and the longer timeout could hide a slow transfer.

@@ -254,9 +254,7 @@ func TestPostgresProtocolFeatures(t *testing.T) {
 	})
 
 	t.Run("a large held request and its reply arrive intact", func(t *testing.T) {
-		config := buildPostgresConfig(t, server)
-		config.HoldTimeout = testTimeout // The request is sent twice within one hold.
-		f := postgresFixture{server: server, fixture: startFixture(t, config)}
+		f := startPostgresFixture(t, server)
 		connection := f.connect()
 		value := bytes.Repeat([]byte("0123456789abcdefg"), 5<<20)
 		var echoed []byte
