@@ -28,13 +28,13 @@ Three cores start no worker. So one build chose 0 to 3 workers at random every 5
 
 | Trigger | Effect | State |
 |---|---|---|
-| An incremental backup after a replica has gained checksums | [D88](bug-D88-incremental-backup-across-new-checksums.md) | Fixed. It also restores after `onboard`'s conversion and a failover, with no bad checksum. |
+| An incremental backup after a replica has gained checksums | [D88](bugs/D88-incremental-backup-across-new-checksums.md) | Fixed. It also restores after `onboard`'s conversion and a failover, with no bad checksum. |
 | After a good cutover, a job locks a hot table for 0.5 s or 2 s at a time, for 15 s | The resource returned automatically, in 2 of 2 runs. It stayed without the job. | Fixed; one run with 0.5 s stayed |
 | By reading: a standby flushed a new timeline's WAL before its agent had recorded that timeline | A crash in between would have made the replica count as lost | Fixed before it was reproduced |
 | A starved gate, in simulation | [T30 is only narrowed](review-of-changed-tests.md) | Open |
 | 100 sessions of expensive queries wait about 5 s for their turns, and a handoff with `--terminate-sessions` holds them | 18 were closed at once with `57P03`, since the time in the queue counts toward the hold's 4.8 s. One run. | Open. The error is retryable, and the requests did not run. |
 | `evacuate` during repeated failovers of the starved race build | The command apparently did not return until the test's timeout of 5 minutes. `runSwitchover` gives `FlushBuffers` and `WriteMarker` no timeout, which may be the cause. | Seen once. Two attempts that deposed the primary of an unchanged build returned within 5 s. |
-| By reading: `LISTEN a; UNLISTEN b`, or an `UNLISTEN` that is rolled back | The session is no residual traffic until its next capture ([R30](bug-R30-residual-misses-a-blocked-worker.md)) | Open, not run |
+| By reading: `LISTEN a; UNLISTEN b`, or an `UNLISTEN` that is rolled back | The session is no residual traffic until its next capture ([R30](bugs/R30-residual-misses-a-blocked-worker.md)) | Open, not run |
 
 ## No fault found
 

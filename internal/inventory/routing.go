@@ -77,7 +77,7 @@ type ServiceRouting struct {
 	// CriticalOperations are shed last under overload, as are the calls that they cause. AllOperations matches every call.
 	CriticalOperations []string `yaml:"critical_operations,omitempty"`
 	// DisableOverloadControl sends every call to the service at once, so that no trial of a limit delays any. It is off because
-	// an overload then takes the goodput to zero. Turn it on for a service that sheds load itself; see journal/bug-H120-http-overload.md.
+	// an overload then takes the goodput to zero. Turn it on for a service that sheds load itself; see journal/bugs/H120-http-overload.md.
 	DisableOverloadControl bool `yaml:"disable_overload_control,omitempty"`
 	// TrialPercent replaces Analysis.TrialPercent for the pinned operations of this service.
 	TrialPercent float64      `yaml:"trial_percent,omitempty"`

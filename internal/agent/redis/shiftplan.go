@@ -18,7 +18,7 @@ import (
 const (
 	// translationWaiver lets a server that cannot shift its expiry times become the primary.
 	translationWaiver = "redis_expiry_translation"
-	// maxShiftedKeyCount keeps a shift within the stall limit, at the rate of journal/bug-L66-clock-offset-expires-redis-keys.md.
+	// maxShiftedKeyCount keeps a shift within the stall limit, at the rate of journal/bugs/L66-clock-offset-expires-redis-keys.md.
 	maxShiftedKeyCount = 250_000
 )
 

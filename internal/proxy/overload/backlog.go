@@ -7,7 +7,7 @@ import (
 
 const (
 	// A backlog starts a limit once it takes backlogFactor times the usual latency to answer, within these bounds. A service
-	// that slows down as its load grows shows a smaller one; see journal/bug-H120-http-overload.md.
+	// that slows down as its load grows shows a smaller one; see journal/bugs/H120-http-overload.md.
 	backlogFactor = 20
 	minBacklog    = 500 * time.Millisecond
 	maxBacklog    = 10 * time.Second

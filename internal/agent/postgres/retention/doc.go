@@ -6,5 +6,5 @@
 // never gives up WAL that no standby of its site has flushed. It throttles the processes that write instead: VACUUM, COPY and index
 // builds write gigabytes without a commit, so synchronous replication does not pace them.
 //
-// See journal/bug-L74-wal-overrun-erases-both-standbys.md.
+// See journal/bugs/L74-wal-overrun-erases-both-standbys.md.
 package retention

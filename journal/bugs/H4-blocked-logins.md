@@ -6,7 +6,7 @@
 
 **Cause.** The ping logged in, and any late answer counted as a failure.
 
-**Fix.** The ping needs no login, and silence counts only while the server's processes do no work. See [busy-or-frozen.md](busy-or-frozen.md).
+**Fix.** The ping needs no login, and silence counts only while the server's processes do no work. See [busy-or-frozen.md](../busy-or-frozen.md).
 
 **Test.** "a lock delays every login" in `TestPrimaryIsReplacedOnlyWhenItHasFailedAndThenWithoutLoss`; package `liveness`.
 

@@ -5,7 +5,7 @@
 - **Cause:** The live rows are inserted again at the new primary, without the gaps of deleted ones. Their `xmin` changes too.
 - **Fix:** The capture reads each row's `ctid`. The restore fills the gaps with rows that it then deletes, and compares the result.
 - **Test:** `TestMovedTemporaryRowsKeepTheirCtidValues`.
-- **Cost:** A table with gaps is restored row by row. [session-state.md](session-state.md) has the times.
+- **Cost:** A table with gaps is restored row by row. [session-state.md](../session-state.md) has the times.
 
 | Option | Result |
 |---|---|

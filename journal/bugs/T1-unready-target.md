@@ -6,7 +6,7 @@
 
 **Cause.** The confirmation rested on flush positions, and the preflight ignored a target that did not answer.
 
-**Fix.** A standby must have replayed the final position, and no answer declines the handoff. See [handoff-readiness.md](handoff-readiness.md).
+**Fix.** A standby must have replayed the final position, and no answer declines the handoff. See [handoff-readiness.md](../handoff-readiness.md).
 
 **Test.** `TestAHandoffReleasesOnlyWhatTheTargetCanTakeOver`.
 

@@ -8,7 +8,7 @@
   generator's state lies on that sequence.
 - **Test:** `TestASeedFromCodeThatNoCatalogReadHasSeenClosesTheSession`, with and without the memory.
 - **Cost:** One query for each login. 0.66 ms at the first capture of a session that has used `random()`, and 265 ms once for one with such a seed. A session with
-  more than 2^38 draws between two captures is closed too. [session-state.md](session-state.md) has the stall.
+  more than 2^38 draws between two captures is closed too. [session-state.md](../session-state.md) has the stall.
 
 | Option | Result |
 |---|---|

@@ -15,4 +15,4 @@
 **Rejected by reading.** An `@` file that backups omit would keep the restored server from starting. A separate `hba_file` needs a restart, and would ignore the operator's reloads.
 Without the rules, a direct client could write for 0.5 s.
 
-**Since then.** The agent's own listener refuses those logins, and no reject rule is written ([private-servers.md](private-servers.md)).
+**Since then.** The agent's own listener refuses those logins, and no reject rule is written ([private-servers.md](../private-servers.md)).

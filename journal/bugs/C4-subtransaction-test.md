@@ -2,7 +2,7 @@
 
 **Found by** a full run of the tests. No log was kept.
 
-**Cause and fix.** The race that [H3](bug-H3-subtransactions.md) describes gives this symptom. The case `delaysReplay` of the test below forces it: both restarted standbys
+**Cause and fix.** The race that [H3](H3-subtransactions.md) describes gives this symptom. The case `delaysReplay` of the test below forces it: both restarted standbys
 acknowledge their stream and report no replay. Without that fix, the site did not reopen in 90 s. With it, the case takes 6 s.
 
 **Repetitions.** `TestPrimaryIsReplacedOnlyWhenItHasFailedAndThenWithoutLoss` passed 8 of 8 runs before that fix, so the failure was not reproduced. It passed 20 of 20

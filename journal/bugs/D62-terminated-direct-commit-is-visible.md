@@ -12,4 +12,4 @@ No saved write is lost. The allowed client does read an unsaved write, as it doe
 **Why it stayed open.** Two changes were rejected by reading, and neither was run. Sparing a waiting commit lets its client cancel it and get a confirmation, which a failover loses.
 Terminating the allowed clients too would stop monitoring and backups during the outage.
 
-**Fix.** [Private servers](private-servers.md): the allowed client's read waits for the barrier (`TestADirectClientSeesNeitherUnsavedNorStaleData`).
+**Fix.** [Private servers](../private-servers.md): the allowed client's read waits for the barrier (`TestADirectClientSeesNeitherUnsavedNorStaleData`).

@@ -1,6 +1,6 @@
 # H88: a repeated move of a database ended a healthy primary
 
-**Found by** a model tester, who attacked the fix of [H81](bug-H81-moved-database-counts-as-lost.md) before its release.
+**Found by** a model tester, who attacked the fix of [H81](H81-moved-database-counts-as-lost.md) before its release.
 
 **Cause.** The database's version was compared before the agent's login, which waits for the second attempt to commit.
 

@@ -1,6 +1,6 @@
 # D88: an incremental backup across new data checksums does not restore
 
-- **Found by:** A model tester, while checking the fix of [L10](bug-L10-lost-tablespace.md).
+- **Found by:** A model tester, while checking the fix of [L10](L10-lost-tablespace.md).
 - **Symptom:** A PostgreSQL 18 without data checksums had a full backup, a handoff, and `pg_basebackup --incremental` at the new primary. Every command succeeded.
   After `pg_combinebackup`, no login worked: `invalid page in block 2 of relation "base/5/1259"`. The same steps passed with checksums from the start.
 - **Cause:** A copy from the other site gets checksums, as does a converted standby, and no WAL records that. The incremental backup therefore omits the unchanged pages,

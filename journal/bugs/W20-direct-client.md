@@ -19,7 +19,7 @@ disconnect clients at each restart of an agent on a loaded site, and would still
 **Open.** A commit that is cancelled before the election is still confirmed, which nothing outside the server can prevent. The kill races with the successor's promotion. A host that is
 cut off answers for 10 s, and for longer if its agent is dead too or the client is allowed. Closing direct access removes these cases.
 
-**Since then.** [Private servers](private-servers.md) close these cases (`TestADirectClientSeesNeitherUnsavedNorStaleData`). The above applies only until an adopted server's first restart.
+**Since then.** [Private servers](../private-servers.md) close these cases (`TestADirectClientSeesNeitherUnsavedNorStaleData`). The above applies only until an adopted server's first restart.
 
 ## Two regressions
 

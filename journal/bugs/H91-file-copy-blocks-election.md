@@ -1,6 +1,6 @@
 # H91: a dropped `FILE_COPY` database blocked the election after a site's restart
 
-**Found by** a model tester, who attacked the fix of [L37](bug-L37-repeated-file-copy.md) before its release.
+**Found by** a model tester, who attacked the fix of [L37](L37-repeated-file-copy.md) before its release.
 
 **How it showed.** A database was created with `STRATEGY FILE_COPY` and dropped within a second. After a handoff and a restart of the new owner's hosts, all three replicas counted as lost.
 
