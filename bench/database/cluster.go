@@ -16,7 +16,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"siteshift.example/siteshift/bench/internal/peer"
-	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
@@ -155,7 +154,7 @@ func (kind pathKind) openPath(ctx context.Context, resource string) (opened path
 		return path{url: c.stockURL}, err
 	}
 	primary, _ := c.status.FindPrimary(resource)
-	serverAddress := findServerAddress(primary)
+	serverAddress := primary.FindServerAddress()
 	if resource == estate.OrdersDatabase {
 		opened.directURL = strings.Replace(primary.DirectURL, primary.Address, serverAddress, 1)
 	}
@@ -187,17 +186,6 @@ func (kind pathKind) openPath(ctx context.Context, resource string) (opened path
 	}
 	opened.url, opened.pids = target.String(), opened.poolers.ListPIDs()
 	return opened, err
-}
-
-// findServerAddress returns the address on which the process of primary listens. Its public one belongs to the agent.
-func findServerAddress(primary lab.Process) string {
-	config := engine.Config{Replica: inventory.Replica{Address: primary.Address, DataDirectory: primary.DataDirectory}}
-	host := config.FindPrivateHost(primary.PID)
-	if host == nil {
-		return primary.Address
-	}
-	_, port, _ := net.SplitHostPort(primary.Address)
-	return net.JoinHostPort(*host, port)
 }
 
 // queryValue runs one query on a new connection.

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
 	"syscall"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
 )
@@ -19,12 +22,23 @@ import (
 const Direct domain.Site = "direct"
 
 // DirectEstate is a second instance of each of north's services. These call each other and the primaries
-// with no proxy or gate between.
+// with no proxy or agent between.
 type DirectEstate struct {
 	// Target divides a load between north's ingress and the direct estate.
 	Target   load.Target
 	lab      *Lab
 	services []processSpec
+}
+
+// FindServerAddress returns the address on which the server's own process listens. Its public one belongs to the agent.
+func (p Process) FindServerAddress() string {
+	config := engine.Config{Replica: inventory.Replica{Address: p.Address, DataDirectory: p.DataDirectory}}
+	host := config.FindPrivateHost(p.PID)
+	if host == nil {
+		return p.Address
+	}
+	_, port, _ := net.SplitHostPort(p.Address)
+	return net.JoinHostPort(*host, port)
 }
 
 // StartDirectEstate starts a DirectEstate, which works for as long as no primary changes.
@@ -40,7 +54,7 @@ func (l *Lab) StartDirectEstate(ctx context.Context) (*DirectEstate, error) {
 		if !found {
 			return nil, fmt.Errorf("resource %s has no primary", resource.Name)
 		}
-		storeURLs[resource.Name] = primary.DirectURL
+		storeURLs[resource.Name] = strings.Replace(primary.DirectURL, primary.Address, primary.FindServerAddress(), 1)
 	}
 	services, gatewayAddress := l.listDirectServices(storeURLs)
 	target.IngressURLs = map[domain.Site]string{North: target.IngressURLs[North], Direct: "http://" + gatewayAddress}
