@@ -79,3 +79,8 @@ not inlined has the check. `TestAWaitingWorkerDoesNotStallTheCollectorOnOneCPU` 
 
 The standing cost of a checkout and the fleet's CPU time come from lightly loaded loops, which have no workers; [database-path.md](database-path.md) and [fleet-cost.md](fleet-cost.md) have their rooflines.
 Direct clients still pass a relay on goroutines. A proxy's connections across the link stay on one loop.
+
+## The standing cost appeared negative
+
+`bench -standing-cost` printed -5.7, -8.1 and -8.8 ms. Since servers became private, its "direct" services had passed through the agent's relay, which took their median from 22 to 41 ms.
+With the servers' own addresses it printed +10.5, +14.9 and +22.8 ms, beside 14.2 to 16.0 for cc449ca, on a contended host. So the standing cost has not fallen, and a direct client pays more than one that uses the proxies.

@@ -75,3 +75,6 @@ In gRPC the kernel was only 12% of 90 µs.
 | An HPACK codec of our own | Not built. It would save about 8% of a gRPC call, for a second implementation of the library's. |
 
 No function of the proxy now has 2% of the profile. Passing HAProxy would need a second path without net/http's types and without a goroutine for each call, and so steering, holds and retries twice.
+
+Transparent huge pages for the heap and the text gained nothing in three runs. Those were on a heavily contended host, where HTTP/1.1 was level with cc449ca (10,600 against 10,800), gRPC rose from 7,700 to 10,200,
+and the fleet took 18.0 to 18.9 cores for 10,000 requests/s, against 18.7 to 18.9 before.
