@@ -20,12 +20,12 @@ import (
 // itemSize is the size of a row of the table items on disk, with its index entry.
 const itemSize = 280
 
-// setupSQL has no unique index on writes, so that a doubled write stays visible.
+// setupSQL has no unique index on writes, so that a doubled write stays visible. The items hardly compress, so that their copies load the link.
 const setupSQL = `SET ROLE ` + applicationName + `
 CREATE TABLE counters (client int, key int, version int NOT NULL, PRIMARY KEY (client, key)) WITH (fillfactor = 70)
 CREATE TABLE writes (client int, sequence int, key int, version int, payload text)
 CREATE TABLE items (id int PRIMARY KEY, payload text)
-INSERT INTO items SELECT id, rpad(md5(id::text) || md5((-id)::text), 220, ' description') FROM generate_series(1, %d) id
+INSERT INTO items SELECT id, encode(sha512(int4send(id)) || sha512(int4send(-id)) || sha256(int4send(id)), 'base64') FROM generate_series(1, %d) id
 VACUUM FREEZE ANALYZE items
 `
 

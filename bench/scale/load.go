@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/generated"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -51,6 +52,11 @@ func runLoad(ctx context.Context, d *deployment, o options) (err error) {
 	}
 	targetHosts := d.listHosts(lab.Ridge, roleServices)
 	allHosts := slices.Concat(d.listHosts(lab.North, roleServices), targetHosts)
+	if o.site != "" {
+		if allHosts = d.listHosts(domain.Site(o.site), roleServices); len(allHosts) == 0 {
+			return fmt.Errorf("--site is %q, expected one of %v", o.site, sites)
+		}
+	}
 	if o.hostAddress != "" {
 		h, err := d.findHost(o.hostAddress)
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 
 // options holds the flags of all commands.
 type options struct {
-	outputDirectory, hostAddress, executable string
+	outputDirectory, hostAddress, executable, site string
 
 	generatorIndex, generatorCount int
 	requestRate                    float64
@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 	flags.DurationVar(&o.rampDuration, "ramp", 15*time.Second, "time in which the rate rises to its full value, while the pools connect")
 	flags.DurationVar(&o.siteProbeInterval, "site-probe-interval", 100*time.Millisecond, "time between two requests that time a rollback")
 	flags.StringVar(&o.hostAddress, "host", "", "use only this host's proxy, and also write to the checkout's database through it")
+	flags.StringVar(&o.site, "site", "", "use only this site's ingress")
 
 	flags = addCommand("migrate", "Adopt the estate, plan from its traces, and move every batch and the migration state", runMigration)
 	flags.StringVar(&o.executable, "siteshift", "bin/siteshift", "siteshift executable")
@@ -89,6 +90,12 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&o.rollbackCount, "rollbacks", 1, "number of times that the checkout's batch is rolled back and moved again")
 	flags.BoolVar(&o.skipsAnalysis, "skip-analysis", false, "skip the analysis of each stage")
 	flags.BoolVar(&o.analyzesOnce, "analyze-once", false, "skip the analysis when a batch moves again after its rollback")
+
+	flags = addCommand("takeover", "Take over from a site that has been stopped, and time each database's first write", func(ctx context.Context, d *deployment, o options) error {
+		return runTakeover(ctx, root.OutOrStdout(), d, o)
+	})
+	flags.StringVar(&o.executable, "siteshift", "bin/siteshift", "siteshift executable")
+	flags.StringVar(&o.site, "lost", "", "the site that has been stopped")
 
 	addCommand("check", "Compare the recorded operations with the databases, and summarize them", runCheck)
 
