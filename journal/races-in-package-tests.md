@@ -61,3 +61,21 @@ The eight tests that were left were paused again, for up to 2 s.
 
 `test/stopwatch` omits only the time in which the whole process is stopped. `TestPostgresFencing` once took 5.48 s at a load average of 90, probably because a single thread waited.
 Subtracting each thread's time in the run queue was rejected, since the limit would then never apply on a saturated host.
+
+## A closed listener in a forked child
+
+`TestAWriteAfterTheSealWaitsUntilTheSealIsUndone` once failed with "address already in use". Its fixture listens on a free port, closes it, and lets the engine bind it.
+A child that another goroutine forks has a copy of that descriptor until its exec, and until then the socket still listens.
+
+| Listen, close and bind again, on three cores | Failed binds |
+|---|---|
+| No forks | 0 of 117,957 |
+| Two goroutines run `/bin/true` | 964 of 85,986; the address was occupied for up to 6.9 ms |
+| The same, with `shutdown(2)` before the close | 0 of 99,921 |
+| The test's fixture beside those goroutines: before; after the fix | 65 of 1,000; 0 of 1,000 |
+
+The agent forks all the time and has the same pattern: it probes a private address before a server binds it, replaces Patroni's listener, and leaves its direct listeners to a server after `detach`.
+`tcplistener.Listen` now shuts the socket down in `Close`, which ends it for all descriptors. Those listeners, the control node's, the link emulator's and `loopback.Listen` use it.
+The proxy's listeners and a lab's claim are meant to be inherited, and stay plain. So does the peer listener that etcd opens.
+
+Holding `syscall.ForkLock` was rejected without a trial: the parent releases it when `vfork` returns, which is before the kernel closes the child's descriptors. A retry of the bind would have to be in every server.

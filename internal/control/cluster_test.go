@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -26,6 +25,7 @@ import (
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/rpc"
 	"siteshift.example/siteshift/internal/transport/snapshot"
 )
@@ -213,7 +213,7 @@ func (c *testCluster) runAgent(ctx context.Context, agent inventory.Agent) error
 		defer handoffMutex.Unlock()
 		return &ownership.HandoffResult{Outcome: c.exchangeRecords(agent.Site, request), HoldDuration: time.Millisecond}, nil
 	})
-	listener, err := net.Listen("tcp", agent.API.Address)
+	listener, err := tcplistener.Listen("tcp", agent.API.Address)
 	if err != nil {
 		return err
 	}

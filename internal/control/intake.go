@@ -3,13 +3,13 @@ package control
 import (
 	"context"
 	"log/slog"
-	"net"
 	"runtime/debug"
 	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/intake"
 	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/platform/wakeup"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/transport/link"
@@ -26,7 +26,7 @@ const (
 // receiveTraces serves OTLP at address until ctx ends. No failure of it stops the node.
 func receiveTraces(ctx context.Context, receiver *intake.Receiver, address string, credential *identity.Identity, hostNames []string) {
 	for {
-		listener, err := net.Listen("tcp", address)
+		listener, err := tcplistener.Listen("tcp", address)
 		if err == nil {
 			err = receiver.Serve(ctx, link.AcceptPeers(listener, credential, link.Policy{Roles: []identity.Role{identity.RoleExporter}, HostNames: hostNames}))
 		}

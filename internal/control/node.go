@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/monitoring"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/transport/link"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -79,7 +79,7 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	if !found {
 		return fmt.Errorf("control node %q is not in the inventory", name)
 	}
-	listener, err := net.Listen("tcp", self.API.Address)
+	listener, err := tcplistener.Listen("tcp", self.API.Address)
 	if err != nil {
 		return err
 	}

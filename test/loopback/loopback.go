@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 // Listen listens on a random address from 127.0.2.1 to 127.0.255.254, which is outside the ranges of labs.
 func Listen() (net.Listener, error) {
 	host := netip.AddrFrom4([4]byte{127, 0, byte(2 + rand.IntN(254)), byte(1 + rand.IntN(254))})
-	return net.Listen("tcp", netip.AddrPortFrom(host, 0).String())
+	return tcplistener.Listen("tcp", netip.AddrPortFrom(host, 0).String())
 }

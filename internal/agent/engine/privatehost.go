@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 const (
@@ -31,7 +32,7 @@ func SelectPrivateHost(replica inventory.Replica) (host string, err error) {
 	_, port, _ := net.SplitHostPort(replica.Address)
 	for index := range privateHostCount {
 		host = DerivePrivateHost(replica, index)
-		if err = ProbeAddress(net.JoinHostPort(host, port)); !errors.Is(err, syscall.EADDRINUSE) {
+		if err = tcplistener.ProbeAddress(net.JoinHostPort(host, port)); !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}
 	}
@@ -54,15 +55,6 @@ func (c *Config) FindPrivateHost(likelyPID int) *string {
 		}
 	}
 	return nil
-}
-
-// ProbeAddress returns an error unless address can be bound.
-func ProbeAddress(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
 }
 
 // ResolveListenHost expands an element of listen_addresses. A wildcard becomes the interfaces' addresses, since it would include the server's private one.

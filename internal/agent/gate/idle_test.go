@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func TestAHandoffDoesNotTruncateTheReplyOfASlowReader(t *testing.T) {
 
 func (f redisFixture) dialSlowReader() net.Conn {
 	// Accepted sockets inherit the size, so most of the reply has to wait inside the proxy.
-	listener, err := f.proxyListener.(*net.TCPListener).SyscallConn()
+	listener, err := f.proxyListener.(syscall.Conn).SyscallConn()
 	require.NoError(f, err)
 	require.NoError(f, listener.Control(func(descriptor uintptr) {
 		require.NoError(f, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 64<<10))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -37,7 +38,7 @@ func (e *Engine) RefreshListener() error {
 	if d.listener != nil || d.isClosed {
 		return nil
 	}
-	listener, err := net.Listen("tcp", e.Replica.Address)
+	listener, err := tcplistener.Listen("tcp", e.Replica.Address)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"reflect"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/tlsserver"
 )
 
@@ -77,7 +77,7 @@ func (l *Listener) ApplyConfig(config Config, member Member) error {
 	if err := config.checkTLS(); err != nil || config.Address == "" {
 		return err
 	}
-	socket, err := net.Listen("tcp", config.Address)
+	socket, err := tcplistener.Listen("tcp", config.Address)
 	if err != nil {
 		return err
 	}
@@ -103,9 +103,5 @@ func (l *Listener) CheckAddress(address string) error {
 	if l.config.Address == address {
 		return nil
 	}
-	socket, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return socket.Close()
+	return tcplistener.ProbeAddress(address)
 }

@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 // requireBarrier checks that a direct client with options gets a reply only while the barrier of e passes.
@@ -71,7 +72,7 @@ func TestTLSClientsPassTheBarrier(t *testing.T) {
 			require.NoError(t, e.client.ConfigSet(ctx, tlsPortName, "20005").Err())
 			require.NoError(t, e.EnforceSettings(ctx, false))
 			requireBarrier(t, e, goredis.Options{Addr: host + ":20005", TLSConfig: &tls.Config{RootCAs: roots}})
-			require.NoError(t, engine.ProbeAddress(host+":20004"))
+			require.NoError(t, tcplistener.ProbeAddress(host+":20004"))
 		})
 	}
 }
@@ -80,7 +81,7 @@ func TestClientsOfAnIPv6AddressPassTheBarrier(t *testing.T) {
 	t.Parallel()
 	// Ports below the ephemeral range are taken by no connection, and no other test listens on this address.
 	address := net.JoinHostPort("::1", strconv.Itoa(21000+os.Getpid()%9000))
-	if err := engine.ProbeAddress(address); err != nil {
+	if err := tcplistener.ProbeAddress(address); err != nil {
 		t.Skipf("the host has no IPv6 loopback address: %v", err)
 	}
 	var barrierCount atomic.Int64

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -139,7 +140,7 @@ func (e *Engine) bindPortLocked(port publicPort) (err error) {
 		addresses, resolveErr := engine.ResolveListenHost(strings.Replace(strings.TrimPrefix(host, "-"), "::*", "::", 1))
 		err = errors.Join(err, resolveErr)
 		for _, address := range addresses {
-			listener, listenErr := net.Listen("tcp", net.JoinHostPort(address.Unmap().String(), port.number))
+			listener, listenErr := tcplistener.Listen("tcp", net.JoinHostPort(address.Unmap().String(), port.number))
 			if err = errors.Join(err, listenErr); listenErr == nil {
 				listeners = append(listeners, listener)
 			}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 // relay serves one route.
@@ -20,7 +22,7 @@ type relay struct {
 
 // openRelay opens the route's sockets, which are closed when ctx ends.
 func (e *emulator) openRelay(ctx context.Context, route Route) (*relay, error) {
-	listener, err := net.Listen("tcp", route.ListenAddress)
+	listener, err := tcplistener.Listen("tcp", route.ListenAddress)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/access"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/platform/files"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -122,7 +123,7 @@ func (s *Server) bindHostLocked(host string) error {
 	for _, address := range addresses {
 		name := net.JoinHostPort(address.Unmap().String(), s.Port)
 		if s.listeners[name] == nil {
-			listener, listenErr := net.Listen("tcp", name)
+			listener, listenErr := tcplistener.Listen("tcp", name)
 			if err = errors.Join(err, listenErr); listenErr != nil {
 				continue
 			}

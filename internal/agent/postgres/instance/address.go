@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 // RuleCopyName is the hba_file of a private server. Backup tools omit files with its prefix.
@@ -70,5 +71,5 @@ func (i *Instance) CheckAddressIsFree() error {
 	if i.IsAddressBound.Load() {
 		return nil
 	}
-	return engine.ProbeAddress(i.Replica.Address)
+	return tcplistener.ProbeAddress(i.Replica.Address)
 }

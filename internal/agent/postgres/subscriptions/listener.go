@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -35,7 +36,7 @@ type routeListener struct {
 
 // startServing replaces port 0 in the route.
 func (l *routeListener) startServing() error {
-	listener, err := net.Listen("tcp4", l.relay.String())
+	listener, err := tcplistener.Listen("tcp4", l.relay.String())
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (l *routeListener) resumeListening() (err error) {
 	if err := l.ctx.Err(); err != nil {
 		return err
 	}
-	if l.listener, err = net.Listen("tcp4", l.relay.String()); err == nil {
+	if l.listener, err = tcplistener.Listen("tcp4", l.relay.String()); err == nil {
 		go link.ServeConnections(l.ctx, l.listener, l.serveWorker)
 	}
 	return err
