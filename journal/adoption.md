@@ -71,3 +71,9 @@ the agent's sockets was the alternative; it races with short sessions, whose bac
   for the server, a unit without a main process, and one that is enabled at runtime. `SITESHIFT_TEST_SYSTEMD=1 go test ./internal/agent/engine`
   repeats that. Accepting any ancestor as the main process would blame `sshd` for a server in the foreground of a shell.
 - With `standard_conforming_strings=off`, the preflight's patterns lost their backslashes, and it silently checked no module.
+
+## The longest write during an adoption
+
+`go test -v ./test/adoption` logs the longest write of one direct client that writes every 5 ms. In three runs on 16 cores of a
+shared host, with PostgreSQL 15, a nearly empty database and fsync on, it was 111 to 144 ms across an adoption and its seeding.
+With an existing synchronous standby it was 556 to 867 ms, across an adoption and a detach. No write failed.

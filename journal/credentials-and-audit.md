@@ -75,3 +75,17 @@ last record and last 500 events, and a record that changes twice while no leader
 A queue of pending requests would let an approver confirm an ID without reading it. Typing the same command with
 `--approve-for` shows what is approved. Approvals are in the migration state, so using one and starting the command are a
 single compare-and-swap. `require_approval` is off by default because it needs two people for every step.
+
+## The cost of TLS
+
+Measured on 16 cores of a shared AMD EPYC host, on loopback, with one client. Ranges cover three runs. The first row alternates
+the last build without TLS and the first with it, and their difference is within the noise.
+
+| | Cleartext | TLS | Benchmark |
+|---|---|---|---|
+| HTTP request through two proxies | 775 to 841 µs | 738 to 972 µs | `internal/proxy/httpproxy`, `Call` |
+| Round trip of 100 bytes | 18.4 to 18.8 µs | 20.0 to 20.3 µs | `internal/transport/link`, `Transport` |
+| Round trip of 2 KiB | 18.5 to 19.6 µs | 23.6 to 24.5 µs | same |
+| Round trip of 64 KiB | 46 to 48 µs | 188 to 194 µs | same |
+| New connection | 0.24 to 0.25 ms | 1.9 to 2.1 ms | same |
+| Status datagram: sign, verify, size | | 52 µs, 103 µs, 490 bytes more | `internal/identity`, `StatusSignature` |

@@ -37,3 +37,13 @@ a lab the emulator is unprivileged, and Linux 7.3 refused the filter with `opera
 
 The filter is gone. A connection that is opened during a cut is accepted and stalls. The cost is that the lab does
 not exercise a dialer's fallback to the backup path; datagrams use every path and are unaffected.
+
+## Accuracy under load
+
+All on a shared machine with 32 cores, with PostgreSQL 15 and Redis 7.
+
+| Figure | Command | Lightly loaded | Load average about 100 |
+|---|---|---|---|
+| Start of a small lab | `lab up` | 11.4 s (1 run) | 22 to 32 s |
+| Median RTT, set to 9 ms | `go test -run '^$' -bench . ./internal/lab/linkemulator` | 9.26 to 9.32 ms | 9.43 to 9.68 ms |
+| Throughput of one flow, capped at 1 Gbit/s | the same | 958 to 967 Mbit/s | 713 to 764 Mbit/s |

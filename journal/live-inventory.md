@@ -65,3 +65,16 @@ version from 3.9 MB in 9,832 allocations to 0.9 MB in 96. The measurement preced
 With 1,002 real proxies on 48 cores, the command took 1.6 to 2.5 s: 0.6 to 0.7 s until the first proxy had the version, of which 0.3 s is the command's own parsing, and then a queue for the cores.
 In three of ten changes, north's first proxy followed ridge's by 0.6 to 0.8 s, probably because the control nodes shared those cores. A profile gave a proxy 5.5 ms to apply a version and 3.5 ms to save it.
 The save began after 0.5 s, inside that queue, and now begins after 1.5 s, except at a proxy (W35). That change has not been measured. The remaining cost is the rebuilding of each table from the whole inventory.
+
+## The run with 1,002 proxies
+
+Ten changes each added one service to an inventory of 1,800 services and 320 resources, with 1,002 proxies and 120 agents. These were real processes without traffic or
+resource listeners, on six virtual machines of 8 cores, 9 ms apart by site. Each machine ran 187 of them and a control node.
+
+| | Median | Range | Goal |
+|---|---|---|---|
+| From the first proxy that applied a change to the last | **1.2 s** | 0.7 to 1.8 s | 1 s |
+| The whole command | **1.9 s** | 1.6 to 2.5 s | |
+
+A proxy needs about 6 ms of CPU to apply a change, so these times include a queue for the shared cores. With the same inventory and only 18 of those nodes running, the
+command took 0.4 to 0.7 s on one machine. A fleet with one proxy on each host was not measured. `go run ./bench/control -tokens=false -phase inventory` simulates the fleet on one machine.

@@ -101,3 +101,28 @@ asks the owner for a checkpoint, and waits until its upstream has it. Waiting wi
 Scanning by TID ranges would keep locks short, but such a scan uses no ring buffer and would evict the primary's cache.
 A sequential scan that gives up its lock when someone waits avoids both. At first the standbys were scanned without waiting
 for replay, and the scan then blocked the replay of an earlier `ALTER TABLE`. Each table now waits for a marker.
+
+## A copy of 10 GB, against pg_basebackup
+
+`go run ./bench/seeding -steps copy,copy,copy,kill,zstd copy` copies 10.1 GB of payment rows and their indexes, which compress
+3.9 to 1, and compares every table file afterwards. It used PostgreSQL 15 with fsync on, an emulated link of 1 Gbit/s, 9 ms RTT and
+a 50 ms queue, and a budget of 500 Mbit/s. Requests cross the link at 250 a second, open loop, with a p99 of 11.8 ms without a copy.
+Both sites ran on one otherwise idle virtual machine with 32 AMD EPYC cores, whose page cache held the source's files.
+
+| | siteshift, 3 consecutive runs | `pg_basebackup`, zstd | `pg_basebackup`, plain |
+|---|---|---|---|
+| Time | 42.4 to 43.0 s | 20.4 s | 8.5 s for 1.04 GB |
+| Link rate | 97% to 99% of the budget | The whole link | The whole link |
+| Bytes sent | 2.618 GB (1.04x) | 2.521 GB | The data's size |
+| Sent again after a kill of the receiver | 0.14% (1 run) | Everything so far | Everything so far |
+| Added to the requests' p99 | 1.0 to 1.4 ms | 53 ms | 51 ms |
+| Growth of the page cache | 0.14 GB | | |
+| Peak RSS of the sending agent | 104 to 108 MiB; 98 to 103 MiB for 1 GB | | |
+| Peak RSS of the receiving agent | 64 to 66 MiB; 58 to 59 MiB for 1 GB | | |
+| 45 TB, projected | 52 to 53 h | 25 h | 102 h |
+
+`pg_basebackup` ran once each, and its output was discarded. The projections assume this data's compression ratio. Requests that
+stayed within a site gained 0.7 to 1.2 ms, so most of the added latency arises on the host and not on the link.
+
+The time includes the start of the receiving agent. A copy of 1 GB therefore uses only 79% to 88% of the budget, and it added 1.6 to
+2.6 ms to the p99 of its 5 s. A host without idle cores slows a copy: at a load average of about 150 on 32 cores, it used 18% to 25%.

@@ -107,7 +107,7 @@ calculation the best moment saves a fifth of that wait, so it was not built eith
 
 ## Before trial calls
 
-`go run ./bench/routing --rounds 2` moves the [sample estate](../tutorial/sample-estate.md)'s checkout batch at 400 requests/s, open loop with Zipf keys, at
+`go run ./bench/routing --rounds 2` moves the sample estate's checkout batch at 400 requests/s, open loop with Zipf keys, at
 9 ms RTT: 98 processes on an idle 32-core virtual machine, PostgreSQL 15.18 with fsync on and 16 MB WAL segments, 47 MiB of data. Each
 state starts when its command returns, and has about 800 checkouts. Before the move, the median was 59 to 63 ms and the p99 81 to 89 ms. The
 runs with `--affinity off --rounds 0 --state-duration 3s` have about 240, and are from a build with a slower data path and handoff. No run had

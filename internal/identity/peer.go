@@ -1,7 +1,3 @@
-// Package identity holds a node's or a person's credential: a private key that never leaves its
-// directory, a certificate that states a role and a name, and a copy of the cluster's trust store. It
-// verifies peers from that copy alone, and checks no node's certificate against the wall clock, so
-// neither an outage of the control nodes nor a clock step can stop a connection. It opens no socket.
 package identity
 
 import (

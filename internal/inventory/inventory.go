@@ -1,6 +1,3 @@
-// Package inventory reads the YAML file that describes a deployment: its two sites, the siteshift
-// nodes, the services and the resources. A cluster stores it as a versioned Document, checks each change with
-// CheckChange, and applies it to the Live of every node.
 package inventory
 
 import (

@@ -1,6 +1,3 @@
-// Package lab runs a two-site siteshift cluster on one Linux machine, with an emulated link and the
-// sample estate, and injects faults into it. Every node is a detached process, and all state is in
-// the lab's directory, so any process can open a running lab.
 package lab
 
 import (

@@ -1,6 +1,3 @@
-// Package planner chooses the batches of a migration and their order, and predicts what each state
-// costs. The cost of a state is found by replaying call trees with one round trip added to each call
-// that crosses the link. The package performs no I/O, and its results depend only on its arguments.
 package planner
 
 import (

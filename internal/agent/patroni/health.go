@@ -1,6 +1,3 @@
-// Package patroni answers the health checks of Patroni's REST API in place of a Patroni member, so that a load balancer
-// needs no change. It also finds the member's process, which has the first right to the address of a server that is not
-// adopted. See journal/bugs/H117-patroni-adoption-fails-writes.md.
 package patroni
 
 import (

@@ -1,6 +1,3 @@
-// Package adoption runs the operator's commands that take over a resource, close its direct access and
-// give it back. A control node asks every agent of the resource, checks their answers against each
-// other, and orders the steps. It keeps no state: each command continues from what the agents report.
 package adoption
 
 import (

@@ -1,7 +1,3 @@
-// Package dashboard is the web page of a migration and the HTTP endpoints that it calls. The page is
-// plain JavaScript modules, embedded in the binary. A control node serves it behind mutual TLS, and
-// Gateway serves it on loopback with an operator's credential. Neither holds state or authority of
-// its own: the control nodes authorize and attribute every call.
 package dashboard
 
 import (

@@ -1,6 +1,3 @@
-// Package enrolment obtains and maintains credentials. A holder redeems a token for its first
-// certificate, renews it with a new key, and follows the trust store. Control nodes issue certificates
-// and merge each other's trust stores, all without the site store, which itself needs certificates.
 package enrolment
 
 import (

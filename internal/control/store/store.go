@@ -1,8 +1,3 @@
-// Package store is the site store: one etcd cluster for each site, embedded in the site's control
-// nodes. It holds the ownership record of each resource, which changes only by compare-and-swap,
-// and the state of the control package. A starting node never trusts its disk. It joins a running
-// quorum as a new member (admission.go), or, if there is none, waits until the coordinator has
-// compared the disks of all nodes and selects it (coordinator.go, recovery.go).
 package store
 
 import (

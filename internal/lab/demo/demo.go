@@ -1,6 +1,3 @@
-// Package demo migrates the sample estate on a new lab under checked load, and measures the write
-// stall, the checkout latency and the rollback time. The demo and the benchmark are two scenarios
-// with the same steps and the same report.
 package demo
 
 import (

@@ -1,6 +1,3 @@
-// Package estate is the sample business that the lab migrates: a shop of HTTP services on
-// PostgreSQL and Redis. The services use stock drivers and OpenTelemetry, import no siteshift
-// package, and never retry, so every error of the infrastructure reaches the client.
 package estate
 
 import (

@@ -1,6 +1,3 @@
-// Package linkemulator emulates the network between two sites. It relays TCP and UDP with a
-// propagation delay and one bandwidth cap for each direction, and can drop traffic silently. It
-// needs no privileges.
 package linkemulator
 
 import (

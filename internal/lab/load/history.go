@@ -1,5 +1,3 @@
-// Package load sends open-loop traffic to the sample estate, records what each client sent and
-// received, and checks that record against itself and against the databases.
 package load
 
 import (

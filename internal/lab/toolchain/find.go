@@ -1,5 +1,3 @@
-// Package toolchain provides what a local cluster needs from its host: the PostgreSQL and Redis
-// executables, an unprivileged account to run them under, and a private loopback address range.
 package toolchain
 
 import (

@@ -1,6 +1,3 @@
-// Package callgraph turns distributed traces into a call graph and a sample of call trees for each
-// route. A Builder decodes OTLP, Jaeger and Zipkin input as a stream, and assembles the spans in
-// bounded memory. The package opens no file and no socket.
 package callgraph
 
 import "time"

@@ -1,5 +1,3 @@
-// Package archive keeps a WAL archive free of gaps across handoffs and failovers. Every replica tracks how
-// far the primary has archived, and a new primary offers the rest to its own archiver.
 package archive
 
 import (

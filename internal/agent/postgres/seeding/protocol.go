@@ -1,9 +1,3 @@
-// Package seeding copies a running PostgreSQL 15 to 18, primary or standby, into an empty data
-// directory, and resumes after any interruption. It uses no backup session. The copy is the state of a
-// standby that has crashed: the control file of a checkpoint that precedes every read, files of any
-// later age, all WAL since that checkpoint, and a minimum recovery point that follows every read.
-// Replay repairs each page that changed, from its full-page image. Files and WAL use one connection
-// each, so that WAL keeps flowing while the files are paused.
 package seeding
 
 import (

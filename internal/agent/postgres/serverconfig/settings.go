@@ -1,5 +1,3 @@
-// Package serverconfig builds a PostgreSQL server's command line and edits its configuration files. The settings that
-// safety depends on go on the command line. An adopted server keeps its own files, and passes them on to its copies.
 package serverconfig
 
 import (

@@ -1,7 +1,3 @@
-// Package verification compares the tables of a PostgreSQL primary with those of its standbys while
-// writes and replay continue. Every server reads each table in the same MVCC snapshot, taken on the
-// primary, and only digests travel. The primary's open transaction keeps vacuum from removing a row
-// that a standby still has to read, so an old snapshot is replaced before the next table.
 package verification
 
 import (
