@@ -7,4 +7,15 @@
 // only while its callers wait, and only for a peer with room.
 //
 // A server that answers nothing is the concern of package liveness. See journal/host-health.md for the constants.
+//
+// Hosts are probed for 0.4 s at a time, while a primary's clients wait for 20 ms or send without a pause, or its host has no free
+// core. A host is slow after three probes that show one of these, and stays so for 30 s:
+//
+//   - It has no free core within its cpuset and cgroup quota, and an uncontended peer offers its servers a third more cores.
+//   - It loses a quarter of its time to the hypervisor, and a peer a quarter as much.
+//   - It needs 20 ms to flush a block beside the log, which its servers' traffic does not explain, or 20 ms to reach its nearest
+//     peer. The peer is four times as fast.
+//
+// A host moves four primaries at a time, and gives away its followers' primaries. A disk or a network that turns slow as it
+// recovers at a peer counts, for an hour, as overloaded by a primary.
 package health

@@ -15,4 +15,11 @@
 //  4. The WAL from its restart position exists. That is checked before the installation, and by the first advance.
 //
 // A replica that is promoted without a copy has no slot of that name, so the consumer gets an error.
+//
+// # Limits
+//
+// Copies advance every second. Standbys restart for a new slot one of each site at a time, as does one that was rewound or
+// copied. Its readers move first, for which an open transaction has 2.5 s. A handoff waits up to 15 s for each copy. If no WAL
+// sender is left for a standby of the primary's site, the agent closes the newest consumer's connection. Each slot has a row in
+// pg_replication_origin. A detach drops the copies, and leaves the primary's slots.
 package slots

@@ -9,4 +9,15 @@
 //     by its recovery_end_command. That runs after PostgreSQL has emptied the unlogged relations, and before any process may read one.
 //  5. A primary, whether promoted or reopened after an abort, answers no client until a new marker is on a majority. No later election
 //     can choose a log that ends at the sealed position, so an installation never reverts an acknowledged change.
+//
+// # Limits
+//
+// Each site's primary passes the pages on to the voting replicas of its site, and the handoff does not wait for those copies. The
+// rows therefore survive a refused release, and a failure at the target before its promotion, but not the election of a replica
+// without a complete copy. A replica keeps its copy for 10 minutes in pgsql_tmp_siteshift, under base or the tablespace, and
+// discards the part in a dropped tablespace at once.
+//
+// The command warns if no primary confirms the contents within 1 s. After "no result from agent", that warning is only in the log
+// of the source's agent, and absent if that agent has failed. A waived relation is neither counted nor transferred. The next
+// VACUUM rebuilds the free space and visibility maps.
 package unlogged
