@@ -51,7 +51,7 @@ Each scan also checks `pg_is_in_recovery()`. Reads are synchronous, where `posix
 
 ## Results
 
-[The figures](../docs/design/performance.md#write-stall) are of d5dc04c on an earlier base, with [session mirroring](session-mirroring.md) and
+[The figures](earlier-measurements.md#write-stall) are of d5dc04c on an earlier base, with [session mirroring](session-mirroring.md) and
 [placement](placement.md). No run isolated the checkpoint's removal, the budget or the warm-up, so their separate gains are unknown. The phases show
 where the time went:
 

@@ -5,7 +5,7 @@ method decides what survives a round trip, and how long writes stall at the cuto
 
 **Options.** The reference prototype measured a 15 ms stall with logical replication and 143 ms with physical replication
 on 16 MB segments. `bench/stall -system logical` builds it on the peer's clusters, where it stalls for 0.4 times as long as
-siteshift ([figures](../docs/design/performance.md#write-stall)). It stays out of the product, because it carries no DDL or sequences and fences nothing.
+siteshift ([figures](earlier-measurements.md#write-stall)). It stays out of the product, because it carries no DDL or sequences and fences nothing.
 
 | | Physical | Logical |
 |---|---|---|

@@ -66,7 +66,7 @@ On `power-law` with 150 members a batch, from 128 routes:
 
 On `scale`, the temperature 10 was best (8 routes to 3), so the phase tries several. Its first form, four long runs that might raise a cost by 0.2%, improved neither default plan,
 probably because any move shifts the states at 5% and 20%, which a layout lacks. Two rounds of shorter runs with 0.5% give the figures in
-[planning-quality.md](../docs/design/planning-quality.md#against-the-first-version). The default plan of `scale` still breaks 2 budgets at seed 8, against 0, and 2 at seed 9, against 7.
+[earlier-measurements.md](earlier-measurements.md#against-the-first-version). The default plan of `scale` still breaks 2 budgets at seed 8, against 0, and 2 at seed 9, against 7.
 
 Keeping the first version's plan unless another is better in all three figures was not built. It would give up trades such as that of `fan-out` at seed 8: 11% on the mean, for 25% on the
 worst route and 14 of 26 budgets.

@@ -3,7 +3,7 @@
 The lab runs on one kernel, so it cannot drop unsynced writes or cut a host off. The goal was 200 handoffs and 200 faults on
 separate machines, with no violation of P1 to P5 and no need for an operator. The check was run by a model that wrote none of
 the product. The first counted run missed the goal, and the second, at `df5b7ea`, met it. No run has violated P1, P2 or P3.
-[guarantees.md](../docs/design/guarantees.md#evidence) has the current result.
+[earlier-measurements.md](earlier-measurements.md#faults) has the current result.
 
 ## The run at `df5b7ea`
 

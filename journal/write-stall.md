@@ -93,7 +93,7 @@ would have needed no new call, but discards the prepared sessions.
 ## Against the peer
 
 At f81f227 siteshift took 160, 166 and 169 ms and the peer 125, 131 and 149 ms, a ratio of 1.27. At fc3e8af the ratio is 0.6
-([figures](../docs/design/performance.md#write-stall)). Half needs about 14 ms less; the early confirmation above would have given 8.
+([figures](earlier-measurements.md#write-stall)). Half needs about 14 ms less; the early confirmation above would have given 8.
 
 Both other seals were then built and measured on cafe666. A clean shutdown takes 40 ms to seal and 57 to promote, since it forks
 inside a segment. An immediate stop costs a handoff little, but reopening after an abort takes 406 ms, against 116 ms after a clean
@@ -112,7 +112,7 @@ across the cutover, against about 110 ms before. That is the shape of a queue dr
 
 The window then ended 500 ms after the command, and all sessions shared one schedule.
 
-[The benchmark](../docs/design/performance.md#write-stall-benchmark) lists each case's command. The runs set `-handoffs` as shown, and `-interval` to 1200ms for the
+[The benchmark](../bench/stall/doc.go) lists each case's command. The runs set `-handoffs` as shown, and `-interval` to 1200ms for the
 first two rows, 2s for the hot database and 600ms otherwise. The first two rows ran alternately.
 
 | Case | Handoffs | Median, ms | Worst, ms | Target | Result |
