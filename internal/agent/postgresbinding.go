@@ -59,11 +59,13 @@ func (b postgresBinding) configureGate(config *gate.Config) {
 }
 
 func (b postgresBinding) createMaintainer() engine.Maintainer {
-	return maintenance.New(maintenance.Config{
+	maintainer := maintenance.New(maintenance.Config{
 		Resource: b.resource, Server: b.server, Gate: b.gate, Peers: b.agent.peers, Logger: b.logger,
 		GetState: b.supervisor.getMaintenanceState, ReleaseReaders: b.readOnly.releaseReaders, AwaitOtherHandoffs: b.supervisor.awaitOtherHandoffs,
 		SkipEpochs: b.skipEpochs,
 	})
+	b.server.SharesHost = maintainer.SharesHost
+	return maintainer
 }
 
 func (b postgresBinding) watchServer(ctx context.Context) {

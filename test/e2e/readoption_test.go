@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,8 +103,14 @@ func TestANewUnloggedSequenceWorksAfterAFailover(t *testing.T) {
 
 func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 	t.Parallel()
-	l := startLabWithTable(t)
-	primary, location := l.WaitForPrimary(t, database), filepath.Join(labtest.CreateSharedDirectory(t), "tablespace")
+	directory := labtest.CreateSharedDirectory(t)
+	l := startLabWithInventory(t, func(inv *inventory.Inventory) {
+		resource, _ := inv.FindResource(database)
+		for index, replica := range resource.Replicas {
+			resource.Replicas[index].TablespaceDirectory = filepath.Join(directory, replica.Agent)
+		}
+	})
+	primary, location := l.WaitForPrimary(t, database), filepath.Join(directory, "tablespace")
 	labtest.WaitUntil(t, func() error {
 		if info, err := os.Stat(filepath.Join(primary.DataDirectory, "pg_tblspc")); err != nil || info.Mode()&0o200 != 0 {
 			return errors.Join(errors.New("pg_tblspc is writable"), err)
@@ -125,6 +132,25 @@ func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 	direct = labtest.ConnectPostgres(t, primary.DirectURL)
 	executeSQL(t, direct, "COPY (SELECT) TO PROGRAM 'rmdir "+location+"/*; cat'")
 	executeSQL(t, direct, "CREATE TABLESPACE later LOCATION '"+location+"'")
+	require.NoError(t, direct.Close(t.Context()))
+
+	t.Log("the stopped standbys are copied, since their replay would link them to the primary's files")
+	l.MustRunCommand(t, "adopt", database, "--wait-for-seeding")
+	for _, process := range l.MustGetStatus(t).Processes {
+		if process.Resource != database || process.Agent == primary.Agent {
+			continue
+		}
+		var links []string
+		labtest.WaitUntil(t, func() (err error) {
+			if links, err = filepath.Glob(filepath.Join(process.DataDirectory, "pg_tblspc", "[0-9]*")); len(links) != 1 {
+				return errors.Join(fmt.Errorf("%s has the tablespaces %q, expected one", process.Name, links), err)
+			}
+			return nil
+		})
+		target, err := os.Readlink(links[0])
+		require.NoError(t, err)
+		require.Equal(t, filepath.Join(directory, process.Agent), filepath.Dir(target))
+	}
 }
 
 func waitForSuccessor(t *testing.T, l *labtest.Lab, agent string) {

@@ -118,6 +118,8 @@ type Description struct {
 	MajorityLSN domain.LSN `json:"majority_lsn,omitempty"`
 	// Tablespaces tells for each tablespace whether the upstream has its files.
 	Tablespaces map[string]bool `json:"tablespaces,omitempty"`
+	// LinkedTablespaces are those outside the data directory.
+	LinkedTablespaces []string `json:"linked_tablespaces,omitempty"`
 	// Configuration is what the engine needs besides the log, in its own format.
 	Configuration json.RawMessage `json:"configuration,omitempty"`
 }

@@ -80,5 +80,6 @@ func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	tablespaces, err := e.readTablespaces()
 	description := engine.Description{SystemID: control.SystemID, History: ancestors, Position: progress.Position, Tablespaces: tablespaces}
+	description.LinkedTablespaces = tablespaces.ListLinked(e.DataDirectory)
 	return description, errors.Join(controlErr, err, e.checkTimeline())
 }

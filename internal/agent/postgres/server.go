@@ -55,6 +55,8 @@ type Engine struct {
 	Retention *retention.Manager
 	// FetchSegment, if set, is tried before a copy for missing WAL.
 	FetchSegment SegmentFetcher
+	// SharesHost, if set, reports whether another server of the resource has this one's paths.
+	SharesHost func() bool
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.
 	lastMarkerLSN atomic.Uint64
 	// isRewound is set from the end of a rewind until the server is consistent.

@@ -195,6 +195,7 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	if err != nil {
 		return false, err
 	}
+	e.markUnreplayableTablespaces(&replica, description)
 	if !replica.IsRunning {
 		// describeReplica has handled an unreadable directory.
 		lostNames, _ := pgdata.ListLostStamps(e.DataDirectory)

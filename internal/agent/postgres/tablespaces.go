@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/repair"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
@@ -53,6 +55,20 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// markUnreplayableTablespaces counts a tablespace as lost if the replica shares its host and has yet to create it. A replay or
+// a rewind would link it to another server's files, whereas a copy places it below tablespace_directory.
+func (e *Engine) markUnreplayableTablespaces(replica *repair.Replica, upstream engine.Description) {
+	// A replica that is not behind has already dropped the tablespaces that it lacks.
+	if e.SharesHost == nil || replica.Tablespaces == nil || replica.LogEnd.Compare(upstream.Position) >= 0 {
+		return
+	}
+	for _, name := range upstream.LinkedTablespaces {
+		if _, isListed := replica.Tablespaces[name]; !isListed && e.SharesHost() {
+			replica.Tablespaces[name] = false
+		}
+	}
 }
 
 // finishTablespaceDrops removes the links of dropped tablespaces, which would count as lost files. It leaves a failure to the next call.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -11,13 +12,21 @@ import (
 
 // HasSharedHost reports whether CREATE TABLESPACE must fail. Its replay links every replica to one path, so two
 // replicas of a host would overwrite each other's files.
-func (m *Maintainer) HasSharedHost() bool {
-	var agents []inventory.Agent
+func (m *Maintainer) HasSharedHost() bool { return hasSharedHost(m.listServerAgents()) }
+
+// SharesHost reports whether this replica is one of two such replicas.
+func (m *Maintainer) SharesHost() bool {
+	return slices.ContainsFunc(m.listServerAgents(), func(agent inventory.Agent) bool {
+		return agent.Name != m.Server.Agent.Name && hasSharedHost([]inventory.Agent{m.Server.Agent, agent})
+	})
+}
+
+func (m *Maintainer) listServerAgents() (agents []inventory.Agent) {
 	for _, server := range m.Server.GetCurrentResource().ListServers() {
 		agent, _ := m.Peers.Inventory.Get().FindAgent(server.Agent)
 		agents = append(agents, agent)
 	}
-	return hasSharedHost(agents)
+	return agents
 }
 
 // guardTablespaces runs on the primary of an open epoch, for the clients that bypass the gate.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -211,6 +212,14 @@ func (t Tablespaces) ListMissing() (names []string) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// ListLinked returns the tablespaces that lie outside dataDirectory, sorted.
+func (t Tablespaces) ListLinked(dataDirectory string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t)), func(name string) bool {
+		_, err := os.Readlink(filepath.Join(dataDirectory, name))
+		return err != nil
+	})
 }
 
 // ListLost returns the tablespaces that are missing in t and present in other.
