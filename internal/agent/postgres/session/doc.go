@@ -28,8 +28,6 @@
 //     that is invalid between transactions. The unnamed statement fails with 0A000 instead.
 //   - A role, a setting or temporary tables whose privilege the user has lost, and a setting that only its SET ROLE permits.
 //   - A session that finds no prepared connection, and no longer passes pg_hba.conf.
-//   - Over 1,024 names of custom settings in the session's SQL, an unnamed statement of over 8 MiB that is still defined, any
-//     statement of over 256 MiB, or over 16 MiB of captured state.
 //   - Without access to the server's memory, a pg_trgm threshold that was not set by a literal.
 //
 // # The handoff waits
@@ -37,7 +35,6 @@
 //   - For temporary tables in a database whose event triggers fire for them.
 //   - For a temporary table with rows, in a session whose SQL or stored code names ctid, xmin or a computed column, and for one
 //     with the name of a permanent relation that an earlier prepared statement may use.
-//   - For a held cursor with over 10,000 rows, and for temporary tables with over 4 MiB of files.
 //
 // A session that has only prepared statements since its last transaction, with no Sync, as after asyncpg's prepare(), is no open
 // transaction. After 100 ms the gate sends that Sync itself.
