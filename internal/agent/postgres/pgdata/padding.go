@@ -11,6 +11,9 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+// zeros is never written, and so occupies no memory. A buffer of a segment's size would double an agent's heap.
+var zeros [1 << 20]byte
+
 // ClearPadding zeroes the file of timeline from start to the end of that segment. The writer of a switch
 // record does so, and a recycled file that has not received those zeros holds old records there. The
 // next sync of the file, by any process, makes the change durable.
@@ -26,7 +29,9 @@ func (l Log) ClearPadding(timeline domain.Timeline, start domain.LSN) error {
 	err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, int64(offset), int64(l.SegmentSize-offset))
 	if err != nil {
 		// ZFS, NFS and tmpfs lack that operation.
-		_, err = file.WriteAt(make([]byte, l.SegmentSize-offset), int64(offset))
+		for err = nil; err == nil && offset < l.SegmentSize; offset += domain.LSN(len(zeros)) {
+			_, err = file.WriteAt(zeros[:min(domain.LSN(len(zeros)), l.SegmentSize-offset)], int64(offset))
+		}
 	}
 	return errors.Join(err, file.Close())
 }
