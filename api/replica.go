@@ -23,6 +23,12 @@ type CheckpointRequest struct {
 	MinLSN uint64 `json:"min_lsn,omitempty"`
 }
 
+// PromotionCount is the response of ReadPromotionCount.
+type PromotionCount struct {
+	// Count is the number of promotions since the replica's last complete checkpoint.
+	Count int `json:"count"`
+}
+
 // SessionRequest is the request of PrepareSession.
 type SessionRequest struct {
 	Resource string `json:"resource"`

@@ -14,6 +14,8 @@ var (
 	WarmBuffers = NewUnary[api.WarmRequest, api.WarmResponse]("/siteshift.v1.Agent/WarmBuffers", Agent)
 	// RunCheckpoint completes a checkpoint on the called replica.
 	RunCheckpoint = NewUnary[api.CheckpointRequest, api.Empty]("/siteshift.v1.Agent/RunCheckpoint", Agent)
+	// ReadPromotionCount tells whether the called replica's checkpoint is overdue.
+	ReadPromotionCount = NewUnary[api.CheckpointRequest, api.PromotionCount]("/siteshift.v1.Agent/ReadPromotionCount", Agent)
 	// PrepareSession makes the called standby open a server connection for a session of its primary.
 	PrepareSession = NewUnary[api.SessionRequest, api.SessionResult]("/siteshift.v1.Agent/PrepareSession", Agent)
 	// ReserveSessions makes the called standby take the advisory locks of the sessions of its drained primary.

@@ -10,6 +10,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/peers"
+	"siteshift.example/siteshift/internal/agent/postgres/checkpoint"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
@@ -33,8 +34,17 @@ func (s Service) runCheckpoint(ctx context.Context, request *api.CheckpointReque
 	return &api.Empty{}, m.Server.GetCheckpoints().RunCheckpoint(ctx)
 }
 
-// flushUnloggedSequences runs the only checkpoints that a handoff waits for.
-func (h *handoff) flushUnloggedSequences(ctx context.Context) error {
+func (s Service) readPromotionCount(ctx context.Context, request *api.CheckpointRequest) (*api.PromotionCount, error) {
+	m, err := s.FindMaintainer(ctx, request.Resource)
+	if err != nil {
+		return nil, err
+	}
+	count, err := m.Server.GetCheckpoints().ReadPromotionCount()
+	return &api.PromotionCount{Count: count}, err
+}
+
+// runFlush reports step as the progress of the handoff until flush returns. Writes continue meanwhile.
+func (h *handoff) runFlush(ctx context.Context, step string, flush func(context.Context) error) error {
 	const timeout = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	var reporter sync.WaitGroup
@@ -43,9 +53,31 @@ func (h *handoff) flushUnloggedSequences(ctx context.Context) error {
 	reporter.Go(func() {
 		defer h.reportProgress("")
 		for clock.Sleep(ctx, time.Second) == nil {
-			h.reportProgress("flushing the buffers at both sites, for the unlogged sequences")
+			h.reportProgress(step)
 		}
 	})
+	return flush(ctx)
+}
+
+// completeOverdueCheckpoints bounds the WAL of consecutive handoffs. A rollback does not call it: it follows a cutover, which has
+// covered both the primary that it killed and the one that the rollback kills. See journal/soak.md.
+func (h *handoff) completeOverdueCheckpoints(ctx context.Context) error {
+	if err := h.Server.GetCheckpoints().CompleteOverdueCheckpoint(ctx); err != nil {
+		return err
+	}
+	target, request := h.GetState().Tunnel.RemotePrimary, &api.CheckpointRequest{Resource: h.Resource}
+	callContext, cancel := context.WithTimeout(ctx, peers.OptionalCallTimeout)
+	defer cancel()
+	promotions, err := peers.Call(callContext, h.Peers, target, rpc.ReadPromotionCount, request)
+	if err == nil && promotions.Count >= checkpoint.MaxPromotionCount {
+		// The request has no MinLSN, so that a stopped replay does not delay the decline. The next cutover repeats a restartpoint that came too early.
+		_, err = peers.Call(ctx, h.Peers, target, rpc.RunCheckpoint, request)
+	}
+	return err
+}
+
+// flushUnloggedSequences runs the only checkpoints that a rollback waits for.
+func (h *handoff) flushUnloggedSequences(ctx context.Context) error {
 	if err := h.Server.GetCheckpoints().RunCheckpoint(ctx); err != nil {
 		return err
 	}

@@ -47,7 +47,13 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 			}
 		}
 		if h.recheck.HasUnloggedSequence() {
-			return h.flushUnloggedSequences(ctx)
+			return h.runFlush(ctx, "flushing the buffers at both sites, for the unlogged sequences", h.flushUnloggedSequences)
+		}
+		if !h.order.DryRun && !h.order.IsReturn {
+			// The size of the WAL is no reason to decline a cutover.
+			if err := h.runFlush(ctx, "completing the checkpoints that earlier handoffs have interrupted", h.completeOverdueCheckpoints); err != nil {
+				h.Logger.Info("an overdue checkpoint may be incomplete", "error", err)
+			}
 		}
 	case ownership.TaskSample:
 		if err := h.sendUnloggedChanges(ctx, false); err != nil {

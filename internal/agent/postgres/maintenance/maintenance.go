@@ -99,6 +99,7 @@ func (s Service) RegisterProcedures(mux *http.ServeMux) {
 	rpc.CompareLogs.Register(mux, s.compareLogs)
 	rpc.WarmBuffers.Register(mux, s.warmBuffers)
 	rpc.RunCheckpoint.Register(mux, s.runCheckpoint)
+	rpc.ReadPromotionCount.Register(mux, s.readPromotionCount)
 	rpc.PrepareSession.Register(mux, s.prepareSession)
 	rpc.ReserveSessions.Register(mux, s.reserveSessions)
 	rpc.ExchangeArchivedPosition.Register(mux, s.exchangeArchivedPosition)
