@@ -15,6 +15,9 @@ const (
 	minSampleCount = 9
 	// walQuantity rises by two segments in each cycle until a checkpoint, so its median depends on the phase and its peak does not.
 	walQuantity = "postgres wal_mib"
+	// historyQuantity must grow, and is judged by surplusHistoryQuantity.
+	historyQuantity        = "postgres history_files"
+	surplusHistoryQuantity = "postgres surplus_history_files"
 	// auditLogQuantity must grow, and is judged by its retention limit.
 	auditLogQuantity = "audit_log_mib"
 	maxAuditLogSize  = 1.1 * audit.DefaultMaxByteCount / mebibyte
@@ -41,6 +44,9 @@ func findTrends(samples []sample) (trends []trend, err error) {
 	}
 	third, last := len(samples)/3, samples[len(samples)-1]
 	for _, quantity := range slices.Sorted(maps.Keys(last)) {
+		if quantity == historyQuantity {
+			continue
+		}
 		var worst trend
 		for _, process := range slices.Sorted(maps.Keys(last[quantity])) {
 			next := trend{quantity: quantity, process: process, middle: computeLevel(samples[third:2*third],

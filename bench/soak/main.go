@@ -1,40 +1,32 @@
-// Command soak migrates the lab's sample estate and rolls it back, again and again, under checked load.
+// Command soak migrates the lab's sample estate and rolls it back, again and again, under checked load and faults.
 // It samples the resources of every process after each cycle, and fails if one keeps growing.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
-	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
 	"siteshift.example/siteshift/internal/lab/load"
-	"siteshift.example/siteshift/internal/platform/clock"
-)
-
-const (
-	cycleTimeout = 5 * time.Minute
-	// The stores are read at this share of the run and at its end. A backup in every cycle would be the main use of a control node's memory.
-	firstBackupShare = 0.4
 )
 
 type options struct {
 	executable, samplePath string
 	duration, pause        time.Duration
+	faultInterval          int
 	load                   load.Options
 }
 
@@ -43,6 +35,7 @@ func main() {
 	flag.StringVar(&o.executable, "siteshift", "bin/siteshift", "the siteshift binary")
 	flag.DurationVar(&o.duration, "duration", time.Hour, "time after which no cycle starts")
 	flag.DurationVar(&o.pause, "pause", 10*time.Second, "time between a migration and its rollback, and before the next migration")
+	flag.IntVar(&o.faultInterval, "fault-interval", 2, "number of cycles from one fault to the next, or 0 for no faults")
 	flag.IntVar(&o.load.Rate, "rate", 40, "HTTP requests a second")
 	flag.StringVar(&o.samplePath, "samples", os.DevNull, "file that receives each sample as a line of JSON")
 	flag.Parse()
@@ -87,80 +80,28 @@ func runSoak(ctx context.Context, o options) error {
 }
 
 func runUnderLoad(ctx context.Context, running *lab.Lab, o options) error {
-	target, err := running.GetLoadTarget()
-	if err != nil {
+	target, targetError := running.GetLoadTarget()
+	operator, err := client.Load(running.GetClientConfigPath())
+	if err := errors.Join(targetError, err); err != nil {
 		return err
 	}
+	defer operator.Close()
 	generator, err := load.Start(ctx, target, o.load)
 	if err != nil {
 		return err
 	}
-	samples, handoffCount, cycleError := runCycles(ctx, running, o)
-	report, err := load.Check(ctx, target, generator.Stop(), running.GetDirectory(), false)
+	r := &runner{options: o, lab: running, operator: operator, generator: generator, random: rand.New(rand.NewPCG(o.load.Seed, 0))}
+	cycleError := r.runCycles(ctx)
+	history := generator.Stop()
+	trends, trendError := findTrends(r.samples)
+	printTrends(os.Stdout, trends)
+	report, err := load.Check(ctx, target, history, running.GetDirectory(), true)
 	if err != nil {
 		return errors.Join(cycleError, err)
 	}
-	trends, err := findTrends(samples)
-	printTrends(os.Stdout, trends)
+	checkAvailability(os.Stdout, history.Operations, r.faultWindows, report)
 	report.WriteVerdict(os.Stdout)
-	fmt.Printf("cycles=%d handoffs=%d acknowledged_writes=%d violations=%d\n", len(samples), handoffCount, report.AcknowledgedWriteCount, report.ViolationCount)
-	return errors.Join(cycleError, report.GetError(), err)
-}
-
-func runCycles(ctx context.Context, running *lab.Lab, o options) (samples []sample, handoffCount int, _ error) {
-	operator, err := client.Load(running.GetClientConfigPath())
-	if err != nil {
-		return nil, 0, err
-	}
-	defer operator.Close()
-	sampleFile, err := os.Create(o.samplePath)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer sampleFile.Close()
-	startedAt, nextBackup := time.Now(), time.Duration(firstBackupShare*float64(o.duration))
-	for elapsed := time.Duration(0); elapsed < o.duration; {
-		movedCount, err := runCycle(ctx, running, operator, o.pause)
-		if handoffCount += movedCount; err != nil {
-			return samples, handoffCount, fmt.Errorf("cycle %d: %w", len(samples)+1, err)
-		}
-		elapsed = time.Since(startedAt)
-		readsStores := elapsed >= nextBackup
-		if readsStores {
-			nextBackup = o.duration
-		}
-		taken, err := takeSample(ctx, running, operator, len(samples)+1, readsStores)
-		if err := errors.Join(err, json.NewEncoder(sampleFile).Encode(taken)); err != nil {
-			return samples, handoffCount, err
-		}
-		samples = append(samples, taken)
-		fmt.Fprintf(os.Stderr, "%s: cycle %d has ended\n", elapsed.Round(time.Second), len(samples))
-	}
-	return samples, handoffCount, nil
-}
-
-// runCycle moves every batch to the target site, and then rolls them back in reverse order.
-func runCycle(ctx context.Context, running *lab.Lab, operator *client.Client, pause time.Duration) (handoffCount int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, cycleTimeout+2*pause)
-	defer cancel()
-	status, err := operator.GetStatus(ctx)
-	if err != nil {
-		return 0, err
-	}
-	rollback := api.Command{Kind: api.CommandRollback, AcceptsOutage: true} // It may meet a link cut.
-	for _, command := range []api.Command{{Kind: api.CommandAdvance, Weight: new(domain.Weight(100)), SkipAnalysis: true}, rollback} {
-		for _, batch := range status.Batches {
-			command.Batch = batch.Name
-			result, err := operator.RunCommand(ctx, command, nil)
-			if err := errors.Join(err, result.GetError()); err != nil {
-				return handoffCount, fmt.Errorf("%s of %s: %w", command.Kind, batch.Name, err)
-			}
-			handoffCount += len(batch.Resources)
-		}
-		if err := errors.Join(clock.Sleep(ctx, pause), running.WaitUntilHealthy(ctx)); err != nil {
-			return handoffCount, err
-		}
-		slices.Reverse(status.Batches)
-	}
-	return handoffCount, nil
+	fmt.Printf("cycles=%d handoffs=%d faults=%d repeated_commands=%d acknowledged_writes=%d violations=%d\n",
+		len(r.samples), r.handoffCount, len(r.faultWindows), r.repeatedCommandCount, report.AcknowledgedWriteCount, report.ViolationCount)
+	return errors.Join(cycleError, report.GetError(), trendError)
 }

@@ -32,7 +32,19 @@ func (s sample) addValue(quantity, process string, value float64) {
 	s[quantity][process] += value
 }
 
-func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client, cycleCount int, readsStores bool) (sample, error) {
+// addSurplusHistoryFiles accumulates the history files beyond one for each promotion, which PostgreSQL keeps for good. The number of
+// promotions is known only for a cycle without a fault.
+func (s sample) addSurplusHistoryFiles(previous sample, hasFault bool) {
+	const promotionsPerCycle = 2
+	for process, count := range s[historyQuantity] {
+		s.addValue(surplusHistoryQuantity, process, previous[surplusHistoryQuantity][process])
+		if previous != nil && !hasFault {
+			s.addValue(surplusHistoryQuantity, process, count-previous[historyQuantity][process]-promotionsPerCycle)
+		}
+	}
+}
+
+func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client, readsStores bool) (sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
 	defer cancel()
 	inv, inventoryError := inventory.Load(running.GetInventoryPath())
@@ -47,7 +59,7 @@ func takeSample(ctx context.Context, running *lab.Lab, operator *client.Client, 
 	}
 	for _, process := range status.Processes {
 		if process.Role == lab.RolePostgres {
-			err = errors.Join(err, s.addServer(ctx, inv, process, 2*cycleCount))
+			err = errors.Join(err, s.addServer(ctx, inv, process))
 		}
 	}
 	if !readsStores {
@@ -62,16 +74,16 @@ func (s sample) addNode(ctx context.Context, admin *identity.Identity, target mo
 		return err
 	}
 	role := string(target.Role) + " "
-	// Sessions follow a primary from one agent to another, and nodes change their control node, so only a site's sum is comparable.
-	connectionOwner := target.Name
+	// Faults move the primaries and the control leader, with their sessions and their memory, so only a site's sum is comparable.
+	group := target.Name
 	if target.Role != identity.RoleProxy {
-		connectionOwner = string(target.Site)
+		group = string(target.Site)
 	}
-	s.addValue(role+"goroutines", connectionOwner, values["go_goroutines"])
-	s.addValue(role+"file_descriptors", connectionOwner, values["process_open_fds"])
+	s.addValue(role+"goroutines", group, values["go_goroutines"])
+	s.addValue(role+"file_descriptors", group, values["process_open_fds"])
 	// The collector's goal follows the live heap, without the garbage that the heap in use includes.
-	s.addValue(role+"heap_goal_mib", target.Name, values["go_memstats_next_gc_bytes"]/mebibyte)
-	s.addValue(role+"rss_mib", target.Name, values["process_resident_memory_bytes"]/mebibyte)
+	s.addValue(role+"heap_goal_mib", group, values["go_memstats_next_gc_bytes"]/mebibyte)
+	s.addValue(role+"rss_mib", group, values["process_resident_memory_bytes"]/mebibyte)
 	return filepath.Walk(target.StateDirectory, func(_ string, info fs.FileInfo, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -84,8 +96,7 @@ func (s sample) addNode(ctx context.Context, admin *identity.Identity, target mo
 }
 
 // addServer connects as the agent does, since a server that has been handed over refuses direct clients.
-// PostgreSQL keeps one history file for each promotion, so only those beyond handoffCount are counted.
-func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process lab.Process, handoffCount int) error {
+func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process lab.Process) error {
 	config, err := pgx.ParseConfig(process.DirectURL)
 	if err != nil {
 		return err
@@ -98,9 +109,9 @@ func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process
 	}
 	defer connection.Close(ctx)
 	const query = `SELECT json_build_object('replication_slots', (SELECT count(*) FROM pg_replication_slots), 'backends', (SELECT count(*) FROM pg_stat_activity),
-		'wal_mib', sum(size) / 1048576.0, 'surplus_history_files', count(*) FILTER (WHERE name LIKE '%.history') - $1) FROM pg_ls_waldir()`
+		'wal_mib', sum(size) / 1048576.0, 'history_files', count(*) FILTER (WHERE name LIKE '%.history')) FROM pg_ls_waldir()`
 	var values map[string]float64
-	if err := connection.QueryRow(ctx, query, handoffCount).Scan(&values); err != nil {
+	if err := connection.QueryRow(ctx, query).Scan(&values); err != nil {
 		return fmt.Errorf("%s: %w", process.Name, err)
 	}
 	for name, value := range values {
