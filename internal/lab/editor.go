@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
@@ -60,10 +59,7 @@ func (e *Editor) ReplaceAgent(name string) string {
 func (e *Editor) startFromControls(node inventory.Node) (name string) {
 	processes := e.builder.state.Processes
 	spec := &processes[slices.IndexFunc(processes, func(spec processSpec) bool { return spec.Name == node.Name })]
-	spec.Arguments = []string{
-		"serve", string(spec.Role), "--name", node.Name, "--credentials-directory", e.builder.getPath(credentialsEntry),
-		"--control", strings.Join(e.Inventory.ListControlAddresses(node.Site, node.Site), ","),
-	}
+	spec.Arguments = e.builder.buildArgumentsWithoutInventory(*spec)
 	return node.Name
 }
 

@@ -119,6 +119,9 @@ func (l *Lab) buildTopology(tools serverTools, options Options) *inventory.Inven
 			b.addService(service, index)
 		}
 	}
+	for index := range len(sites) * options.ExtraProxyCount {
+		b.addExtraProxy(index)
+	}
 	if options.HasEmbeddedProxy {
 		b.addEmbeddedProxy()
 	}
@@ -235,9 +238,31 @@ func (b *topologyBuilder) addServer(resource *inventory.Resource, agent inventor
 }
 
 func (b *topologyBuilder) addProxy(site domain.Site, number int) {
-	getAddress := b.allocateHost(site)
+	b.addProxyAt(b.allocateHost(site), site, number, b.inventory.Resources)
+}
+
+// addExtraProxy shares the last hosts of the range among many proxies, with a block of ports for each.
+func (b *topologyBuilder) addExtraProxy(index int) {
+	const firstHost, hostCount, firstPort, blockSize = 235, 20, 24000, 10
+	b.addProxyAt(func(port int) string {
+		offset := min(port-apiPort, blockSize-1)
+		return b.state.Loopback.GetAddress(firstHost+index%hostCount, firstPort+index/hostCount*blockSize+offset)
+	}, sites[index%len(sites)], proxyCount+2+index/len(sites), b.inventory.Resources[:1])
+	spec := &b.state.Processes[len(b.state.Processes)-1]
+	spec.Arguments, spec.Environment = b.buildArgumentsWithoutInventory(*spec), []string{"GOMAXPROCS=2"}
+}
+
+// buildArgumentsWithoutInventory starts a node from its token and the control addresses alone.
+func (b *topologyBuilder) buildArgumentsWithoutInventory(spec processSpec) []string {
+	return []string{
+		"serve", string(spec.Role), "--name", spec.Name, "--credentials-directory", b.getPath(credentialsEntry),
+		"--control", strings.Join(b.inventory.ListControlAddresses(spec.Site, spec.Site), ","),
+	}
+}
+
+func (b *topologyBuilder) addProxyAt(getAddress func(port int) string, site domain.Site, number int, resources []inventory.Resource) {
 	addresses, urls := map[string]string{}, map[string]string{}
-	for index, resource := range b.inventory.Resources {
+	for index, resource := range resources {
 		addresses[resource.Name] = getAddress(firstResourcePort + index)
 		urls[resource.Name] = b.formatURL(Role(resource.Kind), applicationName, addresses[resource.Name])
 	}

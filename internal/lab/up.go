@@ -41,6 +41,8 @@ type Options struct {
 	MySQLName string
 	// ExtraDatabases names empty PostgreSQL resources to run besides those of Size.
 	ExtraDatabases []string
+	// ExtraProxyCount is the number of further proxies at each site, at most 2,500. Each has a listener for the first resource alone.
+	ExtraProxyCount int
 	// EditInventory, if set, changes the inventory before any node reads it.
 	EditInventory func(*inventory.Inventory)
 	// Environment holds NAME=value pairs that every process gets, also when it is restarted.
