@@ -8,36 +8,47 @@ import (
 	"slices"
 	"strings"
 
+	"siteshift.example/siteshift/internal/agent/postgres/checkpoint"
 	"siteshift.example/siteshift/internal/control/audit"
 )
 
 const (
 	minSampleCount = 9
-	// walQuantity rises by two segments in each cycle until a checkpoint, so its median depends on the phase and its peak does not.
-	walQuantity = "postgres wal_mib"
+	walQuantity    = "postgres wal_mib"
+	// preallocatedQuantity follows the request rate before a handoff, which the backlog of a fault multiplies. A leak raises its minimum.
+	preallocatedQuantity = "postgres preallocated_wal_mib"
 	// historyQuantity must grow, and is judged by surplusHistoryQuantity.
 	historyQuantity        = "postgres history_files"
 	surplusHistoryQuantity = "postgres surplus_history_files"
-	// auditLogQuantity must grow, and is judged by its retention limit.
-	auditLogQuantity = "audit_log_mib"
-	maxAuditLogSize  = 1.1 * audit.DefaultMaxByteCount / mebibyte
+	// auditLogQuantity must grow, and is judged by its limit alone.
+	auditLogQuantity = "store audit_log_mib"
+
+	segmentMiB, walKeepMiB, maxWALMiB, maxSpareMiB = 16, 64, 128, 512
 )
+
+// limits maps a quantity to the value that no sample may exceed.
+var limits = map[string]float64{
+	auditLogQuantity:     1.1 * audit.DefaultMaxByteCount / mebibyte,
+	walQuantity:          walKeepMiB + maxWALMiB + (checkpoint.MaxPromotionCount+1)*segmentMiB,
+	preallocatedQuantity: maxSpareMiB + maxWALMiB + segmentMiB,
+}
 
 // tolerances maps a quantity to the increase that counts as noise, from the second third of a run to
 // the last. The first third is the warm-up.
 var tolerances = map[string]float64{
 	"goroutines": 15, "file_descriptors": 10, "heap_goal_mib": 8, "rss_mib": 16, "state_directory_mib": 8,
-	"replication_slots": 0, "backends": 5, "wal_mib": 17, "surplus_history_files": 4, "other_content_mib": 0.05,
+	"replication_slots": 0, "backends": 5, "wal_mib": 17, "preallocated_wal_mib": 17, "surplus_history_files": 4, "other_content_mib": 0.05,
 }
 
 // trend holds the levels of the process in which a quantity has grown most.
 type trend struct {
 	quantity, process string
 	middle, last      float64
-	isGrowing         bool
+	// peak is the highest value of any process in the whole run.
+	peak float64
 }
 
-// findTrends also returns an error for each quantity that is growing.
+// findTrends also returns an error for each quantity that is growing or has exceeded its limit.
 func findTrends(samples []sample) (trends []trend, err error) {
 	if len(samples) < minSampleCount {
 		return nil, fmt.Errorf("the run has %d cycles, but judging growth needs %d", len(samples), minSampleCount)
@@ -56,19 +67,21 @@ func findTrends(samples []sample) (trends []trend, err error) {
 			}
 		}
 		_, name, _ := strings.Cut(quantity, " ")
-		worst.isGrowing = worst.last-worst.middle > tolerances[name]
-		if name == auditLogQuantity {
-			worst.isGrowing = worst.last > maxAuditLogSize
+		for _, taken := range samples {
+			worst.peak = slices.Max(slices.AppendSeq([]float64{worst.peak}, maps.Values(taken[quantity])))
 		}
 		trends = append(trends, worst)
-		if worst.isGrowing {
+		if limit, hasLimit := limits[quantity]; hasLimit && worst.peak > limit {
+			err = errors.Join(err, fmt.Errorf("%s has reached %.1f, expected at most %.1f", name, worst.peak, limit))
+		}
+		if quantity != auditLogQuantity && worst.last-worst.middle > tolerances[name] {
 			err = errors.Join(err, fmt.Errorf("%s of %s has grown from %.1f to %.1f", name, worst.process, worst.middle, worst.last))
 		}
 	}
 	return trends, err
 }
 
-// computeLevel returns the median, or the peak of walQuantity. It skips the samples that lack quantity, and returns 0 if all do.
+// computeLevel returns the median, or the minimum of preallocatedQuantity. It skips the samples that lack quantity, and returns 0 if all do.
 func computeLevel(samples []sample, quantity, process string) float64 {
 	var values []float64
 	for _, taken := range samples {
@@ -80,15 +93,15 @@ func computeLevel(samples []sample, quantity, process string) float64 {
 		return 0
 	}
 	slices.Sort(values)
-	if quantity == walQuantity {
-		return values[len(values)-1]
+	if quantity == preallocatedQuantity {
+		return values[0]
 	}
 	return values[len(values)/2]
 }
 
 func printTrends(writer io.Writer, trends []trend) {
-	fmt.Fprintf(writer, "%-32s %8s %8s  %s\n", "quantity", "middle", "last", "process with the largest increase")
+	fmt.Fprintf(writer, "%-32s %8s %8s %8s  %s\n", "quantity", "peak", "middle", "last", "process with the largest increase")
 	for _, next := range trends {
-		fmt.Fprintf(writer, "%-32s %8.2f %8.2f  %s\n", next.quantity, next.middle, next.last, next.process)
+		fmt.Fprintf(writer, "%-32s %8.2f %8.2f %8.2f  %s\n", next.quantity, next.peak, next.middle, next.last, next.process)
 	}
 }

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/load"
 )
 
 func buildSamples(count int, quantity string, computeValue func(cycle int) int) (samples []sample) {
@@ -42,9 +46,31 @@ func TestAQuantityThatOnlyTwoSamplesHaveIsCompared(t *testing.T) {
 	require.EqualError(t, err, "other_content_mib of north has grown from 0.4 to 0.5")
 }
 
-func TestWALMayOscillateButItsPeakMayNotGrow(t *testing.T) {
-	_, err := findTrends(buildSamples(36, walQuantity, func(cycle int) int { return 160 + 32*((cycle+4)%8) }))
+func TestWALMayOscillateButNeitherGrowNorExceedItsLimit(t *testing.T) {
+	_, err := findTrends(buildSamples(180, walQuantity, func(cycle int) int { return 80 + 32*(cycle%4) }))
 	require.NoError(t, err)
-	_, err = findTrends(buildSamples(90, walQuantity, func(cycle int) int { return 160 + 32*(cycle%8) + cycle }))
-	require.Error(t, err)
+	_, err = findTrends(buildSamples(180, walQuantity, func(cycle int) int { return 80 + 32*(cycle%4) + cycle/3 }))
+	require.ErrorContains(t, err, "has grown")
+	_, err = findTrends(buildSamples(180, walQuantity, func(cycle int) int { return 80 + 208*(1/(cycle+1)) }))
+	require.EqualError(t, err, "wal_mib has reached 288.0, expected at most 272.0")
+}
+
+func TestPreallocatedWALMayBurstButItsMinimumMayNotGrow(t *testing.T) {
+	_, err := findTrends(buildSamples(180, preallocatedQuantity, func(cycle int) int { return 32 + 400*(cycle/170) }))
+	require.NoError(t, err)
+	_, err = findTrends(buildSamples(180, preallocatedQuantity, func(cycle int) int { return 32*(cycle%4) + cycle/3 }))
+	require.ErrorContains(t, err, "has grown")
+}
+
+func TestOnlyAFaultExcusesAnErrorOrALongStall(t *testing.T) {
+	buildOperation := func(start, end time.Duration, outcome load.Outcome) load.Operation {
+		return load.Operation{IntendedStart: start * time.Second, Start: start * time.Second, End: end * time.Second, Outcome: outcome}
+	}
+	report := &load.Report{ViolationCounts: map[load.ViolationKind]int{}}
+	checkAvailability(io.Discard, []load.Operation{
+		buildOperation(1, 7, load.OutcomeOK), buildOperation(8, 9, load.OutcomeFailed),
+		buildOperation(9, 16, load.OutcomeOK), buildOperation(24, 25, load.OutcomeUnknown),
+		buildOperation(26, 27, load.OutcomeUnknown), buildOperation(30, 31, load.OutcomeOK),
+	}, []faultWindow{{"link", 10 * time.Second, 20 * time.Second}}, report)
+	require.Equal(t, map[load.ViolationKind]int{load.ClientError: 2, slowAnswer: 1}, report.ViolationCounts)
 }

@@ -34,8 +34,8 @@ func main() {
 	o := options{load: load.Options{Seed: load.DefaultSeed, ProbeInterval: 200 * time.Millisecond}}
 	flag.StringVar(&o.executable, "siteshift", "bin/siteshift", "the siteshift binary")
 	flag.DurationVar(&o.duration, "duration", time.Hour, "time after which no cycle starts")
-	flag.DurationVar(&o.pause, "pause", 10*time.Second, "time between a migration and its rollback, and before the next migration")
-	flag.IntVar(&o.faultInterval, "fault-interval", 2, "number of cycles from one fault to the next, or 0 for no faults")
+	flag.DurationVar(&o.pause, "pause", 5*time.Second, "time between a migration and its rollback, and before the next migration")
+	flag.IntVar(&o.faultInterval, "fault-interval", 3, "number of cycles from one fault to the next, or 0 for no faults")
 	flag.IntVar(&o.load.Rate, "rate", 40, "HTTP requests a second")
 	flag.StringVar(&o.samplePath, "samples", os.DevNull, "file that receives each sample as a line of JSON")
 	flag.Parse()
@@ -54,7 +54,9 @@ func shortenRetention(inv *inventory.Inventory) {
 	for index, resource := range inv.Resources {
 		if resource.Kind == domain.KindPostgres {
 			inv.Resources[index].Settings = maps.Clone(resource.Settings)
-			maps.Copy(inv.Resources[index].Settings, map[string]string{"wal_keep_size": "64MB", "max_wal_size": "128MB", "checkpoint_timeout": "30s"})
+			maps.Copy(inv.Resources[index].Settings, map[string]string{
+				"wal_keep_size": fmt.Sprint(walKeepMiB, "MB"), "max_wal_size": fmt.Sprint(maxWALMiB, "MB"), "checkpoint_timeout": "30s",
+			})
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
@@ -59,7 +60,10 @@ func (e *Editor) ReplaceAgent(name string) string {
 func (e *Editor) startFromControls(node inventory.Node) (name string) {
 	processes := e.builder.state.Processes
 	spec := &processes[slices.IndexFunc(processes, func(spec processSpec) bool { return spec.Name == node.Name })]
-	spec.Arguments = e.builder.buildArgumentsWithoutInventory(*spec)
+	spec.Arguments = []string{
+		"serve", string(spec.Role), "--name", node.Name, "--credentials-directory", e.builder.getPath(credentialsEntry),
+		"--control", strings.Join(e.Inventory.ListControlAddresses(node.Site, node.Site), ","),
+	}
 	return node.Name
 }
 

@@ -248,16 +248,7 @@ func (b *topologyBuilder) addExtraProxy(index int) {
 		offset := min(port-apiPort, blockSize-1)
 		return b.state.Loopback.GetAddress(firstHost+index%hostCount, firstPort+index/hostCount*blockSize+offset)
 	}, sites[index%len(sites)], proxyCount+2+index/len(sites), b.inventory.Resources[:1])
-	spec := &b.state.Processes[len(b.state.Processes)-1]
-	spec.Arguments, spec.Environment = b.buildArgumentsWithoutInventory(*spec), []string{"GOMAXPROCS=2"}
-}
-
-// buildArgumentsWithoutInventory starts a node from its token and the control addresses alone.
-func (b *topologyBuilder) buildArgumentsWithoutInventory(spec processSpec) []string {
-	return []string{
-		"serve", string(spec.Role), "--name", spec.Name, "--credentials-directory", b.getPath(credentialsEntry),
-		"--control", strings.Join(b.inventory.ListControlAddresses(spec.Site, spec.Site), ","),
-	}
+	b.state.Processes[len(b.state.Processes)-1].Environment = []string{"GOMAXPROCS=2"}
 }
 
 func (b *topologyBuilder) addProxyAt(getAddress func(port int) string, site domain.Site, number int, resources []inventory.Resource) {
