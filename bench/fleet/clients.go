@@ -69,7 +69,9 @@ func startClients(ctx context.Context, endpoints []endpoint) (*clientFleet, erro
 			})
 			httpClient := &http.Client{Transport: &http.Transport{}}
 			f.running.Go(func() {
-				f.repeatOperation(ctx, requestInterval, func(ctx context.Context, _ time.Time) error { return f.requestSite(ctx, httpClient, target.egressAddress) })
+				f.repeatOperation(ctx, requestInterval, func(ctx context.Context, _ time.Time) error {
+					return f.requestSite(ctx, httpClient, target.egressAddress)
+				})
 			})
 			return nil
 		})

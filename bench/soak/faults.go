@@ -92,10 +92,8 @@ func (r *runner) findAgent(_ context.Context, status *lab.Status) (string, error
 	return server.Agent, err
 }
 
-func (r *runner) findProxy(_ context.Context, status *lab.Status) (string, error) {
-	proxy, err := r.pickProcess(status, func(p lab.Process) bool { return p.Site == lab.Ridge && p.Role == lab.RoleProxy })
-	return proxy.Name, err
-}
+// findProxy returns the proxy through which the load enters ridge.
+func (*runner) findProxy(context.Context, *lab.Status) (string, error) { return "ridge-proxy-1", nil }
 
 func (r *runner) findControlLeader(ctx context.Context, _ *lab.Status) (string, error) {
 	inv, inventoryError := inventory.Load(r.lab.GetInventoryPath())

@@ -15,7 +15,8 @@ import (
 const (
 	minSampleCount = 9
 	walQuantity    = "postgres wal_mib"
-	// preallocatedQuantity follows the request rate before a handoff, which the backlog of a fault multiplies. A leak raises its minimum.
+	// preallocatedQuantity follows the estimated request rate before a handoff, and is judged by its limit alone. The log advances by two
+	// segments in each cycle, so a faster leak soon exceeds the limit, and a slower one becomes part of walQuantity.
 	preallocatedQuantity = "postgres preallocated_wal_mib"
 	// historyQuantity must grow, and is judged by surplusHistoryQuantity.
 	historyQuantity        = "postgres history_files"
@@ -37,7 +38,7 @@ var limits = map[string]float64{
 // the last. The first third is the warm-up.
 var tolerances = map[string]float64{
 	"goroutines": 15, "file_descriptors": 10, "heap_goal_mib": 8, "rss_mib": 16, "state_directory_mib": 8,
-	"replication_slots": 0, "backends": 5, "wal_mib": 17, "preallocated_wal_mib": 17, "surplus_history_files": 4, "other_content_mib": 0.05,
+	"replication_slots": 0, "backends": 5, "wal_mib": 17, "other_wal_files_mib": 17, "surplus_history_files": 4, "other_content_mib": 0.05,
 }
 
 // trend holds the levels of the process in which a quantity has grown most.
@@ -74,14 +75,14 @@ func findTrends(samples []sample) (trends []trend, err error) {
 		if limit, hasLimit := limits[quantity]; hasLimit && worst.peak > limit {
 			err = errors.Join(err, fmt.Errorf("%s has reached %.1f, expected at most %.1f", name, worst.peak, limit))
 		}
-		if quantity != auditLogQuantity && worst.last-worst.middle > tolerances[name] {
+		if quantity != auditLogQuantity && quantity != preallocatedQuantity && worst.last-worst.middle > tolerances[name] {
 			err = errors.Join(err, fmt.Errorf("%s of %s has grown from %.1f to %.1f", name, worst.process, worst.middle, worst.last))
 		}
 	}
 	return trends, err
 }
 
-// computeLevel returns the median, or the minimum of preallocatedQuantity. It skips the samples that lack quantity, and returns 0 if all do.
+// computeLevel returns the median. It skips the samples that lack quantity, and returns 0 if all do.
 func computeLevel(samples []sample, quantity, process string) float64 {
 	var values []float64
 	for _, taken := range samples {
@@ -93,9 +94,6 @@ func computeLevel(samples []sample, quantity, process string) float64 {
 		return 0
 	}
 	slices.Sort(values)
-	if quantity == preallocatedQuantity {
-		return values[0]
-	}
 	return values[len(values)/2]
 }
 

@@ -55,11 +55,11 @@ func TestWALMayOscillateButNeitherGrowNorExceedItsLimit(t *testing.T) {
 	require.EqualError(t, err, "wal_mib has reached 288.0, expected at most 272.0")
 }
 
-func TestPreallocatedWALMayBurstButItsMinimumMayNotGrow(t *testing.T) {
+func TestPreallocatedWALMayBurstUpToItsLimit(t *testing.T) {
 	_, err := findTrends(buildSamples(180, preallocatedQuantity, func(cycle int) int { return 32 + 400*(cycle/170) }))
 	require.NoError(t, err)
-	_, err = findTrends(buildSamples(180, preallocatedQuantity, func(cycle int) int { return 32*(cycle%4) + cycle/3 }))
-	require.ErrorContains(t, err, "has grown")
+	_, err = findTrends(buildSamples(180, preallocatedQuantity, func(cycle int) int { return 16 * cycle }))
+	require.ErrorContains(t, err, "expected at most 656.0")
 }
 
 func TestOnlyAFaultExcusesAnErrorOrALongStall(t *testing.T) {

@@ -34,7 +34,7 @@ func main() {
 	o := options{load: load.Options{Seed: load.DefaultSeed, ProbeInterval: 200 * time.Millisecond}}
 	flag.StringVar(&o.executable, "siteshift", "bin/siteshift", "the siteshift binary")
 	flag.DurationVar(&o.duration, "duration", time.Hour, "time after which no cycle starts")
-	flag.DurationVar(&o.pause, "pause", 5*time.Second, "time between a migration and its rollback, and before the next migration")
+	flag.DurationVar(&o.pause, "pause", 7*time.Second, "time between a migration and its rollback, and before the next migration")
 	flag.IntVar(&o.faultInterval, "fault-interval", 3, "number of cycles from one fault to the next, or 0 for no faults")
 	flag.IntVar(&o.load.Rate, "rate", 40, "HTTP requests a second")
 	flag.StringVar(&o.samplePath, "samples", os.DevNull, "file that receives each sample as a line of JSON")

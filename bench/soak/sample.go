@@ -108,14 +108,15 @@ func (s sample) addServer(ctx context.Context, inv *inventory.Inventory, process
 		return err
 	}
 	defer connection.Close(ctx)
-	// A segment's name ends with its position, in 256 segments to the first group of digits.
-	const query = `WITH files AS (SELECT name, size / 1048576.0 AS mib, CASE WHEN name ~ '^[0-9A-F]{24}(.partial)?$'
-			THEN (substr(name, 9, 8) || '/' || substr(name, 23, 2) || '000000')::pg_lsn >
-				CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END
-			ELSE name LIKE 'xlogtemp.%' END AS is_preallocated FROM pg_ls_waldir())
+	// The last 16 digits of the name of a 16 MiB segment are its position.
+	const query = `WITH files AS (SELECT name, size / 1048576.0 AS mib, CASE
+			WHEN name !~ '^[0-9A-F]{24}' THEN 'other'
+			WHEN (substr(name, 9, 8) || '/' || substr(name, 23, 2) || '000000')::pg_lsn >
+				CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END THEN 'preallocated'
+			ELSE 'written' END AS kind FROM pg_ls_waldir())
 		SELECT json_build_object('replication_slots', (SELECT count(*) FROM pg_replication_slots), 'backends', (SELECT count(*) FROM pg_stat_activity),
-			'wal_mib', sum(mib) FILTER (WHERE NOT is_preallocated), 'preallocated_wal_mib', coalesce(sum(mib) FILTER (WHERE is_preallocated), 0),
-			'history_files', count(*) FILTER (WHERE name LIKE '%.history')) FROM files`
+			'wal_mib', sum(mib) FILTER (WHERE kind = 'written'), 'preallocated_wal_mib', coalesce(sum(mib) FILTER (WHERE kind = 'preallocated'), 0),
+			'other_wal_files_mib', coalesce(sum(mib) FILTER (WHERE kind = 'other'), 0), 'history_files', count(*) FILTER (WHERE name LIKE '%.history')) FROM files`
 	var values map[string]float64
 	if err := connection.QueryRow(ctx, query).Scan(&values); err != nil {
 		return fmt.Errorf("%s: %w", process.Name, err)
