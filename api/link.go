@@ -63,6 +63,8 @@ type LinkReport struct {
 	IsHandoffActive bool `json:"handoff_active,omitempty"`
 	// IsSeeding is set while the agent has a copy that is admitted and not paused.
 	IsSeeding bool `json:"seeding,omitempty"`
+	// QueueDelay is that of LinkLoad, or nil if no probe has been answered.
+	QueueDelay *time.Duration `json:"queue_delay,omitempty"`
 }
 
 // CopyDemand asks to copy a resource across the link.
@@ -97,6 +99,8 @@ type LinkGrant struct {
 	// IsWALYielding makes all WAL leave the link to the lagging returns, other than DeferredReturns.
 	IsWALYielding   bool     `json:"wal_yielding,omitempty"`
 	DeferredReturns []string `json:"deferred_returns,omitempty"`
+	// IsDelayLocal means that the agent's queue delay is that of a slow host, since other agents' probes cross the link without it.
+	IsDelayLocal bool `json:"delay_local,omitempty"`
 }
 
 // CopyGrant holds a copy's share of the seeding budget, or the reason that it has none.

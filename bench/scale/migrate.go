@@ -33,6 +33,8 @@ const (
 	maxAttemptCount     = 15
 	defaultRecorderRate = 60
 	maxLoggedOutputSize = 600
+	// maxAdoptionConcurrency is the highest --concurrency that the commands accept.
+	maxAdoptionConcurrency = 64
 )
 
 // migration is the operator's script.
@@ -85,15 +87,16 @@ func (m *migration) runSiteshift(ctx context.Context, arguments ...string) error
 
 // adoptEstate repeats the first two commands until all hosts have started. The others must succeed at once.
 func (m *migration) adoptEstate(ctx context.Context) error {
-	for _, arguments := range [][]string{{"inventory", "apply", filepath.Join(m.directory, fleet.InventoryFile)}, {"adopt", "--all", "--dry-run"}} {
+	concurrency := fmt.Sprint("--concurrency=", min(len(m.listHosts(lab.North, fleet.RoleAgent)), maxAdoptionConcurrency))
+	for _, arguments := range [][]string{{"inventory", "apply", filepath.Join(m.directory, fleet.InventoryFile)}, {"adopt", "--all", "--dry-run", concurrency}} {
 		if err := waitUntil(ctx, func() error { return m.runSiteshift(ctx, arguments...) }); err != nil {
 			return err
 		}
 	}
-	if err := m.runSiteshift(ctx, "adopt", "--all"); err != nil {
+	if err := m.runSiteshift(ctx, "adopt", "--all", concurrency); err != nil {
 		return err
 	}
-	return m.runSiteshift(ctx, "onboard", "--all")
+	return m.runSiteshift(ctx, "onboard", "--all", concurrency)
 }
 
 // waitForSeeding returns once each resource of names has six healthy replicas. Later batches may still be seeding.

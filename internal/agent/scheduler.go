@@ -97,7 +97,11 @@ func chooseReportInterval(report api.LinkReport) time.Duration {
 }
 
 func (s *linkScheduler) buildReport() api.LinkReport {
-	report := api.LinkReport{Agent: s.agent.config.Name, WALRate: s.pacer.GetLoad().WALRate}
+	load := s.pacer.GetLoad()
+	report := api.LinkReport{Agent: s.agent.config.Name, WALRate: load.WALRate}
+	if load.RTT > 0 {
+		report.QueueDelay = &load.QueueDelay
+	}
 	var walDemand, totalDeliveredRate domain.Bandwidth
 	var hasLaggingStream bool
 	for _, replica := range s.agent.listAllReplicas() {
@@ -144,6 +148,7 @@ func (s *linkScheduler) applyGrant(report api.LinkReport) (isSeeding bool) {
 	grant, isValid := s.getGrant()
 	isPaused := report.IsHandoffActive || isValid && grant.IsPaused
 	s.pacer.SetYielding(isValid && grant.IsWALYielding)
+	s.pacer.SetLocalDelay(isValid && grant.IsDelayLocal)
 	var limit domain.Bandwidth
 	grants := map[*copyJob]api.CopyGrant{}
 	for _, replica := range s.agent.listAllReplicas() {

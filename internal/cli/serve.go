@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	redislogging "github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
 
 	"siteshift.example/siteshift/internal/agent"
@@ -52,6 +53,8 @@ func newServeRoleCommand(output *printer, role, summary string, runNode nodeRunn
 		Args:  cobra.NoArgs,
 		RunE: output.bindAction(func(ctx context.Context, _ []string) (report, error) {
 			slog.SetDefault(logging.newLogger(output.stderr, role, name))
+			// The Redis client would print each failed dial to stderr, outside the log's format. Its callers log the same errors.
+			redislogging.Disable()
 			if !allowsBusyPolling {
 				eventloop.DisableBusyPolling()
 			}

@@ -52,6 +52,8 @@ type receivedReport struct {
 	api.LinkReport
 	// receivedAt is zero until the agent has reported.
 	receivedAt time.Time
+	// locallyDelayedSince is zero unless isDelayedAlone has held for each report since.
+	locallyDelayedSince time.Time
 }
 
 // NewAllocator returns the allocator of site.
@@ -91,8 +93,9 @@ func (a *Allocator) GrantBandwidth(now time.Time, report api.LinkReport, ranks m
 	if a.reports[report.Agent] == nil {
 		return api.LinkGrant{}, fmt.Errorf("agent %q is not in this site's inventory", report.Agent)
 	}
-	*a.reports[report.Agent] = receivedReport{report, now}
-	grant := api.LinkGrant{Copies: map[string]api.CopyGrant{}, HandoffBlockers: map[string]string{}}
+	received := a.reports[report.Agent]
+	received.LinkReport, received.receivedAt = report, now
+	grant := api.LinkGrant{Copies: map[string]api.CopyGrant{}, HandoffBlockers: map[string]string{}, IsDelayLocal: a.trackLocalDelay(now, received)}
 	if slices.ContainsFunc(report.Handoffs, isLaggingReturn) {
 		a.laggingReturnAt = now
 	}

@@ -46,6 +46,8 @@ type limiter struct {
 	floor            rateFloor
 	// isYielding suspends floor and reservedShare.
 	isYielding bool
+	// isDelayLocal keeps maxFloorShare of ceiling.
+	isDelayLocal bool
 	// averageLimit, unless 0, limits the rate over several seconds.
 	averageLimit domain.Bandwidth
 	burstSize    int
@@ -73,6 +75,9 @@ func (l *limiter) getRate() domain.Bandwidth {
 	rate := max(min(l.rate, l.ceiling), float64(domain.Kbit))
 	if !l.isYielding {
 		rate = max(rate, l.floor.getRate(l.ceiling))
+	}
+	if l.isDelayLocal {
+		rate = max(rate, maxFloorShare*l.ceiling)
 	}
 	return domain.Bandwidth(rate)
 }

@@ -74,6 +74,13 @@ func (p *Pacer) SetSeedingLimit(limit domain.Bandwidth) {
 	p.seeding.setCeiling(max(limit, min(scaleBandwidth(limit, seedingPeakFactor), domain.Bandwidth(p.wal.ceiling))))
 }
 
+// SetLocalDelay makes seeding keep maxFloorShare of its limit under any queue delay, which a lower rate would not reduce.
+func (p *Pacer) SetLocalDelay(isLocal bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.seeding.isDelayLocal = isLocal
+}
+
 // SetWALDemand sets the rate at which the agent's primaries write WAL, after compression.
 func (p *Pacer) SetWALDemand(demand domain.Bandwidth) {
 	p.mutex.Lock()
