@@ -45,6 +45,13 @@ func TestAListenerThatReceivesNothingIsResidualTraffic(t *testing.T) {
 	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "DISCARD ALL")) })
 }
 
+func TestAListenerIsResidualTrafficUntilItsLastChannelHasEnded(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	client := f.connect("LISTEN jobs; UNLISTEN mail", "BEGIN; UNLISTEN *; ROLLBACK")
+	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "LISTEN mail; LISTEN news; UNLISTEN *")) })
+}
+
 func TestBlockedWorkerIsResidualTrafficUntilItsReply(t *testing.T) {
 	f := startRedisFixture(t)
 	worker, streamCount := f.dial(f.getAddress()), f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)

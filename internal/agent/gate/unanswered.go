@@ -30,7 +30,7 @@ func (r *unansweredReporter) reportSessions(g *Gate, shared *proxyConnection) {
 			continue
 		}
 		s.mutex.Lock()
-		if listener := s.protocol.Listener; s.isInFlightLocked() || s.state == stateActive && listener != nil && listener.IsListening() {
+		if s.isInFlightLocked() || s.isListeningLocked() {
 			r.consumedCounts[s] = s.consumedCount.Load()
 			if count, wasInFlight := previousCounts[s]; wasInFlight && count == r.consumedCounts[s] && !eventloop.Unwrap(s.proxy).IsCongested() {
 				_ = gatewire.WriteFrame(s.proxy, gatewire.FrameUnanswered, 0, nil) // The session notices a failure by itself.
@@ -38,4 +38,21 @@ func (r *unansweredReporter) reportSessions(g *Gate, shared *proxyConnection) {
 		}
 		s.mutex.Unlock()
 	}
+}
+
+// isListeningLocked starts a check in the background if its result may be outdated.
+func (s *session) isListeningLocked() bool {
+	listener := s.protocol.Listener
+	if s.state != stateActive || listener == nil {
+		return false
+	}
+	if check := listener.TakeListenerCheck(); check != nil {
+		go s.runParked(s.ctx, func(current *status) error {
+			if s.server == nil || s.server.isProvisional || s.server.detachCount != current.detachCount || !current.admitsEpoch(s.route.Epoch) {
+				return nil // The hold captures the channels.
+			}
+			return check(timedExchanges{s.server})
+		})
+	}
+	return listener.IsListening()
 }

@@ -214,7 +214,7 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 	if err := s.replaceSettings(server, slices.Concat(rows["real"], rows["setting"])); err != nil {
 		return err
 	}
-	s.state.Channels, s.addedChannelCount, s.state.Objects, s.mayRenumberRows = nil, 0, nil, false
+	s.state.Channels, s.listener, s.state.Objects, s.mayRenumberRows = nil, listenerState{}, nil, false
 	for _, row := range rows["channel"] {
 		s.state.Channels = append(s.state.Channels, row.name)
 	}

@@ -91,7 +91,7 @@ func (s *Session) finishReply(kind byte, request pendingRequest) error {
 	if observe := s.driver.ObserveSubscriptions; observe != nil {
 		observe(&s.hasChangedSubscription, kind, body)
 	}
-	s.countChannels(kind, body)
+	s.observeChannelCommand(kind, body)
 	s.observeStatementReply(kind, body, request)
 	if err := s.pipeline.observeReply(kind, body); err != nil {
 		return err

@@ -126,8 +126,7 @@ type Session struct {
 	hasCompletedCommand bool
 	// requestErr, if set, rejects the next request.
 	requestErr error
-	// addedChannelCount estimates the change of state.Channels since the last capture.
-	addedChannelCount int
+	listener   listenerState
 	// confirmsCommit is the next result of TakeCommitConfirmation.
 	confirmsCommit bool
 	// hasChangedSubscription belongs to Driver.ObserveSubscriptions.
