@@ -11,7 +11,8 @@
 // of all sessions together, have been too short for chance.
 //
 // A busy gate reads requests late, which looks like a pause. Replies that leave together share that delay, so a pause is also
-// compared with the shortest one of its cohort. Think times far below that delay cannot be told from a queue.
+// compared with the shortest one of its cohort. Think times far below that delay cannot be told from a queue,
+// so the estimate for such a session is reported, but undoes no cutover.
 //
 // If demand rises above the capacity, its new rate is not observable. The waits are then lower bounds, and
 // Status.SaturationDuration shows it. See journal/client-delay.md for the constants.

@@ -36,6 +36,8 @@ type Pace struct {
 	ClientWait time.Duration
 	// Spread is the mean part of a pause that exceeds the shortest one of its cohort.
 	Spread time.Duration
+	// QueueWait is how long the held request has waited in admission queues. Only the gates use it.
+	QueueWait time.Duration
 }
 
 func (p Pace) isPaced() bool { return p.Pause >= max(minPause, p.Interval/maxBusyRatio) }
@@ -72,7 +74,12 @@ type queueEstimator struct {
 	usualDuration time.Duration
 	// recentPause and recentInterval are moving averages over about eight requests.
 	recentPause, recentInterval time.Duration
+	// sharedDelay is the same average of the shortest pause in the cohorts of the short pauses.
+	sharedDelay time.Duration
 }
+
+// isQueueUncertain is true if the gate reads requests so late that most think times would end meanwhile. A closed loop then sends the same bytes as a queue.
+func (e *queueEstimator) isQueueUncertain() bool { return e.sharedDelay > e.pace.Pause }
 
 func (e *queueEstimator) hasQueue() bool { return e.period.evidence >= minEvidence }
 
@@ -125,6 +132,7 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	}
 	switch {
 	case isShort && e.pace.isPaced():
+		e.sharedDelay += (sharedDelay - e.sharedDelay) / 8
 		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()
 		if all.isBacklogged || e.hasQueue() {
 			period.evidence = max(period.evidence, minEvidence)

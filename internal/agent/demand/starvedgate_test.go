@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"siteshift.example/siteshift/test/knownbug"
 )
 
@@ -27,5 +29,21 @@ func TestKnownBugAStarvedGateMisjudgesPoolsAndRandomThinkTimes(t *testing.T) {
 		knownbug.Expect(t, "T30", result.reported < result.actual/2, "the reported wait is less than half of the clients'")
 	}
 	result := simulateStarvedGate(modelExponentialThinkTime)
-	knownbug.Expect(t, "T30", result.reported > 2*result.actual && result.trend != TrendBounded, "closed-loop clients count as a diverging backlog")
+	knownbug.Expect(t, "T30", result.reported > 2*result.actual, "the reported wait of closed-loop clients is over twice theirs")
+}
+
+func TestClosedLoopClientsOfAStarvedGateNeverDiverge(t *testing.T) {
+	for _, sessionCount := range []int{24, 64, 200} {
+		for _, period := range []time.Duration{30, 50, 80, 200} {
+			s := buildHandoff(modelExponentialThinkTime, sessionCount, 0.4)
+			s.getRate, s.getCapacity, s.schedulingPeriod = holdConstant(2400), changeAt(handoffAt, 4000, 1600), period*time.Millisecond
+			require.Equal(t, TrendBounded, simulate(s).trend, "%d sessions, period %s", sessionCount, s.schedulingPeriod)
+		}
+	}
+}
+
+func TestAQueueDivergesAtAStarvedGateIfItsUsualPausesAreLongerThanTheSchedulingDelay(t *testing.T) {
+	s := buildHandoff(modelPoisson, 1000, 0.4)
+	s.schedulingPeriod = 80 * time.Millisecond
+	require.Equal(t, TrendDiverging, simulate(s).trend)
 }

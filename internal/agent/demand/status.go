@@ -24,7 +24,8 @@ const (
 // Status describes the clients of a resource now. Each delay is the 90th percentile of the sessions that are in use, so that no
 // single report or lock wait decides it.
 type Status struct {
-	// Delay is the wait of the latest request, answered or not. AnsweredDelay is that of the latest answered one.
+	// Delay is the wait of the latest request, answered or not. AnsweredDelay is that of the latest answered one. It decides
+	// whether a cutover is undone, and so omits the wait inside a client that may be a closed loop.
 	Delay, AnsweredDelay time.Duration
 	// ClientDelay is the part of Delay that lies before the gate.
 	ClientDelay time.Duration
@@ -96,7 +97,11 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 				status.LongRequestCount++
 			}
 		}
-		delays, answeredDelays = append(delays, max(answeredDelay, openDelay)), append(answeredDelays, answeredDelay)
+		delays = append(delays, max(answeredDelay, openDelay))
+		if s.isQueueUncertain() {
+			answeredDelay = min(answeredDelay, s.serviceWait)
+		}
+		answeredDelays = append(answeredDelays, answeredDelay)
 		clientDelays = append(clientDelays, s.getClientWait())
 		age := s.arrivedAt.Sub(s.period.startedAt)
 		if s.hasQueue() && s.pace.PeriodCount >= minPeriodCount && s.period.requestCount >= minSaturatedCount && age >= recentWindow {
