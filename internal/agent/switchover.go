@@ -25,6 +25,7 @@ const (
 
 var (
 	errSwitchoverUnsettled = errors.New("the election continues")
+	errPrimaryDeposed      = errors.New("a failover has deposed the primary during the preparation; repeat the command")
 	errPrimaryReopened     = errors.New("the primary has reopened, since a session did not drain, no standby caught up or the site store did not answer in time")
 )
 
@@ -75,7 +76,8 @@ func (r *replica) inspectSwitchover(ctx context.Context, terminatesSessions bool
 		return nil, err
 	}
 	result := ownership.HandoffResult{Outcome: ownership.OutcomeReady}
-	r.inspectSessions(ctx, ownership.HandoffOrder{TerminateStragglers: terminatesSessions}, &result)
+	// The host that is being evacuated may be too slow to wait for.
+	r.inspectSessions(budget.WithUrgency(ctx), ownership.HandoffOrder{TerminateStragglers: terminatesSessions}, &result)
 	if result.Outcome != ownership.OutcomeReady {
 		return result.Sessions, errors.New("a session would not let the primary drain; end it, or add --terminate-sessions")
 	}
@@ -114,25 +116,7 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 	if err != nil {
 		return "", err
 	}
-	if err := r.prepareSuccessors(ctx, runTransferTask); err != nil {
-		return "", err
-	}
-	if err := r.supervisor.engine.Preflight(ctx); err != nil {
-		return "", err
-	}
-	if !order.terminatesSessions {
-		gapTimeout := switchoverGapTimeout
-		if budget.IsUrgent(ctx) {
-			gapTimeout = urgentGapTimeout
-		}
-		gapContext, cancel := context.WithTimeout(ctx, gapTimeout)
-		defer cancel()
-		if err := r.gate.AwaitRestartGap(gapContext); err != nil {
-			return "", err
-		}
-	}
-	// The seal does not wait for a standby that lacks this marker.
-	if _, err := r.supervisor.engine.WriteMarker(ctx); err != nil {
+	if err := r.runWhilePrimary(ctx, func(ctx context.Context) error { return r.prepareSwitchover(ctx, order, runTransferTask) }); err != nil {
 		return "", err
 	}
 	if order.confirm != nil {
@@ -182,7 +166,45 @@ func (noMaintenance) StartSwitchover(context.Context, []string) (engine.TaskRunn
 	return nil, nil
 }
 
-// prepareSuccessors runs with writes flowing. runTransferTask, here and below, is the result of engine.Maintainer.StartSwitchover.
+// runWhilePrimary cancels work once a failover has deposed this primary, whose checkpoint or marker may then never complete.
+func (r *replica) runWhilePrimary(ctx context.Context, work func(context.Context) error) error {
+	epoch := r.getNodeStatus().Record.Epoch
+	return runWhile(ctx, func() error {
+		if record := r.getNodeStatus().Record; record.Epoch != epoch || record.Primary != r.agent.config.Name {
+			return errPrimaryDeposed
+		}
+		return nil
+	}, work)
+}
+
+// prepareSwitchover runs with writes flowing. runTransferTask, here and below, is the result of engine.Maintainer.StartSwitchover.
+func (r *replica) prepareSwitchover(ctx context.Context, order switchoverOrder, runTransferTask engine.TaskRunner) error {
+	if err := r.prepareSuccessors(ctx, runTransferTask); err != nil {
+		return err
+	}
+	if err := r.supervisor.engine.Preflight(ctx); err != nil {
+		return err
+	}
+	if !order.terminatesSessions {
+		gapTimeout := switchoverGapTimeout
+		if budget.IsUrgent(ctx) {
+			gapTimeout = urgentGapTimeout
+		}
+		gapContext, cancel := context.WithTimeout(ctx, gapTimeout)
+		defer cancel()
+		if err := r.gate.AwaitRestartGap(gapContext); err != nil {
+			return err
+		}
+	}
+	// The seal does not wait for a standby that lacks this marker.
+	ctx, cancel := context.WithTimeout(ctx, electionWaitTimeout)
+	defer cancel()
+	if _, err := r.supervisor.engine.WriteMarker(ctx); err != nil {
+		return fmt.Errorf("save a marker on a standby: %w", err)
+	}
+	return nil
+}
+
 func (r *replica) prepareSuccessors(ctx context.Context, runTransferTask engine.TaskRunner) error {
 	if err := r.supervisor.maintenance.FlushBuffers(ctx); err != nil || runTransferTask == nil {
 		return err
