@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type pendingRequest struct {
 	requestErr error
 	// heldSince is when the next request began to wait, or zero.
 	heldSince time.Time
+	// queueWait is the part of that wait which it has spent in admission queues, and not for want of a primary.
+	queueWait time.Duration
 	// wasHeld is set once the next request has waited for more than a connection or a reply.
 	wasHeld bool
 	// exemptStatus is the hold that does not apply to the next request.
@@ -125,6 +128,11 @@ func (s *session) awaitRelease(reason waitReason) {
 	case waitConfirmation:
 		s.beginHeldWait()
 		s.awaitWakeup(time.After(confirmationPollInterval))
+	case waitQueue:
+		s.beginHeldWait()
+		queuedAt := time.Now()
+		s.awaitWakeup(nil)
+		s.queueWait += time.Since(queuedAt)
 	default:
 		s.beginHeldWait()
 		s.awaitWakeup(nil)
@@ -135,4 +143,9 @@ func (s *session) beginHeldWait() {
 	if s.heldSince.IsZero() {
 		s.heldSince = time.Now()
 	}
+}
+
+// getHoldDeadline returns when the next request will have waited for a primary for Config.HoldTimeout.
+func (s *session) getHoldDeadline() time.Time {
+	return cmp.Or(s.heldSince, time.Now()).Add(s.queueWait + s.gate.config.HoldTimeout)
 }

@@ -18,6 +18,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
 const overloadTimeout = 5 * time.Minute
@@ -203,4 +204,20 @@ func TestACancelRequestEndsAQueuedQuery(t *testing.T) {
 	require.ErrorContains(t, <-canceled, "57014")
 	require.NoError(t, errors.Join(f.execute(admin, "SELECT pg_advisory_unlock(1)"), <-blocked))
 	require.Equal(t, "0", f.queryText(client, "SELECT count(*)::text FROM entries"))
+}
+
+func TestTheWaitInTheQueueDoesNotCountTowardTheHoldTimeout(t *testing.T) {
+	f := startLimitedPostgresFixture(t, time.Hour, time.Hour)
+	admin := f.connectDirectly("SELECT pg_advisory_lock(1)")
+	blocker, client := f.connect(), f.connect()
+	blocked := runAsync(func() error { return f.execute(blocker, "SELECT pg_advisory_xact_lock(1)") })
+	f.awaitQueueStatus(1, 0)
+	queued := runAsync(func() error { return f.execute(client, "SELECT") })
+	f.awaitQueueStatus(1, 1)
+	require.Eventually(t, func() bool { return f.getPrimary().GetQueueStatus().Delay > gatewire.HoldTimeout }, testTimeout, time.Millisecond)
+	f.getPrimary().Hold(f.epoch)
+	f.awaitQueueStatus(1, 0)
+	require.NoError(t, errors.Join(f.execute(admin, "SELECT pg_advisory_unlock(1)"), <-blocked))
+	f.handOff()
+	require.NoError(t, <-queued)
 }

@@ -72,7 +72,7 @@ func (s *session) forwardSteadily() eventloop.Action {
 func (s *session) sendRequests() (consumedCount int, reason waitReason, err error) {
 	consumedCount, reason = s.admitRequests()
 	if consumedCount > 0 || len(s.output) > 0 {
-		s.heldSince, s.wasHeld = time.Time{}, false
+		s.heldSince, s.queueWait, s.wasHeld = time.Time{}, 0, false
 		s.encodedState, s.stateErr = nil, errNotCaptured
 		_, _ = s.server.Write(s.output)
 		s.reportProgress(consumedCount)

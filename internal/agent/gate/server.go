@@ -171,7 +171,7 @@ func (s *session) newDialer(current *status) driver.Dialer {
 		}
 		s.server = server
 		server.detachCount = current.detachCount
-		_ = server.SetDeadline(cmp.Or(s.heldSince, time.Now()).Add(s.gate.config.HoldTimeout))
+		_ = server.SetDeadline(s.getHoldDeadline())
 		if options == nil || options.Negotiate == nil {
 			return server, nil
 		}

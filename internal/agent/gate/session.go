@@ -95,8 +95,11 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 			client: describeClient(hello.Client, proxy.RemoteAddr()), connectedAt: time.Now().Add(-hello.Client.Age),
 		},
 		sessionSignals: sessionSignals{wakeup: make(chan struct{}, 1), taskSlot: make(chan struct{}, 1)},
-		pendingRequest: pendingRequest{input: eventloop.NewReader(proxy), heldSince: time.Now().Add(-hello.HeldFor), wasHeld: hello.WasHeld},
-		capturedState:  capturedState{encodedState: hello.State},
+		pendingRequest: pendingRequest{
+			input: eventloop.NewReader(proxy), wasHeld: hello.WasHeld,
+			heldSince: time.Now().Add(-hello.HeldFor - hello.Pace.QueueWait), queueWait: hello.Pace.QueueWait,
+		},
+		capturedState: capturedState{encodedState: hello.State},
 	}
 	if connection != nil {
 		eventloop.Unwrap(proxy).Distribute()
@@ -104,7 +107,7 @@ func (g *Gate) serveSession(ctx context.Context, proxy net.Conn, connection *pro
 	s.ticket.Notify = s.signalWakeup
 	defer s.leaveQueue()
 	if hello.ReconnectsAtOnce {
-		s.heldSince, s.hasArrivedIdle = time.Time{}, true
+		s.heldSince, s.queueWait, s.hasArrivedIdle = time.Time{}, 0, true
 	}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)

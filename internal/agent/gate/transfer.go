@@ -64,7 +64,7 @@ type capturedState struct {
 // awaitEpoch returns nil once the gate is open or holding in the epoch of a new session, and
 // otherwise redirects the session.
 func (s *session) awaitEpoch() error {
-	timeout := time.NewTimer(min(newEpochTimeout, s.gate.config.HoldTimeout-time.Since(s.heldSince)))
+	timeout := time.NewTimer(min(newEpochTimeout, time.Until(s.getHoldDeadline())))
 	defer timeout.Stop()
 	for s.ctx.Err() == nil {
 		current := s.gate.status.Load()
@@ -138,7 +138,7 @@ func (s *session) serveParked(current *status) error {
 	select {
 	case <-s.wakeup:
 		return nil
-	case <-time.After(s.gate.config.HoldTimeout - time.Since(s.heldSince)):
+	case <-time.After(time.Until(s.getHoldDeadline())):
 		return s.failIdleSession(fmt.Errorf("resource %q accepted no request for %s", s.gate.config.Resource, s.gate.config.HoldTimeout))
 	}
 }
@@ -347,7 +347,7 @@ func (s *session) redirect(route domain.Route) error {
 		redirect.ReconnectAfter /= cheapClaimDivisor
 	}
 	if !s.heldSince.IsZero() {
-		redirect.HeldFor = time.Since(s.heldSince)
+		redirect.HeldFor = time.Since(s.heldSince) - s.queueWait
 	}
 	s.leaveGate(errRedirected)
 	s.mutex.Lock()

@@ -107,7 +107,9 @@ func (s *session) getUnsentSince() (arrivedAt time.Time) {
 }
 
 func (s *session) exportPace() gatewire.Pace {
-	return gatewire.Pace(s.gate.meter.ExportPace(s.pace.session, s.getUnsentSince(), s.pace.pathDelay))
+	pace := s.gate.meter.ExportPace(s.pace.session, s.getUnsentSince(), s.pace.pathDelay)
+	pace.QueueWait = s.queueWait
+	return gatewire.Pace(pace)
 }
 
 // observeEnd counts the request that s leaves unanswered.

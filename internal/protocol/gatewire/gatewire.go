@@ -80,7 +80,7 @@ type Redirect struct {
 
 // Transfer is the part of a session that travels from one gate to the next.
 type Transfer struct {
-	// HeldFor is how long the session's next request has already waited.
+	// HeldFor is how long the session's next request has already waited, without Pace.QueueWait.
 	HeldFor time.Duration `json:"held_for,omitempty"`
 	// ReconnectsAtOnce asks the proxy to continue the session without waiting for a request. In a Hello,
 	// it says that no request follows.
@@ -101,10 +101,11 @@ type Pace struct {
 	Interval    time.Duration `json:"interval"`
 	Pause       time.Duration `json:"pause"`
 	SampleCount uint16        `json:"sample_count"`
-	// PeriodCount, ClientWait and Spread are those of demand.Pace. Release cc449ca drops them.
+	// The other fields are those of demand.Pace. Release cc449ca drops them.
 	PeriodCount uint8         `json:"period_count,omitempty"`
 	ClientWait  time.Duration `json:"client_wait,omitempty"`
 	Spread      time.Duration `json:"spread,omitempty"`
+	QueueWait   time.Duration `json:"queue_wait,omitempty"`
 }
 
 // FrameKind identifies the payload of a frame from the gate.
