@@ -49,7 +49,7 @@ func (b postgresBinding) configureGate(config *gate.Config) {
 	r.connectRelays(server, config.StartBarrier)
 	config.StartBarrier = server.Subscriptions.AddChangeWait(config.StartBarrier)
 	config.AwaitFlushedLog = r.newChangeBarrier(server)
-	driver.HasSharedHost = r.hasSharedHost
+	driver.HasSharedHost, driver.CheckStreamStart = r.hasSharedHost, server.CheckStreamStart
 	config.Driver = driver
 	r.readOnly = readOnlyServer{replica: r, requested: make(chan struct{}), newGateConfig: func() gate.Config {
 		readerConfig := *config

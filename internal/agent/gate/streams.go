@@ -47,26 +47,37 @@ func (s *session) serveChangeStream() error {
 		s.stop(s.releaseChanges(chunks))
 		return nil
 	})
-	s.stop(s.forwardFeedback())
+	s.stop(s.protocol.ChangeStreamer.CopyFeedback(feedbackChannel{s}, feedbackChannel{s}))
 	slog.Info("change stream ended", "resource", g.config.Resource, "reason", g.config.Driver.RedactError(context.Cause(s.ctx)))
 	// A client that does not read must not keep releaseChanges waiting.
 	_ = s.proxy.SetWriteDeadline(time.Now().Add(serverTimeout))
 	return workers.Wait()
 }
 
-func (s *session) forwardFeedback() (err error) {
-	for err == nil && s.ctx.Err() == nil {
-		input, _ := s.input.Peek(s.input.Buffered())
-		// Flush reports a failed write.
-		_, _ = s.server.Write(input)
-		s.input.Discard(len(input))
-		s.consumedCount.Add(uint64(len(input)))
-		err = eventloop.Unwrap(s.server.Conn).Flush()
-		if err == nil {
-			err = s.awaitInput()
+// feedbackChannel reads the requests of a change stream's client, and writes to its server.
+type feedbackChannel struct{ session *session }
+
+func (c feedbackChannel) Read(buffer []byte) (int, error) {
+	s := c.session
+	for s.input.Buffered() == 0 {
+		if err := s.ctx.Err(); err != nil {
+			return 0, err
+		}
+		if err := s.awaitInput(); err != nil {
+			return 0, err
 		}
 	}
-	return err
+	input, _ := s.input.Peek(s.input.Buffered())
+	size := copy(buffer, input)
+	s.input.Discard(size)
+	s.consumedCount.Add(uint64(size))
+	return size, nil
+}
+
+func (c feedbackChannel) Write(request []byte) (int, error) {
+	// Flush reports a failed write.
+	_, _ = c.session.server.Write(request)
+	return len(request), eventloop.Unwrap(c.session.server.Conn).Flush()
 }
 
 func (s *session) readChanges(chunks chan<- []byte) error {

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -41,4 +43,29 @@ func (e *Engine) readFlushLSN(ctx context.Context) (lsn domain.LSN, err error) {
 	defer cancel()
 	err = e.Pool.QueryRow(ctx, "SELECT (pg_current_wal_flush_lsn() - '0/0')::int8").Scan(&lsn)
 	return lsn, err
+}
+
+// CheckStreamStart returns an error if the consumer of slot has its position from a site that was taken over. That site's log went on
+// after the takeover's fork, so the server would silently skip its own commits up to start. A slot that is confirmed beyond the
+// fork has a consumer of this log.
+func (e *Engine) CheckStreamStart(ctx context.Context, slot string, start domain.LSN) error {
+	takeovers := e.Management.Get().Takeovers
+	epoch := max(takeovers.Won.Epoch, takeovers.Lost.Epoch)
+	if epoch == 0 || start == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushQueryTimeout)
+	defer cancel()
+	_, ancestors, err := e.readProgressWithHistory(ctx)
+	fork := slices.DeleteFunc(slices.Clone(ancestors), func(end domain.Position) bool { return epoch.IsReachedBy(end.Timeline) }).GetStart()
+	if err != nil || fork == 0 || start <= fork {
+		return err
+	}
+	const query = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn <= $2::text::pg_lsn)"
+	var isBeforeFork bool
+	if err := e.Pool.QueryRow(ctx, query, slot, fork.String()).Scan(&isBeforeFork); err != nil || !isBeforeFork {
+		return err
+	}
+	const format = "siteshift: the consumer of slot %s is at %s, but a site takeover has lost the log after %s; reconcile its data, and set its position to %[3]s"
+	return fmt.Errorf(format, slot, start, fork)
 }

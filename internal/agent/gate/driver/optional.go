@@ -37,6 +37,8 @@ func (e *RefusalError) Unwrap() error { return e.Cause }
 type ChangeStreamer interface {
 	// IsChangeStream reports whether it has. The gate then relays the connection after its login without parsing it.
 	IsChangeStream() bool
+	// CopyFeedback forwards the requests of such a connection until a read or a write fails.
+	CopyFeedback(server io.Writer, client io.Reader) error
 }
 
 // Canceler is a Session whose running request is canceled through a second connection.

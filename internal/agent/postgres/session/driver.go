@@ -13,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/agent/postgres/session/storedcode"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/coalesce"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/hba"
@@ -31,6 +32,8 @@ type Driver struct {
 	QueryAsAdmin func(ctx context.Context, query string, arguments ...any) (pgx.Rows, error)
 	// HasSharedHost, if set, reports whether two servers of the resource would resolve one path to the same directory.
 	HasSharedHost func() bool
+	// CheckStreamStart, if set, returns the reason for which a consumer of slot must not continue at start.
+	CheckStreamStart func(ctx context.Context, slot string, start domain.LSN) error
 	// LayoutTimeout is how long a capture waits for FindLayout. Zero selects adminTimeout.
 	LayoutTimeout time.Duration
 	// ObserveSubscriptions, if set, is subscriptions.Relay.ObserveReply.

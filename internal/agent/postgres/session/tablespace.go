@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"siteshift.example/siteshift/internal/agent/postgres/session/sqlscan"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
@@ -38,15 +39,7 @@ func (d *Driver) CopyRequests(server io.Writer, client io.Reader) error {
 		return err
 	}
 	for requests := bufio.NewReaderSize(client, minPeekSize); ; {
-		header, err := requests.Peek(pgwire.HeaderSize)
-		if err != nil {
-			return err
-		}
-		size, err := pgwire.GetBodySize(header)
-		if err != nil {
-			return err
-		}
-		start, err := requests.Peek(min(pgwire.HeaderSize+size, requests.Size()))
+		start, size, err := peekRequest(requests)
 		if err != nil {
 			return err
 		}
@@ -70,9 +63,28 @@ func (d *Driver) CopyRequests(server io.Writer, client io.Reader) error {
 	}
 }
 
+// peekRequest returns as much of the next message as the buffer of requests holds.
+func peekRequest(requests *bufio.Reader) (start []byte, bodySize int, err error) {
+	header, err := requests.Peek(pgwire.HeaderSize)
+	if err != nil {
+		return nil, 0, err
+	}
+	if bodySize, err = pgwire.GetBodySize(header); err != nil {
+		return nil, 0, err
+	}
+	start, err = requests.Peek(min(pgwire.HeaderSize+bodySize, requests.Size()))
+	return start, bodySize, err
+}
+
 // buildFailingRequest returns the replacement of a Query or Parse message.
 func buildFailingRequest(kind byte, body []byte) []byte {
-	text := fmt.Appendf(nil, "DO $$ BEGIN RAISE feature_not_supported USING message = '%s'; END $$\x00", errSharedTablespace)
+	return buildRaisingRequest(kind, body, errSharedTablespace)
+}
+
+// buildRaisingRequest returns a message that fails with the text of cause.
+func buildRaisingRequest(kind byte, body []byte, cause error) []byte {
+	message := strings.NewReplacer("'", "''", `\`, "", "$", "").Replace(cause.Error())
+	text := fmt.Appendf(nil, "DO $$ BEGIN RAISE feature_not_supported USING message = '%s'; END $$\x00", message)
 	if name, _, _ := bytes.Cut(body, []byte{0}); kind == pgwire.RequestParse {
 		text = fmt.Appendf(nil, "%s\x00%s\x00\x00", name, text)
 	}
