@@ -54,10 +54,21 @@ No test function of these areas disappeared, and no existing one gained a skip. 
 | The simulation of `ownership` | A reply of an epoch before a takeover has a check of its own, and the wait for both sites shortens the confirmable log. Neither applies in an earlier scenario. | As strict |
 | The simulation of `rollout` | It calls the product's `ListFinalizations`, and has one more invariant | Stricter |
 | `TestAFailedWriteOfTheFinalizationIsRepeated`, `test/fault/aimed_test.go` | One more field of the input; an extracted function | No assertion changed |
-| `test/external`, Patroni's and Sentinel's scenarios, `httpproxy/nginx_test.go` | The reviewer's own change: their fixtures are now shared. A stopped client finishes its last request, HAProxy has a third server, and the Sentinel's quorum is 3. | Not independently reviewed |
+| `test/external`, Patroni's and Sentinel's scenarios, `httpproxy/nginx_test.go` | The reviewer's own change: their fixtures are now shared. A stopped client finishes its last request, HAProxy has a third server, and the Sentinel's quorum is 3. | A second model found them as strict: the third server must also be down, a last request now counts, and the single Sentinel had no replica to fail over to |
 | `replication/batching_test.go` | Moved to `agent/engine` with its code, on a TCP pair | The same assertions |
 
 ## Two longer hold timeouts
 
 A second model reviewed the fixtures that had been given a hold timeout of 30 s. That of `TestANewLoginDoesNotTakeTheSlotOfASessionThatMovesUnprepared` stays: the test itself extends the claim
 period beyond 4.8 s, so it was wrong. That of "a large held request" was taken back, since the cause of its one failure under forced pauses is not known, and the longer timeout could hide a slow transfer.
+
+## After 25e4c2e1: scale and the final check
+
+| Test | Finding | Result |
+|---|---|---|
+| `gate/idle_test.go`, `redis/direct_test.go`, `control/cluster_test.go`, `test/loopback` | They use `tcplistener` | No assertion changed |
+| `TestCreateTablespaceFailsIfReplicasShareAHost` | Extended for L75, and reviewed by a second model | Stricter |
+| `bench/soak`, written WAL | The median replaces the peak, with the same 17 MiB. Every sample now has a limit of 272 MiB. | As strict for a leak |
+| `bench/soak`, preallocated WAL | It counted toward the growth of WAL, and now has only a limit of 656 MiB. | **Weaker.** A passing soak shows that it is bounded, not that it is level. |
+| `bench/soak`, memory | Summed for a site, since faults move the primaries. The tolerance of one process now applies to three. | As strict, unless one process shrinks while another grows |
+| `bench/soak`, history files | A cycle with a fault is not counted | Weaker for those cycles only, which are new |

@@ -209,7 +209,10 @@ func (e *experiment) waitForRecovery() {
 			return err
 		}
 		batch := status.Batches[0]
-		if batch.State == api.BatchCuttingOver || batch.State == api.BatchRollingBack || batch.Blocker != "" && batch.State != api.BatchSplit {
+		// An advance that a cut has stopped at 5 or 20 keeps that reason until an operator repeats it.
+		awaitsOperator := batch.State == api.BatchSplit ||
+			batch.State == api.BatchShifting && !batch.HasRunningCommand && status.IsLinkUp && batch.NextAction == "restore the link and repeat the command"
+		if batch.State == api.BatchCuttingOver || batch.State == api.BatchRollingBack || batch.Blocker != "" && !awaitsOperator {
 			return fmt.Errorf("the batch is %s: %s", batch.State, batch.Blocker)
 		}
 		for _, resource := range status.Resources {
