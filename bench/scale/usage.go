@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -45,7 +46,8 @@ type usageSampler struct {
 
 // recordUsage writes a sample each second until ctx ends.
 func (r *hostRunner) recordUsage(ctx context.Context) error {
-	file, err := createRecordFile(filepath.Join(r.outputDirectory, r.host.Address.String()+usageSuffix))
+	// A host that restarts after a power loss keeps its earlier samples.
+	file, err := createRecordFile(filepath.Join(r.outputDirectory, fmt.Sprint(r.host.Address, "-", time.Now().Unix(), usageSuffix)))
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
 		headerTimeout, idleTimeout time.Duration
 		maxConnectionCount         int
 	}{
-		"silent":       {"", short, long, 1},
+		"silent":       {"", long, short, 1},
 		"partial head": {"GET / HTTP/1.1\r\nHost: a\r\n", short, long, 1},
 		"idle":         {"GET / HTTP/1.1\r\nHost: a\r\n\r\n", long, short, 1},
 		"excess":       {"", long, long, 0},
@@ -44,6 +44,23 @@ func TestSilentIdleAndExcessConnectionsAreClosed(t *testing.T) {
 			require.Eventually(t, func() bool { return server.CountConnections() == 0 }, 20*time.Second, time.Millisecond)
 		})
 	}
+}
+
+// A client dials a spare connection in a burst, and sends its first request on it much later.
+func TestAnUnusedConnectionOutlastsTheHeaderTimeout(t *testing.T) {
+	server := NewServer(&http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Hour}, nil, 1)
+	client, socket := net.Pipe()
+	defer client.Close()
+	connection, acceptedAt := newServerConnection(t.Context(), server, socket), time.Now()
+	go connection.serveProtocol()
+	for _, age := range []time.Duration{0, time.Minute} {
+		isExpired, _ := connection.checkExpiry(acceptedAt.Add(age))
+		require.False(t, isExpired, "after %s", age)
+	}
+	_, err := io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+	require.NoError(t, err)
+	output, _ := io.ReadAll(client)
+	require.True(t, bytes.HasPrefix(output, []byte("HTTP/1.1 404")), "%q", output)
 }
 
 // Some clients end a POST body with a line break that its Content-Length does not count.

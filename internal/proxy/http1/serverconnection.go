@@ -29,9 +29,11 @@ const (
 type connectionState int
 
 const (
-	// stateNew and stateIdle await the first and a later request.
-	stateNew connectionState = iota
-	stateIdle
+	// stateIdle awaits a request. That includes the first: clients pool connections that they have not used yet, and
+	// a request that meets the close of one fails.
+	stateIdle connectionState = iota
+	// stateFirstHead awaits the rest of the first request's head.
+	stateFirstHead
 	stateServing
 	// stateUnmonitored is that of a connection that is closing, or that another server has.
 	stateUnmonitored
@@ -132,10 +134,21 @@ func (c *serverConnection) delayReset() {
 func (c *serverConnection) serveProtocol() {
 	httpmessage.GrowStack[httpmessage.SmallFrame]()
 	defer panics.Recover(func(error) { c.abort() })
+	_, _ = c.reader.Peek(1) // The next read fails as well.
+	c.startFirstHead()
 	if startsWithPreface(c.reader) && c.leaveIdleState() {
 		c.server.serveHTTP2(c)
 	} else {
 		c.serveRequests(nil)
+	}
+}
+
+func (c *serverConnection) startFirstHead() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state == stateIdle {
+		c.state, c.idleSince = stateFirstHead, time.Time{}
+		c.server.requestSweep()
 	}
 }
 
@@ -203,7 +216,7 @@ func (c *serverConnection) checkExpiry(now time.Time) (isExpired, isActive bool)
 	defer c.mutex.Unlock()
 	timeout := c.server.standard.IdleTimeout
 	switch c.state {
-	case stateNew:
+	case stateFirstHead:
 		timeout = c.server.standard.ReadHeaderTimeout
 		fallthrough
 	case stateIdle:
@@ -220,7 +233,7 @@ func (c *serverConnection) checkExpiry(now time.Time) (isExpired, isActive bool)
 		}
 	case stateUnmonitored:
 	}
-	return isExpired, c.state == stateNew || c.state == stateServing || c.probe.hasInputEnded.Load()
+	return isExpired, c.state == stateFirstHead || c.state == stateServing || c.probe.hasInputEnded.Load()
 }
 
 func (c *serverConnection) watchDisconnection(ended chan<- struct{}) {
