@@ -14,7 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 )
 
-const sessionInspectionTimeout = 10 * time.Second
+const sessionInspectionTimeout = 10*time.Second + gate.MaxPacedRoundDuration
 
 // handoffRun carries out the tasks of one handoff at its source. The node orders them one at a time.
 type handoffRun struct {

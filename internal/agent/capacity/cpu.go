@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 const cgroupRoot = "/sys/fs/cgroup"
@@ -104,7 +105,7 @@ func ReadCPU(serverPIDs []int) CPUReading {
 	}
 	for _, pid := range append([]int{os.Getpid()}, serverPIDs...) {
 		if limits, err := readLimits(pid); err == nil && pid == os.Getpid() {
-			reading.processes[pid] = processUsage{limits, readProcessClock(pid)}
+			reading.processes[pid] = processUsage{limits, processors.ReadProcessTime(pid)}
 		} else if err == nil {
 			reading.processes[pid] = processUsage{limits, ReadServerTime(pid)}
 		}
@@ -188,15 +189,7 @@ func ReadServerTime(serverPID int) time.Duration {
 	children, _ := engine.ListChildren(serverPID)
 	total := time.Duration(stat.CUTime+stat.CSTime) * tick
 	for _, pid := range append(children, serverPID) {
-		total += readProcessClock(pid)
+		total += processors.ReadProcessTime(pid)
 	}
 	return total
-}
-
-// readProcessClock reads the clock of clock_getcpuclockid(3), which costs a fraction of a read in /proc.
-func readProcessClock(pid int) time.Duration {
-	const schedulerClock = 2
-	var reading unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading) // A process that has exited counts as 0.
-	return time.Duration(reading.Nano())
 }

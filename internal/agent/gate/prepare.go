@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
@@ -17,11 +16,6 @@ const (
 	// minPreparationConcurrency workers handles at most maxSessionsPerWorker sessions in turn.
 	minPreparationConcurrency = 6
 	maxSessionsPerWorker      = 80
-	// While the server has a deficit, each capture waits for up to maxPause, or maxUrgentPause if its work has a deadline.
-	// The captures of 1,000 sessions then take about 3% of four cores.
-	maxPause            = 200 * time.Millisecond
-	maxUrgentPause      = 40 * time.Millisecond
-	deficitPollInterval = 10 * time.Millisecond
 	// boundaryTimeout is how long PrepareHandoff waits for one session to end its transaction and be captured.
 	boundaryTimeout = 250 * time.Millisecond
 )
@@ -41,22 +35,6 @@ func runConcurrently(ctx context.Context, workerCount, count int, run func(ctx c
 		return err
 	}
 	return ctx.Err()
-}
-
-// yieldToClients returns once the server keeps up with its clients, or after timeout.
-func (g *Gate) yieldToClients(ctx context.Context, timeout time.Duration) (err error) {
-	deadline := time.Now().Add(timeout)
-	for err == nil && g.meter.HasDeficit() && time.Now().Before(deadline) {
-		err = clock.Sleep(ctx, deficitPollInterval)
-	}
-	return g.queue.admitBackground(ctx, deadline)
-}
-
-func selectMaxPause(ctx context.Context) time.Duration {
-	if budget.IsUrgent(ctx) {
-		return maxUrgentPause
-	}
-	return maxPause
 }
 
 // prepareFirstCapture precedes a round of inspectState over sessions.
@@ -89,6 +67,7 @@ func (s *session) inspectState(ctx context.Context, report *handoffReport, isEar
 		}
 		// The hold examines the session again.
 		defer func() { s.encodedState, s.stateErr = nil, errNotCaptured }()
+		defer s.measureCapture()()
 		var err error
 		if isEarly {
 			preparer := s.protocol.Preparer

@@ -162,6 +162,13 @@ func (q *requestQueue) updateTicket(method func(*admission.Queue, *admission.Tic
 	method(q.core, ticket, now)
 }
 
+// hasBeenFull reports whether the server has lately run as many requests as it may.
+func (q *requestQueue) hasBeenFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.core.NeedsTicks()
+}
+
 // admitBackground returns once the server has room for the gate's own work, which follows every request, or at deadline.
 func (q *requestQueue) admitBackground(ctx context.Context, deadline time.Time) error {
 	if q.isUnlimited {

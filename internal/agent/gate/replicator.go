@@ -313,7 +313,7 @@ func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
 	if s.ctx.Err() != nil {
 		return nil //nolint:nilerr // The session has ended, and needs no copy.
 	}
-	if err := r.gate.yieldToClients(ctx, selectMaxPause(ctx)); err != nil {
+	if err := r.gate.yieldToClients(ctx); err != nil {
 		return err
 	}
 	copied, report, consumedCount := r.copies[s.ctx], r.gate.report.Load(), s.consumedCount.Load()

@@ -73,7 +73,7 @@ func (g *Gate) InspectSessions(ctx context.Context, waitsForSessions bool) []dom
 	g.prepareFirstCapture(ctx, sessions)
 	var rechecks sync.WaitGroup
 	_ = runPaced(ctx, len(sessions), func(_ context.Context, index int) error {
-		_ = g.yieldToClients(ctx, maxUrgentPause)
+		_ = g.yieldToClients(ctx)
 		sessions[index].inspectState(ctx, report, false)
 		if report.getEntry(sessions[index]).Effect == domain.SessionBlocks {
 			rechecks.Go(func() { report.recheckBlocker(ctx, sessions[index]) })

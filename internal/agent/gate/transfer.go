@@ -38,6 +38,7 @@ type transferState struct {
 	capturePreparer driver.CapturePreparer
 	preparationID   uint64
 	prepared        preparedServers
+	capturePacer    capturePacer
 	reservations    reservationState
 	// report is set from BeginHandoff to EndHandoff.
 	report atomic.Pointer[handoffReport]

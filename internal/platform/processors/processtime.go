@@ -1,0 +1,18 @@
+package processors
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadProcessTime returns the CPU time of process pid, or 0 if there is none. It reads the clock of clock_getcpuclockid(3), which costs
+// a fraction of a read in /proc.
+func ReadProcessTime(pid int) time.Duration {
+	const schedulerClock = 2
+	var reading unix.Timespec
+	if pid > 0 {
+		_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading)
+	}
+	return time.Duration(reading.Nano())
+}
