@@ -188,8 +188,12 @@ func (a *agent) runHealthMove(ctx context.Context, move health.Move) {
 		return nil
 	}}
 	r, err := a.findReplica(move.Resource)
+	cause := "its host is slow"
+	if a.getSlowness() == nil {
+		cause = "its host has next to no free core, and a peer has"
+	}
 	if err == nil {
-		err = r.runUnattendedSwitchover(budget.WithUrgency(ctx), "its host is slow", order)
+		err = r.runUnattendedSwitchover(budget.WithUrgency(ctx), cause, order)
 	}
 	outcome := health.Moved
 	if errors.Is(err, errHostRecovered) {

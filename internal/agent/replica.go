@@ -60,9 +60,11 @@ type replica struct {
 	resultWaiters []chan ownership.HandoffResult
 
 	// The run loop owns the remaining fields.
-	previous    ownership.Output
-	cancelDrain context.CancelFunc
-	handoff     *handoffRun
+	previous ownership.Output
+	// loggedElection is the epoch that the last logged election was to end.
+	loggedElection domain.Epoch
+	cancelDrain    context.CancelFunc
+	handoff        *handoffRun
 }
 
 func newReplica(a *agent, resource inventory.Resource, placement inventory.Replica) (*replica, error) {
@@ -239,8 +241,10 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if output.Phase != "" && !output.Task.Order.DryRun {
 		handoffTarget = output.Tunnel.RemotePrimary
 	}
+	electionCause := r.node.DescribeElectionCause(output.Transition)
 	r.mutex.Unlock()
 
+	r.logElection(output.Transition, electionCause)
 	r.storeAdoption(ctx, output.Adoption)
 	r.gate.SetHandoffTarget(handoffTarget)
 	if output.Phase != r.previous.Phase && output.Phase != "" {
@@ -279,6 +283,14 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	}
 	r.previous = output
 	return output
+}
+
+// logElection logs one line for each epoch, since a transition is repeated until the site store answers.
+func (r *replica) logElection(transition *ownership.Transition, cause string) {
+	if cause != "" && transition.Basis.Epoch != r.loggedElection {
+		r.loggedElection = transition.Basis.Epoch
+		r.logger.Warn("starting an election", "epoch", transition.Basis.Epoch, "primary", transition.Basis.Primary, "cause", cause)
+	}
 }
 
 func (r *replica) applyGateGoal(ctx context.Context, tasks *sync.WaitGroup, goal ownership.GateGoal) {

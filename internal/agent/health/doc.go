@@ -16,6 +16,10 @@
 //   - It needs 20 ms to flush a block beside the log, which its servers' traffic does not explain, or 20 ms to reach its nearest
 //     peer. The peer is four times as fast.
 //
+// A successor keeps 30% of its cores free, counting the moves under way. For callers that wait 0.5 s, a quarter free before the move suffices.
+// A host that is not slow, but has had under a fifth of its cores free for eight probes, gives such a peer those delayed primaries
+// that cause at most a third of its load. These moves close no session.
+//
 // A host moves four primaries at a time, and gives away its followers' primaries. A disk or a network that turns slow as it
 // recovers at a peer counts, for an hour, as overloaded by a primary.
 package health

@@ -97,10 +97,13 @@ type moveState struct {
 // Model judges one host. All times are readings of one monotonic clock. The zero value is ready to use.
 type Model struct {
 	// slowCount rises with each slow probe.
-	slowCount   int
-	observedAt  time.Duration
-	slowness    api.SlowHost
-	confirmedAt time.Duration
+	slowCount int
+	// crowdedProbeCount does so with each other probe in which only a peer has free cores.
+	crowdedProbeCount int
+	rooms             roomHistory
+	observedAt        time.Duration
+	slowness          api.SlowHost
+	confirmedAt       time.Duration
 	// Until selfInflictedUntil, a slow disk or network counts as caused by a primary.
 	selfInflictedUntil time.Duration
 	moves              map[string]moveState
@@ -119,8 +122,10 @@ func (m *Model) NeedsProbe(now time.Duration) bool {
 	return m.slowCount > 0 || m.GetSlowness(now) != api.SlowHost{}
 }
 
-// IsConfirmed reports whether the host is still slow. One fast probe does not outweigh a longer series of slow ones.
-func (m *Model) IsConfirmed() bool { return m.slowCount >= confirmationCount }
+// IsConfirmed reports whether the host is still slow or crowded. One fast probe does not outweigh a longer series of slow ones.
+func (m *Model) IsConfirmed() bool {
+	return m.slowCount >= confirmationCount || m.crowdedProbeCount >= crowdedCount
+}
 
 // Step takes one probe, and returns the moves to start.
 func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) {
@@ -129,18 +134,20 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 		return nil
 	}
 	// The probes of a slow host are late, but much older ones are not part of this episode.
-	if now-m.observedAt >= RecoveryDuration {
-		m.slowCount = 0
+	if now-m.observedAt >= RecoveryDuration || m.rooms == nil {
+		m.slowCount, m.crowdedProbeCount, m.rooms = 0, 0, roomHistory{}
 	}
 	m.observedAt = now
+	m.rooms.observePeers(observation.Peers)
 	if hasInheritedSlowness(observation) {
 		m.selfInflictedUntil = now + maxBackoff
 	}
 	slowness, fasterPeers := compareWithPeers(observation)
 	if len(fasterPeers) == 0 || slowness.Component != api.HostCPU && now < m.selfInflictedUntil {
 		m.slowCount = max(0, m.slowCount-slowCountDecay)
-		return nil
+		return m.relieveHost(now, observation)
 	}
+	m.crowdedProbeCount = 0
 	if m.slowCount = min(m.slowCount+1, confirmationCount+slowCountDecay); m.slowCount < confirmationCount {
 		return nil
 	}
@@ -148,7 +155,21 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 		maps.DeleteFunc(m.moves, func(_ string, state moveState) bool { return state.hasFailed })
 	}
 	m.slowness, m.confirmedAt = slowness, now
-	return m.planMoves(now, observation, fasterPeers)
+	return m.planMoves(now, observation, fasterPeers, true)
+}
+
+// relieveHost takes a probe of a host that is not slow, but may have more primaries than it can serve. Its moves close no session.
+func (m *Model) relieveHost(now time.Duration, observation Observation) []Move {
+	peers := listRelievingPeers(observation)
+	if len(peers) == 0 {
+		m.crowdedProbeCount = max(0, m.crowdedProbeCount-slowCountDecay)
+		return nil
+	}
+	if m.crowdedProbeCount = min(m.crowdedProbeCount+1, crowdedCount+slowCountDecay); m.crowdedProbeCount < crowdedCount {
+		return nil
+	}
+	observation.Primaries = slices.DeleteFunc(slices.Clone(observation.Primaries), func(primary Primary) bool { return !isMinorLoad(primary, observation.Host.CPU) })
+	return m.planMoves(now, observation, peers, false)
 }
 
 // hasInheritedSlowness reports whether a disk or a network has become slow here, and fast at a peer where it was slow a moment
@@ -159,29 +180,34 @@ func hasInheritedSlowness(observation Observation) bool {
 	})
 }
 
-// compareWithPeers returns the free cores of each peer that is faster in one component, and slower in none.
-func compareWithPeers(observation Observation) (slowness api.SlowHost, freeCoreCounts map[string]float64) {
-	freeCoreCounts = map[string]float64{}
+// compareWithPeers returns the peers that are faster in one component, and slower in none.
+func compareWithPeers(observation Observation) (slowness api.SlowHost, fasterPeers []string) {
 	for _, name := range slices.Sorted(maps.Keys(observation.Peers)) {
 		peer := observation.Peers[name]
 		found := compareHosts(observation.Host, peer, name)
 		if found != (api.SlowHost{}) && peer.SlowComponent == "" && compareHosts(peer, observation.Host, "") == (api.SlowHost{}) {
-			slowness, freeCoreCounts[name] = cmp.Or(slowness, found), peer.CPU.FreeCoreCount
+			slowness, fasterPeers = cmp.Or(slowness, found), append(fasterPeers, name)
 		}
 	}
-	return slowness, freeCoreCounts
+	return slowness, fasterPeers
 }
 
 // planMoves begins with the primary whose callers wait longest.
-func (m *Model) planMoves(now time.Duration, observation Observation, freeCoreCounts map[string]float64) (moves []Move) {
+func (m *Model) planMoves(now time.Duration, observation Observation, peers []string, mayForce bool) (moves []Move) {
 	if m.moves == nil {
 		m.moves = map[string]moveState{}
 	}
 	maps.DeleteFunc(m.moves, func(_ string, state moveState) bool { return !state.isRunning && now-state.nextAt >= maxBackoff })
-	runningCount := 0
+	rooms, runningCount := m.rooms.measureRooms(peers, observation.Peers), 0
+	reserveCores := func(successor string, coreCount float64) {
+		if room, isPeer := rooms[successor]; isPeer {
+			room.freeCoreCount -= growthRatio * countSources(observation) * coreCount
+			rooms[successor] = room
+		}
+	}
 	for _, state := range m.moves {
-		if _, isFaster := freeCoreCounts[state.Successor]; isFaster && (state.isRunning || now-state.finishedAt < reservationDuration) {
-			freeCoreCounts[state.Successor] -= growthRatio * state.coreCount
+		if state.isRunning || now-state.finishedAt < reservationDuration {
+			reserveCores(state.Successor, state.coreCount)
 		}
 		if state.isRunning {
 			runningCount++
@@ -191,12 +217,11 @@ func (m *Model) planMoves(now time.Duration, observation Observation, freeCoreCo
 		return cmp.Or(cmp.Compare(b.Delay, a.Delay), cmp.Compare(a.Resource, b.Resource))
 	}
 	for _, primary := range slices.SortedFunc(slices.Values(observation.Primaries), compareDelays) {
-		state := m.moves[primary.Resource]
+		state, isForced := m.moves[primary.Resource], mayForce && primary.Delay >= forcedDelay
 		candidates := slices.DeleteFunc(slices.Clone(primary.Candidates), func(name string) bool {
-			freeCount, isFaster := freeCoreCounts[name]
-			return !isFaster || freeCount < primary.CoreCount
+			room, isPeer := rooms[name]
+			return !isPeer || !room.canTake(primary, isForced)
 		})
-		isForced := primary.Delay >= forcedDelay
 		if isForced && state.hasFailed && !state.IsForced {
 			// A session may have declined the last attempt, and cannot decline this one.
 			state = moveState{}
@@ -205,8 +230,8 @@ func (m *Model) planMoves(now time.Duration, observation Observation, freeCoreCo
 		if !isForced && (primary.Delay < MinDelay || !canKeepSessions) || state.isRunning || now < state.nextAt || len(candidates) == 0 || runningCount+len(moves) >= MaxMoveCount {
 			continue
 		}
-		move := Move{primary.Resource, slices.MaxFunc(candidates, func(a, b string) int { return cmp.Compare(freeCoreCounts[a], freeCoreCounts[b]) }), isForced}
-		freeCoreCounts[move.Successor] -= growthRatio * primary.CoreCount
+		move := Move{primary.Resource, slices.MaxFunc(candidates, func(a, b string) int { return cmp.Compare(rooms[a].freeCoreCount, rooms[b].freeCoreCount) }), isForced}
+		reserveCores(move.Successor, primary.CoreCount)
 		m.moves[move.Resource] = moveState{Move: move, coreCount: primary.CoreCount, isRunning: true, attemptCount: state.attemptCount + 1}
 		moves = append(moves, move)
 	}
