@@ -21,10 +21,13 @@ type Table struct {
 	Refusal  Refusal
 	site     domain.Site
 	topology atomic.Pointer[topology]
+	// finalization is nil before the first snapshot.
+	finalization atomic.Pointer[finalization]
 }
 
 // topology is what a Table takes from one version of the inventory. It is immutable.
 type topology struct {
+	inventory     *inventory.Inventory
 	resources     map[string]resourceEntry
 	gateAddresses map[string][]string
 	agentSites    map[string]domain.Site
@@ -56,7 +59,7 @@ func NewTable(inv *inventory.Inventory, site domain.Site) *Table {
 // SetInventory and Update must be sequential.
 func (t *Table) SetInventory(inv *inventory.Inventory) {
 	next := &topology{resources: map[string]resourceEntry{}, gateAddresses: map[string][]string{}, agentSites: map[string]domain.Site{}}
-	next.readers = map[string]readerAgents{}
+	next.inventory, next.readers = inv, map[string]readerAgents{}
 	for _, agent := range inv.Agents {
 		next.gateAddresses[agent.Name] = agent.Gate.GetAddresses(t.site, agent.Site)
 		next.agentSites[agent.Name] = agent.Site
@@ -75,7 +78,7 @@ func (t *Table) SetInventory(inv *inventory.Inventory) {
 			}
 		}
 		next.resources[resource.Name] = entry
-		next.readers[resource.Name+inventory.ReadOnlySuffix] = t.listReaderAgents(resource, next.agentSites)
+		next.readers[resource.Name+inventory.ReadOnlySuffix] = listReaderAgents(resource, next.agentSites)
 	}
 	t.topology.Store(next)
 	t.Edges.setServices(inv, t.site)
@@ -85,6 +88,7 @@ func (t *Table) SetInventory(inv *inventory.Inventory) {
 // Update must be sequential.
 func (t *Table) Update(snapshot api.Snapshot) {
 	defer t.Edges.setInstances(snapshot.Instances)
+	t.updateFinalization(snapshot)
 	for resource, route := range snapshot.Routes {
 		t.ObserveRoute(resource, route)
 	}
