@@ -29,6 +29,8 @@ type VerifiedDatabase struct {
 	Position domain.Position `json:"position"`
 	// HasCheckedIndexes is set if the database has the extension amcheck.
 	HasCheckedIndexes bool `json:"indexes_checked"`
+	// HasNoIndexCheck is set if the server has no such extension to install.
+	HasNoIndexCheck bool `json:"no_index_check,omitempty"`
 }
 
 // TableFinding describes a table that differs on one replica, or that was skipped on all.

@@ -26,7 +26,7 @@ const (
 func (r *replica) prepareClients(ctx context.Context, order engine.ReleaseOrder) error {
 	r.readOnly.setDetaching(order.Preparation != api.DetachCancel)
 	r.requestStep()
-	if !r.config.Kind.GetDescriptor().HasReadOnlyAccess || order.Preparation != api.DetachAwaitSessions {
+	if order.Preparation != api.DetachAwaitSessions {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(order.TransactionTimeout, drainRetryDelay))

@@ -49,29 +49,47 @@ func (b mysqlBinding) createMaintainer() engine.Maintainer {
 	return &mysqlMaintenance{supervisor: b.supervisor, server: b.server}
 }
 
-// needsWatchdog is false, since the server listens only on a private address from its first start.
-func (mysqlBinding) needsWatchdog() bool { return false }
+func (b mysqlBinding) needsWatchdog() bool { return !b.isPrivate() }
 
-func (mysqlBinding) isPrivate() bool { return true }
+func (b mysqlBinding) isPrivate() bool { return !b.server.HasOwnListeners() }
 
+func (b mysqlBinding) needsRestartForRelease() bool { return b.isPrivate() }
+
+// refreshListeners leaves the address of an adopted primary free, even if that has stopped.
 func (b mysqlBinding) refreshListeners() {
+	if !b.isPrivate() || b.management.Get().Adoption.Primary == b.agent.config.Name {
+		return
+	}
 	if err := b.server.RefreshListener(); err != nil {
 		b.logger.Debug("cannot listen for direct clients", "error", err)
 	}
 }
 
-// queryRole fails, so that no proxy passes sessions to a MySQL with another manager. The agent has no account there.
-func (mysqlBinding) queryRole(context.Context) (api.MemberState, error) {
-	return api.MemberState{}, errors.ErrUnsupported
+// closeListeners moves an adopted primary. Every other replica is a copy, and so is private.
+func (b mysqlBinding) closeListeners(ctx context.Context, includesPrimary bool) error {
+	switch {
+	case b.isPrivate() || !includesPrimary:
+		return nil
+	case b.management.Get().GetState() != api.ManagementManaged:
+		return errors.New("the adoption is not complete")
+	case b.isOwnerPrimary():
+		b.logger.Info("moving the primary to close its own listeners")
+		if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
+			return err
+		}
+	}
+	return b.awaitPrivateStandby(ctx)
 }
 
-func (mysqlBinding) closeListeners(context.Context, bool) error                  { return nil }
+func (b mysqlBinding) queryRole(ctx context.Context) (api.MemberState, error) {
+	return b.server.QueryMemberState(ctx, !b.management.Get().IsAdopted)
+}
+
 func (mysqlBinding) updateSubscriptions(context.Context) error                   { return nil }
 func (mysqlBinding) watchServer(context.Context)                                 {}
 func (mysqlBinding) describeAdopted(*api.Inspection)                             {}
 func (mysqlBinding) findDivergedLogs(*api.InspectReplicaRequest) []string        { return nil }
 func (mysqlBinding) resetArchive(context.Context, bool) (domain.Timeline, error) { return 0, nil }
-func (mysqlBinding) needsRestartForRelease() bool                                { return false }
 
 // mysqlMaintenance is the engine.Maintainer of a MySQL.
 type mysqlMaintenance struct {
@@ -109,4 +127,15 @@ func (m *mysqlMaintenance) GetFindings() []domain.Finding {
 		return *findings
 	}
 	return nil
+}
+
+func (m *mysqlMaintenance) CheckAutoAdoption(context.Context) error {
+	return m.server.CheckAutoAdoption()
+}
+
+func (m *mysqlMaintenance) PrepareDetach(ctx context.Context) (needsRestart bool, err error) {
+	if m.server.HasOwnListeners() {
+		return false, nil
+	}
+	return true, m.server.FlushBuffers(ctx)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/postgres"
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/verification"
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/platform/clock"
@@ -22,15 +22,19 @@ const (
 )
 
 // admitVerifier returns the server of a healthy standby to another agent of its resource.
-func (a *agent) admitVerifier(peer identity.Peer, resource string) (*postgres.Engine, error) {
+func (a *agent) admitVerifier(peer identity.Peer, resource string) (engine.QueryServer, error) {
 	if !a.findResource(resource).IsReplicaAgent(peer.Subject) {
 		return nil, fmt.Errorf("%s holds no replica of resource %q", peer.Subject, resource)
 	}
-	replica, server, err := a.findPostgres(resource)
-	if err == nil && !replica.supervisor.getReport().IsStreaming {
-		err = errors.New("it is not a streaming standby")
+	replica, err := a.findReplica(resource)
+	if err != nil {
+		return nil, err
 	}
-	return server, err
+	server, canServe := replica.supervisor.engine.(engine.QueryServer)
+	if !canServe || !replica.supervisor.getReport().IsStreaming {
+		return nil, errors.New("it is not a streaming standby of a database")
+	}
+	return server, nil
 }
 
 // waitForStandby returns once dial has succeeded.
@@ -48,38 +52,68 @@ func waitForStandby(ctx context.Context, dial func(context.Context) (net.Conn, e
 
 // verifyReplicas serves rpc.VerifyReplicas.
 func (a *agent) verifyReplicas(ctx context.Context, request *api.VerifyRequest, send func(*api.Verification) error) error {
-	replica, server, err := a.findPostgres(request.Resource)
+	replica, err := a.findReplica(request.Resource)
 	if err != nil {
 		return err
 	}
 	if !replica.getNodeStatus().Writable {
 		return fmt.Errorf("agent %s is not the writable primary of %s", a.config.Name, request.Resource)
 	}
-	sentAt, absent := time.Now(), map[string]string{}
-	comparison := verification.Comparison{Budget: a.budget, WriteMarker: server.WriteMarker, ReportProgress: func(partial api.Verification) {
+	compareReplicas := replica.comparePostgresReplicas
+	if verifier, isVerifier := replica.supervisor.engine.(engine.Verifier); isVerifier {
+		compareReplicas = verifier.CompareReplicas
+	}
+	standbys, absent := replica.findVerifiableStandbys(ctx)
+	sentAt := time.Now()
+	result, err := compareReplicas(ctx, standbys, func(partial api.Verification) {
 		if time.Since(sentAt) >= verifyProgressInterval {
 			// A caller that is gone also ends ctx.
 			partial.Resource, sentAt = request.Resource, time.Now()
 			_ = send(&partial)
 		}
-	}}
-	for _, placement := range a.findResource(request.Resource).ListServers() {
-		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); peer.Site != a.config.Site && replica.management.Get().IsFinal() {
+	})
+	if err != nil {
+		return err
+	}
+	result.Resource, result.IsFinal, result.AbsentReplicas = request.Resource, true, absent
+	return send(&result)
+}
+
+// findVerifiableStandbys also returns the reason for each agent whose standby is unavailable.
+func (r *replica) findVerifiableStandbys(ctx context.Context) (standbys engine.StandbyDialers, absent map[string]string) {
+	a := r.agent
+	standbys, absent = engine.StandbyDialers{}, map[string]string{}
+	for _, placement := range a.findResource(r.resource).ListServers() {
+		if peer, _ := a.inventory.Get().FindAgent(placement.Agent); placement.Agent == a.config.Name || peer.Site != a.config.Site && r.management.Get().IsFinal() {
 			continue
 		}
 		dial := func(ctx context.Context) (net.Conn, error) {
-			connection, _, err := a.dialUpstream(ctx, placement.Agent, replicationHello{Resource: request.Resource, IsVerification: true})
+			connection, _, err := a.dialUpstream(ctx, placement.Agent, replicationHello{Resource: r.resource, IsVerification: true})
 			return connection, err
 		}
-		if placement.Agent == a.config.Name {
-			dial = nil
-		} else if err := waitForStandby(ctx, dial); err != nil {
+		if err := waitForStandby(ctx, dial); err != nil {
 			absent[placement.Agent] = err.Error()
+		} else {
+			standbys[placement.Agent] = dial
+		}
+	}
+	return standbys, absent
+}
+
+func (r *replica) comparePostgresReplicas(ctx context.Context, standbys engine.StandbyDialers, reportProgress func(api.Verification)) (api.Verification, error) {
+	_, server, err := r.agent.findPostgres(r.resource)
+	if err != nil {
+		return api.Verification{}, err
+	}
+	comparison := verification.Comparison{Budget: r.agent.budget, WriteMarker: server.WriteMarker, ReportProgress: reportProgress}
+	for _, placement := range r.agent.findResource(r.resource).ListServers() {
+		dial := standbys[placement.Agent]
+		if dial == nil && placement.Agent != r.agent.config.Name {
 			continue
 		}
 		config, err := server.BuildAdminConfig(dial)
 		if err != nil {
-			return err
+			return api.Verification{}, err
 		}
 		if found := (verification.Server{Name: placement.Agent, Config: config}); dial == nil {
 			comparison.Primary = found
@@ -87,10 +121,5 @@ func (a *agent) verifyReplicas(ctx context.Context, request *api.VerifyRequest, 
 			comparison.Standbys = append(comparison.Standbys, found)
 		}
 	}
-	result, err := comparison.CompareDatabases(ctx)
-	if err != nil {
-		return err
-	}
-	result.Resource, result.IsFinal, result.AbsentReplicas = request.Resource, true, absent
-	return send(&result)
+	return comparison.CompareDatabases(ctx)
 }

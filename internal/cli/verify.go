@@ -158,6 +158,8 @@ func (r verifyReport) writeText(writer io.Writer) {
 			indexes := "indexes not checked (no amcheck extension)"
 			if database.HasCheckedIndexes {
 				indexes = "B-tree indexes checked"
+			} else if database.HasNoIndexCheck {
+				indexes = "indexes not checked"
 			}
 			fmt.Fprintf(writer, "  database %s at %s, %s\n", database.Name, database.Position, indexes)
 		}

@@ -83,7 +83,7 @@ var descriptors = map[ResourceKind]KindDescriptor{
 	KindMySQL: {
 		Name: "MySQL", IsUnreleased: true,
 		capabilities:          Capabilities{Ranking: RankByPosition, HasLongTransactions: true},
-		ReplacesDataDirectory: true, DataMarkerName: "mysql.ibd", NeedsStreamTimeout: true,
+		ReplacesDataDirectory: true, CanVerify: true, DataMarkerName: "mysql.ibd", NeedsStreamTimeout: true,
 	},
 	KindRedis: {
 		Name:         "Redis",

@@ -46,11 +46,22 @@ func TestMySQL(t *testing.T) {
 	t.Cleanup(f.controls.Close)
 	plan := &domain.Plan{FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: members}}}
 	f.runUntilDone(t, api.Command{Kind: api.CommandApply, Plan: plan})
-	runStatements(t, f.connect(t, asAdmin), "CREATE TABLE visits (id serial PRIMARY KEY, client text NOT NULL)")
+	runStatements(t, f.connect(t, asAdmin), "CREATE TABLE visits (id serial PRIMARY KEY, client text NOT NULL)",
+		"CREATE TABLE entries (client varchar(20), id bigint, PRIMARY KEY (client, id))")
 
 	t.Run("logins", f.testLogins)
 	t.Run("stock clients keep their connections while a mixed batch moves and returns", f.testClients)
 	t.Run("a session moves with its state or is closed", f.testSessionState)
+	t.Run("no write is lost while the primary's agent restarts", f.testAgentRestart)
+	t.Run("a detached server is adopted while it runs, and moved", f.testDetachAndAdoption)
+}
+
+func (f *fixture) moveToOtherSite(t *testing.T) {
+	site := lab.North
+	if f.WaitForPrimary(t, lab.MySQLDatabase).Site == site {
+		site = lab.Ridge
+	}
+	f.runUntilDone(t, api.Command{Kind: api.CommandHandoff, Resource: lab.MySQLDatabase, Site: site})
 }
 
 // runUntilDone repeats a command that a busy test host has declined or aborted.
@@ -101,6 +112,13 @@ func (f *fixture) connect(t *testing.T, edits ...func(*mysql.Config)) *sql.Conn 
 	connection, err := f.tryConnect(t, edits...)
 	require.NoError(t, err)
 	return connection
+}
+
+func (f *fixture) openPool(t *testing.T) *sql.DB {
+	pool, err := labtest.OpenMySQL(f.GetURL(lab.MySQLDatabase, lab.North))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = pool.Close() })
+	return pool
 }
 
 func runStatements(t *testing.T, connection *sql.Conn, statements ...string) {

@@ -1,11 +1,20 @@
 package engine
 
-import "slices"
+import "path/filepath"
 
 // IsOwned reports whether Start, Stop and Kill are allowed.
 func (p *Process) IsOwned() bool { return p.isOwned.Load() }
 
-// HasProcessIn reports whether a process called name works in directory.
-func HasProcessIn(directory, name string) bool {
-	return slices.ContainsFunc(listProcessesIn(directory), func(pid int) bool { return readCommandName(pid) == name })
+// FindProcessIn returns the id of a process called name that works in directory, or 0.
+func FindProcessIn(directory, name string) int {
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return 0
+	}
+	for _, pid := range listProcessesIn(directory) {
+		if readCommandName(pid) == name {
+			return pid
+		}
+	}
+	return 0
 }

@@ -16,7 +16,7 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 		finish(func(context.Context) error { return errNotPrimary })
 		return
 	}
-	if end, isSaved := c.measureBinlog(); isSaved || end.offset != unknownOffset && c.isOpen.Load() && c.monitor.HasAlwaysWaited() {
+	if end, isSaved := c.measureBinlog(); isSaved || end.offset != unknownOffset && c.isOpen.Load() && c.monitor.Load().HasAlwaysWaited() {
 		finish(nil)
 	} else {
 		finish(func(ctx context.Context) error { return c.awaitSaved(ctx, end) })
@@ -34,6 +34,12 @@ func (c *capture) measureBinlog() (end binlogPosition, isSaved bool) {
 		end.offset = status.Size
 	}
 	return end, c.saved.covers(end)
+}
+
+// awaitBinlogEnd returns once all is saved that the binary log has now.
+func (c *capture) awaitBinlogEnd(ctx context.Context) error {
+	end, _ := c.measureBinlog()
+	return c.awaitSaved(ctx, end)
 }
 
 // awaitSaved returns once end is saved, and the later files that existed when end was measured.

@@ -3,9 +3,11 @@ package mysql
 import (
 	"bufio"
 	"context"
+	"database/sql"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/semisync"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
@@ -51,17 +54,29 @@ type capturedRange struct {
 // capture is a primary's only replica. It appends the binary log to the transaction log, and acknowledges what is saved.
 type capture struct {
 	epoch      domain.Epoch
+	server     *server
 	log        *txlog.Log
 	directory  string
 	connection net.Conn
-	// monitor is nil if the agent cannot read the server's memory.
-	monitor *semisync.Monitor
+	// received reads connection.
+	received  countingReader
+	positions positionFile
+	// logged has the transactions of the log at the start, which the stream may repeat.
+	logged gtid.Set
+	// monitor is nil unless the server's memory can show that each visible commit is saved.
+	monitor atomic.Pointer[semisync.Monitor]
+	// isAcknowledging is set once the server reads acknowledgements.
+	isAcknowledging atomic.Bool
 	// isOpen is set once the epoch's first entry is saved. What the server had before may be visible without that.
 	isOpen atomic.Bool
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup
+
+	// guardMutex serializes guardSettings, and guards needsFlush.
+	guardMutex sync.Mutex
+	needsFlush bool
 
 	// writeMutex is held from the first record of an entry to its last, and guards isSealed.
 	writeMutex sync.Mutex
@@ -78,22 +93,45 @@ type capture struct {
 	advanced  wakeup.Signal
 }
 
-// startCapture follows the entry that begins an epoch. The log must have every transaction before start, and none after it.
-func startCapture(ctx context.Context, running *server, log *txlog.Log, directory string, start binlogPosition) (*capture, error) {
-	file, err := os.Open(filepath.Join(directory, start.fileName))
-	if err != nil {
-		return nil, err
+type countingReader struct {
+	source io.Reader
+	size   int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	r.size += int64(size)
+	return size, err
+}
+
+// startCapture needs a log that has every transaction before start. The server takes start as acknowledged.
+func (e *Engine) startCapture(ctx context.Context, running *server, start binlogPosition) (*capture, error) {
+	if start.offset > maxDumpOffset {
+		return nil, fmt.Errorf("%s has %d bytes, expected at most %d", start.fileName, start.offset, maxDumpOffset)
 	}
-	connection, err := requestDump(ctx, running, start)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
+	log, directory := e.log.Load(), filepath.Dir(e.resolvePath(e.readBinlogPaths().Base))
+	state := log.GetState()
 	c := &capture{
-		epoch: log.GetState().GetLastEpoch().Number, log: log, directory: directory, connection: connection, file: file,
+		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs,
 		unsaved: []capturedRange{{log.GetAppendedLSN(), start}}, saved: binlogPosition{fileIndex: -1},
 	}
+	var err error
+	if c.positions, err = e.openPositionFile(); err == nil {
+		err = c.positions.writePosition(start)
+	}
+	if err == nil {
+		c.file, err = os.Open(filepath.Join(directory, start.fileName))
+	}
+	if err == nil {
+		c.connection, err = requestDump(ctx, running, start)
+	}
+	if err != nil {
+		_, _ = c.file.Close(), c.positions.file.Close()
+		return nil, err
+	}
+	c.received.source = c.connection
 	c.ctx, c.stop = context.WithCancelCause(running.lifetime)
-	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
+	context.AfterFunc(c.ctx, func() { _ = c.connection.Close() })
 	c.tasks.Go(func() { c.stop(fmt.Errorf("read the binary log: %w", c.readStream(start))) })
 	c.tasks.Go(func() { c.stop(fmt.Errorf("acknowledge the binary log: %w", c.sendAcknowledgements())) })
 	return c, nil
@@ -121,8 +159,7 @@ func requestDump(ctx context.Context, running *server, start binlogPosition) (ne
 	return connection, nil
 }
 
-// close returns the end of what may have been acknowledged.
-func (c *capture) close() binlogPosition {
+func (c *capture) close() {
 	c.stop(errNotPrimary)
 	c.tasks.Wait()
 	// A marker that is being written ends first, and any later one finds the end of c.ctx.
@@ -130,8 +167,7 @@ func (c *capture) close() binlogPosition {
 	defer c.writeMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_ = c.file.Close()
-	return c.saved
+	_, _ = c.file.Close(), c.positions.file.Close()
 }
 
 func readEvent(stream *bufio.Reader) (binlog.Event, error) {
@@ -149,7 +185,13 @@ func readEvent(stream *bufio.Reader) (binlog.Event, error) {
 }
 
 func (c *capture) readStream(position binlogPosition) error {
-	for stream := bufio.NewReaderSize(c.connection, streamBufferSize); ; {
+	// No other query may delay that of guardSettings.
+	pool := c.server.openPool()
+	defer pool.Close()
+	if err := pool.PingContext(c.ctx); err != nil {
+		return err
+	}
+	for stream := bufio.NewReaderSize(&c.received, streamBufferSize); ; {
 		event, err := readEvent(stream)
 		switch {
 		case err != nil:
@@ -164,7 +206,7 @@ func (c *capture) readStream(position binlogPosition) error {
 			position.offset += int64(len(event))
 			c.recordRange(capturedRange{c.log.GetProgress().Published, position})
 		default:
-			err = c.appendTransactions(stream, event, &position)
+			err = c.appendTransactions(stream, event, &position, pool)
 		}
 		if err != nil {
 			return err
@@ -185,17 +227,22 @@ func (c *capture) switchFile(position binlogPosition) error {
 }
 
 // appendTransactions copies the transaction that event begins, and those whose beginning is buffered after it. It waits during a seal.
-func (c *capture) appendTransactions(stream *bufio.Reader, event binlog.Event, position *binlogPosition) error {
+func (c *capture) appendTransactions(stream *bufio.Reader, event binlog.Event, position *binlogPosition, pool *sql.DB) error {
 	if err := c.lockUnsealed(); err != nil {
 		return err
 	}
 	defer c.writeMutex.Unlock()
-	for startOffset := position.offset; ; {
+	// The check covers only the transactions that the server has begun to send.
+	guardedSize := c.received.size
+	if err := c.guardSettings(c.ctx, pool); err != nil {
+		return err
+	}
+	for {
 		size, err := c.appendTransaction(stream, event)
 		if err != nil {
 			return err
 		}
-		if position.offset += size; position.offset-startOffset >= streamBufferSize || !hasBufferedTransaction(stream) {
+		if position.offset += size; c.received.size != guardedSize || !hasBufferedTransaction(stream) {
 			break
 		}
 		if event, err = readEvent(stream); err != nil {
@@ -214,12 +261,16 @@ func hasBufferedTransaction(stream *bufio.Reader) bool {
 
 func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event) (size int64, err error) {
 	transaction, err := event.DecodeTransaction()
+	isLogged := c.logged.Contains(transaction.ID)
 	for kind := txlog.KindBegin; err == nil; kind = txlog.KindEvent {
 		if size += int64(len(event)); uint64(size) > transaction.Size || !event.IsInFile() {
 			return 0, fmt.Errorf("the events of transaction %s do not add up to %d bytes", transaction.ID, transaction.Size)
 		}
 		isLast := uint64(size) == transaction.Size
-		if err = c.log.Append(kind, isLast, event); err != nil || isLast {
+		if !isLogged {
+			err = c.log.Append(kind, isLast, event)
+		}
+		if err != nil || isLast {
 			break
 		}
 		event, err = readEvent(stream)
@@ -244,16 +295,21 @@ func (c *capture) lockUnsealed() error {
 	}
 }
 
+// checkAppendable needs writeMutex.
+func (c *capture) checkAppendable() error {
+	// A stream that has just failed has left part of a transaction.
+	if c.ctx.Err() == nil && c.log.GetAppendedLSN() != c.log.GetProgress().Published {
+		return errors.New("the binary log stream has ended inside a transaction")
+	}
+	return context.Cause(c.ctx)
+}
+
 // appendMarker returns the end of the log. After a seal, it appends nothing.
 func (c *capture) appendMarker(seals bool) (domain.Position, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if c.ctx.Err() != nil {
-		return domain.Position{}, context.Cause(c.ctx)
-	}
-	// A stream that has just failed has left part of a transaction.
-	if c.log.GetAppendedLSN() != c.log.GetProgress().Published {
-		return domain.Position{}, errors.New("the binary log stream has ended inside a transaction")
+	if err := c.checkAppendable(); err != nil {
+		return domain.Position{}, err
 	}
 	if !c.isSealed && !seals {
 		if err := errors.Join(c.log.Append(txlog.KindMarker, true, nil), c.log.Publish()); err != nil {
@@ -262,6 +318,16 @@ func (c *capture) appendMarker(seals bool) (domain.Position, error) {
 	}
 	c.isSealed = c.isSealed || seals
 	return c.log.GetPosition(c.log.GetAppendedLSN()), nil
+}
+
+// beginAssumedEpoch appends the entry that begins c.epoch, unless the log has it.
+func (c *capture) beginAssumedEpoch() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if err := c.checkAppendable(); err != nil || c.log.GetState().GetLastEpoch().Number >= c.epoch {
+		return err
+	}
+	return errors.Join(c.log.AppendEpoch(c.epoch, c.server.UUID), c.log.Publish())
 }
 
 func (c *capture) unseal() {
@@ -298,10 +364,21 @@ func (c *capture) getSaved() binlogPosition {
 	return c.saved
 }
 
+func (c *capture) enableAcknowledgements() {
+	c.isAcknowledging.Store(true)
+	c.advanced.NotifyAll()
+}
+
 func (c *capture) sendAcknowledgements() error {
-	for sent := (binlogPosition{fileIndex: -1}); ; {
-		advanced := c.advanced.GetChannel()
-		if saved := c.getSaved(); saved != sent {
+	for sent, written := (binlogPosition{fileIndex: -1}), (binlogPosition{fileIndex: -1}); ; {
+		advanced, saved := c.advanced.GetChannel(), c.getSaved()
+		if saved != written {
+			if err := c.positions.writePosition(saved); err != nil {
+				return err
+			}
+			written = saved
+		}
+		if saved != sent && c.isAcknowledging.Load() {
 			payload := append(binary.LittleEndian.AppendUint64([]byte{semisyncMagic}, uint64(saved.offset)), saved.fileName...)
 			_ = c.connection.SetWriteDeadline(time.Now().Add(acknowledgementTimeout))
 			if _, err := c.connection.Write(mysqlwire.AppendMessage(nil, 0, payload)); err != nil {

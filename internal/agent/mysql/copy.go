@@ -39,6 +39,7 @@ type copyRequest struct {
 type copyOffer struct {
 	// Base is a state of the log whose transactions are all in the copy.
 	Base     txlog.State `json:"base"`
+	User     string      `json:"user"`
 	Password string      `json:"password"`
 	// Options is the content of the upstream's option file, for a replica that has none.
 	Options string `json:"options,omitempty"`
@@ -80,7 +81,7 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 	}
 	_ = connection.Close()
 	// Without a readable log, the replica may have acknowledged all that the upstream has.
-	request, needsBackup := engine.RebuildRequest{Position: expected.GetEnd()}, false
+	request, backupNames := engine.RebuildRequest{Position: expected.GetEnd()}, []string(nil)
 	if log := e.log.Load(); log != nil {
 		own := log.GetState()
 		if own.SystemID != expected.SystemID {
@@ -88,10 +89,15 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 		}
 		request.Position = own.GetPosition(own.FindFork(expected))
 	}
-	request.CreateBackup = func(context.Context) error { needsBackup = true; return nil }
+	request.CreateBackup = func(context.Context) (err error) { backupNames, err = e.listDataEntries(); return err }
 	if err := upstream.AwaitRebuild(ctx, request); err != nil {
 		return errors.Join(defect, err)
 	}
+	return e.replaceData(ctx, upstream, defect, backupNames)
+}
+
+// replaceData follows Upstream.AwaitRebuild. It keeps the entries called backupNames until the copy is complete.
+func (e *Engine) replaceData(ctx context.Context, upstream engine.Upstream, defect error, backupNames []string) error {
 	slog.Warn("replacing the data by a copy", "resource", e.Resource.Name, "reason", defect)
 	upstream.ReportRebuild()
 	e.Downstreams.Reset()
@@ -99,11 +105,9 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 	if err := e.beginCopy(); err != nil {
 		return err
 	}
-	if needsBackup {
-		names, err := e.listDataEntries()
-		if err := errors.Join(err, moveEntries(e.Replica.DataDirectory, e.getPath(copyDirectoryName, "backup"), names)); err != nil {
-			return err
-		}
+	backupNames = slices.DeleteFunc(backupNames, func(name string) bool { return !files.IsPresent(e.getPath(name)) })
+	if err := moveEntries(e.Replica.DataDirectory, e.getPath(copyDirectoryName, "backup"), backupNames); err != nil {
+		return err
 	}
 	return e.copyUpstream(ctx, upstream, defect.Error())
 }
@@ -157,7 +161,7 @@ func (e *Engine) copyUpstream(ctx context.Context, upstream engine.Upstream, rea
 	if err != nil {
 		return err
 	}
-	if err := e.runClone(ctx, upstream, connection, offer.Password, cloned); err != nil {
+	if err := e.runClone(ctx, upstream, connection, offer, cloned); err != nil {
 		return err
 	}
 	if err := errors.Join(os.RemoveAll(filepath.Join(cloned, logDirectoryName)), txlog.Create(filepath.Join(cloned, logDirectoryName), offer.Base)); err != nil {
@@ -199,13 +203,13 @@ func (e *Engine) initializeRecipient(ctx context.Context) error {
 		return err
 	}
 	arguments := e.buildArguments(recipientSettings, map[string]string{"datadir": directory, "innodb-flush-method": "nosync"})
-	err := process.RunTool(ctx, getServerPath(), append(arguments, "--initialize-insecure")...)
+	err := process.RunTool(ctx, e.getServerPath(), append(arguments, "--initialize-insecure")...)
 	e.hasRecipient = err == nil
 	return err
 }
 
 // runClone creates the directory destination. filesConnection has been admitted.
-func (e *Engine) runClone(ctx context.Context, upstream engine.Upstream, filesConnection net.Conn, password, destination string) error {
+func (e *Engine) runClone(ctx context.Context, upstream engine.Upstream, filesConnection net.Conn, offer copyOffer, destination string) error {
 	directory, process := e.getRecipientDirectory(), e.newRecipientProcess()
 	e.hasRecipient = false // It is killed in the end.
 	listener, err := engine.ListenForServer(process.GetPID)
@@ -213,13 +217,13 @@ func (e *Engine) runClone(ctx context.Context, upstream engine.Upstream, filesCo
 		return err
 	}
 	defer listener.Close()
-	recipient, err := newServer(filepath.Join(e.getSocketDirectory(), "copy.sock"), "")
+	recipient, err := e.newServer(filepath.Join(e.getSocketDirectory(), "copy.sock"), "")
 	if err != nil {
 		return err
 	}
 	defer recipient.close()
 	defer process.Kill(processName)
-	if err := process.Start(getServerPath(), e.buildServerArguments(recipient, directory, recipientSettings)); err != nil {
+	if err := process.Start(e.getServerPath(), e.buildServerArguments(recipient, directory, recipientSettings)); err != nil {
 		return err
 	}
 	if err := recipient.awaitStart(ctx, process); err != nil {
@@ -234,7 +238,7 @@ func (e *Engine) runClone(ctx context.Context, upstream engine.Upstream, filesCo
 	err = recipient.runStatements(ctx, fmt.Sprintf("SET GLOBAL clone_valid_donor_list = '%s', GLOBAL clone_enable_compression = %t", address, upstream.IsRemote()))
 	if err == nil {
 		_, err = recipient.admin.ExecContext(ctx, "CLONE INSTANCE FROM ?@?:? IDENTIFIED BY ? DATA DIRECTORY = ? REQUIRE NO SSL",
-			adminUser, address.IP.String(), address.Port, password, destination)
+			offer.User, address.IP.String(), address.Port, offer.Password, destination)
 	}
 	if err != nil {
 		return fmt.Errorf("clone the upstream: %w", err)

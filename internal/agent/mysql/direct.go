@@ -49,12 +49,21 @@ func (e *Engine) RefreshListener() error {
 	return nil
 }
 
+// close is closeListener for good.
 func (d *directListener) close() {
 	d.mutex.Lock()
+	d.isClosed = true
+	d.mutex.Unlock()
+	d.closeListener()
+}
+
+func (d *directListener) closeListener() {
+	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isClosed = true; d.listener != nil {
+	if d.listener != nil {
 		_ = d.listener.Close()
 		d.stop()
+		d.listener = nil
 	}
 }
 
@@ -109,22 +118,19 @@ func (e *Engine) serveDirectClient(ctx context.Context, socket net.Conn) {
 	})
 }
 
-// ListConnections implements engine.Adopter.
-func (e *Engine) ListConnections(context.Context) (connections []engine.Connection, _ error) {
-	e.direct.mutex.Lock()
-	defer e.direct.mutex.Unlock()
-	for _, client := range e.direct.clients {
+func (d *directListener) listConnections() (connections []engine.Connection) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, client := range d.clients {
 		connections = append(connections, client.Connection)
 	}
-	return connections, nil
+	return connections
 }
 
-// TerminateConnection implements engine.Adopter.
-func (e *Engine) TerminateConnection(_ context.Context, connection engine.Connection) error {
-	e.direct.mutex.Lock()
-	defer e.direct.mutex.Unlock()
-	if client, isOpen := e.direct.clients[connection.ID]; isOpen {
+func (d *directListener) closeConnection(id int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if client, isOpen := d.clients[id]; isOpen {
 		_ = client.socket.Close()
 	}
-	return nil
 }

@@ -85,7 +85,7 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 		return err
 	}
 	_ = login.Close()
-	donor, err := new(net.Dialer).DialContext(ctx, "unix", running.socketPath)
+	donor, err := new(net.Dialer).DialContext(ctx, "unix", running.SocketPath)
 	if err != nil {
 		return err
 	}
@@ -134,5 +134,5 @@ func (e *Engine) offerCopy(ctx context.Context, connection net.Conn, running *se
 	if err != nil {
 		return err
 	}
-	return link.WriteFrame(connection, copyOffer{Base: base, Password: running.password, Options: options})
+	return link.WriteFrame(connection, copyOffer{Base: base, User: running.User, Password: running.Password, Options: options})
 }

@@ -99,6 +99,10 @@ func (e *Engine) awaitSendable(ctx context.Context, log *txlog.Log, lsn domain.L
 
 // readStatuses counts an acknowledgement only once this replica has flushed as much.
 func (e *Engine) readStatuses(ctx context.Context, connection net.Conn, log *txlog.Log, downstream *engine.Downstream) error {
+	if downstream.IsVoter() {
+		e.voterCount.Add(1)
+		defer e.voterCount.Add(-1)
+	}
 	var status [statusSize]byte
 	for statuses := bufio.NewReader(connection); ; {
 		if _, err := io.ReadFull(statuses, status[:]); err != nil {

@@ -49,9 +49,11 @@ type Engine struct {
 	log     atomic.Pointer[txlog.Log]
 	server  atomic.Pointer[server]
 	capture atomic.Pointer[capture]
-	// savedBinlog outlives the capture of a killed primary, until the next start. Those methods own it.
-	savedBinlog binlogPosition
-	// hasRecipient, which they own too, is set while the data of a copy's temporary server is usable.
+	// connectMutex serializes connectUnmanaged, which also stores server.
+	connectMutex sync.Mutex
+	// voterCount is the number of standbys of this site that stream.
+	voterCount atomic.Int32
+	// hasRecipient, which the mode-changing methods own, is set while the data of a copy's temporary server is usable.
 	hasRecipient bool
 	donor        donorSlot
 	// damagedLSN is the last one at which a record of the log was unreadable.
@@ -86,10 +88,10 @@ func (e *Engine) getReadyServer() (*server, error) {
 	return nil, errNotRunning
 }
 
-// GetServerAddress returns the private address of the server, to which the gate connects.
+// GetServerAddress returns the address of the server to which the gate connects.
 func (e *Engine) GetServerAddress() string {
 	if running, err := e.getReadyServer(); err == nil {
-		return running.address
+		return running.Address
 	}
 	return ""
 }
@@ -122,6 +124,10 @@ func (e *Engine) Reset() {
 	if running := e.server.Swap(nil); running != nil {
 		running.close()
 	}
+	e.closeLog()
+}
+
+func (e *Engine) closeLog() {
 	if log := e.log.Swap(nil); log != nil {
 		log.Close()
 	}
@@ -136,7 +142,7 @@ func (e *Engine) Close() {
 	if e.Process.IsOwned() {
 		e.demoteServer(ctx)
 		if running := e.server.Load(); running != nil {
-			running.close() // A shutdown waits 2 s for an idle connection.
+			running.prepareShutdown()
 		}
 		e.Process.Stop(syscall.SIGTERM, cleanStopTimeout)
 	}

@@ -3,13 +3,16 @@ package mysql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
@@ -27,11 +30,15 @@ func startPair(t *testing.T) (primary, standby *testReplica) {
 
 // startUnsavedInsert returns once the primary's log has the row 2, which no standby is given.
 func startUnsavedInsert(primary, standby *testReplica) <-chan error {
+	return startUnsavedInsertOf(primary, standby, 2)
+}
+
+func startUnsavedInsertOf(primary, standby *testReplica, id int) <-chan error {
 	connection, result := primary.connect(toolchain.MySQLSuperuser), make(chan error, 1)
 	standby.stopFollowing()
 	previous := primary.log.Load().GetState().GTIDs
 	go func() {
-		_, err := connection.ExecContext(primary.t.Context(), "INSERT INTO items (id) VALUES (2)")
+		_, err := connection.ExecContext(primary.t.Context(), fmt.Sprintf("INSERT INTO items (id) VALUES (%d)", id))
 		result <- err
 	}()
 	primary.waitUntil(func() error {
@@ -178,6 +185,7 @@ func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 		"CREATE TABLE other (id int) ENGINE = MEMORY":       "disabled",
 		"/*!80000 SET @@SESSION.SQL_LOG_BIN= 0 */":          "--set-gtid-purged=OFF",
 		"CREATE TEMPORARY TABLE t (id int) ENGINE = MEMORY": "disabled",
+		"SET binlog_format = STATEMENT":                     "leave binlog_format = ROW",
 	} {
 		_, err := first.connect(toolchain.MySQLSuperuser).ExecContext(first.getContext(), statement)
 		require.ErrorContains(t, err, expected, statement)
@@ -223,6 +231,63 @@ func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 	require.Equal(t, "1a,2b", second.readValue("SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.names"))
 
 	require.NoError(t, first.server.Load().checkTables(first.getContext()))
-	first.runStatements(late, "SET sql_generate_invisible_primary_key = OFF; CREATE TABLE unordered (name text)")
+	for _, statement := range []string{"ALTER TABLE names MODIFY id int, DROP PRIMARY KEY", "CREATE TABLE unordered (name text)", "SET sql_require_primary_key = OFF"} {
+		_, err := late.ExecContext(first.getContext(), "SET sql_generate_invisible_primary_key = OFF; "+statement)
+		require.ErrorContains(t, err, "sql_require_primary_key", statement)
+	}
+	// An administrator can hide the setting from the gate. A unique key can be dropped.
+	first.runStatements(first.connectTo(first.GetServerAddress(), toolchain.MySQLSuperuser),
+		"SET sql_generate_invisible_primary_key = OFF, sql_require_primary_key = OFF; CREATE TABLE unordered (name int NOT NULL UNIQUE)")
 	require.ErrorContains(t, first.server.Load().checkTables(first.getContext()), "shop.unordered; add a primary key")
+	require.ErrorContains(t, first.CheckFindings(first.getContext()), "shop.unordered")
+}
+
+func TestAPrimaryThatCrashesAfterAClientHasDisabledItsFlushesLacksNoRow(t *testing.T) {
+	first, second := startPair(t)
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, "SET GLOBAL innodb_flush_log_at_timeout = 2700, GLOBAL innodb_log_writer_threads = OFF")
+	for id := 2; id <= 4; id++ {
+		first.runStatements(admin, fmt.Sprintf("SET GLOBAL innodb_flush_log_at_trx_commit = 0, GLOBAL sync_binlog = 0; INSERT INTO items (id) VALUES (%d)", id))
+	}
+	require.Equal(t, "1 1", first.readValue("SELECT CONCAT_WS(' ', @@innodb_flush_log_at_trx_commit, @@sync_binlog)"))
+	first.Reset()
+	second.lead(2, first)
+	first.awaitReplay(second)
+	require.Equal(t, "1,2,3,4", first.readValue(listItems))
+}
+
+func TestAStandbyThatCannotRepeatAStatementPromisesAsAnEmptyOneAndIsCopied(t *testing.T) {
+	first, second := startPair(t)
+	columns := make([]string, 40)
+	for index := range columns {
+		columns[index] = fmt.Sprintf("c%d char(255) CHARSET latin1", index)
+	}
+	first.runStatements(first.connect(toolchain.MySQLSuperuser), "SET innodb_strict_mode = OFF; CREATE TABLE wide ("+strings.Join(columns, ", ")+")")
+	second.awaitReplay(first)
+	require.Zero(t, second.getCopyCount())
+	require.Equal(t, "1", first.readValue("SELECT @@global.innodb_strict_mode"))
+
+	second.isRebuildBlocked.Store(true)
+	client := first.connect("shop")
+	first.runStatements(client, `CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2021-01-01');
+		SET default_week_format = 3; ALTER TABLE days ADD CHECK (WEEK(day) = 53)`)
+	second.waitUntil(func() error {
+		if second.server.Load().replay.Load().getApplierDefect() == nil {
+			return errors.New("the applier has not failed repeatedly")
+		}
+		return nil
+	})
+	first.runStatements(client, "INSERT INTO items (id) VALUES (2)")
+	_, defect := second.freeze()
+	require.ErrorContains(t, defect, "keeps failing with error 3819")
+	second.isRebuildBlocked.Store(false)
+	second.follow(first)
+	second.awaitReplay(first)
+	require.Equal(t, "1,2", second.readValue(listItems))
+}
+
+func TestUUIDShortFitsASignedIntegerAndDiffersOnEachReplica(t *testing.T) {
+	e := &Engine{}
+	e.Resource.Replicas, e.Agent.Name = []inventory.Replica{{Agent: "first"}, {Agent: "second"}}, "second"
+	require.EqualValues(t, 2, e.newServerID()&0xFF)
 }

@@ -65,11 +65,14 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return e.copyUpstream(ctx, upstream, "the replica is empty")
 	}
 	replay, err := e.ensureReplayer(ctx)
-	if err == nil {
-		err = errors.Join(replay.getDamage(), replay.checkThreads(ctx))
-	}
-	if err == nil {
-		err = e.streamLog(ctx, upstream, replay)
+	switch {
+	case err != nil:
+	case replay.getApplierDefect() != nil:
+		err = e.replaceFailingReplica(ctx, upstream, replay, replay.getApplierDefect())
+	default:
+		if err = replay.getDamage(); err == nil {
+			err = e.streamLog(ctx, upstream, replay, replay.watchApplier)
+		}
 	}
 	switch log := e.log.Load(); {
 	case errors.Is(err, engine.ErrNeedsOperator) || ctx.Err() != nil:
@@ -83,7 +86,8 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 
 var errDamagedStream = errors.New("the upstream has sent a record that does not continue the log")
 
-func (e *Engine) streamLog(ctx context.Context, upstream engine.Upstream, replay *replayer) error {
+// streamLog runs watch during the stream, which ends with its error.
+func (e *Engine) streamLog(ctx context.Context, upstream engine.Upstream, replay *replayer, watch func(context.Context) error) error {
 	// The upstream's state must be the later one.
 	executed, err := replay.server.readExecuted(ctx)
 	if err != nil {
@@ -124,7 +128,7 @@ func (e *Engine) streamLog(ctx context.Context, upstream engine.Upstream, replay
 	}
 	replay.setFeeding(true)
 	upstream.ReportStreaming(expected.GetEnd())
-	return e.receiveStream(ctx, connection, replay, upstream.IsRemote())
+	return e.receiveStream(ctx, connection, replay, upstream.IsRemote(), watch)
 }
 
 // truncateLog removes the entries after fork, which no majority has saved. It restarts the server, whose relay log may have them.
@@ -148,17 +152,12 @@ func (e *Engine) truncateLog(ctx context.Context, upstream engine.Upstream, fork
 }
 
 // receiveStream returns only after its last acknowledgement.
-func (e *Engine) receiveStream(ctx context.Context, connection net.Conn, replay *replayer, reportsReplay bool) error {
+func (e *Engine) receiveStream(ctx context.Context, connection net.Conn, replay *replayer, reportsReplay bool, watch func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	group.Go(func() error { return errors.Join(appendStream(connection, replay.log), replay.log.DiscardPartial()) })
 	group.Go(func() error { return sendStatuses(ctx, connection, replay) })
-	group.Go(func() (err error) {
-		for err == nil && clock.Sleep(ctx, clock.UntilTick(applierCheckInterval)) == nil {
-			err = errors.Join(replay.getDamage(), replay.checkThreads(ctx))
-		}
-		return err
-	})
+	group.Go(func() error { return watch(ctx) })
 	if reportsReplay {
 		group.Go(func() error { return pollReplay(ctx, replay) })
 	}

@@ -70,7 +70,7 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 		return state, err
 	}
 	if e.log.Load() == nil {
-		if err := e.createLog(ctx, running); err != nil {
+		if err := e.adoptStoppedData(ctx, running); err != nil {
 			return state, err
 		}
 	}
@@ -84,18 +84,22 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 	}
 	state = replay.log.GetState()
 	_, err = replay.log.AwaitFlushed(ctx, state.LSN)
-	return state, errors.Join(err, replay.getDamage(), checkExecuted(executed, state))
+	return state, errors.Join(err, replay.getDamage(), replay.getApplierDefect(), checkExecuted(executed, state))
 }
 
-// createLog first gives the data a GTID of its own. After RESET BINARY LOGS AND GTIDS, a server then lacks the start of every
+// adoptStoppedData first gives the data a GTID of its own. After RESET BINARY LOGS AND GTIDS, a server then lacks the start of every
 // segment, and is copied. It would otherwise be given the whole log again.
-func (e *Engine) createLog(ctx context.Context, running *server) error {
+func (e *Engine) adoptStoppedData(ctx context.Context, running *server) error {
 	if err := errors.Join(running.checkTables(ctx), e.checkPersistedSettings()); err != nil {
 		return err
 	}
 	if err := running.runStatements(context.WithoutCancel(ctx), "SET GLOBAL gtid_purged = '+"+newUUID()+":1'"); err != nil {
 		return err
 	}
+	return e.createLog(ctx, running)
+}
+
+func (e *Engine) createLog(ctx context.Context, running *server) error {
 	executed, err := running.readExecuted(ctx)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,7 +66,8 @@ type testReplica struct {
 	*Engine
 	t *testing.T
 	// stopFollowing returns once Follow has.
-	stopFollowing func()
+	stopFollowing    func()
+	isRebuildBlocked atomic.Bool
 
 	mutex     sync.Mutex
 	lastError error
@@ -83,6 +85,18 @@ func startReplicas(t *testing.T, count int) (replicas []*testReplica) {
 	return replicas
 }
 
+// restartAgent returns the replica as the next run of its agent finds it. The server keeps running.
+func (r *testReplica) restartAgent() *testReplica {
+	r.stopFollowing()
+	r.Downstreams.Reset()
+	r.Process.SetOwned(false)
+	r.Process.Forget()
+	r.Close()
+	config := r.Config
+	config.Process, config.Downstreams = engine.NewProcess(config.Replica.DataDirectory, r.Process.GetLogPath(), func() {}), new(engine.Downstreams)
+	return startTestAgent(r.t, config)
+}
+
 func newTestReplica(t *testing.T, data string) *testReplica {
 	stateDirectory, err := os.MkdirTemp("", "mysql-")
 	require.NoError(t, err)
@@ -95,21 +109,32 @@ func newTestReplica(t *testing.T, data string) *testReplica {
 		Process:  engine.NewProcess(data, filepath.Join(stateDirectory, "server.log"), func() {}), Downstreams: new(engine.Downstreams),
 	}
 	config.Agent.Name, config.Agent.StateDirectory = "agent", stateDirectory
-	config.Process.SetOwned(true)
-	r := &testReplica{t: t, stopFollowing: func() {}}
-	r.Engine, err = New(config)
+	t.Cleanup(func() {
+		if content, _ := os.ReadFile(config.Process.GetLogPath()); t.Failed() {
+			t.Logf("%s", content[max(0, len(content)-3000):])
+		}
+		require.NoError(t, os.RemoveAll(stateDirectory))
+	})
+	config.Management, err = engine.OpenManagementFile(domain.KindMySQL, config.Replica)
 	require.NoError(t, err)
+	return startTestAgent(t, config)
+}
+
+func startTestAgent(t *testing.T, config engine.Config) *testReplica {
+	config.Process.SetOwned(true)
+	server, err := New(config)
+	require.NoError(t, err)
+	r := &testReplica{Engine: server, t: t, stopFollowing: func() {}}
 	r.AwaitRelease = r.awaitBarrier
-	require.NoError(t, r.RefreshListener())
+	// A server with its own listeners has the address.
+	if id, _ := r.findProcess(); !engine.IsListening(id.PID, config.Replica.Address) {
+		require.NoError(t, r.RefreshListener())
+	}
 	t.Cleanup(func() {
 		r.stopFollowing()
 		r.Downstreams.Reset()
 		r.Reset()
 		r.Close()
-		if content, _ := os.ReadFile(config.Process.GetLogPath()); t.Failed() {
-			t.Logf("%s", content[max(0, len(content)-3000):])
-		}
-		require.NoError(t, os.RemoveAll(stateDirectory))
 	})
 	return r
 }
@@ -230,12 +255,18 @@ type testUpstream struct {
 	source, receiver *testReplica
 }
 
-func (testUpstream) IsRemote() bool                                            { return false }
-func (testUpstream) ReportStreaming(domain.Position)                           {}
-func (testUpstream) ReportRebuild()                                            {}
-func (testUpstream) AwaitRebuild(context.Context, engine.RebuildRequest) error { return nil }
-func (testUpstream) WaitForAdmission(context.Context, engine.CopyOrder) error  { return nil }
-func (testUpstream) ReportProgress(int)                                        {}
+func (testUpstream) IsRemote() bool                                           { return false }
+func (testUpstream) ReportStreaming(domain.Position)                          {}
+func (testUpstream) ReportRebuild()                                           {}
+func (testUpstream) WaitForAdmission(context.Context, engine.CopyOrder) error { return nil }
+func (testUpstream) ReportProgress(int)                                       {}
+
+func (u testUpstream) AwaitRebuild(ctx context.Context, _ engine.RebuildRequest) error {
+	if u.receiver.isRebuildBlocked.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
 
 func (u testUpstream) Dial(ctx context.Context, _ bool) (net.Conn, engine.Description, error) {
 	return u.DialCopy(ctx, "")

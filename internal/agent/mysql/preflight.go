@@ -25,7 +25,21 @@ var settingsCheck = check{
 	remedy: "put them into the resource's settings and restart its agents, or set them back",
 }
 
+const userTablesQuery = `SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) FROM information_schema.TABLES
+	WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') AND `
+
+// requiredSettings keeps all but an administrator from creating the tables of these two checks. A unique key is not enough, since it can be dropped.
+var (
+	engineCheck = check{"mysql_engine", userTablesQuery + "ENGINE <> 'InnoDB'", "a copy would lack the rows of these tables", "run ALTER TABLE ... ENGINE = InnoDB"}
+	keyCheck    = check{
+		"mysql_primary_key", userTablesQuery + `(TABLE_SCHEMA, TABLE_NAME) NOT IN
+			(SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.KEY_COLUMN_USAGE WHERE CONSTRAINT_NAME = 'PRIMARY')`,
+		"the replicas would order the rows of these tables differently", "add a primary key",
+	}
+)
+
 var checks = []check{
+	engineCheck, keyCheck,
 	{
 		"mysql_event", `SELECT CONCAT(EVENT_SCHEMA, '.', EVENT_NAME) FROM information_schema.EVENTS WHERE STATUS <> 'DISABLED'`,
 		"these scheduled events do not run on another primary", "run them as jobs, or waive the finding and run ALTER EVENT ... ENABLE after each change of the primary",
@@ -48,9 +62,9 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	if err != nil {
 		return nil, err
 	}
-	addFinding := func(c check, names []string) {
-		if len(names) > 0 {
-			message := c.problem + ": " + strings.Join(names, ", ")
+	addFinding := func(c check, names string) {
+		if names != "" {
+			message := c.problem + ": " + names
 			findings = append(findings, domain.Finding{Name: c.name, Message: message, Remedy: c.remedy, Blocking: !slices.Contains(e.ListWaivers(), c.name)})
 		}
 	}
@@ -58,9 +72,9 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", settingsCheck.name, err)
 	}
-	addFinding(settingsCheck, changedNames)
+	addFinding(settingsCheck, strings.Join(changedNames, ", "))
 	for _, c := range checks {
-		names, err := running.listNames(ctx, fmt.Sprintf("%s ORDER BY 1 LIMIT %d", c.query, maxNamedObjectCount))
+		names, err := running.describeObjects(ctx, c)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.name, err)
 		}
@@ -69,13 +83,16 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	return findings, nil
 }
 
-// listChangedSettings returns those that a client has set to another global value than the server had at its start.
+// listChangedSettings returns those that a client has set to another global value than the server had at its start or its adoption.
 func (s *server) listChangedSettings(ctx context.Context) (names []string, err error) {
+	if s.baseline.Load() == nil {
+		return nil, errNotPrimary
+	}
 	assignments, err := s.listNames(ctx, `SELECT CONCAT(VARIABLE_NAME, '=', COALESCE(VARIABLE_VALUE, '')) FROM performance_schema.global_variables
 		WHERE VARIABLE_NAME IN (SELECT VARIABLE_NAME FROM performance_schema.variables_info WHERE VARIABLE_SOURCE IN ('DYNAMIC', 'PERSISTED'))
 		AND VARIABLE_NAME NOT IN ('gtid_purged', 'read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
 	for _, assignment := range assignments {
-		if name, value, _ := strings.Cut(assignment, "="); value != s.Defaults[name] {
+		if name, value, _ := strings.Cut(assignment, "="); value != (*s.baseline.Load())[name] {
 			names = append(names, name)
 		}
 	}
@@ -122,25 +139,42 @@ func (e *Engine) CheckFindings(ctx context.Context) error {
 	return err
 }
 
-// adoptionChecks decide whether data can be adopted. requiredSettings keeps such tables from being created afterwards.
-var adoptionChecks = []check{
-	{query: "ENGINE <> 'InnoDB'", problem: "a copy would lack the rows of", remedy: "run ALTER TABLE ... ENGINE = InnoDB"},
+// dataChecks decide whether data can be adopted.
+var dataChecks = []check{
+	engineCheck, keyCheck,
 	{
-		query:   `NOT EXISTS (SELECT 1 FROM information_schema.COLUMNS c WHERE c.TABLE_SCHEMA = t.TABLE_SCHEMA AND c.TABLE_NAME = t.TABLE_NAME AND COLUMN_KEY = 'PRI')`,
-		problem: "the replicas would order the rows differently in", remedy: "add a primary key",
+		query:   "SELECT FILE_NAME FROM information_schema.FILES WHERE FILE_NAME NOT LIKE './%'",
+		problem: "a copy would not get files outside the data directory", remedy: "move their tables into it, with ALTER TABLE ... TABLESPACE = innodb_file_per_table",
+	},
+	{
+		query:   "SELECT NAME FROM information_schema.INNODB_TABLESPACES WHERE ENCRYPTION = 'Y'",
+		problem: "a copy would lack the keys of the tablespaces", remedy: "decrypt them, and encrypt the disks instead",
 	},
 }
 
-func (s *server) checkTables(ctx context.Context) error {
-	for _, c := range adoptionChecks {
-		names, err := s.listNames(ctx, fmt.Sprintf(`SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) FROM information_schema.TABLES t
-			WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') AND %s ORDER BY 1 LIMIT %d`, c.query, maxNamedObjectCount))
-		if err == nil && len(names) > 0 {
-			err = fmt.Errorf("%w: %s %s; %s", engine.ErrNeedsOperator, c.problem, strings.Join(names, ", "), c.remedy)
-		}
+// describeObjects returns "" if the query of c finds nothing.
+func (s *server) describeObjects(ctx context.Context, c check) (string, error) {
+	names, err := s.listNames(ctx, fmt.Sprintf("%s ORDER BY 1 LIMIT %d", c.query, maxNamedObjectCount))
+	return strings.Join(names, ", "), err
+}
+
+func (s *server) listProblems(ctx context.Context, checks []check) (problems []string, err error) {
+	for _, c := range checks {
+		names, err := s.describeObjects(ctx, c)
 		if err != nil {
-			return err
+			return problems, err
+		}
+		if names != "" {
+			problems = append(problems, fmt.Sprintf("%s: %s; %s", c.problem, names, c.remedy))
 		}
 	}
-	return nil
+	return problems, nil
+}
+
+func (s *server) checkTables(ctx context.Context) error {
+	problems, err := s.listProblems(ctx, dataChecks)
+	if len(problems) > 0 {
+		return fmt.Errorf("%w: %s", engine.ErrNeedsOperator, strings.Join(problems, "; "))
+	}
+	return err
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/semisync"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
@@ -21,13 +21,15 @@ const (
 	demotionTimeout     = 5 * time.Second
 	// maxDumpOffset is the highest offset that COM_BINLOG_DUMP can name.
 	maxDumpOffset = 1<<32 - 1
+
+	unmonitoredWarning = "each reply will wait for the running commits of all sessions"
 )
 
 // Promote implements engine.Engine.
 func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 	if c := e.capture.Load(); c != nil && c.epoch == goal.Epoch {
 		c.unseal()
-		return nil
+		return c.beginAssumedEpoch()
 	}
 	e.demoteServer(ctx)
 	if e.IsEmpty() {
@@ -58,35 +60,28 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.Epoch) error {
 	running, log := replay.server, replay.log
 	replay.setFeeding(false)
-	start := binlogPosition{serverUUID: running.uuid}
-	var includedSchemas, excludedSchemas, executedText string
-	if err := running.admin.QueryRowContext(ctx, "SHOW BINARY LOG STATUS").Scan(&start.fileName, &start.offset, &includedSchemas, &excludedSchemas, &executedText); err != nil {
-		return err
-	}
-	executed, err := gtid.Parse(executedText)
+	start, executed, err := running.readBinlogStatus(ctx)
 	if err == nil {
 		err = checkExecuted(executed, log.GetState())
 	}
-	switch {
-	case err != nil:
-		return err
-	case includedSchemas+excludedSchemas != "":
-		return errors.New("binlog-do-db or binlog-ignore-db keeps writes from the replicas; remove them")
-	case start.offset > maxDumpOffset:
-		return fmt.Errorf("%s has %d bytes, expected at most %d", start.fileName, start.offset, maxDumpOffset)
-	}
-	if err := errors.Join(log.AppendEpoch(epoch, running.uuid), log.Publish(), running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = ON")); err != nil {
-		return err
-	}
-	c, err := startCapture(ctx, running, log, e.Replica.DataDirectory, start)
 	if err != nil {
 		return err
 	}
-	if c.monitor, err = semisync.NewMonitor(e.Process.GetPID()); err != nil {
-		slog.Warn("each reply will wait for the running commits of all sessions", "resource", e.Resource.Name, "error", err)
+	if err := errors.Join(log.AppendEpoch(epoch, running.UUID), log.Publish(), running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = ON")); err != nil {
+		return err
 	}
+	c, err := e.startCapture(ctx, running, start)
+	if err != nil {
+		return err
+	}
+	c.enableAcknowledgements()
+	monitor, err := semisync.NewMonitor(e.Process.GetPID())
+	if err != nil {
+		slog.Warn(unmonitoredWarning, "resource", e.Resource.Name, "error", err)
+	}
+	c.monitor.Store(monitor)
 	e.capture.Store(c)
-	return running.runStatements(ctx, "SET GLOBAL read_only = OFF")
+	return running.runStatements(ctx, "SET GLOBAL innodb_strict_mode = "+running.Defaults["innodb_strict_mode"]+", GLOBAL read_only = OFF")
 }
 
 // WriteMarker implements engine.Engine. The marker exists only in the agents' log.
@@ -112,7 +107,7 @@ func (e *Engine) saveEnd(ctx context.Context, seals bool) (domain.Position, erro
 
 func (e *Engine) endCapture() {
 	if c := e.capture.Swap(nil); c != nil {
-		e.savedBinlog = c.close()
+		c.close()
 	}
 	e.direct.closeConnections()
 }
@@ -133,12 +128,15 @@ func (e *Engine) demoteServer(ctx context.Context) {
 
 func (e *Engine) demoteWithoutRestart(ctx context.Context, c *capture) error {
 	running := e.server.Load()
+	if running.HasOwnListeners {
+		return errors.New("it has its own listeners")
+	}
 	end, err := c.appendMarker(true)
 	if err != nil {
 		return err
 	}
 	// The statement waits for the running commits, so the second check is final.
-	for _, statements := range [][]string{nil, {"SET GLOBAL super_read_only = ON"}} {
+	for _, statements := range [][]string{nil, {"SET GLOBAL super_read_only = ON", relaxApplierStatement}} {
 		if err := running.runStatements(ctx, statements...); err != nil {
 			return err
 		}
@@ -147,8 +145,11 @@ func (e *Engine) demoteWithoutRestart(ctx context.Context, c *capture) error {
 		}
 	}
 	e.endCapture()
-	e.savedBinlog = binlogPosition{}
-	return errors.Join(running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = OFF"), running.replay.Load().skipTo(end.LSN))
+	err = os.Remove(e.getPath(logDirectoryName, positionFileName))
+	if replay := running.replay.Load(); replay != nil { // A resumed primary has none yet.
+		err = errors.Join(err, replay.skipTo(end.LSN))
+	}
+	return errors.Join(err, running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = OFF"))
 }
 
 // WatchCommits implements engine.CommitWatcher. It also reports the end of the capture, after which nothing can be saved.

@@ -2,7 +2,6 @@ package mysql
 
 import (
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"sync"
@@ -17,16 +16,15 @@ import (
 	"siteshift.example/siteshift/internal/platform/wakeup"
 )
 
-const (
-	promotionPollInterval = time.Millisecond
-	applierCheckInterval  = time.Second
-)
+const promotionPollInterval = time.Millisecond
 
 // replayer gives one run of a server the flushed part of the log, and finds how much of it the server has applied.
 type replayer struct {
-	server *server
-	log    *txlog.Log
-	format binlog.Event
+	server        *server
+	log           *txlog.Log
+	format        binlog.Event
+	pause         applierPause
+	dataDirectory string
 
 	// cursorMutex guards cursor, and pendingID, which is set while cursor is inside a transaction.
 	cursorMutex sync.Mutex
@@ -40,6 +38,7 @@ type replayer struct {
 	appliedLSN, receivedLSN domain.LSN
 	// damage is set once the log cannot be read.
 	damage  error
+	failure applierFailure
 	changed wakeup.Signal
 }
 
@@ -52,15 +51,18 @@ func (e *Engine) ensureReplayer(ctx context.Context) (*replayer, error) {
 	if replay := running.replay.Load(); replay != nil {
 		return replay, replay.log.GetProgress().Err
 	}
-	replay := &replayer{server: running, log: e.log.Load()}
+	replay := &replayer{server: running, log: e.log.Load(), dataDirectory: e.Replica.DataDirectory}
 	if replay.log == nil {
 		return nil, fmt.Errorf("%w: its data is not a copy that an agent has made; empty the data directory", engine.ErrNeedsOperator)
 	}
-	name, err := e.findLastBinlog()
+	path, err := e.findLastBinlog()
 	if err == nil {
-		replay.format, err = binlog.ReadFormat(e.getPath(name))
+		replay.format, err = binlog.ReadFormat(path)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := e.configureSource(ctx, running); err != nil {
 		return nil, err
 	}
 	executed, err := running.readExecuted(ctx)
@@ -169,6 +171,7 @@ func (r *replayer) readAppliedLSN(ctx context.Context) (domain.LSN, error) {
 func (r *replayer) awaitEnd(ctx context.Context) error {
 	r.setFeeding(true)
 	for end, checkedAt := r.log.GetProgress().Published, time.Now(); ; {
+		r.pause.interrupt()
 		appliedLSN, err := r.readAppliedLSN(ctx)
 		if err != nil || appliedLSN >= end {
 			return err
@@ -183,21 +186,4 @@ func (r *replayer) awaitEnd(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// checkThreads starts the server's replication again if it has stopped, and then returns the reason.
-func (r *replayer) checkThreads(ctx context.Context) error {
-	var reason string
-	err := r.server.admin.QueryRowContext(ctx, `
-		SELECT CONCAT('error ', LAST_ERROR_NUMBER) FROM (
-			SELECT SERVICE_STATE, LAST_ERROR_NUMBER FROM performance_schema.replication_connection_status UNION ALL
-			SELECT SERVICE_STATE, LAST_ERROR_NUMBER FROM performance_schema.replication_applier_status_by_worker) threads
-		WHERE SERVICE_STATE = 'OFF' ORDER BY LAST_ERROR_NUMBER DESC LIMIT 1`).Scan(&reason)
-	if errors.Is(err, sql.ErrNoRows) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	// The server's message can quote rows, so it stays in the server's log.
-	return errors.Join(fmt.Errorf("the server's replication has stopped with %s; see its log", reason), r.server.runStatements(ctx, "START REPLICA"))
 }

@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
 )
@@ -10,19 +11,20 @@ const freeSpaceDivisor = 4
 
 // PurgeLog keeps all that this replica has not applied or that is on no majority, and before that as much as the disk allows.
 func (e *Engine) PurgeLog() error {
-	running, err := e.getReadyServer()
-	if err != nil || running.replay.Load() == nil {
-		return nil //nolint:nilerr // A stopped server receives no log.
-	}
-	replay := running.replay.Load()
-	neededLSN, _ := replay.getLSNs()
-	if e.capture.Load() != nil {
-		neededLSN = e.Downstreams.GetMajorityLSN()
+	var neededLSN domain.LSN
+	var log *txlog.Log
+	if c, running := e.capture.Load(), e.server.Load(); c != nil {
+		log, neededLSN = c.log, e.Downstreams.GetMajorityLSN()
+	} else if running != nil && running.replay.Load() != nil {
+		log = running.replay.Load().log
+		neededLSN, _ = running.replay.Load().getLSNs()
+	} else {
+		return nil // A stopped server receives no log.
 	}
 	space, err := durable.ReadDiskSpace(e.Replica.DataDirectory)
 	if err != nil {
 		return err
 	}
-	end := replay.log.GetProgress().Published
-	return replay.log.PurgeBefore(min(neededLSN, end-min(end, domain.LSN(space.FreeSize/freeSpaceDivisor))))
+	end := log.GetProgress().Published
+	return log.PurgeBefore(min(neededLSN, end-min(end, domain.LSN(space.FreeSize/freeSpaceDivisor))))
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/session"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
@@ -37,34 +39,50 @@ const (
 // server is one run of mysqld.
 type server struct {
 	session.Server
-	id                  uint32
-	uuid, password      string
-	address, socketPath string
-	admin               *sql.DB
-	isReady             atomic.Bool
-	replay              atomic.Pointer[replayer]
-	lifetime            context.Context
-	endLifetime         context.CancelFunc
-	backgroundTasks     sync.WaitGroup
+	serverRun
+	id    uint32
+	admin *sql.DB
+	// baseline is that of storedRun.
+	baseline        atomic.Pointer[map[string]string]
+	isReady         atomic.Bool
+	replay          atomic.Pointer[replayer]
+	lifetime        context.Context
+	endLifetime     context.CancelFunc
+	backgroundTasks sync.WaitGroup
+}
+
+// connectServer returns a server whose pools connect at their first use.
+func connectServer(run serverRun) *server {
+	s := &server{serverRun: run}
+	s.admin, s.Inspector, s.NeedsTrackers = s.openPool(), s.openPool(), run.HasOwnListeners
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	return s
+}
+
+// newServerID ends with the number of the replica. That byte begins each UUID_SHORT(), which must fit a signed BIGINT, and differ on
+// servers that have started in the same second.
+func (e *Engine) newServerID() uint32 {
+	index := slices.IndexFunc(e.Resource.Replicas, func(replica inventory.Replica) bool { return replica.Agent == e.Agent.Name })
+	return (1+mathrand.Uint32N(1<<23))<<8 | uint32(index+1)
 }
 
 // newServer writes the file with which the server creates the agent's account, and then runs statements.
-func newServer(socketPath, statements string) (*server, error) {
+func (e *Engine) newServer(socketPath, statements string) (*server, error) {
 	// The prefix satisfies validate_password.
-	s := &server{id: sourceServerID + 1 + mathrand.Uint32N(1<<31), uuid: newUUID(), password: "Aa1-" + rand.Text(), socketPath: socketPath}
+	s := connectServer(serverRun{UUID: newUUID(), User: adminUser, Password: "Aa1-" + rand.Text(), SocketPath: socketPath})
+	s.id = e.newServerID()
 	script := fmt.Sprintf(`SET SESSION sql_log_bin = OFF;
 SET GLOBAL super_read_only = OFF;
 CREATE USER IF NOT EXISTS %[1]s@localhost IDENTIFIED BY '%[2]s';
 ALTER USER %[1]s@localhost IDENTIFIED WITH caching_sha2_password BY '%[3]s' PASSWORD EXPIRE NEVER PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY ACCOUNT UNLOCK;
 GRANT ALL ON *.* TO %[1]s@localhost;
-%[4]s`, adminUser, "Aa1-"+rand.Text(), s.password, statements)
+%[4]s`, adminUser, "Aa1-"+rand.Text(), s.Password, statements)
 	if err := errors.Join(os.MkdirAll(filepath.Dir(socketPath), 0o700), os.WriteFile(s.getInitFilePath(), []byte(script), 0o600)); err != nil {
+		s.close()
 		return nil, err
 	}
 	// The process id in the lock file of a killed server may belong to another process by now.
 	_ = os.Remove(socketPath + ".lock")
-	s.admin, s.Inspector = s.openPool(), s.openPool()
-	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s, nil
 }
 
@@ -74,16 +92,16 @@ func newUUID() string {
 	return fmt.Sprintf("%x-%x-%x-%x-%x", random[:4], random[4:6], random[6:8], random[8:10], random[10:])
 }
 
-func (s *server) getInitFilePath() string { return s.socketPath + ".sql" }
+func (s *server) getInitFilePath() string { return s.SocketPath + ".sql" }
 
 // buildAdminConfig overrides the global values that would change what the agent's statements do.
 func (s *server) buildAdminConfig() *mysqldriver.Config {
 	config := mysqldriver.NewConfig()
-	config.Net, config.Addr, config.User, config.Passwd = "unix", s.socketPath, adminUser, s.password
+	config.Net, config.Addr, config.User, config.Passwd = "unix", s.SocketPath, s.User, s.Password
 	config.InterpolateParams, config.Logger = true, &mysqldriver.NopLogger{}
 	config.Params = map[string]string{
 		"autocommit": "1", "sql_mode": "''", "sql_select_limit": "18446744073709551615", "max_execution_time": "0", "sql_big_selects": "1",
-		"wait_timeout": "31536000", "lock_wait_timeout": "1", "sql_log_bin": "0",
+		"wait_timeout": "31536000", "lock_wait_timeout": "1", "sql_log_bin": "0", "show_gipk_in_create_table_and_information_schema": "1",
 	}
 	return config
 }
@@ -101,6 +119,33 @@ func (s *server) close() {
 	s.endLifetime()
 	s.backgroundTasks.Wait()
 	_, _ = s.admin.Close(), s.Inspector.Close()
+}
+
+// prepareShutdown is close. A shutdown waits 2 s for an idle connection, and 10 s for a dump thread or for a source's greeting.
+func (s *server) prepareShutdown() {
+	ctx, cancel := context.WithTimeout(s.lifetime, time.Second)
+	defer cancel()
+	_, _ = s.endDumps(ctx), s.runStatements(ctx, "STOP REPLICA IO_THREAD") // After a failure, the shutdown takes longer.
+	s.close()
+}
+
+// endDumps ends the threads of closed captures, which notice that only at their next event.
+func (s *server) endDumps(ctx context.Context) error {
+	ids, err := s.listNames(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads "+
+		"WHERE PROCESSLIST_COMMAND = 'Binlog Dump' AND CONNECTION_TYPE = 'Socket' AND PROCESSLIST_USER = SUBSTRING_INDEX(USER(), '@', 1)")
+	for _, id := range ids {
+		err = errors.Join(err, s.killThread(ctx, id))
+	}
+	return err
+}
+
+func (s *server) killThread(ctx context.Context, id string) error {
+	const codeUnknownThread = 1094
+	err := s.runStatements(ctx, "KILL "+id)
+	if failure, isFromServer := errors.AsType[*mysqldriver.MySQLError](err); isFromServer && failure.Number == codeUnknownThread {
+		return nil
+	}
+	return err
 }
 
 // awaitStart has no timeout, since a crash recovery can take any time.
@@ -133,16 +178,40 @@ func (s *server) readExecuted(ctx context.Context) (gtid.Set, error) {
 	return gtid.Parse(text)
 }
 
+func (s *server) readGlobals(ctx context.Context) (map[string]string, error) {
+	globals := map[string]string{}
+	return globals, session.ReadVariables(ctx, s.admin, "global_variables", globals)
+}
+
+func (s *server) readStatus(ctx context.Context, name string) (value string, err error) {
+	err = s.admin.QueryRowContext(ctx, "SELECT VARIABLE_VALUE FROM performance_schema.global_status WHERE VARIABLE_NAME = ?", name).Scan(&value)
+	return value, err
+}
+
+// readBinlogStatus returns the end of the binary log. The result is consistent only while nothing commits.
+func (s *server) readBinlogStatus(ctx context.Context) (end binlogPosition, executed gtid.Set, err error) {
+	var includedSchemas, excludedSchemas, executedText string
+	if err := s.admin.QueryRowContext(ctx, "SHOW BINARY LOG STATUS").Scan(&end.fileName, &end.offset, &includedSchemas, &excludedSchemas, &executedText); err != nil {
+		return end, nil, err
+	}
+	if includedSchemas+excludedSchemas != "" {
+		return end, nil, errors.New("binlog-do-db or binlog-ignore-db keeps writes from the replicas; remove them")
+	}
+	end.serverUUID = s.UUID
+	executed, err = gtid.Parse(executedText)
+	return end, executed, err
+}
+
 // logIn opens a connection of the agent's account without a driver.
 func (s *server) logIn(ctx context.Context) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", s.socketPath)
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", s.SocketPath)
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	greeting, err := mysqlwire.ReadGreeting(connection)
 	if err == nil {
-		_, err = mysqlwire.LogIn(connection, greeting, mysqlwire.Login{User: adminUser, Collation: mysqlwire.DefaultCollation}, s.password, true)
+		_, err = mysqlwire.LogIn(connection, greeting, mysqlwire.Login{User: s.User, Collation: mysqlwire.DefaultCollation}, s.Password, true)
 	}
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())

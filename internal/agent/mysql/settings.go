@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -16,8 +15,8 @@ import (
 const (
 	// ServerVariable names the executable, unless that is mysqld on PATH.
 	ServerVariable = "SITESHIFT_MYSQL_SERVER"
-	// optionFileName is the only option file that a server reads. It lies in the data directory, and a copy keeps it or takes the upstream's.
-	optionFileName = "my.cnf"
+	// optionFileName is the only option file that a server reads. An adoption writes it to the data directory, and a copy keeps it or takes the upstream's.
+	optionFileName = "siteshift.cnf"
 	binlogName     = "binlog"
 )
 
@@ -29,7 +28,7 @@ var requiredSettings = map[string]string{
 	// The other engines are neither copied nor rolled back, and a standby logs a TRUNCATE of its own for a MEMORY table.
 	"disabled-storage-engines": "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB", "default-tmp-storage-engine": "InnoDB",
 	// Without a key, rows are in the order of their inserts on the primary and of their commits on a standby. A new AUTO_INCREMENT column would differ.
-	"sql-generate-invisible-primary-key": "ON",
+	"sql-generate-invisible-primary-key": "ON", "sql-require-primary-key": "ON",
 	// SET PERSIST would override the command line.
 	"persisted-globals-load": "OFF",
 	"skip-name-resolve":      "ON", "skip-networking": "OFF", "mysqlx": "OFF", "daemonize": "OFF", "pid-file": "mysqld.pid", "read-only": "ON",
@@ -44,10 +43,26 @@ var requiredSettings = map[string]string{
 	"clone-max-concurrency": "1", "clone-autotune-concurrency": "OFF", "clone-donor-timeout-after-network-failure": "0",
 }
 
-func getServerPath() string { return cmp.Or(os.Getenv(ServerVariable), processName) }
+func (e *Engine) getServerPath() string { return cmp.Or(os.Getenv(ServerVariable), processName) }
 
 func (e *Engine) getSocketDirectory() string {
 	return filepath.Join(cmp.Or(e.Agent.SocketDirectory, e.Agent.StateDirectory), e.Resource.Name)
+}
+
+func (e *Engine) getSocketPath() string { return filepath.Join(e.getSocketDirectory(), "mysql.sock") }
+
+// mergeSettings returns the inventory's settings as options, overridden by each of overrides.
+func (e *Engine) mergeSettings(overrides ...map[string]string) map[string]string {
+	settings := map[string]string{}
+	if os.Geteuid() == 0 {
+		settings["user"] = "root"
+	}
+	for _, layer := range append([]map[string]string{e.Resource.Settings}, overrides...) {
+		for name, value := range layer {
+			settings[toOptionName(name)] = value
+		}
+	}
+	return settings
 }
 
 // buildArguments returns the option file, the inventory's settings, and then each of overrides.
@@ -56,15 +71,7 @@ func (e *Engine) buildArguments(overrides ...map[string]string) []string {
 	if path := e.getPath(optionFileName); files.IsPresent(path) {
 		arguments[0] = "--defaults-file=" + path
 	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--user=root")
-	}
-	settings := map[string]string{}
-	for _, layer := range append([]map[string]string{e.Resource.Settings}, overrides...) {
-		for name, value := range layer {
-			settings[strings.ReplaceAll(name, "_", "-")] = value
-		}
-	}
+	settings := e.mergeSettings(overrides...)
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		arguments = append(arguments, "--"+name+"="+settings[name])
 	}
@@ -74,7 +81,7 @@ func (e *Engine) buildArguments(overrides ...map[string]string) []string {
 // buildServerArguments returns the command line of running, whose data is in directory.
 func (e *Engine) buildServerArguments(running *server, directory string, overrides map[string]string) []string {
 	own := map[string]string{
-		"report-host": e.Agent.Name, "datadir": directory, "socket": running.socketPath, "init-file": running.getInitFilePath(), "server-id": strconv.FormatUint(uint64(running.id), 10),
+		"report-host": e.Agent.Name, "datadir": directory, "socket": running.SocketPath, "init-file": running.getInitFilePath(), "server-id": strconv.FormatUint(uint64(running.id), 10),
 	}
 	arguments := e.buildArguments(requiredSettings, session.RequiredSettings, own, overrides)
 	return append(arguments, "--plugin-load-add=semisync_source.so;semisync_replica.so;mysql_clone.so")

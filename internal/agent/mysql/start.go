@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -19,6 +18,8 @@ const (
 	// identityFileName holds server_uuid. The agent removes it after each start, so a server that anybody else starts creates one.
 	identityFileName = "auto.cnf"
 	supportedRelease = "8.4."
+	// relaxApplierStatement lets a standby repeat what a session has done without that mode. The threads of its applier keep the value of their start.
+	relaxApplierStatement = "SET GLOBAL innodb_strict_mode = OFF"
 )
 
 var errUnsupervisedRun = fmt.Errorf("%w: a server has run on its data without the agent; empty the data directory, or remove %s from it if that server has written nothing",
@@ -27,7 +28,7 @@ var errUnsupervisedRun = fmt.Errorf("%w: a server has run on its data without th
 // ensureServer starts a read-only server, or continues a start whose context has ended. It needs data.
 func (e *Engine) ensureServer(ctx context.Context) (*server, error) {
 	running := e.server.Load()
-	if running == nil || e.Process.GetPID() == 0 {
+	if running == nil || running.HasOwnListeners || e.Process.GetPID() == 0 {
 		e.Reset()
 		if err := e.launchServer(); err != nil {
 			return nil, err
@@ -61,18 +62,20 @@ func (e *Engine) launchServer() error {
 	if err != nil {
 		return err
 	}
-	running, err := newServer(filepath.Join(e.getSocketDirectory(), "mysql.sock"), "SET GLOBAL super_read_only = ON;\n")
+	running, err := e.newServer(e.getSocketPath(), "SET GLOBAL super_read_only = ON;\n")
 	if err != nil {
 		return err
 	}
 	_, port, _ := net.SplitHostPort(e.Replica.Address) // the inventory has validated it
-	running.address = net.JoinHostPort(host, port)
+	running.Address, running.ConfigurationDigest = net.JoinHostPort(host, port), e.computeConfigurationDigest()
 	e.server.Store(running)
-	if err := e.writeIdentity(running.uuid); err != nil {
+	if err := e.writeIdentity(running.UUID); err != nil {
 		return err
 	}
-	arguments := e.buildServerArguments(running, e.Replica.DataDirectory, map[string]string{"bind-address": host, "port": port})
-	if err := e.Process.Start(getServerPath(), arguments); err != nil {
+	overrides := e.readBinlogPaths().getSettings()
+	overrides["bind-address"], overrides["port"] = host, port
+	arguments := e.buildServerArguments(running, e.Replica.DataDirectory, overrides)
+	if err := e.Process.Start(e.getServerPath(), arguments); err != nil {
 		return err
 	}
 	e.Process.ResetOOMScore()
@@ -92,11 +95,13 @@ func (e *Engine) checkSupervision() error {
 	return err
 }
 
+func formatIdentity(uuid string) []byte { return []byte("[auto]\nserver-uuid=" + uuid + "\n") }
+
 func (e *Engine) writeIdentity(uuid string) error {
 	if err := errors.Join(e.removeIdentity(), os.MkdirAll(e.getPath(logDirectoryName), 0o700)); err != nil {
 		return err
 	}
-	content := []byte("[auto]\nserver-uuid=" + uuid + "\n")
+	content := formatIdentity(uuid)
 	if err := durable.WriteFile(e.getPath(logDirectoryName, identityFileName), content); err != nil {
 		return err
 	}
@@ -107,14 +112,14 @@ func (e *Engine) removeIdentity() error {
 	return errors.Join(files.RemoveIfPresent(e.getPath(identityFileName)), durable.SyncDirectory(e.Replica.DataDirectory))
 }
 
-// configureServer makes the agent the server's source. The server stays connected to it while it is the primary.
+// configureServer checks a server that has just started.
 func (e *Engine) configureServer(ctx context.Context, running *server) (err error) {
 	var version string
 	if err := running.admin.QueryRowContext(ctx, "SELECT VERSION()").Scan(&version); err != nil {
 		return err
 	}
 	if !strings.HasPrefix(version, supportedRelease) {
-		return fmt.Errorf("%s has version %s, expected MySQL %sx; set %s", getServerPath(), version, supportedRelease, ServerVariable)
+		return fmt.Errorf("%s has version %s, expected MySQL %sx; set "+ServerVariable, e.getServerPath(), version, supportedRelease)
 	}
 	if err := errors.Join(e.removeIdentity(), files.RemoveIfPresent(running.getInitFilePath())); err != nil {
 		return err
@@ -130,9 +135,15 @@ func (e *Engine) configureServer(ctx context.Context, running *server) (err erro
 	if err != nil {
 		return err
 	}
+	running.Process = e.Process.GetID()
+	return e.writeRun(running, running.Defaults)
+}
+
+// configureSource makes the agent the server's source, and discards the relay log. The server stays connected while it is the primary.
+func (e *Engine) configureSource(ctx context.Context, running *server) error {
 	source := e.sourceListener.Addr().(*net.TCPAddr)
 	// A canceled statement would go on in the server, concurrently with the next attempt.
-	return running.runStatements(context.WithoutCancel(ctx), "STOP REPLICA", "RESET REPLICA ALL", fmt.Sprintf(
+	return running.runStatements(context.WithoutCancel(ctx), relaxApplierStatement, "STOP REPLICA", "RESET REPLICA ALL", fmt.Sprintf(
 		"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %d, SOURCE_USER = '%s', SOURCE_AUTO_POSITION = 1, "+
 			"SOURCE_HEARTBEAT_PERIOD = 0, SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 0", source.IP, source.Port, adminUser))
 }

@@ -25,8 +25,22 @@ import (
 // RequiredSettings are the options of a server that this package depends on.
 var RequiredSettings = map[string]string{
 	"performance-schema": "ON", "session-track-transaction-info": "CHARACTERISTICS", "session-track-schema": "ON",
-	"session-track-system-variables": "time_zone,autocommit,character_set_client,character_set_results,character_set_connection,collation_connection,sql_mode,sql_log_bin",
+	"session-track-system-variables": "time_zone,autocommit,character_set_client,character_set_results,character_set_connection,collation_connection,sql_mode,sql_log_bin,sql_require_primary_key,binlog_format",
 }
+
+// GateAttribute is the name of a connection attribute that each login of the gate has.
+const GateAttribute = "siteshift_gate"
+
+// trackers has the variables of RequiredSettings that a session can set.
+var trackers = func() map[string]string {
+	values := map[string]string{}
+	for option, value := range RequiredSettings {
+		if strings.HasPrefix(option, "session-track-") {
+			values[strings.ReplaceAll(option, "-", "_")] = value
+		}
+	}
+	return values
+}()
 
 // Server is one run of a server.
 type Server struct {
@@ -34,6 +48,8 @@ type Server struct {
 	Inspector *sql.DB
 	// Defaults is the result of ReadDefaults.
 	Defaults map[string]string
+	// NeedsTrackers is set if the server was started without RequiredSettings. Each login then sets them.
+	NeedsTrackers bool
 }
 
 // Driver is the gate's driver.Driver for one MySQL.

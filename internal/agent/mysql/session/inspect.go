@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -11,6 +12,8 @@ import (
 var volatileNames = []string{
 	"character_set_database", "collation_database", "error_count", "external_user", "gtid_owned", "identity", "max_allowed_packet",
 	"max_user_connections", "net_buffer_length", "proxy_user", "pseudo_thread_id", "statement_id", "timestamp", "warning_count",
+	// A session that has begun before the adoption has other values than a new one, and could not set them.
+	"sql_generate_invisible_primary_key", "sql_require_primary_key",
 }
 
 // alwaysCaptured are the variables that a login or the restore of a statement changes.
@@ -20,13 +23,18 @@ var alwaysCaptured = []string{"character_set_client", "character_set_connection"
 func ReadDefaults(ctx context.Context, inspector *sql.DB) (map[string]string, error) {
 	defaults := map[string]string{}
 	for _, table := range []string{"session_variables", "global_variables"} {
-		err := scanRows(ctx, inspector, "SELECT '', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema."+table, func(_, name, value string) { defaults[name] = value })
-		if err != nil {
+		if err := ReadVariables(ctx, inspector, table, defaults); err != nil {
 			return nil, err
 		}
 	}
 	defaults["sql_log_bin"] = "ON" // The inspector's own session differs.
+	maps.Copy(defaults, trackers)
 	return defaults, nil
+}
+
+// ReadVariables stores the content of a table of the Performance Schema in values.
+func ReadVariables(ctx context.Context, inspector *sql.DB, table string, values map[string]string) error {
+	return scanRows(ctx, inspector, "SELECT '', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema."+table, func(_, name, value string) { values[name] = value })
 }
 
 func scanRows(ctx context.Context, inspector *sql.DB, query string, handle func(kind, name, value string)) error {
@@ -70,6 +78,11 @@ const otherStateQuery = `SELECT 'user', CAST(VARIABLE_NAME AS BINARY), '' FROM p
 	UNION ALL SELECT 'obstacle', 'a temporary table', '' FROM information_schema.INNODB_SESSION_TEMP_TABLESPACES
 		WHERE ID = %[2]d AND PURPOSE = 'USER' AND SPACE IN (SELECT SPACE FROM information_schema.INNODB_TEMP_TABLE_INFO)`
 
+// isCaptured reports whether a session with that value of the variable name differs from a new one.
+func (s *Server) isCaptured(name, value string) bool {
+	return value != s.Defaults[name] && !slices.Contains(volatileNames, name) || slices.Contains(alwaysCaptured, name)
+}
+
 // inspectThread runs the given queries.
 func (s *Session) inspectThread(queries ...string) (found inspection, err error) {
 	found.variables = map[string]string{}
@@ -80,7 +93,7 @@ func (s *Session) inspectThread(queries ...string) (found inspection, err error)
 				if name == "timestamp" {
 					found.timestamp = value
 				}
-				if value != s.server.Defaults[name] && !slices.Contains(volatileNames, name) || slices.Contains(alwaysCaptured, name) {
+				if s.server.isCaptured(name, value) {
 					found.variables[name] = value
 				}
 			case "user":

@@ -135,6 +135,8 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	}
 	login := s.state.Startup.Login
 	login.Capabilities, login.Database = s.getServerCapabilities(), schema
+	// The server keeps only the first attributes.
+	login.Attributes = append(mysqlwire.AppendText(mysqlwire.AppendText(nil, GateAttribute), "1"), login.Attributes...)
 	needsTLS, err := s.needsTLS()
 	if err != nil {
 		return nil, nil, errors.Join(driver.ErrServerUnavailable, err)
@@ -154,6 +156,11 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	}
 	if err == nil {
 		reply, err = mysqlwire.LogIn(server, greeting, login, s.state.Password, needsTLS)
+	}
+	if err == nil && s.server.NeedsTrackers {
+		var p script
+		p.addAssignments(formatAssignments(trackers)...)
+		err = s.runScript(server, &p)
 	}
 	if err == nil {
 		err = s.identifySession(server)
@@ -188,9 +195,13 @@ func (s *Session) needsTLS() (needsTLS bool, err error) {
 // identifySession reads what the login has selected, and checks the account.
 func (s *Session) identifySession(server io.ReadWriter) error {
 	row, err := s.queryRow(server, "CURRENT_USER()", "PS_CURRENT_THREAD_ID()", "CURRENT_ROLE()", "DATABASE()",
-		"@@character_set_client", "@@character_set_connection", "@@collation_connection", "@@sql_mode")
+		"@@character_set_client", "@@character_set_connection", "@@collation_connection", "@@sql_mode", "@@binlog_format = 'ROW' AND @@sql_require_primary_key")
 	if err != nil {
 		return err
+	}
+	if row[8] != "1" && !s.server.NeedsTrackers {
+		// The agent sets the global values back within a second.
+		return errors.Join(driver.ErrServerUnavailable, errors.New("a new session has another binlog_format or sql_require_primary_key"))
 	}
 	account := row[0]
 	s.threadID, _ = strconv.ParseUint(row[1], 10, 64) // Capture reports a session without a thread.

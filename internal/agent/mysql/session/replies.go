@@ -31,9 +31,11 @@ const (
 	trackCharacteristics = 4
 )
 
-var unloggedWriteError = &mysqlwire.Error{
-	Code: mysqlwire.CodeNotSupported, State: "42000",
-	Message: "siteshift: a write with sql_log_bin = 0 would not be replicated; if this is a dump, create it with --set-gtid-purged=OFF",
+// fixedSettings has the value that a session must keep for each of these tracked variables, and the error for any other.
+var fixedSettings = map[string]struct{ value, refusal string }{
+	"binlog_format":           {"ROW", "a statement can have another result on a replica; leave binlog_format = ROW"},
+	"sql_log_bin":             {"ON", "a write with sql_log_bin = 0 would not be replicated; if this is a dump, create it with --set-gtid-purged=OFF"},
+	"sql_require_primary_key": {"ON", "the replicas would order the rows of a table without a primary key differently; leave sql_require_primary_key = ON"},
 }
 
 // replyScanner is the position in a server's replies.
@@ -77,7 +79,8 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			r.output[start], r.output[start+1], r.output[start+2] = byte(len(payload)), byte(len(payload)>>8), byte(len(payload)>>16)
 		}
 		if final, isFinal := errors.AsType[*gatewire.FinalReplyError](err); isFinal {
-			r.output = append(r.output[:start], unloggedWriteError.Encode(packet[3])...)
+			refusal := mysqlwire.Error{Code: mysqlwire.CodeNotSupported, State: "42000", Message: final.Reason}
+			r.output = append(r.output[:start], refusal.Encode(packet[3])...)
 			final.Reply = r.output
 		} else if isHidden {
 			r.output = r.output[:start]
@@ -151,8 +154,8 @@ func (s *Session) finishResult(payload []byte, isLegacyEOF bool) ([]byte, error)
 		s.state.Statements, s.state.Context = map[uint32]*statement{}, parserContext{Schema: s.state.Context.Schema}
 		s.longDataCount, s.hasUnrecordedStatement, s.hasCharacteristics = 0, false, false
 	}
-	if s.observeOK(ok); s.skipsBinlog {
-		return payload, &gatewire.FinalReplyError{Reason: unloggedWriteError.Message}
+	if s.observeOK(ok); s.refusal != "" {
+		return payload, &gatewire.FinalReplyError{Reason: "siteshift: " + s.refusal}
 	}
 	// An EOF packet has no room for the end of the characteristics.
 	s.isUncertain = isLegacyEOF && s.hasCharacteristics && ok.Status&mysqlwire.StatusInTransaction == 0
@@ -176,7 +179,9 @@ func (s *Session) observeOK(ok mysqlwire.OK) {
 		switch kind {
 		case trackVariable:
 			name, value := string(entry.ReadText()), string(entry.ReadText())
-			s.skipsBinlog = s.skipsBinlog || name == "sql_log_bin" && value != "ON"
+			if fixed := fixedSettings[name]; s.refusal == "" && value != fixed.value {
+				s.refusal = fixed.refusal
+			}
 			s.state.Context.setVariable(name, value)
 		case trackSchema:
 			s.state.Context.Schema = string(entry.ReadText())

@@ -53,14 +53,19 @@ func (p *script) addContext(context parserContext) {
 	p.addAssignments(assignments...)
 }
 
-func formatAssignment(name, value string) string {
-	switch {
-	case value == "" && name == "character_set_results":
-		value = "NULL"
-	case !numberPattern.MatchString(value):
-		value = fmt.Sprintf("_utf8mb4 X'%x'", value)
+// FormatValue returns the literal that gives a system variable value, under any SQL mode and character set.
+func FormatValue(value string) string {
+	if numberPattern.MatchString(value) {
+		return value
 	}
-	return "@@session." + name + " = " + value
+	return fmt.Sprintf("_utf8mb4 X'%x'", value)
+}
+
+func formatAssignment(name, value string) string {
+	if value == "" && name == "character_set_results" {
+		return "@@session." + name + " = NULL"
+	}
+	return "@@session." + name + " = " + FormatValue(value)
 }
 
 // formatAssignments sorts each character set before the collation that it resets.
@@ -106,6 +111,8 @@ func (s *Session) Restore(dial driver.Dialer) error {
 	if err != nil {
 		return err
 	}
+	// The defaults of an adopted server differ from those of its copies.
+	maps.DeleteFunc(state.Variables, func(name, value string) bool { return !s.server.isCaptured(name, value) })
 	var p script
 	if state.Roles != s.activeRoles {
 		p.addSchema("")

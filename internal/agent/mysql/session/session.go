@@ -32,8 +32,8 @@ type connection struct {
 	hasCharacteristics bool
 	// isUncertain is set after a reply that does not show those two. An error can begin or end a transaction.
 	isUncertain bool
-	// skipsBinlog ends the session.
-	skipsBinlog bool
+	// refusal, which is one of fixedSettings, ends the session.
+	refusal string
 	// longDataCount is the number of statements with hasLongData.
 	longDataCount int
 	// hasUnrecordedStatement is set once the client has prepared more than one packet.
