@@ -291,3 +291,11 @@ func TestUUIDShortFitsASignedIntegerAndDiffersOnEachReplica(t *testing.T) {
 	e.Resource.Replicas, e.Agent.Name = []inventory.Replica{{Agent: "first"}, {Agent: "second"}}, "second"
 	require.EqualValues(t, 2, e.newServerID()&0xFF)
 }
+
+func TestOnlyAPrimaryRunsScheduledEvents(t *testing.T) {
+	first, second := startPair(t)
+	const query = "SELECT @@global.event_scheduler"
+	require.Equal(t, []string{"ON", "OFF"}, []string{first.readValue(query), second.readValue(query)})
+	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\nevent_scheduler=DISABLED\n"), 0o600))
+	require.False(t, second.hasEventScheduler())
+}

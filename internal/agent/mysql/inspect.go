@@ -127,7 +127,8 @@ func (e *Engine) inspectRunning(ctx context.Context, inspection *api.Inspection)
 			inspection.Problems = append(inspection.Problems, err.Error())
 		}
 	}
-	problems, err := running.listProblems(ctx, slices.Concat(serverChecks, dataChecks))
+	unwaived := slices.DeleteFunc(slices.Clone(waivableChecks), func(c check) bool { return slices.Contains(e.ListWaivers(), c.name) })
+	problems, err := running.listProblems(ctx, slices.Concat(serverChecks, dataChecks, unwaived))
 	inspection.Problems = append(inspection.Problems, problems...)
 	return err
 }

@@ -38,21 +38,21 @@ var (
 	}
 )
 
-var checks = []check{
-	engineCheck, keyCheck,
+// waivableChecks concern a failover too, so an adoption needs them as well.
+var waivableChecks = []check{
 	{
 		"mysql_event", `SELECT CONCAT(EVENT_SCHEMA, '.', EVENT_NAME) FROM information_schema.EVENTS WHERE STATUS <> 'DISABLED'`,
-		"these scheduled events do not run on another primary", "run them as jobs, or waive the finding and run ALTER EVENT ... ENABLE after each change of the primary",
+		"these scheduled events may not run on another primary", "run them as jobs, or waive mysql_event and run ALTER EVENT ... ENABLE after each change of the primary",
 	},
 	{
 		"mysql_xa", `SELECT XID_GTRID FROM performance_schema.events_transactions_current WHERE XA_STATE IS NOT NULL AND XID_FORMAT_ID IS NOT NULL AND STATE = 'ACTIVE'
 			AND XID_GTRID NOT LIKE 'MySQLXid%'`,
-		"XA transactions are in use, and their coordinator must find the prepared ones through the proxy", "point its recovery at the proxy, and waive the finding",
+		"XA transactions are in use, and their coordinator must find the prepared ones through the proxy", "point its recovery at the proxy, and waive mysql_xa",
 	},
 	{
 		"mysql_account_host", `SELECT CONCAT(User, '@', Host) FROM mysql.user WHERE Host NOT IN ('%', '', 'localhost') AND account_locked = 'N'`,
 		"the server sees the agent's address, so these accounts work only if their hosts include the clients and the agents of both sites",
-		"widen them with RENAME USER, or waive the finding if they do",
+		"widen them with RENAME USER, or waive mysql_account_host if they do",
 	},
 }
 
@@ -73,7 +73,7 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 		return nil, fmt.Errorf("%s: %w", settingsCheck.name, err)
 	}
 	addFinding(settingsCheck, strings.Join(changedNames, ", "))
-	for _, c := range checks {
+	for _, c := range append([]check{engineCheck, keyCheck}, waivableChecks...) {
 		names, err := running.describeObjects(ctx, c)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.name, err)
@@ -90,7 +90,7 @@ func (s *server) listChangedSettings(ctx context.Context) (names []string, err e
 	}
 	assignments, err := s.listNames(ctx, `SELECT CONCAT(VARIABLE_NAME, '=', COALESCE(VARIABLE_VALUE, '')) FROM performance_schema.global_variables
 		WHERE VARIABLE_NAME IN (SELECT VARIABLE_NAME FROM performance_schema.variables_info WHERE VARIABLE_SOURCE IN ('DYNAMIC', 'PERSISTED'))
-		AND VARIABLE_NAME NOT IN ('gtid_purged', 'read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
+		AND VARIABLE_NAME NOT IN ('event_scheduler', 'gtid_purged', 'read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
 	for _, assignment := range assignments {
 		if name, value, _ := strings.Cut(assignment, "="); value != (*s.baseline.Load())[name] {
 			names = append(names, name)

@@ -81,7 +81,11 @@ func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.
 	}
 	c.monitor.Store(monitor)
 	e.capture.Store(c)
-	return running.runStatements(ctx, "SET GLOBAL innodb_strict_mode = "+running.Defaults["innodb_strict_mode"]+", GLOBAL read_only = OFF")
+	statements := []string{"SET GLOBAL innodb_strict_mode = " + running.Defaults["innodb_strict_mode"] + ", GLOBAL read_only = OFF"}
+	if e.hasEventScheduler() { // super_read_only suspends it again.
+		statements = append(statements, "SET GLOBAL event_scheduler = ON")
+	}
+	return running.runStatements(ctx, statements...)
 }
 
 // WriteMarker implements engine.Engine. The marker exists only in the agents' log.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -29,6 +30,8 @@ var requiredSettings = map[string]string{
 	"disabled-storage-engines": "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB", "default-tmp-storage-engine": "InnoDB",
 	// Without a key, rows are in the order of their inserts on the primary and of their commits on a standby. A new AUTO_INCREMENT column would differ.
 	"sql-generate-invisible-primary-key": "ON", "sql-require-primary-key": "ON",
+	// An overdue event of an administrator would write before the server is read-only for it. A promotion starts the scheduler.
+	"event-scheduler": "OFF",
 	// SET PERSIST would override the command line.
 	"persisted-globals-load": "OFF",
 	"skip-name-resolve":      "ON", "skip-networking": "OFF", "mysqlx": "OFF", "daemonize": "OFF", "pid-file": "mysqld.pid", "read-only": "ON",
@@ -41,6 +44,17 @@ var requiredSettings = map[string]string{
 	"replica-preserve-commit-order": "ON", "replica-skip-errors": "OFF", "replica-exec-mode": "STRICT", "replica-max-allowed-packet": "1073741824",
 
 	"clone-max-concurrency": "1", "clone-autotune-concurrency": "OFF", "clone-donor-timeout-after-network-failure": "0",
+}
+
+var schedulerOffPattern = regexp.MustCompile(`(?im)^\s*event[-_]scheduler\s*=\s*"?(OFF|DISABLED|0)`)
+
+// hasEventScheduler reports whether the configuration, without requiredSettings, runs scheduled events.
+func (e *Engine) hasEventScheduler() bool {
+	options, _ := files.ReadIfPresent(e.getPath(optionFileName)) // The server has read it.
+	if value, isSet := e.mergeSettings()["event-scheduler"]; isSet {
+		options = formatOption("event-scheduler", value)
+	}
+	return !schedulerOffPattern.MatchString(options)
 }
 
 func (e *Engine) getServerPath() string { return cmp.Or(os.Getenv(ServerVariable), processName) }
