@@ -52,13 +52,16 @@ func (p *capturePacer) chargeCapture(serverTime time.Duration, coreCount int, no
 	p.paidAt = now.Add(min(max(0, p.paidAt.Sub(now))+cost, maxPause))
 }
 
-// yieldToClients precedes a capture while writes flow. The server is busy if it falls behind its clients, or has run as many requests as it may.
+// isBusy reports whether the server falls behind its clients, or has lately run as many requests as it may.
+func (g *Gate) isBusy() bool { return g.meter.HasDeficit() || g.queue.hasBeenFull() }
+
+// yieldToClients precedes a capture while writes flow.
 func (g *Gate) yieldToClients(ctx context.Context) error {
 	timeout, now := maxPause, time.Now()
 	if budget.IsUrgent(ctx) {
 		timeout = maxUrgentPause
 	}
-	if pause := g.capturePacer.computePause(g.meter.HasDeficit() || g.queue.hasBeenFull(), now); pause > 0 {
+	if pause := g.capturePacer.computePause(g.isBusy(), now); pause > 0 {
 		_ = clock.Sleep(ctx, min(pause, timeout)) // admitBackground returns the error.
 	}
 	return g.queue.admitBackground(ctx, now.Add(timeout))

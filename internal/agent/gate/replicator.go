@@ -372,7 +372,7 @@ func (g *Gate) CaptureIdleSessions(ctx context.Context) {
 		s.mutex.Lock()
 		isInFlight := s.isInFlightLocked()
 		s.mutex.Unlock()
-		if !isInFlight && !g.meter.HasDeficit() {
+		if !isInFlight && !g.isBusy() {
 			s.inspectState(ctx, report, true)
 		}
 		return nil

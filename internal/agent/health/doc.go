@@ -18,7 +18,7 @@
 //
 // A successor keeps 30% of its cores free, counting the moves under way. For callers that wait 0.5 s, a quarter free before the move suffices.
 // A host that is not slow, but has had under a fifth of its cores free for eight probes, gives such a peer those delayed primaries
-// that cause at most a third of its load. These moves close no session.
+// that cause at most a third of its load. These moves terminate no transaction.
 //
 // A host moves four primaries at a time, and gives away its followers' primaries. A disk or a network that turns slow as it
 // recovers at a peer counts, for an hour, as overloaded by a primary.

@@ -158,7 +158,7 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 	return m.planMoves(now, observation, fasterPeers, true)
 }
 
-// relieveHost takes a probe of a host that is not slow, but may have more primaries than it can serve. Its moves close no session.
+// relieveHost takes a probe of a host that is not slow, but may have more primaries than it can serve. Its moves terminate no transaction.
 func (m *Model) relieveHost(now time.Duration, observation Observation) []Move {
 	peers := listRelievingPeers(observation)
 	if len(peers) == 0 {

@@ -37,7 +37,7 @@ func TestTwoSlowHostsDoNotSaturateTheThird(t *testing.T) {
 	})
 }
 
-func TestAHostWithTooManyPrimariesGivesSomeAwayWithoutClosingSessions(t *testing.T) {
+func TestAHostWithTooManyPrimariesGivesSomeAwayWithoutForce(t *testing.T) {
 	runSeeds(t, func(s *simulatedSite, _ *simulatedHost, _ *simulatedDatabase) {
 		s.placeDatabases(map[string]int{"a": 22, "b": 2, "c": 2})
 		s.runFor(time.Minute)
