@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"io"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -76,7 +77,10 @@ func NewReplyFilter(hostBudget *budget.Budget) engine.CopyFunc {
 				_, _ = reader.Discard(len(chunk))
 				remaining -= len(chunk)
 			}
-			if reader.Buffered() > 0 {
+			if header[0] == replyCopyOut {
+				// An empty row stands for the first one.
+				_, _ = writer.Write(binary.BigEndian.AppendUint32([]byte{replyCopyData}, lengthSize))
+			} else if reader.Buffered() > 0 {
 				continue
 			}
 			if err := writer.Flush(); err != nil {
@@ -88,11 +92,13 @@ func NewReplyFilter(hostBudget *budget.Budget) engine.CopyFunc {
 
 // receiver takes the messages of one COPY, which are either its rows or their digest.
 type receiver struct {
-	rows   pacedHash
-	digest string
+	rows    pacedHash
+	digest  string
+	onStart func()
 }
 
 func (r *receiver) Write(message []byte) (int, error) {
+	r.onStart()
 	if len(message) > 0 && message[0] == digestPrefix {
 		r.digest = string(message[1:])
 		return len(message), nil
@@ -101,8 +107,10 @@ func (r *receiver) Write(message []byte) (int, error) {
 }
 
 // ComputeDigest runs statement, a COPY TO STDOUT in text format. The result is the same with and without NewReplyFilter on the path.
-func ComputeDigest(ctx context.Context, connection *pgconn.PgConn, statement string, hostBudget *budget.Budget) (rowCount int64, digest string, err error) {
-	output := &receiver{rows: pacedHash{Hash: sha256.New(), ctx: ctx, budget: hostBudget}}
+// It calls onStart once, when the server has planned the statement or the call ends.
+func ComputeDigest(ctx context.Context, connection *pgconn.PgConn, statement string, hostBudget *budget.Budget, onStart func()) (rowCount int64, digest string, err error) {
+	output := &receiver{rows: pacedHash{Hash: sha256.New(), ctx: ctx, budget: hostBudget}, onStart: sync.OnceFunc(onStart)}
+	defer output.onStart()
 	tag, err := connection.CopyTo(ctx, output, statement)
 	if output.digest == "" {
 		output.digest = string(output.rows.Sum(nil))

@@ -4,21 +4,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
-	"sync"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"siteshift.example/siteshift/api"
-	"siteshift.example/siteshift/internal/agent/postgres/rowdigest"
-	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-var (
-	errLockRequested = errors.New("another session waited for its lock")
-	errReplaced      = errors.New("it was rewritten or replaced after the snapshot")
+const (
+	defaultRangeSize = 1 << 30
+	// A group of small tables shares one wait for the standbys' replay.
+	maxGroupTableCount, maxGroupSize = 64, 16 << 20
+	maxScanAttemptCount              = 3
+	// definitionLockTimeout is how long a scan that needs a plan is repeated while it fails with errDefinitionLocked.
+	definitionLockTimeout = 5 * time.Minute
 )
 
 type table struct {
@@ -31,13 +31,6 @@ type table struct {
 	NeedsPlan bool
 }
 
-// digest summarizes one server's rows of a table.
-type digest struct {
-	rowCount int64
-	sum      string
-	err      error
-}
-
 // listTables returns the logged tables, materialized views and large objects. A table that was created in single-user mode has an OID below 16384.
 func listTables(ctx context.Context, primary *pgx.Conn) ([]table, error) {
 	rows, _ := primary.Query(ctx, `SELECT format('%I.%I', nspname, relname), c.oid::int8, relfilenode::int8,
@@ -48,215 +41,139 @@ func listTables(ctx context.Context, primary *pgx.Conn) ([]table, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[table])
 }
 
-const indexCheckerExtension, indexCheckerSignature = "amcheck", "bt_index_check(regclass, bool)"
-
-// compareTable adds the table to the result. It holds the table's lock on the primary throughout, so
-// no lock conflict can hold up a standby's replay, and gives way to any session that waits for it.
-func (d *databaseComparison) compareTable(ctx context.Context, t table) error {
-	const beginScan, endScan = "SAVEPOINT scan", "ROLLBACK TO scan; RELEASE scan"
-	_, err := d.readers[0].Exec(ctx, beginScan)
-	if err := errors.Join(err, d.executeOnStandbys(ctx, beginScan)); err != nil {
-		return err
-	}
-	scanContext, cancel := context.WithCancelCause(ctx)
-	var tasks sync.WaitGroup
-	tasks.Go(func() { cancel(d.waitForLockRequest(ctx, scanContext)) })
-	digests := make([]digest, len(d.readers))
-	err = d.scanTable(scanContext, t, digests, &tasks)
-	if scanContext.Err() != nil {
-		err = context.Cause(scanContext)
-	}
-	cancel(nil)
-	// This releases the primary's locks, which must not wait for a standby. It also fails if an error above was that of a connection.
-	_, releaseError := d.readers[0].Exec(ctx, endScan)
-	if releaseError = errors.Join(releaseError, d.releaseDefinition(ctx)); releaseError != nil {
-		closeConnections(ctx, []*pgx.Conn{d.readers[0], d.guard})
-	}
-	tasks.Wait()
-	if err := errors.Join(releaseError, d.executeOnStandbys(ctx, endScan)); err != nil {
-		return err
-	}
-	finding := api.TableFinding{Database: d.name, Table: t.Name}
-	if err != nil {
-		finding.Detail = describeError(err)
-		d.result.Skipped = append(d.result.Skipped, finding)
-		return nil
-	}
-	d.result.TableCount++
-	d.result.RowCount += digests[0].rowCount
-	for index, standby := range d.Standbys {
-		finding.Detail = describeDifference(digests[0], digests[1+index])
-		if finding.Detail != "" {
-			finding.Replica = standby.Name
-			d.result.Differences = append(d.result.Differences, finding)
+// compareGroup adds the first of listed to the result, as many as are small and equal on all servers. It returns their number.
+func (d *databaseComparison) compareGroup(ctx context.Context, listed []table) (tableCount int, err error) {
+	result, err := d.runScans(ctx, func(ctx context.Context) (scans []scan, err error) {
+		var byteCount int64
+		for _, candidate := range listed {
+			t, isPresent := d.tables[candidate.OID]
+			if !isPresent || t.NeedsPlan {
+				break
+			}
+			size, err := d.lockTable(ctx, t)
+			if byteCount += size.byteCount; err != nil || byteCount > min(maxGroupSize, d.getRangeSize()) {
+				return scans, err
+			}
+			scans = append(scans, scan{table: t})
 		}
-	}
-	return nil
-}
-
-func (d *databaseComparison) executeOnStandbys(ctx context.Context, sql string) error {
-	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
-	defer cancel()
-	return d.runOnStandbys(func(index int) error {
-		_, err := d.readers[1+index].Exec(ctx, sql)
-		return err
+		return scans, nil
 	})
-}
-
-// waitForLockRequest polls until scanContext ends.
-func (d *databaseComparison) waitForLockRequest(ctx, scanContext context.Context) error {
-	const query = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE CASE WHEN wait_event_type = 'Lock' THEN ARRAY[$1::int, $2::int] && pg_blocking_pids(pid) END)"
-	readerPID, guardPID := d.readers[0].PgConn().PID(), cmp.Or(d.guard, d.readers[0]).PgConn().PID()
-	for clock.Sleep(scanContext, pollInterval) == nil {
-		var isRequested bool
-		if err := d.monitor.QueryRow(ctx, query, readerPID, guardPID).Scan(&isRequested); err != nil {
-			return err
+	if err != nil || result.isSkipped() {
+		return 0, err
+	}
+	for _, s := range result.scans {
+		for index := range d.Standbys {
+			if s.describeDifference(index) != "" {
+				return tableCount, nil
+			}
 		}
-		if isRequested {
-			return errLockRequested
-		}
+		tableCount++
+		d.result.TableCount++
+		d.result.RowCount += s.digests[0].rowCount
 	}
-	return nil
+	return tableCount, nil
 }
 
-// scanTable stores the digest of each reader, or returns the reason that the primary has none. Once ctx has ended, it does not
-// wait for the standbys: their connections and digests are in use until tasks is done.
-func (d *databaseComparison) scanTable(ctx context.Context, t table, digests []digest, tasks *sync.WaitGroup) error {
-	if err := d.lockTable(ctx, t); err != nil {
-		return err
-	}
-	indexChecker, err := d.lockIndexChecker(ctx)
-	if err != nil {
-		return err
-	}
-	results := make(chan error, 1)
-	waitForStandbys := func() error {
-		select {
-		case err := <-results:
-			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	// A standby must have replayed every earlier change of the table's definition, which no snapshot hides.
-	tasks.Go(func() {
-		_, err := d.waitForReplay(ctx)
-		results <- err
-	})
-	if err := waitForStandbys(); err != nil {
-		return err
-	}
-	tasks.Go(func() {
-		results <- d.runOnStandbys(func(index int) error {
-			reader, result := d.readers[1+index], &digests[1+index]
-			indexError := d.checkIndexes(ctx, reader, t, indexChecker)
-			*result = d.computeDigest(ctx, reader, t)
-			result.err = cmp.Or(result.err, indexError)
-			return nil
-		})
-	})
-	if digests[0] = d.computeDigest(ctx, d.readers[0], t); digests[0].err != nil {
-		return digests[0].err
-	}
-	return waitForStandbys()
+func (c Comparison) getRangeSize() int64 { return cmp.Or(c.RangeSize, defaultRangeSize) }
+
+// tableComparison is the progress in one table.
+type tableComparison struct {
+	*databaseComparison
+	// table has the file that the completed scans have read.
+	table table
+	// nextBlock is 0 before the first range. remainingIndexes are checked after the last.
+	nextBlock        int64
+	remainingIndexes []btreeIndex
+	hasReadAllRows   bool
+	// isUndivided is set if no range can be planned.
+	isUndivided       bool
+	rowCount          int64
+	differingStandbys []int
 }
 
-// lockTable locks t on the primary. PREPARE does so without a plan, and unlike LOCK accepts a materialized view.
-func (d *databaseComparison) lockTable(ctx context.Context, t table) error {
-	const query = "SELECT $1::regclass::int8 = $2 AND pg_relation_filenode($1::regclass)::int8 = $3"
-	if _, err := d.readers[0].PgConn().Exec(ctx, "DEALLOCATE ALL; PREPARE locking AS SELECT FROM ONLY "+t.Name).ReadAll(); err != nil {
-		return err
-	}
-	var isUnchanged bool
-	if err := d.readers[0].QueryRow(ctx, query, t.Name, t.OID, t.FileNode).Scan(&isUnchanged); err != nil {
-		return err
-	}
-	switch {
-	case !isUnchanged:
-		return errReplaced
-	case t.NeedsPlan:
-		return d.freezeDefinition(ctx, t)
-	}
-	return nil
-}
-
-// computeDigest hashes the rows in their physical order, which replication preserves. A COPY of a table runs no code of its owner.
-func (d *databaseComparison) computeDigest(ctx context.Context, reader *pgx.Conn, t table) (result digest) {
-	source := t.Name
-	if t.NeedsPlan {
-		source = "(TABLE ONLY " + t.Name + ")"
-	}
-	// This encoding disables the conversion.
-	result.rowCount, result.sum, result.err = rowdigest.ComputeDigest(ctx, reader.PgConn(), "COPY "+source+" TO STDOUT (ENCODING 'SQL_ASCII')", d.Budget)
-	return result
-}
-
-// checkIndexes checks the B-tree indexes of t, and that they hold every row. If an expression relies on the
-// application's search_path, it checks only the structure of the indexes with expressions: a guessed path could
-// compute other keys. amcheck evaluates them as the table's owner.
-func (d *databaseComparison) checkIndexes(ctx context.Context, reader *pgx.Conn, t table, indexChecker string) error {
-	const query = `SELECT indexrelid, indexprs IS NULL AND indpred IS NULL, pg_relation_size(indexrelid) + pg_relation_size(indrelid)
-		FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
-		WHERE indrelid = %d AND amname = 'btree' AND indisvalid AND pg_relation_filenode(indexrelid) = relfilenode`
-	if !d.checksIndexes {
-		return nil
-	}
-	rows, _ := reader.Query(ctx, fmt.Sprintf(query, t.OID))
-	indexes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[btreeIndex])
-	for _, index := range indexes {
-		// A check cannot be divided, so it pays for its reads in advance.
-		const chunkSize = 1 << 20
-		for remaining := index.ReadSize / int64(len(d.readers)); remaining > 0 && err == nil; remaining -= chunkSize {
-			err = d.Budget.WaitForBytes(ctx, int(min(remaining, chunkSize)))
-		}
-		if err == nil {
-			err = checkIndex(ctx, reader, index, indexChecker)
-		}
-	}
-	return err
-}
-
-type btreeIndex struct {
-	OID uint32
-	// IsPlain is set if the index has neither an expression nor a predicate.
-	IsPlain bool
-	// ReadSize includes the table.
-	ReadSize int64
-}
-
-func checkIndex(ctx context.Context, reader *pgx.Conn, index btreeIndex, indexChecker string) error {
-	const undefinedObjectClass = "42"
-	runCheck := func(comparesRows bool) error {
-		_, err := reader.Exec(ctx, fmt.Sprintf("SAVEPOINT indexes; SELECT %s(%d::oid::regclass, %t)", indexChecker, index.OID, comparesRows))
+// compareTable adds listed to the result. Each range and each index of a large table has a snapshot of its own.
+func (d *databaseComparison) compareTable(ctx context.Context, listed table) error {
+	c := &tableComparison{databaseComparison: d, table: listed}
+	for {
+		result, err := c.runNextScan(ctx)
 		if err != nil {
-			// The digest's query reports a failure of this one.
-			_, _ = reader.Exec(ctx, "ROLLBACK TO indexes")
+			return err
 		}
-		return err
+		if result.isSkipped() {
+			d.result.Skipped = append(d.result.Skipped, api.TableFinding{Database: d.name, Table: c.table.Name, Detail: describeError(result.skipReason)})
+			return nil
+		}
+		if c.recordScan(result.scans[0]); c.hasReadAllRows && len(c.remainingIndexes) == 0 {
+			d.result.TableCount++
+			d.result.RowCount += c.rowCount
+			return nil
+		}
+		d.ReportProgress(*d.result)
+		d.expireSnapshot()
 	}
-	err := runCheck(true)
-	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && strings.HasPrefix(refusal.Code, undefinedObjectClass) {
-		return runCheck(index.IsPlain)
-	}
-	return err
 }
 
-func describeDifference(expected, actual digest) string {
-	switch {
-	case actual.err != nil:
-		return describeError(actual.err)
-	case actual.rowCount != expected.rowCount:
-		return fmt.Sprintf("it has %d rows, expected %d", actual.rowCount, expected.rowCount)
-	case actual.sum != expected.sum:
-		return fmt.Sprintf("the content of its %d rows differs", actual.rowCount)
+// runNextScan repeats a scan that another session has hindered, each time in a new snapshot.
+func (c *tableComparison) runNextScan(ctx context.Context) (scanResult, error) {
+	for attemptCount, deadline := 1, time.Now().Add(definitionLockTimeout); ; {
+		if err := c.renewSnapshot(ctx); err != nil {
+			return scanResult{}, err
+		}
+		result, err := c.runScans(ctx, c.planScan)
+		isLocked := errors.Is(result.skipReason, errDefinitionLocked)
+		switch {
+		case err != nil:
+			return result, err
+		case isLocked && time.Now().Before(deadline):
+		case (isLocked || errors.Is(result.skipReason, errUntrustedCode)) && !c.table.NeedsPlan:
+			c.isUndivided, c.nextBlock, c.remainingIndexes, c.rowCount = true, 0, nil, 0
+		case attemptCount < maxScanAttemptCount && (errors.Is(result.skipReason, errLockRequested) || errors.Is(result.skipReason, context.DeadlineExceeded)):
+			attemptCount++
+		default:
+			return result, nil
+		}
+		c.expireSnapshot()
 	}
-	return ""
 }
 
-// describeError omits the detail of a server's error, which can hold values of a row.
-func describeError(err error) string {
-	if serverError, found := errors.AsType[*pgconn.PgError](err); found {
-		return fmt.Sprintf("%s (SQLSTATE %s)", serverError.Message, serverError.Code)
+func (c *tableComparison) planScan(ctx context.Context) ([]scan, error) {
+	t, isPresent := c.tables[c.table.OID]
+	if !isPresent || c.nextBlock != 0 && t.FileNode != c.table.FileNode {
+		return nil, errReplaced
 	}
-	return strings.TrimSpace(err.Error())
+	c.table = t
+	size, err := c.lockTable(ctx, t)
+	next := scan{table: t, firstBlock: c.nextBlock}
+	if c.hasReadAllRows {
+		next = scan{table: t, indexOID: c.remainingIndexes[0].OID}
+	} else if end := c.nextBlock + size.countRangeBlocks(c.getRangeSize()); end < size.blockCount && !c.isUndivided {
+		next.endBlock = end
+	}
+	if err == nil && c.checksIndexes && next.isRange() && next.endBlock == 0 {
+		c.remainingIndexes, err = listIndexes(ctx, c.readers[0], t, 0)
+	}
+	return []scan{next}, err
+}
+
+// countRangeBlocks returns the number of blocks that have rangeSize bytes with their share of the TOAST table.
+func (s tableSize) countRangeBlocks(rangeSize int64) int64 {
+	return max(int64(float64(s.blockCount)*float64(rangeSize)/float64(max(s.byteCount, 1))), 1)
+}
+
+// recordScan reports the first difference of each standby.
+func (c *tableComparison) recordScan(s scan) {
+	switch c.rowCount += s.digests[0].rowCount; {
+	case s.indexOID != 0:
+		c.remainingIndexes = c.remainingIndexes[1:]
+	case s.endBlock != 0:
+		c.nextBlock, c.remainingIndexes = s.endBlock, nil
+	default:
+		c.hasReadAllRows = true
+	}
+	for index, standby := range c.Standbys {
+		if detail := s.describeDifference(index); detail != "" && !slices.Contains(c.differingStandbys, index) {
+			c.differingStandbys = append(c.differingStandbys, index)
+			c.result.Differences = append(c.result.Differences, api.TableFinding{Database: c.name, Table: s.Name, Replica: standby.Name, Detail: detail})
+		}
+	}
 }

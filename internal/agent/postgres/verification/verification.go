@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +25,7 @@ import (
 const (
 	maxSnapshotAttemptCount = 10
 	defaultSnapshotLifetime = time.Minute
+	renewalRetryDelay       = 10 * time.Second
 	pollInterval            = 50 * time.Millisecond
 	replayPollInterval      = 2 * time.Millisecond
 	replayTimeout           = time.Minute
@@ -35,8 +37,10 @@ const (
 // sessionSettings make the text and the order of the rows the same on every server, and keep a scan to one core.
 var sessionSettings = map[string]string{
 	"search_path": "pg_catalog", "row_security": "off", "max_parallel_workers_per_gather": "0", "jit": "off", "synchronize_seqscans": "off",
-	"enable_seqscan": "on", "enable_indexscan": "off", "enable_indexonlyscan": "off", "enable_bitmapscan": "off",
-	"TimeZone": "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex", "lc_monetary": "C",
+	"enable_seqscan": "on", "enable_indexscan": "off", "enable_indexonlyscan": "off", "enable_bitmapscan": "off", "enable_tidscan": "on",
+	// The planner would evaluate the constant parts of a CHECK constraint.
+	"constraint_exclusion": "off",
+	"TimeZone":             "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex", "lc_monetary": "C",
 	"client_connection_check_interval": "1s",
 }
 
@@ -54,24 +58,25 @@ type Comparison struct {
 	Standbys []Server
 	// WriteMarker returns a position that follows everything that is visible on the primary.
 	WriteMarker func(context.Context) (domain.Position, error)
-	// ReportProgress receives the result so far after each table.
+	// ReportProgress receives the result so far after each table, group of small tables or range.
 	ReportProgress func(api.Verification)
 	// SnapshotLifetime is the age from which a snapshot is replaced before the next table. Zero selects one minute.
 	SnapshotLifetime time.Duration
+	// RangeSize is the number of bytes of a table that one snapshot covers. Zero selects 1 GiB.
+	RangeSize int64
 }
 
 // CompareDatabases compares every database that allows connections, and reports the others as skipped.
 func (c Comparison) CompareDatabases(ctx context.Context) (result api.Verification, err error) {
-	monitor, err := c.Primary.connect(ctx, c.Primary.Config.Database)
+	connection, err := c.Primary.connect(ctx, c.Primary.Config.Database)
 	if err != nil {
 		return result, err
 	}
-	defer monitor.Close(ctx)
 	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
 	const query = `SELECT array_agg(datname::text ORDER BY datname) FILTER (WHERE datallowconn),
 		array_agg(datname::text ORDER BY datname) FILTER (WHERE NOT datallowconn AND datname <> 'template0') FROM pg_database WHERE datconnlimit <> -2`
 	var databases, closedDatabases []string
-	if err := monitor.QueryRow(ctx, query).Scan(&databases, &closedDatabases); err != nil {
+	if err := errors.Join(connection.QueryRow(ctx, query).Scan(&databases, &closedDatabases), connection.Close(ctx)); err != nil {
 		return result, err
 	}
 	for _, database := range closedDatabases {
@@ -83,7 +88,7 @@ func (c Comparison) CompareDatabases(ctx context.Context) (result api.Verificati
 		result.Replicas = append(result.Replicas, standby.Name)
 	}
 	for _, database := range databases {
-		d := &databaseComparison{Comparison: c, name: database, monitor: monitor, result: &result}
+		d := &databaseComparison{Comparison: c, name: database, result: &result}
 		if err := d.compareTables(ctx); err != nil {
 			return result, fmt.Errorf("database %s: %w", database, err)
 		}
@@ -109,14 +114,25 @@ func (s Server) connect(ctx context.Context, database string) (*pgx.Conn, error)
 // databaseComparison holds the current snapshot of one database.
 type databaseComparison struct {
 	Comparison
-	name    string
-	monitor *pgx.Conn
-	result  *api.Verification
+	name string
+	// monitor is a connection to the primary outside of any transaction.
+	monitor      *pgx.Conn
+	monitorMutex sync.Mutex
+	result       *api.Verification
 	// readers are in the snapshot. The first is the primary's, and the others follow Standbys.
 	readers []*pgx.Conn
-	// guard is a second connection to the primary, for freezeDefinition.
-	guard         *pgx.Conn
+	// tables holds those of the snapshot by OID.
+	tables        map[int64]table
+	expiresAt     time.Time
+	guard         guard
+	guardPID      atomic.Uint32
 	checksIndexes bool
+}
+
+func (d *databaseComparison) queryMonitor(ctx context.Context, destination any, query string, arguments ...any) error {
+	d.monitorMutex.Lock()
+	defer d.monitorMutex.Unlock()
+	return d.monitor.QueryRow(ctx, query, arguments...).Scan(destination)
 }
 
 func closeConnections(ctx context.Context, connections []*pgx.Conn) {
@@ -207,64 +223,81 @@ func (d *databaseComparison) waitForReplay(ctx context.Context) (domain.Position
 	})
 }
 
-func (d *databaseComparison) compareTables(ctx context.Context) error {
-	defer func() { closeConnections(ctx, append(d.readers, d.guard)) }()
-	// An attempt fails if a standby has replayed a commit that the primary has not made visible yet.
-	err := d.openSnapshot(ctx)
-	for attemptCount := 1; err != nil && attemptCount < maxSnapshotAttemptCount && clock.Sleep(ctx, pollInterval) == nil; attemptCount++ {
-		err = d.openSnapshot(ctx)
+func (d *databaseComparison) compareTables(ctx context.Context) (err error) {
+	if d.monitor, err = d.Primary.connect(ctx, d.name); err != nil {
+		return err
 	}
-	if err != nil {
+	defer func() { closeConnections(ctx, append(d.readers, d.guard.connection, d.monitor)) }()
+	if err := d.openSnapshotRepeatedly(ctx); err != nil {
 		return fmt.Errorf("open a common snapshot: %w", err)
 	}
-	tables, position, err := d.describeSnapshot(ctx)
+	position, err := d.waitForReplay(ctx)
+	if err != nil {
+		return err
+	}
+	remaining, err := d.describeSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	d.result.Databases = append(d.result.Databases, api.VerifiedDatabase{Name: d.name, Position: position, HasCheckedIndexes: d.checksIndexes})
-	current, openedAt := indexTables(tables), time.Now()
-	for _, listed := range tables {
-		// A failed attempt leaves the old snapshot usable for the next table.
-		if time.Since(openedAt) >= cmp.Or(d.SnapshotLifetime, defaultSnapshotLifetime) && d.openSnapshot(ctx) == nil {
-			renewed, _, err := d.describeSnapshot(ctx)
-			if err != nil {
-				return err
-			}
-			current, openedAt = indexTables(renewed), time.Now()
+	for groupSize := 1; len(remaining) > 0; d.ReportProgress(*d.result) {
+		tableCount, err := d.compareNextTables(ctx, remaining[:min(groupSize, len(remaining))])
+		if err != nil {
+			return fmt.Errorf("table %s: %w", remaining[0].Name, err)
 		}
-		if next, isListed := current[listed.OID]; !isListed {
-			d.result.Skipped = append(d.result.Skipped, api.TableFinding{Database: d.name, Table: listed.Name, Detail: errReplaced.Error()})
-		} else if err := d.compareTable(ctx, next); err != nil {
-			return fmt.Errorf("table %s: %w", next.Name, err)
-		}
-		d.ReportProgress(*d.result)
+		remaining, groupSize = remaining[tableCount:], min(2*tableCount, maxGroupTableCount)
 	}
 	return nil
 }
 
-// describeSnapshot waits until the standbys can read the new snapshot, and connects the guard if its tables need that.
-func (d *databaseComparison) describeSnapshot(ctx context.Context) (tables []table, position domain.Position, err error) {
-	if position, err = d.waitForReplay(ctx); err != nil {
-		return nil, position, err
+// compareNextTables adds at least the first of listed to the result, and returns how many.
+func (d *databaseComparison) compareNextTables(ctx context.Context, listed []table) (tableCount int, err error) {
+	if err := d.renewSnapshot(ctx); err != nil {
+		return 0, err
 	}
-	if tables, err = listTables(ctx, d.readers[0]); err != nil {
-		return nil, position, err
+	if len(listed) > 1 && time.Now().Before(d.expiresAt) {
+		if tableCount, err := d.compareGroup(ctx, listed); tableCount > 0 || err != nil {
+			return tableCount, err
+		}
 	}
-	indexChecker, err := adminpool.FindExtensionFunction(ctx, d.readers[0], indexCheckerExtension, indexCheckerSignature)
-	if err != nil {
-		return nil, position, err
-	}
-	d.checksIndexes = d.checksIndexes || indexChecker != 0
-	if d.guard == nil && (d.checksIndexes || slices.ContainsFunc(tables, func(t table) bool { return t.NeedsPlan })) {
-		d.guard, err = d.Primary.connect(ctx, d.name)
-	}
-	return tables, position, err
+	return 1, d.compareTable(ctx, listed[0])
 }
 
-func indexTables(tables []table) map[int64]table {
-	byOID := make(map[int64]table, len(tables))
-	for _, listed := range tables {
-		byOID[listed.OID] = listed
+func (d *databaseComparison) expireSnapshot() { d.expiresAt = time.Time{} }
+
+// openSnapshotRepeatedly exists since an attempt fails if a standby has replayed a commit that the primary has not made visible yet.
+func (d *databaseComparison) openSnapshotRepeatedly(ctx context.Context) error {
+	err := d.openSnapshot(ctx)
+	for attemptCount := 1; err != nil && attemptCount < maxSnapshotAttemptCount && clock.Sleep(ctx, pollInterval) == nil; attemptCount++ {
+		err = d.openSnapshot(ctx)
 	}
-	return byOID
+	return err
+}
+
+// renewSnapshot replaces an expired snapshot. After a failure, the old one serves for renewalRetryDelay.
+func (d *databaseComparison) renewSnapshot(ctx context.Context) (err error) {
+	switch {
+	case time.Now().Before(d.expiresAt):
+	case d.openSnapshotRepeatedly(ctx) == nil:
+		_, err = d.describeSnapshot(ctx)
+	default:
+		d.expiresAt = time.Now().Add(renewalRetryDelay)
+	}
+	return err
+}
+
+// describeSnapshot follows openSnapshot, and returns the tables by name.
+func (d *databaseComparison) describeSnapshot(ctx context.Context) ([]table, error) {
+	d.expiresAt = time.Now().Add(cmp.Or(d.SnapshotLifetime, defaultSnapshotLifetime))
+	tables, err := listTables(ctx, d.readers[0])
+	if err != nil {
+		return nil, err
+	}
+	d.tables = make(map[int64]table, len(tables))
+	for _, listed := range tables {
+		d.tables[listed.OID] = listed
+	}
+	indexChecker, err := adminpool.FindExtensionFunction(ctx, d.readers[0], indexCheckerExtension, indexCheckerSignature)
+	d.checksIndexes = d.checksIndexes || indexChecker != 0
+	return tables, err
 }
