@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [Adoption without a restart](adoption.md)
 - [A resumable copy, and its verification](resumable-copy.md)
+- [Large data: every step at two sizes](large-data.md)
 - [The ETA of a copy](seeding-eta.md)
 - [How long `verify` holds back vacuum](verify-snapshots.md)
 - [Background work](background-work.md)

@@ -47,6 +47,7 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 		e.copyReason = seeding.ErrDatabaseCopied.Error()
 	case err == nil:
 		e.copyReason = ""
+		e.noteRestartable()
 	}
 	return err
 }
@@ -55,7 +56,7 @@ func (e *Engine) copyFromUpstream(ctx context.Context, upstream engine.Upstream,
 func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream *engine.Downstream, part engine.CopyPart, monitor engine.CopyMonitor) error {
 	source := seeding.Source{DataDirectory: e.DataDirectory, Server: copiedServer{engine: e, isRemote: downstream.IsRemote}}
 	source.HasGainedChecksums = e.Management.Get().DescendsFromDataWithoutChecksums()
-	source.Server, monitor = e.retainForCopy(source.Server, monitor, downstream, part)
+	monitor = e.retainForCopy(&source, monitor, downstream)
 	return source.ServeCopy(ctx, connection, part, monitor)
 }
 

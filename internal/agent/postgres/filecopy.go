@@ -21,7 +21,7 @@ import (
 
 const databaseCheckInterval = time.Second
 
-// lsnRange is the part of the log that a rewound replica replays until it is consistent.
+// lsnRange is the part of the log that a rewound or copied replica replays until it is consistent.
 type lsnRange struct{ start, end domain.LSN }
 
 // checkRestartable returns pgdata.ErrUnrepeatable if the next start, on timeline, would repeat such a record.
@@ -34,10 +34,20 @@ func (e *Engine) checkRestartablePaced(timeline domain.Timeline, pace func(readS
 	if err != nil {
 		return err
 	}
+	if checked := e.restartableRange.Load(); checked != nil && *checked == (lsnRange{control.RedoLSN, control.MinRecoveryLSN}) {
+		return nil
+	}
 	// The replay of the statement's commit raises the minimum recovery point.
 	return e.withLog(func(log pgdata.Log) error {
 		return log.CheckRepeatablePaced(timeline, control.RedoLSN, control.MinRecoveryLSN, pace)
 	})
+}
+
+// noteRestartable follows a copy, which has searched its WAL. No WAL would arrive during a second search.
+func (e *Engine) noteRestartable() {
+	if control, err := pgdata.ReadControlFile(e.DataDirectory); err == nil {
+		e.restartableRange.Store(&lsnRange{control.RedoLSN, control.MinRecoveryLSN})
+	}
 }
 
 // recordRewindRange reads the range from the files that pg_rewind has written.

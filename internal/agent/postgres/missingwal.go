@@ -59,15 +59,23 @@ func (e *Engine) fetchMissingWAL(ctx context.Context, logEnd domain.Position) (h
 	return end.Compare(logEnd) > 0
 }
 
-// fetchSegment installs segment, unless its content is another system's or contradicts the log before logEnd.
 func (e *Engine) fetchSegment(ctx context.Context, fetch SegmentFetcher, log pgdata.Log, segment pgdata.Segment, logEnd domain.Position) error {
 	name := segment.FormatName(log.SegmentSize)
 	if segment.Timeline != logEnd.Timeline && !files.IsPresent(pgdata.GetHistoryPath(log.Directory, segment.Timeline)) {
 		return fmt.Errorf("the history of timeline %d has not arrived", segment.Timeline)
 	}
-	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	content, err := fetch(ctx, name, log.SegmentSize)
-	if err := errors.Join(controlErr, err, durable.CheckFreeSpace(log.Directory)); err != nil {
+	if err != nil {
+		return err
+	}
+	return e.installSegment(log, segment, content, logEnd)
+}
+
+// installSegment fails if content is another system's, or contradicts the log before logEnd.
+func (e *Engine) installSegment(log pgdata.Log, segment pgdata.Segment, content []byte, logEnd domain.Position) error {
+	name := segment.FormatName(log.SegmentSize)
+	control, err := pgdata.ReadControlFile(e.DataDirectory)
+	if err := errors.Join(err, durable.CheckFreeSpace(log.Directory)); err != nil {
 		return err
 	}
 	if systemID := pgdata.ParseSegmentSystemID(content); domain.LSN(len(content)) != log.SegmentSize || systemID != control.SystemID {
@@ -108,28 +116,12 @@ func (m retainingMonitor) WaitForAdmission(ctx context.Context, order engine.Cop
 	return err
 }
 
-// retainingServer releases the WAL that a copy has been sent. A source calls ReadLog again once it has sent the previous result.
-type retainingServer struct {
-	seeding.Server
-	release func(domain.Position)
-	sent    domain.Position
-}
-
-func (s *retainingServer) ReadLog(ctx context.Context) (seeding.Log, error) {
-	s.release(s.sent)
-	log, err := s.Server.ReadLog(ctx)
-	s.sent = log.Position
-	return log, err
-}
-
-// retainForCopy wraps server and monitor, so that the receiver of a copy counts as a reader of the WAL.
-func (e *Engine) retainForCopy(server seeding.Server, monitor engine.CopyMonitor, downstream *engine.Downstream, part engine.CopyPart) (seeding.Server, engine.CopyMonitor) {
+// retainForCopy changes source and wraps monitor, so that the receiver of a copy counts as a reader of the WAL.
+func (e *Engine) retainForCopy(source *seeding.Source, monitor engine.CopyMonitor, downstream *engine.Downstream) engine.CopyMonitor {
 	reader := downstream.Agent
 	if downstream.IsRemote {
 		reader = retention.OtherSite
 	}
-	if part == engine.CopyWAL {
-		return &retainingServer{Server: server, release: func(position domain.Position) { e.Retention.ObserveReader(reader, position) }}, monitor
-	}
-	return server, retainingMonitor{CopyMonitor: monitor, engine: e, reader: reader}
+	source.ReleaseWAL = func(position domain.Position) { e.Retention.ObserveReader(reader, position) }
+	return retainingMonitor{CopyMonitor: monitor, engine: e, reader: reader}
 }

@@ -27,12 +27,14 @@ const (
 
 var errNeedsRestart = errors.New("the standby is restarted")
 
-// streamWAL relays the WAL receiver's next connection to the upstream, after a call of onConnect. With isAwaited, it fails
+// streamWAL relays the WAL receiver's next connection to connection, after a call of onConnect. With isAwaited, it fails
 // if the replay stalls before it asks for WAL.
-func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, isAwaited bool, onConnect func()) error {
+func (e *Engine) streamWAL(ctx context.Context, upstream engine.Upstream, connection net.Conn, isAwaited bool, onConnect func()) error {
 	watches := []func(context.Context) error{e.watchReceiverStart}
 	if isAwaited {
 		watches = append(watches, e.watchReplay)
+	} else {
+		watches = append(watches, func(ctx context.Context) error { return e.prefetchWAL(ctx, upstream) })
 	}
 	var receiver net.Conn
 	err := runWatched(ctx, func(ctx context.Context) (err error) {
@@ -45,7 +47,7 @@ func (e *Engine) streamWAL(ctx context.Context, upstream net.Conn, isAwaited boo
 	e.stallCount.Store(0)
 	onConnect()
 	return runWatched(ctx, func(ctx context.Context) error {
-		return e.streams.Receive(ctx, e.barrier.GetLoop(), receiver, upstream)
+		return e.streams.Receive(ctx, e.barrier.GetLoop(), receiver, connection)
 	}, e.watchStream)
 }
 

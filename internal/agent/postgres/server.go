@@ -63,6 +63,8 @@ type Engine struct {
 	isRewound atomic.Bool
 	// rewindRange is set before isRewound.
 	rewindRange atomic.Pointer[lsnRange]
+	// restartableRange is known to hold no record that checkRestartable rejects.
+	restartableRange atomic.Pointer[lsnRange]
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
 	// isCopyUntested is set from a copy that failed starts have caused until the server answers a query.

@@ -78,7 +78,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	}
 	err = runWatched(ctx, func(ctx context.Context) error {
 		return e.Slots.RunUntilStaged(ctx, func(ctx context.Context) error {
-			return e.streamWAL(ctx, connection, isAwaited, reportStreaming)
+			return e.streamWAL(ctx, upstream, connection, isAwaited, reportStreaming)
 		}, e.KillServer)
 	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) }, func(ctx context.Context) error { return e.watchChecksums(ctx, upstream) },
 		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases)

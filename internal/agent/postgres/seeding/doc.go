@@ -11,6 +11,9 @@
 // instead of enlarging what a crash loses. global/pg_control is written last. Until then the replica counts as empty,
 // acknowledges nothing, and cannot be started.
 //
+// The source retains the WAL after the last position that the receiver has reported as durable. The WAL keeps arriving
+// while the receiver checks it, and through ReceiveSegments while the new standby replays it.
+//
 // A copy starts again if files that it has copied are missing, or if, within the owning site, it holds WAL that a failover
 // has discarded.
 //

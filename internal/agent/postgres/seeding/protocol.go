@@ -15,6 +15,9 @@ type request struct {
 	NeedsCheckpoint bool `json:"needs_checkpoint,omitempty"`
 	// WAL is the end of the receiver's WAL, with the timeline of the segment file that holds it.
 	WAL domain.Position `json:"wal,omitzero"`
+	// IsReport is set in a request that only reports WAL as durable, and SendsReports in the others of such a receiver.
+	IsReport     bool `json:"report,omitempty"`
+	SendsReports bool `json:"sends_reports,omitempty"`
 }
 
 // origin is the checkpoint that a copy starts from.

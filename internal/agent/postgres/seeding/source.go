@@ -56,6 +56,14 @@ type Source struct {
 	Server        Server
 	// HasGainedChecksums is set if the data had no checksums when siteshift adopted it.
 	HasGainedChecksums bool
+	// ReleaseWAL, if set, receives each position before which the receiver needs no WAL.
+	ReleaseWAL func(domain.Position)
+}
+
+func (s Source) releaseWAL(position domain.Position) {
+	if s.ReleaseWAL != nil {
+		s.ReleaseWAL(position)
+	}
 }
 
 type sendFunc = filestream.SendFunc[header]
@@ -68,6 +76,10 @@ func (s Source) ServeCopy(ctx context.Context, connection net.Conn, part engine.
 	var received request
 	if err := link.ReadFrame(connection, &received); err != nil {
 		return err
+	}
+	if received.IsReport {
+		s.releaseWAL(received.WAL)
+		return nil
 	}
 	writer, ctx := filestream.NewWindowWriter(ctx, connection)
 	defer context.AfterFunc(ctx, cancel)()

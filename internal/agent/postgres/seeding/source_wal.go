@@ -34,6 +34,10 @@ func (s Source) sendWAL(ctx context.Context, received request, send sendFunc) er
 	buffer := make([]byte, filestream.MaxChunkSize)
 	var historyTimeline domain.Timeline
 	for missingCount := 0; ; {
+		if !received.SendsReports {
+			// The receiver is of release cc449ca or earlier.
+			s.releaseWAL(sent)
+		}
 		log, err := s.Server.ReadLog(ctx)
 		for err == nil && historyTimeline < log.Position.Timeline {
 			historyTimeline++

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -30,8 +31,7 @@ var ErrDatabaseCopied = errors.New("a database was created with STRATEGY FILE_CO
 // Target receives a copy. No server may run on its directory.
 type Target struct {
 	DataDirectory string
-	// Dial opens a connection to a Source.
-	Dial func(context.Context, engine.CopyPart) (net.Conn, engine.Description, error)
+	Dial          DialFunc
 	// ClearDirectory removes the replica's files, and prepares pg_wal if that is a link.
 	ClearDirectory func() error
 	// LinkTablespace creates the link pg_tblspc/oid and its target, unless they exist.
@@ -90,7 +90,7 @@ func (t Target) ReceiveCopy(ctx context.Context, reason string) error {
 	})
 	err = group.Wait()
 	if err == nil {
-		err = t.checkReplayable(ctx, state)
+		err = t.checkWhileReceiving(ctx, state)
 	}
 	if errors.Is(err, ErrWALRemoved) || errors.Is(err, ErrDatabaseCopied) {
 		return errors.Join(err, t.abandonCopy())
@@ -98,6 +98,25 @@ func (t Target) ReceiveCopy(ctx context.Context, reason string) error {
 		return err
 	}
 	return t.completeCopy(state)
+}
+
+// checkWhileReceiving is checkReplayable. If that has much to read, the WAL keeps arriving meanwhile.
+func (t Target) checkWhileReceiving(ctx context.Context, state *copyState) error {
+	const minSegmentCount = 4
+	if state.files.Bound.LSN < state.origin.Control.RedoLSN+minSegmentCount*state.origin.getSegmentSize() {
+		return t.checkReplayable(ctx, state)
+	}
+	receiveContext, cancel := context.WithCancel(ctx)
+	var receiver sync.WaitGroup
+	// The standby fetches whatever an error leaves out.
+	receiver.Go(func() { _ = t.receiveWAL(receiveContext, state, new(atomic.Uint64)) })
+	err := t.checkReplayable(ctx, state)
+	cancel()
+	receiver.Wait()
+	if err := errors.Join(err, readStateFile(t.getStatePath(walProgressFileName), &state.wal)); err != nil {
+		return err
+	}
+	return t.trimWAL(state)
 }
 
 // checkReplayable returns ErrDatabaseCopied if the WAL that precedes the end of the files has such a record.
@@ -202,23 +221,25 @@ func (t Target) createTablespace(link header) error {
 
 // receiveWAL returns once end is set and the WAL up to it is durable.
 func (t Target) receiveWAL(ctx context.Context, state *copyState, end *atomic.Uint64) error {
-	connection, _, err := t.Dial(ctx, engine.CopyWAL)
+	segmentSize := state.origin.getSegmentSize()
+	stream, err := openWALStream(ctx, t.Dial, state.wal, state.origin.Control.RedoLSN, segmentSize)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	reader, segmentSize := filestream.NewReader[header](connection), state.origin.getSegmentSize()
+	defer stream.close()
 	syncer := filestream.NewSyncer(filepath.Join(t.DataDirectory, walDirectoryName), func(saved domain.Position) error {
-		return writeStateFile(t.getStatePath(walProgressFileName), saved)
+		err := writeStateFile(t.getStatePath(walProgressFileName), saved)
+		if err == nil {
+			stream.markDurable(saved)
+		}
+		return err
 	})
-	err = link.WriteFrame(connection, request{WAL: state.wal, Redo: state.origin.Control.RedoLSN})
 	// The summaries and history files, which come first, are replaced in each attempt.
 	var smallFile []byte
 	for hasHistory := false; err == nil && (!hasHistory || end.Load() == 0 || state.wal.LSN < domain.LSN(end.Load())); {
 		var next header
 		var data []byte
-		if next, data, err = readChunk(reader); err != nil {
+		if next, data, err = readChunk(stream.Reader); err != nil {
 			break
 		}
 		segment, isSegment := pgdata.ParseSegmentName(next.Path, segmentSize)
