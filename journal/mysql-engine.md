@@ -53,6 +53,46 @@ unless `client_tls` is set, as a stock server has. The gate connects by TCP to a
 The gate always negotiates session tracking, and strips it for clients without it. Nothing else shows a pending `SET TRANSACTION`, which Go's driver sends as a request of its own.
 An error packet has no status, so a session is not idle after one until a hidden ping has answered.
 
+## Adoption, restart and detach
+
+One mechanism serves all three: attach to a process, and request its binary log from the last saved position, skipping the GTIDs that the log has. A dump acknowledges its own start,
+so starting at the end of the log would have confirmed commits that no standby had. That position is written to a file before each acknowledgement, without a flush, and is valid
+until the host restarts. It also lets the next run roll back the unsaved commits of a primary whose agent has crashed, which needed a copy before.
+
+| Question | Tried or considered | Chosen |
+|---|---|---|
+| Where does an adopted log begin? | `SHOW BINARY LOG STATUS` is not atomic under load: its offset can cover a commit that its GTIDs lack. | Rotate, read the GTIDs afterwards, and start at the new file. |
+| Which settings does a copy need? | `variables_info` showed no source for `character_set_server`, `transaction_isolation` and `default-time-zone` from an option file, and `DYNAMIC` after a mere `SET SESSION`. | Compare each global value with `mysqld --verbose --help`. |
+| Which connections are the gate's? | By address, as for PostgreSQL: the server shows a host name unless `skip_name_resolve` is set. | A connection attribute. |
+| Existing standbys | They have no transaction log, and only their GTID set could vouch for their rows. | Declined. They go on replicating directly while the copies are made. |
+| Stopped data | No file shows its settings, which would silently become the defaults. | Declined, except under `auto_adopt`. |
+| Is the memory check valid on an adopted server? | Any replica that reaches its listeners can acknowledge a commit. | No: its replies wait for the binary log's end. |
+
+The first detach held its clients for 11 s. I blamed the replica's connection to the agent; the cause was the dump thread, which notices a closed connection only at its next event, and
+for which a shutdown waits 10 s. With that thread killed, a nearly empty server stops in 1 to 2 s and starts in 0.8 s, and no write failed.
+
+## Verify
+
+Each standby stops its applier but goes on acknowledging. The primary then stops its capture for a few milliseconds, until the server has committed the whole log, and takes a snapshot.
+Each standby applies up to those GTIDs, and takes its own. Stopping the feed instead would have stopped the acknowledgements. Each agent hashes its own rows, so only digests cross the link, and reading
+them paces the scan. A scan ends when a statement waits for its metadata lock, since every later one would wait too. A table is scanned up to three times, because an instant `ALTER` after the
+snapshot changes what it returns.
+
+## A second tester's findings
+
+A model that had not written the engine ran these before the release.
+
+| Found | Repair |
+|---|---|
+| One `ALTER` under `default_week_format`, or a `CREATE` without `innodb_strict_mode`, stopped all five appliers for good. After a crash of the primary, elections looped between the two stuck standbys. | After three failures at one LSN, a standby promises as an empty one and is copied. Both fail at once, so each acknowledges until its turn. Standbys run without the strict mode. |
+| After `SET GLOBAL innodb_flush_log_at_trx_commit = 0` and a crash, a replica had the GTIDs of 50 confirmed rows, but not the rows. | The capture queries the settings before each batch, sets them back and flushes. Polling would have left a window. Cutting the whole binary log after a crash, and trusting InnoDB's GTIDs, would replay a `DROP TABLE IF EXISTS` out of order. |
+| `SET binlog_format = STATEMENT` gave six different `UUID()` values. | Tracked like `sql_log_bin`. |
+| `UUID_SHORT()` overflowed a signed `BIGINT` on half of the primaries. | The low byte of `server_id` is the replica's number. A constant would repeat values on servers that start in the same second. |
+| A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | Open, as in stock replication. `verify` finds the rows, but not the index. |
+
+I had expected `DROP PRIMARY KEY` to leave a table without a key. The invisible-key mode refuses that. The real ways were an adopted table with only a unique key, and an administrator
+who switches that mode off. `sql_require_primary_key` closes both, the gate ends a session that disables it, and a finding names any table that is left.
+
 ## Measurements
 
 `bench/mysql/run 16 200` and `bench/mysql/run 16 2500`: MySQL 8.4.2, 16 sessions, 40,000 rows, a 9 ms link, and every flush real. All 40 processes and sysbench shared 3 cores, and one disk with other
