@@ -72,3 +72,4 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 | `bench/soak`, preallocated WAL | It counted toward the growth of WAL, and now has only a limit of 656 MiB. | **Weaker.** A passing soak shows that it is bounded, not that it is level. |
 | `bench/soak`, memory | Summed for a site, since faults move the primaries. The tolerance of one process now applies to three. | As strict, unless one process shrinks while another grows |
 | `bench/soak`, history files | A cycle with a fault is not counted | Weaker for those cycles only, which are new |
+| The case "silent" of `TestSilentIdleAndExcessConnectionsAreClosed` | It expects the close after the idle timeout, since the earlier one was bug H123. A partial head keeps the header timeout. | Rightly replaced. A silent client now holds a connection for 20 minutes, as one that has sent a request always could. |
