@@ -96,6 +96,11 @@ func (c *resourceChecker) listSessionStalls(operations []*Operation, gaps []Inte
 			refusalIndex, stalls = len(stalls), append(stalls, stall)
 		case o.getDuration() > MaxNormalLatency || slices.ContainsFunc(c.history.Holds[c.name], o.overlaps):
 			stalls = append(stalls, stall)
+			// A moving session that waits at an exempt proxy sends no write, so that time is not part of the other proxies' refusal.
+			if host := getHost(o.Address); refusalIndex >= 0 && o.getDuration() > MaxNormalLatency &&
+				!slices.Contains(stalls[refusalIndex].proxyHosts, host) && c.isProxyExempt(host, o.Interval) {
+				refusalIndex = -1
+			}
 		default:
 			for _, part := range o.listIntersections(gaps) {
 				stalls = append(stalls, sessionStall{part, stall.proxyHosts})

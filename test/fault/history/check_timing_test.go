@@ -154,3 +154,22 @@ func TestCheckerJudgesRollbacksByTheirRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadAtAnExemptProxyDoesNotJoinTwoRefusals(t *testing.T) {
+	for readProxy, expected := range map[string][]Rule{ridgeProxy: nil, northProxy: {RuleSessionStall}} {
+		h := buildBusyHistory([]Fault{{Interval: Interval{3 * time.Second, 12 * time.Second}, CutsLink: true}})
+		var stepIndex int
+		addClient(h, Operation{Resource: "db", Kind: KindAppend, Address: northProxy + ":1"}, func(o *Operation) {
+			if o.Start < 3*time.Second {
+				return
+			}
+			switch stepIndex++; stepIndex {
+			case 1, 3:
+				o.Outcome, o.Error, o.End = OutcomeFailed, codeCannotConnectNow, o.Start+500*time.Millisecond
+			case 2:
+				o.Kind, o.Address, o.Outcome, o.End = KindReadList, readProxy+":1", OutcomeFailed, o.Start+4800*time.Millisecond
+			}
+		})
+		requireBrokenRules(t, h, expected)
+	}
+}
