@@ -3,7 +3,8 @@
 **Problem.** The manual had 74,000 words, and mixed figures of four builds, so a reader could not tell which described the product. It now keeps only those of the present design.
 The others are here as they stood at 25e4c2e, with the present ones that they were compared with. "Current" and "this version" mean the build of each measurement, and "the first release" is d60c6e8.
 
-**What was not done.** They were not measured again. The comparisons of plans stayed in the manual, since they are deterministic and the search has not changed; the planner's time did not, since the import of traces has.
+**What was not done.** These figures were not measured again. The comparisons of plans stayed in the manual, since they are deterministic and the search has not changed; the exhaustive comparison was repeated at e615aab, and gave the same table.
+The planner's time for a million spans was measured again there, since the import of traces has changed: 22.2, 20.0 and 16.8 s on two cores, at a load average of over 60 on 32.
 
 Unless a section says otherwise, the host was an idle 32-core AMD EPYC virtual machine, with PostgreSQL 15.18, fsync on, 16 MB WAL segments, mutual TLS, and an emulated link of 9 ms and 1 Gbit/s.
 
