@@ -43,9 +43,46 @@ sawtooth from 160 to 352 MiB, whose median moved by two segments, so its peak is
 - Heap profiles at one sample in 16 KiB found a leak far below the tolerance, of 0.5 MB in 300 handoffs over six agents: a list of libraries for every postmaster that had ever run. Only the latest is kept now.
 - With a handoff every 8 s, no checkpoint of the two busiest databases completed for 15 minutes, and their WAL grew to 1.8 GiB. The comparison of peaks reported it.
 
-## Open
+Both runs on the shared host ended at a seal that timed out. Both local standbys' agents then noticed the end of their streams in the same millisecond, 1.3 and 3.2 s late,
+which suggests a stall of their common file system. Later runs therefore kept the lab on tmpfs.
 
-- That WAL is not limited. A handoff could wait for a checkpoint once several have been interrupted.
-- Both runs on the shared host ended at a seal that timed out. Both local standbys' agents then noticed the end of their streams in the same millisecond, 1.3 and 3.2 s late, which suggests a stall of their common file system.
-- The counts of goroutines and descriptors vary with the host's load by about as much as their tolerances. The benchmark needs an hour on a machine of its own.
-- A cycle slowed from 30 s to 35 s in the first half hour of the earlier run, and then stayed there; the cause was not found.
+## The WAL of consecutive handoffs
+
+It still grew after the faster data path and the retention slot. With `-pause 1s`, three of four databases gained at least 32 MiB in each of 18 cycles, on every replica, and the busiest reached 1,136 MiB.
+The checkpoint after a promotion is spread: it writes 10 buffers a second, and the next handoff kills it. Without a checkpoint record, no standby can make a restartpoint either.
+
+| Option | Outcome |
+|---|---|
+| Hurry the checkpoint after every promotion | Rejected on paper. It competes with the backlog of the stall, and a large database can still change sites faster. |
+| Remove segments by hand | Impossible. Crash recovery needs all since the last checkpoint. |
+| Count bytes since the last checkpoint | Rejected on paper. A busy database is always beyond any fixed size, so its first cutover would wait. |
+| A cutover completes a checkpoint that is four promotions old | Chosen. The count comes from `pg_control` and the history file, so it needs no state, and survives restarts. |
+
+Cutovers and rollbacks alternate, so a rollback need not wait: the cutover before it has covered both the server that it killed and the one that it promoted. The target needs its own check,
+since the rollback kills its restartpoint too. The wait precedes the hold. It finishes the running checkpoint if it can, which logs no further page image. A failure or a timeout declines nothing,
+so a target of cc449ca, which lacks the call, moves as before.
+
+| `bench/soak` on tmpfs | Before, `-pause 1s`, cycle 18 | After, `-pause 2s` with faults, cycles 4 to 29 |
+|---|---|---|
+| `pg_wal` of the three quiet databases | 160 to 640 MiB, most of them growing | 96 to 192 MiB |
+| Of the busiest | 1,120 to 1,136 MiB, growing | 160 to 640 MiB, of which up to 528 are [preallocated](background-work.md#spare-segments) |
+
+Every cutover pays one round trip before its hold. The third cutover of a database within one checkpoint pays for writing its dirty buffers at both sites, and the rest of its batch may move without it meanwhile.
+That was not timed on a large database. Without the change, `TestConsecutiveHandoffsLetCheckpointsComplete` finds seven promotions to replay.
+
+## Faults
+
+Every third cycle has one fault, at a random moment of the migration or the rollback: a killed primary, agent, proxy or control leader, or a cut link, for 5 s. Errors and answers slower than 5 s are violations,
+unless they overlap the time from a fault until 5 s after all replicas are healthy. A restart hides a leak, so ridge's agents and control nodes and north's proxies are never killed.
+A leak that only the home site's leader has would be hidden, and needs `-fault-interval 0`.
+
+A trial of 8 minutes, with a fault in every second cycle and `-pause 2s`, had no violation, and failed four comparisons. These changed before the long run, and no tolerance did:
+
+| Comparison | Why it was wrong | Now |
+|---|---|---|
+| Heap and resident memory of one agent or control node | An agent's heap is 17 MiB larger with the primaries, which faults move | The site's sum, with the tolerance of one process |
+| History files beyond two for each cycle | A failover adds one | The surplus of the cycles without a fault, accumulated |
+| Peak of `pg_wal` | Spare segments follow an estimate of the request rate, which reached its cap of 512 MiB after one backlog | Written segments by their median, and by a limit of 272 MiB in every sample; preallocated ones by their limit; other files by their median |
+| Backends, goroutines and descriptors | The sample fell before or after the preparation of sessions, 5 s after a promotion | The default pause is 7 s, not 10, and a pause under 5 s is unsuitable |
+
+The heap goal of ridge's agents jumped between 30 and 70 MiB. On a file system without `FALLOC_FL_ZERO_RANGE` (tmpfs, ZFS, NFS), each handoff allocated a segment of zeros. It now writes from one static megabyte.
