@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
-	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
@@ -92,6 +91,7 @@ func buildLabOptions(o options) (lab.Options, error) {
 	for index := baseDatabaseCount; index < o.databaseCount; index++ {
 		result.ExtraDatabases = append(result.ExtraDatabases, fmt.Sprintf("shard%d-db", index))
 	}
+	result.ReportProgress = func(format string, values ...any) { fmt.Fprintf(os.Stderr, format+"\n", values...) }
 	result.EditInventory = func(inv *inventory.Inventory) {
 		inv.Resources[0].Settings["max_connections"] = strconv.Itoa(o.proxyCount + 100)
 		for index := range o.serviceCount {
@@ -107,9 +107,8 @@ func runBenchmark(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	b, startedAt := &benchmark{options: o}, time.Now()
+	b := &benchmark{options: o}
 	if b.lab, err = lab.Up(ctx, labOptions); err == nil {
-		fmt.Printf("start: seconds=%.0f\n", time.Since(startedAt).Seconds())
 		err = errors.Join(b.runPhases(ctx), b.lab.Down(context.WithoutCancel(ctx)))
 	}
 	if err != nil {

@@ -39,10 +39,14 @@ func (b *benchmark) runPhases(ctx context.Context) error {
 	if err := errors.Join(err, b.applyPlan(ctx)); err != nil {
 		return err
 	}
+	status.Processes = append(status.Processes, status.SupportProcesses...)
 	var endpoints []endpoint
 	for _, proxy := range b.inv.Proxies {
 		process, _ := status.FindProcess(proxy.Name)
 		endpoints = append(endpoints, endpoint{proxy.EgressAddress, process.URLs[database]})
+	}
+	if err := measureUsage("idle", status.Processes, func() error { return clock.Sleep(ctx, settlingTime) }); err != nil {
+		return err
 	}
 	b.clients, err = startClients(ctx, endpoints)
 	err = errors.Join(err, clock.Sleep(ctx, settlingTime))
@@ -111,7 +115,7 @@ func measureUsage(phase string, processes []lab.Process, run func() error) error
 	}
 	elapsed, after := time.Since(startedAt).Seconds(), readStats()
 	fmt.Print(phase, " (cores/max cores/max MiB):")
-	for _, role := range []lab.Role{lab.RoleControl, lab.RoleAgent, lab.RoleProxy} {
+	for _, role := range []lab.Role{lab.RoleControl, lab.RoleAgent, lab.RoleProxy, lab.RoleLink} {
 		var totalCores, maxCores float64
 		var maxSize int
 		for index, process := range processes {

@@ -19,6 +19,8 @@ type configuration struct {
 	hostNames     map[string]*service
 	peers         upstreamGroup
 	fallbackPeers fallbackPeers
+	// unusedPeers are the other site's proxies that are not in peers.
+	unusedPeers []inventory.Proxy
 	// listenerTLS has nil for a cleartext listener.
 	listenerTLS [originPeer]*servicetls.Loader
 	// failure names the settings that are not in effect.
@@ -28,6 +30,8 @@ type configuration struct {
 // SetInventory replaces the services, the ingress routes and the peers. Those that remain keep their health
 // and their connections. Steering follows with the next Update. Calls of both must be sequential.
 func (p *Proxy) SetInventory(inv *inventory.Inventory) {
+	p.configurationMutex.Lock()
+	defer p.configurationMutex.Unlock()
 	previous := p.configuration.Load()
 	next := &configuration{Inventory: inv, ingress: newIngressRouter(inv.Ingress), services: make(map[string]*service, len(inv.Services))}
 	next.hostNames = map[string]*service{}
@@ -45,10 +49,8 @@ func (p *Proxy) SetInventory(inv *inventory.Inventory) {
 			next.hostNames[strings.ToLower(name)] = next.services[key]
 		}
 	}
-	next.peers = newPeerGroup(inv, p.node, p.credential)
-	removed := upstreamGroup{next.peers.reuseUpstreams(previous.peers)}
-	next.fallbackPeers = newFallbackPeers(inv, p.node, p.credential, next.peers, previous.fallbackPeers.detectors)
-	p.configuration.Store(next)
+	p.storeConfigurationLocked(next)
+	var removed upstreamGroup
 	for key, known := range previous.services {
 		if next.services[key] == nil || !known.hasSameConnections(next.services[key]) {
 			removed = append(removed, known.getInstances()...)

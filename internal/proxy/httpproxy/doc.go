@@ -33,6 +33,7 @@
 // Each call draws two of the equally healthy instances or peers, and takes the one with fewer unanswered calls from this proxy.
 // If one has lately taken over four times as long as the other, and over 80 ms, the counts are weighted by latency.
 //
+// A proxy sends to four proxies of the other site, and to eight more while those are ejected. If all twelve are, it probes the others one at a time.
 // A peer never forwards a call: it refuses, and the sender spills it. For that, and for a gRPC instance that refuses a stream,
 // the sender keeps the first 128 KiB of a body that streams. A shed call does not spill over, fall back or count against an
 // instance.

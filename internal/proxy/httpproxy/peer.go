@@ -2,15 +2,10 @@ package httpproxy
 
 import (
 	"cmp"
-	"context"
 	"net"
 	"net/http"
-	"slices"
-	"time"
 
 	"siteshift.example/siteshift/internal/identity"
-	"siteshift.example/siteshift/internal/inventory"
-	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/link"
 )
 
@@ -26,69 +21,6 @@ const (
 	// shedHeader marks the response to a shed call. It excludes notSentHeader, on which a sender of any version spills over.
 	shedHeader = "Siteshift-Shed"
 )
-
-// preferredPeerCount is the number of the other site's proxies that one proxy keeps connections to
-// and probes, so that their number grows linearly with the number of proxies.
-const preferredPeerCount = 4
-
-// listPeers returns the other site's proxies, and the index of node among those of its own site.
-func listPeers(inv *inventory.Inventory, node inventory.Proxy) (peers []inventory.Proxy, ownIndex int) {
-	for index, proxy := range inv.Proxies {
-		if proxy.Site != node.Site {
-			peers = append(peers, proxy)
-		} else if proxy.Name == node.Name {
-			ownIndex = index - len(peers)
-		}
-	}
-	return peers, ownIndex
-}
-
-func newPeerPath(address string, credential *identity.Identity) *upstream {
-	path := newUpstream(address, credential)
-	path.probeRequest = func(ctx context.Context) (*http.Request, error) {
-		return http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/", nil)
-	}
-	return path
-}
-
-// newPeerGroup returns one tier for each path to the preferred peers, then one of all other peers.
-func newPeerGroup(inv *inventory.Inventory, node inventory.Proxy, credential *identity.Identity) upstreamGroup {
-	peers, ownIndex := listPeers(inv, node)
-	var group upstreamGroup
-	var otherPeers []*upstream
-	for rank := range peers {
-		peer := peers[(ownIndex*preferredPeerCount+rank)%len(peers)]
-		for pathIndex, address := range peer.Peer.GetAddresses(node.Site, peer.Site) {
-			path := newPeerPath(address, credential)
-			if rank >= preferredPeerCount {
-				otherPeers = append(otherPeers, path)
-				continue
-			}
-			if pathIndex == len(group) {
-				group = append(group, nil)
-			}
-			group[pathIndex] = append(group[pathIndex], path)
-		}
-	}
-	return append(group, otherPeers)
-}
-
-// MonitorPeers probes every path to the preferred peers until ctx ends. This keeps their connections
-// open, and finds a cut path before a call does.
-func (p *Proxy) MonitorPeers(ctx context.Context) {
-	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; {
-		peers, interval := p.configuration.Load().peers, probeInterval
-		for _, path := range slices.Concat(peers[:len(peers)-1]...) {
-			if path.isEjected.Load() || path.lastProbeTime.Load() < 0 {
-				interval = ejectedProbeInterval
-				path.startProbe()
-			} else if time.Duration(getUptime()-path.lastProbeTime.Load()) > probeInterval-ejectedProbeInterval/2 {
-				path.startProbe()
-			}
-		}
-		delay = clock.UntilTick(interval)
-	}
-}
 
 // AcceptPeers returns the listener for ServePeer, which admits proxies. The caller must take
 // the connections of otherRoles out of it.

@@ -27,6 +27,9 @@ type Proxy struct {
 	credential    *identity.Identity
 	configuration atomic.Pointer[configuration]
 	state         atomic.Pointer[routingState]
+	// configurationMutex serializes the changes of configuration, and guards the result of searchPeer.
+	configurationMutex sync.Mutex
+	foundPeerName      string
 	// instanceCounts is the result of the latest survey.
 	instanceCounts atomic.Pointer[map[string]api.InstanceCount]
 	sampledBatches atomic.Pointer[[]string]

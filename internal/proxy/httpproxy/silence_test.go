@@ -2,6 +2,7 @@ package httpproxy_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,17 @@ func TestWebSocketOnASilentPathIsClosed(t *testing.T) {
 	path.isCut.Store(true)
 	_, _, err := connection.ReadMessage()
 	require.True(t, websocket.IsCloseError(err, websocket.CloseAbnormalClosure), "the read ended with %v", err)
+}
+
+func TestTheOnlyRunningPeerOfManyIsFound(t *testing.T) {
+	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) {
+		running := inv.Proxies[1]
+		inv.Proxies[1].Peer.RemoteAddresses = []string{getRefusingAddress(t)}
+		inv.Proxies = append(inv.Proxies, slices.Repeat(inv.Proxies[1:], 40)...)
+		// Index 7 is neither a preferred peer nor a spare one.
+		running.Name = "running"
+		inv.Proxies[7] = running
+	})
+	f.setWeight(100)
+	f.waitUntilOnlyInstanceServes("ridge")
 }
