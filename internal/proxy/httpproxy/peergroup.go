@@ -77,7 +77,8 @@ func (p *Proxy) storeConfigurationLocked(next *configuration) {
 			sparePaths = append(sparePaths, newPeerPath(address, p.credential))
 		}
 	}
-	next.peers, next.unusedPeers = append(group, sparePaths), unused
+	group = append(group, sparePaths)
+	next.peers, next.unusedPeers = group, unused
 	removed := upstreamGroup{next.peers.reuseUpstreams(previous.peers)}
 	next.fallbackPeers = newFallbackPeers(next.Inventory, p.node, p.credential, next.peers,
 		slices.Concat(previous.fallbackPeers.detectors, previous.fallbackPeers.recipients))
