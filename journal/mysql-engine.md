@@ -88,6 +88,9 @@ A model that had not written the engine ran these before the release.
 | After `SET GLOBAL innodb_flush_log_at_trx_commit = 0` and a crash, a replica had the GTIDs of 50 confirmed rows, but not the rows. | The capture queries the settings before each batch, sets them back and flushes. Polling would have left a window. Cutting the whole binary log after a crash, and trusting InnoDB's GTIDs, would replay a `DROP TABLE IF EXISTS` out of order. |
 | `SET binlog_format = STATEMENT` gave six different `UUID()` values. | Tracked like `sql_log_bin`. |
 | `UUID_SHORT()` overflowed a signed `BIGINT` on half of the primaries. | The low byte of `server_id` is the replica's number. A constant would repeat values on servers that start in the same second. |
+| On an adopted primary, which still has the other engines, a new MyISAM table stopped the standbys. **Their copies lacked its rows, and a failover lost them.** | A standby's agent clears `NO_ENGINE_SUBSTITUTION` in such a statement, so the table is InnoDB there. No server with such a table gives a copy, and a private one that has one is copied. |
+| At the follower site, a standby copied its stuck upstream, which then waited for that copy to catch up. | A replica asks before it discards its data, and a standby offers no copy until it is past the statement. |
+| The proxy's error for a login had the sequence number of a command's reply. | It continues the request's. |
 | A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | Open, as in stock replication. `verify` finds the rows, but not the index. |
 
 I had expected `DROP PRIMARY KEY` to leave a table without a key. The invisible-key mode refuses that. The real ways were an adopted table with only a unique key, and an administrator

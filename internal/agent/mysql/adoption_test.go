@@ -110,3 +110,20 @@ func TestOnlyTheSettingsThatDifferAndNameNoHostAreCopied(t *testing.T) {
 		`loose-connection_control_min_connection_delay = "5"`, `init-connect = "DO \"a\\b\""`, `max-connections = "77"`, `default-time-zone = "UTC"`, `loose-validate_password.length = "12"`,
 	}, formatChangedOptions(globals, defaults, []string{"connection_control"}))
 }
+
+func TestATableOfAnotherEngineOnAnAdoptedPrimaryKeepsItsRowsInAFailover(t *testing.T) {
+	first, second := startAdoption(t)
+	first.attach(second)
+	first.AssumeEpoch(3)
+	first.lead(3, second)
+	first.runStatements(first.connect("shop"), `CREATE TABLE logs (id int PRIMARY KEY) ENGINE=MyISAM; CREATE TABLE carts (id int PRIMARY KEY) engine memory;
+		INSERT INTO logs VALUES (1); INSERT INTO carts VALUES (2)`)
+	second.awaitReplay(first)
+	require.ErrorContains(t, probeDonor(first.getContext(), testUpstream{source: first, receiver: second}, 0), "shop.carts, shop.logs")
+	require.ErrorContains(t, first.CheckFindings(first.getContext()), "shop.carts, shop.logs")
+	first.Downstreams.Reset()
+	first.Reset()
+	_, defect := first.freeze()
+	require.ErrorIs(t, defect, errDiverged)
+	require.Equal(t, "1 2", second.readValue("SELECT CONCAT_WS(' ', logs.id, carts.id) FROM shop.logs, shop.carts"))
+}

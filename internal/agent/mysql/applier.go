@@ -90,6 +90,11 @@ func (e *Engine) replaceFailingReplica(ctx context.Context, upstream engine.Upst
 	}}
 	errAllowed := errors.New("the copy may begin")
 	err := e.streamLog(ctx, upstream, replay, func(ctx context.Context) error {
+		// An upstream that is a standby fails at the same statement, and must be copied first.
+		if err := probeDonor(ctx, upstream, appliedLSN+1); err != nil {
+			_ = clock.Sleep(ctx, applierCheckInterval) // The stream goes on meanwhile.
+			return errors.Join(err, replay.checkThreads(ctx))
+		}
 		if err := upstream.AwaitRebuild(ctx, request); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
@@ -33,10 +34,16 @@ var keptNames = []string{copyDirectoryName, optionFileName, "lost+found"}
 // copyRequest begins the first connection of a copy.
 type copyRequest struct {
 	Reason string `json:"reason"`
+	// IsProbe asks only for copyOffer.Blocker.
+	IsProbe bool `json:"is_probe,omitempty"`
+	// MinLSN is the least that the copy must have applied.
+	MinLSN domain.LSN `json:"min_lsn,omitempty"`
 }
 
 // copyOffer answers it, once the copy is admitted.
 type copyOffer struct {
+	// Blocker says why a copy would be of no use. No other field is then set.
+	Blocker string `json:"blocker,omitempty"`
 	// Base is a state of the log whose transactions are all in the copy.
 	Base     txlog.State `json:"base"`
 	User     string      `json:"user"`
@@ -80,6 +87,9 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 		return errors.Join(defect, err)
 	}
 	_ = connection.Close()
+	if err := probeDonor(ctx, upstream, 0); err != nil {
+		return errors.Join(defect, err)
+	}
 	// Without a readable log, the replica may have acknowledged all that the upstream has.
 	request, backupNames := engine.RebuildRequest{Position: expected.GetEnd()}, []string(nil)
 	if log := e.log.Load(); log != nil {
@@ -94,6 +104,28 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 		return errors.Join(defect, err)
 	}
 	return e.replaceData(ctx, upstream, defect, backupNames)
+}
+
+// probeDonor returns an error unless a copy of upstream would be complete, and would have applied the log up to minLSN.
+func probeDonor(ctx context.Context, upstream engine.Upstream, minLSN domain.LSN) error {
+	connection, _, err := upstream.DialCopy(ctx, engine.CopyFiles)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	_, err = requestOffer(connection, copyRequest{IsProbe: true, MinLSN: minLSN})
+	return err
+}
+
+func requestOffer(connection net.Conn, request copyRequest) (offer copyOffer, err error) {
+	if err = errors.Join(link.WriteFrame(connection, request), link.ReadFrame(connection, &offer)); err == nil && offer.Blocker != "" {
+		err = errors.New(offer.Blocker)
+	}
+	if err != nil {
+		return offer, fmt.Errorf("the upstream has offered no copy: %w", err)
+	}
+	return offer, nil
 }
 
 // replaceData follows Upstream.AwaitRebuild. It keeps the entries called backupNames until the copy is complete.
@@ -143,9 +175,9 @@ func (e *Engine) copyUpstream(ctx context.Context, upstream engine.Upstream, rea
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	var offer copyOffer
-	if err := errors.Join(link.WriteFrame(connection, copyRequest{Reason: reason}), link.ReadFrame(connection, &offer)); err != nil {
-		return fmt.Errorf("the upstream has offered no copy: %w", err)
+	offer, err := requestOffer(connection, copyRequest{Reason: reason})
+	if err != nil {
+		return err
 	}
 	if offer.Options != "" && !files.IsPresent(e.getPath(optionFileName)) {
 		// The options can apply to the initialization of the recipient too.

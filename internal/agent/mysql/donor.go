@@ -3,6 +3,7 @@ package mysql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -63,7 +64,14 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 		return err
 	}
 	if part == engine.CopyFiles {
-		if err := awaitAdmission(ctx, connection, running, monitor); err != nil {
+		var request copyRequest
+		if err := link.ReadFrame(connection, &request); err != nil {
+			return err
+		}
+		if blocker := e.checkDonor(ctx, running, request.MinLSN); blocker != nil || request.IsProbe {
+			return answerWithoutCopy(connection, blocker)
+		}
+		if err := awaitAdmission(ctx, request, running, monitor); err != nil {
 			return err
 		}
 		release, err := e.donor.acquire(ctx, downstream.IsRemote, cancel)
@@ -104,11 +112,38 @@ func (w progressWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func awaitAdmission(ctx context.Context, connection net.Conn, running *server, monitor engine.CopyMonitor) error {
-	var request copyRequest
-	if err := link.ReadFrame(connection, &request); err != nil {
+// checkDonor returns the reason that a copy of running would be incomplete, or could not follow.
+func (e *Engine) checkDonor(ctx context.Context, running *server, minLSN domain.LSN) error {
+	if replay := running.replay.Load(); replay != nil && e.capture.Load() == nil {
+		appliedLSN, err := replay.readAppliedLSN(ctx)
+		if err == nil && appliedLSN < minLSN {
+			err = fmt.Errorf("it has applied its log up to %s, expected %s or later", appliedLSN, minLSN)
+		}
+		if err := errors.Join(err, replay.getApplierDefect()); err != nil {
+			return err
+		}
+	}
+	problems, err := running.listProblems(ctx, []check{engineCheck})
+	if len(problems) > 0 {
+		return errors.New(problems[0])
+	}
+	return err
+}
+
+func answerWithoutCopy(connection net.Conn, blocker error) error {
+	var offer copyOffer
+	if blocker != nil {
+		offer.Blocker = blocker.Error()
+	}
+	if err := link.WriteFrame(connection, offer); err != nil {
 		return err
 	}
+	// Closing first could discard the answer.
+	_, err := io.Copy(io.Discard, connection)
+	return err
+}
+
+func awaitAdmission(ctx context.Context, request copyRequest, running *server, monitor engine.CopyMonitor) error {
 	order := engine.CopyOrder{Reason: request.Reason}
 	err := running.admin.QueryRowContext(ctx, "SELECT COALESCE(SUM(FILE_SIZE), 0) FROM information_schema.INNODB_TABLESPACES").Scan(&order.TotalBytes)
 	if err != nil {

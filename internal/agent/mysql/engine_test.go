@@ -278,6 +278,7 @@ func TestAStandbyThatCannotRepeatAStatementPromisesAsAnEmptyOneAndIsCopied(t *te
 		return nil
 	})
 	first.runStatements(client, "INSERT INTO items (id) VALUES (2)")
+	require.ErrorContains(t, second.checkDonor(second.getContext(), second.server.Load(), 0), "keeps failing", "its own downstreams wait for its repair")
 	_, defect := second.freeze()
 	require.ErrorContains(t, defect, "keeps failing with error 3819")
 	second.isRebuildBlocked.Store(false)

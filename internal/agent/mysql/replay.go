@@ -62,6 +62,12 @@ func (e *Engine) ensureReplayer(ctx context.Context) (*replayer, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A table of another engine has no rows in a copy, and is not rolled back after a crash.
+	if names, err := running.describeObjects(ctx, engineCheck); err != nil {
+		return nil, err
+	} else if names != "" {
+		return nil, fmt.Errorf("%w: %s do not use InnoDB", errDiverged, names)
+	}
 	if err := e.configureSource(ctx, running); err != nil {
 		return nil, err
 	}

@@ -157,7 +157,8 @@ func (r *replayer) sendLog(ctx context.Context, connection net.Conn) error {
 				needsFile, lastSequenceNumber = false, transaction.SequenceNumber
 				writer.addEvent(event)
 			case txlog.KindEvent:
-				writer.addEvent(event)
+				// An adopted primary still has the other engines.
+				writer.addEvent(event.AllowEngineSubstitution())
 			case txlog.KindEpoch:
 				needsFile = true
 			}

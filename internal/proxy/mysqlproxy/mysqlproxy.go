@@ -20,8 +20,16 @@ const startupTimeout = 10 * time.Second
 
 // Serve accepts the MySQL clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
-	config.AnswersOnlyRequests = true
+	config.AnswersOnlyRequests, config.AdaptError = true, continueSequence
 	relay.Serve(ctx, listener, config, func(message string) []byte { return mysqlwire.NewRetryableError(message).Encode(1) }, serveClient)
+}
+
+// continueSequence numbers reply after the first packet of requests. That of a login is not 0.
+func continueSequence(reply, requests []byte) {
+	const sequenceIndex = mysqlwire.HeaderSize - 1
+	if len(requests) > sequenceIndex {
+		reply[sequenceIndex] = requests[sequenceIndex] + 1
+	}
 }
 
 func serveClient(sessions *relay.Relay, client net.Conn) {

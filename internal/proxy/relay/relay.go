@@ -41,6 +41,8 @@ type Config struct {
 	FirstReplyAllowance time.Duration
 	// AnswersOnlyRequests closes a session that has no request without an error.
 	AnswersOnlyRequests bool
+	// AdaptError, if set, changes an encoded error into the reply to the first of requests, which may be incomplete or empty.
+	AdaptError func(reply, requests []byte)
 }
 
 func (c *Config) getHoldTimeout() time.Duration { return cmp.Or(c.HoldTimeout, gatewire.HoldTimeout) }

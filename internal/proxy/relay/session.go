@@ -89,7 +89,7 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 	defer panics.Recover(func(error) { _ = client.Close() })
 	if r.Table.Refusal.IsActive() {
 		s.readCount.Add(1)
-		_, _ = client.Write(r.encodeError(routing.RefusalReason))
+		_, _ = client.Write(r.encodeReply(routing.RefusalReason, moved.Unsent))
 		return
 	}
 	defer r.Table.Refusal.CallWhenActive(func() { _ = client.Close() })()
@@ -118,8 +118,16 @@ func (r *Relay) resumeSession(client net.Conn, moved movedSession) {
 // writeError precedes the close of a session whose unsent requests have not run.
 func (s *session) writeError(message string) {
 	if !s.AnswersOnlyRequests || s.unsent.Len() > 0 {
-		_, _ = s.client.Write(s.encodeError(message))
+		_, _ = s.client.Write(s.encodeReply(message, s.unsent.Bytes()))
 	}
+}
+
+func (r *Relay) encodeReply(message string, requests []byte) []byte {
+	reply := r.encodeError(message)
+	if r.AdaptError != nil {
+		r.AdaptError(reply, requests)
+	}
+	return reply
 }
 
 func describeClient(connection net.Conn) (client gatewire.Client) {
