@@ -45,6 +45,10 @@ func (e *Engine) prefetchWAL(ctx context.Context, upstream engine.Upstream) erro
 
 // findBacklog reports whether the standby has much of its log to replay, and can continue that with the upstream's.
 func (e *Engine) findBacklog(ctx context.Context) (log pgdata.Log, logEnd domain.Position, isDue bool) {
+	// Its readers must see only WAL that is on a majority, and a copy within a site also gets the rest.
+	if e.GetCurrentResource().HasReadReplica(e.Agent.Name) {
+		return log, logEnd, false
+	}
 	log, openErr := e.OpenLog()
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	if openErr != nil || controlErr != nil || e.isRewound.Load() || durable.CheckFreeSpace(log.Directory) != nil {

@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/seeding"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
 )
 
@@ -67,6 +68,10 @@ func TestAStandbyReceivesWALWhileItReplaysABacklog(t *testing.T) {
 
 	require.NoError(t, standby.listenForReceiver())
 	standby.source.Position.Timeline = 1
+	standby.Resource.ReadReplicas = []inventory.Replica{{Agent: standby.Agent.Name}}
+	_, _, isDue := standby.findBacklog(t.Context())
+	require.False(t, isDue, "on a read replica")
+	standby.Resource.ReadReplicas = nil
 	ctx, cancel := context.WithCancel(t.Context())
 	var follower sync.WaitGroup
 	defer follower.Wait()
