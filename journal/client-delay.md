@@ -77,3 +77,34 @@ Three cutovers with 100 sessions gave 0.52 to 0.76, and two with 500 gave 0.83 a
 
 **Limits.** Behind a gate that runs only every 40 ms or less often, periodic and pooled sessions with shorter pauses are still missed. Random think times far below the gate's delay (16 against 80 ms) are taken for a queue. With 1,000 pooled sessions at 95%, the simulation overstates 0.5 s by up to 2.3 times. A demand above the capacity
 is still only a lower bound. A round trip costs the meter 0.2 µs on one thread, and 0.6 µs when four contend, so it keeps its one mutex.
+
+## Closed loops behind a starved gate (T30, narrowed)
+
+If the gate runs only every 80 ms, nearly every think time of 26 ms ends within one turn, and a closed loop sends the same bytes as a queue. The estimate then undid a cutover.
+
+| Option | Outcome |
+|---|---|
+| Use the few pauses that last two turns | Rejected on paper. They are 7% at these figures and vanish with shorter think times, and a real scheduler gives a queue as many. |
+| Time the pauses at the proxy | Not built. It needs a field in every request, and the proxy's host can be starved too. |
+| Let no estimate decide an undo while the shared delay exceeds the session's usual pause | Chosen. A starved gate is a slow host, which [the host's own model](host-health.md) leaves. |
+
+The simulation ran 24 to 1,000 sessions at scheduling periods of 0 to 400 ms, 44 cases for each kind of client, with a target of 40% of the speed:
+
+| The estimate counts up to a shared delay of | Closed loops undone | Real queues undone |
+|---|---|---|
+| Any (before) | 16 | 42 |
+| Twice the usual pause | 5 | 30 |
+| 1.5 times | 3 | 29 |
+| The usual pause (chosen) | 0 | 24 |
+
+The queues that are no longer undone have usual pauses below the scheduling delay. The reported stall still includes the estimate, so it is still too high for such closed loops. None of this was run on real processes.
+
+## A saturation that did not last
+
+At 120% of the capacity, with 200 sessions on four cores, clients were 10 and 20 s behind, the meter read 14 to 650 ms, and both cutovers moved. Traces of the gate showed why. The estimated queue drains, because the
+demand is unknown. One descheduling of the gate then gave each session a pause above an eighth of that estimate, which ended its busy period. Each such period taught the session a shorter usual pause, 38 to 26 ms in 16 s of one trace,
+until it looked like a closed loop. Second, the waits that the gate saw were 14 to 25 ms, around the 20 ms from which a saturation counted.
+
+`saturation.go` compares the pauses of each 250 ms with the sessions' usual ones. While they are under half of those, one pause of up to 1 s ends no busy period, and 10 ms suffice. It uses only sessions that have been idle for half of their time, with
+16 ordinary pauses: the scheduling delay alone makes 200 closed-loop sessions look paced, and those must not stay saturated. In the replay of two real overloads, of 18 and 40 s, the saturation then lasted to the end; one sample of the second needed the lower threshold.
+In a third, which followed the second within seconds and so began with a usual pause of 15 ms against a scheduling delay of 7, it was found in 14 of 15 samples, but began anew several times.

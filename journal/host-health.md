@@ -75,3 +75,16 @@ a kill, and `supervision` a hung standby. Those need no peer, and must work when
 One further run, at 2,500 writes/s on a busy machine, captured 244 sessions in the 1.7 s of the hold and closed 756, and clients waited 18 s. A session's first capture costs about 7 ms there, against 0.5 ms for a prepared one,
 and the successor then has to log all of them in. It also kept the closed sessions' connection slots, and so refused their reconnections for 3 s; that is fixed. What is left needs the captures and the logins before the hold,
 or no capture of a session that has provably changed no state.
+
+## A crowded successor
+
+On four separate hosts, each 55% busy, two lost 25% to 40% of their time to the hypervisor. Their moves put 20 of 32 primaries on one host, which saturated, and nothing left it when the others recovered.
+A successor needed only as many free cores as the primary used, in one probe of 0.4 s, and each source counted only its own moves.
+
+- A successor now keeps 30% of its cores free in the lowest of three probes. Moves under way count once for each host that is slow. For callers that wait 0.5 s, a quarter free before the move suffices, or a large primary could never leave.
+- A host with under a fifth of its cores free for eight probes gives delayed primaries to such a peer, without force and without being called slow. A primary with over a third of the host's load stays, since its overload would follow it.
+  The gap between 20% and 30% keeps a primary from returning. Nothing moves for balance alone.
+
+The first rule ran only in the simulation, and in two runs of the slow host above (64 sessions, 2,500 writes/s), whose primary left after 3.4 s against 3.1 s before. For the second, six databases at 2,000 writes/s had their primaries on one of three hosts
+of one core each. In one run four primaries left, and the worst wait of a second fell from 2.1 s to between 28 and 114 ms. Without the rule, in one run, none left, and that wait ended at 1.1 s, growing.
+The host was called slow 4 s after those moves. The likely cause is that the restarts of its former primaries count as other programs.

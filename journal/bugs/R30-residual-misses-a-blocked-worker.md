@@ -19,4 +19,4 @@ An agent of cc449ca sends none, so an upgraded proxy misses blocked workers unti
 A `SUBSCRIBE` or `LISTEN` session that received nothing was still missed. The gate now sends the same frame for each session that its driver calls listening. Redis's
 subscriptions are tracked exactly. For PostgreSQL, the channels of the last capture are corrected by the tags `LISTEN`, `UNLISTEN` and `DISCARD ALL`. A capture after each such tag would
 be exact, but would run queries in sessions that no handoff concerns. So until its next capture, a session with several channels still counts after `UNLISTEN *`, and one that listens
-only through stored code does not count. The tests are `TestASubscriberThatReceivesNothingIsResidualTraffic` and `TestAListenerThatReceivesNothingIsResidualTraffic`.
+only through stored code does not count. [A later fix](three-findings-at-peak.md) replaced the count of `UNLISTEN`. The tests are `TestASubscriberThatReceivesNothingIsResidualTraffic` and `TestAListenerThatReceivesNothingIsResidualTraffic`.
