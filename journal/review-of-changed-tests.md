@@ -73,3 +73,6 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 | `bench/soak`, memory | Summed for a site, since faults move the primaries. The tolerance of one process now applies to three. | As strict, unless one process shrinks while another grows |
 | `bench/soak`, history files | A cycle with a fault is not counted | Weaker for those cycles only, which are new |
 | The case "silent" of `TestSilentIdleAndExcessConnectionsAreClosed` | It expects the close after the idle timeout, since the earlier one was bug H123. A partial head keeps the header timeout. | Rightly replaced. A silent client now holds a connection for 20 minutes, as one that has sent a request always could. |
+| `TestKnownBugAStarvedGateMisjudgesPoolsAndRandomThinkTimes` | It no longer expects a diverging trend. `TestClosedLoopClientsOfAStarvedGateNeverDiverge` asserts the opposite, for 12 cases. The wrong wait is still expected. | As strict |
+| `waitForRecovery` in `test/fault` | It waited for the blocker of an advance that a cut had stopped at 20, which only an operator clears. It accepts exactly that state. A second model reviewed it. | The test was wrong |
+| The checker's rule for one session | It joined two refusals across a read of 4.8 s at a proxy that was cut off from the owner. Such a read now ends the series, and both refusals still count. | The checker was wrong |
