@@ -23,6 +23,8 @@ const (
 	maxSharedUtilization = 0.7
 	// parkTimeout is the time without events after which the shared thread returns to the scheduler.
 	parkTimeout = 5 * time.Millisecond
+	// maxUnpolledTime spares an idle process the call of wakeRuntimePoller.
+	maxUnpolledTime = time.Millisecond
 )
 
 var (
@@ -67,11 +69,17 @@ func startSharedThread() (*poller, error) {
 }
 
 func (t sharedThread) runLoops() {
+	// unparkedAt is zero once another thread has taken over Go's poller.
+	var unparkedAt time.Time
 	for {
 		startTime := time.Now()
 		for time.Since(startTime) < sharedWindow {
 			if t.runSharedRound(parkTimeout) {
 				t.parkUntilEvent()
+				unparkedAt = time.Now()
+			} else if !unparkedAt.IsZero() && time.Since(unparkedAt) >= maxUnpolledTime {
+				unparkedAt = time.Time{}
+				wakeRuntimePoller()
 			}
 		}
 		if t.computeUtilization(startTime) > maxSharedUtilization {
@@ -80,6 +88,10 @@ func (t sharedThread) runLoops() {
 		clear(t.busyTimes[:])
 	}
 }
+
+// wakeRuntimePoller starts a thread, which then waits for Go's timers and sockets. The one that did so runs the loops after
+// parkUntilEvent, and the runtime replaces it only after 10 to 20 ms. See journal/large-data.md.
+func wakeRuntimePoller() { go func() {}() }
 
 func (p *poller) computeUtilization(startTime time.Time) float64 {
 	var totalTime time.Duration
