@@ -3,6 +3,7 @@ package filestream
 import (
 	"errors"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -80,13 +81,8 @@ func readResidency(file *os.File, size int) ([]byte, error) {
 	return residency, errors.Join(err, unix.Munmap(mapping))
 }
 
-// syncAndEvict syncs the file or directory at path, and removes its clean pages from the page cache.
-func syncAndEvict(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+// syncAndEvict syncs a file or a directory, and removes its clean pages from the page cache.
+func syncAndEvict(file *os.File) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
@@ -94,4 +90,20 @@ func syncAndEvict(path string) error {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 	return nil
+}
+
+func startWriteback(file *os.File) error { return syncFileRange(file, unix.SYNC_FILE_RANGE_WRITE) }
+
+// waitForWriteback consumes the error of a failed write, which a later fsync would not report again.
+func waitForWriteback(file *os.File) error {
+	return syncFileRange(file, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+}
+
+// syncFileRange does nothing where the call is not supported.
+func syncFileRange(file *os.File, flags int) error {
+	err := unix.SyncFileRange(int(file.Fd()), 0, 0, flags)
+	if err == nil || slices.Contains([]error{unix.ENOSYS, unix.EOPNOTSUPP, unix.EINVAL, unix.ESPIPE, unix.EPERM}, err) {
+		return nil
+	}
+	return &os.PathError{Op: "sync_file_range", Path: file.Name(), Err: err}
 }

@@ -122,15 +122,33 @@ func (s *Syncer[Progress]) startSync() {
 	s.unsynced, s.unsyncedBytes, s.progress, s.running = map[string]struct{}{}, 0, nil, result
 	s.syncStartTime = time.Now()
 	go func() {
-		var syncs errgroup.Group
-		syncs.SetLimit(maxConcurrentSyncs)
-		for path := range paths {
-			syncs.Go(func() error { return syncAndEvict(path) })
-		}
-		err := syncs.Wait()
+		err := syncPaths(paths)
 		if err == nil {
 			err = s.save(progress)
 		}
 		result <- err
 	}()
+}
+
+// syncPaths writes all data before the first fsync. Otherwise each fsync would allocate the blocks of its own file, and so
+// need its own commit of the file system's journal.
+func syncPaths(paths map[string]struct{}) error {
+	for _, step := range []func(*os.File) error{startWriteback, waitForWriteback, syncAndEvict} {
+		var steps errgroup.Group
+		steps.SetLimit(maxConcurrentSyncs)
+		for path := range paths {
+			steps.Go(func() error {
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				return step(file)
+			})
+		}
+		if err := steps.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
