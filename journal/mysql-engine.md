@@ -91,7 +91,7 @@ A model that had not written the engine ran these before the release.
 | On an adopted primary, which still has the other engines, a new MyISAM table stopped the standbys. **Their copies lacked its rows, and a failover lost them.** | A standby's agent clears `NO_ENGINE_SUBSTITUTION` in such a statement, so the table is InnoDB there. No server with such a table gives a copy, and a private one that has one is copied. |
 | At the follower site, a standby copied its stuck upstream, which then waited for that copy to catch up. | A replica asks before it discards its data, and a standby offers no copy until it is past the statement. |
 | The proxy's error for a login had the sequence number of a command's reply. | It continues the request's. |
-| A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | Open, as in stock replication. `verify` finds the rows, but not the index. |
+| A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | The gate ends a session that changes one of the four such variables that we know. Refusing only the schema change would need its text. |
 
 I had expected `DROP PRIMARY KEY` to leave a table without a key. The invisible-key mode refuses that. The real ways were an adopted table with only a unique key, and an administrator
 who switches that mode off. `sql_require_primary_key` closes both, the gate ends a session that disables it, and a finding names any table that is left.

@@ -3,6 +3,7 @@ package mysql_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -172,6 +173,14 @@ func (f *fixture) testDetachAndAdoption(t *testing.T) {
 		_, _ = connection.ExecContext(t.Context(), "KILL CONNECTION_ID()")
 	}
 
+	// The closed connections count for some seconds.
+	labtest.WaitUntil(t, func() error {
+		if result := f.RunCommand(t, "onboard", lab.MySQLDatabase); result.ExitCode != 0 {
+			return errors.New(result.Stdout + result.Stderr)
+		}
+		return nil
+	})
+	require.NotEqual(t, agent, f.WaitForPrimary(t, lab.MySQLDatabase).Agent)
 	f.moveToOtherSite(t)
 	f.requireStored(t, load, "forwarded")
 	require.Empty(t, load.GetFailures("forwarded"))

@@ -185,13 +185,15 @@ func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 		"CREATE TABLE other (id int) ENGINE = MEMORY":       "disabled",
 		"/*!80000 SET @@SESSION.SQL_LOG_BIN= 0 */":          "--set-gtid-purged=OFF",
 		"CREATE TEMPORARY TABLE t (id int) ENGINE = MEMORY": "disabled",
+		"SET div_precision_increment = 20":                  "the resource's settings",
+		"SET innodb_ft_enable_stopword = OFF":               "the resource's settings",
 		"SET binlog_format = STATEMENT":                     "leave binlog_format = ROW",
 	} {
 		_, err := first.connect(toolchain.MySQLSuperuser).ExecContext(first.getContext(), statement)
 		require.ErrorContains(t, err, expected, statement)
 	}
 	admin := first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(admin, "SET SESSION time_zone = '+01:00'; SET PERSIST time_zone = '+02:00'")
+	first.runStatements(admin, "SET SESSION time_zone = '+01:00', div_precision_increment = 4, innodb_ft_enable_stopword = 1, innodb_ft_user_stopword_table = NULL; SET PERSIST time_zone = '+02:00'")
 	require.ErrorContains(t, first.CheckFindings(first.getContext()), "this server only: time_zone;")
 	require.ErrorContains(t, first.checkPersistedSettings(), persistedFileName)
 	first.runStatements(admin, "SET GLOBAL time_zone = SYSTEM; RESET PERSIST")
@@ -268,7 +270,8 @@ func TestAStandbyThatCannotRepeatAStatementPromisesAsAnEmptyOneAndIsCopied(t *te
 	require.Equal(t, "1", first.readValue("SELECT @@global.innodb_strict_mode"))
 
 	second.isRebuildBlocked.Store(true)
-	client := first.connect("shop")
+	// The gate refuses this variable.
+	client := first.connectTo(first.GetServerAddress(), "shop")
 	first.runStatements(client, `CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2021-01-01');
 		SET default_week_format = 3; ALTER TABLE days ADD CHECK (WEEK(day) = 53)`)
 	second.waitUntil(func() error {

@@ -25,7 +25,8 @@ import (
 // RequiredSettings are the options of a server that this package depends on.
 var RequiredSettings = map[string]string{
 	"performance-schema": "ON", "session-track-transaction-info": "CHARACTERISTICS", "session-track-schema": "ON",
-	"session-track-system-variables": "time_zone,autocommit,character_set_client,character_set_results,character_set_connection,collation_connection,sql_mode,sql_log_bin,sql_require_primary_key,binlog_format",
+	"session-track-system-variables": "time_zone,autocommit,character_set_client,character_set_results,character_set_connection,collation_connection,sql_mode," +
+		"binlog_format,sql_log_bin,sql_require_primary_key," + strings.Join(unreplicatedNames, ","),
 }
 
 // GateAttribute is the name of a connection attribute that each login of the gate has.

@@ -32,7 +32,7 @@ type connection struct {
 	hasCharacteristics bool
 	// isUncertain is set after a reply that does not show those two. An error can begin or end a transaction.
 	isUncertain bool
-	// refusal, which is one of fixedSettings, ends the session.
+	// refusal, which is a result of findRefusal, ends the session.
 	refusal string
 	// longDataCount is the number of statements with hasLongData.
 	longDataCount int
