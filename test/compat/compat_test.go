@@ -39,7 +39,7 @@ func TestClientsKeepTheirConnectionsThroughHandoffs(t *testing.T) {
 			if resource.Cache {
 				inv.Resources[index].RefillRate = refillRate
 			} else {
-				enableClientTLS(inv, &inv.Resources[index], authority)
+				authority.EnableClientTLS(inv, &inv.Resources[index])
 			}
 		}
 	}})

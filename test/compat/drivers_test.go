@@ -2,7 +2,6 @@ package compat
 
 import (
 	"fmt"
-	"net"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -21,18 +19,6 @@ const (
 	// transaction, by a pipeline or batch of two, and by COPY.
 	rowsPerStep = 4
 )
-
-// enableClientTLS gives the database's listeners a certificate of authority.
-func enableClientTLS(inv *inventory.Inventory, resource *inventory.Resource, authority *testserver.Authority) {
-	var hosts []string
-	for _, proxy := range inv.Proxies {
-		host, _, _ := net.SplitHostPort(proxy.ResourceAddresses[resource.Name])
-		hosts = append(hosts, host)
-	}
-	// pgJDBC 42.5 checks the common name if it has no DNS name to check.
-	issued := authority.IssueCertificate(hosts[0], hosts...)
-	resource.ClientTLS = &inventory.ClientTLS{CertificateFile: issued.CertificateFile, KeyFile: issued.KeyFile}
-}
 
 // requireDrivers skips the test if the drivers of toolName are missing, except in CI.
 func requireDrivers(t *testing.T, toolName string) {

@@ -68,7 +68,7 @@ func TestPgxSuiteHasTheSameResultsThroughTheProxy(t *testing.T) {
 	}
 	cluster := labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, EditInventory: func(inv *inventory.Inventory) {
 		resource := &inv.Resources[slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == databaseName })]
-		enableClientTLS(inv, resource, authority)
+		authority.EnableClientTLS(inv, resource)
 		resource.ClientTLS.ClientCAFile = filepath.Join(directory, "ca.pem")
 		for _, user := range []string{"pgx_md5", "pgx_scram", "pgx_pw", "pgx_ssl", "pgx_sslcert"} {
 			resource.AllowedDirectClients = append(resource.AllowedDirectClients, inventory.DirectClient{User: user})

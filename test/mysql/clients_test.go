@@ -2,6 +2,8 @@ package mysql_test
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
@@ -47,10 +50,17 @@ func startClient(t *testing.T, request, program string, arguments ...string) vis
 
 func (f *fixture) testClients(t *testing.T) {
 	labtest.RequireTool(t, "mysql-jdbc")
+	labtest.RequireTool(t, "wordpress")
 	serverPath, err := toolchain.FindMySQL()
 	require.NoError(t, err)
 	host, port, _ := net.SplitHostPort(f.config.Addr)
-	connection := f.connect(t, withTLS)
+	admin, caFile := f.connect(t, asAdmin), f.authority.CertificateFile
+	runStatements(t, admin, "CREATE DATABASE blog; GRANT ALL ON blog.* TO shop")
+	certificate, err := os.ReadFile(caFile)
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(certificate))
+	connection := f.connect(t, func(config *mysql.Config) { config.TLS = &tls.Config{RootCAs: roots, ServerName: host} })
 	insert, err := connection.PrepareContext(t.Context(), "INSERT INTO visits (client) VALUES (?)")
 	require.NoError(t, err)
 	visits := map[string]visit{
@@ -61,10 +71,14 @@ func (f *fixture) testClients(t *testing.T) {
 			return name
 		},
 		"mysql": startClient(t, "INSERT INTO visits (client) VALUES ('mysql'); SELECT @@report_host;", filepath.Join(filepath.Dir(serverPath), "mysql"),
-			"--no-defaults", "--batch", "--unbuffered", "--skip-column-names", "--skip-reconnect", "-h", host, "-P", port, "-u", f.config.User, "-p"+f.config.Passwd, f.config.DBName),
+			"--no-defaults", "--batch", "--unbuffered", "--skip-column-names", "--skip-reconnect", "--ssl-mode=VERIFY_IDENTITY", "--ssl-ca="+caFile,
+			"-h", host, "-P", port, "-u", f.config.User, "-p"+f.config.Passwd, f.config.DBName),
 		// This driver sends a statement's parameter types only once.
 		"jdbc": startClient(t, "", "java", "-cp", "/usr/share/java/mariadb-java-client.jar", "testdata/Client.java",
 			"jdbc:mariadb://"+f.config.Addr+"/shop?useServerPrepStmts=true&allowPublicKeyRetrieval=true", f.config.User, f.config.Passwd),
+		"jdbc with TLS": startClient(t, "", "java", "-cp", "/usr/share/java/mariadb-java-client.jar", "testdata/Client.java",
+			"jdbc:mariadb://"+f.config.Addr+"/shop?sslMode=verify-full&serverSslCert="+caFile, f.config.User, f.config.Passwd),
+		"wordpress": startClient(t, "", "php", "-d", "openssl.cafile="+caFile, "testdata/wordpress.php", f.config.Addr, f.config.User, f.config.Passwd, "blog"),
 	}
 	requireSite := func(site domain.Site) {
 		for _, name := range members {
@@ -82,5 +96,6 @@ func (f *fixture) testClients(t *testing.T) {
 	var counts string
 	require.NoError(t, connection.QueryRowContext(t.Context(),
 		"SELECT GROUP_CONCAT(client, total ORDER BY client) FROM (SELECT client, COUNT(*) total FROM visits GROUP BY client) totals").Scan(&counts))
-	require.Equal(t, "go3,jdbc3,mysql3", counts)
+	require.Equal(t, "go3,jdbc6,mysql3,wordpress3", counts)
+	runStatements(t, admin, "DROP DATABASE blog")
 }

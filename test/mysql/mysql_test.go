@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,8 +16,10 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/estate"
+	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
 )
@@ -29,15 +32,20 @@ func TestMain(m *testing.M) { labtest.RunTests(m) }
 
 type fixture struct {
 	*labtest.Lab
-	controls *client.Client
-	config   *mysql.Config
+	controls  *client.Client
+	config    *mysql.Config
+	authority *testserver.Authority
 }
 
 func TestMySQL(t *testing.T) {
 	if err := labtest.CheckMySQL(t); err != nil {
 		t.Skip(err)
 	}
-	f := &fixture{Lab: labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, HasMySQL: true})}
+	f := &fixture{authority: testserver.NewAuthority(t)}
+	f.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, HasMySQL: true, EditInventory: func(inv *inventory.Inventory) {
+		index := slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == lab.MySQLDatabase })
+		f.authority.EnableClientTLS(inv, &inv.Resources[index])
+	}})
 	var err error
 	f.config, err = labtest.BuildMySQLConfig(f.GetURL(lab.MySQLDatabase, lab.North))
 	require.NoError(t, err)

@@ -16,6 +16,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 // Authority is a throwaway CA that writes PEM files, as an operator's own would.
@@ -93,6 +95,18 @@ func (a *Authority) RevokeCertificate(certificate Certificate) string {
 	}, a.certificate, a.key)
 	require.NoError(a.t, err)
 	return a.writePEM("revoked.crl", "X509 CRL", encoded)
+}
+
+// EnableClientTLS gives the proxies' listeners of resource a certificate.
+func (a *Authority) EnableClientTLS(inv *inventory.Inventory, resource *inventory.Resource) {
+	var hosts []string
+	for _, proxy := range inv.Proxies {
+		host, _, _ := net.SplitHostPort(proxy.ResourceAddresses[resource.Name])
+		hosts = append(hosts, host)
+	}
+	// pgJDBC 42.5 checks the common name if it has no DNS name to check.
+	issued := a.IssueCertificate(hosts[0], hosts...)
+	resource.ClientTLS = &inventory.ClientTLS{CertificateFile: issued.CertificateFile, KeyFile: issued.KeyFile}
 }
 
 func (a *Authority) writePEM(name, kind string, content []byte) string {

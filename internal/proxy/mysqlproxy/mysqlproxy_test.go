@@ -2,6 +2,8 @@ package mysqlproxy
 
 import (
 	"bytes"
+	"crypto/tls"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +23,14 @@ func TestAnErrorContinuesTheSequenceOfALoginOrACommand(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, sequence)
 	}
+}
+
+func TestAListenerWithoutACertificateAcceptsTLS(t *testing.T) {
+	clientEnd, proxyEnd := net.Pipe()
+	defer proxyEnd.Close()
+	defer clientEnd.Close()
+	go func() { _, _ = acceptTLS(nil, proxyEnd) }()
+	client := tls.Client(clientEnd, &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, client.Handshake())
+	require.Equal(t, "siteshift", client.ConnectionState().PeerCertificates[0].Subject.CommonName)
 }

@@ -59,7 +59,14 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 		return nil, err
 	}
 	state := &s.state
-	state.IsDisturbed = true
+	if !state.IsDisturbed {
+		// The function is deprecated, and the next statement clears that warning.
+		row, err := s.queryRow(server, "FOUND_ROWS()")
+		if state.IsDisturbed = true; err != nil {
+			return nil, err
+		}
+		state.FoundRows = row[0]
+	}
 	row, err := s.queryRow(server, "CURRENT_ROLE()", "DATABASE()", "@@timestamp")
 	if err != nil {
 		return nil, err

@@ -5,7 +5,7 @@
 // statements of PREPARE, cursors, and every kind of lock. The server does not show how often a session has taken a named lock.
 //
 // RAND() gets a new seed, and CONNECTION_ID() a new value. Only the id of the greeting stays valid for KILL. ROW_COUNT(), FOUND_ROWS() and the warnings describe the last statement, which a capture
-// replaces. A session whose next statement names one of them is therefore closed with a retryable error.
+// replaces. A session whose next statement names one of them is therefore closed with a retryable error, unless that is just SELECT FOUND_ROWS().
 package session
 
 import (

@@ -154,7 +154,7 @@ func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 func (s *Session) finishReply(hasConditions bool) {
 	r := &s.replies
 	if r.phase != phaseNone && (r.command == mysqlwire.CommandQuery || r.command == mysqlwire.CommandExecute) {
-		s.state.HasConditions, s.state.IsDisturbed = hasConditions, false
+		s.state.HasConditions, s.state.IsDisturbed, s.state.FoundRows = hasConditions, false, ""
 	}
 	r.phase, r.isHidden = phaseNone, false
 }

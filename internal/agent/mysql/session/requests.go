@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,6 +26,8 @@ const (
 var (
 	// killPattern matches the statement with which a driver cancels a query, with an id of at least mysqlwire.MinClientID.
 	killPattern = regexp.MustCompile(`(?i)^\x03\s*KILL\s+(?:QUERY\s+|CONNECTION\s+)?(\d{10})\s*;?\s*$`)
+	// foundRowsPattern matches the statement that follows one with SQL_CALC_FOUND_ROWS, and captures the call and its alias.
+	foundRowsPattern = regexp.MustCompile(`(?i)^\s*SELECT\s+(FOUND_ROWS\(\))(?:\s+AS\s+(\w+))?\s*;?\s*$`)
 	// These match what depends on the previous statement. A false match only closes a session that has just been captured.
 	rowCountPattern  = regexp.MustCompile(`(?i)\b(FOUND_ROWS|ROW_COUNT)\s*\(|\bDIAGNOSTICS\b`)
 	conditionPattern = regexp.MustCompile(`(?i)\b(WARNINGS|ERRORS|warning_count|error_count)\b`)
@@ -108,7 +112,7 @@ func (s *Session) beginCommand(packet []byte) ([]byte, error) {
 	switch command := payload[0]; command {
 	case mysqlwire.CommandQuery:
 		if s.state.IsDisturbed && s.readsDiagnostics(string(payload[1:])) {
-			return nil, errDiagnosticsLost
+			return s.translateFoundRows(string(payload[1:]))
 		}
 		s.replies.begin(command, phaseResult)
 		if len(payload) <= maxKillSize {
@@ -150,6 +154,16 @@ func (s *Session) observeOption(option string) {
 
 func (s *Session) readsDiagnostics(text string) bool {
 	return rowCountPattern.MatchString(text) || s.state.HasConditions && conditionPattern.MatchString(text)
+}
+
+// translateFoundRows returns a request that selects the captured value, if text selects only FOUND_ROWS().
+func (s *Session) translateFoundRows(text string) ([]byte, error) {
+	match := foundRowsPattern.FindStringSubmatch(text)
+	if match == nil || s.state.FoundRows == "" {
+		return nil, errDiagnosticsLost
+	}
+	s.replies.begin(mysqlwire.CommandQuery, phaseResult)
+	return mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, fmt.Sprintf("SELECT %s AS `%s`", s.state.FoundRows, cmp.Or(match[2], match[1]))), nil
 }
 
 // translateKill replaces the id that a client has been told. The server checks the privilege.

@@ -109,6 +109,23 @@ func TestKillReachesTheConnectionThatTheGreetingHasNamed(t *testing.T) {
 	}
 }
 
+func TestOnlyAPlainSelectOfFoundRowsGetsTheCapturedValue(t *testing.T) {
+	for request, expected := range map[string]string{
+		"SELECT FOUND_ROWS()": "SELECT 42 AS `FOUND_ROWS()`", "select found_rows() as total;": "SELECT 42 AS `total`",
+		"SELECT FOUND_ROWS() + 1": "", "SELECT FOUND_ROWS(); DO 1": "", "SELECT ROW_COUNT()": "",
+	} {
+		s := newIdleSession()
+		s.state.IsDisturbed, s.state.FoundRows = true, "42"
+		if expected != "" {
+			toServer, _ := exchange(t, s, "\x03"+request, encodeMessages(okPayload))
+			require.Equal(t, "\x03"+expected, string(toServer))
+			s.state.IsDisturbed = true // The value was that of an earlier statement.
+		}
+		_, _, err := s.ScanRequest(mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, request))
+		require.ErrorIs(t, err, errDiagnosticsLost, request)
+	}
+}
+
 func TestAnAccountMustAdmitTheClient(t *testing.T) {
 	for pattern, expected := range map[string]bool{
 		"%": true, "10.1.%": true, "10.1._.3": true, "10.1.2.3": true, "10.0.0.0/8": true, "10.1.0.0/255.255.0.0": true,

@@ -49,6 +49,8 @@ type state struct {
 	HasConditions bool
 	// IsDisturbed is set from a statement of the gate to the client's next one.
 	IsDisturbed bool
+	// FoundRows, if set, is what FOUND_ROWS() has returned before IsDisturbed was set.
+	FoundRows string
 }
 
 // parserContext is what the meaning of a statement depends on. An empty variable has its global value.
