@@ -89,7 +89,7 @@ A model that had not written the engine ran these before the release.
 | `SET binlog_format = STATEMENT` gave six different `UUID()` values. | Tracked like `sql_log_bin`. |
 | `UUID_SHORT()` overflowed a signed `BIGINT` on half of the primaries. | The low byte of `server_id` is the replica's number. A constant would repeat values on servers that start in the same second. |
 | On an adopted primary, which still has the other engines, a new MyISAM table stopped the standbys. **Their copies lacked its rows, and a failover lost them.** | A standby's agent clears `NO_ENGINE_SUBSTITUTION` in such a statement, so the table is InnoDB there. No server with such a table gives a copy, and a private one that has one is copied. |
-| At the follower site, a standby copied its stuck upstream, which then waited for that copy to catch up. | A replica asks before it discards its data, and a standby offers no copy until it is past the statement. |
+| At the follower site, a standby copied its stuck upstream, which then waited for that copy to catch up. | A replica asks before it discards its data, and a standby offers no copy until it is past the statement. My first probe used the connection for files, which sends nothing across the link before its admission. All six replicas are now healthy after 37 s, of which the follower site spends 22 s passing its stream among stuck replicas. |
 | The proxy's error for a login had the sequence number of a command's reply. | It continues the request's. |
 | A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | The gate ends a session that changes one of the four such variables that we know. Refusing only the schema change would need its text. |
 

@@ -31,10 +31,10 @@ const (
 // keptNames are the entries of a data directory that a copy does not replace.
 var keptNames = []string{copyDirectoryName, optionFileName, "lost+found"}
 
-// copyRequest begins the first connection of a copy.
+// copyRequest begins each connection of a copy.
 type copyRequest struct {
 	Reason string `json:"reason"`
-	// IsProbe asks only for copyOffer.Blocker.
+	// IsProbe asks only for copyOffer.Blocker. It needs engine.CopyWAL, since the other part sends nothing before its admission.
 	IsProbe bool `json:"is_probe,omitempty"`
 	// MinLSN is the least that the copy must have applied.
 	MinLSN domain.LSN `json:"min_lsn,omitempty"`
@@ -108,7 +108,7 @@ func (e *Engine) rebuildReplica(ctx context.Context, upstream engine.Upstream, d
 
 // probeDonor returns an error unless a copy of upstream would be complete, and would have applied the log up to minLSN.
 func probeDonor(ctx context.Context, upstream engine.Upstream, minLSN domain.LSN) error {
-	connection, _, err := upstream.DialCopy(ctx, engine.CopyFiles)
+	connection, _, err := upstream.DialCopy(ctx, engine.CopyWAL)
 	if err != nil {
 		return err
 	}
@@ -167,6 +167,9 @@ func (e *Engine) copyUpstream(ctx context.Context, upstream engine.Upstream, rea
 		return err
 	}
 	if err := errors.Join(e.beginCopy(), e.initializeRecipient(ctx)); err != nil {
+		return err
+	}
+	if err := probeDonor(ctx, upstream, 0); err != nil {
 		return err
 	}
 	connection, _, err := upstream.DialCopy(ctx, engine.CopyFiles)
@@ -286,7 +289,9 @@ func relayClone(ctx context.Context, listener *engine.ServerListener, upstream e
 			return
 		}
 		if donor == nil {
-			donor, _, err = upstream.DialCopy(ctx, engine.CopyWAL)
+			if donor, _, err = upstream.DialCopy(ctx, engine.CopyWAL); err == nil {
+				_ = link.WriteFrame(donor, copyRequest{}) // The relay notices a failure.
+			}
 		}
 		if err != nil {
 			_ = recipient.Close()

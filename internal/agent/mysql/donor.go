@@ -63,14 +63,14 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 	if err != nil {
 		return err
 	}
+	var request copyRequest
+	if err := link.ReadFrame(connection, &request); err != nil {
+		return err
+	}
+	if request.IsProbe {
+		return answerProbe(connection, e.checkDonor(ctx, running, request.MinLSN))
+	}
 	if part == engine.CopyFiles {
-		var request copyRequest
-		if err := link.ReadFrame(connection, &request); err != nil {
-			return err
-		}
-		if blocker := e.checkDonor(ctx, running, request.MinLSN); blocker != nil || request.IsProbe {
-			return answerWithoutCopy(connection, blocker)
-		}
 		if err := awaitAdmission(ctx, request, running, monitor); err != nil {
 			return err
 		}
@@ -79,6 +79,10 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 			return err
 		}
 		defer release()
+		// The admission can take days.
+		if err := e.checkDonor(ctx, running, 0); err != nil {
+			return err
+		}
 		if err := e.offerCopy(ctx, connection, running, downstream); err != nil {
 			return err
 		}
@@ -130,7 +134,7 @@ func (e *Engine) checkDonor(ctx context.Context, running *server, minLSN domain.
 	return err
 }
 
-func answerWithoutCopy(connection net.Conn, blocker error) error {
+func answerProbe(connection net.Conn, blocker error) error {
 	var offer copyOffer
 	if blocker != nil {
 		offer.Blocker = blocker.Error()
