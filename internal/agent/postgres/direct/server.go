@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -76,6 +77,10 @@ func (s *Server) PrepareStart() error {
 	_, err := s.Access.WriteRuleCopy()
 	// For an adopted server, this path is a link to a public socket. The agent's own connections would reach its listener, whose logins wait for them.
 	err = errors.Join(err, files.RemoveIfPresent(s.GetSocketPath(s.Port)))
+	if marker := filepath.Join(s.SocketDirectory, instance.PrivateMarkerName); !files.IsPresent(marker) {
+		// A full disk must not prevent the start.
+		_ = os.WriteFile(marker, nil, 0o600)
+	}
 	// The server trusts every connection to the socket in that directory.
 	return errors.Join(err, os.Chmod(s.SocketDirectory, 0o700), s.SelectPrivateHost(), s.listenLocked())
 }

@@ -13,6 +13,9 @@ import (
 // RuleCopyName is the hba_file of a private server. Backup tools omit files with its prefix.
 const RuleCopyName = "pgsql_tmp_siteshift_hba.conf"
 
+// PrivateMarkerName is a file in each SocketDirectory. A detached server may listen there, and so pass it on to its next adoption.
+const PrivateMarkerName = "siteshift-private"
+
 var privateHostPattern = regexp.MustCompile(` listen_addresses=(127\.255\.\d+\.\d+) `)
 
 // addressState tells where the server listens. One that an agent starts is private: it listens on the agent's Unix socket and on one

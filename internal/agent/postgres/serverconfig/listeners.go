@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -103,6 +104,10 @@ func (c *Configuration) getSocketLockPath(directory string) string {
 }
 
 func (c *Configuration) isSocketForeign(directory string) bool {
+	// Another agent of this host would take the socket for that of its own server.
+	if path := unquoteElement(directory); path != c.SocketDirectory && files.IsPresent(filepath.Join(path, instance.PrivateMarkerName)) {
+		return true
+	}
 	content, err := files.ReadIfPresent(c.getSocketLockPath(directory))
 	lines := strings.Split(content, "\n")
 	if err != nil || len(lines) < 2 {

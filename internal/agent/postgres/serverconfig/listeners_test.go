@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
@@ -41,4 +42,11 @@ func TestACopyKeepsOnlyTheListenersThatItsHostCanHave(t *testing.T) {
 		_, socketPaths = c.ListPublicListeners()
 		require.Equal(t, expectedPaths, socketPaths, "an adopted server")
 	}
+}
+
+func TestThePrivateSocketDirectoryOfAnotherAgentIsNotBound(t *testing.T) {
+	c, other := &Configuration{Instance: instancetest.NewStopped(t.TempDir())}, t.TempDir()
+	require.Equal(t, []string{other}, c.selectUsableSocketDirectories([]string{other}))
+	instancetest.WriteFile(t, "", other, instance.PrivateMarkerName)
+	require.Empty(t, c.selectUsableSocketDirectories([]string{other}))
 }
