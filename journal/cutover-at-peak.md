@@ -136,6 +136,31 @@ The second capacity of a run was always 12% to 28% lower than the first, so its 
 The new build measured a higher capacity in every pair, by 2% to 41%, and so ran at a higher rate. **None of its three unforced runs with 1,000 sessions is known to have moved,** so the goal is not shown, and neither are
 5 s at 95% and a preparation within 3%. A dry run's inspection pauses for only 40 ms a session, which is the first thing to change. The sweep needs repeating with one lab at a time on a quiet machine.
 
+## Pacing the captures by their cost
+
+A session's first capture takes 3.7 to 4.8 ms of its server process, and a later one 0.4 ms. The pause before each depended on a deficit, which a closed loop never shows, and was the same for both.
+
+While the server has a deficit or has lately been at its limit, the captures now get 3% of the cores. Each is charged twice its process's CPU time, for the agent and the shared queries; that ratio is an estimate. A pause is at most 0.5 s, so a round
+takes at most 40 s. Idle cores were rejected as the signal: a light load on a host that others saturate would be slowed for nothing, and a server at its capacity left 10% to 27% of its cores idle. A rollback keeps its 40 ms.
+
+On four cores the captures then took 45 to 103 ms a second of the server's processes, which is 1% to 3% of the cores, and twice that by the estimate. The bound of 40 s exceeds the 3% with 1,000 sessions. **The cost is time:** the preparation of 1,000 sessions at 80% takes 42 s,
+where cc449ca took about 10 s, and that of 200 sessions 11 to 14 s. The captures just before a hold ran at 700 to 1,400 a second for as long as the prediction postponed it, and are now left out while the server is busy.
+
+## Sweep on a quiet machine
+
+One lab at a time on a 32-core virtual machine that ran nothing else, with four cores for each agent and its server, PostgreSQL 15, fsync on, one disk, and a window of 5 s. Times are in ms, and each figure is one run.
+
+| Sessions, load | cc449ca: capacity; outcome, clients, reported | 77b5b6db |
+|---|---|---|
+| 200, 120% | 6,678; moved, 6,741, 363 | 7,782; declined before any work, 4,858 (3,434 before the command), 732 |
+| 200, 95% | 7,067; moved, 3,775, 393 | 8,400; declined before any work, 1,673, 712 |
+| 1,000, 80% | 5,538; declined in the preparation, 2,674, 2,512 | 7,631; **declined** for a prediction of 3,365; 1,253, 1,466 |
+
+Before [the fix to the saturation](client-delay.md#a-saturation-that-did-not-last), with the pacing, both runs at 120% moved (20,064 and 10,550, reported as 1,946 and 1,243), and the one at 95% moved and was undone (7,857, reported as 6,010).
+Two runs with 1,000 sessions at 80% were declined for 2,971 and 2,695. The capacity of 4 s is no constant: with no command at all, a load of 95% left clients 3.9 s behind in one run on five cores.
+
+A lower cost of the promotion, 1.15 for 1.3, would have admitted those runs. It was not kept, since the forecast then admits a server at its capacity too, and understates an earlier measurement by a third.
+
 ## What was not merged
 
 The refill of a cache and the deferral of long transactions still have their own rules ([admission-queue.md](admission-queue.md)), and the four detectors remain ([host-health.md](host-health.md)).
