@@ -2,7 +2,7 @@
 //
 // The servers do not replicate from each other. The primary's agent is its only replica: it copies each transaction from the binary
 // log into a transaction log (package txlog), which the agents replicate byte for byte. A standby's agent is the source of its
-// server. So an LSN is a byte offset, the timeline is the epoch, and no promise depends on a relay log or on a setting.
+// server. So an LSN is a byte offset, the timeline is the epoch, and no promise depends on a relay log.
 //
 // No confirmed write is lost, and no reply shows data that could be:
 //
@@ -14,7 +14,12 @@
 //  4. A standby's server is given only what its agent has flushed (replay.go). So its GTID set is a subset of the log's, and any
 //     other transaction is errant: the replica then promises as an empty one, and is copied or left to the operator.
 //  5. Each run of a server has a new UUID, so a GTID never names two transactions.
+//  6. A transaction enters the log only once the primary's redo log has it, whatever a client has set (guard.go).
+//  7. A standby that cannot repeat a statement promises as an empty one, and is copied (applier.go).
 //
-// A write that bypasses the binary log is not replicated. The gate ends a session that sets sql_log_bin=0, but an administrator can hide
-// that from it, as in a stored procedure.
+// The gate ends a session that sets a variable with which the replicas would differ, such as sql_log_bin=0. A client can hide that
+// from it, as in a stored procedure.
+//
+// An adopted primary keeps its process and its own listeners (unmanaged.go, adoption.go). The next run of an agent takes over a
+// running server, and continues its capture at the last saved position (resume.go). verify.go and snapshot.go compare the replicas.
 package mysql
