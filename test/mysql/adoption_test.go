@@ -163,7 +163,8 @@ func (f *fixture) testDetachAndAdoption(t *testing.T) {
 	startWriter(load, "forwarded", forwarded)
 	startWriter(load, "direct", direct)
 	load.WaitForSuccesses(t, "forwarded", "direct")
-	f.MustRunCommand(t, "adopt", lab.MySQLDatabase, "--wait-for-seeding")
+	f.MustRunCommand(t, "adopt", lab.MySQLDatabase)
+	f.RequireHealthy(t)
 	f.requireStored(t, load, "direct")
 	require.Empty(t, load.GetFailures("direct"))
 	report = f.RunCommand(t, "onboard", lab.MySQLDatabase, "--dry-run").RequireExitCode(t, exitDeclined).Stdout

@@ -21,7 +21,7 @@ import (
 // acknowledging. The primary then takes its snapshot, and each standby applies its log up to exactly that one's GTIDs.
 
 const (
-	// snapshotStallTimeout bounds the time for which the primary's commits wait for a snapshot.
+	// snapshotStallTimeout bounds the time for which the primary's commits wait for a snapshot. It grows with every fifth failure, for a slow disk.
 	snapshotStallTimeout = 100 * time.Millisecond
 	// applierPauseTimeout bounds the time for which a standby waits for the primary's snapshot.
 	applierPauseTimeout = 30 * time.Second
@@ -53,12 +53,12 @@ func scanTables(ctx context.Context, snapshot *digest.Snapshot, tables []digest.
 }
 
 // beginSnapshot keeps further transactions from the log, and so from committing, until the server has committed all that the log has.
-func (c *capture) beginSnapshot(ctx context.Context, running *server, snapshot *digest.Snapshot) (gtid.Set, domain.Position, error) {
+func (c *capture) beginSnapshot(ctx context.Context, running *server, snapshot *digest.Snapshot, failureCount int) (gtid.Set, domain.Position, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	state := c.log.GetState()
 	// A canceled statement would end the snapshot's connection, so only the caller's context does that.
-	stalling, cancel := context.WithTimeout(ctx, snapshotStallTimeout)
+	stalling, cancel := context.WithTimeout(ctx, snapshotStallTimeout*time.Duration(1+failureCount/5))
 	defer cancel()
 	err := clock.WaitUntil(stalling, promotionPollInterval, func() error { return running.checkExecutedEquals(ctx, state.GTIDs) })
 	if err == nil {

@@ -54,7 +54,7 @@ func (e *Engine) CompareReplicas(ctx context.Context, standbys engine.StandbyDia
 	c.result.Replicas = slices.Sorted(maps.Keys(standbys))
 	for failureCount := 0; err == nil && len(pending) > 0; {
 		tables := selectRound(pending)
-		completed, roundErr := c.runRound(ctx, running, tables)
+		completed, roundErr := c.runRound(ctx, running, tables, failureCount)
 		if roundErr != nil {
 			if failureCount++; failureCount == maxSnapshotAttemptCount || e.capture.Load() == nil {
 				return c.result, roundErr
@@ -79,7 +79,7 @@ func selectRound(pending []digest.Table) []digest.Table {
 	return pending[:count]
 }
 
-func (c *comparison) runRound(ctx context.Context, running *server, tables []digest.Table) (round, error) {
+func (c *comparison) runRound(ctx context.Context, running *server, tables []digest.Table, failureCount int) (round, error) {
 	primary := c.capture.Load()
 	if primary == nil {
 		return round{}, errNotPrimary
@@ -116,7 +116,7 @@ func (c *comparison) runRound(ctx context.Context, running *server, tables []dig
 	if pauses.Wait(); ctx.Err() != nil {
 		return round{}, context.Cause(ctx)
 	}
-	if request.GTIDs, completed.position, err = primary.beginSnapshot(ctx, running, snapshot); err != nil {
+	if request.GTIDs, completed.position, err = primary.beginSnapshot(ctx, running, snapshot, failureCount); err != nil {
 		return round{}, fmt.Errorf("take the primary's snapshot: %w", err)
 	}
 	close(isTaken)
