@@ -29,7 +29,7 @@ const callsPerInstance = 400
 const (
 	// roleServices makes a host run services, and a proxy.
 	roleServices fleet.Role = "services"
-	// roleDedicated makes a host run an agent for the busiest database alone.
+	// roleDedicated makes a host run an agent for one database alone. Three serve the one with the most writes, and three more the checkout's.
 	roleDedicated fleet.Role = "dedicated"
 )
 
@@ -204,9 +204,12 @@ func (d *deployment) assignServices() {
 func (d *deployment) assignDatabases() {
 	counts := d.workload.CountCalls()
 	databases := slices.SortedStableFunc(slices.Values(d.workload.Databases), func(a, b generated.Database) int { return compareWriteShares(b, a) })
-	if dedicated := d.listHosts(lab.North, roleDedicated); len(dedicated) > 0 {
-		dedicated[0].databases = databases[:1]
-		databases = databases[1:]
+	dedicated := d.listHosts(lab.North, roleDedicated)
+	names := slices.Compact([]string{databases[0].Name, generated.CheckoutDatabase})
+	for index, name := range names[:min(len(names), len(dedicated)/replicaCount)] {
+		databaseIndex := slices.IndexFunc(databases, func(database generated.Database) bool { return database.Name == name })
+		dedicated[index*replicaCount].databases = []generated.Database{databases[databaseIndex]}
+		databases = slices.Delete(databases, databaseIndex, databaseIndex+1)
 	}
 	for _, database := range databases {
 		h := slices.MinFunc(d.listHosts(lab.North, fleet.RoleAgent), func(a, b *host) int { return cmp.Compare(a.databaseCallShare, b.databaseCallShare) })
