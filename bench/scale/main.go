@@ -27,8 +27,9 @@ type options struct {
 
 	traceDuration, stateDuration, roundTripTime time.Duration
 	recorderRate                                float64
-	rollbackCount                               int
+	rollbackCount, maxUnhealthyCount            int
 	skipsAnalysis, analyzesOnce, listsSeconds   bool
+	skipsAdoption                               bool
 }
 
 func main() {
@@ -89,6 +90,8 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&o.recorderRate, "recorder-rate", defaultRecorderRate, "operations a second on each resource whose epochs are checked")
 	flags.IntVar(&o.rollbackCount, "rollbacks", 1, "number of times that the checkout's batch is rolled back and moved again")
 	flags.BoolVar(&o.skipsAnalysis, "skip-analysis", false, "skip the analysis of each stage")
+	flags.IntVar(&o.maxUnhealthyCount, "max-unhealthy", 0, "number of a resource's six replicas that need not be healthy before its batch advances")
+	flags.BoolVar(&o.skipsAdoption, "skip-adoption", false, "continue a migration whose resources are adopted and onboarded")
 	flags.BoolVar(&o.analyzesOnce, "analyze-once", false, "skip the analysis when a batch moves again after its rollback")
 
 	flags = addCommand("takeover", "Take over from a site that has been stopped, and time each database's first write", func(ctx context.Context, d *deployment, o options) error {

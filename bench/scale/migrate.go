@@ -87,6 +87,9 @@ func (m *migration) runSiteshift(ctx context.Context, arguments ...string) error
 
 // adoptEstate repeats the first two commands until all hosts have started. The others must succeed at once.
 func (m *migration) adoptEstate(ctx context.Context) error {
+	if m.skipsAdoption {
+		return nil
+	}
 	concurrency := fmt.Sprint("--concurrency=", min(len(m.listHosts(lab.North, fleet.RoleAgent)), maxAdoptionConcurrency))
 	for _, arguments := range [][]string{{"inventory", "apply", filepath.Join(m.directory, fleet.InventoryFile)}, {"adopt", "--all", "--dry-run", concurrency}} {
 		if err := waitUntil(ctx, func() error { return m.runSiteshift(ctx, arguments...) }); err != nil {
@@ -99,7 +102,7 @@ func (m *migration) adoptEstate(ctx context.Context) error {
 	return m.runSiteshift(ctx, "onboard", "--all", concurrency)
 }
 
-// waitForSeeding returns once each resource of names has six healthy replicas. Later batches may still be seeding.
+// waitForSeeding returns once each resource of names has six healthy replicas, less maxUnhealthyCount. Later batches may still be seeding.
 func (m *migration) waitForSeeding(ctx context.Context, names []string) error {
 	return waitUntil(ctx, func() error {
 		status, err := m.commands.GetControls().GetStatus(ctx)
@@ -107,8 +110,9 @@ func (m *migration) waitForSeeding(ctx context.Context, names []string) error {
 			return err
 		}
 		for _, resource := range status.Resources {
-			if slices.Contains(names, resource.Name) && (resource.HealthyReplicaCount < 2*replicaCount || resource.Primary == "") {
-				return fmt.Errorf("%s has %d healthy replicas, expected %d: %v", resource.Name, resource.HealthyReplicaCount, 2*replicaCount, resource.Blockers)
+			if slices.Contains(names, resource.Name) && (resource.HealthyReplicaCount < 2*replicaCount-m.maxUnhealthyCount || resource.Primary == "") {
+				return fmt.Errorf("%s has %d healthy replicas, expected %d: %v",
+					resource.Name, resource.HealthyReplicaCount, 2*replicaCount-m.maxUnhealthyCount, resource.Blockers)
 			}
 		}
 		return nil
