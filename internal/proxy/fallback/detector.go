@@ -32,6 +32,8 @@ const (
 	SustainedPeriod       = time.Minute
 	minSustainedShare     = 2.0 / 3
 	minSustainedCallCount = 20
+	// maxSustainedGap is the time without a fallback call that voids a period which has enough of them.
+	maxSustainedGap = SustainedPeriod / 3
 )
 
 // The call rate is the highest of the moving averages with these time constants. More calls bring more failures, which
@@ -67,7 +69,7 @@ type episode struct {
 	expiresAt   time.Time
 	isCancelled bool
 
-	periodStartedAt                      time.Time
+	periodStartedAt, lastFallbackAt      time.Time
 	periodCallCount, periodFallbackCount float64
 	sustainedUntil                       time.Time
 }
@@ -193,8 +195,11 @@ func (o *operation) testFailures(counts Counts, now time.Time) (notice Notice, f
 
 // measureFallbackShare starts a period at a call that falls back.
 func (e *episode) measureFallbackShare(counts Counts, now time.Time) {
-	if e.periodFallbackCount == 0 {
-		e.periodStartedAt, e.periodCallCount = now, 0
+	if e.periodFallbackCount == 0 || e.periodFallbackCount >= minSustainedCallCount && now.Sub(e.lastFallbackAt) > maxSustainedGap {
+		e.periodStartedAt, e.periodCallCount, e.periodFallbackCount = now, 0, 0
+	}
+	if counts.Fallback.CallCount > 0 {
+		e.lastFallbackAt = now
 	}
 	e.periodCallCount += float64(counts.Target.CallCount) + float64(counts.Fallback.CallCount)
 	e.periodFallbackCount += float64(counts.Fallback.CallCount) - float64(counts.Fallback.FailureCounts[ErrorFailure])

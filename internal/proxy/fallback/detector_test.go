@@ -139,3 +139,21 @@ func TestOnlyALastingFailureOfTheTargetAloneIsSustained(t *testing.T) {
 		}
 	}
 }
+
+// The source site was switched off during a fallback, so the proxies reported nothing until it returned.
+func TestAFallbackBeforeAGapInTheReportsIsNotSustained(t *testing.T) {
+	var detector Detector
+	now, report := time.Unix(1e9, 0), []Counts{{Fallback: CallCounts{CallCount: 600}}}
+	reportFallbacks := func(secondCount int) {
+		for range secondCount {
+			now = now.Add(time.Second)
+			detector.AddReport(report, now)
+		}
+	}
+	reportFallbacks(14)
+	now = now.Add(46 * time.Second)
+	reportFallbacks(2)
+	require.Empty(t, detector.ListSustained(now))
+	reportFallbacks(60)
+	require.NotEmpty(t, detector.ListSustained(now))
+}
