@@ -54,7 +54,7 @@ func (n *node) registerAuditProcedures(mux *http.ServeMux) {
 	rpc.ReadAuditLog.Register(mux, n.streamAuditLog)
 	rpc.TailAuditLog.Register(mux, n.tailAuditLog)
 	appendAuditEntryProcedure.Register(mux, func(ctx context.Context, entry *api.AuditEntry) (*api.Empty, error) {
-		return &api.Empty{}, n.getAuditLog().AppendEntry(ctx, *entry)
+		return &api.Empty{}, n.appendAuditEntry(ctx, *entry)
 	})
 }
 
@@ -83,9 +83,7 @@ func (n *node) recordAction(ctx context.Context, resource, message string) error
 	if err := api.CheckReason(entry.Reason); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	storeContext, cancel := context.WithTimeout(ctx, view.StoreTimeout)
-	defer cancel()
-	if err := n.getAuditLog().AppendEntry(storeContext, entry); err != nil {
+	if err := n.appendAuditEntry(ctx, entry); err != nil {
 		return n.views.WrapStoreError(err)
 	}
 	if _, isLinkUp := n.reports.GetPeerReport(); isLinkUp {
@@ -96,6 +94,10 @@ func (n *node) recordAction(ctx context.Context, resource, message string) error
 		}
 	}
 	return nil
+}
+
+func (n *node) appendAuditEntry(ctx context.Context, entry api.AuditEntry) error {
+	return n.auditBatcher.AppendEntry(ctx, n.getAuditLog(), entry, view.StoreTimeout)
 }
 
 func (n *node) getAuditLog() audit.Log {

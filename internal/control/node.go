@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control/audit"
 	"siteshift.example/siteshift/internal/control/client"
 	"siteshift.example/siteshift/internal/control/distribution"
 	"siteshift.example/siteshift/internal/control/enrolment"
@@ -59,6 +60,7 @@ type node struct {
 	reports       *reports.Table
 	feed          *proxyFeed
 	link          linkTable
+	auditBatcher  audit.Batcher
 	clock         monotonicClock
 	crossings     reports.CrossingMeter
 	dashboardPoll sharedPoll

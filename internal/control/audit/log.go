@@ -62,9 +62,9 @@ func (l Log) Append(ctx context.Context, observations []Observation) error {
 	})
 }
 
-// AppendEntry stores an entry that no observation implies.
-func (l Log) AppendEntry(ctx context.Context, entry api.AuditEntry) error {
-	return l.appendWithRetries(ctx, func(*cursor) []api.AuditEntry { return []api.AuditEntry{entry} })
+// AppendEntry stores entries that no observation implies.
+func (l Log) AppendEntry(ctx context.Context, entries ...api.AuditEntry) error {
+	return l.appendWithRetries(ctx, func(*cursor) []api.AuditEntry { return entries })
 }
 
 func (l Log) appendWithRetries(ctx context.Context, collectEntries func(*cursor) []api.AuditEntry) error {
