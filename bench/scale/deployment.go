@@ -26,6 +26,9 @@ const firstServicePort = 10700
 // callsPerInstance is the rate of calls, received and made, beyond which a service gets another instance.
 const callsPerInstance = 400
 
+// maxInstanceCount keeps a service's SRV records within one UDP reply of 1,232 bytes, since the DNS server here has no TCP.
+const maxInstanceCount = 30
+
 const (
 	// roleServices makes a host run services, and a proxy.
 	roleServices fleet.Role = "services"
@@ -191,7 +194,7 @@ func (d *deployment) assignServices() {
 		for _, service := range services {
 			// An idle instance still costs its health probes.
 			rate := counts[service.Node]*d.RequestRate + 5
-			instanceCount := min(len(hosts), max(2, int(math.Ceil(rate/callsPerInstance))))
+			instanceCount := min(len(hosts), maxInstanceCount, max(2, int(math.Ceil(rate/callsPerInstance))))
 			slices.SortStableFunc(hosts, func(a, b *host) int { return cmp.Compare(a.callRate, b.callRate) })
 			for _, h := range hosts[:instanceCount] {
 				h.services, h.callRate = append(h.services, service), h.callRate+rate/float64(instanceCount)
