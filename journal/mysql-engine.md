@@ -91,6 +91,7 @@ A model that had not written the engine ran these before the release.
 | On an adopted primary, which still has the other engines, a new MyISAM table stopped the standbys. **Their copies lacked its rows, and a failover lost them.** | A standby's agent clears `NO_ENGINE_SUBSTITUTION` in such a statement, so the table is InnoDB there. No server with such a table gives a copy, and a private one that has one is copied. |
 | At the follower site, a standby copied its stuck upstream, which then waited for that copy to catch up. | A replica asks before it discards its data, and a standby offers no copy until it is past the statement. My first probe used the connection for files, which sends nothing across the link before its admission. All six replicas are now healthy after 37 s, of which the follower site spends 22 s passing its stream among stuck replicas. |
 | The proxy's error for a login had the sequence number of a command's reply. | It continues the request's. |
+| A connection of the agent between `CREATE USER` and `GRANT` kept no privileges, so every dry run failed. | An inspection closes the idle connections. |
 | A schema change under `div_precision_increment` or `innodb_ft_enable_stopword` gives other results on a standby. | The gate ends a session that changes one of the four such variables that we know. Refusing only the schema change would need its text. |
 
 I had expected `DROP PRIMARY KEY` to leave a table without a key. The invisible-key mode refuses that. The real ways were an adopted table with only a unique key, and an administrator
@@ -114,27 +115,30 @@ No session reconnected. Nothing has been profiled, and the gain of the memory ch
 Two bugs showed only on a busy host or in the benchmark. The probe of the disk put a file into an empty replica, which then refused its copy. And `mysql_setting` reported the log's own first GTID,
 which the conformance suite missed because it restarts the primary before its handoff.
 
+## The release
+
+The inventory refused the kind until the conformance suite and the history checker had passed, and a model that had not written the engine had tried to lose a write.
+After the repairs above, that tester lost none in the issue's traps, in adoptions with kills, or in a detach during a failover. It used PyMySQL, and neither power loss nor disk faults.
+
+`go test ./test/fault -mysql -rate 100` ran on four shared cores, and CI does not run it. The runs were spread over the repairs, and the last 39 followed all but that of the account.
+
+| Scenarios | Runs | Violations |
+|---|---|---|
+| Aimed: the 11 short ones twice, and a sample of the long set | 77 | One, for a PostgreSQL of the same batch. It was a bug of the checker. Another run had none, but timed out: after a kill of all the target's control nodes, the moved batch kept its blocker on the routing. |
+| Random | 15 | None |
+| Failovers, partitions, a rolling restart, old and lost disks | 21 | None. Writes resumed 0.1 to 0.25 s after the kill of a server, and 0.9 to 1.1 s after that of its agent or host. |
+| Overlapping | 1 | None |
+
+The scenarios that send PostgreSQL's own statements do not apply, and the engine's tests have their counterparts. The history has no epochs for MySQL, so the two rules on epochs do not apply either.
+
 ## What is left
 
-The inventory accepts the kind only with `SITESHIFT_TEST_UNRELEASED_KIND=mysql`. The conformance suite passes, and so does the history checker in the 11 short aimed and 3 short random scenarios
-(`go test ./test/fault -mysql -rate 100 -run 'StepBoundary|RandomFaults'`, which CI does not run).
-Those ran before the barrier read the server's memory, and must be repeated. In order:
-
-1. **Adoption of a running server.** Only stopped data can be adopted, and it serves nothing until the first copy is complete. `adopt` itself is untested; the lab uses `auto_adopt`.
-   Design: log in as an `auth_socket` account; require GTIDs and CRC32; install the plugins and set the trackers online; create the log at `SHOW BINARY LOG STATUS`; capture without the wait until a standby
-   has caught up; close its own listener by a switchover, with the watchdog until then. The binary log's path must then come from the server, and its option files must be compared with `settings`.
-   Existing standbys have no log, and need a copy. `queryRole` needs the same account, for forwarding before an adoption.
-2. **`detach`** is refused. Design: drain, restart the primary with its own address and without `read_only`, write `auto.cnf`, and remove the log; stop the standbys.
-3. **`verify`** skips the kind. Design: stop each standby's applier, and suspend `checkThreads`; hold `writeMutex` until the primary has committed the whole log, and take a snapshot; run each applier
-   `UNTIL SQL_AFTER_GTIDS`, and take its snapshot; compare digests table by table. A scan must yield to a waiting metadata lock.
-4. **An agent's restart** is a failover, and restarts a standby: `ResumePrimary` and `ReattachStandby` need the account's password and the capture's position in a file.
-5. **Sessions.** No `driver.Preparer`, so each capture and login is inside the stall, and a blocking session aborts a handoff where PostgreSQL's would be awaited. Named locks block and do not move:
-   the server does not show how often one was taken, and only `RELEASE_ALL_LOCKS()` after the drain would. No `Refuser`, so no request is shed. `COM_CHANGE_USER`, binary log clients, compression, client certificates,
-   `sha256_password` and expired passwords are refused. A session whose password has changed is closed at a move. Direct clients get the self-signed certificate, and no standby.
-6. **Accounts** must admit the agent's address too. A more specific account for the client's address is not considered.
-7. **Copies** are not resumable, and one runs at a time from each server. A replica that fails at each start is not copied. Nothing checks pages. A damaged record in the primary's last segment blocks copies until the next one.
-8. **A table can lose its key** by `DROP PRIMARY KEY`, or be created without one by an administrator, and a later `AUTO_INCREMENT` column can then differ between replicas. This needs a fix, and `verify`, before the release.
-   **Writes outside the binary log:** an administrator can hide `sql_log_bin=0` in a procedure or a multi-statement request, and `SET gtid_purged` makes the primary errant. A hung redo log is not detected.
-   `CREATE TEMPORARY TABLE ... ENGINE=MEMORY` fails. A primary whose agent has died commits its logged but unsaved transactions in recovery, and then needs a copy: only the agent's memory has the saved offset.
-9. **Checks:** the long fault sets, the overlapping and socket faults, a real application, Connector/J (the test has MariaDB's driver), a configured `client_tls`, the log's purge on a full disk, and the two speed targets. The history has no epochs for MySQL, so the two rules on epochs do not apply.
-10. **Release:** an inventory key in place of `SITESHIFT_MYSQL_SERVER`, the manual's page, `lab up --mysql` unhidden, and `IsUnreleased` removed.
+1. **L76.** A procedure, a multi-statement request or disabled tracking hides a refused variable from the gate. So does a direct session of an adopted server. Only privileges can prevent `sql_log_bin = 0`,
+   and no finding names the accounts that have them. The tester would rather allow `div_precision_increment` and `default_week_format`, which reports use.
+2. **Named locks** block a handoff and do not move: the server does not show how often one was taken, and the driver has no `driver.Preparer` to reserve them. Each capture and login is therefore inside the stall.
+   No `Refuser`, so no request is shed. `COM_CHANGE_USER`, binary log clients, compression, client certificates, `sha256_password` and expired passwords are refused.
+3. **Adoption** takes only the primary. A semi-synchronous replica that connects to it later acknowledges the commits of direct clients. A detach leaves no standby replicating, and its restart is unmeasured on large data.
+4. **Accounts** must admit the agent's address too. A more specific account for the client's address is not considered.
+5. **Copies** are not resumable, and one runs at a time from each server. The largest had 74 MB. A replica that fails at each start is not copied. Nothing checks pages or indexes, and a hung redo log is not detected.
+   A damaged record in the primary's last segment blocks copies until the next one.
+6. **Untested:** Connector/J (the test has MariaDB's driver), power loss, the log's purge on a full disk, and separate machines.

@@ -33,8 +33,7 @@ func newLabUpCommand(output *printer) *cobra.Command {
 	addLabDirectoryFlag(command, &options.Directory)
 	command.Flags().Var(&options.Size, "size", "small: the whole sample estate; minimal: two databases and a cache, with no services or plan")
 	command.Flags().BoolVar(&options.HasBackupPath, "backup-path", false, "add a second path between the sites, which can be cut separately")
-	command.Flags().BoolVar(&options.HasMySQL, "mysql", false, "add an empty MySQL database")
-	command.Flags().Lookup("mysql").Hidden = true // until the inventory accepts the kind
+	command.Flags().BoolVar(&options.HasMySQL, "mysql", false, "add an empty MySQL database, which needs MySQL 8.4")
 	return command
 }
 

@@ -23,7 +23,7 @@ func newVerifyCommand(output *printer) *cobra.Command {
 	var resumePath string
 	command := &cobra.Command{
 		Use:   "verify [RESOURCE... | --batch BATCH | --all]",
-		Short: "Compare each PostgreSQL's data at both sites in one snapshot, while writes continue",
+		Short: "Compare each PostgreSQL's or MySQL's data at both sites in one snapshot, while writes continue",
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			if err := checkVerifiable(ctx, controls, arguments); err != nil {
 				return nil, err
@@ -63,7 +63,7 @@ func checkVerifiable(ctx context.Context, controls *client.Client, names []strin
 	}
 	for _, name := range names {
 		if !slices.ContainsFunc(status.Resources, func(resource api.ResourceStatus) bool { return resource.Name == name && isVerifiable(resource) }) {
-			return fmt.Errorf("%q is not a PostgreSQL resource", name)
+			return fmt.Errorf("%q is not a PostgreSQL or MySQL resource", name)
 		}
 	}
 	return nil

@@ -55,8 +55,6 @@ func (c Capabilities) HasOrderedLog() bool { return c.Ranking == RankByPosition 
 type KindDescriptor struct {
 	// Name is the product's name in messages.
 	Name string
-	// IsUnreleased is set until the engine has passed all its checks. The inventory then accepts it only in tests.
-	IsUnreleased bool
 	// capabilities are those of a resource that holds data.
 	capabilities Capabilities
 
@@ -81,7 +79,7 @@ var descriptors = map[ResourceKind]KindDescriptor{
 		HasReadOnlyAccess: true, HasPatroni: true, HasLogDirectory: true, ReplacesDataDirectory: true, CanVerify: true, DataMarkerName: "PG_VERSION",
 	},
 	KindMySQL: {
-		Name: "MySQL", IsUnreleased: true,
+		Name:                  "MySQL",
 		capabilities:          Capabilities{Ranking: RankByPosition, HasLongTransactions: true},
 		ReplacesDataDirectory: true, CanVerify: true, DataMarkerName: "mysql.ibd", NeedsStreamTimeout: true,
 	},
@@ -92,7 +90,7 @@ var descriptors = map[ResourceKind]KindDescriptor{
 	},
 }
 
-// ListKinds returns the kinds in alphabetical order, including the unreleased ones.
+// ListKinds returns the kinds in alphabetical order.
 func ListKinds() []ResourceKind { return slices.Sorted(maps.Keys(descriptors)) }
 
 // GetDescriptor returns a descriptor without any feature for a kind that ListKinds lacks.

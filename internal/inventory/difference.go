@@ -25,6 +25,7 @@ var restartedNodes = map[string]string{
 	"agents.state_directory":         "this agent",
 	"agents.socket_directory":        "this agent",
 	"agents.postgres_bin_directory":  "this agent",
+	"agents.mysql_server_path":       "this agent",
 	"agents.redis_server_path":       "this agent",
 	"proxies.state_directory":        "this proxy",
 	"resources.client_tls":           "the proxies",

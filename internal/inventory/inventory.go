@@ -95,6 +95,8 @@ type Agent struct {
 	PostgresBinDirectory string `yaml:"postgres_bin_directory,omitempty"`
 	// RedisServerPath is redis-server or valkey-server. The default is redis-server on PATH.
 	RedisServerPath string `yaml:"redis_server_path,omitempty"`
+	// MySQLServerPath is the mysqld of MySQL 8.4. The default is mysqld on PATH.
+	MySQLServerPath string `yaml:"mysql_server_path,omitempty"`
 }
 
 // Proxy is a proxy.
@@ -176,8 +178,8 @@ type Resource struct {
 	PatroniAPI *PatroniAPI `yaml:"patroni_api,omitempty"`
 	// PatroniStartCommand is a program and its arguments, with which an agent starts the Patroni of a detached server.
 	PatroniStartCommand []string `yaml:"patroni_start_command,omitempty"`
-	// AdminUser is the PostgreSQL superuser that the agent connects as over the Unix socket. The
-	// default is postgres.
+	// AdminUser is the superuser that the agent connects as over the Unix socket. The default is postgres,
+	// and for an adopted MySQL the name of the agent's user.
 	AdminUser string `yaml:"admin_user,omitempty"`
 	// StatelessModules name PostgreSQL libraries whose functions keep no state in a session. A session
 	// that has loaded an unknown library is closed at a handoff.
@@ -226,7 +228,7 @@ func (r Resource) GetCapabilities() domain.Capabilities { return r.Kind.GetCapab
 // Replica is one server process of a resource.
 type Replica struct {
 	Agent string `yaml:"agent"`
-	// Address is the host:port that PostgreSQL or Redis listens on.
+	// Address is the host:port that the server listens on.
 	Address       string `yaml:"address"`
 	DataDirectory string `yaml:"data_directory"`
 	// ConfigFile is the configuration file of a Redis that is to be adopted, if INFO cannot name it.

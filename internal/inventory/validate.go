@@ -130,8 +130,8 @@ func (v *validator) checkResources() {
 			}
 		}
 		switch {
-		case !slices.Contains(listAcceptedKinds(), resource.Kind):
-			v.addProblem(field+".kind", "is %q, expected %s", resource.Kind, strings.ReplaceAll(strings.Trim(fmt.Sprintf("%q", listAcceptedKinds()), "[]"), " ", " or "))
+		case !slices.Contains(domain.ListKinds(), resource.Kind):
+			v.addProblem(field+".kind", "is %q, expected %s", resource.Kind, strings.ReplaceAll(strings.Trim(fmt.Sprintf("%q", domain.ListKinds()), "[]"), " ", " or "))
 		case resource.RefillRate < 0 || resource.RefillRate > 0 && !resource.Cache:
 			v.addProblem(field+".refill_rate", "is %d, expected a positive number, and only for a cache", resource.RefillRate)
 		case resource.WaitsForBothSites && resource.Cache:

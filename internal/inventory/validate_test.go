@@ -67,7 +67,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 		"relative data directory":      {"/var/lib/postgresql/orders", "orders", `resources[0].replicas[0].data_directory: is "orders", expected an absolute path`},
 		"shared data directory":        {"/var/lib/redis/sessions", "/var/lib/postgresql/orders/", "resources[1].replicas[0].data_directory: is"},
 		"missing state directory":      {"state_directory: /var/lib/siteshift/north-control-1, ", "", "controls[0].state_directory: is missing"},
-		"unknown kind":                 {"kind: postgres", "kind: mysql", `resources[0].kind: is "mysql"`},
+		"unknown kind":                 {"kind: postgres", "kind: oracle", `resources[0].kind: is "oracle"`},
 		"Sentinel name with a space":   {"cache: true", "sentinel_name: my shop", `resources[1].sentinel_name: is "my shop"`},
 		"Patroni API of a Redis":       {"cache: true", "patroni_api: {port: 8008}", "resources[1].patroni_api: applies only to PostgreSQL"},
 		"Patroni API without a port":   {"kind: postgres", "kind: postgres\n    patroni_api: {}", "resources[0].patroni_api.port: is 0"},

@@ -46,7 +46,8 @@ func createLab(options Options) (l *Lab, tools serverTools, err error) {
 		Link: linkemulator.Config{Sites: sites, RTT: DefaultRTT, Bandwidth: DefaultBandwidth},
 	}}
 	if options.HasMySQL {
-		err = l.enableMySQL(cmp.Or(options.MySQLName, MySQLDatabase))
+		l.state.MySQLName = cmp.Or(options.MySQLName, MySQLDatabase)
+		tools.mysqlServerPath, err = toolchain.FindMySQL()
 	}
 	return l, tools, err
 }

@@ -32,7 +32,7 @@ func (l *Lab) NewEditor() (*Editor, error) {
 		return nil, err
 	}
 	builder := &topologyBuilder{
-		Lab: l, inventory: *inv, tools: serverTools{inv.Agents[0].PostgresBinDirectory, inv.Agents[0].RedisServerPath},
+		Lab: l, inventory: *inv, tools: serverTools{inv.Agents[0].PostgresBinDirectory, inv.Agents[0].RedisServerPath, inv.Agents[0].MySQLServerPath},
 		nextHosts: map[domain.Site]int{North: firstNorthHost + firstAddedHostOffset, Ridge: firstRidgeHost + firstAddedHostOffset},
 	}
 	return &Editor{Inventory: &builder.inventory, builder: builder}, nil

@@ -3,21 +3,11 @@ package lab
 import (
 	"context"
 
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
 // MySQLDatabase is the resource that Options.HasMySQL adds.
 const MySQLDatabase = "archive-db"
-
-// enableMySQL gives the lab's nodes the server and the permission to use it.
-func (l *Lab) enableMySQL(name string) error {
-	path, err := toolchain.FindMySQL()
-	l.state.MySQLName = name
-	l.state.Environment = append([]string{toolchain.MySQLVariable + "=" + path, inventory.UnreleasedKindVariable + "=" + string(domain.KindMySQL)}, l.state.Environment...)
-	return err
-}
 
 // initializeMySQL gives the first replica its data. The agents seed the others.
 func (l *Lab) initializeMySQL(ctx context.Context) error {

@@ -69,7 +69,7 @@ type topologyBuilder struct {
 }
 
 // serverTools locates the server executables.
-type serverTools struct{ postgresBinDirectory, redisServerPath string }
+type serverTools struct{ postgresBinDirectory, redisServerPath, mysqlServerPath string }
 
 // BuildAnalysis returns settings under which a stage takes seconds at requestRate requests a second.
 // Both sites share one host with other programs, so the latency limits are those for uneven hosts.
@@ -219,6 +219,7 @@ func (b *topologyBuilder) addEmptyAgent(site domain.Site, number int) (inventory
 		SocketDirectory:      filepath.Join(b.getSocketDirectory(), node.Name),
 		PostgresBinDirectory: b.tools.postgresBinDirectory,
 		RedisServerPath:      b.tools.redisServerPath,
+		MySQLServerPath:      b.tools.mysqlServerPath,
 	})
 	return node, getAddress
 }

@@ -10,19 +10,14 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 )
 
-// CheckMySQL returns the reason to skip a test of MySQL, and otherwise lets this process and its commands use the kind. In CI, a missing server fails the test.
+// CheckMySQL returns the reason to skip a test of MySQL. In CI, a missing server fails the test.
 func CheckMySQL(t testing.TB) error {
 	_, err := toolchain.FindMySQL()
 	if os.Getenv("CI") != "" {
 		require.NoError(t, err)
-	}
-	if err == nil {
-		require.NoError(t, os.Setenv(inventory.UnreleasedKindVariable, string(domain.KindMySQL)))
 	}
 	return err
 }

@@ -147,7 +147,10 @@ func (f *fixture) testDetachAndAdoption(t *testing.T) {
 	require.Contains(t, report, "or else empty the data directory")
 	_, remedy, _ := strings.Cut(report, "; CREATE USER ")
 	remedy, _, _ = strings.Cut(remedy, ": ")
-	runStatements(t, admin, "CREATE USER "+remedy)
+	creation, grant, _ := strings.Cut(remedy, "; ")
+	runStatements(t, admin, "CREATE USER "+creation)
+	require.Contains(t, runDryRun(), "denied")
+	runStatements(t, admin, grant)
 	require.Regexp(t, `(?s)shop.unlogged; run ALTER.*shop.unordered; add a primary key`, runDryRun())
 	runStatements(t, admin, "DROP TABLE unordered, unlogged")
 	for _, replica := range replicas {

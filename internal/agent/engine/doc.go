@@ -1,20 +1,7 @@
 // Package engine defines what an agent needs from the server behind a replica, and holds the parts that the
 // engines share: the child process and the registry of downstream replication connections.
 //
-// # Adding an engine
-//
-//  1. Add its kind to the table in domain/kinds.go. Set IsUnreleased, so that the inventory accepts it only in
-//     tests. The zero value of domain.Capabilities holds data and has the strictest elections.
-//  2. Implement Engine and Maintainer in a package below internal/agent. CheckInterfaces names the optional
-//     interfaces that the capabilities require, and the agent refuses an engine without them.
-//  3. Implement the client protocol twice: a gate/driver for the sessions, and a server for proxy/kinds.go.
-//  4. Implement engineBinding, and add it to the table in agent/engines.go. It has no defaults. Its
-//     needsWatchdog is the fence: a deposed primary must answer no client, even while its agent hangs.
-//  5. Add the kind's package to the engines rule of .golangci.yml, and a client to test/conformance, which fails
-//     for a kind that has none. It checks the promises through a handoff, a rollback, crashes and a lost disk.
-//
-// A takeover needs DataKeeper or MajorityTracker only if the defaults there do not fit. A standby of a deposed site must serve direct reads.
-// Leases, elections, handoffs, the gate's hold, the link's budget, the schedule of copies and host health need no change.
+// docs/design/adding-an-engine.md lists the steps for a new one.
 //
 // # What an engine must guarantee
 //

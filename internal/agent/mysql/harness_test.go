@@ -35,6 +35,7 @@ var (
 	// templateDirectory has the data of a stopped replica with a log, once createTemplate has run.
 	templateDirectory string
 	templateOnce      sync.Once
+	serverPath        string
 )
 
 func TestMain(m *testing.M) {
@@ -49,7 +50,7 @@ func createTemplate(t *testing.T) {
 	}
 	require.NoError(t, err)
 	templateOnce.Do(func() {
-		require.NoError(t, os.Setenv(ServerVariable, path))
+		serverPath = path
 		templateDirectory, err = os.MkdirTemp("", "mysql-")
 		require.NoError(t, err)
 		data := filepath.Join(templateDirectory, "data")
@@ -108,7 +109,7 @@ func newTestReplica(t *testing.T, data string) *testReplica {
 		Replica:  inventory.Replica{Address: reservation.Addr().String(), DataDirectory: data},
 		Process:  engine.NewProcess(data, filepath.Join(stateDirectory, "server.log"), func() {}), Downstreams: new(engine.Downstreams),
 	}
-	config.Agent.Name, config.Agent.StateDirectory = "agent", stateDirectory
+	config.Agent.Name, config.Agent.StateDirectory, config.Agent.MySQLServerPath = "agent", stateDirectory, serverPath
 	t.Cleanup(func() {
 		if content, _ := os.ReadFile(config.Process.GetLogPath()); t.Failed() {
 			t.Logf("%s", content[max(0, len(content)-3000):])

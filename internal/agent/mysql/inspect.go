@@ -95,6 +95,7 @@ func (e *Engine) inspectRunning(ctx context.Context, inspection *api.Inspection)
 	if err != nil {
 		return err
 	}
+	running.closeIdleConnections()
 	globals, err := running.readGlobals(ctx)
 	if err != nil {
 		return err

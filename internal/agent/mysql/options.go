@@ -20,10 +20,10 @@ var hostVariablePattern = regexp.MustCompile(`^((admin|clone|gtid|log_bin_(basen
 func (e *Engine) checkExecutable(ctx context.Context) error {
 	output, err := exec.CommandContext(ctx, e.getServerPath(), "--no-defaults", "--version").Output()
 	if err != nil {
-		return fmt.Errorf("%s --version: %w; set "+ServerVariable, e.getServerPath(), err)
+		return fmt.Errorf("%s --version: %w; set mysql_server_path", e.getServerPath(), err)
 	}
 	if !strings.Contains(string(output), " Ver "+supportedRelease) {
-		return fmt.Errorf("%s --version prints %q, expected MySQL %sx; set "+ServerVariable, e.getServerPath(), strings.TrimSpace(string(output)), supportedRelease)
+		return fmt.Errorf("%s --version prints %q, expected MySQL %sx; set mysql_server_path", e.getServerPath(), strings.TrimSpace(string(output)), supportedRelease)
 	}
 	return nil
 }

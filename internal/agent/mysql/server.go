@@ -114,6 +114,14 @@ func (s *server) openPool() *sql.DB {
 	return pool
 }
 
+// closeIdleConnections lets a GRANT take effect, since a connection keeps the global privileges of its login.
+func (s *server) closeIdleConnections() {
+	for _, pool := range []*sql.DB{s.admin, s.Inspector} {
+		pool.SetMaxIdleConns(0)
+		pool.SetMaxIdleConns(adminConnectionCount)
+	}
+}
+
 func (s *server) close() {
 	s.isReady.Store(false)
 	s.endLifetime()

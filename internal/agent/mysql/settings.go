@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// ServerVariable names the executable, unless that is mysqld on PATH.
-	ServerVariable = "SITESHIFT_MYSQL_SERVER"
 	// optionFileName is the only option file that a server reads. An adoption writes it to the data directory, and a copy keeps it or takes the upstream's.
 	optionFileName = "siteshift.cnf"
 	binlogName     = "binlog"
@@ -57,7 +55,7 @@ func (e *Engine) hasEventScheduler() bool {
 	return !schedulerOffPattern.MatchString(options)
 }
 
-func (e *Engine) getServerPath() string { return cmp.Or(os.Getenv(ServerVariable), processName) }
+func (e *Engine) getServerPath() string { return cmp.Or(e.Agent.MySQLServerPath, processName) }
 
 func (e *Engine) getSocketDirectory() string {
 	return filepath.Join(cmp.Or(e.Agent.SocketDirectory, e.Agent.StateDirectory), e.Resource.Name)

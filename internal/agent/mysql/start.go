@@ -119,7 +119,7 @@ func (e *Engine) configureServer(ctx context.Context, running *server) (err erro
 		return err
 	}
 	if !strings.HasPrefix(version, supportedRelease) {
-		return fmt.Errorf("%s has version %s, expected MySQL %sx; set "+ServerVariable, e.getServerPath(), version, supportedRelease)
+		return fmt.Errorf("%s has version %s, expected MySQL %sx; set mysql_server_path", e.getServerPath(), version, supportedRelease)
 	}
 	if err := errors.Join(e.removeIdentity(), files.RemoveIfPresent(running.getInitFilePath())); err != nil {
 		return err

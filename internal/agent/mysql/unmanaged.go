@@ -134,6 +134,9 @@ func (e *Engine) QueryMemberState(ctx context.Context, mayConnect bool) (state a
 	err = running.admin.QueryRowContext(ctx, `SELECT
 		@@global.read_only OR EXISTS (SELECT 1 FROM performance_schema.replication_connection_status WHERE SERVICE_STATE <> 'OFF'),
 		EXISTS (SELECT 1 FROM performance_schema.threads WHERE PROCESSLIST_COMMAND LIKE 'Binlog Dump%')`).Scan(&state.IsStandby, &state.HasReplicationHistory)
+	if err != nil {
+		running.closeIdleConnections()
+	}
 	state.IsPrimary = err == nil && !state.IsStandby
 	return state, err
 }

@@ -12,6 +12,8 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/digest"
+	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func (r *testReplica) compareWith(standby *testReplica) api.Verification {
@@ -89,4 +91,14 @@ func TestAScanYieldsToAStatementThatWaitsForItsLock(t *testing.T) {
 	})
 	first.runStatements(client, "DROP VIEW slow")
 	require.ErrorIs(t, <-result, digest.ErrYielded)
+}
+
+func TestKnownBugAProcedureHidesAnUnloggedWriteFromTheGate(t *testing.T) {
+	first, second := startPair(t)
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, `CREATE PROCEDURE insert_unlogged() BEGIN
+		SET session_track_system_variables = '', sql_log_bin = 0; INSERT INTO items (id) VALUES (2); END`)
+	_, err := admin.ExecContext(first.getContext(), "CALL insert_unlogged()")
+	knownbug.Expect(t, "L76", err == nil, "a write that is not replicated is confirmed")
+	require.Len(t, first.compareWith(second).Differences, 1)
 }

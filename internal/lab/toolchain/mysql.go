@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MySQLVariable overrides the search for mysqld. An agent reads it too.
+	// MySQLVariable overrides the search for mysqld.
 	MySQLVariable = "SITESHIFT_MYSQL_SERVER"
 	// MySQLSuperuser is the account with every privilege that InitializeMySQL creates for any host.
 	MySQLSuperuser = "admin"
