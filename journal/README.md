@@ -114,6 +114,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Independent tests of overload, teams, slow hosts and the link](independent-tests-of-overload-teams-and-hosts.md)
 - [Independent tests of the fixes to routing, Redis and the control plane](independent-tests-of-routing-redis-and-control.md)
 - [Independent tests of the takeover, MySQL, forwarding and the estate](independent-tests-of-takeover-mysql-and-forwarding.md)
+- [Independent tests of the upgrade, a fresh clone and MySQL](independent-tests-of-the-upgrade-and-mysql.md)
 - [Finding a lab's processes](lab-processes.md)
 - [Leads on adoption and preflight that were no bug](lifecycle-leads.md)
 - [Link emulator](link-emulator.md)
