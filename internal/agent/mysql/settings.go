@@ -65,7 +65,9 @@ func (e *Engine) getSocketPath() string { return filepath.Join(e.getSocketDirect
 
 // mergeSettings returns the inventory's settings as options, overridden by each of overrides.
 func (e *Engine) mergeSettings(overrides ...map[string]string) map[string]string {
-	settings := map[string]string{}
+	// A standby commits at most one transaction of each worker for two flushes, so the server's 4 fall behind a busy primary.
+	// Each worker takes 9 MB. See journal/mysql-speed.md.
+	settings := map[string]string{"replica-parallel-workers": "16"}
 	if os.Geteuid() == 0 {
 		settings["user"] = "root"
 	}
