@@ -42,19 +42,20 @@ with its generated id, was compared with the data afterwards. No read could be b
 | A schema change that only the primary accepts: `ADD CHECK (WEEK(d) = 53)` under a session's `default_week_format`, or a wide table without `innodb_strict_mode` | **All five appliers stopped for good. After a kill of the primary, 39 elections in 40 s opened nothing.** | The first repair copied stuck replicas from each other at the follower site, and the second hung there. With the third, all six were healthy after 40 s, also with the kill. |
 | `innodb_flush_log_at_trx_commit = 0` without log writer threads, and a kill | **The former primary lacked 50 of 915 confirmed rows, and counted as healthy.** With the writer threads, three kills lost nothing. | Repaired |
 | A MyISAM table on an adopted primary | **The standbys were cloned without its rows, which a failover then lost.** | Repaired |
-| `binlog_format = STATEMENT` and `UUID()` | **Six different values** | The session is now closed; not run again |
+| `binlog_format = STATEMENT` and `UUID()` | **Six different values** | The session is now closed |
 | `div_precision_increment`, `default_week_format` or `innodb_ft_enable_stopword` before a generated column or a full-text index | **The replicas gave other answers.** | The same. That also closes a session that sets one only for its queries. |
 | `sql_log_bin = 0` in a procedure, in a multi-statement request, or without session tracking | **The row existed only on the primary.** | Open, as L76 |
 | `UUID_SHORT()` into a signed `BIGINT` | It failed on each primary whose random `server_id` ended with a byte over 127. | Repaired |
 | A login while no agent runs | The error had the wrong sequence id, so the driver raised an internal error. | Repaired, also with TLS |
-| The agent connects between `CREATE USER` and `GRANT` | Every dry run was declined until that connection was killed. | Reported |
-| A stock replica becomes semi-synchronous after the adoption | It acknowledged 106 commits of direct clients while both standbys' agents were paused, and none of the proxies' clients. | Reported |
+| The agent connects between `CREATE USER` and `GRANT` | Every dry run was declined until that connection was killed. | Repaired |
+| A stock replica becomes semi-synchronous after the adoption | It acknowledged 106 commits of direct clients while both standbys' agents were paused, and none of the proxies' clients. | Documented |
 | `ADD PRIMARY KEY` to a table that was created without one | Error 1068, because of the invisible key | Documented |
 
 **Nothing was lost or stale** in these cases, from 48369777 to 2a48e4b0:
 
 - An unsaved commit, with the semi-synchronous wait intact, timed out or disabled, and then a kill of the server or of the site's agents. Neither a reader, `INSERT IGNORE`, a duplicate insert nor the other site revealed it.
 - A paused agent or server, a kill of the whole site, an empty or old disk, SIGUSR2, rotations with purges, and kills around a handoff: 13,788 confirmed writes, and equal checksums on all six.
+  These and the previous cases passed again at 10532810, with 16 applier workers: 15,633 confirmed writes.
 - The adoption of a server with 20 unusual settings, a prepared XA transaction and direct clients; kills of the agent and of the server during one; a stock semi-synchronous replica, which makes it wait;
   a deposed adopted primary whose agent is paused, which answered no direct read; `detach` of an adopted primary, and during a failover.
 - 21 kinds of session state, which moved, blocked the handoff or closed the session. No deleted auto-increment value was issued again after six changes of the primary.
