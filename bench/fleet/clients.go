@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	requestInterval  = 100 * time.Millisecond
+	requestInterval  = 250 * time.Millisecond
 	writeInterval    = time.Second
 	operationTimeout = 30 * time.Second
 	// connectLimit keeps the logins, each of which forks a backend, within the timeouts of the proxies.
@@ -51,32 +51,45 @@ type period struct {
 // endpoint holds the listeners of one proxy.
 type endpoint struct{ egressAddress, databaseURL string }
 
-func startClients(ctx context.Context, endpoints []endpoint) (*clientFleet, error) {
+func startClients(ctx context.Context, endpoints []endpoint) *clientFleet {
 	f := &clientFleet{failures: map[string]int{}}
 	f.takePeriod()
 	ctx, f.stop = context.WithCancel(ctx)
+	connections, startedAt := make([]*pgx.Conn, len(endpoints)), time.Now()
 	var logins errgroup.Group
 	logins.SetLimit(connectLimit)
-	for _, target := range endpoints {
-		logins.Go(func() error {
-			connection, err := pgx.Connect(ctx, target.databaseURL)
-			if err != nil {
-				return err
+	for index, target := range endpoints {
+		logins.Go(func() (err error) {
+			if connections[index], err = pgx.Connect(ctx, target.databaseURL); err != nil {
+				// The run fails in the end, with its measurements.
+				f.countFailure(err)
 			}
+			return nil
+		})
+	}
+	_ = logins.Wait()
+	fmt.Printf("logins: ms=%d\n", time.Since(startedAt).Milliseconds())
+	for index, connection := range connections {
+		if connection != nil {
 			f.running.Go(func() {
 				defer connection.Close(context.WithoutCancel(ctx))
 				f.repeatOperation(ctx, writeInterval, func(ctx context.Context, intendedAt time.Time) error { return f.writeRow(ctx, connection, intendedAt) })
 			})
-			httpClient := &http.Client{Transport: &http.Transport{}}
-			f.running.Go(func() {
-				f.repeatOperation(ctx, requestInterval, func(ctx context.Context, _ time.Time) error {
-					return f.requestSite(ctx, httpClient, target.egressAddress)
-				})
+		}
+		httpClient := &http.Client{Transport: &http.Transport{}}
+		f.running.Go(func() {
+			f.repeatOperation(ctx, requestInterval, func(ctx context.Context, _ time.Time) error {
+				return f.requestSite(ctx, httpClient, endpoints[index].egressAddress)
 			})
-			return nil
 		})
 	}
-	return f, logins.Wait()
+	return f
+}
+
+func (f *clientFleet) countFailure(err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.failures[err.Error()]++
 }
 
 // repeatOperation lets the last operation finish after ctx has ended.
@@ -84,9 +97,7 @@ func (f *clientFleet) repeatOperation(ctx context.Context, interval time.Duratio
 	for intendedAt := time.Now().Add(rand.N(interval)); clock.Sleep(ctx, time.Until(intendedAt)) == nil && ctx.Err() == nil; intendedAt = intendedAt.Add(interval) {
 		operationContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 		if err := operate(operationContext, intendedAt); err != nil {
-			f.mutex.Lock()
-			f.failures[err.Error()]++
-			f.mutex.Unlock()
+			f.countFailure(err)
 		}
 		cancel()
 	}

@@ -1,5 +1,5 @@
 // Command fleet measures a deployment with many proxies on one machine. Every proxy, agent, control node, database and `status`
-// command is a real process. The services are two HTTP servers in this process, which answer with the name of their site.
+// command is a real process. The services are listeners in this process, which answer with the name of their site.
 package main
 
 import (
@@ -67,24 +67,30 @@ func main() {
 
 func getServiceName(index int) string { return fmt.Sprint("service-", index) }
 
-// serveSiteName returns the address of a server that runs until this process exits.
-func serveSiteName(site domain.Site) (address string, _ error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+// startServices serves one instance of each at each site, until this process exits. On a shared address, the probes would exhaust the local ports.
+func startServices(count int) (services []inventory.Service, _ error) {
+	for index := range count {
+		service := inventory.Service{Name: getServiceName(index), Instances: map[domain.Site][]string{}}
+		for _, site := range []domain.Site{lab.North, lab.Ridge} {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return nil, err
+			}
+			go func() {
+				_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, site) }))
+			}()
+			service.Instances[site] = []string{listener.Addr().String()}
+		}
+		services = append(services, service)
 	}
-	go func() {
-		_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, site) }))
-	}()
-	return listener.Addr().String(), nil
+	return services, nil
 }
 
 func buildLabOptions(o options) (lab.Options, error) {
 	if o.proxyCount < baseProxyCount || o.databaseCount < baseDatabaseCount || min(o.serviceCount, o.batchCount) < 1 || o.serviceCount < o.batchCount {
 		return lab.Options{}, errors.New("expected at least 4 -proxies, 2 -databases and 1 -batches, and one of -services for each batch")
 	}
-	northAddress, northError := serveSiteName(lab.North)
-	ridgeAddress, ridgeError := serveSiteName(lab.Ridge)
+	services, serviceError := startServices(o.serviceCount)
 	executable, pathError := filepath.Abs(o.executable)
 	directory, err := os.MkdirTemp("", "siteshift-fleet-")
 	result := lab.Options{Directory: directory, Executable: executable, Size: lab.SizeMinimal, ExtraProxyCount: (o.proxyCount - baseProxyCount) / 2}
@@ -94,12 +100,9 @@ func buildLabOptions(o options) (lab.Options, error) {
 	result.ReportProgress = func(format string, values ...any) { fmt.Fprintf(os.Stderr, format+"\n", values...) }
 	result.EditInventory = func(inv *inventory.Inventory) {
 		inv.Resources[0].Settings["max_connections"] = strconv.Itoa(o.proxyCount + 100)
-		for index := range o.serviceCount {
-			inv.Services = append(inv.Services,
-				inventory.Service{Name: getServiceName(index), Instances: map[domain.Site][]string{lab.North: {northAddress}, lab.Ridge: {ridgeAddress}}})
-		}
+		inv.Services = services
 	}
-	return result, errors.Join(northError, ridgeError, pathError, err, os.Chmod(directory, 0o755))
+	return result, errors.Join(serviceError, pathError, err, os.Chmod(directory, 0o755))
 }
 
 func runBenchmark(ctx context.Context, o options) error {

@@ -48,8 +48,8 @@ func (b *benchmark) runPhases(ctx context.Context) error {
 	if err := measureUsage("idle", status.Processes, func() error { return clock.Sleep(ctx, settlingTime) }); err != nil {
 		return err
 	}
-	b.clients, err = startClients(ctx, endpoints)
-	err = errors.Join(err, clock.Sleep(ctx, settlingTime))
+	b.clients = startClients(ctx, endpoints)
+	err = clock.Sleep(ctx, settlingTime)
 	for _, phase := range []struct {
 		name string
 		run  func(context.Context) error
