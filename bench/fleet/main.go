@@ -101,6 +101,10 @@ func buildLabOptions(o options) (lab.Options, error) {
 	result.EditInventory = func(inv *inventory.Inventory) {
 		inv.Resources[0].Settings["max_connections"] = strconv.Itoa(o.proxyCount + 100)
 		inv.Services = services
+		// The link emulator needs four descriptors for each of the four connections of a proxy to its peers. Database sessions still cross it.
+		for index := range inv.Proxies {
+			inv.Proxies[index].Peer.RemoteAddresses = nil
+		}
 	}
 	return result, errors.Join(serviceError, pathError, err, os.Chmod(directory, 0o755))
 }
