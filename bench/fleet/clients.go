@@ -104,6 +104,9 @@ func (f *clientFleet) repeatOperation(ctx context.Context, interval time.Duratio
 }
 
 func (f *clientFleet) writeRow(ctx context.Context, connection *pgx.Conn, intendedAt time.Time) error {
+	if connection.IsClosed() {
+		return nil // The failure that closed it has been counted.
+	}
 	id := f.lastID.Add(1)
 	if _, err := connection.Exec(ctx, "INSERT INTO entries VALUES ($1)", id); err != nil {
 		return err

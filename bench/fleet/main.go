@@ -101,7 +101,11 @@ func buildLabOptions(o options) (lab.Options, error) {
 	result.EditInventory = func(inv *inventory.Inventory) {
 		inv.Resources[0].Settings["max_connections"] = strconv.Itoa(o.proxyCount + 100)
 		inv.Services = services
-		// The link emulator needs four descriptors for each of the four connections of a proxy to its peers. Database sessions still cross it.
+		// The link emulator needs four descriptors for each connection, so those of the proxies bypass it. Replication and the calls of
+		// agents and control nodes cross it.
+		for index := range inv.Agents {
+			inv.Agents[index].Gate.RemoteAddresses = nil
+		}
 		for index := range inv.Proxies {
 			inv.Proxies[index].Peer.RemoteAddresses = nil
 		}
