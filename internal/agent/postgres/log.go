@@ -81,5 +81,9 @@ func (e *Engine) repairLastSegment(end domain.Position) error {
 func (e *Engine) CreateSpareSegments(byteCount uint64) {
 	if log, err := e.OpenLog(); err == nil && e.Process.GetPID() != 0 {
 		_ = log.CreateSpareSegments(byteCount)
+		// A handoff that is declined, or that forks before the allocation has ended, leaves files that the server never removes.
+		const lifetime = 5 * time.Minute
+		createdAt := time.Now()
+		time.AfterFunc(lifetime, func() { _ = log.RemoveSpareSegments(createdAt) })
 	}
 }

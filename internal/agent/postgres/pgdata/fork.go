@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -64,6 +66,20 @@ func (l Log) CreateSpareSegments(byteCount uint64) error {
 	for index := 0; index < count && err == nil; index++ {
 		if path := l.getSparePath(index); !files.IsPresent(path) {
 			err = l.allocateSegment(path)
+		}
+	}
+	return err
+}
+
+// RemoveSpareSegments removes the files of CreateSpareSegments that were allocated by maxTime, and that no fork has used.
+func (l Log) RemoveSpareSegments(maxTime time.Time) error {
+	entries, err := os.ReadDir(l.Directory)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), spareSegmentPrefix) {
+			continue
+		}
+		if info, statErr := entry.Info(); statErr == nil && !info.ModTime().After(maxTime) {
+			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(l.Directory, entry.Name())))
 		}
 	}
 	return err
