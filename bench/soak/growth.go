@@ -14,7 +14,8 @@ import (
 
 const (
 	minSampleCount = 9
-	walQuantity    = "postgres wal_mib"
+	// walQuantity cycles through a few multiples of two segments, so its median jumps by that much and its mean does not.
+	walQuantity = "postgres wal_mib"
 	// preallocatedQuantity follows the estimated request rate before a handoff, and is judged by its limit alone. The log advances by two
 	// segments in each cycle, so a faster leak soon exceeds the limit, and a slower one becomes part of walQuantity.
 	preallocatedQuantity = "postgres preallocated_wal_mib"
@@ -82,7 +83,7 @@ func findTrends(samples []sample) (trends []trend, err error) {
 	return trends, err
 }
 
-// computeLevel returns the median. It skips the samples that lack quantity, and returns 0 if all do.
+// computeLevel returns the median, or the mean of walQuantity. It skips the samples that lack quantity, and returns 0 if all do.
 func computeLevel(samples []sample, quantity, process string) float64 {
 	var values []float64
 	for _, taken := range samples {
@@ -92,6 +93,13 @@ func computeLevel(samples []sample, quantity, process string) float64 {
 	}
 	if len(values) == 0 {
 		return 0
+	}
+	if quantity == walQuantity {
+		var sum float64
+		for _, value := range values {
+			sum += value
+		}
+		return sum / float64(len(values))
 	}
 	slices.Sort(values)
 	return values[len(values)/2]

@@ -28,7 +28,7 @@ func TestWarmUpAndSpikesAreNoGrowth(t *testing.T) {
 }
 
 func TestAuditLogMayGrowUpToItsLimit(t *testing.T) {
-	_, err := findTrends(buildSamples(90, "store audit_log_mib", func(cycle int) int { return cycle / 6 }))
+	_, err := findTrends(buildSamples(90, auditLogQuantity, func(cycle int) int { return cycle / 6 }))
 	require.NoError(t, err)
 	_, err = findTrends(buildSamples(90, "store audit_log_mib", func(cycle int) int { return cycle / 3 }))
 	require.Error(t, err)

@@ -139,7 +139,7 @@ func (s sample) addStore(ctx context.Context, operator *client.Client, control i
 	for key, value := range backup.Entries {
 		quantity := "store other_content_mib"
 		if strings.HasPrefix(key, "/audit/") {
-			quantity = "store " + auditLogQuantity
+			quantity = auditLogQuantity
 		}
 		s.addValue(quantity, string(control.Site), float64(len(key)+len(value))/mebibyte)
 	}
