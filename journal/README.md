@@ -122,5 +122,6 @@ Each entry records one design decision: the problem, every option that was tried
 - [Review of removed and changed tests](review-of-changed-tests.md)
 - [Faults on separate machines](separate-machines.md)
 - [Growth over repeated cutovers](soak.md)
+- [A thousand proxies as processes](many-proxies.md)
 - [Tests of the workers, the shorter stall and the control of load](tests-of-the-faster-data-path.md)
 - [An independent test of the PostgreSQL fixes](verification-of-the-postgresql-invariants.md)
