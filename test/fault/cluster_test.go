@@ -209,9 +209,9 @@ func (e *experiment) waitForRecovery() {
 			return err
 		}
 		batch := status.Batches[0]
-		// An advance that a cut has stopped at 5 or 20 keeps that reason until an operator repeats it.
-		awaitsOperator := batch.State == api.BatchSplit ||
-			batch.State == api.BatchShifting && !batch.HasRunningCommand && status.IsLinkUp && batch.NextAction == "restore the link and repeat the command"
+		// An advance that a cut or missing acknowledgements have stopped keeps that reason until an operator repeats it.
+		needsRepeat := batch.NextAction == "restore the link and repeat the command" || strings.HasPrefix(batch.NextAction, "restore the link and the proxies, and repeat ")
+		awaitsOperator := batch.State == api.BatchSplit || needsRepeat && !batch.HasRunningCommand && status.IsLinkUp
 		if batch.State == api.BatchCuttingOver || batch.State == api.BatchRollingBack || batch.Blocker != "" && !awaitsOperator {
 			return fmt.Errorf("the batch is %s: %s", batch.State, batch.Blocker)
 		}

@@ -43,6 +43,8 @@ type destination struct {
 	saved, next cursor
 	pending     []request
 	hasSent     bool
+	// hasProgressed is set if the webhook has accepted a request of the running delivery.
+	hasProgressed bool
 }
 
 // round holds the inputs of one delivery. start and end are the bounds of log.
@@ -99,7 +101,7 @@ func (t *destination) sendPending(ctx context.Context, r round) error {
 			if err != nil {
 				return err
 			}
-			t.hasSent = true
+			t.hasSent, t.hasProgressed = true, true
 		}
 	}
 	if !t.hasSent && t.next.Offset-t.saved.Offset < maxUnsavedByteCount {

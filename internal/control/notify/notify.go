@@ -122,7 +122,11 @@ func (d *Dispatcher) getDestinationLocked(name string) *destination {
 func (d *Dispatcher) recordResult(target *destination, startedAt time.Time, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	target.isRunning = false
+	// A backoff after progress would keep a webhook with a rate limit behind for good.
+	if target.hasProgressed && !target.failingSince.IsZero() {
+		target.failingSince = startedAt
+	}
+	target.isRunning, target.hasProgressed = false, false
 	switch {
 	case err == nil:
 		target.failingSince = time.Time{}

@@ -184,3 +184,17 @@ func TestAuditWebhookIsToldOfEntriesThatTheLogHasDropped(t *testing.T) {
 	f.runRound()
 	require.Equal(t, []string{"gap-north-0", "2", "3"}, f.takeReceived("/audit"))
 }
+
+func TestAWebhookThatAcceptsSomeRequestsIsRetriedWithoutABackoff(t *testing.T) {
+	f := startFixture(t, audit.DefaultMaxByteCount)
+	f.runRound()
+	for _, message := range []string{"first", "second", "third", "fourth"} {
+		f.appendEntries(api.AuditEntry{Notice: api.NoticeStep, Site: "north", Batch: "shop", Message: message})
+	}
+	for range 3 {
+		f.setFailures(map[string]int{"/web": 1})
+		f.runRound()
+		require.Len(t, f.takeReceived("/web"), 1)
+		require.False(t, f.dispatcher.destinations["web"].retryAt.After(f.now))
+	}
+}
