@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Sequence values and the reply barrier](sequence-values.md)
 - [The engine boundary](engine-boundary.md)
 - [The MySQL engine](mysql-engine.md)
+- [The speed of MySQL, and its clients](mysql-speed.md)
 - [Redis: scripts, refills, data and sessions](redis-warmth-and-data.md)
 - [Redis and read replicas in the random simulation](simulation-of-redis-and-read-replicas.md)
 

@@ -100,7 +100,7 @@ who switches that mode off. `sql_require_primary_key` closes both, the gate ends
 ## Measurements
 
 `bench/mysql/run 16 200` and `bench/mysql/run 16 2500`: MySQL 8.4.2, 16 sessions, 40,000 rows, a 9 ms link, and every flush real. All 40 processes and sysbench shared 3 cores, and one disk with other
-heavy work, so the figures are noisy. "Direct" is the primary's private address, with the same replication. Stock semi-synchronous replication was not measured.
+heavy work, so the figures are noisy. "Direct" is the primary's private address, with the same replication. [Later measurements](mysql-speed.md) have a stock server and a profile.
 
 | Measure | Runs | Target |
 |---|---|---|
@@ -109,7 +109,7 @@ heavy work, so the figures are noisy. "Direct" is the primary's private address,
 | The worst latency at 200 inserts/s, with a handoff and its return | 256, 190 and 261 ms; without them 70, 41 and 53 ms | 250 ms at 2,500/s: missed |
 | 2,500 inserts/s offered | 390 to 520/s completed, so the stall at that rate is unmeasured | |
 
-No session reconnected. Nothing has been profiled, and the gain of the memory check was not measured by itself. Suspects, in order: the logins and restores after the hold; a commit's three flushes in a row
+No session reconnected. The gain of the memory check was not measured by itself. The suspects were, in order: the logins and restores after the hold; a commit's three flushes in a row
 (redo log, binary log, the agents' logs), of which tailing the file would overlap the last two; `fdatasync` on a growing segment; and the standbys' own two flushes for each group.
 
 Two bugs showed only on a busy host or in the benchmark. The probe of the disk put a file into an empty replica, which then refused its copy. And `mysql_setting` reported the log's own first GTID,
