@@ -159,7 +159,22 @@ One lab at a time on a 32-core virtual machine that ran nothing else, with four 
 Before [the fix to the saturation](client-delay.md#a-saturation-that-did-not-last), with the pacing, both runs at 120% moved (20,064 and 10,550, reported as 1,946 and 1,243), and the one at 95% moved and was undone (7,857, reported as 6,010).
 Two runs with 1,000 sessions at 80% were declined for 2,971 and 2,695. The capacity of 4 s is no constant: with no command at all, a load of 95% left clients 3.9 s behind in one run on five cores.
 
-A lower cost of the promotion, 1.15 for 1.3, would have admitted those runs. It was not kept, since the forecast then admits a server at its capacity too, and understates an earlier measurement by a third.
+Further runs of the new build alone, on the same kind of machine:
+
+| Sessions, load | Capacity | Outcome | Clients | Reported | Predicted |
+|---|---|---|---|---|---|
+| 200, 50%, after an earlier cutover | 6,655 | moved | 279 | 445 | 329 |
+| 200, 80% | 7,472 | moved | 1,162 | 1,506 | 1,092 |
+| 1,000, 60% | 7,569 | **declined**, after 46 s | 345 | 133 | 2,761 |
+| 1,000, 80%, with the prediction ignored | 5,908 | moved | 2,662 | 3,614 | 3,050 |
+| The same | 6,864 | declined in the preparation, for a saturation of 3 s | 1,647 | 1,873 | |
+
+A dry run beside a closed loop of 200 sessions at the capacity took 12 and 13 s, and left 92% and 95% of the goodput of the 12 s after it. One run with a window of 5 s left 84%. **The 3% are not shown.** No control run has measured the noise of that ratio.
+
+**The decline at 80% is right for a budget of 2.5 s, and that at 60% is probably wrong;** an earlier forced run at 60% took 1.4 s. The forecast asked for 4.5 cores at 60%, and for 4.4 to 4.7 at 80%. Busy cores hardly follow the load, probably since a busier server shares more
+flushes and wakeups. The forecast needs the highest throughput that the source has reached, as in the drain of a short backlog. That bound, called unneeded above, is the next thing to build.
+
+A lower cost of the promotion, 1.15 for 1.3, would have admitted some of these runs. It was not kept, since the forecast then admits a server at its capacity too, and understates an earlier measurement by a third.
 
 ## What was not merged
 
