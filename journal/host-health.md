@@ -88,3 +88,14 @@ A successor needed only as many free cores as the primary used, in one probe of 
 The first rule ran only in the simulation, and in two runs of the slow host above (64 sessions, 2,500 writes/s), whose primary left after 3.4 s against 3.1 s before. For the second, six databases at 2,000 writes/s had their primaries on one of three hosts
 of one core each. In one run four primaries left, and the worst wait of a second fell from 2.1 s to between 28 and 114 ms. Without the rule, in one run, none left, and that wait ended at 1.1 s, growing.
 The host was called slow 4 s after those moves. The likely cause is that the restarts of its former primaries count as other programs.
+
+## Moves that never ended
+
+On 182 hosts, many of which lost 30% to 60% of their time to the hypervisor now and then, primaries moved 1,564 times in 19 minutes, even without load, and 130 handoffs were declined for that. The backoff was each host's own,
+so a primary's new host knew nothing of its last move, and a wait of 20 ms justified one.
+
+- Every replica now counts the resource's new epochs. After each, the primary stays for 5 minutes, doubling to 40. One minute doubling would still have allowed five moves in that run, whose median was four.
+- Stolen time has to last for a minute.
+- A wait of 1 s overrides both, so a move that the 5 s need only begins later.
+
+An agent does not know that its batch's command is running before its own handoff begins, so a move can still decline one. The large run was not repeated for this entry.

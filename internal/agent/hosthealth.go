@@ -163,12 +163,13 @@ func (a *agent) observeHosts(ctx context.Context, replicas []*replica, sharedRep
 	peers.Wait()
 	observation.Host, h.wasDiskSlow = probe.sample, probe.sample.FlushLatency >= health.MinLatency
 	for _, r := range replicas {
+		delay := r.sampleDelay()
 		r.mutex.Lock()
-		candidates := r.node.ListSuccessors()
+		candidates, mayMove := r.node.ListSuccessors(), r.moveCooldown.AllowsMove(clock.ReadBootTime(), delay)
 		r.mutex.Unlock()
-		if len(candidates) > 0 && r.management.Get().GetState() == api.ManagementManaged && !r.membership.getResource().IgnoreSlowHosts {
+		if mayMove && len(candidates) > 0 && r.management.Get().GetState() == api.ManagementManaged && !r.membership.getResource().IgnoreSlowHosts {
 			observation.Primaries = append(observation.Primaries, health.Primary{
-				Resource: r.resource, Delay: r.sampleDelay(), CoreCount: probe.end.GetUsedCoreCount(probe.start, r.supervisor.process.GetPID()),
+				Resource: r.resource, Delay: delay, CoreCount: probe.end.GetUsedCoreCount(probe.start, r.supervisor.process.GetPID()),
 				SessionCount: r.gate.CountSessions(), Candidates: candidates,
 			})
 		}

@@ -63,8 +63,10 @@ type replica struct {
 	previous ownership.Output
 	// loggedElection is the epoch that the last logged election was to end.
 	loggedElection domain.Epoch
-	cancelDrain    context.CancelFunc
-	handoff        *handoffRun
+	// moveCooldown is guarded by mutex.
+	moveCooldown health.Cooldown
+	cancelDrain  context.CancelFunc
+	handoff      *handoffRun
 }
 
 func newReplica(a *agent, resource inventory.Resource, placement inventory.Replica) (*replica, error) {
@@ -241,6 +243,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if output.Phase != "" && !output.Task.Order.DryRun {
 		handoffTarget = output.Tunnel.RemotePrimary
 	}
+	r.moveCooldown.ObserveEpoch(now, output.Gate.Route.Epoch)
 	electionCause := r.node.DescribeElectionCause(output.Transition)
 	r.mutex.Unlock()
 

@@ -100,10 +100,12 @@ type Model struct {
 	slowCount int
 	// crowdedProbeCount does so with each other probe in which only a peer has free cores.
 	crowdedProbeCount int
-	rooms             roomHistory
-	observedAt        time.Duration
-	slowness          api.SlowHost
-	confirmedAt       time.Duration
+	// slowSince is the start of the current series of confirmed probes.
+	slowSince   time.Duration
+	rooms       roomHistory
+	observedAt  time.Duration
+	slowness    api.SlowHost
+	confirmedAt time.Duration
 	// Until selfInflictedUntil, a slow disk or network counts as caused by a primary.
 	selfInflictedUntil time.Duration
 	moves              map[string]moveState
@@ -148,6 +150,9 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 		return m.relieveHost(now, observation)
 	}
 	m.crowdedProbeCount = 0
+	if m.slowCount < confirmationCount {
+		m.slowSince = now
+	}
 	if m.slowCount = min(m.slowCount+1, confirmationCount+slowCountDecay); m.slowCount < confirmationCount {
 		return nil
 	}
@@ -155,6 +160,9 @@ func (m *Model) Step(now time.Duration, observation Observation) (moves []Move) 
 		maps.DeleteFunc(m.moves, func(_ string, state moveState) bool { return state.hasFailed })
 	}
 	m.slowness, m.confirmedAt = slowness, now
+	if observation.Host.CPU.StolenShare >= minStolenShare && now-m.slowSince < minStolenDuration {
+		observation.Primaries = slices.DeleteFunc(slices.Clone(observation.Primaries), func(primary Primary) bool { return primary.Delay < urgentDelay })
+	}
 	return m.planMoves(now, observation, fasterPeers, true)
 }
 
