@@ -28,7 +28,7 @@ A read replica does not fetch ahead. The first version did, and a model that rea
 With `-megabytes 1000 -replay 3 -retention 12`, the source retained up to 143 MB during the replay before, and 78 MB after; neither copied across the link twice, but the new build started one copy within the target site twice, and the reason was not kept.
 Sampled every 2 s at 45 MB/s of WAL, the new build's source retained 37 to 109 MB throughout the copy and its replay.
 
-## Three finds that the size did not cause
+## Four finds that the size did not cause
 
 **Late timers.** A copy within a site ran at 12 to 32 MB/s on cores that were two thirds idle, in some runs only. The first guess was the benchmark's own polling. The budget's probe was late by 10.2 ms again and again, and only in the primary's
 agent, while a Python process on the same cores woke within 2.2 ms. The thread that leaves Go's poller to run the event loops is not replaced until the runtime's monitor notices. The loop now starts an empty goroutine once it has run for 1 ms after
@@ -47,6 +47,9 @@ No test covers this, since it is a matter of speed. A timer can still be late by
 
 **Another agent's socket.** After a detach, a second adoption, a new copy of the first replica and a handoff, two standbys stopped for good, in two of two runs. The detached server had listened in its agent's private directory, which the adoption
 recorded as public. A second agent of the same host bound that path, so the first relayed its standbys to the wrong server. A marker file now identifies each private directory, and the same sequence has passed in every run since.
+
+**An index build behind the agent's `ANALYZE`.** Beside a cutover, `CREATE INDEX CONCURRENTLY` took 39 s once and over 110 s once, and each handoff was declined for it. It waited for the snapshot of the `ANALYZE` that follows the previous
+handoff, which yielded only to a relation's lock. It now yields to that wait too. At 2 GB, the cutover was still declined after 30 s before, and took 7.5 s after. The table below is from before this change.
 
 ## Every step at two sizes
 
@@ -78,6 +81,8 @@ A step is followed by a pause of 1 s that is not counted, so the copies within t
 | Cutover beside `VACUUM FREEZE` | 1.3 (97) | 12.8 (1,823) | | | |
 
 - A cutover waits for such a statement with writes flowing, or is declined: three times beside the larger index build, each after 10 s. No statement failed, and `verify` found no difference afterwards.
+- Unexplained: in the `verify` after the last of those cutovers, one write took 1.8 s at 2.9 GB, and 0.95 s at 2 GB.
+- A second run of 2.9 GB on a quieter host adopted in 15 s, and copied across the link in 12.9 s.
 - A handoff, a rewind and a detach read the shared buffers and the WAL since the last checkpoint, and not the data. These runs had at most 187 MB of buffers and 30 s of WAL, so they say little about a server with 100 GB of buffers.
 - `verify` of 1,000 tables took 93 s before its tables shared a marker. It still takes one round trip across the link for each table. Other runs of the 0.3 GB took 4.1 to 9.3 s.
 - Not measured: a real disk, where replay and the budget are slower; Redis; `amcheck`; an archive.

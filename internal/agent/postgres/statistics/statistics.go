@@ -99,10 +99,10 @@ func (r *Restoration) restoreDatabase(ctx context.Context, database string, dead
 	return cmp.Or(context.Cause(workContext), err)
 }
 
-// waitForConflict returns errYielded once the backend pid delays another session. DROP DATABASE and
+// waitForConflict returns errYielded once the backend pid delays another session. CREATE INDEX CONCURRENTLY waits for its snapshot. DROP DATABASE and
 // its like lock the database, and then wait for its sessions to end.
 func (r *Restoration) waitForConflict(ctx, workContext context.Context, database string, pid uint32) error {
-	const query = `SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted THEN locktype = 'relation' AND $1::int = ANY (pg_blocking_pids(pid))
+	const query = `SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted THEN locktype IN ('relation', 'virtualxid') AND $1::int = ANY (pg_blocking_pids(pid))
 		ELSE classid = 'pg_database'::regclass AND mode IN ('ShareLock', 'AccessExclusiveLock') AND objid = (SELECT oid FROM pg_database WHERE datname = $2) END)`
 	for clock.Sleep(workContext, conflictCheckInterval) == nil {
 		r.Budget.ChargeBytes(int(r.getReadRate() * conflictCheckInterval.Seconds()))

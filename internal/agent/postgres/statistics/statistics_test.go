@@ -81,6 +81,10 @@ func TestRestorationYieldsToSchemaChangesAndHandoffs(t *testing.T) {
 	for _, interrupt := range []func(){
 		func() { isPaused.Store(true) },
 		func() { executeSQL("shop", "ALTER TABLE slow ADD note text") },
+		func() {
+			executeSQL("shop", "CREATE TABLE other (id int)")
+			executeSQL("shop", "CREATE INDEX CONCURRENTLY ON other (id)")
+		},
 		func() { executeSQL("postgres", "DROP DATABASE shop") },
 	} {
 		isPaused.Store(false)
