@@ -76,3 +76,9 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 | `TestKnownBugAStarvedGateMisjudgesPoolsAndRandomThinkTimes` | It no longer expects a diverging trend. `TestClosedLoopClientsOfAStarvedGateNeverDiverge` asserts the opposite, for 12 cases. The wrong wait is still expected. | As strict |
 | `waitForRecovery` in `test/fault` | It waited for the blocker of an advance that a cut had stopped at 20, which only an operator clears. It accepts exactly that state. A second model reviewed it. | The test was wrong |
 | The checker's rule for one session | It joined two refusals across a read of 4.8 s at a proxy that was cut off from the owner. Such a read now ends the series, and both refusals still count. | The checker was wrong |
+| `waitForRecovery`, again | The same holds after an advance that lacked a site's acknowledgement | The test was wrong |
+| `bench/soak`, written WAL, again | The mean replaces the median, which jumps by 32 MiB on a cycle of three values. That was chosen after a run had failed it. The tolerance is the same, and the test of a slow leak still passes. | As strict for a leak. That run stays a failure. |
+| `TestAnUnreleasedKindIsAcceptedOnlyInItsTests`; the case "unknown kind" | The first went with its code. The second names another kind, since MySQL is valid now. | Accepted |
+| `testDetachAndAdoption` of MySQL | `RequireHealthy` replaces `--wait-for-seeding`, and a dry run checks one more refusal | The same condition, but no test passes that flag for a MySQL now |
+| `TestANewKeyNumbersTheRowsAlikeOnEachReplica`, and one more test of the MySQL engine | They set a variable over the private address, since the gate now refuses it | No assertion is weaker |
+| `test/compat`, `test/mysql`, the MySQL harness | A moved helper, and more clients, with verified TLS | Stricter |
