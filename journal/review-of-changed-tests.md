@@ -82,3 +82,4 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 | `testDetachAndAdoption` of MySQL | `RequireHealthy` replaces `--wait-for-seeding`, and a dry run checks one more refusal | The same condition, but no test passes that flag for a MySQL now |
 | `TestANewKeyNumbersTheRowsAlikeOnEachReplica`, and one more test of the MySQL engine | They set a variable over the private address, since the gate now refuses it | No assertion is weaker |
 | `test/compat`, `test/mysql`, the MySQL harness | A moved helper, and more clients, with verified TLS | Stricter |
+| `internal/lab/testserver` | It takes another loopback range if a leftover server has the address | Set-up only. It also hides a server that outlives its test. |
