@@ -99,3 +99,5 @@ so a primary's new host knew nothing of its last move, and a wait of 20 ms justi
 - A wait of 1 s overrides both, so a move that the 5 s need only begins later.
 
 An agent does not know that its batch's command is running before its own handoff begins, so a move can still decline one. The large run was not repeated for this entry.
+
+With a target that turned slow after its release (64 sessions, 2,500 writes/s, two runs each), the primary left after 3.8 and 4.3 s and clients waited 4.0 and 5.0 s. Before this section and the last, those figures were 3.7 and 3.8 s, and 3.8 and 4.7 s.
