@@ -23,5 +23,30 @@ Up to 12 proxies a site, nothing changes. Beyond that, a proxy whose 12 peers ar
 ## Defects of the benchmark
 
 - All 1,800 services shared one address a site, to which the surveys opened thousands of connections a second. With an address for each, and logins before the load, there were 5,000 ejections, nearly all at the start and the end.
-- The link emulator needs four descriptors for a connection, and the limit was 20,000. It dropped connections to the gates during the first cutover, whose preparation then took 21 s. Every session failed,
-  417 of them for a reply that was not proved to be saved. The connections of proxies now bypass it.
+- The link emulator needs four descriptors for a connection, and the limit was 20,000, so it dropped connections to the gates. The connections of proxies now bypass it. That did not end the failure below.
+
+## Results
+
+Two runs reached their end, and **both failed**. Each had 1,000 proxies, 1,800 services and 16 databases of six servers, on one virtual machine with 32 cores and a disk. Each proxy's client sent 4 requests and 1 write a second.
+The cores were 40% to 75% busy with that, and up to 99% during the failed rollback. In the first run, the sessions crossed the emulator, which ran out of descriptors.
+
+| | First run | Second run |
+|---|---|---|
+| Routing acknowledged by every proxy, six commands | 367 to 672 ms | 407 to 849 ms |
+| Rollback, until the last request that ridge served | 96 to 313 ms | 100 to 275 ms |
+| First cutover, straight from 0, with 1,000 sessions: ownership; of that, `warm`; hold | 23.2 s; 21 s; 0.6 s | 23.0 s; 20 s; 0.9 s |
+| Its slowest write | 5.7 s, and **every session was closed** | 1.4 s |
+| First rollback: ownership; hold | No session was left | **10.2 s; over 5 s**, nearly all in `promote`, and **every session was closed** |
+| Later rollbacks of ownership, without sessions | 0.9 to 1.0 s | 1.0 to 1.1 s |
+| 100 `status` processes, three rounds | 936, 643, 651 ms | 909, 942, **1,122 ms** |
+| Busiest control node: cores when steady, and during moves; MiB | 0.32, 0.35; 213 | 0.35, 0.35; 216 |
+| A proxy: millicores when idle; MiB | 4.5; 76 | 5.0; 76 |
+
+No status was stale in 156 answers, which were requested from all six control nodes as soon as a command had completed, while each was being polled. By reading, a shared status always begins after the calls that share it.
+
+## Open
+
+- Why the sessions were closed is unknown. The first run logged 417 replies that were not proved to be saved. The second logged 31 elections for missed leases, which suggests that the shared cores starved the agents. Neither log was kept.
+- The table held 513 and 142 more rows than there were acknowledged writes, which the writes in flight at the failure would explain. The benchmark only tests for equality, so these runs do not exclude a lost or doubled write.
+- The preparation of 1,000 sessions from 1,000 proxies takes 20 s, and 8 s in a rollback soon after.
+- No larger estate was tried. The lab starts in 95 to 110 s, half of it with every core busy.

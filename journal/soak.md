@@ -110,4 +110,7 @@ One run of dc65aba0 with the defaults, on 5 cores of a shared host, with the lab
 The check of preallocated WAL is weaker than the peak that it replaced, since it has only a limit, of 656 MiB. Its peak was 528 MiB. The largest change of its median was from 224 to 448 MiB, on the busiest database,
 where it jumps with the estimated request rate and then falls by 32 MiB a cycle. The largest increases that passed were 7 goroutines and 4 descriptors of a site's agents, and 11.6 of 282 MiB of north's control nodes.
 
-History files grow with the square of the number of epochs, since each lists its ancestors: 2 MiB at about 350. No hour has been run since these changes.
+History files grow with the square of the number of epochs, since each lists its ancestors: 2 MiB at about 350.
+
+No hour has been run since these changes. A run of 11 minutes had 408 handoffs, 11 faults and no violation, and passed those three comparisons. It failed three others, all of ridge's control nodes: 183 to 194 descriptors,
+513 to 538 goroutines, and a heap goal of 90 to 102 MiB. The cause was not examined. In the hour, with 57 samples to a third in place of 11, those rose by at most 3, 6 and 4.
