@@ -79,3 +79,9 @@ The agent forks all the time and has the same pattern: it probes a private addre
 The proxy's listeners and a lab's claim are meant to be inherited, and stay plain. So does the peer listener that etcd opens.
 
 Holding `syscall.ForkLock` was rejected without a trial: the parent releases it when `vfork` returns, which is before the kernel closes the child's descriptors. A retry of the bind would have to be in every server.
+
+## A server that outlives its range
+
+A PostgreSQL could not bind its address in a loopback range that its test had just claimed, once, on a host where other tests ran and were interrupted. No listener was left minutes later.
+The probable cause is a server that had outlived its own test's claim; a listener on every address would look the same. Neither was observed. `testserver` now passes over an occupied range,
+and names the second cause if it meets it.

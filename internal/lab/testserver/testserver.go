@@ -5,6 +5,7 @@ package testserver
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/internal/platform/tcplistener"
 )
 
 const (
@@ -107,11 +109,26 @@ func StartRedis(t testing.TB, arguments ...string) *Server {
 	return &server
 }
 
+// claimServerAddress passes over a range in which a server has outlived the claim of its test. A PostgreSQL that an engine
+// has started does so for up to a minute, until it notices that its directory is gone.
+func claimServerAddress(t testing.TB, claimRange func() (toolchain.LoopbackRange, *net.TCPListener, error)) string {
+	t.Helper()
+	for {
+		loopback, claim, err := claimRange()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = claim.Close() })
+		address := loopback.GetAddress(serverHost, serverPort)
+		if err := tcplistener.ProbeAddress(address); !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			return address
+		}
+		require.NoError(t, tcplistener.ProbeAddress(loopback.GetAddress(serverHost+1, serverPort)), "a process listens on port %d of every address", serverPort)
+	}
+}
+
 func allocateServer(t testing.TB, executable string) Server {
 	t.Helper()
-	loopback, claim, err := toolchain.ClaimLoopbackRange()
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = claim.Close() })
+	address := claimServerAddress(t, toolchain.ClaimLoopbackRange)
 	// The path of t.TempDir can exceed the limit for a Unix socket.
 	directory, err := os.MkdirTemp("/tmp", "siteshift-test-")
 	require.NoError(t, err)
@@ -119,7 +136,6 @@ func allocateServer(t testing.TB, executable string) Server {
 	account, err := toolchain.SelectAccount(directory, executable)
 	require.NoError(t, err)
 	require.NoError(t, account.GrantOwnership(directory))
-	address := loopback.GetAddress(serverHost, serverPort)
 	host, _, _ := net.SplitHostPort(address)
 	return Server{Address: address, Host: host, Port: serverPort, Directory: directory, account: account}
 }
