@@ -112,6 +112,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Fault tests at peak load](fault-tests-at-peak.md)
 - [Migrating a generated estate on many machines](generated-estate.md)
 - [The second run at full size](full-size-run.md)
+- [Figures of scale up to cc449ca](scale-figures-at-cc449ca.md)
 - [Independent tests of overload, teams, slow hosts and the link](independent-tests-of-overload-teams-and-hosts.md)
 - [Independent tests of the fixes to routing, Redis and the control plane](independent-tests-of-routing-redis-and-control.md)
 - [Independent tests of the takeover, MySQL, forwarding and the estate](independent-tests-of-takeover-mysql-and-forwarding.md)

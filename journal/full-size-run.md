@@ -11,3 +11,66 @@ One machine has 32 cores, and the target load needs about 700. Only separate mac
 3. Does a takeover of 320 databases end within 30 s? One machine holds about ten.
 
 A tenth comes first. It gives the cores for each request, and so the smallest number of hosts for the full size.
+
+## The answers
+
+1. P1 to P3 held: 0 wrong answers in 41.8 million requests and 4.7 million probes. P4 did not, by far, and no batch moved at 60,000 requests/s.
+   [scale.md](../docs/design/scale.md#on-separate-machines) has the table.
+2. Not answered. The tenth reached 9,000 requests/s without an error, with its batches at different sites. The ramp at full size was given up for lack of time.
+3. No: 318 databases opened within 12 s of the command's start, and two after 35 and 41 s. The one that was traced had two of its three replicas on starved hosts, and needed three elections.
+
+The result is worse than the first run's (median stall 267 ms, 31 over 5 s), and the two cannot be compared: this one had twice the calls for a read, four times the checkouts,
+batches twice as large, and far more steal time. Which part is due to the code is **not known**, since cc449ca was not run on the same hosts. The moves off slow hosts, which are new, did harm (below).
+
+## The hosts
+
+Steal time came and went within seconds. In one sample at the full rate, 30 of north's 91 hosts had 25% or more, and 9 had over 50%. A test that saturates all cores showed at most 5% on
+18 of 23 hosts; one of those had 50% a minute later at a light load. So it is mostly the delay of waking an idle virtual core, and screening the hosts beforehand is useless.
+A TCP connect within a site took 10 ms under load, and an empty statement through a proxy 4 to 60 ms.
+
+## The tenth
+
+| Attempt | Commit | Course |
+|---|---|---|
+| 4 data hosts a site | 2642a147 | A host with 45% steal copied at 1 Mbit/s over an idle link, and blocked the adoption. It was replaced. |
+| Again | 2642a147 | Two hosts were slow, so 20 of 32 primaries moved to one other, which saturated. Checkouts timed out before any command. |
+| 6 data hosts | 04d39793 | Ran to the end. The link cut failed the analysis at 20%, as it should. The first cutover held each gate for 0.4 to 0.7 s; then four of ridge's six hosts had 39 to 54% steal, and the probes' queues grew to 20 s. The second cutover of that batch was interrupted by the operator's script, and its stalls are not counted. |
+
+## The full size, at e615aab9
+
+| Minute | Event |
+|---|---|
+| 0 to 9 | The adoption, 48 at a time. A copy spent about 40 s on its 1,300 small files, and two hosts held up the last 20 databases for 3 minutes. `max_concurrent_copies` went from 10 to 48. |
+| 9 | The load began, late: the benchmark's DNS server could not return the 34 instances of three services, which were then listed in the inventory. All but a few copies had ended, so seeding hardly overlapped the load. |
+| 12 | `onboard --all --concurrency 64` failed for 66 resources with "no quorum", and passed with 10 |
+| 13 | The plan. Link cut, power loss, killed leader and slow host within 40 s; the analysis at 5% failed twice, and then passed, as did 20%. |
+| 17 | Two cutovers of 156 resources at 60,000 requests/s. 142 databases moved each time, a few aborted, and all were brought back. |
+| 18 | At 30,000 requests/s, without the analysis: the first batch moved at once, and the checkout's at the fourth attempt. Its rollback took 10.9 s. |
+| 23 to 25 | Six more attempts to move it failed, five of them at 15,000 requests/s. Without load, it moved at the third. |
+| 28 | The takeover |
+
+The report also counts 16 `rollback_exceeded`. They are the generators of the other two rates, which did not run at the time of the rollback.
+Four hosts' disks of 8 GiB ran short, and their agents removed 246 old WAL segments.
+
+## What it found
+
+| Finding | Change |
+|---|---|
+| A slow host's own delay counts as the link's queue, so its copies fall to 1 Mbit/s and occupy a slot | The leader compares the agents' delays, and such a host keeps half of its share (cedaa2ee). Unit tests only. |
+| Moves off slow hosts crowded one host | A successor needs headroom, and a crowded host sheds primaries (204b013d). The full size had this. |
+| 1,564 moves off slow hosts in 19 minutes, a median of 4 for each database. 3 to 16 resources were unwritable at any time, and 130 handoffs found no writable primary. | After any new epoch a primary stays for 5 minutes, doubling to 40, and steal time must last a minute; a wait of 1 s overrides both (6b0ea17f). Simulation only. |
+| No election logged its cause | It does. At full size all 130 such lines named a lapsed lease. |
+| H123: a POST failed with EOF without any fault. By reading, the proxy closed an unused pooled connection after the 10 s for a request's head. | Such a connection is idle |
+| H125: a batch was rolled back when north returned, for a fallback that had lasted 14 s a minute earlier. The probable cause is that no call is reported while the link is down, so the first report afterwards judged the old period. | A gap of 20 s voids the period. Unit test only. |
+| D89: concurrent actions all conflicted on the audit log's head | One compare-and-swap for all that wait |
+| One journal commit for nearly each small file of a copy | Writeback starts at the close: 11 commits for 1,000 files, not 140 (3302a251) |
+| The Redis client wrote its own lines to the agent's log | Disabled |
+| One declined resource undoes a cutover of 133. "The sessions' state has not reached the other site" ended 7 of the checkout batch's 12 attempts; in all four cases that were traced, the target was one and the same host, which prepared no connection in 10 s although it was only at times called slow. | Open. A repeat within the command would not have helped; the handoff should choose another target replica after such a timeout. Smaller batches limit the damage. |
+| At 300 checkouts/s, whose transactions overlapped on slow hosts, the checkout's database found no gap for its return | Open (D57 is related) |
+| For 10 s after the takeover, 5,330 logins to 7 or more databases were refused, because slots were kept for sessions that had moved | Open, not analyzed |
+
+## What was wrong with the method
+
+- The rehearsal could not show the DNS limit or the audit log's conflict, and its slow adoption should have been fixed before the full size: it took a third of the time.
+- Three batches were chosen to save time. They made every cutover depend on nearly every host.
+- The probe still cannot tell a hold from a slow host. It was left as it is, so both runs count as failed.

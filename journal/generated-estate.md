@@ -1,6 +1,6 @@
 # Migrating a generated estate on many machines
 
-The lab has 23 services and 4 databases. The target is 1,800 and 320 at 60,000 requests/s. [scale.md](../docs/design/scale.md) has the results.
+The lab has 23 services and 4 databases. The target is 1,800 and 320 at 60,000 requests/s. [Its figures](scale-figures-at-cc449ca.md) and [the second run at full size](full-size-run.md) have entries of their own.
 
 ## The harness
 

@@ -83,3 +83,6 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 | `TestANewKeyNumbersTheRowsAlikeOnEachReplica`, and one more test of the MySQL engine | They set a variable over the private address, since the gate now refuses it | No assertion is weaker |
 | `test/compat`, `test/mysql`, the MySQL harness | A moved helper, and more clients, with verified TLS | Stricter |
 | `internal/lab/testserver` | It takes another loopback range if a leftover server has the address | Set-up only. It also hides a server that outlives its test. |
+
+A further model read 989c1018 without running it. `waitForRecovery` now also accepts a batch whose advance has ended for lack of acknowledgements, if no command runs and the link is up.
+That is the state which the manual describes, and no check of a promise depends on it. The webhook's change also restarts `siteshift_webhook_failing_seconds` at each accepted request.
