@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +34,11 @@ type clientFleet struct {
 
 	mutex           sync.Mutex
 	acknowledgedIDs []int64
-	requestCount    int
-	failures        map[string]int
-	period          period
+	// failedIDs may have a row, or none.
+	failedIDs    []int64
+	requestCount int
+	failures     map[string]int
+	period       period
 }
 
 // period is what the clients have seen since the last call of takePeriod.
@@ -108,12 +109,14 @@ func (f *clientFleet) writeRow(ctx context.Context, connection *pgx.Conn, intend
 		return nil // The failure that closed it has been counted.
 	}
 	id := f.lastID.Add(1)
-	if _, err := connection.Exec(ctx, "INSERT INTO entries VALUES ($1)", id); err != nil {
-		return err
-	}
+	_, err := connection.Exec(ctx, "INSERT INTO entries VALUES ($1)", id)
 	latency := time.Since(intendedAt)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if err != nil {
+		f.failedIDs = append(f.failedIDs, id)
+		return err
+	}
 	f.acknowledgedIDs, f.period.writeLatencies = append(f.acknowledgedIDs, id), append(f.period.writeLatencies, latency)
 	return nil
 }
@@ -156,8 +159,12 @@ func (f *clientFleet) checkResults(ctx context.Context, connection *pgx.Conn) er
 	f.running.Wait()
 	rows, _ := connection.Query(ctx, "SELECT id FROM entries ORDER BY id")
 	storedIDs, err := pgx.CollectRows(rows, pgx.RowTo[int64])
-	if slices.Sort(f.acknowledgedIDs); !slices.Equal(storedIDs, f.acknowledgedIDs) {
-		err = errors.Join(err, fmt.Errorf("the %d rows differ from the %d acknowledged writes", len(storedIDs), len(f.acknowledgedIDs)))
+	if err == nil {
+		lostCount, surplusCount := compareRows(storedIDs, f.acknowledgedIDs, f.failedIDs)
+		fmt.Printf("rows: stored=%d lost=%d surplus=%d failed_writes=%d\n", len(storedIDs), lostCount, surplusCount, len(f.failedIDs))
+		if lostCount+surplusCount > 0 {
+			err = fmt.Errorf("%d acknowledged writes have no row, and %d rows are doubled or were never written", lostCount, surplusCount)
+		}
 	}
 	var failureCount int
 	var example string
@@ -171,4 +178,21 @@ func (f *clientFleet) checkResults(ctx context.Context, connection *pgx.Conn) er
 		err = errors.Join(err, fmt.Errorf("%d operations have failed, %d of them with: %s", failureCount, f.failures[example], example))
 	}
 	return err
+}
+
+// compareRows counts the acknowledged writes without a row, and the rows beyond one for each write that was sent.
+func compareRows(storedIDs, acknowledgedIDs, failedIDs []int64) (lostCount, surplusCount int) {
+	isStored := map[int64]bool{}
+	for _, id := range storedIDs {
+		isStored[id] = true
+	}
+	countStored := func(ids []int64) (count int) {
+		for _, id := range ids {
+			if isStored[id] {
+				count++
+			}
+		}
+		return count
+	}
+	return len(acknowledgedIDs) - countStored(acknowledgedIDs), len(storedIDs) - countStored(acknowledgedIDs) - countStored(failedIDs)
 }
