@@ -59,3 +59,5 @@ The checker is that of `test/fault`. The Redis held data in all but the last aim
 - The HTTP limiter, a move away from a crowded host, more than 12 proxies at a site, and the pacing of copies. The last three were only read.
 - The planner, the analysis, jobs, hooks, the store's backups, security and the dashboard. They have only their tests, and earlier checks.
 - Commits after 989c1018.
+
+At bf8ccbc2, 197 of the 201 earlier reproductions passed. One failed because its fixed port was taken, and passed when repeated alone. Those of H115, L27 and H29 reached no verdict, as they assume earlier behaviour.

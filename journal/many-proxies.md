@@ -44,9 +44,21 @@ The cores were 40% to 75% busy with that, and up to 99% during the failed rollba
 
 No status was stale in 156 answers, which were requested from all six control nodes as soon as a command had completed, while each was being polled. By reading, a shared status always begins after the calls that share it.
 
+## Three more runs, at d45ef284
+
+The check now tells a lost or doubled write from one that failed in flight. One cycle each, on 32 cores of their own.
+
+| Run | Sessions | Rows |
+|---|---|---|
+| 1 | All closed. A majority replaced the database's primary 9 s after its cutover, for a lease that it had not renewed for 1.04 s although its status was 0.4 s old. | None lost or doubled |
+| 2 | All closed, with the same kind of election between two handoffs | Unchecked, since the checker's connection was closed too |
+| 3 | No error. The rollback's ownership took 8.3 s, and its slowest write 3.6 s. 100 `status` processes took 1.9, 1.6 and 1.5 s. | 91,345 of 91,345 |
+
+So it is not the handoff that closes the sessions, but a failover without a fault. Why the primary could not renew its lease while it still sent statuses was not found. In runs 1 and 2 the benchmark's own process also ran out of descriptors at the end.
+
 ## Open
 
-- Why the sessions were closed is unknown. The first run logged 417 replies that were not proved to be saved. The second logged 31 elections for missed leases, which suggests that the shared cores starved the agents. Neither log was kept.
-- The table held 513 and 142 more rows than there were acknowledged writes, which the writes in flight at the failure would explain. The benchmark only tests for equality, so these runs do not exclude a lost or doubled write.
+- The first run logged 417 replies that were not proved to be saved. The second logged 31 elections for missed leases, which suggests that the shared cores starved the agents. Neither log was kept.
+- The table held 513 and 142 more rows than there were acknowledged writes, which the writes in flight at the failure would explain. The benchmark then only tested for equality, so the first two runs do not exclude a lost or doubled write.
 - The preparation of 1,000 sessions from 1,000 proxies takes 20 s, and 8 s in a rollback soon after.
 - No larger estate was tried. The lab starts in 95 to 110 s, half of it with every core busy.

@@ -69,3 +69,6 @@ WordPress reads each page of posts with `SQL_CALC_FOUND_ROWS`, and then sends `S
 | Keep the session from being idle after `SQL_CALC_FOUND_ROWS` | Not built. A client that never asks would block the handoff. |
 | Select that many rows on the new server | Not built. The stall would grow with the count. |
 | Capture the value, and put it into a request that selects nothing else | **Chosen.** It costs one query in each capture. A prepared statement, or any other use of the function, still ends the session. |
+
+The last run, with 16 applier workers and handoffs at 2,500 writes/s, exceeded its time limit of 125 s, and its output was lost. So 16 workers are not shown to suffice.
+By reading only: `UPDATE …; SELECT ROW_COUNT()` in one request may close a session that has just been captured.

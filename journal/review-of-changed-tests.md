@@ -86,3 +86,4 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 
 A further model read 989c1018 without running it. `waitForRecovery` now also accepts a batch whose advance has ended for lack of acknowledgements, if no command runs and the link is up.
 That is the state which the manual describes, and no check of a promise depends on it. The webhook's change also restarts `siteshift_webhook_failing_seconds` at each accepted request.
+It also read a0c37a67: `enableClientTLS` moved unchanged, and the MySQL lab's self-signed default is now covered by a package test instead.

@@ -11,7 +11,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -170,7 +169,7 @@ func (e *Engine) noteTimeline() {
 		return
 	}
 	if content, err := e.formatTimelineNote(timeline); err == nil {
-		_ = durable.WriteFile(e.getTimelineNotePath(), []byte(content))
+		_ = pgdata.WriteNote(e.getTimelineNotePath(), []byte(content))
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
 )
 
@@ -85,7 +84,7 @@ func (e *Engine) readSupervisedPosition() domain.Position {
 func (e *Engine) noteSupervisedPosition() {
 	control, err := pgdata.ReadControlFile(e.DataDirectory)
 	if err == nil && e.isLogMatched.Load() && e.isManaged() && control.CheckpointLSN != e.readSupervisedPosition().LSN {
-		_ = durable.WriteFile(e.getSupervisedNotePath(), fmt.Appendf(nil, "%d %s\n", control.Timeline, control.CheckpointLSN))
+		_ = pgdata.WriteNote(e.getSupervisedNotePath(), fmt.Appendf(nil, "%d %s\n", control.Timeline, control.CheckpointLSN))
 	}
 }
 

@@ -34,7 +34,7 @@ func (e *Engine) NoteDamage(err error) error {
 		return err
 	}
 	slog.Error("the replica needs a copy", "resource", e.Resource.Name, "error", err)
-	return errors.Join(err, durable.WriteFile(e.getDamageFlagPath(), fmt.Appendln(nil, err)))
+	return errors.Join(err, pgdata.WriteNote(e.getDamageFlagPath(), fmt.Appendln(nil, err)))
 }
 
 // IsInCatalog reports whether the file at path belongs to a logged relation.

@@ -92,7 +92,7 @@ func (e *Engine) writeListing(listing relationListing) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(e.getListingPath(), content)
+	return pgdata.WriteNote(e.getListingPath(), content)
 }
 
 // noteRemovedFiles must precede a start of the server.
@@ -169,7 +169,7 @@ func (e *Engine) checkRemovedFiles(ctx context.Context) error {
 	if len(lost) > 0 {
 		loss = fmt.Errorf("%w: %v", errRelationFileLost, lost)
 		slog.Error("the replica needs a copy", "resource", e.Resource.Name, "error", loss)
-		if err := durable.WriteFile(e.getLossFlagPath(), fmt.Appendln(nil, lost)); err != nil {
+		if err := pgdata.WriteNote(e.getLossFlagPath(), fmt.Appendln(nil, lost)); err != nil {
 			return errors.Join(loss, err)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +12,6 @@ import (
 
 // relationDirectoryPatterns match the directories of shared relations, and those of each database in each tablespace.
 var relationDirectoryPatterns = []string{"global", "base/[0-9]*", tablespaceLinksName + "/*/PG_*/[0-9]*"}
-
-// GetNotePath returns the path of a file of the agent's that moves with dataDirectory, and that backups, copies and rewinds omit.
-func GetNotePath(dataDirectory, name string) string {
-	return filepath.Join(dataDirectory, "base", stampPrefix+name)
-}
 
 // ListRelationFiles returns the sorted paths, relative to dataDirectory, of all segments of the relations' main forks.
 func ListRelationFiles(dataDirectory string) (paths []string, err error) {
