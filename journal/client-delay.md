@@ -108,3 +108,9 @@ until it looked like a closed loop. Second, the waits that the gate saw were 14 
 `saturation.go` compares the pauses of each 250 ms with the sessions' usual ones. While they are under half of those, one pause of up to 1 s ends no busy period, and 10 ms suffice. It uses only sessions that have been idle for half of their time, with
 16 ordinary pauses: the scheduling delay alone makes 200 closed-loop sessions look paced, and those must not stay saturated. In the replay of two real overloads, of 18 and 40 s, the saturation then lasted to the end; one sample of the second needed the lower threshold.
 In a third, which followed the second within seconds and so began with a usual pause of 15 ms against a scheduling delay of 7, it was found in 14 of 15 samples, but began anew several times.
+
+## The saturation detector was reverted
+
+With c6bfd2bc, payments-db of the sample shop was declined for "no headroom" at its ordinary load: in two of three runs of `make bench` on an idle machine, with estimates of 2.5 and 2.8 s, and in two of three runs of CI's dashboard test.
+The first of those was wrongly put down to a busy host. That commit is the only change that lengthens the estimate, since it keeps a busy period through pauses of up to 1 s; the mechanism was not traced further.
+The declines at 95% and 120% above (longest waits 1.7 and 4.9 s) were measured with it, and no longer hold.

@@ -15,6 +15,5 @@
 // so the estimate for such a session is reported, but undoes no cutover.
 //
 // If demand rises above the capacity, its new rate is not observable. The waits are then lower bounds, and
-// Status.SaturationDuration shows it. Meanwhile the learned intervals stay as they are, also if the host deschedules the gate for up to a second.
-// See journal/client-delay.md for the constants.
+// Status.SaturationDuration shows it. See journal/client-delay.md for the constants.
 package demand

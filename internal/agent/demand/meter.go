@@ -42,7 +42,6 @@ type Meter struct {
 	delayedShare float64
 	cohorts      cohortTable
 	rate         rateMeter
-	saturation   saturationDetector
 
 	measurement measurement
 	isMeasuring atomic.Bool
@@ -166,9 +165,6 @@ func (m *Meter) ObserveRequest(s *Session, request Request) {
 	if isSample && s.pace.PeriodCount >= minPeriodCount {
 		m.rate.observeInterval(request.ArrivedAt.Sub(s.arrivedAt), s.pace.Interval, m.shortPauseShare >= minBackloggedShare, request.SentAt)
 	}
-	if isSample && s.pace.isMostlyIdle() {
-		m.saturation.observePause(max(0, request.ArrivedAt.Sub(s.repliedAt)-request.PathDelay), s.pace.Pause, request.SentAt)
-	}
 	if isShort := s.observeArrival(request.ArrivedAt, request.PathDelay, m.describePopulationLocked()); isSample {
 		updateShare(&m.shortPauseShare, isShort)
 	}
@@ -240,9 +236,7 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 }
 
 func (m *Meter) describePopulationLocked() population {
-	return population{
-		sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare, isSaturated: m.saturation.isSaturated(), cohorts: &m.cohorts, rate: &m.rate,
-	}
+	return population{sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare, cohorts: &m.cohorts, rate: &m.rate}
 }
 
 func (s *Session) getWaitBeforeServer() time.Duration {

@@ -18,11 +18,10 @@ const (
 	// Each short pause adds ln(mean pause / pause) - population.getDrift() to the evidence of a queue.
 	minEvidence = 10
 	// maxEvidence lets a queue outlast two long pauses, as of a client that was descheduled.
-	longPausePenalty     = 2
-	maxEvidence          = minEvidence + 2*longPausePenalty
-	maxSchedulingDelay   = 50 * time.Millisecond
-	maxDeschedulingDelay = time.Second
-	pauseResolution      = 200 * time.Microsecond
+	longPausePenalty   = 2
+	maxEvidence        = minEvidence + 2*longPausePenalty
+	maxSchedulingDelay = 50 * time.Millisecond
+	pauseResolution    = 200 * time.Microsecond
 )
 
 // Pace describes a session's requests to the next gate. It has the fields of gatewire.Pace.
@@ -97,10 +96,8 @@ type population struct {
 	sessionCount int
 	// isBacklogged is set if most of their pauses are short.
 	isBacklogged bool
-	// isSaturated is that of the saturationDetector.
-	isSaturated bool
-	cohorts     *cohortTable
-	rate        *rateMeter
+	cohorts      *cohortTable
+	rate         *rateMeter
 }
 
 // getDrift keeps it improbable that the random think times of any session reach minEvidence.
@@ -145,9 +142,7 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	case !isShort:
 		period.evidence -= longPausePenalty
 	}
-	// The estimated wait is too low during a saturation, since a demand above the capacity is not observable.
-	mayBeDescheduled := all.isSaturated && e.pace.isMostlyIdle() && pause < maxDeschedulingDelay
-	if !isShort && (!e.hasQueue() || pause >= previousWait/8 && !mayBeDescheduled) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
+	if !isShort && (!e.hasQueue() || pause >= previousWait/8) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
 		e.completePeriod(pause, all)
 		return isShort
 	}

@@ -108,13 +108,9 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 			saturations = append(saturations, age)
 		}
 	}
-	minDelay := minSaturatedDelay
-	if m.saturation.isSaturated() {
-		minDelay /= 2 // The sessions that a busy gate has not read yet shorten the waits that it sees.
-	}
 	m.mutex.Unlock()
 	status.Delay, status.AnsweredDelay, status.ClientDelay = findPercentile(delays, 90), findPercentile(answeredDelays, 90), findPercentile(clientDelays, 90)
-	if len(saturations) >= max(minSaturatedSessionCount, len(delays)/2) && status.Delay >= minDelay {
+	if len(saturations) >= max(minSaturatedSessionCount, len(delays)/2) && status.Delay >= minSaturatedDelay {
 		status.SaturationDuration = findPercentile(saturations, 50)
 	}
 	status.Headroom = 1 - status.BusyCount/float64(max(1, status.SessionCount))
