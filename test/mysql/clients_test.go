@@ -2,6 +2,7 @@ package mysql_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
@@ -56,6 +57,11 @@ func (f *fixture) testClients(t *testing.T) {
 	host, port, _ := net.SplitHostPort(f.config.Addr)
 	admin, caFile := f.connect(t, asAdmin), f.authority.CertificateFile
 	runStatements(t, admin, "CREATE DATABASE blog; GRANT ALL ON blog.* TO shop")
+	// WordPress goes on after each answer, so this has to follow the exit of the clients.
+	t.Cleanup(func() {
+		_, err := admin.ExecContext(context.WithoutCancel(t.Context()), "DROP DATABASE blog")
+		require.NoError(t, err)
+	})
 	certificate, err := os.ReadFile(caFile)
 	require.NoError(t, err)
 	roots := x509.NewCertPool()
@@ -97,5 +103,4 @@ func (f *fixture) testClients(t *testing.T) {
 	require.NoError(t, connection.QueryRowContext(t.Context(),
 		"SELECT GROUP_CONCAT(client, total ORDER BY client) FROM (SELECT client, COUNT(*) total FROM visits GROUP BY client) totals").Scan(&counts))
 	require.Equal(t, "go3,jdbc6,mysql3,wordpress3", counts)
-	runStatements(t, admin, "DROP DATABASE blog")
 }
