@@ -101,11 +101,11 @@ func StartLab(t testing.TB, options lab.Options) *Lab {
 	return &Lab{started}
 }
 
-// CreateDirectory returns an empty directory for a lab. When the test ends, the lab in it is taken
-// down and the directory is removed, except for the logs of a failed test.
+// CreateDirectory returns an empty directory for a lab, below SITESHIFT_TEST_LAB_ROOT if that is set. When the test
+// ends, the lab in it is taken down and the directory is removed, except for the logs of a failed test.
 func CreateDirectory(t testing.TB) string {
 	t.Helper()
-	directory, err := os.MkdirTemp("", "siteshift-lab-")
+	directory, err := os.MkdirTemp(os.Getenv("SITESHIFT_TEST_LAB_ROOT"), "siteshift-lab-")
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if !t.Failed() {
