@@ -19,6 +19,7 @@ const (
 // the switch record as soon as that is in the file, while the server still writes the padding. It reads
 // the log from the record at flushedLSN, and returns its end.
 func (e *Engine) switchSegment(ctx context.Context, reader *pgdata.Reader, flushedLSN domain.LSN) (domain.LSN, error) {
+	defer e.streams.ExpectSwitch()()
 	answer := make(chan error, 1)
 	go func() {
 		// The query lasts until the sealed server is resumed or killed.

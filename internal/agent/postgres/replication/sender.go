@@ -39,9 +39,12 @@ type outboundStream struct {
 	checkTimeline func() error
 	// observeReadReplica is Streams.ObserveReadReplica.
 	observeReadReplica func(agent string, position domain.Position)
-	// tails holds a segmentTail that the stream has not looked at yet.
-	tails       chan segmentTail
-	isStreaming atomic.Bool
+	// switchMutex is Streams.switchMutex.
+	switchMutex *sync.RWMutex
+	// announcedTail is a segmentTail that the stream has not looked at yet. tailAnnounced follows each.
+	announcedTail atomic.Pointer[segmentTail]
+	tailAnnounced chan struct{}
+	isStreaming   atomic.Bool
 	// timeline and sentLSN are the position that the downstream has been given.
 	timeline, sentLSN atomic.Uint64
 	// finalLSN, unless 0, ends the stream once it is acknowledged.
@@ -87,7 +90,9 @@ func isWriteReport(messageType byte, body []byte) bool {
 // Send relays the connection of downstream to server. It records what the downstream has flushed, and passes
 // WAL to the other site and to read replicas only once it is on a majority here, so that no election can strand it.
 func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net.Conn, server *net.UnixConn, downstream *engine.Downstream) error {
-	stream := &outboundStream{downstream: downstream, registry: s.Downstreams, checkTimeline: s.CheckTimeline, tails: make(chan segmentTail, 1)}
+	stream := &outboundStream{
+		downstream: downstream, registry: s.Downstreams, checkTimeline: s.CheckTimeline, switchMutex: &s.switchMutex, tailAnnounced: make(chan struct{}, 1),
+	}
 	if !downstream.IsVoter() && !downstream.IsRemote {
 		stream.observeReadReplica = s.ObserveReadReplica
 	}
@@ -108,6 +113,10 @@ func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net
 
 // admitSteadyReplyLocked passes a keepalive, and WAL that continues the stream and need not wait.
 func (s *outboundStream) admitSteadyReplyLocked(messageType byte, body []byte) error {
+	if s.isSwitchExpected() {
+		return errNotSteady
+	}
+	s.takeTailLocked()
 	if messageType != 'd' || !s.isStreaming.Load() || !s.downstream.IsVoter() || s.hasUnsentTailLocked() || s.writer.Buffered() > 0 {
 		return errNotSteady
 	}
@@ -171,8 +180,10 @@ func (s *outboundStream) forwardReplies(ctx context.Context, destination io.Writ
 }
 
 func (s *outboundStream) forwardReply(ctx context.Context, message pgproto3.BackendMessage, isLastBuffered bool) (err error) {
+	s.awaitSwitch()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.takeTailLocked()
 	switch message.(type) {
 	case *pgproto3.CopyBothResponse:
 		s.isStreaming.Store(true)

@@ -33,6 +33,8 @@ type Streams struct {
 
 	// outbound is the set of each *outboundStream that may omit padding.
 	outbound sync.Map
+	// switchMutex is locked from ExpectSwitch to its release.
+	switchMutex sync.RWMutex
 
 	mutex   sync.Mutex
 	flushed domain.Position

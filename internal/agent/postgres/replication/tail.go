@@ -23,6 +23,13 @@ type segmentTail struct {
 	paddingStart, end domain.LSN
 }
 
+// ExpectSwitch holds the WAL of every stream until release is called, so that no WAL sender is ahead of AnnounceSwitch. A standby
+// that replays the switch record lets its own WAL senders read the padding from its file, which only a gap makes its agent clear.
+func (s *Streams) ExpectSwitch() (release func()) {
+	s.switchMutex.Lock()
+	return s.switchMutex.Unlock
+}
+
 // AnnounceSwitch sends records, which end with the switch record, ahead of the server's WAL senders.
 func (s *Streams) AnnounceSwitch(timeline domain.Timeline, record pgdata.Record, records []byte) {
 	s.announceTail(segmentTail{timeline: timeline, records: records, paddingStart: record.PaddingStart, end: record.End})
@@ -31,8 +38,10 @@ func (s *Streams) AnnounceSwitch(timeline domain.Timeline, record pgdata.Record,
 // announceTail lets every stream skip to the end of tail.
 func (s *Streams) announceTail(tail segmentTail) {
 	for stream := range s.outbound.Range {
+		outbound := stream.(*outboundStream)
+		outbound.announcedTail.Store(&tail)
 		select {
-		case stream.(*outboundStream).tails <- tail:
+		case outbound.tailAnnounced <- struct{}{}:
 		default:
 		}
 	}
@@ -41,15 +50,42 @@ func (s *Streams) announceTail(tail segmentTail) {
 func (s *outboundStream) sendTails(ctx context.Context) {
 	for {
 		select {
-		case tail := <-s.tails:
+		case <-s.tailAnnounced:
 			s.mutex.Lock()
-			s.tail = tail
+			s.takeTailLocked()
 			// The next message of the server meets the same error.
 			_ = s.sendTailLocked(ctx)
 			s.mutex.Unlock()
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// isSwitchExpected reports whether ExpectSwitch holds the stream.
+func (s *outboundStream) isSwitchExpected() bool {
+	if s.switchMutex == nil {
+		return false
+	}
+	isFree := s.switchMutex.TryRLock()
+	if isFree {
+		s.switchMutex.RUnlock()
+	}
+	return !isFree
+}
+
+// awaitSwitch returns once ExpectSwitch no longer holds the stream.
+func (s *outboundStream) awaitSwitch() {
+	if s.switchMutex != nil {
+		s.switchMutex.RLock()
+		defer s.switchMutex.RUnlock()
+	}
+}
+
+// takeTailLocked precedes each message, so that none which follows an announcement misses its tail.
+func (s *outboundStream) takeTailLocked() {
+	if s.announcedTail.Load() != nil {
+		s.tail = *s.announcedTail.Swap(nil)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
@@ -94,4 +95,36 @@ func TestACascadedStreamEndsOnceALongPaddingIsAcknowledged(t *testing.T) {
 		require.Equal(t, expected, acknowledge(segmentSize))
 		require.Equal(t, segmentSize, registry.GetMajorityLSN())
 	}
+}
+
+func TestAWALSenderThatIsAheadOfTheAnnouncementSendsNoPadding(t *testing.T) {
+	const segmentEnd, switchEnd = 1024, 64
+	var streams Streams
+	var output bytes.Buffer
+	registry := &engine.Downstreams{}
+	registry.Admit(true, false)
+	stream := &outboundStream{registry: registry, downstream: registry.Register(false, false, func() {}), writer: bufio.NewWriter(&output), switchMutex: &streams.switchMutex}
+	streams.outbound.Store(stream, nil)
+	require.NoError(t, stream.inspectFeedback(t.Context(), 'Q', []byte("START_REPLICATION 0/8 TIMELINE 2"), 0))
+	require.NoError(t, stream.forwardReply(t.Context(), &pgproto3.CopyBothResponse{}, true))
+	output.Reset()
+	log := append(bytes.Repeat([]byte{1}, switchEnd), make([]byte, segmentEnd-switchEnd)...)
+	message := slices.Concat(binary.BigEndian.AppendUint64([]byte{'w'}, 8), make([]byte, 16), log[8:segmentEnd/2])
+
+	release := streams.ExpectSwitch()
+	require.ErrorIs(t, stream.admitSteadyReplyLocked('d', message), errNotSteady)
+	forwarded := make(chan error, 1)
+	go func() { forwarded <- stream.forwardReply(t.Context(), &pgproto3.CopyData{Data: message}, true) }()
+	require.Never(t, func() bool { return len(forwarded) > 0 }, 50*time.Millisecond, time.Millisecond)
+	streams.announceTail(segmentTail{timeline: 2, records: log[40:switchEnd], paddingStart: switchEnd, end: segmentEnd})
+	release()
+	require.NoError(t, <-forwarded)
+
+	var ranges [][2]domain.LSN
+	receiver := pgproto3.NewFrontend(&output, nil)
+	for reply, err := receiver.Receive(); err == nil; reply, err = receiver.Receive() {
+		data := reply.(*pgproto3.CopyData).Data
+		ranges = append(ranges, [2]domain.LSN{getWALStart(data), getWALStart(data) + domain.LSN(len(data)-walHeaderSize)})
+	}
+	require.Equal(t, [][2]domain.LSN{{8, switchEnd}, {segmentEnd - 8, segmentEnd}}, ranges)
 }
