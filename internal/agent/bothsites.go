@@ -31,8 +31,8 @@ var watchFlushProcedure = rpc.NewStream[api.SavedPositionRequest, domain.Positio
 
 var errNotAtBothSites = fmt.Errorf("the other site has not flushed the write within %s, and the resource has wait_for_both_sites", ownership.StallLimit)
 
-// remoteFlush is the wait of a resource with wait_for_both_sites. It delays a reply at the gate after its transaction has ended, and so after
-// its locks are free. journal/site-takeover.md has its cost.
+// remoteFlush is the wait of a resource with wait_for_both_sites. It delays a reply at the gate, so a commit's locks are free meanwhile.
+// journal/bugs/L84-both-sites-confirms-early.md has its cost.
 type remoteFlush struct {
 	majority   engine.MajorityTracker
 	isRequired atomic.Bool
@@ -45,9 +45,9 @@ type remoteFlush struct {
 }
 
 // addReplyChecks returns the callback of an engine's barrier. It waits for the lease, and then for the other site.
-func (r *replica) addReplyChecks(confirmsCommit bool, finish lease.BarrierCallback) lease.BarrierCallback {
-	// Only an engine with an ordered log reports which replies end a transaction.
-	if r.nodeConfig.IsCache() || !confirmsCommit && r.nodeConfig.HasOrderedLog() || !r.remoteFlush.isRequired.Load() && !r.membership.resource.Load().WaitsForBothSites {
+// Any reply can reveal a commit: that of a procedure, or another session's in a row or a notification.
+func (r *replica) addReplyChecks(finish lease.BarrierCallback) lease.BarrierCallback {
+	if r.nodeConfig.IsCache() || !r.remoteFlush.isRequired.Load() && !r.membership.resource.Load().WaitsForBothSites {
 		return r.lease.AddCheck(finish)
 	}
 	return r.lease.AddCheck(r.remoteFlush.addWait(finish))

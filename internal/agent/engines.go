@@ -75,7 +75,7 @@ func (r *replica) bindEngine(config engine.Config) (err error) {
 		GetPathDelay:   r.agent.getPathDelay,
 		QueueTimeout:   r.config.QueueTimeout,
 		StartBarrier: func(confirmsCommit bool, finish lease.BarrierCallback) {
-			server.StartBarrier(confirmsCommit, r.addReplyChecks(confirmsCommit, finish))
+			server.StartBarrier(confirmsCommit, r.addReplyChecks(finish))
 		},
 	}
 	r.binding.configureGate(&gateConfig)

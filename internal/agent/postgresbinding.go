@@ -42,7 +42,7 @@ func (b postgresBinding) configureGate(config *gate.Config) {
 		server.Connector.ObserveClientDial()
 	}
 	config.StartBarrier = func(confirmsCommit bool, finish lease.BarrierCallback) {
-		server.StartBarrier(confirmsCommit, r.getPostgresMaintainer().AddSlotDropWait(r.addReplyChecks(confirmsCommit, finish)))
+		server.StartBarrier(confirmsCommit, r.getPostgresMaintainer().AddSlotDropWait(r.addReplyChecks(finish)))
 	}
 	config.Loop, config.GetServerAddress = server.GetLoop(), server.GetServerAddress
 	driver := newPostgresDriver(server)

@@ -9,7 +9,13 @@ var _ driver.CommitReporter = (*Session)(nil)
 
 // canConfirmCommit reports whether a client may conclude from a complete reply that its transaction has committed.
 func canConfirmCommit(kind byte, body []byte) bool {
-	return kind == pgwire.ReplyReadyForQuery && string(body) == "I" || kind == pgwire.ReplyCommandComplete && string(body) == "COMMIT\x00"
+	switch string(body) {
+	case "I":
+		return kind == pgwire.ReplyReadyForQuery
+	case "COMMIT\x00", "CALL\x00", "DO\x00":
+		return kind == pgwire.ReplyCommandComplete
+	}
+	return false
 }
 
 // TakeCommitConfirmation implements driver.CommitReporter.
