@@ -38,7 +38,7 @@ SELECT CASE WHEN from_sql THEN 'sql' ELSE 'protocol' END, name::text, statement,
 	WHERE name <> '` + internalStatement + `'
 UNION ALL SELECT 'temporary', '', '', '' WHERE pg_my_temp_schema() <> 0
 UNION ALL SELECT 'channel', name, '', '' FROM pg_listening_channels() AS name
-UNION ALL SELECT 'cursor', name, is_scrollable::text, is_binary::text FROM pg_cursor() WHERE is_holdable`
+UNION ALL SELECT 'cursor', encode(convert_to(name, current_setting('server_encoding')), 'hex'), is_scrollable::text, is_binary::text FROM pg_cursor() WHERE is_holdable`
 )
 
 // captureRow is a row of a capture query. value is nil for NULL.
@@ -165,6 +165,11 @@ func (s *Session) updateState(server io.ReadWriter, reads captureReads, allowsSt
 	if err := s.readChanges(server, code, change, reads.snapshot); err != nil {
 		return err
 	}
+	if s.hasRunRequests {
+		if err := s.checkConvertedText(server); err != nil {
+			return err
+		}
+	}
 	s.usage.MarkCaptured(code)
 	s.markStatementsAfterStoredCode()
 	return nil
@@ -230,6 +235,9 @@ func (s *Session) readState(server io.ReadWriter, code *storedcode.Code) error {
 		if err := s.captureCursor(server, row); err != nil {
 			return err
 		}
+	}
+	if len(s.state.Objects) > 0 && s.process.isConvertingText() {
+		s.state.Objects = slices.Insert(s.state.Objects, 0, objectCommand{Text: serverEncodingQuery})
 	}
 	if err := s.captureModules(code); err != nil {
 		return err

@@ -20,13 +20,17 @@ import (
 // undoes those changes with startup options, which unlike a SET also give RESET its value.
 
 const (
-	// defaultsQuery returns the fields of scopedDefault for the roles in $1, weakest first. The catalog is shared between
-	// databases, so its text has no fixed encoding.
+	// defaultsQuery returns the fields of scopedDefault for the roles in $1, weakest first, and the OIDs of those and of the
+	// databases in $2. The catalog is shared between databases, so its text has no fixed encoding.
 	defaultsQuery = `
-SELECT decode(replace(rolname, E'\\', E'\\\\'), 'escape'), decode(replace(datname, E'\\', E'\\\\'), 'escape'), decode(replace(assignment, E'\\', E'\\\\'), 'escape')
-FROM pg_db_role_setting JOIN (SELECT oid, rolname FROM pg_authid WHERE rolname = ANY ($1::text[]::name[]) UNION ALL SELECT 0::oid, NULL) AS roles ON roles.oid = setrole
-	LEFT JOIN pg_database ON pg_database.oid = setdatabase, unnest(setconfig) AS assignment
-ORDER BY setrole <> 0, setdatabase <> 0`
+WITH roles AS (SELECT oid, decode(replace(rolname, E'\\', E'\\\\'), 'escape') AS name FROM pg_authid WHERE rolname = ANY ($1::text[]::name[])),
+databases AS (SELECT oid, decode(replace(datname, E'\\', E'\\\\'), 'escape') AS name FROM pg_database)
+(SELECT roles.name, databases.name, decode(replace(assignment, E'\\', E'\\\\'), 'escape'), 0::oid
+	FROM pg_db_role_setting JOIN (TABLE roles UNION ALL SELECT 0::oid, NULL) AS roles ON roles.oid = setrole
+		LEFT JOIN databases ON databases.oid = setdatabase, unnest(setconfig) AS assignment
+	ORDER BY setrole <> 0, setdatabase <> 0)
+UNION ALL SELECT name, NULL, NULL, oid FROM roles
+UNION ALL SELECT NULL, name, NULL, oid FROM databases WHERE name = ANY ($2::bytea[])`
 
 	// serverSettingsQuery returns the fields of serverSetting. The agent's own session may override a value of the files.
 	serverSettingsQuery = `
@@ -50,7 +54,17 @@ var objectSettings = []string{"default_tablespace", "temp_tablespaces", "default
 var optionEscaper = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", "\n", "\\\n", "\r", "\\\r", "\f", "\\\f", "\v", "\\\v")
 
 // scopedDefault is an assignment of the form name=value. A nil Role or Database matches all.
-type scopedDefault struct{ Role, Database, Assignment []byte }
+// Without an Assignment, it gives the OID of its one Role or Database.
+type scopedDefault struct {
+	Role, Database, Assignment []byte
+	OID                        uint32
+}
+
+// loginCatalog is what the shared catalogs hold for one login.
+type loginCatalog struct {
+	defaults []setting
+	identity loginIdentity
+}
 
 // serverSetting is the value of a setting for a login that has no default for it.
 type serverSetting struct {
@@ -71,13 +85,27 @@ func queryRows[T any](d *Driver, query string, arguments ...any) ([]T, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[T])
 }
 
-// selectDefaults returns those of all that a login of the session gets.
-func (s *Session) selectDefaults(all []scopedDefault) (defaults []setting) {
+// queryDefaults runs defaultsQuery for logins.
+func (d *Driver) queryDefaults(logins []login) ([]scopedDefault, error) {
+	var roles []string
+	var databases [][]byte
+	for _, each := range logins {
+		roles, databases = append(roles, each.User), append(databases, truncateName([]byte(each.Database)))
+	}
+	return queryRows[scopedDefault](d, defaultsQuery, roles, databases)
+}
+
+func (s *Session) isInScope(row scopedDefault) bool {
 	matchesName := func(scope []byte, name string) bool {
 		return scope == nil || bytes.Equal(scope, truncateName([]byte(name)))
 	}
+	return matchesName(row.Role, s.state.Credential.User) && matchesName(row.Database, s.state.Database)
+}
+
+// selectDefaults returns those of all that a login of the session gets.
+func (s *Session) selectDefaults(all []scopedDefault) (defaults []setting) {
 	for _, candidate := range slices.Backward(all) {
-		if !matchesName(candidate.Role, s.state.Credential.User) || !matchesName(candidate.Database, s.state.Database) {
+		if candidate.Assignment == nil || !s.isInScope(candidate) {
 			continue
 		}
 		if name, value, _ := strings.Cut(string(candidate.Assignment), "="); findSetting(defaults, name) < 0 {
@@ -87,20 +115,20 @@ func (s *Session) selectDefaults(all []scopedDefault) (defaults []setting) {
 	return defaults
 }
 
-func (s *Session) readDefaults() ([]setting, error) {
-	s.driver.connectingRoles.Store(s, s.state.Credential.User)
-	defer s.driver.connectingRoles.Delete(s)
+func (s *Session) readLoginCatalog() (loginCatalog, error) {
+	s.driver.connectingLogins.Store(s, s.getLogin())
+	defer s.driver.connectingLogins.Delete(s)
 	all, err := s.driver.defaultReads.Run(s.ctx, func() ([]scopedDefault, error) {
-		var roles []string
-		for _, role := range s.driver.connectingRoles.Range {
-			roles = append(roles, role.(string))
+		var logins []login
+		for _, connecting := range s.driver.connectingLogins.Range {
+			logins = append(logins, connecting.(login))
 		}
-		return queryRows[scopedDefault](s.driver, defaultsQuery, roles)
+		return s.driver.queryDefaults(logins)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%w: read the defaults of the role and the database: %w", driver.ErrServerUnavailable, err)
+		return loginCatalog{}, fmt.Errorf("%w: read the defaults of the role and the database: %w", driver.ErrServerUnavailable, err)
 	}
-	return s.selectDefaults(all), nil
+	return loginCatalog{s.selectDefaults(all), s.selectIdentity(all)}, nil
 }
 
 // findServerSetting returns the zero value for a custom setting that no configuration file has.
@@ -149,33 +177,39 @@ func (s *Session) formatDefaultOptions(current []setting) (options string, err e
 	return options, nil
 }
 
-// connectWithLoginDefaults is connectServer with the defaults of the session's first login, which it records.
+// connectWithLoginDefaults is connectServer with the defaults and the identity of the session's first login, which it records.
 func (s *Session) connectWithLoginDefaults(dial driver.Dialer) (server io.ReadWriter, greeting []byte, err error) {
-	before, err := s.readDefaults()
+	before, err := s.readLoginCatalog()
 	if err == nil {
-		s.defaultOptions, err = s.formatDefaultOptions(before)
+		err = s.checkIdentity(before.identity)
+	}
+	if err == nil {
+		s.defaultOptions, err = s.formatDefaultOptions(before.defaults)
 	}
 	if err == nil {
 		server, greeting, err = s.connectServer(dial)
 	}
-	if s.defaultOptions != "" && isInvalidOption(err) && s.removeObjectDefault(before) {
+	if s.defaultOptions != "" && isInvalidOption(err) && s.removeObjectDefault(before.defaults) {
 		return s.connectWithLoginDefaults(dial)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	after, err := s.readDefaults()
-	if err == nil && !slices.Equal(before, after) {
-		err = fmt.Errorf("%w: the defaults of the role or the database changed during the login", driver.ErrServerUnavailable)
+	after, err := s.readLoginCatalog()
+	if err == nil && (!slices.Equal(before.defaults, after.defaults) || before.identity != after.identity) {
+		err = fmt.Errorf("%w: the role, the database or their defaults changed during the login", driver.ErrServerUnavailable)
 	}
 	if err == nil && !s.IsLoggedIn() {
-		s.state.LoginDefaults, s.state.HasLoginDefaults = after, true
+		s.state.LoginDefaults, s.state.HasLoginDefaults = after.defaults, true
+	}
+	if err == nil {
+		s.state.Identity = after.identity
 	}
 	return server, greeting, err
 }
 
 func isInvalidOption(err error) bool {
-	const codeInvalidParameterValue, codeUndefinedObject = "22023", "42704"
+	const codeInvalidParameterValue = "22023"
 	return hasErrorCode(err, codeInvalidParameterValue) || hasErrorCode(err, codeUndefinedObject) || hasErrorCode(err, codeInsufficientPrivilege)
 }
 

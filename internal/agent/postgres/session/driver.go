@@ -51,8 +51,8 @@ type Driver struct {
 	preloaded       atomic.Pointer[postmasterLibraries]
 	// logins has a key for each login that the server has accepted.
 	logins sync.Map
-	// connectingRoles maps each *Session that waits for defaultReads to its role.
-	connectingRoles sync.Map
+	// connectingLogins maps each *Session that waits for defaultReads to its login.
+	connectingLogins sync.Map
 }
 
 var _ interface {

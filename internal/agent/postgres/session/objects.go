@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -34,7 +35,8 @@ const (
 	|| set_config('extra_float_digits', '3', true) || set_config('array_nulls', 'on', true) || set_config('xmloption', 'content', true) IS NULL`
 
 	// temporaryTablesQuery returns a row of kind immovable unless the temporary schema has only plain tables
-	// of at most $1 bytes, which can be created without side effects. Otherwise it returns their definitions.
+	// of at most $1 bytes, which can be created without side effects. Otherwise it returns their definitions,
+	// and their names in the encoding $2.
 	temporaryTablesQuery = `
 WITH objects AS (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
 tables AS (
@@ -58,6 +60,12 @@ UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', reln
 	(SELECT has_language_privilege(oid, 'USAGE')::text FROM pg_language WHERE lanname = 'plpgsql') FROM tables
 UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ', relname) || string_agg(format('ALTER %I SET NOT NULL', attname), ', ' ORDER BY attnum), ''
 	FROM tables JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND attnotnull GROUP BY relname
+UNION ALL SELECT 'client name', relname, encode(convert_to(relname, $2), 'hex'), '' FROM tables
+UNION ALL SELECT 'tsquery', relname, '', '' FROM tables WHERE EXISTS (
+	WITH RECURSIVE types(type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = tables.oid AND attnum > 0
+		UNION SELECT part FROM types JOIN pg_type ON pg_type.oid = type,
+			unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)) AS part)
+	SELECT FROM types WHERE type = 'tsquery'::regtype)
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
 	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
 		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
@@ -65,6 +73,9 @@ UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %
 	FROM tables JOIN pg_constraint ON conrelid = tables.oid WHERE contype <> 'n'
 UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN pg_index ON indrelid = oid
 	WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid)`
+
+	// changedRowQuery names table %[1]s if a row does not survive its conversion to text, which omits the grouping of a tsquery's operands.
+	changedRowQuery = `SELECT 'changed', $1::text, '', '' FROM %[1]s AS whole WHERE record_send(whole.*::%[1]s) <> record_send(whole.*::text::%[1]s) LIMIT 1`
 )
 
 // objectCommand is a statement that recreates a part of a temporary table or of a held cursor.
@@ -106,7 +117,8 @@ func beginExactTransaction(requests *batch) {
 func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.Code, statementRows []captureRow) error {
 	definitions, err := s.runCaptureQueries(server, func(requests *batch) {
 		beginExactTransaction(requests)
-		requests.addQuery(temporaryTablesQuery, strconv.Itoa(maxTableFileSize))
+		s.useServerEncoding(requests)
+		requests.addQuery(temporaryTablesQuery, strconv.Itoa(maxTableFileSize), s.process.clientEncoding)
 	})
 	if err != nil || len(definitions) == 0 {
 		return err
@@ -114,13 +126,26 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 	if rows := definitions["immovable"]; len(rows) > 0 {
 		return newBlockingError("temporary objects %s", rows[0].name)
 	}
+	// The session's SQL names a table in the client's encoding.
+	clientNames := map[string]string{}
+	for _, table := range definitions["client name"] {
+		name, err := hex.DecodeString(string(table.value))
+		if err != nil {
+			return err
+		}
+		clientNames[table.name] = string(name)
+	}
 	for _, table := range definitions["hiding"] {
-		if s.mayUseHiddenRelation(table.name, code, statementRows) {
+		if s.mayUseHiddenRelation(clientNames[table.name], code, statementRows) {
 			return newBlockingError("temporary objects, of which table %q hides a relation that an earlier prepared statement may still use", table.name)
 		}
 	}
 	contents, err := s.runCaptureQueries(server, func(requests *batch) {
 		beginExactTransaction(requests)
+		s.useServerEncoding(requests)
+		for _, table := range definitions["tsquery"] {
+			requests.addQuery(fmt.Sprintf(changedRowQuery, pgx.Identifier{"pg_temp", table.name}.Sanitize()), table.name)
+		}
 		for _, table := range definitions["table"] {
 			// A truncated text exceeds the limit of addObjectCommand.
 			requests.addQuery(fmt.Sprintf(tableRowsQuery, pgx.Identifier{"pg_temp", table.name}.Sanitize(), maxObjectsSize+1))
@@ -129,16 +154,19 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 	if err != nil {
 		return err
 	}
+	if rows := contents["changed"]; len(rows) > 0 {
+		return newBlockingError("temporary objects, of which table %q has a tsquery that its text does not reproduce", rows[0].name)
+	}
 	actions := s.mergeCommitActions(code)
 	s.mayRenumberRows = len(contents["pruned"]) > 0
 	for index, table := range definitions["table"] {
-		rows, action := contents["rows"][index].value, actions.GetAction(table.name)
+		rows, action := contents["rows"][index].value, actions.GetAction(clientNames[table.name])
 		if rows != nil && s.usage.MayHaveReadRowIdentifiers {
 			return newBlockingError("temporary objects, of which table %q has rows whose ctid or xmin it may have read", table.name)
 		}
 		if rows == nil && action == sqlscan.DeletesRows {
 			// The next gate does not know which stored code the session has reached.
-			s.state.Effects.CommitActions.AddAll(sqlscan.CommitActions{sqlscan.HashName([]byte(table.name)): action})
+			s.state.Effects.CommitActions.AddAll(sqlscan.CommitActions{sqlscan.HashName([]byte(clientNames[table.name])): action})
 		}
 		s.mayRenumberRows = s.mayRenumberRows || rows != nil && table.detail != "true"
 		err = cmp.Or(err, s.state.addTable(table, contents["rows"][index], action))
@@ -197,7 +225,11 @@ func (state *sessionState) addTable(table, content captureRow, action sqlscan.Co
 
 // captureCursor reads all rows of a held cursor, and returns it to its position.
 func (s *Session) captureCursor(server io.ReadWriter, cursor captureRow) error {
-	if string(cursor.value) != "true" {
+	decodedName, err := hex.DecodeString(cursor.name)
+	if err != nil {
+		return err
+	}
+	if cursor.name = string(decodedName); string(cursor.value) != "true" {
 		return newBlockingError("held cursors, of which %q cannot scroll", cursor.name)
 	}
 	name := pgx.Identifier{cursor.name}.Sanitize()
@@ -207,6 +239,7 @@ func (s *Session) captureCursor(server io.ReadWriter, cursor captureRow) error {
 	}
 	var reads batch
 	beginExactTransaction(&reads)
+	s.useServerEncoding(&reads)
 	reads.addMessages(&pgproto3.Describe{ObjectType: 'P', Name: cursor.name})
 	reads.addQuery(fmt.Sprintf("FETCH %d IN %s", maxCursorRowCount+1, name))
 	content, err := s.runTransaction(server, &reads)
@@ -218,6 +251,7 @@ func (s *Session) captureCursor(server io.ReadWriter, cursor captureRow) error {
 	var lookups batch
 	decodeErr := columns.Decode(content.descriptions[0])
 	lookups.addQuery(disableTimeoutQuery)
+	s.useServerEncoding(&lookups)
 	lookups.addQuery(move)
 	lookups.addQuery(isolateCaptureQuery)
 	for _, column := range columns.Fields {
@@ -248,6 +282,7 @@ func (s *Session) rewindCursor(server io.ReadWriter, name string) (position int6
 	moveCursor := func(direction string) (transactionResult, error) {
 		var requests batch
 		requests.addQuery(disableTimeoutQuery)
+		s.useServerEncoding(&requests)
 		requests.addQuery("MOVE RELATIVE 0 IN " + pgx.Identifier{name}.Sanitize())
 		requests.addQuery(fmt.Sprintf("MOVE %s %d IN %s", direction, maxCursorRowCount+1, pgx.Identifier{name}.Sanitize()))
 		return s.runTransaction(server, &requests)
@@ -256,7 +291,8 @@ func (s *Session) rewindCursor(server io.ReadWriter, name string) (position int6
 	if err != nil {
 		return 0, fmt.Errorf("rewind cursor %q: %w", name, err)
 	}
-	switch isOnRow, earlierCount := moved.tags[1].RowsAffected() > 0, moved.tags[2].RowsAffected(); {
+	moves := moved.tags[len(moved.tags)-2:]
+	switch isOnRow, earlierCount := moves[0].RowsAffected() > 0, moves[1].RowsAffected(); {
 	case earlierCount > maxCursorRowCount:
 		_, err = moveCursor("FORWARD")
 		return 0, cmp.Or(err, newBlockingError("held cursors, of which %q has more than %d rows", name, maxCursorRowCount))
@@ -287,8 +323,7 @@ func (s *Session) applyObjects(server io.ReadWriter) error {
 		return nil
 	}
 	var requests batch
-	// The tables come first.
-	if strings.HasPrefix(s.state.Objects[0].Text, "CREATE") {
+	if slices.ContainsFunc(s.state.Objects, func(command objectCommand) bool { return strings.HasPrefix(command.Text, "CREATE") }) {
 		requests.addQuery("SET transaction_read_only = off")
 	}
 	beginExactTransaction(&requests)

@@ -13,7 +13,15 @@ SELECT concat_ws(' ', count(*), sum(xmin::text::int8)) FROM (
 	SELECT xmin FROM pg_authid UNION ALL SELECT xmin FROM pg_auth_members UNION ALL SELECT xmin FROM pg_database
 	UNION ALL SELECT xmin FROM pg_parameter_acl) AS versions`
 
-const codeInsufficientPrivilege = "42501"
+// renamedRoleQuery returns a row if the role of SET ROLE or SET SESSION AUTHORIZATION no longer has the name that the setting holds.
+const renamedRoleQuery = `
+SELECT 'renamed' WHERE pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) ALL (ARRAY['none', current_user::pg_catalog.text])
+	OR pg_catalog.current_setting('session_authorization') OPERATOR(pg_catalog.<>) session_user::pg_catalog.text`
+
+const (
+	codeInsufficientPrivilege = "42501"
+	codeUndefinedObject       = "42704"
+)
 
 // checkPrivileges fails if the session has lost a privilege that its restore needs. It repeats the assignments for one
 // transaction, once for each version, a result of privilegeVersionQuery.
@@ -29,6 +37,7 @@ func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
 	var requests batch
 	requests.closeInternalStatement()
 	s.beginRestoreTransaction(&requests)
+	requests.addQuery(renamedRoleQuery)
 	for _, name := range []string{"session_authorization", "role"} {
 		requests.addQuery("SELECT WHERE pg_catalog.set_config($1, NULL, true) IS NULL", name)
 	}
@@ -42,6 +51,8 @@ func (s *Session) checkPrivileges(server io.ReadWriter, version string) error {
 	}
 	result, err := s.runTransaction(server, &requests)
 	switch {
+	case hasErrorCode(err, codeUndefinedObject) || len(result.rows) > 0 && len(result.rows[0]) > 0:
+		return &gatewire.ImmovableError{Reason: "a role that has been renamed or dropped since the session assumed it"}
 	case hasErrorCode(err, codeInsufficientPrivilege) || len(result.rows) > 0:
 		return &gatewire.ImmovableError{Reason: "a role, a setting or temporary tables for which it has lost the privilege, or a setting that only its SET ROLE permits"}
 	case result.err != nil:

@@ -19,13 +19,14 @@ import (
 // serverProcess is what the gate knows of the process behind a server connection.
 type serverProcess struct {
 	// key is the body of its BackendKeyData.
-	key           []byte
-	majorVersion  int
-	application   string
-	dialect       dialect
-	parseSettings parseSettings
-	parseLog      parseLog
-	statements    map[string]*statement
+	key                            []byte
+	majorVersion                   int
+	application                    string
+	dialect                        dialect
+	clientEncoding, serverEncoding string
+	parseSettings                  parseSettings
+	parseLog                       parseLog
+	statements                     map[string]*statement
 	// isReadOnlyByDefault is the reported default_transaction_read_only.
 	isReadOnlyByDefault bool
 	// lateTables are the tables that the client's SQL may have created after a named statement.
@@ -74,7 +75,9 @@ func (p *serverProcess) observeParameterStatus(body []byte) {
 	case "standard_conforming_strings":
 		p.dialect.hasLegacyStrings = status.Value == "off"
 	case "client_encoding":
-		p.dialect.encoding = ambiguousEncodings[status.Value]
+		p.clientEncoding, p.dialect.encoding = status.Value, ambiguousEncodings[status.Value]
+	case "server_encoding":
+		p.serverEncoding = status.Value
 	}
 }
 

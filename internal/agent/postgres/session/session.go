@@ -34,6 +34,7 @@ type sessionState struct {
 	// LoginDefaults are those of the role and the database at the first login.
 	LoginDefaults    []setting
 	HasLoginDefaults bool
+	Identity         loginIdentity
 	// ReportedSettings are the values that the client has been sent.
 	ReportedSettings parseSettings
 	// Modules are the libraries to LOAD.

@@ -66,7 +66,9 @@ func (d *Driver) readSurvey() (result survey, err error) {
 		return result, err
 	}
 	var users, databases []string
+	var logins []login
 	for known := range d.logins.Range {
+		logins = append(logins, known.(login))
 		users, databases = append(users, known.(login).User), append(databases, known.(login).Database)
 	}
 	rows, err = d.QueryAsAdmin(ctx, refusedLoginsQuery, users, databases)
@@ -74,7 +76,7 @@ func (d *Driver) readSurvey() (result survey, err error) {
 		result.refusedLogins, err = pgx.CollectRows(rows, pgx.RowToStructByPos[login])
 	}
 	if err == nil {
-		result.defaults, err = queryRows[scopedDefault](d, defaultsQuery, users)
+		result.defaults, err = d.queryDefaults(logins)
 	}
 	if err == nil {
 		result.temporarySlots, err = queryRows[temporarySlot](d, temporarySlotsQuery)
@@ -104,7 +106,7 @@ func (s *Session) applySurvey(server io.ReadWriter, reads captureReads) ([]setti
 	if own := s.getLogin(); slices.Contains(current.refusedLogins, own) {
 		return nil, &gatewire.ImmovableError{Reason: fmt.Sprintf("a role that may no longer connect to database %q", own.Database)}
 	}
-	return s.selectDefaults(current.defaults), nil
+	return s.selectDefaults(current.defaults), s.checkIdentity(s.selectIdentity(current.defaults))
 }
 
 func (s *Session) getLogin() login { return login{s.state.Credential.User, s.state.Database} }

@@ -1,0 +1,56 @@
+package gate_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/lab/testserver"
+)
+
+func TestAHandoffChangesNoTextOfASessionWithAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	// In SJIS, the yen sign becomes a backslash, the wave dash returns as a tilde, and the second byte of U+8868 is a backslash.
+	const lossyText, sjisName = `U&'\00A5' || '1200' || U&'\301C\8868'`, "\x95\x5c"
+
+	runWithAndWithoutPreparation(t, server, "temporary rows, defaults and cursors", func(f postgresFixture, prepare func()) {
+		pair := f.connectPair()
+		pair.runQuery("SET client_encoding = SJIS")
+		pair.runQuery(`CREATE TEMP TABLE staged (label text DEFAULT U&'\00A5', words tsquery);
+			INSERT INTO staged VALUES (` + lossyText + `, 'a & b & c'), (U&'\00E9', NULL);
+			CREATE TEMP TABLE "` + sjisName + `" (id int) ON COMMIT DELETE ROWS;
+			DECLARE "` + sjisName + `" SCROLL CURSOR WITH HOLD FOR SELECT ` + lossyText + ` AS "` + sjisName + `"`)
+		prepare()
+		for range 2 {
+			f.handOff()
+			pair.runQuery(`INSERT INTO staged DEFAULT VALUES; INSERT INTO "` + sjisName + `" VALUES (1)`)
+			pair.runQuery(`SELECT convert_to(label, 'UTF8'), words FROM staged; TABLE "` + sjisName + `"; FETCH FIRST IN "` + sjisName + `"; SHOW client_encoding`)
+		}
+	})
+
+	runWithAndWithoutPreparation(t, server, "a setting that the encoding represents", func(f postgresFixture, prepare func()) {
+		pair := f.connectPair()
+		pair.runQuery(`SET client_encoding = SJIS; SELECT set_config('shop.label', U&'\8868', false)`)
+		prepare()
+		f.handOff()
+		pair.runQuery("SELECT convert_to(current_setting('shop.label'), 'UTF8')")
+	})
+
+	startPostgresFixture(t, server).connectDirectly(`CREATE FUNCTION listen_for_yen() RETURNS void LANGUAGE sql AS 'LISTEN "¥"'`)
+	for _, statement := range []string{"SELECT set_config('shop.label', " + lossyText + ", false)", `SELECT listen_for_yen()`} {
+		t.Run(statement, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			f.requireAnnouncedClose("client_encoding SJIS changes", f.connect("SET client_encoding = SJIS", statement))
+		})
+	}
+
+	for _, value := range []string{"'a & (b & c)'::tsquery", "ARRAY['a | (b | c)'::tsquery]"} {
+		t.Run(value, func(t *testing.T) {
+			f := startPostgresFixture(t, server)
+			connection := f.connect("CREATE TEMP TABLE searches AS SELECT " + value + " AS words")
+			f.requireBlocker("tsquery")
+			require.Equal(t, "1", f.queryText(connection, "SELECT count(*)::text FROM searches WHERE words = "+value))
+		})
+	}
+}
