@@ -14,10 +14,19 @@ const (
 // call counts of a report that has failed.
 const MaxReportGap = 6 * SnapshotHeartbeatInterval
 
+// ReportRange numbers the reports whose call counts one report holds. It is zero in the reports of release 8fd8432b.
+type ReportRange struct {
+	// RunID changes when the proxy restarts. The first report of a run has the number 1.
+	RunID string `json:"run_id"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
 // ProxyTraffic holds the calls that one proxy received since its previous report.
 type ProxyTraffic struct {
 	Proxy string      `json:"proxy"`
 	Calls []EdgeCount `json:"calls,omitempty"`
+	Range ReportRange `json:"range,omitzero"`
 }
 
 // Closing describes the source site's part in the deployment.

@@ -107,6 +107,8 @@ type ProxyReport struct {
 	Strata map[string]Strata `json:"strata,omitempty"`
 	// Edges counts the calls since the previous report, whether or not that one arrived.
 	Edges []EdgeCount `json:"edges,omitempty"`
+	// Range covers Edges and InboundCalls.
+	Range ReportRange `json:"range,omitzero"`
 	// Instances maps each service that this proxy probes to its instances at the proxy's site.
 	Instances map[string]InstanceCount `json:"instances,omitempty"`
 	// KeepsInstances says that Instances is omitted, because it is that of the previous report.

@@ -18,8 +18,8 @@ func (n *node) receiveProxyReport(ctx context.Context, report *api.ProxyReport) 
 	calls := slices.Concat(report.Edges, report.InboundCalls)
 	n.traffic.AddEdges(calls)
 	n.crossings.AddCalls(time.Now(), calls, n.self.Site, n.otherSite, n.views.GetLatest().Routes)
-	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: calls})
-	report.Edges, report.InboundCalls = nil, nil
+	n.watchers.publishTraffic(&api.ProxyTraffic{Proxy: report.Proxy, Calls: calls, Range: report.Range})
+	report.Edges, report.InboundCalls, report.Range = nil, nil, api.ReportRange{}
 	if err := n.reports.StoreReports(reports.SharedReports{Proxies: map[string]api.ProxyReport{report.Proxy: *report}}, n.reports.Siblings); err != nil {
 		return nil, err
 	}

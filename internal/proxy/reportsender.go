@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"slices"
@@ -28,11 +30,20 @@ type reportSender struct {
 	// undelivered holds the call counts of the reports that have failed since deliveredAt.
 	undelivered api.ProxyReport
 	deliveredAt time.Time
+	// lastRange is that of the last report.
+	lastRange api.ReportRange
 }
 
 func (s *reportSender) sendReport(ctx context.Context, address string, report api.ProxyReport) {
 	s.trimReport(address, &report)
+	number := s.lastRange.Last + 1
+	report.Range = api.ReportRange{RunID: s.lastRange.RunID, First: number, Last: number}
+	if number == 1 {
+		report.Range.RunID = rand.Text()
+	}
+	s.lastRange = report.Range
 	if time.Since(s.deliveredAt) <= api.MaxReportGap {
+		report.Range.First = cmp.Or(s.undelivered.Range.First, number)
 		report.Edges, report.InboundCalls = append(report.Edges, s.undelivered.Edges...), append(report.InboundCalls, s.undelivered.InboundCalls...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
