@@ -78,6 +78,8 @@ type Command struct {
 	ThrottlesWrites bool `json:"throttles_writes,omitempty"`
 	// OverridesFreeze lets the command's steps start during a freeze and outside the change windows. It needs a Reason.
 	OverridesFreeze bool `json:"overrides_freeze,omitempty"`
+	// KeepsPause is set by the control node on the abort of a caller who may not resume the migration.
+	KeepsPause bool `json:"keeps_pause,omitempty"`
 	// IsAcceptedElsewhere is set by the client once one site has accepted a rollback, which shows that the source site is alive.
 	IsAcceptedElsewhere bool `json:"is_accepted_elsewhere,omitempty"`
 	// ConfirmedResources, unless nil, lists the only resources that a rollback may hand over.

@@ -33,6 +33,8 @@ func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequ
 		if denial := n.getMachine().CheckPermission(current.State, caller.Subject, request.Command); denial != "" {
 			return nil, rpc.DenyCaller(ctx, "%s", denial)
 		}
+		request.Command.KeepsPause = request.Command.Kind == api.CommandAbort &&
+			n.getMachine().CheckPermission(current.State, caller.Subject, api.Command{Kind: api.CommandResume}) != ""
 	}
 	if request.Command.Kind == api.CommandTakeover {
 		return n.submitTakeover(ctx, request.Command)

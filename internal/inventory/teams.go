@@ -72,6 +72,32 @@ func (i OwnerIndex) ListOwners(members ...string) (teams []string) {
 	return slices.Compact(teams)
 }
 
+// ListUnknownOwnedMembers describes each member of Planning.Owners that is neither in the inventory nor among planMembers.
+// Without Teams, no permission depends on those names.
+func (inv *Inventory) ListUnknownOwnedMembers(planMembers []string) (problems []string) {
+	if len(inv.Teams) == 0 {
+		return nil
+	}
+	isKnown := map[string]bool{}
+	for _, name := range slices.Concat(planMembers, inv.Planning.Pinned, slices.Collect(maps.Keys(inv.IndexResources()))) {
+		isKnown[name] = true
+	}
+	for _, service := range inv.Services {
+		isKnown[service.Name] = true
+	}
+	for _, job := range inv.Jobs {
+		isKnown[job.Name] = true
+	}
+	for _, team := range slices.Sorted(maps.Keys(inv.Planning.Owners)) {
+		for _, member := range inv.Planning.Owners[team] {
+			if !isKnown[member] {
+				problems = append(problems, fmt.Sprintf("planning.owners.%s lists %q, which is no service, resource, job or member of the plan", team, member))
+			}
+		}
+	}
+	return problems
+}
+
 func (v *validator) checkTeams() {
 	owners := v.inv.Planning.Owners
 	v.checkValue("teams", strconv.Itoa(len(v.inv.Teams)), len(v.inv.Teams) <= maxTeamCount, fmt.Sprintf("at most %d teams", maxTeamCount))

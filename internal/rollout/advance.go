@@ -26,7 +26,7 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.state.ConfirmedVersion = operation.RoutedVersion
 	}
 	switch {
-	case (operation.Command.Kind != api.CommandAdvance || operation.Command.DryRun) && c.stopOnFreeze(operation):
+	case (operation.Command.Kind != api.CommandAdvance || operation.Command.DryRun) && c.stopOnRestriction(operation):
 	case operation.Command.Kind == api.CommandFinalize && c.Site == c.Inventory.TargetSite && c.isLinkDown():
 		// The source site may be gone already.
 		c.startFinalize(operation)
@@ -110,7 +110,7 @@ func (c *change) startNextStage(operation *Operation) {
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("batch %s is at weight %d", command.Batch, batch.Weight))
 	case c.state.Mode == api.ModePaused:
 		c.enterPhase(operation, PhasePaused)
-	case c.stopOnFreeze(operation):
+	case c.stopOnRestriction(operation):
 	case c.needsDriftCheck(operation):
 		c.startDriftCheck(operation)
 	case c.enterQueueIfDue(operation, PhaseReadiness), c.enterHooksIfDue(operation, c.getHookLevel(next)-1):

@@ -41,11 +41,21 @@ func computeApprovalDigest(command api.Command, actor string) string {
 	return computeDigest(command)
 }
 
+// computeApprovalScope covers the members of the batch that command names, or else of the plan if it closes the source site.
 func (c *change) computeApprovalScope(command api.Command) string {
-	if command.Kind != api.CommandAdvance {
+	members := listMembers(c.state.Plan, command.Batch)
+	switch command.Kind {
+	case api.CommandAdvance:
+		return computeDigest([]any{c.resolveAdvanceWeight(command), slices.Sorted(slices.Values(members))})
+	case api.CommandFinalizeBatch:
+	case api.CommandHandoff:
+		members = c.listBatchMembersOf(command.Resource)
+	case api.CommandFinalize, api.CommandRehearse:
+		members = listPlanMembers(c.state.Plan)
+	default:
 		return ""
 	}
-	return computeDigest([]any{c.resolveAdvanceWeight(command), slices.Sorted(slices.Values(listMembers(c.state.Plan, command.Batch)))})
+	return computeDigest(slices.Sorted(slices.Values(members)))
 }
 
 func (c *change) computeBatchDigest(name string, weight domain.Weight, resources []string) string {

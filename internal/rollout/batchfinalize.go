@@ -110,7 +110,8 @@ func (c *change) declineOnBatchBlockers(operation *Operation) bool {
 // stepBatchFence commits once the batch's resources can stand alone at the target site.
 func (c *change) stepBatchFence(operation *Operation) {
 	switch name := operation.Command.Batch; {
-	case !c.waitForFence(operation), c.declineOnBatchBlockers(operation):
+	case !c.waitForFence(operation), c.declineOnBatchBlockers(operation), c.stopOnRestriction(operation):
+	case c.declineOnSourceDependence(operation, []string{name}, c.listRoutedServices(c.state.Plan, name)):
 	case operation.Command.DryRun:
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
 	default:

@@ -259,7 +259,7 @@ func (c *change) waitForFence(operation *Operation) bool {
 // stepFence commits once the target site can stand alone.
 func (c *change) stepFence(operation *Operation) {
 	switch {
-	case !c.waitForFence(operation), c.declineOnClosingBlockers(operation):
+	case !c.waitForFence(operation), c.declineOnClosingBlockers(operation), c.stopOnRestriction(operation), c.declineOnAnySourceDependence(operation):
 	case operation.Command.DryRun:
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
 	default:

@@ -12,11 +12,18 @@ func (m Machine) movesForward(command api.Command) bool {
 		command.Kind == api.CommandFinalizeBatch || command.Kind == api.CommandHandoff && command.Site == m.Inventory.TargetSite
 }
 
-// stopOnFreeze ends operation if the calendar forbids its next step. A dry run and an override get a warning instead.
-func (c *change) stopOnFreeze(operation *Operation) bool {
+// stopOnRestriction ends operation if a pause or the calendar forbids its next step. A dry run, and an override of the calendar,
+// get a warning instead. An advance has waited for the end of a pause before.
+func (c *change) stopOnRestriction(operation *Operation) bool {
 	command := operation.Command
-	if !c.movesForward(command) {
+	switch {
+	case !c.movesForward(command):
 		return false
+	case c.state.Mode == api.ModePaused && command.DryRun:
+		addWarning(operation, "no step would start now, because "+pausedReason)
+	case c.state.Mode == api.ModePaused:
+		c.stopOperation(operation, pausedReason, "resume the migration, and repeat the command")
+		return true
 	}
 	opening, restriction := c.Inventory.Planning.Calendar.FindOpening(c.WallTime)
 	switch {

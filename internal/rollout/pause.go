@@ -19,17 +19,22 @@ func (c *change) submitMode(command api.Command) {
 		c.state.Mode = api.ModePaused
 	case command.Kind == api.CommandAbort:
 		if c.state.Mode == api.ModePaused {
-			// The abort ends the pause, which must not resume these.
+			// The abort may end the pause, which must not resume these.
 			for name := range c.state.Batches {
 				c.cancelRepeat(name)
 			}
 			// Unlike a resume, an abort needs no approval.
 			c.dropUnusedApprovals()
 		}
-		c.state.Mode, c.state.AbortID = api.ModeAborted, command.ID
+		c.state.AbortID, c.state.IsAbortPending = command.ID, c.state.Mode == api.ModePaused && command.KeepsPause
+		if !c.state.IsAbortPending {
+			c.state.Mode = api.ModeAborted
+		}
 		if c.rollBackAdvances(command) {
 			return
 		}
+	case c.state.Mode == api.ModePaused && c.state.IsAbortPending:
+		c.state.Mode, c.state.IsAbortPending = api.ModeAborted, false
 	case c.state.Mode == api.ModePaused:
 		c.state.Mode = ""
 	}
@@ -83,14 +88,16 @@ func (s State) resolveAbort(abort api.Command) (rollbacks []api.Command) {
 
 // rejectAfterAbort ends an advance that continues an aborted migration. Any other advance starts anew.
 func (c *change) rejectAfterAbort(operation *Operation) bool {
-	if c.state.Mode != api.ModeAborted || operation.Command.DryRun {
+	if c.state.Mode != api.ModeAborted && !c.state.IsAbortPending || operation.Command.DryRun {
 		return false
 	}
 	if operation.Command.ContinuesMigration {
 		c.finishOperation(operation, api.CommandAborted, "the migration was aborted")
 		return true
 	}
-	c.state.Mode = ""
+	if c.state.IsAbortPending = false; c.state.Mode == api.ModeAborted {
+		c.state.Mode = ""
+	}
 	return false
 }
 

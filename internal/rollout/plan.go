@@ -182,7 +182,20 @@ func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory)
 			}
 		}
 	}
-	return slices.Concat(problems, before.checkExternalChange(next), m.checkStageChange(site.Migration, next))
+	return slices.Concat(problems, before.checkExternalChange(next), m.checkStageChange(site.Migration, next), m.checkOwnerChange(site.Migration, next))
+}
+
+// listBatchMembersOf returns the members of the batch that has the resource called name.
+func (c *change) listBatchMembersOf(name string) []string {
+	resource, _ := c.Inventory.FindResource(name)
+	return listMembers(c.state.Plan, c.findBatchOf(cmp.Or(resource.Name, name)))
+}
+
+func listPlanMembers(plan *domain.Plan) (members []string) {
+	for _, batch := range cmp.Or(plan, &domain.Plan{}).Batches {
+		members = append(members, batch.Members...)
+	}
+	return members
 }
 
 func listMembers(plan *domain.Plan, batchName string) []string {

@@ -59,6 +59,8 @@ type State struct {
 	Batches    map[string]Batch  `json:"batches,omitempty"`
 	Generation domain.Generation `json:"generation"`
 	Mode       api.Mode          `json:"mode,omitempty"`
+	// IsAbortPending is set if an abort has kept the pause. A resume then leaves Mode aborted.
+	IsAbortPending bool `json:"is_abort_pending,omitempty"`
 	// AbortID is the command id of the last abort. Release d60c6e8 omits it.
 	AbortID string `json:"abort_id,omitempty"`
 	// IsUnconfirmed is set from the loss of both stores until an operator has stated the weight of every batch.

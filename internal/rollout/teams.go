@@ -1,12 +1,12 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/identity"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 // CheckPermission returns what the role of caller does not permit of command, as the end of a sentence that begins with "may not", or "".
@@ -23,9 +23,12 @@ func (m Machine) CheckPermission(site SiteState, caller identity.Subject, comman
 	subject, members := "batch "+command.Batch, listMembers(site.Migration.Plan, command.Batch)
 	if command.Kind == api.CommandHandoff {
 		// A handoff splits the batch, which all of its owners notice.
-		resource, _ := m.Inventory.FindResource(command.Resource)
 		subject = "resource " + command.Resource
-		members = append([]string{command.Resource}, listMembers(site.Migration.Plan, m.beginChange(site, Observation{}).findBatchOf(cmp.Or(resource.Name, command.Resource)))...)
+		members = append([]string{command.Resource}, m.beginChange(site, Observation{}).listBatchMembersOf(command.Resource)...)
+	}
+	// The unknown name may be a misspelled member of this batch.
+	if problems := m.Inventory.ListUnknownOwnedMembers(listPlanMembers(site.Migration.Plan)); len(problems) > 0 && !isReturn {
+		return fmt.Sprintf("move %s forward while %s; correct the inventory, or use role %s", subject, joinNames(problems), identity.RoleOperator)
 	}
 	owners := m.Inventory.IndexOwners().ListOwners(members...)
 	foreign := slices.DeleteFunc(slices.Clone(owners), func(name string) bool {
@@ -43,4 +46,14 @@ func (m Machine) CheckPermission(site SiteState, caller identity.Subject, comman
 		return ""
 	}
 	return fmt.Sprintf("move %s without being an operator of team %s; that needs role %s", subject, joinNames(foreign), otherRole)
+}
+
+// checkOwnerChange names the unknown members that next gives a team. Before the first plan, any name can be a node of the graph.
+func (m Machine) checkOwnerChange(state State, next *inventory.Inventory) []string {
+	if state.Plan == nil {
+		return nil
+	}
+	members := listPlanMembers(state.Plan)
+	earlier := m.Inventory.ListUnknownOwnedMembers(members)
+	return slices.DeleteFunc(next.ListUnknownOwnedMembers(members), func(problem string) bool { return slices.Contains(earlier, problem) })
 }

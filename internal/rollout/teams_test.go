@@ -13,7 +13,7 @@ import (
 func TestAdvanceTakesEveryOwningTeamAndRollbackAnyOrOnCall(t *testing.T) {
 	c := startCluster(t, 1)
 	// The plan names orders/main, which is another node of the same resource. No team owns batch accounts.
-	c.inv.Planning.Owners = map[string][]string{"payments": {"orders/archive"}, "web": {"checkout"}, "search": {"index"}}
+	c.inv.Planning.Owners = map[string][]string{"payments": {"orders/archive"}, "web": {"checkout"}, "search": {"gateway"}}
 	c.inv.Teams = []inventory.Team{{Name: "payments", Operators: []string{"pay", "both"}}, {Name: "web", Operators: []string{"both"}}, {Name: "search", Operators: []string{"other"}}}
 	override := buildAdvance("shop", 5)
 	override.OverridesFreeze = true
