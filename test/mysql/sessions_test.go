@@ -29,15 +29,16 @@ var movingCases = map[string]sessionCase{
 	},
 	"the last insert id":        {[]string{"INSERT INTO visits (client) VALUES ('state')"}, "SELECT LAST_INSERT_ID()"},
 	"the schema and roles":      {[]string{"CREATE ROLE auditor", "GRANT auditor TO admin", "SET ROLE auditor", "USE mysql"}, "SELECT DATABASE(), CURRENT_ROLE(), CURRENT_USER()"},
+	"a fixed timestamp":         {[]string{"SET timestamp = 1000000000"}, "SELECT NOW()"},
+	"warnings":                  {[]string{"DO 1 / 0"}, "SHOW WARNINGS"},
 	"a dropped temporary table": {[]string{"CREATE TEMPORARY TABLE scratch (id int)", "DROP TABLE scratch"}, "SELECT 1"},
 }
 
 var closedCases = map[string]sessionCase{
 	"a temporary table":      {[]string{"CREATE TEMPORARY TABLE scratch (id int)"}, "SELECT COUNT(*) FROM scratch"},
 	"a statement of PREPARE": {[]string{"PREPARE one FROM 'SELECT 1'"}, "EXECUTE one"},
-	"a fixed timestamp":      {[]string{"SET timestamp = 1000000000"}, "SELECT NOW()"},
-	"row counts":             {[]string{"UPDATE visits SET client = client"}, "SELECT ROW_COUNT()"},
-	"warnings":               {[]string{"DO 1 / 0"}, "SHOW WARNINGS"},
+	"a row count":            {[]string{"INSERT INTO visits (client) VALUES ('count')"}, "GET DIAGNOSTICS @count = ROW_COUNT"},
+	"a warning count":        {[]string{"DO 1 / 0"}, "SELECT @@warning_count"},
 }
 
 func (f *fixture) testSessionState(t *testing.T) {

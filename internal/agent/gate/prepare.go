@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +75,9 @@ func (s *session) inspectState(ctx context.Context, report *handoffReport, isEar
 			err = s.captureState(preparer.CaptureEarly)
 			result.id, result.definitionKey = preparer.GetID(), preparer.GetDefinitionKey()
 		}
-		if err == nil && (!isEarly || s.stateErr != nil) {
+		if predictor := s.protocol.CapturePredictor; predictor != nil && !isEarly {
+			err = s.captureState(func(io.ReadWriter) ([]byte, error) { return nil, predictor.PredictCapture() })
+		} else if err == nil && (!isEarly || s.stateErr != nil) {
 			err = s.captureState(s.protocol.Capture)
 		}
 		if err == nil {

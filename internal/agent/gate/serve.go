@@ -118,6 +118,8 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *prox
 		}
 		g.serveHeartbeats(proxy, shared, hello)
 		return nil
+	case gatewire.PurposeGreeting:
+		return g.serveGreeting(ctx, proxy)
 	case gatewire.PurposeCancel:
 		g.cancelQuery(ctx, hello.CancelKey)
 		return nil
@@ -133,5 +135,5 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *prox
 		}
 		return g.serveSession(ctx, proxy, shared, hello)
 	}
-	return fmt.Errorf("unknown purpose %q", hello.Purpose)
+	return fmt.Errorf("%s %q", gatewire.UnknownPurposeText, hello.Purpose)
 }

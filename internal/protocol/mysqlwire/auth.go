@@ -17,7 +17,8 @@ import (
 // The authentication methods.
 const (
 	PluginCachingSHA2 = "caching_sha2_password"
-	pluginNative      = "mysql_native_password"
+	PluginNative      = "mysql_native_password"
+	pluginSHA256      = "sha256_password"
 )
 
 // The one-byte messages of PluginCachingSHA2.
@@ -26,6 +27,9 @@ const (
 	AuthFastSuccess = 3
 	AuthPerformFull = 4
 )
+
+// sha256RequestKey is the AuthRequestKey of pluginSHA256.
+const sha256RequestKey = 1
 
 // ComputeProof answers nonce for PluginCachingSHA2. The proof of an empty password is empty.
 func ComputeProof(password string, nonce []byte) []byte {
@@ -39,14 +43,14 @@ func ComputeProof(password string, nonce []byte) []byte {
 	return proof[:]
 }
 
-func computeNativeProof(password string, nonce []byte) []byte {
-	if password == "" {
+// computeNativeProof takes the result of getNativeKey.
+func computeNativeProof(key, nonce []byte) []byte {
+	if len(key) == 0 {
 		return nil
 	}
-	first := sha1.Sum([]byte(password))
-	second := sha1.Sum(first[:])
-	proof := sha1.Sum(slices.Concat(nonce, second[:]))
-	subtle.XORBytes(proof[:], proof[:], first[:])
+	hash := sha1.Sum(key)
+	proof := sha1.Sum(slices.Concat(nonce, hash[:]))
+	subtle.XORBytes(proof[:], proof[:], key)
 	return proof[:]
 }
 
@@ -102,7 +106,21 @@ func LogIn(server io.ReadWriter, greeting Greeting, login Login, password string
 	if login.Capabilities&ClientSSL != 0 {
 		sequence++
 	}
-	login.Plugin, login.Proof = PluginCachingSHA2, ComputeProof(password, nonce)
+	proofs := map[string]func() []byte{
+		PluginCachingSHA2: func() []byte { return ComputeProof(password, nonce) },
+		PluginNative:      func() []byte { return computeNativeProof(getNativeKey(password, login.NativeKey), nonce) },
+		pluginSHA256: func() []byte {
+			if isSecure || password == "" {
+				return []byte(password + "\x00")
+			}
+			return []byte{sha256RequestKey}
+		},
+	}
+	if login.Plugin = PluginCachingSHA2; login.NativeKey != nil {
+		// The empty password must not get the client into an account with another method.
+		login.Plugin, password = PluginNative, string(NewNonce())
+	}
+	login.Proof = proofs[login.Plugin]()
 	for answer, hasAnswer := login.Encode(), true; ; {
 		if hasAnswer {
 			if _, err := server.Write(AppendMessage(nil, sequence+1, answer)); err != nil {
@@ -119,12 +137,12 @@ func LogIn(server io.ReadWriter, greeting Greeting, login Login, password string
 		case payload[0] == ReplyEOF:
 			d := Decoder{Rest: payload[1:]}
 			plugin := string(d.ReadTerminated())
-			computeProof := map[string]func(string, []byte) []byte{PluginCachingSHA2: ComputeProof, pluginNative: computeNativeProof}[plugin]
+			computeProof := proofs[plugin]
 			if nonce = d.ReadBytes(nonceSize); computeProof == nil || d.Err != nil {
-				message := fmt.Sprintf("siteshift: the account uses %s, expected %s or %s", plugin, PluginCachingSHA2, pluginNative)
+				message := fmt.Sprintf("siteshift: the account uses %s, expected %s, %s or %s", plugin, PluginCachingSHA2, PluginNative, pluginSHA256)
 				return nil, &Error{Code: CodeAccessDenied, State: "28000", Message: message}
 			}
-			answer = computeProof(password, nonce)
+			answer = computeProof()
 		case slices.Equal(payload, []byte{ReplyMoreAuth, AuthFastSuccess}):
 			hasAnswer = false
 		case !slices.Equal(payload, []byte{ReplyMoreAuth, AuthPerformFull}):

@@ -41,7 +41,7 @@ const (
 
 const (
 	protocolVersion = 10
-	// ServerVersion is sent before any server is known.
+	// ServerVersion is that of a greeting which is not built from a server's.
 	ServerVersion = "8.4.0-siteshift"
 	// DefaultCollation is utf8mb4_0900_ai_ci.
 	DefaultCollation = 255
@@ -55,17 +55,24 @@ type Greeting struct {
 	ConnectionID uint32
 	Capabilities uint32
 	Nonce        []byte
+	// Drivers select their character set by Collation, and their escaping by Status.
+	Version, Plugin string
+	Collation       byte
+	Status          uint16
 }
 
 // NewNonce returns a challenge without a zero byte.
 func NewNonce() []byte { return []byte(rand.Text()[:nonceSize]) }
 
-// Encode returns the packet, which asks for PluginCachingSHA2.
+// Encode returns the packet. A greeting without a Version has the values of a server with default settings.
 func (g Greeting) Encode() []byte {
-	payload := binary.LittleEndian.AppendUint32(append([]byte{protocolVersion}, ServerVersion+"\x00"...), g.ConnectionID)
+	if g.Version == "" {
+		g.Version, g.Plugin, g.Collation, g.Status = ServerVersion, PluginCachingSHA2, DefaultCollation, StatusAutocommit
+	}
+	payload := binary.LittleEndian.AppendUint32(append([]byte{protocolVersion}, g.Version+"\x00"...), g.ConnectionID)
 	flags := binary.LittleEndian.AppendUint32(nil, g.Capabilities)
-	return AppendMessage(nil, 0, slices.Concat(payload, g.Nonce[:8], []byte{0}, flags[:2], []byte{DefaultCollation, StatusAutocommit, 0}, flags[2:],
-		[]byte{nonceSize + 1}, make([]byte, 10), g.Nonce[8:], []byte("\x00"+PluginCachingSHA2+"\x00")))
+	return AppendMessage(nil, 0, slices.Concat(payload, g.Nonce[:8], []byte{0}, flags[:2], []byte{g.Collation, byte(g.Status), byte(g.Status >> 8)}, flags[2:],
+		[]byte{nonceSize + 1}, make([]byte, 10), g.Nonce[8:], []byte("\x00"+g.Plugin+"\x00")))
 }
 
 // DecodeGreeting reads the payload of a greeting.
@@ -74,14 +81,16 @@ func DecodeGreeting(payload []byte) (greeting Greeting, err error) {
 	if version := d.ReadInteger(1); version != protocolVersion {
 		return greeting, fmt.Errorf("the protocol version is %d, expected %d", version, protocolVersion)
 	}
-	d.ReadTerminated()
+	greeting.Version = string(d.ReadTerminated())
 	greeting.ConnectionID, greeting.Nonce = uint32(d.ReadInteger(4)), d.ReadBytes(8)
 	d.ReadBytes(1)
 	greeting.Capabilities = uint32(d.ReadInteger(2))
-	d.ReadBytes(3)
+	greeting.Collation, greeting.Status = byte(d.ReadInteger(1)), uint16(d.ReadInteger(2))
 	greeting.Capabilities |= uint32(d.ReadInteger(2)) << 16
 	d.ReadBytes(11)
 	greeting.Nonce = append(greeting.Nonce, d.ReadBytes(nonceSize-8)...)
+	d.ReadTerminated()
+	greeting.Plugin = string(d.ReadTerminated())
 	return greeting, d.Err
 }
 
@@ -90,11 +99,13 @@ type Login struct {
 	Capabilities   uint32
 	Collation      byte
 	User, Database string
-	// Proof is the first message of the authentication method Plugin.
+	// Proof is the first message of the authentication method Plugin, which is empty for a client that knows only PluginNative.
 	Plugin string
 	Proof  []byte
 	// Attributes holds the encoded connection attributes.
 	Attributes []byte
+	// NativeKey, if set, is the result of RecoverNativeKey, with which LogIn needs no password. It is not encoded.
+	NativeKey []byte
 }
 
 // IsTLSRequest reports whether payload asks for a TLS handshake, after which the Login follows.
@@ -103,11 +114,11 @@ func IsTLSRequest(payload []byte) bool {
 }
 
 // DecodeLogin reads the answer to a greeting with OfferedCapabilities. It keeps no other capability.
-func DecodeLogin(payload []byte) (login Login, err error) {
-	const required = clientProtocol41 | clientPluginAuth
-	d := Decoder{Rest: payload}
-	if login.Capabilities = uint32(d.ReadInteger(4)) & OfferedCapabilities; login.Capabilities&required != required {
-		return login, errors.New("the client lacks CLIENT_PROTOCOL_41 or CLIENT_PLUGIN_AUTH")
+func DecodeLogin(payload []byte) (Login, error) { return readLogin(&Decoder{Rest: payload}) }
+
+func readLogin(d *Decoder) (login Login, err error) {
+	if login.Capabilities = uint32(d.ReadInteger(4)) & OfferedCapabilities; login.Capabilities&clientProtocol41 == 0 {
+		return login, errors.New("the client lacks CLIENT_PROTOCOL_41")
 	}
 	d.ReadBytes(4)
 	login.Collation = byte(d.ReadInteger(1))
@@ -121,7 +132,9 @@ func DecodeLogin(payload []byte) (login Login, err error) {
 	if login.Capabilities&clientConnectWithDB != 0 {
 		login.Database = string(d.ReadTerminated())
 	}
-	login.Plugin = string(d.ReadTerminated())
+	if login.Capabilities&clientPluginAuth != 0 {
+		login.Plugin = string(d.ReadTerminated())
+	}
 	if login.Capabilities&clientConnectAttrs != 0 && len(d.Rest) > 0 {
 		login.Attributes = d.ReadText()
 	}

@@ -13,7 +13,9 @@ const (
 	StatusMoreResults   = 0x0008
 	StatusCursorExists  = 0x0040
 	StatusLastRowSent   = 0x0080
-	StatusStateChanged  = 0x4000
+	// StatusNoBackslashEscapes tells a driver how to escape a string.
+	StatusNoBackslashEscapes = 0x0200
+	StatusStateChanged       = 0x4000
 )
 
 // The error codes that siteshift sends or interprets.
@@ -58,6 +60,8 @@ func NewRetryableError(message string) *Error {
 // OK is an OK or EOF packet.
 type OK struct {
 	Status, WarningCount uint16
+	// RowCount is the number of affected rows.
+	RowCount uint64
 	// Changes holds the entries of the session trackers. It is set only with ClientSessionTrack.
 	Changes []byte
 	// statusOffset and infoEnd locate the parts that RemoveChanges changes.
@@ -71,7 +75,7 @@ func DecodeOK(payload []byte, isLegacyEOF bool) (ok OK, err error) {
 		ok.WarningCount, ok.Status = uint16(d.ReadInteger(2)), uint16(d.ReadInteger(2))
 		return ok, d.Err
 	}
-	d.ReadLength() // affected rows
+	ok.RowCount = d.ReadLength()
 	d.ReadLength() // last insert id
 	ok.statusOffset = len(payload) - len(d.Rest)
 	ok.Status, ok.WarningCount = uint16(d.ReadInteger(2)), uint16(d.ReadInteger(2))
@@ -208,14 +212,16 @@ func readDefinitions(server io.Reader, capabilities uint32, count uint64) (defin
 
 // Prepared is the first packet of the reply to a COM_STMT_PREPARE.
 type Prepared struct {
-	ID                          uint32
-	ColumnCount, ParameterCount int
+	ID                                        uint32
+	ColumnCount, ParameterCount, WarningCount int
 }
 
 // DecodePrepared reads the payload of that packet.
 func DecodePrepared(payload []byte) (Prepared, error) {
 	d := Decoder{Rest: payload[1:]}
 	prepared := Prepared{ID: uint32(d.ReadInteger(4)), ColumnCount: int(d.ReadInteger(2)), ParameterCount: int(d.ReadInteger(2))}
+	d.ReadBytes(1)
+	prepared.WarningCount = int(d.ReadInteger(2))
 	return prepared, d.Err
 }
 

@@ -26,26 +26,36 @@ type Startup struct {
 	// Sequence is the number of the client's last packet.
 	Sequence byte
 	Login    Login
+	// Collation and Status are those of the greeting. Collation is 0 if that was not built from a server's.
+	Collation byte
+	Status    uint16
 }
 
 // Encode returns a packet.
 func (s Startup) Encode() []byte {
 	payload := append(binary.LittleEndian.AppendUint32(nil, s.ClientID), s.Nonce...)
-	return AppendMessage(nil, s.Sequence, append(payload, s.Login.Encode()...))
+	// A gate of release 8fd8432b ignores what follows the login.
+	payload = append(append(payload, s.Login.Encode()...), s.Collation)
+	return AppendMessage(nil, s.Sequence, binary.LittleEndian.AppendUint16(payload, s.Status))
 }
 
 // DecodeStartup reverses Encode.
 func DecodeStartup(payload []byte, sequence byte) (startup Startup, err error) {
 	d := Decoder{Rest: payload}
 	startup = Startup{ClientID: uint32(d.ReadInteger(4)), Nonce: d.ReadBytes(nonceSize), Sequence: sequence}
-	startup.Login, err = DecodeLogin(d.Rest)
+	if startup.Login, err = readLogin(&d); len(d.Rest) > 0 {
+		startup.Collation, startup.Status = byte(d.ReadInteger(1)), uint16(d.ReadInteger(2))
+	}
 	return startup, errors.Join(d.Err, err)
 }
 
-// AcceptStartup greets client and reads its login. It returns the connection to continue on, also after an error.
-func AcceptStartup(client net.Conn, acceptTLS func(net.Conn) (net.Conn, error)) (net.Conn, Startup, error) {
-	startup := Startup{ClientID: MinClientID + mathrand.Uint32N(MinClientID), Nonce: NewNonce()}
-	greeting := Greeting{ConnectionID: startup.ClientID, Capabilities: OfferedCapabilities | ClientSSL, Nonce: startup.Nonce}
+// AcceptStartup greets client as the server has that sent greeting, and reads its login. It returns the connection to continue on, also after an error.
+func AcceptStartup(client net.Conn, greeting Greeting, acceptTLS func(net.Conn) (net.Conn, error)) (net.Conn, Startup, error) {
+	startup := Startup{ClientID: MinClientID + mathrand.Uint32N(MinClientID), Nonce: NewNonce(), Collation: greeting.Collation, Status: greeting.Status}
+	greeting.ConnectionID, greeting.Capabilities, greeting.Nonce = startup.ClientID, OfferedCapabilities|ClientSSL, startup.Nonce
+	if greeting.Plugin != PluginNative {
+		greeting.Plugin = PluginCachingSHA2
+	}
 	if _, err := client.Write(greeting.Encode()); err != nil {
 		return client, startup, err
 	}

@@ -1,4 +1,4 @@
-// Package mysqlproxy is the proxy's MySQL listener. It greets each client, negotiates TLS, and relays the
+// Package mysqlproxy is the proxy's MySQL listener. It greets each client as the primary would, negotiates TLS, and relays the
 // session to the gate of the current primary.
 package mysqlproxy
 
@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/relay"
+	"siteshift.example/siteshift/internal/transport/eventloop"
 	"siteshift.example/siteshift/internal/transport/tlsserver"
 )
 
@@ -21,7 +22,9 @@ const startupTimeout = 10 * time.Second
 // Serve accepts the MySQL clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
 	config.AnswersOnlyRequests, config.AdaptError = true, continueSequence
-	relay.Serve(ctx, listener, config, func(message string) []byte { return mysqlwire.NewRetryableError(message).Encode(1) }, serveClient)
+	var greetings relay.Greetings
+	relay.Serve(ctx, listener, config, func(message string) []byte { return mysqlwire.NewRetryableError(message).Encode(1) },
+		func(sessions *relay.Relay, client net.Conn) { serveClient(sessions, &greetings, client) })
 }
 
 // continueSequence numbers reply after the first packet of requests. That of a login is not 0.
@@ -32,9 +35,18 @@ func continueSequence(reply, requests []byte) {
 	}
 }
 
-func serveClient(sessions *relay.Relay, client net.Conn) {
-	_ = client.SetDeadline(time.Now().Add(startupTimeout))
-	client, startup, err := mysqlwire.AcceptStartup(client, func(client net.Conn) (net.Conn, error) { return acceptTLS(sessions.TLS, client) })
+func serveClient(sessions *relay.Relay, greetings *relay.Greetings, client net.Conn) {
+	var greeting mysqlwire.Greeting
+	payload, err := greetings.FetchGreeting(sessions)
+	if err == nil && len(payload) > 0 {
+		greeting, err = mysqlwire.DecodeGreeting(payload)
+	}
+	if _ = client.SetDeadline(time.Now().Add(startupTimeout)); err != nil {
+		_, _ = client.Write(mysqlwire.NewRetryableError(err.Error()).Encode(0))
+		_ = eventloop.Unwrap(client).Flush()
+		return
+	}
+	client, startup, err := mysqlwire.AcceptStartup(client, greeting, func(client net.Conn) (net.Conn, error) { return acceptTLS(sessions.TLS, client) })
 	if _, isEncrypted := client.(*clienttls.Connection); isEncrypted {
 		defer client.Close()
 	}

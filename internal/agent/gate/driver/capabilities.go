@@ -26,10 +26,11 @@ type Capabilities struct {
 	Unblocker             Unblocker
 
 	// These concern the transfer to another server.
-	Describer     Describer
-	LockReleaser  LockReleaser
-	Preparer      Preparer
-	ScriptLoader  ScriptLoader
-	StandbyReader StandbyReader
-	Subscriber    Subscriber
+	CapturePredictor CapturePredictor
+	Describer        Describer
+	LockReleaser     LockReleaser
+	Preparer         Preparer
+	ScriptLoader     ScriptLoader
+	StandbyReader    StandbyReader
+	Subscriber       Subscriber
 }

@@ -34,7 +34,12 @@ func (d *Driver) AcceptDirect(ctx context.Context, socket net.Conn, isPrimary bo
 		_, _ = socket.Write(refusal.Encode(0))
 		return relayed, refusal
 	}
-	client, startup, err := mysqlwire.AcceptStartup(socket, func(plain net.Conn) (net.Conn, error) {
+	greeting, err := d.readGreeting(ctx, dialServer)
+	if err != nil {
+		_, _ = socket.Write(mysqlwire.NewRetryableError("the server is unavailable").Encode(0))
+		return relayed, err
+	}
+	client, startup, err := mysqlwire.AcceptStartup(socket, greeting, func(plain net.Conn) (net.Conn, error) {
 		config, err := mysqlwire.GetSelfSignedConfig()
 		return tls.Server(plain, config), err
 	})
@@ -63,6 +68,22 @@ func (d *Driver) AcceptDirect(ctx context.Context, socket net.Conn, isPrimary bo
 		_, err = client.Write(s.TakeDeferredReplies())
 	}
 	return relayed, err
+}
+
+func (d *Driver) readGreeting(ctx context.Context, dialServer func() (net.Conn, error)) (mysqlwire.Greeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	payload, err := d.GetGreeting(ctx, func() (io.Reader, error) {
+		server, err := dialServer()
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = server.Close() })
+		}
+		return server, err
+	})
+	if err != nil {
+		return mysqlwire.Greeting{}, err
+	}
+	return mysqlwire.DecodeGreeting(payload)
 }
 
 func (s *Session) exchangeChallenges(client net.Conn, packet []byte) error {
@@ -95,15 +116,16 @@ func (r Relayed) CopyRequests(ctx context.Context, server io.Writer, client io.R
 		r.mutex.Lock()
 		size, output, err := r.session.ScanRequest(input)
 		r.mutex.Unlock()
-		if input = input[size:]; errors.Is(err, driver.ErrReplyPending) {
+		isPending := errors.Is(err, driver.ErrReplyPending)
+		if input = input[size:]; err == nil || isPending {
+			_, err = server.Write(output)
+		}
+		if err == nil && isPending {
 			select {
 			case <-r.replied:
-				continue
 			case <-ctx.Done():
+				err = ctx.Err()
 			}
-		}
-		if err == nil {
-			_, err = server.Write(output)
 		}
 		if err != nil {
 			return err

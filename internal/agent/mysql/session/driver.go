@@ -1,11 +1,12 @@
-// Package session is the gate's driver for MySQL. It follows the protocol, and learns a session's state from the server, never from SQL.
+// Package session is the gate's driver for MySQL. It follows the protocol, and learns a session's state from the server.
 //
-// A session moves with its account, roles, default schema, system and user variables, and the statements that it has prepared by
-// COM_STMT_PREPARE. With any other state that the server can have, Capture names that state and the session is closed: temporary tables,
-// statements of PREPARE, cursors, and every kind of lock. The server does not show how often a session has taken a named lock.
+// A session moves with its account, roles, default schema, system and user variables, the results of FOUND_ROWS() and LAST_INSERT_ID(), and
+// the statements that it has prepared by COM_STMT_PREPARE. variables.txt classifies each system variable. With any other state, PredictCapture
+// and Capture name that state: cursors and every kind of lock block a handoff, and temporary tables and statements of PREPARE close the
+// session. The server does not show how often a session has taken a named lock.
 //
-// RAND() gets a new seed, and CONNECTION_ID() a new value. Only the id of the greeting stays valid for KILL. ROW_COUNT(), FOUND_ROWS() and the warnings describe the last statement, which a capture
-// replaces. A session whose next statement names one of them is therefore closed with a retryable error, unless that is just SELECT FOUND_ROWS().
+// The gate reads SQL only for what no server reports or can be given: see savepoints.go, diagnostics.go and translateKill. CONNECTION_ID()
+// gets a new value, and only the id of the greeting stays valid for KILL. The session's status counters, profiles and optimizer traces start again.
 package session
 
 import (
@@ -17,16 +18,19 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
 // RequiredSettings are the options of a server that this package depends on.
 var RequiredSettings = map[string]string{
 	"performance-schema": "ON", "session-track-transaction-info": "CHARACTERISTICS", "session-track-schema": "ON",
-	"session-track-system-variables": "time_zone,autocommit,character_set_client,character_set_results,character_set_connection,collation_connection,sql_mode," +
-		"binlog_format,sql_log_bin,sql_require_primary_key," + strings.Join(unreplicatedNames, ","),
+	"session-track-system-variables": addTrackedNames("autocommit,character_set_results,character_set_connection,rand_seed1,rand_seed2," +
+		"binlog_format,sql_log_bin,sql_require_primary_key,innodb_ft_enable_stopword,innodb_ft_user_stopword_table"),
+	"performance-schema-max-metadata-locks": "-1",
 }
 
 // GateAttribute is the name of a connection attribute that each login of the gate has.
@@ -49,14 +53,25 @@ type Server struct {
 	Inspector *sql.DB
 	// Defaults is the result of ReadDefaults.
 	Defaults map[string]string
-	// NeedsTrackers is set if the server was started without RequiredSettings. Each login then sets them.
+	// NeedsTrackers is set if the server was started without RequiredSettings.
 	NeedsTrackers bool
+
+	// greeting is the last one that the server has sent.
+	greeting        atomic.Pointer[mysqlwire.Greeting]
+	instrumentation sharedRead[instrumentation]
+	rowCountReaders sharedRead[[]string]
+	// acceptedPasswords has the positive results of acceptsSession.
+	acceptedPasswords sync.Map
 }
 
 // Driver is the gate's driver.Driver for one MySQL.
 type Driver struct {
 	// GetServer fails while no server runs.
 	GetServer func() (*Server, error)
+	// RewriteRequest, if set, is given the text of each COM_QUERY and COM_STMT_PREPARE of under 16 MiB, with the default schema and the
+	// SQL mode. The server gets rewritten instead, unless that is nil. observeReply, unless nil, is called for each packet of the
+	// reply, or of the replies to the statement's executions.
+	RewriteRequest func(text []byte, schema string, mode sqltext.Mode) (rewritten []byte, observeReply func())
 
 	// passwords has the last one that the server has accepted for each user. It serves caching_sha2_password's fast path.
 	passwords sync.Map

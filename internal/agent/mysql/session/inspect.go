@@ -4,39 +4,29 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"maps"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
-// volatileNames are the variables that a client cannot set, or that change by themselves.
-var volatileNames = []string{
-	"character_set_database", "collation_database", "error_count", "external_user", "gtid_owned", "identity", "max_allowed_packet",
-	"max_user_connections", "net_buffer_length", "proxy_user", "pseudo_thread_id", "statement_id", "timestamp", "warning_count",
-	// A session that has begun before the adoption has other values than a new one, and could not set them.
-	"sql_generate_invisible_primary_key", "sql_require_primary_key",
-}
+const (
+	// inspectionTimeout bounds one query of Server.Inspector, with its wait for a connection.
+	inspectionTimeout = 2 * time.Second
+	// maxUserVariableSize bounds the values of one session. Their literals are twice as long, and must fit max_allowed_packet.
+	maxUserVariableSize = 512 << 10
+	// sharedReadLifetime is how long the captures of all sessions share the result of a query.
+	sharedReadLifetime = time.Second
+)
 
-// alwaysCaptured are the variables that a login or the restore of a statement changes.
-var alwaysCaptured = []string{"character_set_client", "character_set_connection", "character_set_results", "collation_connection", "sql_mode"}
+// identifierPattern matches the names that mean the same in every character set of a client.
+var identifierPattern = regexp.MustCompile(`^[ -_a-~]+$`)
 
-// ReadDefaults returns the variables of a new session.
-func ReadDefaults(ctx context.Context, inspector *sql.DB) (map[string]string, error) {
-	defaults := map[string]string{}
-	for _, table := range []string{"session_variables", "global_variables"} {
-		if err := ReadVariables(ctx, inspector, table, defaults); err != nil {
-			return nil, err
-		}
-	}
-	defaults["sql_log_bin"] = "ON" // The inspector's own session differs.
-	maps.Copy(defaults, trackers)
-	return defaults, nil
-}
-
-// ReadVariables stores the content of a table of the Performance Schema in values.
-func ReadVariables(ctx context.Context, inspector *sql.DB, table string, values map[string]string) error {
-	return scanRows(ctx, inspector, "SELECT '', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema."+table, func(_, name, value string) { values[name] = value })
-}
-
+// scanRows runs a query with three columns.
 func scanRows(ctx context.Context, inspector *sql.DB, query string, handle func(kind, name, value string)) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
@@ -55,50 +45,69 @@ func scanRows(ctx context.Context, inspector *sql.DB, query string, handle func(
 	return rows.Err()
 }
 
-// inspection is what the Performance Schema shows of an idle session.
+// sharedRead keeps a result for sharedReadLifetime.
+type sharedRead[T any] struct {
+	mutex  sync.Mutex
+	value  T
+	readAt time.Time
+}
+
+// getValue passes the previous result to read, if that has expired.
+func (r *sharedRead[T]) getValue(read func(previous T) (T, error)) (T, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.readAt) > sharedReadLifetime {
+		value, err := read(r.value)
+		if err != nil {
+			return value, err
+		}
+		r.value, r.readAt = value, time.Now()
+	}
+	return r.value, nil
+}
+
+// inspection is what the server shows of an idle session to another one.
 type inspection struct {
-	// variables is the content of state.Variables.
 	variables         map[string]string
 	userVariableNames []string
-	// timestamp is the start of the last statement.
-	timestamp string
+	userVariableSize  int
 	// lockKind is set if the session holds a lock, and obstacle if it has other state that cannot move.
 	lockKind, obstacle string
+	// rowCountReaders is the result of Server.listRowCountReaders.
+	rowCountReaders []string
 }
 
 const variablesQuery = `SELECT 'variable', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.variables_by_thread WHERE THREAD_ID = %[1]d`
 
-// otherStateQuery needs a server whose other storage engines are disabled.
-const otherStateQuery = `SELECT 'user', CAST(VARIABLE_NAME AS BINARY), '' FROM performance_schema.user_variables_by_thread WHERE THREAD_ID = %[1]d
-	UNION ALL SELECT 'lock', LOWER(OBJECT_TYPE), '' FROM performance_schema.metadata_locks WHERE OWNER_THREAD_ID = %[1]d
-	UNION ALL SELECT 'obstacle', 'a statement of PREPARE', '' FROM performance_schema.prepared_statements_instances
+// Only InnoDB lists its temporary tables. One of another engine shows in the memory that the session's thread has allocated for it.
+var otherStateQuery = `SELECT 'user', CAST(VARIABLE_NAME AS BINARY), LENGTH(VARIABLE_VALUE) FROM performance_schema.user_variables_by_thread WHERE THREAD_ID = %[1]d
+	UNION ALL SELECT 'lock', LOWER(OBJECT_TYPE), 0 FROM performance_schema.metadata_locks WHERE OWNER_THREAD_ID = %[1]d
+	UNION ALL SELECT 'obstacle', 'a statement of PREPARE', 0 FROM performance_schema.prepared_statements_instances
 		WHERE OWNER_THREAD_ID = %[1]d AND STATEMENT_NAME IS NOT NULL
-	UNION ALL SELECT 'obstacle', 'a resource group, or no instrumentation', '' FROM performance_schema.threads
+	UNION ALL SELECT 'obstacle', 'a resource group, or no instrumentation', 0 FROM performance_schema.threads
 		WHERE THREAD_ID = %[1]d AND (RESOURCE_GROUP <> 'USR_default' OR INSTRUMENTED <> 'YES')
-	UNION ALL SELECT 'obstacle', 'a temporary table', '' FROM information_schema.INNODB_SESSION_TEMP_TABLESPACES
-		WHERE ID = %[2]d AND PURPOSE = 'USER' AND SPACE IN (SELECT SPACE FROM information_schema.INNODB_TEMP_TABLE_INFO)`
+	UNION ALL SELECT 'obstacle', 'a default schema that has been dropped', 0 FROM DUAL
+		WHERE %[3]s <> '' AND NOT EXISTS (SELECT 1 FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = %[3]s)
+	UNION ALL SELECT 'obstacle', 'a temporary table', 0 FROM information_schema.INNODB_SESSION_TEMP_TABLESPACES
+		WHERE ID = %[2]d AND PURPOSE = 'USER' AND SPACE IN (SELECT SPACE FROM information_schema.INNODB_TEMP_TABLE_INFO)
+	UNION ALL SELECT 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name
+		WHERE THREAD_ID = %[1]d AND CURRENT_COUNT_USED > 0 AND EVENT_NAME IN ` + formatList(tableInstruments)
 
-// isCaptured reports whether a session with that value of the variable name differs from a new one.
-func (s *Server) isCaptured(name, value string) bool {
-	return value != s.Defaults[name] && !slices.Contains(volatileNames, name) || slices.Contains(alwaysCaptured, name)
-}
+func formatList(names []string) string { return "('" + strings.Join(names, "', '") + "')" }
 
 // inspectThread runs the given queries.
 func (s *Session) inspectThread(queries ...string) (found inspection, err error) {
 	found.variables = map[string]string{}
+	schema := fmt.Sprintf("_utf8mb3 X'%x'", s.state.Context.Schema)
 	for _, query := range queries {
-		if err := scanRows(s.ctx, s.server.Inspector, fmt.Sprintf(query, s.threadID, s.connectionID), func(kind, name, value string) {
-			switch kind {
-			case "variable":
-				if name == "timestamp" {
-					found.timestamp = value
-				}
-				if s.server.isCaptured(name, value) {
-					found.variables[name] = value
-				}
-			case "user":
-				found.userVariableNames = append(found.userVariableNames, name)
-			case "lock":
+		if err := scanRows(s.ctx, s.server.Inspector, fmt.Sprintf(query, s.threadID, s.connectionID, schema), func(kind, name, value string) {
+			switch size, _ := strconv.Atoi(value); {
+			case kind == "variable":
+				found.variables[name] = value
+			case kind == "user" && name == rowCountVariable:
+			case kind == "user":
+				found.userVariableNames, found.userVariableSize = append(found.userVariableNames, name), found.userVariableSize+size
+			case kind == "lock":
 				found.lockKind = name
 			default:
 				found.obstacle = name
@@ -108,4 +117,59 @@ func (s *Session) inspectThread(queries ...string) (found inspection, err error)
 		}
 	}
 	return found, nil
+}
+
+// PredictCapture implements driver.CapturePredictor.
+func (s *Session) PredictCapture() error {
+	_, err := s.inspectSession()
+	return err
+}
+
+// inspectSession returns a *gatewire.ImmovableError unless the session can move. It does not use the session's connection.
+func (s *Session) inspectSession() (found inspection, err error) {
+	found, err = s.inspectThread(variablesQuery, otherStateQuery)
+	var reasons [3]string
+	if err == nil {
+		reasons[0], err = s.findInstrumentProblem()
+	}
+	if err == nil {
+		reasons[1], err = s.findAccountProblem()
+	}
+	if err == nil && s.getRowCount() != -1 {
+		found.rowCountReaders, err = s.server.listRowCountReaders(s.ctx)
+	}
+	switch reasons[2] = s.findStateProblem(found); {
+	case err != nil:
+		return found, &gatewire.ImmovableError{Reason: "state that the server has not reported: " + err.Error(), IsBlocking: true}
+	case found.lockKind != "":
+		return found, &gatewire.ImmovableError{Reason: "a lock of kind " + found.lockKind, IsBlocking: true}
+	case s.hasStatement(func(p *statement) bool { return p.hasCursor }):
+		return found, &gatewire.ImmovableError{Reason: "an open cursor", IsBlocking: true}
+	}
+	for _, reason := range reasons {
+		if reason != "" {
+			return found, &gatewire.ImmovableError{Reason: reason}
+		}
+	}
+	return found, nil
+}
+
+// findStateProblem returns "" unless the session has state that would be lost.
+func (s *Session) findStateProblem(found inspection) string {
+	for name, value := range found.variables {
+		if variableClasses[name] == classFixed && value != s.server.Defaults[name] {
+			return fmt.Sprintf("%s = %s", name, value)
+		}
+	}
+	switch {
+	case len(found.variables) == 0:
+		return "no thread in the Performance Schema"
+	case found.obstacle != "":
+		return found.obstacle
+	case slices.ContainsFunc(found.userVariableNames, func(name string) bool { return !identifierPattern.MatchString(name) }):
+		return "a user variable whose name is not plain ASCII"
+	case found.userVariableSize > maxUserVariableSize:
+		return fmt.Sprintf("user variables of more than %d bytes", maxUserVariableSize)
+	}
+	return s.findStatementProblem(found.variables)
 }

@@ -10,21 +10,17 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
-// The gate learns a client's password as a server does, by the full path of caching_sha2_password, and logs in with it at each
-// server. The server sees the agent's address. So the account that it selects must admit the client's address as well.
-
-// inspectionTimeout bounds one query of Server.Inspector, with its wait for a connection.
-const inspectionTimeout = 2 * time.Second
+// The gate learns a client's password as a server does, by the full path of caching_sha2_password, and logs in with it at each server.
+// For mysql_native_password, the account's hash and the client's proof give a key that serves as well. The server sees the agent's
+// address. So the account that it selects must admit the client's address too.
 
 // IsLoggedIn implements driver.Authenticator.
 func (s *Session) IsLoggedIn() bool { return s.state.Phase == loggedIn }
@@ -43,7 +39,9 @@ func (s *Session) Authenticate(_ context.Context, input []byte) (step driver.Log
 	}
 	step.ConsumedCount = size
 	challenge, err := s.continueLogin(bytes.Clone(input[mysqlwire.HeaderSize:size]), sequence)
-	if err != nil {
+	if errors.Is(err, driver.ErrServerUnavailable) {
+		return step, err
+	} else if err != nil {
 		return step, refuseLogin(sequence, &mysqlwire.Error{Code: mysqlwire.CodeAccessDenied, State: "28000", Message: "siteshift: " + err.Error()})
 	}
 	if s.state.Startup.Sequence = sequence; challenge != nil {
@@ -65,13 +63,15 @@ func (s *Session) continueLogin(message []byte, sequence byte) (challenge []byte
 		if state.Startup, err = mysqlwire.DecodeStartup(message, sequence); err != nil {
 			return nil, err
 		}
-		if state.Startup.Login.Plugin == mysqlwire.PluginCachingSHA2 {
-			return s.checkProof(state.Startup.Login.Proof), nil
-		}
-		state.Phase = awaitsProof
-		return fmt.Appendf([]byte{mysqlwire.ReplyEOF}, "%s\x00%s\x00", mysqlwire.PluginCachingSHA2, state.Startup.Nonce), nil
+		return s.selectMethod()
 	case awaitsProof:
 		return s.checkProof(message), nil
+	case awaitsNativeProof:
+		selected, err := s.readSelectedAccount()
+		if err == nil {
+			s.checkNativeProof(selected, message)
+		}
+		return nil, err
 	case awaitsServer:
 		return nil, nil
 	}
@@ -90,6 +90,49 @@ func (s *Session) continueLogin(message []byte, sequence byte) (challenge []byte
 	}
 	state.Phase, state.Password = awaitsServer, strings.TrimSuffix(string(message), "\x00")
 	return nil, nil
+}
+
+// readSelectedAccount returns the zero account if the client has none.
+func (s *Session) readSelectedAccount() (account, error) {
+	server, err := s.driver.GetServer()
+	var accounts []account
+	if err == nil {
+		accounts, err = s.listAccounts(server)
+	}
+	if err != nil {
+		return account{}, errors.Join(driver.ErrServerUnavailable, err)
+	}
+	s.loginAccounts = accounts
+	selected, _ := s.selectAccount(accounts)
+	return selected, nil
+}
+
+// selectMethod continues with the authentication method of the client's account.
+func (s *Session) selectMethod() (challenge []byte, err error) {
+	state, login := &s.state, s.state.Startup.Login
+	selected, err := s.readSelectedAccount()
+	plugin, phase := mysqlwire.PluginCachingSHA2, awaitsProof
+	switch isNative := selected.plugin == mysqlwire.PluginNative; {
+	case err != nil:
+		return nil, err
+	case isNative && (login.Plugin == mysqlwire.PluginNative || login.Plugin == ""):
+		s.checkNativeProof(selected, login.Proof)
+		return nil, nil
+	case login.Plugin == "":
+		return nil, errors.New("the client supports only mysql_native_password, and has no account with that method")
+	case isNative && !s.client.IsTLS: // A gate of release 8fd8432b can continue only a session whose password is known.
+		plugin, phase = mysqlwire.PluginNative, awaitsNativeProof
+	case login.Plugin == plugin:
+		return s.checkProof(login.Proof), nil
+	}
+	state.Phase = phase
+	return fmt.Appendf([]byte{mysqlwire.ReplyEOF}, "%s\x00%s\x00", plugin, state.Startup.Nonce), nil
+}
+
+// checkNativeProof leaves the refusal of a wrong proof to the server, which counts it.
+func (s *Session) checkNativeProof(selected account, proof []byte) {
+	startup := &s.state.Startup
+	s.state.Phase, startup.Login.NativeKey = awaitsServer, mysqlwire.RecoverNativeKey(proof, startup.Nonce, selected.hashes[:])
 }
 
 // checkProof only finds out which password the client has. The server decides whether that is still right.
@@ -113,7 +156,9 @@ func (s *Session) checkProof(proof []byte) (challenge []byte) {
 func (s *Session) completeLogin(dial driver.Dialer) error {
 	state := &s.state
 	_, reply, err := s.connectServer(dial, state.Startup.Login.Database)
-	if failure, isRefused := errors.AsType[*mysqlwire.Error](err); isRefused && failure.Code != mysqlwire.CodeServerShutdown {
+	if _, isRefused := errors.AsType[*driver.RefusalError](err); isRefused {
+		return err
+	} else if failure, isRefused := errors.AsType[*mysqlwire.Error](err); isRefused && failure.Code != mysqlwire.CodeServerShutdown {
 		return refuseLogin(state.Startup.Sequence, failure)
 	} else if err != nil {
 		return errors.Join(driver.ErrServerUnavailable, err)
@@ -137,10 +182,16 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	login.Capabilities, login.Database = s.getServerCapabilities(), schema
 	// The server keeps only the first attributes.
 	login.Attributes = append(mysqlwire.AppendText(mysqlwire.AppendText(nil, GateAttribute), "1"), login.Attributes...)
-	needsTLS, err := s.needsTLS()
+	instruments, err := s.server.enableInstruments(s.ctx)
+	accounts := s.loginAccounts
+	if s.loginAccounts, s.instrumentGeneration = nil, instruments.generation; err == nil && accounts == nil {
+		accounts, err = s.listAccounts(s.server)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(driver.ErrServerUnavailable, err)
 	}
+	// The server may insist on what the client has. A second attempt would count as a failed login.
+	needsTLS := s.client.IsTLS && slices.ContainsFunc(accounts, func(a account) bool { return a.needsTLS })
 	var greeting mysqlwire.Greeting
 	if needsTLS {
 		login.Capabilities |= mysqlwire.ClientSSL
@@ -157,20 +208,17 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	if err == nil {
 		reply, err = mysqlwire.LogIn(server, greeting, login, s.state.Password, needsTLS)
 	}
-	if err == nil && s.server.NeedsTrackers {
-		var p script
-		p.addAssignments(formatAssignments(trackers)...)
-		err = s.runScript(server, &p)
-	}
 	if err == nil {
-		err = s.identifySession(server)
+		err = cmp.Or(s.checkGreeting(greeting), s.identifySession(server, accounts))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	clientID := s.state.Startup.ClientID
 	s.connectionID = greeting.ConnectionID
-	s.driver.passwords.Store(login.User, s.state.Password)
+	if login.NativeKey == nil {
+		s.driver.passwords.Store(login.User, s.state.Password)
+	}
 	s.driver.connectionIDs.Store(clientID, greeting.ConnectionID)
 	context.AfterFunc(s.ctx, func() { s.driver.connectionIDs.CompareAndDelete(clientID, greeting.ConnectionID) })
 	ok, err := mysqlwire.DecodeOK(reply, false)
@@ -180,56 +228,31 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	return server, reply, err
 }
 
-// needsTLS reports whether the server may insist on what the client has. A second attempt would count as a failed login.
-func (s *Session) needsTLS() (needsTLS bool, err error) {
-	if !s.client.IsTLS {
-		return false, nil
+// identifySession sets the trackers, reads what the login has selected, and checks the account.
+func (s *Session) identifySession(server io.ReadWriter, accounts []account) error {
+	var p script
+	p.addAssignments(formatAssignments(trackers)...)
+	isFirstLogin := s.state.Phase != loggedIn
+	if isFirstLogin {
+		p.addContextReport(contextNames)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
-	defer cancel()
-	const query = "SELECT @@global.require_secure_transport OR EXISTS (SELECT 1 FROM mysql.user WHERE User = ? AND ssl_type <> '')"
-	err = s.server.Inspector.QueryRowContext(ctx, query, []byte(s.state.Startup.Login.User)).Scan(&needsTLS)
-	return needsTLS, err
-}
-
-// identifySession reads what the login has selected, and checks the account.
-func (s *Session) identifySession(server io.ReadWriter) error {
-	row, err := s.queryRow(server, "CURRENT_USER()", "PS_CURRENT_THREAD_ID()", "CURRENT_ROLE()", "DATABASE()",
-		"@@character_set_client", "@@character_set_connection", "@@collation_connection", "@@sql_mode", "@@binlog_format = 'ROW' AND @@sql_require_primary_key")
-	if err != nil {
+	row := p.addRowQuery("CURRENT_USER()", "PS_CURRENT_THREAD_ID()", "CURRENT_ROLE()", "DATABASE()", "@@binlog_format = 'ROW'")
+	if isFirstLogin {
+		p.addFoundRows(0)
+		p.addRowCount(0)
+	}
+	if err := s.runScript(server, &p); err != nil {
 		return err
 	}
-	if row[8] != "1" && !s.server.NeedsTrackers {
-		// The agent sets the global values back within a second.
-		return errors.Join(driver.ErrServerUnavailable, errors.New("a new session has another binlog_format or sql_require_primary_key"))
+	if row[4] != "1" && !s.server.NeedsTrackers {
+		// The agent sets the global value back within a second.
+		return errors.Join(driver.ErrServerUnavailable, errors.New("a new session has another binlog_format"))
 	}
-	account := row[0]
 	s.threadID, _ = strconv.ParseUint(row[1], 10, 64) // Capture reports a session without a thread.
-	s.activeRoles = row[2]
-	if !matchesHost(account[strings.LastIndexByte(account, '@')+1:], s.client.Address) || account != cmp.Or(s.state.Account, account) {
-		message := fmt.Sprintf("Access denied for user '%s'@'%s' (siteshift: the account must admit both the client's and the agent's address)",
-			s.state.Startup.Login.User, s.client.Address)
-		return &mysqlwire.Error{Code: mysqlwire.CodeAccessDenied, State: "28000", Message: message}
+	s.activeRoles, s.state.Context.Schema = row[2], row[3]
+	if err := s.checkAccount(accounts, row[0]); err != nil {
+		return err
 	}
-	if s.state.Account = account; s.state.Phase != loggedIn {
-		s.state.Context = parserContext{Schema: row[3], ClientCharset: row[4], Charset: row[5], Collation: row[6], SQLMode: row[7], HasSQLMode: true}
-	}
+	s.state.Account = row[0]
 	return nil
-}
-
-// matchesHost applies the host of an account as a server with skip_name_resolve does.
-func matchesHost(pattern string, client netip.Addr) bool {
-	client = client.Unmap()
-	if prefix, err := netip.ParsePrefix(pattern); err == nil {
-		return prefix.Contains(client)
-	}
-	if network, mask, hasMask := strings.Cut(pattern, "/"); hasMask {
-		masked := net.IP(client.AsSlice()).Mask(net.IPMask(net.ParseIP(mask).To4()))
-		return masked != nil && masked.Equal(net.ParseIP(network))
-	}
-	if pattern == "" || pattern == "%" {
-		return true
-	}
-	isMatch, _ := regexp.MatchString("(?i)^"+strings.NewReplacer("%", ".*", "_", ".").Replace(regexp.QuoteMeta(pattern))+"$", client.String())
-	return isMatch
 }

@@ -2,8 +2,9 @@ package session
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
@@ -32,23 +33,54 @@ const (
 	trackCharacteristics = 4
 )
 
+// errInterrupted ends a session without a reply. The server's own error 1053 can follow a commit, and that of siteshift never does.
+var errInterrupted = errors.New("the server is shutting down, and the outcome of the request is unknown")
+
 // replyScanner is the position in a server's replies.
 type replyScanner struct {
 	packetAssembler
+	expectedReply
+	// hiddenSteps are the requests of the gate whose replies follow the current one.
+	hiddenSteps    []step
+	isContinued    bool
+	confirmsCommit bool
+	output         []byte
+}
+
+// expectedReply describes the reply to one request.
+type expectedReply struct {
 	command        byte
 	phase          replyPhase
 	remainingCount int
 	// statement is that of the command, if it has one.
 	statement *statement
 	// isHidden is set for a request of the gate.
-	isHidden       bool
-	isContinued    bool
-	confirmsCommit bool
-	output         []byte
+	isHidden bool
+	// observeReply is a result of Driver.RewriteRequest.
+	observeReply func()
+
+	// predictSavepoint and predictDiagnostics set these.
+	savepoint                                       savepointState
+	endsTransaction, keepsRowCount, keepsConditions bool
+	// supplyDiagnostics sets these. addedRows precede the end of the result.
+	addedRows [][]byte
+	renamings [][2]string
 }
 
-func (r *replyScanner) begin(command byte, phase replyPhase) {
-	r.command, r.phase, r.statement, r.isHidden = command, phase, nil, false
+func (s *Session) beginReply(command byte, phase replyPhase) {
+	s.replies.expectedReply = expectedReply{command: command, phase: phase, savepoint: s.state.Savepoint}
+}
+
+// beginHiddenStep takes the next of hiddenSteps, if there is one.
+func (r *replyScanner) beginHiddenStep() {
+	if r.isHidden = len(r.hiddenSteps) > 0; !r.isHidden {
+		return
+	}
+	next := r.hiddenSteps[0]
+	r.hiddenSteps, r.expectedReply = r.hiddenSteps[1:], expectedReply{command: next.command, phase: phaseResult, statement: next.statement, isHidden: true}
+	if next.statement != nil {
+		r.phase = phasePrepared
+	}
 }
 
 // ScanReplies implements driver.Session.
@@ -57,30 +89,50 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 	if r.output = r.output[:0]; cap(r.output) > 4*maxRetainedSize {
 		r.output = nil
 	}
-	// A driver that checks its connection must not wait for other sessions' commits.
-	revealsData = r.command != mysqlwire.CommandPing
 	for len(input) > 0 && err == nil {
 		size, packet := r.takePacket(input)
 		if input = input[size:]; packet == nil {
 			continue
 		}
-		start, isHidden, wasContinued := len(r.output), r.isHidden, r.isContinued
-		r.output, r.isContinued = append(r.output, packet...), len(packet) == mysqlwire.HeaderSize+mysqlwire.MaxPacketSize
-		if !wasContinued && len(packet) > mysqlwire.HeaderSize {
-			var payload []byte
-			payload, err = s.observeMessage(r.output[start+mysqlwire.HeaderSize:])
-			r.output = r.output[:start+mysqlwire.HeaderSize+len(payload)]
-			r.output[start], r.output[start+1], r.output[start+2] = byte(len(payload)), byte(len(payload)>>8), byte(len(payload)>>16)
+		// A driver that checks its connection must not wait for other sessions' commits.
+		revealsData = revealsData || r.command != mysqlwire.CommandPing
+		if r.observeReply != nil && r.phase != phaseNone {
+			r.observeReply()
+		}
+		start, isHidden := len(r.output), r.isHidden
+		if err = s.scanPacket(packet); err != nil || isHidden {
+			r.output = r.output[:start]
 		}
 		if final, isFinal := errors.AsType[*gatewire.FinalReplyError](err); isFinal {
 			refusal := mysqlwire.Error{Code: mysqlwire.CodeNotSupported, State: "42000", Message: final.Reason}
-			r.output = append(r.output[:start], refusal.Encode(packet[3])...)
+			r.output = append(r.output, refusal.Encode(packet[3])...)
 			final.Reply = r.output
-		} else if isHidden {
-			r.output = r.output[:start]
+		}
+		if isHidden && r.phase == phaseNone {
+			r.beginHiddenStep()
 		}
 	}
 	return revealsData, err
+}
+
+// scanPacket appends what the client is sent for packet to replyScanner.output.
+func (s *Session) scanPacket(packet []byte) error {
+	r := &s.replies
+	start, wasContinued, wasInRows, sequence := len(r.output), r.isContinued, r.phase == phaseRows, packet[3]
+	r.output, r.isContinued = append(r.output, packet...), len(packet) == mysqlwire.HeaderSize+mysqlwire.MaxPacketSize
+	if wasContinued || len(packet) == mysqlwire.HeaderSize {
+		return nil
+	}
+	payload, err := s.observeMessage(r.output[start+mysqlwire.HeaderSize:])
+	if r.output = r.output[:start]; wasInRows && r.phase == phaseNone && r.addedRows != nil {
+		payload = slices.Clone(payload)
+		for _, row := range r.addedRows {
+			r.output, sequence = mysqlwire.AppendMessage(r.output, sequence, row), sequence+1
+		}
+	}
+	size := len(payload)
+	r.output = append(append(r.output, byte(size), byte(size>>8), byte(size>>16), sequence), payload...)
+	return err
 }
 
 // TakeRewrittenReplies implements driver.ReplyRewriter.
@@ -92,14 +144,13 @@ func (s *Session) TakeCommitConfirmation() (confirmsCommit bool) {
 	return confirmsCommit
 }
 
-// observeMessage takes the first packet of a message, which it may edit and shorten.
+// observeMessage takes the first packet of a message, which it may edit or replace.
 func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 	r, usesLegacyEOF := &s.replies, s.state.Startup.Login.Capabilities&mysqlwire.ClientDeprecateEOF == 0
 	isEnd := mysqlwire.IsEndOfRows(payload[0], len(payload))
 	switch {
 	case payload[0] == mysqlwire.ReplyError:
-		s.isUncertain, r.confirmsCommit = true, true
-		s.finishReply(true)
+		return s.observeError(payload)
 	case r.phase == phaseResult && payload[0] == mysqlwire.ReplyOK:
 		return s.finishResult(payload, false)
 	case isEnd && (r.phase == phaseResult || r.phase == phaseRows):
@@ -113,6 +164,9 @@ func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 			r.phase = phaseColumnsEnd
 		} else if r.remainingCount == 0 {
 			r.phase = phaseRows
+		}
+		if r.renamings != nil {
+			return renameColumn(payload, r.renamings), nil
 		}
 	case r.phase == phaseColumnsEnd:
 		if ok, _ := mysqlwire.DecodeOK(payload, true); r.command == mysqlwire.CommandExecute && ok.Status&mysqlwire.StatusCursorExists != 0 {
@@ -129,12 +183,28 @@ func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 	return payload, nil
 }
 
-func (s *Session) finishReply(hasConditions bool) {
-	r := &s.replies
-	if r.phase != phaseNone && (r.command == mysqlwire.CommandQuery || r.command == mysqlwire.CommandExecute) {
-		s.state.HasConditions, s.state.IsDisturbed, s.state.FoundRows = hasConditions, false, ""
+// observeError takes an ERR packet.
+func (s *Session) observeError(payload []byte) ([]byte, error) {
+	r, failure := &s.replies, mysqlwire.DecodeError(payload)
+	switch {
+	case failure.Code == mysqlwire.CodeServerShutdown:
+		return payload, errInterrupted
+	case s.showsLostSavepoint(failure.Code, payload):
+		return payload, errSavepointLost
+	case r.isHidden && r.statement != nil:
+		r.statement.failure = slices.Clone(payload)
+	case r.isHidden:
+		s.scriptErr = fmt.Errorf("cannot restore the state of the session: %w", failure)
+	default:
+		if r.statement != nil && r.statement.failure != nil {
+			payload, r.statement.failure = r.statement.failure, nil
+		}
+		s.isUncertain, r.confirmsCommit, r.keepsConditions = true, true, false
+		s.updateSavepoint(true)
+		s.updateDiagnostics(-1, true)
 	}
-	r.phase, r.isHidden = phaseNone, false
+	r.phase = phaseNone
+	return payload, nil
 }
 
 // finishResult takes the OK or EOF packet that ends one result.
@@ -145,20 +215,22 @@ func (s *Session) finishResult(payload []byte, isLegacyEOF bool) ([]byte, error)
 		return payload, err
 	}
 	if r.command == mysqlwire.CommandResetConnection {
-		s.state.Statements, s.state.Context = map[uint32]*statement{}, parserContext{Schema: s.state.Context.Schema}
-		s.longDataCount, s.hasUnrecordedStatement, s.hasCharacteristics = 0, false, false
+		s.resetState()
 	}
-	if s.observeOK(ok); s.refusal != "" {
+	refusal := s.refusal
+	if s.observeOK(ok); r.isHidden {
+		s.refusal, r.savepoint = refusal, s.state.Savepoint
+	} else if s.refusal != "" {
 		return payload, &gatewire.FinalReplyError{Reason: "siteshift: " + s.refusal}
 	}
 	// An EOF packet has no room for the end of the characteristics.
-	s.isUncertain = isLegacyEOF && s.hasCharacteristics && ok.Status&mysqlwire.StatusInTransaction == 0
+	s.isUncertain = isLegacyEOF && !r.isHidden && s.hasCharacteristics && ok.Status&mysqlwire.StatusInTransaction == 0
 	r.confirmsCommit = r.confirmsCommit || ok.Status&mysqlwire.StatusInTransaction == 0
 	if r.statement != nil {
 		r.statement.hasCursor = ok.Status&mysqlwire.StatusCursorExists != 0 && ok.Status&mysqlwire.StatusLastRowSent == 0
 	}
 	if r.phase = phaseResult; ok.Status&mysqlwire.StatusMoreResults == 0 {
-		s.finishReply(ok.WarningCount > 0)
+		s.finishReply(ok, payload[0] == mysqlwire.ReplyOK)
 	}
 	if s.state.Startup.Login.Capabilities&mysqlwire.ClientSessionTrack == 0 {
 		payload = ok.RemoveChanges(payload)
@@ -166,56 +238,48 @@ func (s *Session) finishResult(payload []byte, isLegacyEOF bool) ([]byte, error)
 	return payload, nil
 }
 
+// finishReply takes the last packet of a reply without an error.
+func (s *Session) finishReply(ok mysqlwire.OK, hasRowCount bool) {
+	s.replies.phase = phaseNone
+	s.updateSavepoint(false)
+	switch {
+	case s.replies.isHidden:
+	case hasRowCount:
+		s.updateDiagnostics(int64(ok.RowCount), ok.WarningCount > 0)
+	default:
+		s.updateDiagnostics(-1, ok.WarningCount > 0)
+	}
+}
+
+// resetState follows COM_RESET_CONNECTION, which also gives the trackers their global values.
+func (s *Session) resetState() {
+	state := &s.state
+	state.Statements, state.Context = map[uint32]*statement{}, parserContext{Schema: state.Context.Schema}
+	state.HasSeeds, state.MayLackSavepoint, s.replies.savepoint = false, false, savepointNone
+	s.longDataCount, s.hasUnrecordedStatement, s.hasCharacteristics, s.settings, s.unknownNames = 0, false, false, nil, contextNames
+}
+
 func (s *Session) observeOK(ok mysqlwire.OK) {
 	s.status = ok.Status
+	var hasCharset, hasCollation bool
 	for changes := (mysqlwire.Decoder{Rest: ok.Changes}); len(changes.Rest) > 0; {
 		kind, entry := changes.ReadInteger(1), mysqlwire.Decoder{Rest: changes.ReadText()}
 		switch kind {
 		case trackVariable:
 			name, value := string(entry.ReadText()), string(entry.ReadText())
 			s.refusal = cmp.Or(s.refusal, s.findRefusal(name, value))
-			s.state.Context.setVariable(name, value)
+			s.observeVariable(name, value)
+			hasCharset, hasCollation = hasCharset || name == "character_set_connection", hasCollation || name == "collation_connection"
 		case trackSchema:
 			s.state.Context.Schema = string(entry.ReadText())
 		case trackCharacteristics:
 			s.hasCharacteristics = len(entry.ReadText()) > 0
 		}
 	}
-}
-
-func (c *parserContext) setVariable(name, value string) {
-	switch name {
-	case "character_set_client":
-		c.ClientCharset = value
-	case "character_set_connection":
-		// SET NAMES does not report the collation. It is the character set's default, unless the statement names one.
-		c.Charset, c.Collation = value, ""
-	case "collation_connection":
-		c.Collation = value
-	case "sql_mode":
-		c.SQLMode, c.HasSQLMode = value, true
+	// SET NAMES does not report the collation.
+	if hasCharset && !hasCollation {
+		if s.state.Context.Collation = ""; len(s.unknownNames) == 0 {
+			s.unknownNames = []string{"collation_connection"}
+		}
 	}
-}
-
-// addStatement gives the statement in payload the id that it keeps on every server.
-func (s *Session) addStatement(payload []byte, usesLegacyEOF bool) error {
-	r := &s.replies
-	prepared, err := mysqlwire.DecodePrepared(payload)
-	if err != nil {
-		return err
-	}
-	r.statement.serverID, r.statement.ParameterCount = prepared.ID, prepared.ParameterCount
-	for s.state.LastStatementID++; s.state.LastStatementID == 0 || s.state.Statements[s.state.LastStatementID] != nil; {
-		s.state.LastStatementID++
-	}
-	s.state.Statements[s.state.LastStatementID] = r.statement
-	binary.LittleEndian.PutUint32(payload[1:], s.state.LastStatementID)
-	r.phase, r.remainingCount = phaseDefinitions, prepared.ParameterCount+prepared.ColumnCount
-	if usesLegacyEOF {
-		r.remainingCount += min(prepared.ParameterCount, 1) + min(prepared.ColumnCount, 1)
-	}
-	if r.remainingCount == 0 {
-		r.phase = phaseNone
-	}
-	return nil
 }

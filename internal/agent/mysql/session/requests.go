@@ -1,15 +1,14 @@
 package session
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
@@ -18,23 +17,9 @@ const (
 	commandSleep = 0
 	// maxRetainedSize is the largest buffer that an idle session keeps.
 	maxRetainedSize = 64 << 10
-	maxKillSize     = 64
-	// executeHeadSize is that of the command, the statement id, the flags and the iteration count.
-	executeHeadSize = 10
 )
 
-var (
-	// killPattern matches the statement with which a driver cancels a query, with an id of at least mysqlwire.MinClientID.
-	killPattern = regexp.MustCompile(`(?i)^\x03\s*KILL\s+(?:QUERY\s+|CONNECTION\s+)?(\d{10})\s*;?\s*$`)
-	// foundRowsPattern matches the statement that follows one with SQL_CALC_FOUND_ROWS, and captures the call and its alias.
-	foundRowsPattern = regexp.MustCompile(`(?i)^\s*SELECT\s+(FOUND_ROWS\(\))(?:\s+AS\s+(\w+))?\s*;?\s*$`)
-	// These match what depends on the previous statement. A false match only closes a session that has just been captured.
-	rowCountPattern  = regexp.MustCompile(`(?i)\b(FOUND_ROWS|ROW_COUNT)\s*\(|\bDIAGNOSTICS\b`)
-	conditionPattern = regexp.MustCompile(`(?i)\b(WARNINGS|ERRORS|warning_count|error_count)\b`)
-
-	errDiagnosticsLost = errors.New("the previous statement has completed, but a change of the primary, or its preparation, has discarded its row count and warnings")
-	errTypesLost       = errors.New("the request is too large to add the parameter types that the new primary lacks; prepare the statement again")
-)
+var errTypesLost = errors.New("the request is too large to add the parameter types that the new primary lacks; prepare the statement again")
 
 // packetAssembler joins the parts of one packet.
 type packetAssembler struct{ partial []byte }
@@ -73,9 +58,14 @@ func (r *requestScanner) isIncomplete() bool {
 // ScanRequest implements driver.Session.
 func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, err error) {
 	r := &s.requests
-	if !r.isIncomplete() && s.replies.phase != phaseNone {
+	if s.replies.phase != phaseNone && (!r.isIncomplete() || s.replies.isHidden) {
 		return 0, nil, driver.ErrReplyPending
 	}
+	if s.scriptErr != nil {
+		r.partial = nil
+		return 0, nil, s.scriptErr
+	}
+	earlierPart := r.partial
 	consumedCount, packet := r.takePacket(input)
 	if packet == nil {
 		return consumedCount, nil, nil
@@ -88,13 +78,43 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 		r.isUploading = len(payload) > 0
 		return consumedCount, packet, nil
 	case len(payload) == 0:
-		s.replies.begin(commandSleep, phaseResult)
+		s.beginReply(commandSleep, phaseResult)
 		return consumedCount, packet, nil
 	}
+	if p := s.buildPrelude(payload); len(p.steps) > 0 {
+		r.partial, r.isContinued = earlierPart, false
+		return 0, s.beginScript(&p), driver.ErrReplyPending
+	}
 	if output, err = s.beginCommand(packet); err != nil {
-		r.isContinued = false
+		r.isContinued, s.replies.phase = false, phaseNone
 	}
 	return consumedCount, output, err
+}
+
+// buildPrelude returns the requests of the gate that must complete before the one with payload.
+func (s *Session) buildPrelude(payload []byte) (p script) {
+	command := payload[0]
+	isPreparation := command == mysqlwire.CommandPrepare
+	switch unprepared := s.findUnprepared(payload); {
+	case command == mysqlwire.CommandQuit, command == mysqlwire.CommandCloseStatement:
+	case unprepared != nil:
+		s.addLatePreparation(&p, unprepared)
+	case s.state.IsDisturbed:
+		s.addDiagnosticsRestore(&p)
+	case isPreparation && s.isUncertain:
+		p.addStatusProbe()
+	case len(s.unknownNames) == 0:
+	// The report is invisible while ROW_COUNT() is 0, as it is after SET NAMES.
+	case isPreparation, command == mysqlwire.CommandQuery && s.rowCount == 0 && !s.readsConditions(string(payload[1:])):
+		if len(s.unknownNames) > 1 {
+			p.addAssignments(formatAssignments(trackers)...)
+		}
+		if p.addContextReport(s.unknownNames); s.rowCount == -1 {
+			p.addRowCount(-1)
+		}
+		s.unknownNames, s.lacksRowCount = nil, s.lacksRowCount || s.rowCount > 0
+	}
+	return p
 }
 
 // copyPacket returns a packet that may be changed.
@@ -109,38 +129,68 @@ func (r *requestScanner) copyPacket(packet []byte) []byte {
 // beginCommand returns what the server is sent for the first packet of a request.
 func (s *Session) beginCommand(packet []byte) ([]byte, error) {
 	payload := packet[mysqlwire.HeaderSize:]
-	switch command := payload[0]; command {
-	case mysqlwire.CommandQuery:
-		if s.state.IsDisturbed && s.readsDiagnostics(string(payload[1:])) {
-			return s.translateFoundRows(string(payload[1:]))
-		}
-		s.replies.begin(command, phaseResult)
-		if len(payload) <= maxKillSize {
-			return s.translateKill(packet), nil
-		}
-	case mysqlwire.CommandPrepare:
-		s.replies.begin(command, phasePrepared)
-		s.replies.statement = &statement{Text: string(payload[1:]), Context: s.state.Context}
-		s.hasUnrecordedStatement = s.hasUnrecordedStatement || s.requests.isContinued
-	case mysqlwire.CommandExecute, mysqlwire.CommandSendLongData, mysqlwire.CommandCloseStatement, mysqlwire.CommandResetStatement, mysqlwire.CommandFetch:
+	command := payload[0]
+	if isStatementCommand(command) {
 		return s.beginStatementCommand(s.requests.copyPacket(packet))
+	}
+	switch command {
+	case mysqlwire.CommandQuery:
+		return s.beginQuery(packet)
+	case mysqlwire.CommandPrepare:
+		s.beginReply(command, phasePrepared)
+		prepared := &statement{Context: s.state.Context, settings: s.settings}
+		packet, prepared.observeReply = s.rewriteRequest(packet)
+		s.replies.statement, prepared.Text = prepared, string(packet[mysqlwire.HeaderSize+1:])
+		s.hasUnrecordedStatement = s.hasUnrecordedStatement || s.requests.isContinued
+		s.observeConnectionID(payload[1:])
 	case mysqlwire.CommandFieldList:
-		s.replies.begin(command, phaseRows)
+		s.beginReply(command, phaseRows)
 	case mysqlwire.CommandStatistics:
-		s.replies.begin(command, phaseDefinitions)
+		s.beginReply(command, phaseDefinitions)
 		s.replies.remainingCount = 1
 	case mysqlwire.CommandSetOption:
-		s.replies.begin(command, phaseResult)
+		s.beginReply(command, phaseResult)
 		s.observeOption(string(payload[1:]))
 	case mysqlwire.CommandQuit, mysqlwire.CommandInitDB, mysqlwire.CommandPing, mysqlwire.CommandDebug, mysqlwire.CommandResetConnection:
-		s.replies.begin(command, phaseResult)
+		s.beginReply(command, phaseResult)
 	default:
 		// A change of the user would bypass the check of the client's address, and a dump has no end.
-		s.replies.begin(commandSleep, phaseResult)
+		s.beginReply(commandSleep, phaseResult)
 		packet = s.requests.copyPacket(packet)
 		packet[mysqlwire.HeaderSize] = commandSleep
 	}
 	return packet, nil
+}
+
+func (s *Session) beginQuery(packet []byte) (_ []byte, err error) {
+	s.beginReply(mysqlwire.CommandQuery, phaseResult)
+	text := packet[mysqlwire.HeaderSize+1:]
+	s.predictSavepoint(text)
+	s.predictDiagnostics(text)
+	s.observeConnectionID(text)
+	if s.lacksRowCount || s.lacksConditions {
+		if packet, err = s.supplyDiagnostics(packet); err != nil {
+			return nil, err
+		}
+	}
+	packet, s.replies.observeReply = s.rewriteRequest(s.translateKill(packet))
+	return packet, nil
+}
+
+// rewriteRequest applies Driver.RewriteRequest.
+func (s *Session) rewriteRequest(packet []byte) (_ []byte, observeReply func()) {
+	if s.driver.RewriteRequest == nil || s.requests.isContinued {
+		return packet, nil
+	}
+	rewritten, observeReply := s.driver.RewriteRequest(packet[mysqlwire.HeaderSize+1:], s.state.Context.Schema, s.getMode())
+	if rewritten != nil {
+		packet = mysqlwire.AppendCommand(nil, packet[mysqlwire.HeaderSize], string(rewritten))
+	}
+	return packet, observeReply
+}
+
+func (s *Session) observeConnectionID(text []byte) {
+	s.state.HasReadConnectionID = s.state.HasReadConnectionID || len(text) <= maxRetainedSize && sqltext.ContainsFold(text, "connection_id(")
 }
 
 func (s *Session) observeOption(option string) {
@@ -152,92 +202,20 @@ func (s *Session) observeOption(option string) {
 	}
 }
 
-func (s *Session) readsDiagnostics(text string) bool {
-	return rowCountPattern.MatchString(text) || s.state.HasConditions && conditionPattern.MatchString(text)
-}
-
-// translateFoundRows returns a request that selects the captured value, if text selects only FOUND_ROWS().
-func (s *Session) translateFoundRows(text string) ([]byte, error) {
-	match := foundRowsPattern.FindStringSubmatch(text)
-	if match == nil || s.state.FoundRows == "" {
-		return nil, errDiagnosticsLost
-	}
-	s.replies.begin(mysqlwire.CommandQuery, phaseResult)
-	return mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, fmt.Sprintf("SELECT %s AS `%s`", s.state.FoundRows, cmp.Or(match[2], match[1]))), nil
-}
-
-// translateKill replaces the id that a client has been told. The server checks the privilege.
+// translateKill replaces each id of a greeting that follows KILL, and pads it to the same length. The server checks the privilege.
 func (s *Session) translateKill(packet []byte) []byte {
-	payload := packet[mysqlwire.HeaderSize:]
-	match := killPattern.FindSubmatchIndex(payload)
-	if match == nil {
+	const textOffset = mysqlwire.HeaderSize + 1
+	if len(packet) > maxRetainedSize || !sqltext.ContainsFold(packet[textOffset:], "kill") {
 		return packet
 	}
-	clientID, _ := strconv.ParseUint(string(payload[match[2]:match[3]]), 10, 32)
-	id, isKnown := s.driver.connectionIDs.Load(uint32(clientID))
-	if !isKnown {
-		return packet
-	}
-	return mysqlwire.AppendMessage(nil, 0, strconv.AppendUint(slices.Clone(payload[:match[2]]), uint64(id.(uint32)), 10))
-}
-
-// beginStatementCommand gives packet the server's id of its statement. No statement has the id 0.
-func (s *Session) beginStatementCommand(packet []byte) ([]byte, error) {
-	payload := packet[mysqlwire.HeaderSize:]
-	command, found := payload[0], new(statement)
-	var clientID uint32
-	if len(payload) >= 5 {
-		clientID = binary.LittleEndian.Uint32(payload[1:])
-		if known := s.state.Statements[clientID]; known != nil {
-			found = known
-		}
-		binary.LittleEndian.PutUint32(payload[1:], found.serverID)
-	}
-	if command == mysqlwire.CommandExecute && s.state.IsDisturbed && s.readsDiagnostics(found.Text) {
-		return nil, errDiagnosticsLost
-	}
-	if hasLongData := command == mysqlwire.CommandSendLongData && found.serverID != 0; hasLongData != found.hasLongData && command != mysqlwire.CommandFetch {
-		if found.hasLongData = hasLongData; hasLongData {
-			s.longDataCount++
-		} else {
-			s.longDataCount--
+	translated := slices.Clone(packet)
+	for statement := range sqltext.Split(string(packet[textOffset:]), s.getMode(), 4) {
+		for _, token := range statement {
+			clientID, _ := strconv.ParseUint(strings.Trim(token.Text, `'"`), 10, 32)
+			if id, isKnown := s.driver.connectionIDs.Load(uint32(clientID)); isKnown && statement.HasPrefix("KILL") {
+				copy(translated[textOffset+token.Offset:], fmt.Sprintf("%-*d", len(token.Text), id))
+			}
 		}
 	}
-	switch command {
-	case mysqlwire.CommandSendLongData:
-		return packet, nil
-	case mysqlwire.CommandCloseStatement:
-		delete(s.state.Statements, clientID)
-		return packet, nil
-	case mysqlwire.CommandFetch:
-		s.replies.begin(command, phaseRows)
-		s.replies.statement = found
-		return packet, nil
-	case mysqlwire.CommandExecute:
-		var err error
-		if packet, err = found.completeTypes(packet); err != nil {
-			return nil, err
-		}
-	}
-	s.replies.begin(command, phaseResult)
-	s.replies.statement, found.hasCursor = found, false
-	return packet, nil
-}
-
-// completeTypes remembers the parameter types of a COM_STMT_EXECUTE, or adds those that only an earlier server was sent.
-func (p *statement) completeTypes(packet []byte) ([]byte, error) {
-	payload := packet[mysqlwire.HeaderSize:]
-	flagIndex := executeHeadSize + (p.ParameterCount+7)/8
-	switch typesEnd := flagIndex + 1 + 2*p.ParameterCount; {
-	case p.ParameterCount == 0 || len(payload) <= flagIndex:
-	case payload[flagIndex] != 0 && len(payload) >= typesEnd:
-		p.Types, p.hasTypes = append(p.Types[:0], payload[flagIndex+1:typesEnd]...), true
-	case payload[flagIndex] != 0 || p.hasTypes || len(p.Types) == 0:
-	case len(payload)+len(p.Types) >= mysqlwire.MaxPacketSize:
-		return nil, errTypesLost
-	default:
-		p.hasTypes = true
-		return mysqlwire.AppendMessage(nil, 0, slices.Concat(payload[:flagIndex], []byte{1}, p.Types, payload[flagIndex+1:])), nil
-	}
-	return packet, nil
+	return translated
 }

@@ -15,6 +15,8 @@ type Session struct {
 	client   gatewire.Client
 	state    state
 	deferred []byte
+	// loginAccounts is the result of listAccounts, from the authentication to the login that follows it.
+	loginAccounts []account
 	connection
 	requests requestScanner
 	replies  replyScanner
@@ -28,6 +30,17 @@ type connection struct {
 	connectionID uint32
 	activeRoles  string
 	status       uint16
+	// instrumentGeneration is that of the server's instrumentation at the login.
+	instrumentGeneration int
+	// settings has the variables of resolutionNames, and is replaced when one changes.
+	settings map[string]string
+	// unknownNames are those of contextNames that have changed without a report of the tracker.
+	unknownNames []string
+	// rowCount is ROW_COUNT(). With lacksRowCount the server has another value, and with lacksConditions it has no warnings.
+	rowCount                       int64
+	lacksRowCount, lacksConditions bool
+	// scriptErr is set once a request of beginScript has failed.
+	scriptErr error
 	// hasCharacteristics is set from SET TRANSACTION to the end of the transaction that it applies to.
 	hasCharacteristics bool
 	// isUncertain is set after a reply that does not show those two. An error can begin or end a transaction.
@@ -42,7 +55,7 @@ type connection struct {
 
 // GetCapabilities implements driver.Session.
 func (s *Session) GetCapabilities() driver.Capabilities {
-	return driver.Capabilities{Authenticator: s, CommitReporter: s, ReplyRewriter: s, Terminator: s, EmptyTransactionEnder: s, LockHolder: s, Describer: s}
+	return driver.Capabilities{Authenticator: s, CapturePredictor: s, CommitReporter: s, ReplyRewriter: s, Terminator: s, EmptyTransactionEnder: s, LockHolder: s, Describer: s}
 }
 
 func (s *Session) getServerCapabilities() uint32 {
@@ -50,7 +63,7 @@ func (s *Session) getServerCapabilities() uint32 {
 }
 
 func (s *Session) isInTransaction() bool {
-	return s.status&mysqlwire.StatusInTransaction != 0 || s.hasCharacteristics || s.isUncertain || s.longDataCount > 0
+	return s.status&mysqlwire.StatusInTransaction != 0 || s.hasCharacteristics || s.isUncertain || s.longDataCount > 0 || s.state.Savepoint == savepointCertain
 }
 
 func (s *Session) isBetweenRequests() bool {
@@ -70,11 +83,11 @@ func (s *Session) NeedsRequest() bool {
 // HasEmptyTransaction implements driver.EmptyTransactionEnder, for a session that may have no transaction at all.
 func (s *Session) HasEmptyTransaction() bool { return s.isBetweenRequests() && s.isUncertain }
 
-// EndEmptyTransaction implements driver.EmptyTransactionEnder. The reply to a ping has the status.
+// EndEmptyTransaction implements driver.EmptyTransactionEnder.
 func (s *Session) EndEmptyTransaction() []byte {
-	s.replies.begin(mysqlwire.CommandPing, phaseResult)
-	s.replies.isHidden, s.state.IsDisturbed = true, true
-	return mysqlwire.AppendCommand(nil, mysqlwire.CommandPing, "")
+	var p script
+	p.addStatusProbe()
+	return s.beginScript(&p)
 }
 
 // MayUnblockOthers implements driver.LockHolder. A session with a lock blocks the handoff, which lets it run in any case.
@@ -99,7 +112,23 @@ func (s *Session) Describe() driver.Description {
 	} else if s.isInTransaction() {
 		description.Activity = "is idle in a transaction"
 	}
+	description.Interruption, description.IsInterruptionUnlikely = s.describeRisk(), true
 	return description
+}
+
+// describeRisk returns "" unless an idle session has state that moves only in part.
+func (s *Session) describeRisk() string {
+	switch rowCount := s.getRowCount(); {
+	case s.state.HasReadConnectionID:
+		return "its CONNECTION_ID() changes"
+	case s.state.Savepoint == savepointPossible:
+		return "it is closed if it rolls back to a savepoint that its last procedure has set"
+	case s.state.HasConditions:
+		return "it is closed if its next statement reads the last one's warnings other than by SHOW WARNINGS"
+	case rowCount != 0 && rowCount != -1:
+		return "it is closed if its next statement reads the last one's ROW_COUNT() in a prepared statement, a stored program or GET DIAGNOSTICS"
+	}
+	return ""
 }
 
 // EncodeError implements driver.Session.

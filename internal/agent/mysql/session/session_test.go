@@ -4,17 +4,19 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
 // newIdleSession returns that of a client without session tracking, whose results end in EOF packets.
 func newIdleSession() *Session {
-	return &Session{driver: new(Driver), state: state{Phase: loggedIn, Statements: map[uint32]*statement{}}}
+	return &Session{driver: &Driver{GetServer: func() (*Server, error) { return nil, errors.New("no server") }}, state: state{Phase: loggedIn, Statements: map[uint32]*statement{}}}
 }
 
 func encodeMessages(payloads ...string) (packets []byte) {
@@ -57,7 +59,7 @@ func TestPendingCharacteristicsKeepASessionFromBeingIdleAndStayHidden(t *testing
 	exchange(t, s, "\x03SELECT * FROM t", encodeMessages("\x01", "column", eofPayload, "\x00", eofPayload))
 	require.True(t, s.HasEmptyTransaction(), "an EOF packet cannot report their end")
 	s.EndEmptyTransaction()
-	_, err := s.ScanReplies(encodeMessages("\x00\x00\x00\x02\x40\x00\x00\x00\x03\x04\x01\x00"))
+	_, err := s.ScanReplies(encodeMessages("\x00\x00\x00\x02\x40\x00\x00\x00\x03\x04\x01\x00", "\x01", "column", eofPayload, eofPayload))
 	require.NoError(t, err)
 	require.Empty(t, s.TakeRewrittenReplies(nil))
 	require.True(t, s.IsIdle())
@@ -103,26 +105,65 @@ func TestAnUploadBelongsToItsRequest(t *testing.T) {
 func TestKillReachesTheConnectionThatTheGreetingHasNamed(t *testing.T) {
 	s := newIdleSession()
 	s.driver.connectionIDs.Store(uint32(mysqlwire.MinClientID), uint32(12))
-	for request, expected := range map[string]string{"kill query 1073741824": "kill query 12", "KILL 1073741825": "KILL 1073741825", "KILL 7": "KILL 7"} {
+	for request, expected := range map[string]string{
+		"kill query 1073741824": "kill query 12        ", "/* a */ KILL 1073741824 /*route='%2F'*/": "/* a */ KILL 12         /*route='%2F'*/",
+		"DO 1073741824; KILL '1073741824'": "DO 1073741824; KILL 12          ", "KILL 1073741825": "KILL 1073741825", "KILL 7": "KILL 7",
+		"DO 'KILL 1073741824'": "DO 'KILL 1073741824'",
+	} {
 		toServer, _ := exchange(t, s, "\x03"+request, encodeMessages(okPayload))
 		require.Equal(t, "\x03"+expected, string(toServer))
 	}
 }
 
-func TestOnlyAPlainSelectOfFoundRowsGetsTheCapturedValue(t *testing.T) {
+func TestOnlyARequestThatReadsALostRowCountIsChangedOrRejected(t *testing.T) {
+	const unchanged, rejected = "unchanged", "rejected"
 	for request, expected := range map[string]string{
-		"SELECT FOUND_ROWS()": "SELECT 42 AS `FOUND_ROWS()`", "select found_rows() as total;": "SELECT 42 AS `total`",
-		"SELECT FOUND_ROWS() + 1": "", "SELECT FOUND_ROWS(); DO 1": "", "SELECT ROW_COUNT()": "",
+		"SELECT ROW_COUNT() + 1": "SELECT CAST(42/*1*/AS SIGNED) + 1", "SELECT 'row_count()', row_count FROM diagnostics": unchanged,
+		"UPDATE t SET a = 1; SELECT ROW_COUNT()": unchanged, "CALL other()": unchanged, "CREATE VIEW v AS SELECT ROW_COUNT()": unchanged,
+		"GET DIAGNOSTICS @a = ROW_COUNT": rejected, "CALL shop.`Reader`()": rejected, "CALL other(ROW_COUNT())": rejected,
 	} {
 		s := newIdleSession()
-		s.state.IsDisturbed, s.state.FoundRows = true, "42"
-		if expected != "" {
-			toServer, _ := exchange(t, s, "\x03"+request, encodeMessages(okPayload))
-			require.Equal(t, "\x03"+expected, string(toServer))
-			s.state.IsDisturbed = true // The value was that of an earlier statement.
+		s.rowCount, s.lacksRowCount, s.state.RowCountReaders = 42, true, []string{"reader"}
+		_, output, err := s.ScanRequest(mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, request))
+		if expected == rejected {
+			require.ErrorIs(t, err, errDiagnosticsLost, request)
+			continue
 		}
-		_, _, err := s.ScanRequest(mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, request))
-		require.ErrorIs(t, err, errDiagnosticsLost, request)
+		require.NoError(t, err, request)
+		require.Equal(t, strings.Replace(expected, unchanged, request, 1), string(output[mysqlwire.HeaderSize+1:]))
+	}
+}
+
+func TestAStoredProgramReadsItsCallersRowCountUnlessItHasSetOne(t *testing.T) {
+	for body, expected := range map[string]bool{
+		"SELECT ROW_COUNT()": true, "BEGIN GET DIAGNOSTICS n = ROW_COUNT; END": true, "UPDATE t SET a = ROW_COUNT()": true,
+		"BEGIN IF a THEN DELETE FROM t; END IF; SELECT ROW_COUNT(); END": true, "BEGIN IF a THEN DELETE FROM t; ELSE SELECT ROW_COUNT(); END IF; END": true,
+		"BEGIN UPDATE t SET a = 1; IF ROW_COUNT() = 0 THEN SELECT 1; END IF; END": false, "BEGIN DECLARE row_count int; SET a = row_count; END": false,
+	} {
+		require.Equal(t, expected, readsCallersRowCount(body, sqltext.Mode{}), body)
+	}
+}
+
+func TestTheServersOwnShutdownErrorNeverReachesTheClient(t *testing.T) {
+	s := newIdleSession()
+	exchange(t, s, "\x03CALL pay()", nil)
+	_, err := s.ScanReplies(encodeMessages("\xff\x1d\x04#08S01Server shutdown in progress"))
+	require.ErrorIs(t, err, errInterrupted)
+	require.Empty(t, s.TakeRewrittenReplies(nil))
+}
+
+func TestASavepointBeginsATransactionThatNoFlagShows(t *testing.T) {
+	const okWithoutAutocommit = "\x00\x00\x00\x00\x00\x00\x00"
+	s := newIdleSession()
+	for _, c := range []struct {
+		request string
+		isIdle  bool
+	}{
+		{"SET autocommit = 0", true}, {"DO 'SAVEPOINT a'", true}, {"/* nested */ savepoint a", false}, {"DO 1", false},
+		{"ROLLBACK WORK TO a", false}, {"COMMIT", true}, {"COMMIT; SAVEPOINT b", false}, {"ROLLBACK", true}, {"CALL p()", true},
+	} {
+		exchange(t, s, "\x03"+c.request, encodeMessages(okWithoutAutocommit))
+		require.Equal(t, c.isIdle, s.IsIdle(), c.request)
 	}
 }
 

@@ -59,6 +59,19 @@ func (t Token) GetName() string {
 	return ""
 }
 
+// GetString returns the value of a String that was scanned in mode, and otherwise "".
+func (t Token) GetString(mode Mode) string {
+	if t.Kind != String {
+		return ""
+	}
+	quote := t.Text[:1]
+	pairs := []string{quote + quote, quote}
+	if !mode.NoBackslashEscapes {
+		pairs = append(pairs, `\0`, "\x00", `\b`, "\b", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\Z`, "\x1a", `\%`, `\%`, `\_`, `\_`, `\\`, `\`, `\`+quote, quote, `\`, "")
+	}
+	return strings.NewReplacer(pairs...).Replace(strings.TrimSuffix(t.Text[1:], quote))
+}
+
 // Scan yields the tokens of text. It omits comments, but not the content of an executable one.
 func Scan(text string, mode Mode) iter.Seq[Token] {
 	return func(yield func(Token) bool) {
@@ -127,12 +140,12 @@ func Split(text string, mode Mode, maxTokenCount int) iter.Seq[Statement] {
 	}
 }
 
-// ContainsFold reports whether text has the lowercase letters of word, in any case. It is much faster than Scan.
+// ContainsFold reports whether text has word in any letter case. word must begin with a lowercase letter. It is much faster than Scan.
 func ContainsFold(text []byte, word string) bool {
 	const caseBit = 0x20
 	first, last := word[0], len(word)-1
 	for index := 0; index+last < len(text); index++ {
-		if text[index]|caseBit == first && text[index+last]|caseBit == word[last] && strings.EqualFold(string(text[index:][:len(word)]), word) {
+		if text[index]|caseBit == first && text[index+last]|caseBit == word[last]|caseBit && strings.EqualFold(string(text[index:][:len(word)]), word) {
 			return true
 		}
 	}

@@ -32,6 +32,12 @@ func TestSplitOmitsCommentsAndKeepsQuotedText(t *testing.T) {
 	}
 }
 
+func TestQuotedTokensHaveTheirValues(t *testing.T) {
+	require.Equal(t, "a'b'\\\nq", Token{Kind: String, Text: `'a''b\'\\\n\q'`}.GetString(Mode{}))
+	require.Equal(t, `a\n`, Token{Kind: String, Text: `'a\n'`}.GetString(Mode{NoBackslashEscapes: true}))
+	require.Equal(t, "a`b", Token{Kind: QuotedName, Text: "`a``b`"}.GetName())
+}
+
 func TestContainsFoldIgnoresTheLetterCase(t *testing.T) {
 	require.True(t, ContainsFold([]byte("x Row_Count"), "row_count"))
 	require.False(t, ContainsFold([]byte("row count, row_coun"), "row_count"))
@@ -43,7 +49,7 @@ func FuzzTokensLieInTheirText(f *testing.F) {
 		for token := range Scan(text, Mode{}) {
 			require.NotEmpty(t, token.Text)
 			require.True(t, strings.HasPrefix(text[token.Offset:], token.Text))
-			token.GetName()
+			require.LessOrEqual(t, len(token.GetName())+len(token.GetString(Mode{})), len(token.Text))
 		}
 	})
 }
