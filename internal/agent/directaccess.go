@@ -21,6 +21,10 @@ func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierSta
 		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
 		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
 		IsDetached:   r.forwarding.isOpen.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
+		// After a takeover, `site open` shows the lost writes on purpose.
+		MayShowUnsavedWrites: func() bool {
+			return server.MayShowUnsavedWrites() && !r.supervisor.getTunnelPolicy().Takeovers.IsDeposed()
+		},
 		NewReplyObserver: func() func(byte, []byte) {
 			var hasChange bool
 			return func(kind byte, body []byte) { server.Subscriptions.ObserveReply(&hasChange, kind, body) }

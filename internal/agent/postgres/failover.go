@@ -35,6 +35,9 @@ func (e *Engine) promoteWithChecks(ctx context.Context, goal ownership.Goal) err
 	if err := e.checkFilesAfterElection(ctx); err != nil {
 		return err
 	}
+	if err := e.skipObjectIDs(ctx); err != nil {
+		return err
+	}
 	if isNewlyAdopted {
 		e.takeOverStoppedServer(ctx)
 	}

@@ -34,7 +34,7 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	}
 	if err == nil && e.Process.GetPID() == 0 {
 		if err = e.checkRestartable(position.Timeline); errors.Is(err, pgdata.ErrUnrepeatable) {
-			e.dataState.DiscardedPosition = position
+			e.dataState.DiscardedPosition = e.findLastWritePosition(position)
 		}
 	}
 	if ctx.Err() == nil && isDefect(err) {

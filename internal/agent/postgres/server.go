@@ -65,6 +65,8 @@ type Engine struct {
 	rewindRange atomic.Pointer[lsnRange]
 	// restartableRange is known to hold no record that checkRestartable rejects.
 	restartableRange atomic.Pointer[lsnRange]
+	// savedLogPID is the server of the last noteSavedLog.
+	savedLogPID atomic.Int64
 	// failedStartCount counts the starts since the server last answered a query.
 	failedStartCount atomic.Int32
 	// isCopyUntested is set from a copy that failed starts have caused until the server answers a query.

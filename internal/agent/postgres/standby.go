@@ -47,6 +47,9 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		if !needsCopy && e.failedStartCount.Load() < repair.MaxFailedStartCount {
 			err = errors.Join(err, e.startWithoutUpstream())
 		}
+		if e.highestPosition == upstream.GetSealedPosition() {
+			e.noteSavedLog()
+		}
 		return err
 	}
 	defer connection.Close()
@@ -72,6 +75,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if err := e.startStandby(); err != nil {
 		return e.copyIfUnrepeatable(ctx, upstream, err)
 	}
+	e.noteSavedLog()
 	reportStreaming := sync.OnceFunc(func() { upstream.ReportStreaming(description.Position) })
 	if !e.isReceiverOverdue {
 		reportStreaming()

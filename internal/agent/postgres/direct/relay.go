@@ -34,6 +34,7 @@ const (
 
 var (
 	errOtherCertificate = errors.New("the server has not loaded the certificate that the client has seen")
+	errFormerPrimary    = errors.New("it is a standby now, and has not compared its log with its successor's")
 	errServerReplaced   = errors.New("the server has exited")
 )
 
@@ -242,16 +243,23 @@ func (c *connection) awaitRelease(ctx context.Context) error {
 }
 
 // AwaitRelease returns nil once the output that the server serverPID has produced before the call may leave the host. A standby has
-// only WAL that its upstream has flushed too.
+// only WAL that its upstream has flushed too, unless it has been a primary.
 func (s *Server) AwaitRelease(ctx context.Context, serverPID int, includesFlushedLog bool) error {
 	// pg_promote removes the file before the server accepts a write.
-	if s.StandbyPID.Load() == int64(serverPID) && files.IsPresent(s.GetStandbySignalPath()) {
+	isStandby := func() bool {
+		return s.StandbyPID.Load() == int64(serverPID) && files.IsPresent(s.GetStandbySignalPath())
+	}
+	isSavedStandby := func() bool { return isStandby() && (s.MayShowUnsavedWrites == nil || !s.MayShowUnsavedWrites()) }
+	if isSavedStandby() {
 		return nil
 	}
 	isReplaced := func() bool { return s.Process.GetPID() != serverPID && !s.IsDetached() }
 	err := engine.RepeatBarrier(ctx, func(ctx context.Context) error {
-		if s.IsDetached() || isReplaced() {
+		switch {
+		case s.IsDetached() || isReplaced() || isSavedStandby():
 			return nil
+		case isStandby():
+			return errFormerPrimary
 		}
 		return s.AwaitBarrier(ctx, includesFlushedLog)
 	})

@@ -33,6 +33,8 @@ type Hooks struct {
 	// AwaitBarrier returns nil once all that the primary had made visible before the call is saved, and its lease is valid.
 	// With includesFlushedLog, the WAL that it had flushed is saved too.
 	AwaitBarrier func(ctx context.Context, includesFlushedLog bool) error
+	// MayShowUnsavedWrites, if set, reports whether a standby must not answer yet.
+	MayShowUnsavedWrites func() bool
 	// IsDetached reports whether the primary has left its majority for good.
 	IsDetached func() bool
 	// CopyRequests, if set, forwards the messages that follow the startup packet.

@@ -56,7 +56,9 @@ func (l Log) scanForEnd(control ControlFile) (domain.Position, error) {
 		}
 		timelineStart := reader.ancestors.GetStart()
 		first, end := reader.scanSegment(segment.Start, timelineStart)
-		if redo := control.RedoLSN; end < redo && redo-redo%l.SegmentSize == segment.Start {
+		// Without its history, the file of a later timeline than the checkpoint's holds only a copy of its parent's records.
+		isUnreached := len(reader.ancestors) == 0 && segment.Timeline > max(1, domain.Timeline(control.Timeline))
+		if redo := control.RedoLSN; end < redo && redo-redo%l.SegmentSize == segment.Start && !isUnreached {
 			// No recovery reads a damaged record before the checkpoint.
 			if redoRecord, redoEnd := reader.scanChain(redo); redoEnd != 0 {
 				first, end = redoRecord, redoEnd

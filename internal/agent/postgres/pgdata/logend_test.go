@@ -279,3 +279,17 @@ func TestADamagedRecordBeforeTheCheckpointDoesNotEndTheLog(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, generated.getEnd(), end.LSN)
 }
+
+func TestThePreparedSegmentOfAnUnreachedTimelineDoesNotEndTheLog(t *testing.T) {
+	log := createLog(t)
+	generated := &generatedLog{Log: log, timeline: 1, origin: log.SegmentSize}
+	for range 400 {
+		generated.appendRecord(100, 0)
+	}
+	generated.writeFiles(t, generated.getEnd(), nil)
+	requested := Segment{Timeline: 2, Start: generated.origin}
+	require.Greater(t, log.PrepareSegment(requested, domain.Position{Timeline: 1, LSN: generated.getEnd()}), requested.Start)
+	end, err := log.FindEnd()
+	require.NoError(t, err)
+	require.Equal(t, domain.Position{Timeline: 1, LSN: generated.getEnd()}, end)
+}

@@ -29,16 +29,39 @@ func (l Log) HasEpochMarker(timeline domain.Timeline) (bool, error) {
 	defer reader.Close()
 	fork := reader.ancestors.GetStart()
 	for record := range reader.ReadRecords(fork, fork+maxMarkerDistance) {
-		if record.resourceManager != resourceManagerMessage || record.size > maxMarkerSize {
-			continue
-		}
-		var content []byte
-		reader.readBytes(record.start, int(record.size), func(chunk []byte) { content = append(content, chunk...) })
-		if bytes.HasSuffix(content, []byte(markerPayload)) {
+		if reader.isMarker(record) {
 			return true, nil
 		}
 	}
 	return false, reader.err
+}
+
+// HasOnlyMarkers reports whether the timeline of end is readable from its fork to end, and commits nothing there but the agent's markers.
+func (l Log) HasOnlyMarkers(end domain.Position) bool {
+	reader, err := l.newHistoryReader(end.Timeline)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	readLSN, isMarker := reader.ancestors.GetStart(), map[uint32]bool{}
+	for record := range reader.readChain(readLSN) {
+		if record.IsTwoPhaseRecord() || record.IsCommit() && !isMarker[record.TransactionID] {
+			return false
+		}
+		if readLSN = record.End; reader.isMarker(record) {
+			isMarker[record.TransactionID] = true
+		}
+	}
+	return readLSN >= end.LSN
+}
+
+func (r *Reader) isMarker(record Record) bool {
+	if record.resourceManager != resourceManagerMessage || record.size > maxMarkerSize {
+		return false
+	}
+	var content []byte
+	r.readBytes(record.start, int(record.size), func(chunk []byte) { content = append(content, chunk...) })
+	return bytes.HasSuffix(content, []byte(markerPayload))
 }
 
 // IsUnrecoveredBackup reports whether dataDirectory is a base backup that no server has started. Its control file describes the backup's source.
