@@ -22,7 +22,10 @@ func (s *Server) SaveDrops(ctx context.Context, standbys Standbys) error {
 	if err := s.recordSlotsLocked(ctx, nil, standbys.SaveLog); err == nil || s.hasUnsavedOrigins || ctx.Err() != nil {
 		return err
 	}
-	names := s.listReplicatedNames()
+	names, err := s.listReplicatedNames()
+	if err != nil {
+		return err
+	}
 	if previous := s.lastOrder.Load(); previous != nil {
 		order := *previous
 		order.Slots = slices.DeleteFunc(slices.Clone(order.Slots), func(slot api.LogicalSlot) bool { return !slices.Contains(names, slot.Name) })

@@ -35,22 +35,20 @@ func (s *Server) ReadIncarnation(name string) string {
 	return incarnation
 }
 
-// ReadIncarnations returns the incarnation of each replicated slot.
+// ReadIncarnations returns the incarnation of each replicated slot. It omits one that it cannot read, as ListCopies does.
 func (s *Server) ReadIncarnations() map[string]string {
-	incarnations := map[string]string{}
-	for _, name := range s.listReplicatedNames() {
-		incarnations[name] = s.ReadIncarnation(name)
-	}
+	incarnations, _ := s.readMarkers()
 	return incarnations
 }
 
 // DropUnrecordedSlots must run between a promotion and the first client. It drops the copies whose originals were dropped.
-func (s *Server) DropUnrecordedSlots(ctx context.Context) (err error) {
+func (s *Server) DropUnrecordedSlots(ctx context.Context) error {
 	const query = "SELECT pg_drop_replication_slot($1) WHERE NOT EXISTS (SELECT FROM pg_replication_origin WHERE roname = $2)"
 	const timeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for name, incarnation := range s.ReadIncarnations() {
+	incarnations, err := s.readMarkers()
+	for name, incarnation := range incarnations {
 		if incarnation != "" {
 			_, dropErr := s.Pool.Exec(ctx, query, name, formatOriginName(name, incarnation))
 			err = errors.Join(err, dropErr)
@@ -63,7 +61,8 @@ func (s *Server) DropUnrecordedSlots(ctx context.Context) (err error) {
 func (s *Server) TrackDrops(isPrimary bool) {
 	var names []string
 	if isPrimary {
-		names = s.listReplicatedNames()
+		// The next round adds those that are unreadable now.
+		names, _ = s.listReplicatedNames()
 	}
 	s.trackedNames.Store(&names)
 }
@@ -80,7 +79,10 @@ func (s *Server) recordSlotsLocked(ctx context.Context, originals []localSlot, s
 	const query = `SELECT CASE WHEN roname IS NULL THEN pg_replication_origin_create(expected)::text ELSE pg_replication_origin_drop(roname)::text END
 		FROM (SELECT roname FROM pg_replication_origin WHERE starts_with(roname, $1)) AS origins FULL JOIN unnest($2::text[]) AS expected ON roname = expected
 		WHERE roname IS NULL OR expected IS NULL`
-	marked := s.ReadIncarnations()
+	marked, err := s.readMarkers()
+	if err != nil {
+		return err
+	}
 	incarnations := maps.Clone(marked)
 	for _, slot := range originals {
 		if incarnation, isMarked := marked[slot.Name]; !isMarked {
@@ -93,7 +95,7 @@ func (s *Server) recordSlotsLocked(ctx context.Context, originals []localSlot, s
 	for name, incarnation := range incarnations {
 		originNames = append(originNames, formatOriginName(name, incarnation))
 	}
-	err := pgx.BeginTxFunc(ctx, s.Pool, pgx.TxOptions{BeginQuery: beginQuery}, func(transaction pgx.Tx) error {
+	err = pgx.BeginTxFunc(ctx, s.Pool, pgx.TxOptions{BeginQuery: beginQuery}, func(transaction pgx.Tx) error {
 		result, err := transaction.Exec(ctx, query, originPrefix, originNames)
 		s.hasUnsavedOrigins = s.hasUnsavedOrigins || result.RowsAffected() > 0
 		return err
@@ -115,11 +117,12 @@ func (s *Server) recordSlotsLocked(ctx context.Context, originals []localSlot, s
 }
 
 // removeMarkers keeps a later adoption from taking the slots of a primary without origins for dropped ones.
-func (s *Server) removeMarkers() (err error) {
+func (s *Server) removeMarkers() error {
 	s.recording.Lock()
 	defer s.recording.Unlock()
 	s.TrackDrops(false)
-	for _, name := range s.listReplicatedNames() {
+	names, err := s.listReplicatedNames()
+	for _, name := range names {
 		err = errors.Join(err, files.RemoveIfPresent(s.getSlotPath(name, markerFileName)), durable.SyncDirectory(s.getSlotPath(name)))
 	}
 	return err

@@ -3,10 +3,13 @@ package slots
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
@@ -39,15 +42,27 @@ func (s *Server) IsReplicated(name string) bool {
 	return files.IsPresent(s.getSlotPath(name, markerFileName))
 }
 
-func (s *Server) listReplicatedNames() (names []string) {
-	// An empty replica has no such directory, and no slot.
-	entries, _ := os.ReadDir(s.getSlotPath())
+// readMarkers returns the incarnation of each replicated slot. After an error it may lack some, and so must decide no drop.
+func (s *Server) readMarkers() (map[string]string, error) {
+	incarnations := map[string]string{}
+	entries, err := os.ReadDir(s.getSlotPath())
+	if errors.Is(err, fs.ErrNotExist) { // An empty replica has no slot.
+		return incarnations, nil
+	}
 	for _, entry := range entries {
-		if s.IsReplicated(entry.Name()) {
-			names = append(names, entry.Name())
+		switch content, readErr := os.ReadFile(s.getSlotPath(entry.Name(), markerFileName)); {
+		case readErr == nil:
+			incarnations[entry.Name()] = string(content)
+		case !errors.Is(readErr, fs.ErrNotExist) && !errors.Is(readErr, syscall.ENOTDIR):
+			err = errors.Join(err, readErr)
 		}
 	}
-	return names
+	return incarnations, err
+}
+
+func (s *Server) listReplicatedNames() ([]string, error) {
+	incarnations, err := s.readMarkers()
+	return slices.Sorted(maps.Keys(incarnations)), err
 }
 
 func (s *Server) readState(name string) (state []byte, restartLSN domain.LSN, err error) {

@@ -56,13 +56,16 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	if err == nil {
 		err = r.Server.setHorizon(ctx, order.CatalogXmin)
 	}
+	// A standby drops each copy that the order omits.
+	incarnations, markerErr := r.Server.readMarkers()
+	if err := errors.Join(err, markerErr); err != nil {
+		return err
+	}
 	for _, slot := range originals {
-		if slot.Incarnation = r.Server.ReadIncarnation(slot.Name); r.Server.IsReplicated(slot.Name) {
+		if incarnation, isReplicated := incarnations[slot.Name]; isReplicated {
+			slot.Incarnation = incarnation
 			order.Slots = append(order.Slots, slot.LogicalSlot)
 		}
-	}
-	if err != nil {
-		return err
 	}
 	r.reports = r.Standbys.BroadcastOrder(ctx, order)
 	r.Server.lastOrder.Store(&order)

@@ -18,7 +18,9 @@ const RetentionSlotName = "siteshift_wal_retention"
 func (s *Server) RemoveManagedSlots(ctx context.Context, isPrimary, isRunning bool) (err error) {
 	names := []string{HorizonSlotName, RetentionSlotName}
 	if !isPrimary {
-		names = append(names, s.listReplicatedNames()...)
+		var copies []string
+		copies, err = s.listReplicatedNames()
+		names = append(names, copies...)
 	}
 	if isPrimary {
 		err = s.removeMarkers()

@@ -300,3 +300,15 @@ func TestAStandbyThatMissesADropGetsANewCopyForTheNewSlotOfThatName(t *testing.T
 	c.promoteStandby()
 	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:2"}, c.standby.consumeInserts())
 }
+
+func TestAMarkerThatCannotBeReadDropsNoCopy(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	// Every read of a directory fails, also for root.
+	marker := c.primary.getSlotPath("decoder", markerFileName)
+	require.NoError(t, errors.Join(os.Rename(marker, marker+".moved"), os.Mkdir(marker, 0o700)))
+	require.Error(t, c.replicator.RunRound(t.Context()))
+	require.NoError(t, errors.Join(os.Remove(marker), os.Rename(marker+".moved", marker)))
+	c.promoteStandby()
+	require.Contains(t, c.standby.runSQL("SELECT slot_name FROM pg_replication_slots"), "decoder")
+}

@@ -28,7 +28,9 @@ var ErrRestartNeeded = errors.New("the standby restarts to load a logical replic
 
 // ListCopies returns the names of the slots that would continue if this standby were promoted.
 func (s *Server) ListCopies() []string {
-	return slices.DeleteFunc(s.listReplicatedNames(), func(name string) bool { return !s.getInstallationTime(name).IsZero() })
+	// An unreadable copy counts as missing, which declines a handoff.
+	names, _ := s.listReplicatedNames()
+	return slices.DeleteFunc(names, func(name string) bool { return !s.getInstallationTime(name).IsZero() })
 }
 
 // getInstallationTime returns the zero time unless the copy is installed and has not been advanced yet.
@@ -84,24 +86,27 @@ func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed 
 // updateCopy advances or drops slot. Neither statement has an effect after a promotion.
 func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.SlotOrder, replayedLSN domain.LSN) error {
 	index := slices.IndexFunc(order.Slots, func(original api.LogicalSlot) bool { return original.Name == slot.Name })
-	switch isCopy := s.IsReplicated(slot.Name); {
+	incarnations, err := s.readMarkers()
+	if err != nil {
+		return err
+	}
+	switch incarnation, isCopy := incarnations[slot.Name]; {
 	case !isCopy && index < 0:
 		return nil
 	case !isCopy:
 		return errors.New("this standby has another slot of that name; drop that one")
-	case slot.IsValid && index >= 0 && order.Slots[index].SlotDefinition == slot.SlotDefinition && s.adoptIncarnation(order.Slots[index]):
+	case slot.IsValid && index >= 0 && order.Slots[index].SlotDefinition == slot.SlotDefinition && s.adoptIncarnation(incarnation, order.Slots[index]):
 		err := s.advanceCopy(ctx, slot, min(order.Slots[index].ConfirmedLSN, order.Position.LSN, replayedLSN))
 		if failure, isFromServer := errors.AsType[*pgconn.PgError](err); !isFromServer || failure.Code != codeUndefinedFile {
 			return err
 		}
 	}
-	_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1) WHERE pg_is_in_recovery()", slot.Name)
+	_, err = s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1) WHERE pg_is_in_recovery()", slot.Name)
 	return err
 }
 
-// adoptIncarnation reports whether the copy belongs to original. Release cc449ca knows no incarnations, and a failed write is repeated in the next round.
-func (s *Server) adoptIncarnation(original api.LogicalSlot) bool {
-	incarnation := s.ReadIncarnation(original.Name)
+// adoptIncarnation reports whether the copy with incarnation belongs to original. Release cc449ca knows no incarnations, and a failed write is repeated in the next round.
+func (s *Server) adoptIncarnation(incarnation string, original api.LogicalSlot) bool {
 	if incarnation == "" && original.Incarnation != "" {
 		_ = durable.WriteFile(s.getSlotPath(original.Name, markerFileName), []byte(original.Incarnation))
 	}
