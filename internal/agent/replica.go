@@ -60,7 +60,8 @@ type replica struct {
 	resultWaiters []chan ownership.HandoffResult
 
 	// The run loop owns the remaining fields.
-	previous ownership.Output
+	previous      ownership.Output
+	handoffTarget string
 	// loggedElection is the epoch that the last logged election was to end.
 	loggedElection domain.Epoch
 	// moveCooldown is guarded by mutex.
@@ -249,7 +250,11 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 
 	r.logElection(output.Transition, electionCause)
 	r.storeAdoption(ctx, output.Adoption)
-	r.gate.SetHandoffTarget(handoffTarget)
+	// A step without a change waits for no lock of the gate, so that busy sessions delay no status.
+	if handoffTarget != r.handoffTarget {
+		r.handoffTarget = handoffTarget
+		r.gate.SetHandoffTarget(handoffTarget)
+	}
 	if output.Phase != r.previous.Phase && output.Phase != "" {
 		r.logger.Info("handoff phase", "phase", output.Phase)
 	}

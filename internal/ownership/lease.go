@@ -6,9 +6,6 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// maxBackoffExponent limits the election backoff to 32 lease periods.
-const maxBackoffExponent = 5
-
 type leaseState struct {
 	// expiry ends this node's own lease. With three replicas, one grant makes a majority.
 	expiry time.Duration
@@ -20,29 +17,15 @@ type leaseState struct {
 	grantExpiry time.Duration
 	grantUnsent bool
 
+	// primarySeenAt is the last sign that the primary renews its lease.
 	primarySeenAt time.Duration
+	suspicion     suspicionState
 	// Until restartDeadline, a primary that has announced its leave is not suspected.
 	restartDeadline time.Duration
 	// appointmentCount counts the peers that were appointed in a row without becoming writable.
 	appointmentCount int
 	// Until backoffExpiry, a primary that is heard is not suspected for failing to renew its lease.
 	backoffExpiry time.Duration
-}
-
-// updateElectionBackoff gives a primary twice as long as its predecessor, from the third appointment in a
-// row. Each election restarts a server, so elections would otherwise keep an overloaded host too slow to
-// renew a lease.
-func (n *Node) updateElectionBackoff(record Record) {
-	lease := &n.lease
-	lease.backoffExpiry = 0
-	if record.Role != RoleOwner || record.Primary == n.config.Agent {
-		lease.appointmentCount = 0
-	} else if record.Primary != "" {
-		lease.appointmentCount++
-		if lease.appointmentCount > 2 {
-			lease.backoffExpiry = n.now + LeaseDuration<<min(lease.appointmentCount-1, maxBackoffExponent)
-		}
-	}
 }
 
 // updateLease handles the status of a local peer.
@@ -69,39 +52,14 @@ func (n *Node) updateLease(status Status) {
 	lease.grant = Grant{Epoch: n.record.Epoch, Incarnation: status.Incarnation, SentAt: status.SentAt}
 	lease.grantee, lease.grantExpiry, lease.grantUnsent = status.Agent, n.now+LeaseDuration, true
 	n.updateRestartDeadline(status)
-	if status.Writable {
-		lease.appointmentCount, lease.backoffExpiry = 0, 0
-	}
-	if status.Renewed && (status.Ready || n.record.Role != RoleFollower) || n.now < lease.backoffExpiry {
-		lease.primarySeenAt = n.now
-	}
+	n.observePrimaryHealth(status)
 }
 
 func (n *Node) hasLease() bool { return n.now < n.lease.expiry }
 
 // hasRenewedLease reports whether a grant has answered a status of the last maxGrantDelay.
 func (n *Node) hasRenewedLease() bool {
-	return n.now < n.lease.expiry-(LeaseDuration-leaseMargin-maxGrantDelay)
-}
-
-// suspectsPrimary reports whether the primary has given no sign of health for a lease period.
-func (n *Node) suspectsPrimary() bool {
-	if !n.record.isVerified() || n.record.Primary == n.config.Agent {
-		return false
-	}
-	return n.record.Primary == "" || n.now >= max(n.lease.primarySeenAt+LeaseDuration, n.lease.restartDeadline)
-}
-
-// isPrimarySuspected reports whether a majority suspects the primary. One node that is cut off
-// therefore cannot depose a healthy primary.
-func (n *Node) isPrimarySuspected() bool {
-	if !n.suspectsPrimary() {
-		return false
-	}
-	suspecting := filterStatuses(n.listLocalStatuses(), func(status Status) bool {
-		return status.Suspects && status.Record.hasSamePrimary(n.record)
-	})
-	return len(suspecting) >= n.getMajorityCount()
+	return n.now < n.lease.expiry-unrenewedLeaseDuration
 }
 
 // buildPromise returns this node's promise for the running election or survey, if it can give one.

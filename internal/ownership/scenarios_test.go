@@ -138,12 +138,23 @@ func TestTheLossOfAnyOneAgentDuringAHandoffStaysWithinTheStallLimit(t *testing.T
 	}
 }
 
-func TestAKilledPrimaryIsReplacedWithinTwoSecondsWhileTheLinkIsCut(t *testing.T) {
-	s := newSimulation(1)
-	s.isCutFrom["north"], s.isCutFrom["ridge"] = true, true
-	s.findWritable().node = nil
-	s.requireOwner(t, "north")
-	require.Less(t, s.longestStall, 2*time.Second)
+func TestAFailedPrimaryIsReplacedInTimeWhileTheLinkIsCut(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(*machine)
+		maxStall    time.Duration
+	}{
+		"crashed server":  {(*machine).crashServer, time.Second},
+		"restarted agent": {(*machine).startAgent, 2 * time.Second},
+		"crashed server of an agent that receives nothing": {func(m *machine) { m.crashServer(); m.dropsInbound = true }, 2 * time.Second},
+		"dead host": {func(m *machine) { m.node = nil }, 3 * time.Second},
+	} {
+		s := newSimulation(1)
+		s.isCutFrom["north"], s.isCutFrom["ridge"] = true, true
+		s.runFor(ownership.LeaseDuration)
+		test.injectFault(s.findWritable())
+		s.requireOwner(t, "north")
+		require.Less(t, s.longestStall, test.maxStall, name)
+	}
 }
 
 func TestAnIsolatedStandbyDoesNotDeposeThePrimary(t *testing.T) {
@@ -226,7 +237,7 @@ func TestADrainThatEndsTooLateIsNotFollowedByASeal(t *testing.T) {
 	require.Equal(t, goal, source.output.Goal)
 }
 
-func TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinTwoAndAHalfSeconds(t *testing.T) {
+func TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinThreeAndAHalfSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {
 		s := newSimulation(seed)
@@ -236,7 +247,7 @@ func TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinTwoAndAHalfSeconds(t 
 		s.runFor(5 * time.Second)
 		s.requireOwner(t, "north")
 		require.NotEqual(t, oldPrimary.name, s.findWritable().name)
-		require.Less(t, s.longestStall, 2500*time.Millisecond, "seed %d", seed)
+		require.Less(t, s.longestStall, 3500*time.Millisecond, "seed %d", seed)
 	}
 }
 

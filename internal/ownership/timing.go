@@ -6,7 +6,7 @@ import "time"
 const (
 	// StallLimit is the longest time that one cutover, with its retries and its undo, may hold a resource's writes.
 	StallLimit = 5 * time.Second
-	// LeaseDuration is how long a grant keeps its giver from promising, and how long a silent primary goes unsuspected.
+	// LeaseDuration is how long a grant keeps its giver from promising. A primary without a lease delays its replies.
 	LeaseDuration = time.Second
 )
 
@@ -14,8 +14,15 @@ const (
 	// leaseMargin is the part of a lease that its holder leaves unused, for clocks that run at different rates.
 	leaseMargin = LeaseDuration / 10
 	// maxGrantDelay is the age of a status after which its sender ignores a grant for it. A primary that
-	// sends but does not receive is thereby suspected, and free of its grants, before they run out.
+	// sends but does not receive is thereby free of its grants before they run out.
 	maxGrantDelay = LeaseDuration * 2 / 5
+	// unrenewedLeaseDuration is how long a lease lasts once its holder no longer reports it as renewed.
+	unrenewedLeaseDuration = LeaseDuration - leaseMargin - maxGrantDelay
+	// SuspicionTimeout is how long a primary may fail to renew its lease before its standbys replace it. The rest of
+	// StallLimit is for the election, and for the undo of a cutover.
+	SuspicionTimeout = StallLimit / 2
+	// handoffSuspicionTimeout applies during a handoff, whose failover has to fit the stall budget of one order.
+	handoffSuspicionTimeout = StallLimit/2 - reopenAllowance
 	// WatchdogTimeout is the silence of an agent after which its watchdog connects to the site store, before the lease has ended.
 	WatchdogTimeout = LeaseDuration * 7 / 10
 )

@@ -1,0 +1,111 @@
+package ownership
+
+import "time"
+
+const (
+	// maxBackoffExponent limits the election backoff to 32 lease periods.
+	maxBackoffExponent = 5
+	// holdRetention is the time without a handoff after which the holds of earlier ones no longer shorten the suspicion timeout.
+	holdRetention = time.Minute
+)
+
+// suspicionState measures how much of StallLimit the recent handoffs have used. Safety does not depend on it.
+type suspicionState struct {
+	// heldDuration is the sum of their holds, as the primary's statuses show them. It counts until heldExpiry.
+	heldDuration, heldExpiry time.Duration
+	// isHolding describes the status that arrived at observedAt.
+	isHolding  bool
+	observedAt time.Duration
+}
+
+// updateElectionBackoff gives a primary twice as long as its predecessor, from the third appointment in a
+// row. Each election restarts a server, so elections would otherwise keep an overloaded host too slow to
+// renew a lease.
+func (n *Node) updateElectionBackoff(record Record) {
+	lease := &n.lease
+	lease.backoffExpiry = 0
+	if record.Role != RoleOwner || record.Primary == n.config.Agent {
+		lease.appointmentCount = 0
+	} else if record.Primary != "" {
+		lease.appointmentCount++
+		if lease.appointmentCount > 2 {
+			lease.backoffExpiry = n.now + LeaseDuration<<min(lease.appointmentCount-1, maxBackoffExponent)
+		}
+	}
+}
+
+// observePrimaryHealth handles a status of the record's primary.
+func (n *Node) observePrimaryHealth(status Status) {
+	lease := &n.lease
+	if status.Writable {
+		lease.appointmentCount, lease.backoffExpiry = 0, 0
+	}
+	isServing := status.Ready || n.record.Role != RoleFollower
+	switch {
+	case status.Renewed && isServing || n.now < lease.backoffExpiry:
+		lease.primarySeenAt = n.now
+	case status.Leased && isServing:
+		lease.primarySeenAt = max(lease.primarySeenAt, n.now-unrenewedLeaseDuration)
+	}
+	n.measureHold(status)
+}
+
+// measureHold handles a status of the record's primary. The target of a handoff counts from its reservation until it is writable.
+func (n *Node) measureHold(status Status) {
+	s := &n.lease.suspicion
+	if n.now >= s.heldExpiry {
+		*s = suspicionState{}
+	}
+	if s.isHolding {
+		s.heldDuration += n.now - s.observedAt
+	}
+	isArmed := n.record.Reservation != EpochReservation{}
+	if isArmed || status.Request.isHandoff() {
+		s.heldExpiry = n.now + holdRetention
+	}
+	s.isHolding, s.observedAt = isArmed || n.record.Role != RoleFollower && status.Leased && !status.Writable, n.now
+}
+
+func (r HandoffRequest) isHandoff() bool { return r.AttemptID != 0 && !r.DryRun }
+
+// getSuspicionTimeout returns how long the primary may fail to renew its lease. A failover closes every session, so a slow
+// primary gets all the time that StallLimit leaves. One whose own status shows that its server has stopped gets no such time,
+// and one that is leaving has its restartDeadline instead.
+func (n *Node) getSuspicionTimeout() time.Duration {
+	primary, wasHeard := n.peers[n.record.Primary]
+	hasStopped := primary.Incarnation != n.record.Incarnation
+	if n.record.Role == RoleFollower {
+		hasStopped = !primary.Ready
+	}
+	if wasHeard && (hasStopped || primary.Leaving) {
+		return LeaseDuration
+	}
+	timeout := SuspicionTimeout
+	if primary.Request.isHandoff() || n.findOwnerRequest().isHandoff() {
+		timeout = handoffSuspicionTimeout
+	}
+	if n.now < n.lease.suspicion.heldExpiry {
+		timeout -= n.lease.suspicion.heldDuration
+	}
+	return max(timeout, LeaseDuration)
+}
+
+// suspectsPrimary reports whether the primary has given no sign of health for getSuspicionTimeout.
+func (n *Node) suspectsPrimary() bool {
+	if !n.record.isVerified() || n.record.Primary == n.config.Agent {
+		return false
+	}
+	return n.record.Primary == "" || n.now >= max(n.lease.primarySeenAt+n.getSuspicionTimeout(), n.lease.restartDeadline)
+}
+
+// isPrimarySuspected reports whether a majority suspects the primary. One node that is cut off
+// therefore cannot depose a healthy primary.
+func (n *Node) isPrimarySuspected() bool {
+	if !n.suspectsPrimary() {
+		return false
+	}
+	suspecting := filterStatuses(n.listLocalStatuses(), func(status Status) bool {
+		return status.Suspects && status.Record.hasSamePrimary(n.record)
+	})
+	return len(suspecting) >= n.getMajorityCount()
+}

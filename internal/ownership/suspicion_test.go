@@ -1,0 +1,89 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/ownership"
+)
+
+// slowHostFaults each end the lease of a primary for as long as isActive is set.
+var slowHostFaults = map[string]func(m *machine, isActive bool){
+	"starved agent": func(m *machine, isActive bool) { m.isPaused = isActive },
+	"late grants": func(m *machine, isActive bool) {
+		if m.receiveDelay = 0; isActive {
+			m.receiveDelay = 600 * time.Millisecond
+		}
+	},
+}
+
+func TestALapsedLeaseStartsNoElection(t *testing.T) {
+	t.Parallel()
+	for name, setFault := range slowHostFaults {
+		for seed := range uint64(3) {
+			s := newSimulation(seed)
+			s.runFor(ownership.LeaseDuration)
+			north, ridge := s.stores["north"].record, s.stores["ridge"].record
+			primary, follower := s.findWritable(), s.findMachine(ridge.Primary)
+			for range 3 {
+				setFault(primary, true)
+				setFault(follower, true)
+				s.runFor(2 * time.Second)
+				require.False(t, primary.canReply(), name)
+				setFault(primary, false)
+				setFault(follower, false)
+				s.runFor(ownership.LeaseDuration)
+			}
+			s.requireOwner(t, "north")
+			require.Equal(t, north, s.stores["north"].record, name)
+			require.Equal(t, ridge, s.stores["ridge"].record, name)
+		}
+	}
+}
+
+func TestALapsedLeaseStartsNoElectionAfterAShortHandoff(t *testing.T) {
+	for name, setFault := range slowHostFaults {
+		s := startHandoff(t, 1, isReleased)
+		require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
+		s.runFor(ownership.LeaseDuration)
+		record, primary := s.stores["ridge"].record, s.findWritable()
+		setFault(primary, true)
+		s.runFor(1800 * time.Millisecond)
+		setFault(primary, false)
+		s.requireOwner(t, "ridge")
+		require.Equal(t, record.Epoch, s.stores["ridge"].record.Epoch, name)
+	}
+}
+
+func TestAFailoverDuringAHandoffFitsTheBudgetOfItsOrder(t *testing.T) {
+	s := newSimulation(1)
+	source := s.findWritable()
+	source.hangingTask = ownership.TaskWarm
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{}))
+	s.runFor(2 * ownership.LeaseDuration)
+	source.node = nil
+	s.requireOwner(t, "north")
+	require.Less(t, s.longestStall, ownership.StallLimit/2)
+}
+
+func TestALongHoldShortensTheSuspicionTimeout(t *testing.T) {
+	for _, site := range sites {
+		s := newSimulation(1)
+		source := s.findWritable()
+		source.hasLongTransaction = true
+		require.True(t, s.orderHandoff(ownership.HandoffOrder{IsUrgent: true, StallBudget: ownership.StallLimit}))
+		require.True(t, s.runUntil(orderTimeout, func() bool { return isHolding(source) }))
+		s.runFor(1800 * time.Millisecond)
+		var holdDuration time.Duration
+		if site != source.site {
+			source.node.ObserveDrained(source.output.Gate.DrainID)
+			s.requireOwner(t, site)
+			holdDuration, s.longestStall = s.longestStall, 0
+		}
+		s.findMachine(s.stores[site].record.Primary).node = nil
+		s.requireOwner(t, site)
+		require.Less(t, holdDuration+s.longestStall, ownership.StallLimit-ownership.MinStallBudget, "no time is left for an undo at %s", site)
+	}
+}
