@@ -88,6 +88,8 @@ type ReservedSession struct {
 type WarmRequest struct {
 	Resource  string        `json:"resource"`
 	Relations []HotRelation `json:"relations"`
+	// IsUrgent exempts the reads from the host's budget.
+	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
 // WarmResponse is the response of WarmBuffers.

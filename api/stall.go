@@ -56,6 +56,8 @@ type HostLoad struct {
 	// WorkDuration is the CPU time of a fixed computation.
 	WorkDuration time.Duration `json:"work_duration"`
 	FlushLatency time.Duration `json:"flush_latency"`
+	// DataFlushLatency is the duration of an fsync in the data directory. Only ReadHostLoad measures it.
+	DataFlushLatency time.Duration `json:"data_flush_latency,omitempty"`
 }
 
 // StallResponse holds the longest wait of a request that the called replica has served since its promotion.

@@ -98,5 +98,11 @@ func (a *agent) readHostLoad(ctx context.Context, request *api.StallRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	return new(r.supervisor.describeHost()), nil
+	var dataFlushLatency time.Duration
+	var probe sync.WaitGroup
+	probe.Go(func() { dataFlushLatency = capacity.MeasureDataFlush(r.supervisor.dataDirectory) })
+	load := r.supervisor.describeHost()
+	probe.Wait()
+	load.DataFlushLatency = dataFlushLatency
+	return &load, nil
 }

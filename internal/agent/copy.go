@@ -23,7 +23,7 @@ func (s *supervisor) serveCopy(ctx context.Context, connection net.Conn, downstr
 	}
 	job := &copyJob{supervisor: s, receiver: link.GetPeer(connection).Name, isRemote: downstream.IsRemote}
 	// The end of ctx also ends the copy.
-	job.waitForDisk = func(byteCount int) { _ = s.agent.budget.WaitForBytes(ctx, byteCount) }
+	job.waitForDisk = func(byteCount int) { _ = s.budget.WaitForBytes(ctx, byteCount) }
 	defer s.outbound.removeCopy(job)
 	scheduler := s.agent.scheduler
 	switch {

@@ -93,7 +93,6 @@ func newReplica(a *agent, resource inventory.Resource, placement inventory.Repli
 		Resource: resource, CurrentResource: &r.membership.resource, Replica: placement, Agent: a.config,
 		LocalPeers: listStandbyNames(resource, config.LocalPeers), Management: r.management, IsLeaving: r.isLeaving.Load,
 	}
-	engineConfig.Budget = a.budget
 	r.supervisor = newSupervisor(a, &engineConfig, r.logger, r.requestStep)
 	r.lease.GetMajorityLSN = r.supervisor.downstreams.GetMajorityLSN
 	if err := r.bindEngine(engineConfig); err != nil {
@@ -245,6 +244,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 		handoffTarget = output.Tunnel.RemotePrimary
 	}
 	r.moveCooldown.ObserveEpoch(now, output.Gate.Route.Epoch)
+	r.supervisor.lacksMajority.Store(r.node.LacksMajority())
 	electionCause := r.node.DescribeElectionCause(output.Transition)
 	r.mutex.Unlock()
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/directclients"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/supervision"
@@ -36,6 +37,9 @@ type supervisor struct {
 	management    *engine.ManagementFile
 	// setAsideEpoch copies that of management, whose mutex is held during an fsync.
 	setAsideEpoch atomic.Uint64
+	// budget paces nothing while lacksMajority is set, which copies ownership.Node.LacksMajority.
+	budget        *budget.Budget
+	lacksMajority atomic.Bool
 	// sampleMutex orders the samples of the clients, which must not overtake each other.
 	sampleMutex sync.Mutex
 	// resumedGoal is zero unless the node starts with the primary of the agent's previous run.
@@ -74,7 +78,8 @@ func newSupervisor(a *agent, config *engine.Config, logger *slog.Logger, onChang
 	s.report.Incarnation = ownership.Incarnation(rand.Uint64())
 	logPath := filepath.Join(a.config.StateDirectory, s.resource+".log")
 	s.process = engine.NewProcess(config.Replica.DataDirectory, logPath, func() { s.endIncarnation(errors.New("the server exited; see " + logPath)) })
-	config.Process, config.Downstreams = s.process, &s.downstreams
+	s.budget = a.budget.ExemptWhile(s.lacksMajority.Load)
+	config.Process, config.Downstreams, config.Budget = s.process, &s.downstreams, s.budget
 	s.directClients.SetAllowed(config.Resource.AllowedDirectClients)
 	s.management = config.Management
 	return s

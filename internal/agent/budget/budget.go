@@ -1,7 +1,7 @@
 // Package budget paces the background work of one host, so that it does not delay the host's commits. All
 // work shares one level. While any runs, a probe times what each commit waits for on this host, which is a
 // wakeup and a flush on the disk of the log. The level halves when that is slow, and rises otherwise. A host
-// that takes no part in any commit is not paced. See journal/background-work.md.
+// that takes no part in any commit is not paced, and neither is work that a deadline or a majority waits for. See journal/background-work.md.
 package budget
 
 import (
@@ -25,6 +25,13 @@ const (
 
 // Budget is safe for concurrent use. A nil Budget paces nothing.
 type Budget struct {
+	*hostState
+	// isAwaited is nil, except in the result of ExemptWhile.
+	isAwaited func() bool
+}
+
+// hostState is shared by all budgets of a host.
+type hostState struct {
 	// listDirectories returns the log directories whose flushes a commit may wait for.
 	listDirectories      func() []string
 	flush                func(directories []string)
@@ -47,15 +54,27 @@ type Budget struct {
 
 // New returns the budget of a host. listDirectories returns the log directories whose flushes a commit may wait for.
 func New(listDirectories func() []string) *Budget {
-	return &Budget{
+	return &Budget{hostState: &hostState{
 		listDirectories: listDirectories, flush: flushProbeFiles, countRunnableThreads: processors.CountRunnableThreads,
 		controller: newController(), changed: make(chan struct{}),
+	}}
+}
+
+// ExemptWhile returns a budget that shares the level of b, and paces nothing while isAwaited returns true.
+func (b *Budget) ExemptWhile(isAwaited func() bool) *Budget {
+	if b == nil {
+		return nil
 	}
+	return &Budget{hostState: b.hostState, isAwaited: isAwaited}
+}
+
+func (b *Budget) isExempt(ctx context.Context) bool {
+	return b == nil || IsUrgent(ctx) || b.isAwaited != nil && b.isAwaited()
 }
 
 type urgencyKey struct{}
 
-// WithUrgency returns a context whose work is not paced, because a rollback waits for it.
+// WithUrgency returns a context whose work is not paced, because a deadline waits for it.
 func WithUrgency(ctx context.Context) context.Context {
 	return context.WithValue(ctx, urgencyKey{}, true)
 }
@@ -65,7 +84,7 @@ func IsUrgent(ctx context.Context) bool { return ctx.Value(urgencyKey{}) != nil 
 
 // RunStep calls step when the level allows it. A step should take milliseconds, and finish its own disk traffic.
 func (b *Budget) RunStep(ctx context.Context, step func() error) error {
-	if b == nil || IsUrgent(ctx) {
+	if b.isExempt(ctx) {
 		return step()
 	}
 	if err := b.beginStep(ctx, func() {}); err != nil {
@@ -125,7 +144,7 @@ func (b *Budget) wakeWaitersLocked() {
 
 // WaitForBytes returns when the caller may read or write byteCount bytes, which should be at most a megabyte.
 func (b *Budget) WaitForBytes(ctx context.Context, byteCount int) error {
-	if b == nil || IsUrgent(ctx) {
+	if b.isExempt(ctx) {
 		return context.Cause(ctx)
 	}
 	b.markUsed()
@@ -151,7 +170,7 @@ func (b *Budget) reserveBytes(byteCount int) (delay time.Duration) {
 // and resume after each pause.
 func (b *Budget) ThrottleProcess(ctx context.Context, pause, resume func()) {
 	const sliceDuration = 50 * time.Millisecond
-	for b != nil && !IsUrgent(ctx) {
+	for !b.isExempt(ctx) {
 		isPaused := false
 		err := b.beginStep(ctx, sync.OnceFunc(func() {
 			isPaused = true

@@ -149,3 +149,22 @@ func TestTheProbeWritesOneFileOnEachFileSystem(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestWorkIsNotPacedWhileAMajorityWaitsForIt(t *testing.T) {
+	runWithBudget(t, []string{"wal"}, func() time.Duration { return time.Millisecond }, func(t *testing.T, host *Budget) {
+		isAwaited := true
+		replica := host.ExemptWhile(func() bool { return isAwaited })
+		measureCopy := func(b *Budget) time.Duration {
+			startedAt := time.Now()
+			for range 32 {
+				require.NoError(t, b.WaitForBytes(t.Context(), 1<<20))
+			}
+			return time.Since(startedAt)
+		}
+		require.Zero(t, measureCopy(replica))
+		replica.ThrottleProcess(t.Context(), func() { require.Fail(t, "the recovery was paused") }, func() {})
+		require.Positive(t, measureCopy(host))
+		isAwaited = false
+		require.Positive(t, measureCopy(replica))
+	})
+}

@@ -53,8 +53,9 @@ func (m Move) getRefillWork() (firstRequests, firstUses float64) {
 // PredictBacklog returns what the backlog will add to the stall, and the largest cause of that.
 func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 	source, target := m.Source, m.Target
+	delay, cause = predictPromotion(target.DataFlushLatency)
 	if source.CoreCount <= 0 {
-		return 0, ""
+		return delay, cause
 	}
 	var addedCoreCount float64
 	slowdown := 1.0
@@ -71,7 +72,7 @@ func (m Move) PredictBacklog() (delay time.Duration, cause string) {
 	}
 	freeCoreCount := target.CoreCount - target.BusyCoreCount
 
-	var largest time.Duration
+	largest := delay
 	addDelay := func(part time.Duration, format string, arguments ...any) {
 		delay += part
 		if part > largest {

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ func TestOnlyATargetThatCannotKeepUpExceedsTheBudget(t *testing.T) {
 		"a server at capacity":   {func(m *Move) { m.ServerCoreCount, m.Source.BusyCoreCount = 6, 7.6 }, "cores of the target's host"},
 		"a busy target":          {func(m *Move) { m.Target.BusyCoreCount = 7 }, "cores of the target's host"},
 		"slow processors":        {func(m *Move) { m.Target.WorkDuration *= 3 }, "cores of the target's host"},
+		"a fast data disk":       {func(m *Move) { m.Target.DataFlushLatency = 10 * time.Millisecond }, ""},
+		"a slow data disk":       {func(m *Move) { m.Target.DataFlushLatency, m.Target.BootID = dataFlushTimeout, m.Source.BootID }, "data directory"},
 		"a slow disk":            {func(m *Move) { m.Target.FlushLatency = 60 * time.Millisecond }, "a flush takes 60ms"},
 	} {
 		move := Move{
@@ -53,4 +56,10 @@ func TestAThousandSessionsAtFourFifthsOfTheCapacityFitTheBudget(t *testing.T) {
 	move.KeepsCaches = true
 	delay, _ = move.PredictBacklog()
 	require.Less(t, delay, time.Second/2)
+}
+
+func TestTheProbeOfADataDirectoryLeavesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	require.Positive(t, MeasureDataFlush(directory))
+	require.NoError(t, os.Remove(directory))
 }

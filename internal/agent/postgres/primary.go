@@ -62,13 +62,9 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	}
 	e.primaryEpoch = goal.Epoch
 	e.StandbyPID.Store(0)
-	isSignalled, finishStartupWatch := false, func(bool) {}
+	finishStartupWatch := func(bool) {}
 	// A server that is starting neither handles the signal nor tolerates a placeholder history.
 	signalPromotion := func(position domain.Position) error {
-		if isSignalled {
-			return nil
-		}
-		isSignalled = true
 		e.barrier.Connect()
 		finishStartupWatch = e.WatchStartupProcess()
 		if err := pgdata.ReserveTimeline(e.WALDirectory, timeline); err != nil {
@@ -92,7 +88,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 		}
 		return e.Process.Signal(syscall.SIGUSR1)
 	}
-	err := runWatched(ctx, func(ctx context.Context) error { return e.waitUntilPrimary(ctx, signalPromotion) }, e.watchReplay)
+	err := runPromotion(ctx, e.waitUntilPrimary, signalPromotion, e.watchReplay)
 	if finishStartupWatch(err == nil); err != nil {
 		return err
 	}

@@ -3,10 +3,12 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/liveness"
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // runWatched calls work, and cancels it when one of watches fails. It then returns that watch's error, unless work has succeeded.
@@ -23,6 +25,29 @@ func runWatched(ctx context.Context, work func(context.Context) error, watches .
 		return context.Cause(workContext)
 	}
 	return err
+}
+
+// runPromotion calls signalPromotion once waitUntilPrimary has found a standby, and then waits for the primary. Only the waits are
+// watched, since the replay is idle while the agent flushes its own files.
+func runPromotion(ctx context.Context, waitUntilPrimary func(context.Context, func(domain.Position) error) error,
+	signalPromotion func(domain.Position) error, watch func(context.Context) error,
+) error {
+	runWait := func(onStandby func(domain.Position) error) error {
+		return runWatched(ctx, func(ctx context.Context) error { return waitUntilPrimary(ctx, onStandby) }, watch)
+	}
+	var replayPosition domain.Position
+	errIsStandby := errors.New("the server is a standby")
+	err := runWait(func(position domain.Position) error {
+		replayPosition = position
+		return errIsStandby
+	})
+	if !errors.Is(err, errIsStandby) {
+		return err
+	}
+	if err := signalPromotion(replayPosition); err != nil {
+		return err
+	}
+	return runWait(func(domain.Position) error { return nil })
 }
 
 // watchReplay fails once the replay has stalled. Its timeout doubles with each stall in a row, so that a wait

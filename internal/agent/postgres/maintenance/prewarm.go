@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -42,6 +43,8 @@ func (h *handoff) warmTarget(ctx context.Context) {
 	var maxAge time.Duration
 	if h.order.IsReturn || h.order.Rendezvous.Count > 1 {
 		maxAge = 2 * activeWarmInterval
+		// The rest of the batch waits for this pass, whose short timeout bounds its load.
+		ctx = budget.WithUrgency(ctx)
 	}
 	err := h.warmer.RunPass(ctx, maxAge, func(loadedBytes, totalBytes uint64) {
 		h.reportProgress(fmt.Sprintf("warming the other site's buffers (%s of %s)", humanize.Bytes(loadedBytes), humanize.Bytes(totalBytes)))
@@ -53,7 +56,7 @@ func (h *handoff) warmTarget(ctx context.Context) {
 
 func (m *Maintainer) loadBlocksAtTarget(ctx context.Context, relations []api.HotRelation) (serverID string, err error) {
 	target := m.GetState().Tunnel.RemotePrimary
-	response, err := peers.Call(ctx, m.Peers, target, rpc.WarmBuffers, &api.WarmRequest{Resource: m.Resource, Relations: relations})
+	response, err := peers.Call(ctx, m.Peers, target, rpc.WarmBuffers, &api.WarmRequest{Resource: m.Resource, Relations: relations, IsUrgent: budget.IsUrgent(ctx)})
 	if err != nil {
 		return "", err
 	}
@@ -65,6 +68,9 @@ func (s Service) warmBuffers(ctx context.Context, request *api.WarmRequest) (*ap
 	m, err := s.FindMaintainer(ctx, request.Resource)
 	if err != nil {
 		return nil, err
+	}
+	if request.IsUrgent {
+		ctx = budget.WithUrgency(ctx)
 	}
 	return &api.WarmResponse{ServerPID: m.Server.Process.GetPID()}, m.Server.LoadBlocks(ctx, request.Relations)
 }

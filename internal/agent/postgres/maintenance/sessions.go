@@ -58,7 +58,8 @@ func (m *Maintainer) keepSessionsPrepared(ctx context.Context) {
 
 func (m *Maintainer) newSessionReplicator() *gate.SessionReplicator {
 	return m.Gate.NewSessionReplicator(func(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
-		request.IsUrgent = budget.IsUrgent(ctx)
+		// A handoff waits for these logins, and so does the rest of its batch.
+		request.IsUrgent = budget.IsUrgent(ctx) || m.GetState().IsHandingOff
 		return peers.Call(ctx, m.Peers, m.GetState().Tunnel.RemotePrimary, rpc.PrepareSession, request)
 	})
 }
