@@ -78,7 +78,6 @@ func (a *agent) watchHost(ctx context.Context) {
 		h.mutex.Unlock()
 		if slowness := a.getSlowness(); slowness != nil && !wasSlow {
 			slog.Warn("the host is slow", "component", slowness.Component, "detail", slowness.Detail)
-			sendSignal(a.placementChanged)
 		}
 		for _, move := range planned {
 			moves.Go(func() { a.runHealthMove(ctx, move) })
@@ -163,9 +162,9 @@ func (a *agent) observeHosts(ctx context.Context, replicas []*replica, sharedRep
 	peers.Wait()
 	observation.Host, h.wasDiskSlow = probe.sample, probe.sample.FlushLatency >= health.MinLatency
 	for _, r := range replicas {
-		delay := r.sampleDelay()
+		delay, weight := r.sampleDelay(), r.getBatchWeight()
 		r.mutex.Lock()
-		candidates, mayMove := r.node.ListSuccessors(), r.moveCooldown.AllowsMove(clock.ReadBootTime(), delay)
+		candidates, mayMove := r.node.ListSuccessors(), r.moveCooldown.AllowsMove(clock.ReadBootTime(), delay, weight)
 		r.mutex.Unlock()
 		if mayMove && len(candidates) > 0 && r.management.Get().GetState() == api.ManagementManaged && !r.membership.getResource().IgnoreSlowHosts {
 			observation.Primaries = append(observation.Primaries, health.Primary{

@@ -48,8 +48,9 @@ type replica struct {
 	// unleasedSampleCount counts the samples of the clients since the owner's primary last had a lease.
 	unleasedSampleCount atomic.Int64
 	// probation is set during startProbation, which sets divergedAt.
-	probation  atomic.Pointer[api.DrainWatch]
-	divergedAt atomic.Pointer[time.Time]
+	probation   atomic.Pointer[api.DrainWatch]
+	divergedAt  atomic.Pointer[time.Time]
+	batchWeight atomic.Int64
 	// recentDelay belongs to watchHost.
 	recentDelay health.PeakDelay
 	// wake asks the run loop for a step.
@@ -243,7 +244,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if output.Phase != "" && !output.Task.Order.DryRun {
 		handoffTarget = output.Tunnel.RemotePrimary
 	}
-	r.moveCooldown.ObserveEpoch(now, output.Gate.Route.Epoch)
+	r.moveCooldown.ObserveRoute(now, output.Gate.Route)
 	r.supervisor.lacksMajority.Store(r.node.LacksMajority())
 	electionCause := r.node.DescribeElectionCause(output.Transition)
 	r.mutex.Unlock()

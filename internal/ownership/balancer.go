@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -13,13 +14,34 @@ const (
 	BalanceInterval = 500 * time.Millisecond
 	// emptyHostLoad tells a host without primaries from one that reports no load.
 	emptyHostLoad Load = 1
-	// SlowHostLoad is added to the load of a slow host, so that elections, switchovers and balancers avoid it.
-	SlowHostLoad Load = 1000
 	// A move discards the warm buffers of a replica. The receiving host must therefore stay below the previous load of
 	// this one by minLoadGain, and by minLoadGainShare of that load.
 	minLoadGain      Load = 1.25
 	minLoadGainShare Load = 0.1
+	// capacityTimeConstant keeps a short slowdown of a host from moving its primaries.
+	capacityTimeConstant = time.Minute
 )
+
+// Host is what placement knows of a host. Each one gets a share of the load in proportion to its capacity.
+type Host struct {
+	// Load is that of the host's primaries, or 0 if it is not known.
+	Load Load
+	// Capacity is in cores. It is 0 if it is not known, and then counts as equal to any other.
+	Capacity float64
+}
+
+// scaleLoadTo returns the load at which other would be as busy as h is with addedLoad.
+func (h Host) scaleLoadTo(other Host, addedLoad Load) Load {
+	if h.Capacity == 0 || other.Capacity == 0 {
+		return h.Load + addedLoad
+	}
+	return (h.Load + addedLoad) * Load(other.Capacity/h.Capacity)
+}
+
+// compareHosts orders first the host that would be less busy with addedLoad.
+func compareHosts(a, b Host, addedLoad Load) int {
+	return cmp.Compare(a.scaleLoadTo(b, addedLoad), b.Load+addedLoad)
+}
 
 // Balancer spreads the primaries of a site over its hosts. Each host runs one, which only gives primaries away, and only
 // those of followers: these take no writes yet, so a move costs the clients nothing. The zero value is ready to use.
@@ -27,41 +49,62 @@ type Balancer struct {
 	// sentLoads is what each agent has been given since the statuses were last known to be current.
 	sentLoads   map[string]Load
 	lastMovedAt time.Duration
-	// IsHostSlow is set by the caller before PlanMoves.
-	IsHostSlow bool
+	// coreSeconds and secondCount are the exponentially decayed sums of the capacity and of its duration, until observedAt.
+	coreSeconds, secondCount float64
+	observedAt               time.Duration
+}
+
+// ObserveCapacity takes the cores that the host has offered since the last call, or 0 if that is not known.
+func (b *Balancer) ObserveCapacity(now time.Duration, coreCount float64) {
+	if coreCount > 0 {
+		elapsed := min(now-b.observedAt, capacityTimeConstant).Seconds()
+		if b.secondCount == 0 {
+			elapsed = BalanceInterval.Seconds()
+		}
+		decay := math.Exp(-elapsed / capacityTimeConstant.Seconds())
+		b.coreSeconds, b.secondCount, b.observedAt = decay*b.coreSeconds+coreCount*elapsed, decay*b.secondCount+elapsed, now
+	}
 }
 
 // PlanMoves takes the placements of all replicas of the host by resource. It returns the arguments of
-// Node.YieldPrimary by resource, and the load of the host after those moves.
-func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement) (successors map[string]string, hostLoad Load) {
+// Node.YieldPrimary by resource, and the host after those moves.
+func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement) (successors map[string]string, host Host) {
 	areStatusesCurrent := b.sentLoads == nil || now-b.lastMovedAt >= BalanceInterval
 	if areStatusesCurrent {
 		b.sentLoads = map[string]Load{}
 	}
-	hostLoad, successors = emptyHostLoad, map[string]string{}
-	if b.IsHostSlow {
-		hostLoad += SlowHostLoad
-	}
+	host, successors = Host{Load: emptyHostLoad, Capacity: b.coreSeconds / cmp.Or(b.secondCount, 1)}, map[string]string{}
 	resources := slices.SortedFunc(maps.Keys(placements), func(x, y string) int {
 		first, second := placements[x], placements[y]
 		return cmp.Or(compareBools(second.IsRecovering, first.IsRecovering), cmp.Compare(second.Load, first.Load), cmp.Compare(x, y))
 	})
 	for _, resource := range resources {
-		hostLoad += placements[resource].Load
+		host.Load += placements[resource].Load
 	}
 	for _, resource := range resources {
 		placement := placements[resource]
-		if len(placement.Candidates) == 0 {
-			continue
+		getHost := func(agent string) Host {
+			candidate := placement.Candidates[agent]
+			candidate.Load += b.sentLoads[agent]
+			return candidate
 		}
-		getLoad := func(agent string) Load { return placement.Candidates[agent] + b.sentLoads[agent] }
-		successor := slices.MinFunc(slices.Sorted(maps.Keys(placement.Candidates)), func(x, y string) int { return cmp.Compare(getLoad(x), getLoad(y)) })
-		gain := hostLoad - getLoad(successor) - placement.Load
-		if placement.IsRecovering || areStatusesCurrent && gain >= max(minLoadGain, minLoadGainShare*hostLoad) {
+		agents := slices.DeleteFunc(slices.Sorted(maps.Keys(placement.Candidates)), func(agent string) bool {
+			return !placement.IsRecovering && (!areStatusesCurrent || !placement.gainsFromMove(host, getHost(agent)))
+		})
+		if len(agents) > 0 {
+			successor := slices.MinFunc(agents, func(x, y string) int { return compareHosts(getHost(x), getHost(y), placement.Load) })
 			successors[resource], b.lastMovedAt = successor, now
 			b.sentLoads[successor] += placement.Load
-			hostLoad -= placement.Load
+			host.Load -= placement.Load
 		}
 	}
-	return successors, hostLoad
+	return successors, host
+}
+
+// gainsFromMove reports whether destination would be clearly less busy than source is. During a batch, the move must also even
+// out the loads themselves. A host that has restarted then regains its primaries, but no change of capacity moves one back and forth.
+func (p Placement) gainsFromMove(source, destination Host) bool {
+	isGain := func(before, after Load) bool { return before-after >= max(minLoadGain, minLoadGainShare*before) }
+	after := destination.Load + p.Load
+	return isGain(source.scaleLoadTo(destination, 0), after) && (!p.IsInBatch || isGain(source.Load, after))
 }

@@ -268,7 +268,8 @@ func (n *Node) GetStatus() Status {
 	n.gossip.sequence++
 	status := Status{
 		Agent: n.config.Agent, Sequence: n.gossip.sequence, SentAt: n.now, Position: n.replica.Position,
-		Grant: n.lease.grant, SavedRank: n.replica.SavedRank, HostLoad: n.placement.hostLoad, Announcement: n.buildAnnouncement(),
+		Grant: n.lease.grant, SavedRank: n.replica.SavedRank, Announcement: n.buildAnnouncement(),
+		HostLoad: n.placement.host.Load, HostCapacity: n.placement.host.Capacity,
 	}
 	if n.record.Primary == n.config.Agent {
 		status.MajorityPosition, status.IsWaiting = n.replica.MajorityPosition, n.replica.IsWaiting && n.record.WaitsForBothSites
@@ -344,7 +345,10 @@ func (n *Node) hasReached(mode Mode) bool {
 
 // listLocalStatuses returns this node's state and that of each local peer that was heard recently.
 func (n *Node) listLocalStatuses() []Status {
-	own := Status{Agent: n.config.Agent, Position: n.replica.Position, HostLoad: n.placement.hostLoad, Announcement: n.buildLocalAnnouncement()}
+	own := Status{
+		Agent: n.config.Agent, Position: n.replica.Position, Announcement: n.buildLocalAnnouncement(),
+		HostLoad: n.placement.host.Load, HostCapacity: n.placement.host.Capacity,
+	}
 	return n.appendRecentStatuses(append(make([]Status, 0, n.getReplicaCount()), own), n.config.LocalPeers, LeaseDuration)
 }
 

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -27,14 +26,16 @@ type Load float64
 type Placement struct {
 	// Load is 0 unless the replica is its site's primary. A follower's primary counts as the owner's that it may become.
 	Load Load
-	// Candidates maps each agent that could replace the replica now, without a held write, to the load of its host.
-	Candidates map[string]Load
+	// Candidates maps each agent that could replace the replica now, without a held write, to its host.
+	Candidates map[string]Host
 	// IsRecovering is set from a handoff until the former primary runs as a standby.
 	IsRecovering bool
+	// IsInBatch is set by the caller from the first stage of the resource's batch.
+	IsInBatch bool
 }
 
 type placementState struct {
-	hostLoad Load
+	host Host
 	// isFormerPrimary is set from the seal until the server runs again. A standby at the sealed position has nothing to recover.
 	isFormerPrimary bool
 	// successor is to replace this replica as the primary that basis names.
@@ -50,8 +51,8 @@ type placementState struct {
 	byteCount, secondCount float64
 }
 
-// ObserveHostLoad passes the result of Balancer.PlanMoves, which the node's statuses then carry.
-func (n *Node) ObserveHostLoad(load Load) { n.placement.hostLoad = load }
+// ObserveHost passes the result of Balancer.PlanMoves, which the node's statuses then carry.
+func (n *Node) ObserveHost(host Host) { n.placement.host = host }
 
 // YieldPrimary makes a follower's primary appoint successor, unless a handoff begins first.
 func (n *Node) YieldPrimary(successor string) {
@@ -74,12 +75,12 @@ func (n *Node) DescribePlacement() (placement Placement) {
 	if placement.IsRecovering {
 		minPosition = n.record.SealedPosition
 	}
-	placement.Candidates = map[string]Load{}
+	placement.Candidates = map[string]Host{}
 	for _, peer := range n.listRecentStatuses(n.config.LocalPeers, maxGrantDelay) {
 		disconnectedAt, wasDisconnected := p.disconnectedAt[peer.Agent]
 		isHealthy := peer.Ready && !peer.Leaving && !peer.DiskFull && (!wasDisconnected || n.now-disconnectedAt >= disconnectionPenalty)
 		if isHealthy && peer.HostLoad > 0 && peer.Position.Compare(minPosition) >= 0 {
-			placement.Candidates[peer.Agent] = peer.HostLoad
+			placement.Candidates[peer.Agent] = peer.getHost()
 		}
 	}
 	return placement
@@ -122,5 +123,7 @@ func (n *Node) sampleWriteRate() {
 	}
 }
 
-// compareHostLoads orders the status from the less loaded host first.
-func compareHostLoads(a, b Status) int { return cmp.Compare(a.HostLoad, b.HostLoad) }
+func (s Status) getHost() Host { return Host{Load: s.HostLoad, Capacity: s.HostCapacity} }
+
+// compareHostLoads orders the status first whose host would be less busy with one more idle primary.
+func compareHostLoads(a, b Status) int { return compareHosts(a.getHost(), b.getHost(), 1) }

@@ -15,8 +15,8 @@ import (
 
 // runBalancer balances the machine's replica beside other primaries, whose load is otherLoad.
 func (m *machine) runBalancer() {
-	successors, hostLoad := m.balancer.PlanMoves(m.now, map[string]ownership.Placement{"own": m.node.DescribePlacement(), "others": {Load: m.otherLoad}})
-	m.node.ObserveHostLoad(hostLoad)
+	successors, host := m.balancer.PlanMoves(m.now, map[string]ownership.Placement{"own": m.node.DescribePlacement(), "others": {Load: m.otherLoad}})
+	m.node.ObserveHost(host)
 	if successor := successors["own"]; successor != "" {
 		m.node.YieldPrimary(successor)
 	}
@@ -97,7 +97,7 @@ func TestBalancersSpreadThePrimariesOfOneHostAndThenStop(t *testing.T) {
 		lastMoveStep := 0
 		for step := range 60 {
 			host, placements := hosts[step%3], map[string]ownership.Placement{}
-			candidates := map[string]ownership.Load{"a": sumLoads("a"), "b": sumLoads("b"), "c": sumLoads("c")}
+			candidates := map[string]ownership.Host{"a": {Load: sumLoads("a")}, "b": {Load: sumLoads("b")}, "c": {Load: sumLoads("c")}}
 			delete(candidates, host)
 			for resource, primary := range primaries {
 				if primary == host {

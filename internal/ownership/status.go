@@ -16,8 +16,9 @@ type Status struct {
 	SentAt   time.Duration   `json:"sent_at"`
 	Position domain.Position `json:"position,omitzero"`
 	Grant    Grant           `json:"grant,omitzero"`
-	// HostLoad is the load of the sender's host, or 0 if that is not known.
-	HostLoad Load `json:"host_load,omitempty"`
+	// HostLoad and HostCapacity are the fields of the sender's Host.
+	HostLoad     Load    `json:"host_load,omitempty"`
+	HostCapacity float64 `json:"host_capacity,omitempty"`
 	// SavedRank is ReplicaState.SavedRank.
 	SavedRank domain.Position `json:"saved_rank,omitzero"`
 	// MajorityPosition, IsWaiting and ExpectsWait are sent by a primary, from its ReplicaState.

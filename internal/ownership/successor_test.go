@@ -49,7 +49,9 @@ func TestASwitchoverGoesToThePreferredSuccessorUnlessThatIsLate(t *testing.T) {
 func TestAFollowersPrimaryLeavesASlowHostAndDoesNotReturn(t *testing.T) {
 	s := newSimulation(1)
 	slow := s.findMachine(s.stores["ridge"].record.Primary)
-	slow.balancer.IsHostSlow = true
+	for _, m := range s.machines {
+		m.balancer.ObserveCapacity(s.now, map[bool]float64{false: 8, true: 4}[m == slow])
+	}
 	s.runFor(ownership.StallLimit)
 	successor := s.stores["ridge"].record.Primary
 	require.NotEqual(t, slow.name, successor)

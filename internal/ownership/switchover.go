@@ -22,8 +22,9 @@ type switchover struct {
 	isChecked bool
 	// needsSealCheck delays the choice of a successor until ObserveSealCheck.
 	needsSealCheck bool
-	// storeTicket shows that the site store has answered since the seal.
+	// storeTicket shows that the site store has answered since the seal, which ended at sealedAt.
 	storeTicket uint64
+	sealedAt    time.Duration
 	// successor is the commit point. Once it is set, an election may begin at any time.
 	successor Incarnation
 }
@@ -137,19 +138,24 @@ func (n *Node) advanceSwitchover() {
 		*s = switchover{}
 	case !n.hasReached(ModeSeal) || s.needsSealCheck:
 	case s.storeTicket == 0:
-		s.storeTicket = n.store.requestRead()
+		s.storeTicket, s.sealedAt = n.store.requestRead(), n.now
 	case n.store.hasRead(s.storeTicket):
 		s.successor = n.findSuccessor()
 	}
 }
 
-// findSuccessor returns the least loaded standby that has replayed the sealed log, or 0.
+// findSuccessor returns the least loaded standby that has replayed the sealed log, or 0. One that is still replaying gets
+// maxLag, or the primary would go to whichever host reports first.
 func (n *Node) findSuccessor() Incarnation {
 	s := &n.switchover
 	for _, status := range slices.SortedFunc(slices.Values(n.listRecentStatuses(n.config.LocalPeers, LeaseDuration)), compareHostLoads) {
 		isAllowed := cmp.Or(s.preferredAgent, status.Agent) == status.Agent || n.now-s.startedAt >= preferenceTimeout
-		if isAllowed && status.Ready && !status.Leaving && !status.Damaged && status.Position.Covers(n.replica.Position) {
+		switch {
+		case !isAllowed || !status.Ready || status.Leaving || status.Damaged:
+		case status.Position.Covers(n.replica.Position):
 			return status.Incarnation
+		case status.isReplicating() && n.now-s.sealedAt < maxLag && n.now-s.startedAt < preferenceTimeout:
+			return 0
 		}
 	}
 	return 0

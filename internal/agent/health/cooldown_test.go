@@ -9,27 +9,39 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
-func TestEachChangeOfPrimaryDoublesTheCooldownUnlessTheCallersWaitLong(t *testing.T) {
+func TestEachChangeOfPrimaryDoublesTheCooldownAndLongWaitsOnlyShortenIt(t *testing.T) {
 	var cooldown Cooldown
-	now, epoch := time.Second, domain.Epoch(3)
-	cooldown.ObserveEpoch(now, epoch)
-	require.True(t, cooldown.AllowsMove(now, MinDelay))
-	requireCooldown := func(expected time.Duration) {
+	now, route := time.Second, domain.Route{Site: "north", Epoch: 3}
+	cooldown.ObserveRoute(now, route)
+	require.True(t, cooldown.AllowsMove(now, MinDelay, 0))
+	requireCooldown := func(expected, expectedUrgent time.Duration) {
 		for range 2 {
-			epoch++
-			cooldown.ObserveEpoch(now, epoch)
-			cooldown.ObserveEpoch(now, 0)
+			route.Epoch++
+			cooldown.ObserveRoute(now, route)
+			cooldown.ObserveRoute(now, domain.Route{})
 		}
-		require.True(t, cooldown.AllowsMove(now, urgentDelay))
-		require.False(t, cooldown.AllowsMove(now+expected-1, forcedDelay))
+		require.Equal(t, expectedUrgent == 0, cooldown.AllowsMove(now+max(0, expectedUrgent-1), time.Hour, 0))
+		require.True(t, cooldown.AllowsMove(now+expectedUrgent, urgentDelay, 0))
+		require.False(t, cooldown.AllowsMove(now+expected-1, forcedDelay, 0))
 		now += expected
-		require.True(t, cooldown.AllowsMove(now, MinDelay))
+		require.True(t, cooldown.AllowsMove(now, MinDelay, 0))
 	}
-	for _, minutes := range []time.Duration{5, 10, 20, 40, 40} {
-		requireCooldown(minutes * time.Minute)
+	requireCooldown(minCooldown, 0)
+	for _, minutes := range []time.Duration{10, 20, 40, 40} {
+		requireCooldown(minutes*time.Minute, minutes*time.Minute/4)
 	}
 	now += maxCooldown
-	requireCooldown(minCooldown)
+	requireCooldown(minCooldown, 0)
+	route.Site = "ridge"
+	requireCooldown(minCooldown, 0)
+}
+
+func TestOnlyALongWaitMovesAPrimaryBetweenTheStagesOfItsBatch(t *testing.T) {
+	var cooldown Cooldown
+	for weight, isAllowed := range map[domain.Weight]bool{0: true, 5: false, 20: false, 100: true} {
+		require.Equal(t, isAllowed, cooldown.AllowsMove(time.Hour, forcedDelay, weight), weight)
+		require.True(t, cooldown.AllowsMove(time.Hour, urgentDelay, weight), weight)
+	}
 }
 
 func TestStolenTimeThatComesAndGoesMovesNoPrimaryWhoseCallersWaitBriefly(t *testing.T) {
