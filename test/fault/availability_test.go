@@ -56,7 +56,7 @@ func (e *experiment) measureFailover(selectProcesses processSelector) {
 	killedAt := e.recorder.GetTime()
 	e.injectFault(f)
 	write := e.waitForWrite(database, e.recorder.GetTime(), "")
-	e.t.Logf("writable again after %s (goal: 2s), by %s", (write.End - killedAt).Round(time.Millisecond), write.Server)
+	e.t.Logf("writable again after %s (goal: 2s for a server, otherwise 4s), by %s", (write.End - killedAt).Round(time.Millisecond), write.Server)
 	e.waitForWrites()
 }
 
