@@ -21,7 +21,7 @@ import (
 
 var (
 	// processPolicy lets many commits share each flush, but not starve the WAL senders and the agent; see journal/admission-queue.md.
-	processPolicy = admission.Policy{BaseLimit: max(64, 16*runtime.NumCPU()), SlowDuration: 250 * time.Millisecond, IsParallel: true}
+	processPolicy = admission.Policy{BaseLimit: 16 * runtime.NumCPU(), SlowDuration: 250 * time.Millisecond, IsParallel: true}
 	// singleThreadPolicy is for a server that runs one request at a time, and whose blocking commands do not count.
 	singleThreadPolicy = admission.Policy{BaseLimit: 64, SlowDuration: 2 * time.Second}
 	// idleSampleInterval is long enough for a result of processors.IdleMeter.
