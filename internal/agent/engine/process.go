@@ -24,6 +24,8 @@ type Process struct {
 	isOwned                atomic.Bool
 	// logOffset is the size of the log at the last Start.
 	logOffset atomic.Int64
+	// environment is the argument of SetEnvironment.
+	environment atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	child *child
@@ -40,6 +42,9 @@ type child struct {
 func NewProcess(dataDirectory, logPath string, onCrash func()) *Process {
 	return &Process{dataDirectory: dataDirectory, logPath: logPath, onCrash: onCrash}
 }
+
+// SetEnvironment adds entries of the form NAME=VALUE to the agent's own environment, for each later start.
+func (p *Process) SetEnvironment(entries []string) { p.environment.Store(&entries) }
 
 // Start starts the server.
 func (p *Process) Start(path string, arguments []string) error {
@@ -112,6 +117,9 @@ func (p *Process) startCommand(command *exec.Cmd, logPath string) error {
 	}
 	defer logFile.Close()
 	command.Stdout, command.Stderr, command.Dir = logFile, logFile, p.dataDirectory
+	if entries := p.environment.Load(); entries != nil {
+		command.Env = append(command.Environ(), *entries...)
+	}
 	return command.Start()
 }
 
