@@ -134,6 +134,7 @@ const (
 type Column struct {
 	Type       byte
 	IsUnsigned bool
+	Collation  uint16
 }
 
 // Result is the reply to a COM_QUERY with one statement. A NULL is nil.
@@ -170,9 +171,10 @@ func ReadResult(server io.Reader, capabilities uint32) (result Result, err error
 	}
 	definitions, err := readDefinitions(server, capabilities, (&Decoder{Rest: payload}).ReadLength())
 	for _, definition := range definitions {
-		// The type, the flags, the scale and two reserved bytes end a definition.
-		d := Decoder{Rest: definition[max(0, len(definition)-6):]}
-		result.Columns = append(result.Columns, Column{Type: byte(d.ReadInteger(1)), IsUnsigned: d.ReadInteger(2)&unsignedFlag != 0})
+		// The collation, the length, the type, the flags, the scale and two reserved bytes end a definition.
+		d := Decoder{Rest: definition[max(0, len(definition)-12):]}
+		collation, _ := uint16(d.ReadInteger(2)), d.ReadInteger(4)
+		result.Columns = append(result.Columns, Column{Collation: collation, Type: byte(d.ReadInteger(1)), IsUnsigned: d.ReadInteger(2)&unsignedFlag != 0})
 	}
 	for err == nil {
 		if payload, _, err = readReply(server); err != nil {

@@ -20,6 +20,14 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 	var p script
 	finishDiagnostics := s.addDiagnosticsReads(&p, found)
 	row := p.addRowQuery("CURRENT_ROLE()", "DATABASE()", "@@timestamp")
+	if state.ResultsCollation = 0; found.variables["character_set_results"] != "" {
+		p.addQuery("SELECT _latin1 'a' LIMIT 0", func(result mysqlwire.Result) error {
+			for _, column := range result.Columns {
+				state.ResultsCollation = column.Collation
+			}
+			return nil
+		})
+	}
 	if err := s.runScript(server, &p); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,8 @@ type state struct {
 	// Release 8fd8432b does not set HasDefaults.
 	Variables, Defaults map[string]string
 	HasDefaults         bool
+	// ResultsCollation is the one of character_set_results, which only the columns of a result show.
+	ResultsCollation uint16
 	// Timestamp is set if the client has stopped the session's clock.
 	Timestamp string
 	// UserVariables maps each name to a literal.

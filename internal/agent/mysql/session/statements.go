@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -161,6 +162,9 @@ func (s *Session) restoreStatements(server io.ReadWriter, variables map[string]s
 		}
 	}
 	switchContext(sessionSchema, selectVariables(append([]string{"collation_database"}, contextNames...)))
+	if id := s.state.ResultsCollation; id != 0 {
+		p.addAssignments(fmt.Sprint("character_set_results = ", id))
+	}
 	if err := s.runScript(server, &p); err != nil {
 		return err
 	}
