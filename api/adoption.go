@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 // ManagementState is an agent's relation to a replica.
@@ -88,6 +89,8 @@ type Inspection struct {
 	IsAtOwningSite bool `json:"at_owning_site,omitempty"`
 	// MinEpoch is that of the AdoptReplicaRequest that has adopted the replica.
 	MinEpoch domain.Epoch `json:"min_epoch,omitempty"`
+	// Takeovers are the marks of the replica's host and of its site's record. Release 8fd8432b omits them.
+	Takeovers *ownership.Takeovers `json:"takeovers,omitempty"`
 	// IsInRecovery is set on a stopped server that would start as a standby or continue a restore.
 	IsInRecovery bool `json:"in_recovery,omitempty"`
 	// LogTail identifies the last records of a PostgreSQL that is stopped or a standby.
@@ -171,15 +174,21 @@ type AdoptRequest struct {
 type AdoptionPlan struct {
 	Resource string `json:"resource"`
 	// Primary is the agent of the running primary, if there is one to attach to.
-	Primary  string       `json:"primary,omitempty"`
-	Replicas []Inspection `json:"replicas"`
-	Problems []string     `json:"problems,omitempty"`
+	Primary string `json:"primary,omitempty"`
+	// StoppedPrimary is otherwise the agent of the stopped server that holds the only copy, if there is one.
+	StoppedPrimary string       `json:"stopped_primary,omitempty"`
+	Replicas       []Inspection `json:"replicas"`
+	Problems       []string     `json:"problems,omitempty"`
 }
 
 // AdoptReplicaRequest is the request of AdoptReplica.
 type AdoptReplicaRequest struct {
 	AdoptRequest
 	Primary string `json:"primary,omitempty"`
+	// StoppedPrimary is that of the AdoptionPlan.
+	StoppedPrimary string `json:"stopped_primary,omitempty"`
+	// Takeovers are the marks of each site, which outlast the adoption.
+	Takeovers map[domain.Site]ownership.Takeovers `json:"takeovers,omitempty"`
 	// MinEpoch exceeds the epochs that either site has used before a detach. A proxy never returns to a lower one.
 	MinEpoch domain.Epoch `json:"min_epoch,omitempty"`
 	// IsFinalized is set if the source site is closed, and IsFinalizedAlone if the resource's batch is finalized.
@@ -244,8 +253,10 @@ type DetachedReplica struct {
 	Site  domain.Site `json:"site"`
 	// Primary is the agent that keeps the writable server, if this agent knows it.
 	Primary string `json:"primary,omitempty"`
-	Address string `json:"address,omitempty"`
-	Outcome string `json:"outcome,omitempty"`
+	// Epoch is the last epoch of the agent's site, in the reply to DetachPlan. Release 8fd8432b omits it.
+	Epoch   domain.Epoch `json:"epoch,omitempty"`
+	Address string       `json:"address,omitempty"`
+	Outcome string       `json:"outcome,omitempty"`
 	// Blocker names the sessions that have outlasted DetachAwaitSessions.
 	Blocker string `json:"blocker,omitempty"`
 	// Error is set if the agent is unreachable or has failed.

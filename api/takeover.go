@@ -26,6 +26,8 @@ const (
 	LossNone Loss = "none"
 	// LossRecentWrites is at most the writes that were confirmed after ResourceTakeover.CompleteUntil.
 	LossRecentWrites Loss = "recent_writes"
+	// LossUnloggedTables replaces LossNone if ResourceTakeover.LosesUnloggedTables is set.
+	LossUnloggedTables Loss = "unlogged_tables"
 	// LossCacheContents is that of a cache, which starts empty.
 	LossCacheContents Loss = "cache_contents"
 	// LossUnavailable is that of a resource which the survivor cannot serve, and leaves as it is.
@@ -43,6 +45,8 @@ type ResourceTakeover struct {
 	IsOwned bool `json:"owned,omitempty"`
 	// WaitedForBothSites is set if wait_for_both_sites was in force at the last contact.
 	WaitedForBothSites bool `json:"waited_for_both_sites,omitempty"`
+	// LosesUnloggedTables is set if the resource has unlogged tables or sequences, which start empty.
+	LosesUnloggedTables bool `json:"loses_unlogged_tables,omitempty"`
 	// Position is on a majority of the survivor, and every write that was confirmed before CompleteUntil precedes it. Either may be unknown.
 	Position      domain.Position `json:"position,omitzero"`
 	CompleteUntil time.Time       `json:"complete_until,omitzero"`

@@ -133,7 +133,7 @@ func (r *replica) prepareNode(ctx context.Context, isExpected bool) (nodeContext
 	config.Adoption, config.Seed, config.StartTime = management.Adoption, rand.Uint64(), time.Now()
 	config.IsFinalized, config.IsFinalizedAlone = management.IsFinalized, management.IsFinalizedAlone
 	config.Takeovers = management.Takeovers
-	r.supervisor.setAsideEpoch.Store(uint64(management.SetAsideEpoch))
+	r.supervisor.setAsideEpoch.Store(uint64(ownership.MigrateSetAsideEpoch(management.SetAsideEpoch, management.Takeovers, management.Adoption)))
 	r.node, r.previous = ownership.NewNode(config, clock.ReadBootTime()), ownership.Output{}
 	r.mutex.Unlock()
 	r.supervisor.forgetServer()
@@ -277,7 +277,7 @@ func (a *agent) inspectReplica(ctx context.Context, request *api.InspectReplicaR
 	if err != nil && !inspection.Management.IsAdopted() {
 		inspection.Problems = append(inspection.Problems, err.Error())
 	}
-	inspection.IsRecordDetached = record.Detached
+	inspection.IsRecordDetached, inspection.Takeovers = record.Detached, new(r.mergeTakeovers(record, ownership.Takeovers{}))
 	inspection.IsAtOwningSite = inspection.Management.IsAdopted() &&
 		record.Initialized && !record.Unverified && !record.Detached && record.Role != ownership.RoleFollower
 	if inspection.Management == api.ManagementDetached || record.Detached {
@@ -338,7 +338,7 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 		return fmt.Errorf("the settings %v need a restart", restartNames)
 	}
 	forwardedEpoch := r.getForwardingEpoch()
-	record, err := r.resetRecord(ctx, request.Primary != "")
+	record, err := r.resetRecord(ctx, request.Primary != "", request.Takeovers[r.agent.config.Site])
 	if err != nil {
 		return err
 	}
@@ -360,18 +360,21 @@ func (r *replica) adoptServer(ctx context.Context, request *api.AdoptReplicaRequ
 			original.Slots = slices.Clone(request.Slots)
 		}
 	}
+	takeovers := r.mergeTakeovers(record, request.Takeovers[r.agent.config.Site])
+	data := ownership.AdoptedData{IsOrigin: isPrimary || request.StoppedPrimary == r.agent.config.Name, IsRunningStandby: inspection.Server == api.ServerStandby}
 	defer sendSignal(r.adoption.changed)
 	r.logger.Info("adopting the replica", "found", inspection.DescribeServer(), "primary", request.Primary)
 	return r.management.Update(func(m *engine.Management) {
 		*m = engine.Management{
 			IsAdopted: true, Adoption: adoption, Original: original, PreviousForwardedEpoch: forwardedEpoch,
 			IsFinalized: request.IsFinalized, IsFinalizedAlone: request.IsFinalizedAlone, HasInheritedChecksums: m.HasInheritedChecksums,
+			Takeovers: takeovers, SetAsideEpoch: data.GetSetAsideEpoch(ownership.MigrateSetAsideEpoch(m.SetAsideEpoch, m.Takeovers, m.Adoption), takeovers),
 		}
 	})
 }
 
 // resetRecord makes a detached record new again. hasPlainPrimary says that the control node has found no replica that manages the resource.
-func (r *replica) resetRecord(ctx context.Context, hasPlainPrimary bool) (ownership.Record, error) {
+func (r *replica) resetRecord(ctx context.Context, hasPlainPrimary bool, takeovers ownership.Takeovers) (ownership.Record, error) {
 	record, err := r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Read})
 	if err != nil || r.nodeConfig.IsReadReplica {
 		return record, err
@@ -382,7 +385,7 @@ func (r *replica) resetRecord(ctx context.Context, hasPlainPrimary bool) (owners
 			return record, err
 		}
 	}
-	return r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Reset})
+	return r.submitUntilAnswered(ctx, ownership.Transition{Kind: ownership.Reset, Takeovers: r.mergeTakeovers(record, takeovers)})
 }
 
 // submitUntilAnswered returns the record after transition, accepted or not.

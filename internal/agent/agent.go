@@ -248,6 +248,7 @@ func (a *agent) deliverDatagram(signed []byte) error {
 	replica, err := a.findReplica(received.Resource)
 	if err == nil {
 		replica.observeStatus(received.Status)
+		replica.answerLostSite(received.Status)
 	}
 	return err
 }

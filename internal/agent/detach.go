@@ -31,6 +31,7 @@ func (r *replica) runDetachStep(ctx context.Context, request *api.DetachReplicaR
 	switch {
 	case request.Primary == "":
 		result.Primary, err = r.findPrimaryToKeep(ctx)
+		result.Epoch = max(r.getNodeStatus().Record.Epoch, r.readDetachedEpoch())
 	case request.Step == api.DetachConfirm:
 		result.Outcome, err = r.confirmRelease(ctx, order)
 	case !management.IsAdopted:
@@ -57,7 +58,7 @@ func (r *replica) findPrimaryToKeep(ctx context.Context) (string, error) {
 	if !record.Initialized || record.Detached && record.Role == ownership.RoleFollower {
 		return management.Adoption.Primary, err
 	}
-	if record.Role == ownership.RoleOwner && !record.Unverified {
+	if record.Role == ownership.RoleOwner && !record.Unverified && !management.Takeovers.IsDeposed() {
 		return record.Primary, nil
 	}
 	return "", nil

@@ -22,6 +22,7 @@ func (a *agent) buildHandler() http.Handler {
 	rpc.ProbeHost.Register(mux, a.probeHost)
 	rpc.ReadHostLoad.Register(mux, a.readHostLoad)
 	rpc.ListReplicas.Register(mux, a.listReplicas)
+	rpc.FindUnloggedTables.Register(mux, a.findUnloggedTables)
 	rpc.VerifyReplicas.Register(mux, a.verifyReplicas)
 	rpc.ExportRecord.Register(mux, a.exportRecord)
 	rpc.ImportRecord.Register(mux, a.importRecord)

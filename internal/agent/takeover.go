@@ -22,11 +22,31 @@ func (s *supervisor) storeTakeovers(takeovers ownership.Takeovers) {
 	if takeovers == s.storedTakeovers {
 		return
 	}
-	err := s.management.Update(func(m *engine.Management) { m.Takeovers = takeovers })
+	err := s.management.Update(func(m *engine.Management) {
+		m.Takeovers, m.SetAsideEpoch = takeovers, max(m.SetAsideEpoch, domain.Epoch(s.setAsideEpoch.Load()))
+	})
 	if err == nil {
 		s.storedTakeovers = takeovers
 	} else if takeovers != s.getTunnelPolicy().Takeovers {
 		s.logger.Warn("the takeover is not recorded on this host yet", "error", err)
+	}
+}
+
+// mergeTakeovers returns ordered with the marks of this host and of record.
+func (r *replica) mergeTakeovers(record ownership.Record, ordered ownership.Takeovers) ownership.Takeovers {
+	return ownership.MergeTakeovers([]ownership.Takeovers{r.management.Get().Takeovers, record.GetTrustedTakeovers(), ordered}, nil)
+}
+
+// answerLostSite tells the sender of status of a takeover, if this replica is detached.
+func (r *replica) answerLostSite(status ownership.Status) {
+	management := r.management.Get()
+	if management.GetState() != api.ManagementDetached {
+		return
+	}
+	sender, _ := r.agent.inventory.Get().FindAgent(status.Agent)
+	if announcement, isDue := ownership.BuildDetachedReply(management.Takeovers, status); isDue && sender.Site != r.agent.config.Site {
+		reply := ownership.Status{Agent: r.agent.config.Name, Sequence: uint64(time.Now().UnixMicro()), Announcement: announcement}
+		r.agent.datagrams.SendMessages(r.resource, []ownership.Message{{To: status.Agent, Status: reply}})
 	}
 }
 
@@ -37,7 +57,7 @@ func (s *supervisor) setAsideData(ctx context.Context, goal ownership.Goal) erro
 		err := s.moveDivergentFiles(ctx, goal.Epoch)
 		if err == nil {
 			err = s.management.Update(func(m *engine.Management) {
-				m.SetAsideEpoch, m.Lineage = goal.Epoch, engine.Lineage{SystemID: m.Lineage.SystemID}
+				m.SetAsideEpoch, m.SetAsidePath, m.Lineage = goal.Epoch, "", engine.Lineage{SystemID: m.Lineage.SystemID}
 			})
 		}
 		if err == nil {
@@ -59,7 +79,10 @@ func (s *supervisor) moveDivergentFiles(ctx context.Context, epoch domain.Epoch)
 	if s.traits.IsCache() {
 		return nil
 	}
-	path := s.agent.findResource(s.resource).Kind.GetSetAsidePath(s.dataDirectory, epoch)
+	path, err := s.management.ReserveSetAsidePath(s.agent.findResource(s.resource).Kind.GetSetAsidePath(s.dataDirectory, epoch))
+	if err != nil {
+		return err
+	}
 	s.logger.Info("setting aside the data from before the takeover", "path", path)
 	if keeper, isKeeper := s.engine.(engine.DataKeeper); isKeeper {
 		return keeper.SetAsideData(ctx, path)
@@ -76,4 +99,19 @@ func (r *replica) describeArrival() *api.Arrival {
 		arrival.Age = new(clock.ReadBootTime() - completeAt)
 	}
 	return arrival
+}
+
+// findUnloggedTables serves rpc.FindUnloggedTables.
+func (a *agent) findUnloggedTables(context.Context, *api.Empty) (*map[string]bool, error) {
+	hasUnloggedTables := map[string]bool{}
+	for _, r := range a.listAllReplicas() {
+		if finder, isFinder := r.supervisor.engine.(engine.UnloggedTableFinder); !isFinder {
+			hasUnloggedTables[r.resource] = false
+		} else if found, err := finder.HasUnloggedTables(); err == nil {
+			hasUnloggedTables[r.resource] = found
+		} else {
+			r.logger.Warn("cannot list the unlogged tables", "error", err)
+		}
+	}
+	return &hasUnloggedTables, nil
 }

@@ -15,6 +15,8 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+const unloggedLossDescription = "all rows of its unlogged tables"
+
 func newSiteCommand(output *printer) *cobra.Command {
 	return newCommandGroup("site", "Take over from a lost site, and let it return",
 		newSiteTakeoverCommand(output),
@@ -132,7 +134,11 @@ func writeTakeoverReport(writer io.Writer, report *api.TakeoverReport) {
 		if resource.WaitedForBothSites {
 			hasWaited = "yes"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", resource.Name, position, hasWaited, describeLoss(resource, report.Survivor))
+		loss := describeLoss(resource, report.Survivor)
+		if resource.LosesUnloggedTables && resource.Loss == api.LossRecentWrites {
+			loss += ", and " + unloggedLossDescription
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", resource.Name, position, hasWaited, loss)
 	}
 	_ = table.Flush() // The other writes to writer are not checked either.
 }
@@ -145,6 +151,8 @@ func describeLoss(resource api.ResourceTakeover, survivor domain.Site) string {
 		return fmt.Sprintf("nothing: site %s owns it", survivor)
 	case resource.Loss == api.LossNone:
 		return "nothing"
+	case resource.Loss == api.LossUnloggedTables:
+		return unloggedLossDescription
 	case resource.Loss == api.LossCacheContents:
 		return "its contents: the cache starts empty"
 	case resource.IsExternal:

@@ -82,9 +82,34 @@ func (n *node) probeLostSite(ctx context.Context) (probe rollout.LostSiteProbe) 
 			}
 		})
 	}
+	calls.Go(func() { probe.HasUnloggedTables = n.findUnloggedTables(ctx) })
 	calls.Wait()
 	<-ctx.Done()
 	return probe
+}
+
+// findUnloggedTables asks the agents of this site, and returns rollout.LostSiteProbe.HasUnloggedTables.
+func (n *node) findUnloggedTables(ctx context.Context) map[string]bool {
+	hasUnloggedTables := map[string]bool{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, agent := range n.getInventory().Agents {
+		if agent.Site != n.self.Site {
+			continue
+		}
+		calls.Go(func() {
+			// The report names the resources for which no agent has answered.
+			if answer, err := rpc.FindUnloggedTables.Call(ctx, n.client, agent.API.Address, &api.Empty{}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for resource, found := range *answer {
+					hasUnloggedTables[resource] = hasUnloggedTables[resource] || found
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return hasUnloggedTables
 }
 
 // inspectTakeover serves rpc.InspectTakeover.

@@ -59,14 +59,14 @@ func (n *Node) buildAttachedRecord() (record Record, blocker string) {
 	if len(ready) < n.getReplicaCount() {
 		return record, fmt.Sprintf("the adoption waits for %v", n.listMissingAgents(ready))
 	}
-	epoch := max(firstEpoch, n.adoption.MinEpoch, n.unverified.HighestUsedEpoch+1)
+	epoch := max(firstEpoch, n.adoption.MinEpoch, n.unverified.HighestUsedEpoch+1, n.takeovers.getLastEpoch()+1)
 	// Only PostgreSQL's 32-bit timelines are epochs. That of a Redis is part of its replication id.
 	if timeline := n.replica.Position.Timeline; timeline <= math.MaxUint32 {
 		epoch = max(epoch, epoch.WithTimeline(timeline))
 	}
 	return Record{
 		FormatVersion: RecordFormatVersion, Version: n.getVersionAbove(0), Role: RoleOwner,
-		Epoch:   epoch,
+		Epoch: epoch, Takeovers: n.takeovers,
 		Primary: n.config.Agent, Incarnation: n.replica.Incarnation, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(),
 	}, ""
 }
@@ -88,10 +88,11 @@ func (r *Record) detachResource(t Transition) error {
 	return nil
 }
 
-func (r *Record) resetRecord(Transition) error {
+// resetRecord takes the marks from the requester. An agent of release 8fd8432b sends none, and would erase its replica if they stayed.
+func (r *Record) resetRecord(t Transition) error {
 	if !r.Detached {
 		return errors.New("the resource is not detached")
 	}
-	*r = Record{FormatVersion: RecordFormatVersion, Version: r.Version, Role: RoleFollower, Generation: r.Generation, HighestUsedEpoch: r.getNextEpoch() - 1}
+	*r = Record{FormatVersion: RecordFormatVersion, Version: r.Version, Role: RoleFollower, Generation: r.Generation, HighestUsedEpoch: r.getNextEpoch() - 1, Takeovers: t.Takeovers}
 	return nil
 }

@@ -35,6 +35,6 @@ func (o DetachOrder) ChooseTransition(record Record) (*Transition, error) {
 
 // BuildDetachedVerification returns the change that replaces a new or restored record with a detached one.
 func (r Record) BuildDetachedVerification() Transition {
-	basis := Record{FormatVersion: RecordFormatVersion, Role: RoleFollower, HighestUsedEpoch: max(r.Epoch, r.HighestUsedEpoch), Detached: true}
+	basis := Record{FormatVersion: RecordFormatVersion, Role: RoleFollower, HighestUsedEpoch: max(r.Epoch, r.HighestUsedEpoch), Detached: true, Takeovers: r.GetTrustedTakeovers()}
 	return Transition{Kind: Verify, Basis: basis}
 }

@@ -111,7 +111,7 @@ func (m *machine) startAgent() {
 	if m.isCache {
 		config.Capabilities = domain.KindRedis.GetCapabilities(true)
 	}
-	config.Takeovers = m.takeovers
+	config.Takeovers, m.setAsideEpoch = m.takeovers, ownership.MigrateSetAsideEpoch(m.setAsideEpoch, m.takeovers, m.adoption)
 	config.IsFinalized, config.IsFinalizedAlone, config.IsReadReplica = m.isFinalized, m.isFinalizedAlone, slices.Contains(m.readReplicas, m)
 	if m.isRedis {
 		config.Capabilities, config.GetDurableRank = domain.KindRedis.GetCapabilities(false), redis.GetDurableRank
@@ -234,7 +234,9 @@ func (m *machine) sendMessage(recipient *machine, status *ownership.Status) {
 	}
 	if m.canSend(m, recipient) {
 		m.transmit(delay, func() {
-			if recipient.isActive() && recipient.view.isMember(m) {
+			if recipient.isDetached {
+				recipient.answerAsDetached(*status)
+			} else if recipient.isActive() && recipient.view.isMember(m) {
 				recipient.node.ObserveStatus(m.now, *status)
 				recipient.runStep()
 			}

@@ -123,15 +123,14 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		Takeovers:      n.takeovers,
 	}
 	// A timeline lacks the era, which the other sources supply.
-	takeoverEpoch := max(n.takeovers.Won.Epoch, n.takeovers.Lost.Epoch)
+	takeoverEpoch := n.takeovers.getLastEpoch()
 	newestEpoch := max(takeoverEpoch, known.Epoch, survey.LastRoute.Epoch, n.remoteRecord.Epoch, n.adoption.Epoch, n.unverified.HighestUsedEpoch)
 	ownEpoch := max(newestEpoch.WithTimeline(survey.Position.Timeline), known.GetRoute(n.config.Site).Epoch)
 	if survey.LastRoute.Site == n.config.Site {
 		ownEpoch = max(ownEpoch, survey.LastRoute.Epoch)
 	}
 	record.Finalized, record.FinalizedAlone, record.Closed = survey.Finalized, survey.FinalizedAlone, known.Closed || n.unverified.Closed
-	isOwner := record.IsFinal()
-	isOwner = (isOwner || n.takeovers.IsOtherSiteLost()) && !n.takeovers.IsDeposed()
+	isOwner := (record.IsFinal() || n.takeovers.IsOtherSiteLost() && !n.isOtherSiteLaterOwner()) && !n.takeovers.IsDeposed()
 	if !isOwner && !record.Closed && !n.takeovers.IsDeposed() {
 		isOwner, blocker = n.decideOwnership(survey, ownEpoch)
 	}
@@ -145,11 +144,22 @@ func (n *Node) reconstructRecord() (record Record, blocker string) {
 		}
 	} else {
 		record.Epoch, record.HighestUsedEpoch = max(n.remoteRecord.Epoch, takeoverEpoch), n.remoteRecord.getNextEpoch()-1
+		if n.takeovers.IsOtherSiteLost() {
+			// The other site has rejoined, since it owns the resource.
+			record.Takeovers.RejoinedGeneration, record.Takeovers.Won.Phase = n.takeovers.DeclaredGeneration, LostSiteRejoined
+		}
 	}
 	if record.Closed {
 		record.Epoch = max(record.Epoch, survey.LastRoute.Epoch)
 	}
 	return record, blocker
+}
+
+// isOtherSiteLaterOwner reports whether the other site has answered as the owner in an epoch above this site's takeover.
+func (n *Node) isOtherSiteLaterOwner() bool {
+	return slices.ContainsFunc(n.listRecentStatuses(n.config.RemotePeers, LeaseDuration), func(status Status) bool {
+		return status.Echo == n.recovery.nonce && !status.Recovery.Active && status.Record.Role == RoleOwner && status.Record.Epoch > n.takeovers.Won.Epoch
+	})
 }
 
 // getEpochAboveRoutes returns an epoch that supersedes every route that a proxy may hold, or 0 if there was none.

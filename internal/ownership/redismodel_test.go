@@ -61,7 +61,7 @@ func (m *machine) reportRedisState() {
 // streamFromRedis differs from streamFrom in that unsaved writes cross the link, and a full copy replaces any other history.
 func (m *machine) streamFromRedis(upstream *machine) {
 	// A replica without a link to its own upstream refuses to synchronize another.
-	if !m.isStreaming && upstream.primaryEpoch == 0 && !upstream.isStreaming {
+	if !m.isStreaming && upstream.primaryEpoch == 0 && upstream.goal.Mode != ownership.ModeAttach && !upstream.isStreaming {
 		return
 	}
 	if !m.knowsOffset || !isPrefix(m.log, upstream.log) {

@@ -43,7 +43,8 @@ func (m TakeoverMark) merge(other TakeoverMark) TakeoverMark {
 	return m
 }
 
-// Takeovers is a site's history of takeovers of one resource. Every field only increases, so any two copies can be merged.
+// Takeovers is a site's history of takeovers of one resource. Every field only increases, also through a detach, an adoption and
+// a restore, so any two copies can be merged.
 type Takeovers struct {
 	// Won is the last takeover by this site, and Lost the last from it.
 	Won  TakeoverMark `json:"won,omitzero"`
@@ -60,6 +61,8 @@ func (t Takeovers) merge(other Takeovers) Takeovers {
 		DeclaredGeneration: max(t.DeclaredGeneration, other.DeclaredGeneration), RejoinedGeneration: max(t.RejoinedGeneration, other.RejoinedGeneration),
 	}
 }
+
+func (t Takeovers) getLastEpoch() domain.Epoch { return max(t.Won.Epoch, t.Lost.Epoch) }
 
 // IsDeposed reports whether the site's data may diverge from the owner's.
 func (t Takeovers) IsDeposed() bool {
@@ -150,19 +153,20 @@ func (r *Record) acceptTakeover(t Transition) error {
 
 // mergeTakeovers acts on a takeover as soon as any source shows it, without waiting for the site store.
 func (n *Node) mergeTakeovers() {
-	merged := n.takeovers.merge(n.record.Takeovers).merge(n.unverified.Takeovers)
+	merged := n.takeovers.merge(n.record.Takeovers).merge(n.unverified.GetTrustedTakeovers())
 	if n.unverified != (Record{}) {
 		for _, agent := range n.config.LocalPeers {
 			merged = merged.merge(n.peers[agent].Recovery.Takeovers)
 		}
 	}
-	// The record of a detached resource says nothing about a new adoption.
-	isCurrent := !n.remoteRecord.Detached || n.record.isVerified()
+	if n.record.hasOutlivedTakeovers(merged) {
+		merged = n.record.Takeovers
+	}
 	won := n.remoteRecord.Takeovers.Won
 	for _, agent := range n.config.RemotePeers {
 		won = won.merge(n.peers[agent].Recovery.Takeovers.Won)
 	}
-	if won.Epoch == merged.Lost.Epoch || isCurrent && won.Epoch > max(n.record.Epoch, merged.Won.Epoch) {
+	if won.Epoch == merged.Lost.Epoch || won.Epoch > max(n.record.Epoch, merged.Won.Epoch, n.adoption.MinEpoch) {
 		merged = merged.withLoss(won)
 	}
 	if merged.Won.Epoch != n.takeovers.Won.Epoch || merged.Lost.Epoch != n.takeovers.Lost.Epoch {
@@ -172,12 +176,15 @@ func (n *Node) mergeTakeovers() {
 }
 
 func (n *Node) isDeposed() bool {
-	return n.takeovers.IsDeposed() || n.record.Epoch < n.takeovers.Lost.Epoch
+	return n.takeovers.IsDeposed() || n.record.isVerified() && n.record.Epoch < n.takeovers.Lost.Epoch
 }
 
 // needsSetAside reports whether the replica still holds the data from before a takeover, although its site has rejoined.
+// It alone decides that, for every engine. The log of a primary of the current era is current, whatever its host has stored.
 func (n *Node) needsSetAside() bool {
-	return n.takeovers.Lost.Phase == LostSiteRejoined && n.replica.SetAsideEpoch < n.takeovers.Lost.Epoch
+	isCurrentPrimary := n.adoption.Primary == n.config.Agent ||
+		n.record.Role != RoleFollower && n.record.Primary == n.config.Agent && n.record.Incarnation == n.replica.Incarnation && n.record.Epoch > n.takeovers.Lost.Epoch
+	return n.takeovers.Lost.Phase == LostSiteRejoined && n.replica.SetAsideEpoch < n.takeovers.Lost.Epoch && !isCurrentPrimary
 }
 
 func (n *Node) chooseDeposedGoal() Goal {

@@ -18,6 +18,8 @@ type takeoverState struct {
 	// takeoverEpoch is the first epoch of the current era, and divergentLog the longest log acknowledged in the previous one.
 	takeoverEpoch domain.Epoch
 	divergentLog  []logEntry
+	// takeoverWriteID is that of the last write before the current era.
+	takeoverWriteID int
 	// expectsWait is the inventory's wait_for_both_sites. isLossless is set if the last takeover has relied on it.
 	expectsWait, isLossless bool
 }
@@ -29,10 +31,18 @@ type setAsideState struct {
 	setAsideLog   []logEntry
 	// expectsNoWait is set if this agent alone has an inventory without wait_for_both_sites.
 	expectsNoWait bool
+	isDetached    bool
 }
 
 func (m *machine) setAsideData(epoch domain.Epoch) {
-	m.setAsideEpoch, m.setAsideLog, m.oldDisk, m.diskState = epoch, m.log, nil, diskState{}
+	if len(m.log) > 0 && m.log[len(m.log)-1].id > m.takeoverWriteID && isPrefix(m.log, m.savedLog) {
+		m.reportViolation("%s has set aside a log of the current era", m.name)
+	}
+	// An earlier copy stays, in another directory.
+	if !isPrefix(m.divergentLog, m.setAsideLog) || isPrefix(m.divergentLog, m.log) || m.setAsideLog == nil {
+		m.setAsideLog = m.log
+	}
+	m.setAsideEpoch, m.oldDisk, m.diskState = epoch, nil, diskState{}
 	m.replaceLog(nil)
 	m.crashServer()
 }
@@ -85,7 +95,7 @@ func (s *simulation) takeOver(survivor domain.Site) bool {
 	record := s.applyTransition(survivor, "control", ownership.Transition{Kind: ownership.TakeOver, Generation: s.getNextGeneration(), IsSourceSite: survivor == sites[0]})
 	if record.Epoch != previous.Epoch {
 		s.takeoverEpoch, s.divergentLog, s.isLossless = record.Epoch, s.savedLog, previous.WaitsForBothSites
-		if !s.isLossless {
+		if s.takeoverWriteID = s.lastWriteID; !s.isLossless {
 			s.savedLog = s.findArrivedLog(survivor)
 		}
 	}

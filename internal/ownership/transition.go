@@ -47,7 +47,7 @@ const (
 	Verify TransitionKind = "verify"
 	// Detach is the commit point of giving a resource back.
 	Detach TransitionKind = "detach"
-	// Reset makes a detached record new again, for another adoption.
+	// Reset makes a detached record new again, for another adoption. It then has the marks Takeovers.
 	Reset TransitionKind = "reset"
 	// TakeOver makes the site the owner without a release. Epoch is the last one that the other site is known to have used.
 	TakeOver TransitionKind = "take_over"
@@ -74,6 +74,7 @@ type Transition struct {
 	Release      Release           `json:"release,omitzero"`
 	Decision     ReleaseDecision   `json:"verdict,omitzero"`
 	Takeover     TakeoverMark      `json:"takeover,omitzero"`
+	Takeovers    Takeovers         `json:"takeovers,omitzero"`
 	IsSourceSite bool              `json:"is_source_site,omitempty"`
 }
 

@@ -43,6 +43,7 @@ func (c *change) markUnconfirmed() {
 		c.state.Batches[name] = Batch{Weight: batch.Weight}
 	}
 	c.revokeAllJobs()
+	c.markTakeoverRestored()
 }
 
 // detectLostPlan tells the loss of both stores from a new deployment: no command removes a plan.

@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -76,13 +77,21 @@ func (c *change) startLostSitePhase(operation *Operation) {
 	c.enterPhase(operation, PhaseLostSite)
 }
 
-// listDivergentCopies names the last primary of each resource that the lost site has lost, which has the longest log.
+// listDivergentCopies names the last primary of each resource that the lost site has lost, which has the longest log. After
+// an adoption or a restore, that site's record names none, and the result has each of its replicas.
 func (c *change) listDivergentCopies() (copies []api.DivergentCopy) {
 	for _, resource := range c.Inventory.Resources {
-		marks, remote := c.Records[c.Site][resource.Name].Takeovers, c.Records[c.getOtherSite()][resource.Name]
-		if replica, found := resource.FindReplica(cmp.Or(remote.Primary, remote.LastPrimary)); found && marks.IsOtherSiteDeposed() && !resource.Cache {
+		own, remote := c.Records[c.Site][resource.Name], c.Records[c.getOtherSite()][resource.Name]
+		if !own.Takeovers.IsOtherSiteDeposed() || own.Detached || resource.Cache {
+			continue
+		}
+		replicas := c.Inventory.ListReplicas(resource, c.getOtherSite())
+		if replica, found := resource.FindReplica(cmp.Or(remote.Primary, remote.LastPrimary)); found {
+			replicas = []inventory.Replica{replica}
+		}
+		for _, replica := range replicas {
 			copies = append(copies, api.DivergentCopy{
-				Resource: resource.Name, Agent: replica.Agent, Address: replica.Address, SetAsidePath: resource.Kind.GetSetAsidePath(replica.DataDirectory, marks.Won.Epoch),
+				Resource: resource.Name, Agent: replica.Agent, Address: replica.Address, SetAsidePath: resource.Kind.GetSetAsidePath(replica.DataDirectory, own.Takeovers.Won.Epoch),
 			})
 		}
 	}

@@ -29,6 +29,8 @@ type SiteTakeover struct {
 	// Generation is that of the takeover, and PhaseGeneration that of the command which has set Report.Phase.
 	Generation      domain.Generation `json:"generation"`
 	PhaseGeneration domain.Generation `json:"phase_generation,omitempty"`
+	// IsRestored is set if no intact store has verified the takeover. It may have ended since, so it takes no further resource.
+	IsRestored bool `json:"is_restored,omitempty"`
 }
 
 // GetLostSite returns the site that has been taken over and has not rejoined, or "".
@@ -37,6 +39,13 @@ func (s State) GetLostSite() domain.Site {
 		return ""
 	}
 	return s.Takeover.Report.LostSite
+}
+
+func (c *change) markTakeoverRestored() {
+	if c.state.Takeover != nil {
+		takeover := *c.state.Takeover
+		takeover.IsRestored, c.state.Takeover = true, &takeover
+	}
 }
 
 // SubmitTakeover is Submit for api.CommandTakeover, with a report from InspectTakeover. A site that is not the writer has no place
@@ -52,7 +61,7 @@ func (m Machine) SubmitTakeover(site SiteState, command api.Command, report api.
 	case c.state.findOperation(command.ID) != nil:
 		return site, nil, nil
 	case command.ApprovedActor != "":
-		c.site.TakeoverApproval = Approval{Digest: computeApprovalDigest(command, command.ApprovedActor), Approver: command.Actor, ExpiresAt: c.WallTime.Add(approvalLifetime)}
+		c.site.TakeoverApproval = Approval{Digest: c.computeTakeoverDigest(command, command.ApprovedActor), Approver: command.Actor, ExpiresAt: c.WallTime.Add(approvalLifetime)}
 		result.Outcome, result.Takeover = api.CommandDone, nil
 		result.Reason = fmt.Sprintf("%s has approved that %s runs %s once, within %s", command.Actor, command.ApprovedActor, describeCommand(command), approvalLifetime)
 		return c.finishChange(), result, nil
@@ -65,7 +74,7 @@ func (m Machine) SubmitTakeover(site SiteState, command api.Command, report api.
 	case c.isWriter() && c.attachCommand(command, func(running api.Command) bool { return running.IsStatelessOnly == command.IsStatelessOnly }):
 		return c.finishChange(), nil, nil
 	case !m.needsApproval(command):
-	case approval.Digest != computeApprovalDigest(command, command.Actor) || c.WallTime.After(approval.ExpiresAt) ||
+	case approval.Digest != c.computeTakeoverDigest(command, command.Actor) || c.WallTime.After(approval.ExpiresAt) ||
 		c.Trust.IsRevokedSince(approval.Approver, approval.ExpiresAt.Add(-approvalLifetime)):
 		result.Reason = describeCommand(command) + " needs the approval of a second operator"
 		result.NextAction = fmt.Sprintf("another operator runs the same command with --approve-for %s; then repeat it", command.Actor)
@@ -75,6 +84,12 @@ func (m Machine) SubmitTakeover(site SiteState, command api.Command, report api.
 	}
 	c.startTakeover(command, report)
 	return c.finishChange(), nil, nil
+}
+
+// computeTakeoverDigest covers the last restore, in whose lost changes an earlier approval may have been used. A restored
+// store cannot drop the approval at its verification, since that needs the lost site.
+func (c *change) computeTakeoverDigest(command api.Command, actor string) string {
+	return computeApprovalDigest(command, actor) + c.RestoreID
 }
 
 func (c *change) startTakeover(command api.Command, report api.TakeoverReport) {
@@ -250,7 +265,7 @@ func (c *change) addLateResources(operation *Operation) (late []string) {
 		if entry.Loss != api.LossUnavailable || !found || c.findLastingBlocker(resource.Name) != "" || c.measureSince(operation.PhaseStartedAt) >= lateReplicaTimeout {
 			continue
 		}
-		if entry = c.inspectResource(resource); entry.Loss == api.LossUnavailable || !c.hasCurrentHealth(operation) {
+		if entry = c.inspectResource(resource, entry.LosesUnloggedTables); entry.Loss == api.LossUnavailable || !c.hasCurrentHealth(operation) {
 			late = append(late, entry.Name)
 			continue
 		}
@@ -312,7 +327,7 @@ func (m Machine) ListTakeoverTransitions(site SiteState, restoreID string, recor
 			transitions[name] = ownership.Transition{Kind: ownership.AdvanceLostSite, Generation: takeover.PhaseGeneration, Takeover: ownership.TakeoverMark{Phase: phase}}
 		}
 	}
-	if phase == ownership.LostSiteRejoined {
+	if phase == ownership.LostSiteRejoined || takeover.IsRestored {
 		return transitions
 	}
 	for _, name := range listTakenResources(takeover.Report) {

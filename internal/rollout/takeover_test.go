@@ -2,6 +2,8 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -242,4 +244,55 @@ func TestATakeoverIncludesAResourceWhoseReplicasAnswerLate(t *testing.T) {
 		c.requireTakeover(expected, api.Command{Site: north})
 		require.Equal(t, expected == api.CommandDone, c.getRecord(ridge, "orders").Role == ownership.RoleOwner)
 	}
+}
+
+func TestTheApprovalOfATakeoverEndsWithARestore(t *testing.T) {
+	c := startClusterWithApproval(t).loseSite()
+	takeover := attributeTo("alice", api.Command{Site: north, IsStatelessOnly: true})
+	c.requireTakeover(api.CommandDone, buildApprovalForAlice("bob", takeover))
+	backup := c.sites[ridge].state
+	c.requireTakeover(api.CommandDone, takeover)
+	c.sites[ridge].state, c.sites[ridge].restoreID = backup, "restored"
+	require.Contains(t, c.requireTakeover(api.CommandDeclined, takeover).Reason, "needs the approval")
+	// The store cannot be verified without the lost site.
+	c.requireTakeover(api.CommandDone, buildApprovalForAlice("bob", takeover))
+	c.requireTakeover(api.CommandDone, takeover)
+}
+
+func TestATakeoverInTwoRestoredStoresTakesNoResource(t *testing.T) {
+	c := startCluster(t, 1)
+	northBackup := c.sites[north].state
+	c.loseSite().requireTakeover(api.CommandDone, api.Command{Site: north})
+	ridgeBackup := c.sites[ridge].state
+	c.isCut = false
+	c.runFor(2 * time.Second)
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: north})
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	for name, backup := range map[domain.Site]SiteState{north: northBackup, ridge: ridgeBackup} {
+		// An adoption by release 8fd8432b has cleared the marks.
+		record := c.getRecord(name, "orders")
+		record.Takeovers = ownership.Takeovers{}
+		c.sites[name].state, c.sites[name].restoreID, c.sites[name].records[name]["orders"] = backup, "restored", record
+		c.crashLeader(name)
+	}
+	c.runFor(10 * time.Second)
+	require.True(t, c.sites[ridge].state.Migration.IsUnconfirmed)
+	require.Equal(t, ownership.RoleFollower, c.getRecord(ridge, "orders").Role)
+}
+
+func TestTheReportOfATakeoverNamesUnloggedTables(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	c.applyTransition(ridge, "orders", ownership.Transition{Kind: ownership.StartWaiting, Basis: c.getRecord(ridge, "orders")})
+	inspectOrders := func(hasUnloggedTables map[string]bool) (api.ResourceTakeover, string) {
+		report := c.inspectTakeover(ridge, false, LostSiteProbe{HasUnloggedTables: hasUnloggedTables})
+		index := slices.IndexFunc(report.Resources, func(resource api.ResourceTakeover) bool { return resource.Name == "orders" })
+		return report.Resources[index], strings.Join(report.Warnings, "\n")
+	}
+	for hasUnloggedTables, expected := range map[bool]api.Loss{false: api.LossNone, true: api.LossUnloggedTables} {
+		entry, warnings := inspectOrders(map[string]bool{"orders": hasUnloggedTables})
+		require.Equal(t, []any{expected, hasUnloggedTables}, []any{entry.Loss, entry.LosesUnloggedTables})
+		require.NotContains(t, warnings, "orders")
+	}
+	_, warnings := inspectOrders(nil)
+	require.Regexp(t, "unlogged.*orders", warnings)
 }

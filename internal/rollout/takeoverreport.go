@@ -17,6 +17,8 @@ type LostSiteProbe struct {
 	AnsweringNodes []string
 	// OutdatedNodes are those of this site whose release cannot take part in a takeover.
 	OutdatedNodes []string
+	// HasUnloggedTables has an entry for each resource of which a replica at this site has answered that.
+	HasUnloggedTables map[string]bool
 }
 
 // InspectTakeover states what a takeover from the other site would lose. observation.Health must hold a poll that has ended at observation.WallTime.
@@ -44,8 +46,16 @@ func (m Machine) InspectTakeover(site SiteState, isStatelessOnly bool, probe Los
 	if isStatelessOnly {
 		return report
 	}
+	var unchecked []string
 	for _, resource := range m.Inventory.Resources {
-		report.Resources = append(report.Resources, c.inspectResource(resource))
+		hasUnloggedTables, isChecked := probe.HasUnloggedTables[resource.Name]
+		entry := c.inspectResource(resource, hasUnloggedTables)
+		if report.Resources = append(report.Resources, entry); !isChecked && !entry.IsOwned && !resource.Cache {
+			unchecked = append(unchecked, resource.Name)
+		}
+	}
+	if len(unchecked) > 0 {
+		report.Warnings = append(report.Warnings, "these also lose the rows of any unlogged table, for which no agent has checked them: "+joinNames(unchecked))
 	}
 	for _, service := range m.Inventory.ListExternalResources() {
 		entry := api.ResourceTakeover{Name: service.Name, IsExternal: true, Loss: api.LossUnknown}
@@ -60,9 +70,10 @@ func (m Machine) InspectTakeover(site SiteState, isStatelessOnly bool, probe Los
 }
 
 // inspectResource reports the second best replica, since the winner of an election holds at least what a majority does.
-func (c *change) inspectResource(resource inventory.Resource) api.ResourceTakeover {
+func (c *change) inspectResource(resource inventory.Resource, hasUnloggedTables bool) api.ResourceTakeover {
 	record := c.Records[c.Site][resource.Name]
 	entry := api.ResourceTakeover{Name: resource.Name, Loss: api.LossNone, IsOwned: record.Role == ownership.RoleOwner, WaitedForBothSites: record.WaitsForBothSites}
+	entry.LosesUnloggedTables = hasUnloggedTables && !entry.IsOwned
 	if record.Role == ownership.RoleReleased {
 		// The other site confirms no write until this one follows, if its own record has the wait.
 		entry.WaitedForBothSites = entry.WaitedForBothSites && c.Records[c.getOtherSite()][resource.Name].WaitsForBothSites
@@ -102,6 +113,8 @@ func (c *change) inspectResource(resource inventory.Resource) api.ResourceTakeov
 		}
 		if !entry.WaitedForBothSites {
 			entry.Loss = api.LossRecentWrites
+		} else if entry.LosesUnloggedTables {
+			entry.Loss = api.LossUnloggedTables
 		}
 	}
 	if entry.Blocker != "" {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -93,6 +94,8 @@ type Management struct {
 	// Takeovers outlives the site store too. SetAsideEpoch is ownership.ReplicaState.SetAsideEpoch.
 	Takeovers     ownership.Takeovers `json:"takeovers,omitzero"`
 	SetAsideEpoch domain.Epoch        `json:"set_aside_epoch,omitempty"`
+	// SetAsidePath is the destination of the replica's data while that is being set aside.
+	SetAsidePath string `json:"set_aside_path,omitempty"`
 	// HasAddedChecksums is set once the agent has begun to enable data checksums on the replica.
 	HasAddedChecksums bool `json:"has_added_checksums,omitempty"`
 	// HasInheritedChecksums is set if a copy, of this replica or of one that it was copied from, has enabled them. It outlasts a detach.
@@ -135,9 +138,10 @@ type OriginalServer struct {
 
 // ManagementFile stores a Management. It is safe for concurrent use.
 type ManagementFile struct {
-	path    string
+	path string
+	// mutex serializes the updates, and is held during their fsync.
 	mutex   sync.Mutex
-	current Management
+	current atomic.Pointer[Management]
 }
 
 // OpenManagementFile reads the file of replica, if there is one. It lies beside a PostgreSQL data
@@ -147,15 +151,17 @@ func OpenManagementFile(kind domain.ResourceKind, replica inventory.Replica) (*M
 	if !kind.GetDescriptor().ReplacesDataDirectory {
 		file.path = filepath.Join(replica.DataDirectory, "siteshift.json")
 	}
+	stored := &Management{}
+	file.current.Store(stored)
 	content, err := os.ReadFile(file.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	}
 	if err == nil {
-		err = json.Unmarshal(content, &file.current)
+		err = json.Unmarshal(content, stored)
 	}
-	if err == nil && file.current.FormatVersion != managementFormatVersion {
-		err = fmt.Errorf("format_version is %d, but this build reads version %d", file.current.FormatVersion, managementFormatVersion)
+	if err == nil && stored.FormatVersion != managementFormatVersion {
+		err = fmt.Errorf("format_version is %d, but this build reads version %d", stored.FormatVersion, managementFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.path, err)
@@ -176,11 +182,12 @@ func (f *ManagementFile) CheckWritable() error {
 	return nil
 }
 
-// Get returns the stored value, which the caller must not change.
+// Get returns the stored value, which the caller must not change. It does not wait for a running Update.
 func (f *ManagementFile) Get() Management {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.current
+	if current := f.current.Load(); current != nil {
+		return *current
+	}
+	return Management{}
 }
 
 // Update passes a deep copy of the stored value to change, and stores the result durably if it differs.
@@ -188,7 +195,7 @@ func (f *ManagementFile) Update(change func(*Management)) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var next Management
-	previous, err := json.MarshalIndent(f.current, "", "  ")
+	previous, err := json.MarshalIndent(f.Get(), "", "  ")
 	if err := errors.Join(err, json.Unmarshal(previous, &next)); err != nil {
 		return err
 	}
@@ -201,7 +208,7 @@ func (f *ManagementFile) Update(change func(*Management)) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), durable.WriteFile(f.path, content)); err != nil {
 		return err
 	}
-	f.current = next
+	f.current.Store(&next)
 	return nil
 }
 

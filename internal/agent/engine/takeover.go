@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,6 +19,28 @@ type DataKeeper interface {
 	// SetAsideData follows Reset. It moves the data to the directory destination, and leaves the replica empty. It must
 	// complete an earlier call with the same destination that was interrupted.
 	SetAsideData(ctx context.Context, destination string) error
+}
+
+// UnloggedTableFinder is an engine that has tables whose rows are not replicated.
+type UnloggedTableFinder interface {
+	// HasUnloggedTables also works on a standby, and on a stopped server.
+	HasUnloggedTables() (bool, error)
+}
+
+// ReserveSetAsidePath returns the destination for SetAsideData, which takes an existing one for its own interrupted call and erases
+// the replica. The result is that of the interrupted call, or else the first of path, path.2 and so on that does not exist.
+func (f *ManagementFile) ReserveSetAsidePath(path string) (string, error) {
+	if reserved := f.Get().SetAsidePath; reserved != "" {
+		return reserved, nil
+	}
+	for number, candidate := 2, path; ; number++ {
+		if _, err := os.Lstat(candidate); errors.Is(err, fs.ErrNotExist) {
+			return candidate, f.Update(func(m *Management) { m.SetAsidePath = candidate })
+		} else if err != nil {
+			return "", err
+		}
+		candidate = fmt.Sprintf("%s.%d", path, number)
+	}
 }
 
 // MajorityTracker is an engine that does not pass its standbys' acknowledgements to Downstreams, which implements it otherwise.

@@ -32,3 +32,10 @@ func (e *Engine) SetAsideData(ctx context.Context, destination string) error {
 	control, _ := pgdata.ReadControlFile(e.DataDirectory)
 	return e.ClearDataDirectory(max(control.SystemID, e.Management.Get().Lineage.SystemID))
 }
+
+// HasUnloggedTables implements engine.UnloggedTableFinder. It counts unlogged sequences too, which a promotion resets.
+func (e *Engine) HasUnloggedTables() (bool, error) {
+	index := pgdata.NewInitForkIndex(e.DataDirectory, false)
+	err := index.UpdatePaths()
+	return len(index.Paths) > 0, err
+}

@@ -43,6 +43,7 @@ func (c Coordinator) adoptResource(ctx context.Context, request *api.AdoptReques
 		return nil, err
 	}
 	order := api.AdoptReplicaRequest{AdoptRequest: *request, Primary: plan.Primary, IsFinalized: c.IsClosed(c.Inventory.Get().SourceSite)}
+	order.StoppedPrimary, order.Takeovers = plan.StoppedPrimary, mergeTakeovers(plan.Replicas)
 	order.IsFinalizedAlone = !order.IsFinalized && c.AreReplicasClosed(resource.Name, c.Inventory.Get().SourceSite)
 	for _, replica := range plan.Replicas {
 		order.MinEpoch = max(order.MinEpoch, replica.HighestEpoch+1)
@@ -237,6 +238,9 @@ func buildPlan(resource inventory.Resource, replicas []api.Inspection, allowsRes
 		addProblem("no replica has a running primary, and %s hold data; start the primary, or add its host to the replicas", strings.Join(holders, ", "))
 	case len(holders)+len(managed) == 0 && !resource.Kind.GetCapabilities(false).StartsEmpty:
 		addProblem("no replica holds data; correct data_directory, or run initdb in one")
+	case len(holders) == 1:
+		plan.StoppedPrimary = holders[0]
 	}
+	plan.Problems = append(plan.Problems, findTakeoverProblems(plan)...)
 	return plan
 }

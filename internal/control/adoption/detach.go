@@ -54,6 +54,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 				replica.Blocker = cmp.Or(answer.Blocker, replica.Blocker)
 			case step != api.DetachConfirm:
 				replica.Address, replica.Primary, replica.Outcome = answer.Address, answer.Primary, answer.Outcome
+				replica.Epoch = answer.Epoch
 			case answer.Outcome != "":
 				replica.Outcome += "; " + answer.Outcome
 			}
@@ -76,7 +77,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 		return result, nil
 	}
 	runStep(api.DetachPlan, selectsAll)
-	primaryIndex := slices.IndexFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Primary == replica.Agent })
+	primaryIndex := findPrimaryIndex(result.Replicas)
 	if primaryIndex < 0 {
 		if slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool {
 			hasFailed := func(other api.DetachedReplica) bool { return other.Agent == replica.Primary && other.Error != "" }
@@ -91,6 +92,11 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 		return completeWithoutPrimary()
 	}
 	order.Primary = agents[primaryIndex].Name
+	for index, replica := range result.Replicas {
+		if replica.Primary == replica.Agent {
+			result.Replicas[index].Primary = order.Primary
+		}
+	}
 	primary, isPrimary := &result.Replicas[primaryIndex], func(index int) bool { return index == primaryIndex }
 	runStep(api.DetachPlan, selectsAll)
 	if c.hasRejoined(ctx, resource, agents, result.Replicas, primaryIndex) {
