@@ -50,7 +50,7 @@ Found on the way:
 ## Waiting for both sites
 
 The follower's primary streams its majority position, and the gate waits for it after the barrier and the lease. Statuses were rejected as the carrier because each would need a step of the node and a signature;
-a call for each batch of replies would add half a round trip on average. Only replies that end a transaction wait, since one inside a transaction would hold its row locks for a round trip.
+a call for each batch of replies would add half a round trip on average. At first only replies that end a transaction waited, since one inside a transaction holds its row locks for a round trip. That lost writes (L84 in `bugs`).
 
 During a link cut the resource confirms nothing. Falling back after a timeout would lose exactly the writes that the option exists for: a site is usually cut off before it is known to be lost.
 

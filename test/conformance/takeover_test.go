@@ -29,6 +29,9 @@ import (
 // ledgerName is a PostgreSQL that waits for both sites in every case.
 const ledgerName = "payments-db"
 
+// unloggedName is a PostgreSQL that has an unlogged table, unless it waits for both sites.
+const unloggedName = "orders-db"
+
 var isLong = flag.Bool("long", false, "run the cases of `make fault-test` too")
 
 // writeHistory records when each write of one resource was confirmed.
@@ -64,6 +67,10 @@ func startTakeoverLab(t *testing.T, lostSite domain.Site, doAllWait bool) *takeo
 			continue
 		}
 		l.histories = append(l.histories, &writeHistory{subject: s, confirmedAt: map[int]time.Time{}, lastSentAt: map[domain.Site]time.Time{}})
+	}
+	if !doAllWait {
+		_, err := labtest.ConnectPostgres(t, l.GetURL(unloggedName, lab.North)).Exec(t.Context(), "CREATE UNLOGGED TABLE sessions (id int)")
+		require.NoError(t, err)
 	}
 	var writers sync.WaitGroup
 	t.Cleanup(writers.Wait)
@@ -290,15 +297,22 @@ func (l *takeoverLab) reconcileAndRejoin(t *testing.T, lost map[string]map[int]t
 	}
 }
 
+// waitForUnreplicatedWrites follows a cut of the link.
+func (l *takeoverLab) waitForUnreplicatedWrites(t *testing.T) {
+	cutAt := time.Now()
+	for _, history := range l.histories {
+		if history.resource != ledgerName {
+			history.waitForWrite(t, l.lostSite, cutAt)
+		}
+	}
+}
+
 // runTakeover cuts the link before the site dies, so that a resource which does not wait for both sites is sure to lose writes.
 func runTakeover(t *testing.T, lostSite domain.Site, doAllWait bool) {
 	l := startTakeoverLab(t, lostSite, doAllWait)
 	require.NoError(t, l.CutLink(t.Context(), linkemulator.Selector{}))
-	cutAt := time.Now()
-	for _, history := range l.histories {
-		if !doAllWait && history.resource != ledgerName {
-			history.waitForWrite(t, lostSite, cutAt)
-		}
+	if !doAllWait {
+		l.waitForUnreplicatedWrites(t)
 	}
 	l.killLostSite(t)
 	report := l.takeOver(t)
@@ -306,8 +320,13 @@ func runTakeover(t *testing.T, lostSite domain.Site, doAllWait bool) {
 	for resource, members := range lost {
 		require.Equal(t, doAllWait || resource == ledgerName, len(members) == 0, resource)
 	}
+	for _, resource := range report.Resources {
+		require.Equal(t, resource.Name == unloggedName && !doAllWait, resource.LosesUnloggedTables, resource.Name)
+	}
+	backupPath := l.createBackup(t, l.survivor)
 	l.startLostSite(t)
 	l.reconcileAndRejoin(t, lost)
+	l.adoptAgainAndRestore(t, lost, backupPath)
 }
 
 func TestATakeoverLosesOnlyTheReportedWritesAndTheLostSiteReturns(t *testing.T) {
