@@ -195,7 +195,7 @@ func (a *agent) deliverSnapshot(state api.Snapshot) {
 	for name, record := range state.Records {
 		if replica, err := a.findReplica(name); err == nil {
 			replica.observeRecord(record)
-			replica.supervisor.maintenance.ObserveWeight(state.ResourceWeights[name])
+			replica.observeWeight(state.ResourceWeights[name])
 		}
 	}
 }
