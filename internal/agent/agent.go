@@ -28,6 +28,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/processors"
 	"siteshift.example/siteshift/internal/transport/link"
 	"siteshift.example/siteshift/internal/transport/rpc"
 	"siteshift.example/siteshift/internal/transport/snapshot"
@@ -72,6 +73,9 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	}
 	if err := lowerAmbientTracing(); err != nil {
 		return err
+	}
+	if err := processors.RaisePriority(); err != nil {
+		slog.Info("the agent has the priority of its servers, so a burst of queries can delay its leases; set LimitNICE=-10", "error", err)
 	}
 	config.SocketDirectory = cmp.Or(config.SocketDirectory, config.StateDirectory)
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 const killTimeout = 5 * time.Second
@@ -98,7 +100,7 @@ func (p *Process) watchProcess(process *os.Process, waitForExit func()) {
 // RunTool runs a program to its end, with its output in the server's log.
 func (p *Process) RunTool(ctx context.Context, path string, arguments ...string) error {
 	command := exec.CommandContext(ctx, path, arguments...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	err := p.startCommand(command, p.logPath)
 	if err == nil {
@@ -120,7 +122,7 @@ func (p *Process) startCommand(command *exec.Cmd, logPath string) error {
 	if entries := p.environment.Load(); entries != nil {
 		command.Env = append(command.Environ(), *entries...)
 	}
-	return command.Start()
+	return processors.StartAtBasePriority(command.Start)
 }
 
 // GetPID returns the server's process id, or 0 if it is not running.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 const (
@@ -115,7 +116,12 @@ func (c *Controller) StartMember(ctx context.Context, startCommand []string, isP
 	if c.findMember() == nil {
 		command := exec.CommandContext(ctx, startCommand[0], startCommand[1:]...)
 		command.Env = append(os.Environ(), "SITESHIFT_DATA_DIRECTORY="+c.DataDirectory)
-		if _, err := captureOutput(command); err != nil {
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		err := processors.StartAtBasePriority(func() error {
+			_, err := captureOutput(command)
+			return err
+		})
+		if err != nil {
 			return fmt.Errorf("patroni_start_command: %w", err)
 		}
 	}
