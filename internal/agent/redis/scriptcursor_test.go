@@ -93,3 +93,22 @@ func TestCursorsOfLargeAndComputedLuaCodeCarryTheEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestLuaCodeCannotKeepAWriteFromTheReplicas(t *testing.T) {
+	t.Parallel()
+	p := startDataPair(t, "")
+	for _, statement := range []string{
+		"redis.set_repl(redis.REPL_AOF)", "redis.set_repl(redis.REPL_REPLICA)", "redis['set_' .. 'repl'](0)",
+		"local api = redis api['set_' .. 'repl'](0)", "_G.redis.set_repl(0)", "rawget(_G, 'red' .. 'is')['set_' .. 'repl'](0)",
+	} {
+		body := statement + " return redis.call('INCR', 'count')"
+		library := "#!lua name=shop\nredis.register_function('count', function() " + body + " end)"
+		p.runInSession(1000, []string{"EVAL", body, "0"}, []string{"EVALSHA", session.HashScript(body), "0"})
+		expected := p.runInSession(1000, []string{"FUNCTION", "LOAD", "REPLACE", library}, []string{"FCALL", "count", "0"}).GetText()
+		p.writeMarker()
+		require.Equal(t, expected, p.standby.client.Get(t.Context(), "count").Val(), statement)
+	}
+	p.stopFollowing()
+	restartServer(t, p.primary)
+	require.Equal(t, "18", p.primary.client.Get(t.Context(), "count").Val())
+}

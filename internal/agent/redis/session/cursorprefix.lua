@@ -1,4 +1,4 @@
-local redis, server = (function(tag_offset, cursor_limit, cursor_indexes, is_library)
+local redis, server, _G = (function(tag_offset, cursor_limit, cursor_indexes, is_library)
   local function wrap_call(name)
     return function(...)
       local command = ...
@@ -16,18 +16,24 @@ local redis, server = (function(tag_offset, cursor_limit, cursor_indexes, is_lib
     end
   end
   local api = {call = wrap_call('call'), pcall = wrap_call('pcall')}
-  if not is_library then return setmetatable(api, {__index = redis}), api end
+  function api.set_repl(...)
+    redis.set_repl(...)
+    redis.set_repl(redis.REPL_ALL)
+  end
+  local globals = {redis = api, server = api}
+  if not is_library then return setmetatable(api, {__index = redis}), api, setmetatable(globals, {__index = _G}) end
   local names = {'log', 'LOG_DEBUG', 'LOG_VERBOSE', 'LOG_NOTICE', 'LOG_WARNING', 'REDIS_VERSION', 'REDIS_VERSION_NUM'}
   for index = 1, #names do api[names[index]] = redis[names[index]] end
   function api.register_function(definition, positional_callback)
     local callback = positional_callback or definition.callback
     local function run_callback(keys, arguments)
       setmetatable(api, {__index = redis})
+      setmetatable(globals, {__index = _G})
       return callback(keys, arguments)
     end
     if positional_callback then return redis.register_function(definition, run_callback) end
     definition.callback = run_callback
     return redis.register_function(definition)
   end
-  return api, api
+  return api, api, globals
 end)

@@ -11,7 +11,8 @@ import (
 )
 
 // The gate cannot tell which argument or result of a script is a cursor. Lua code that may scan therefore gets a
-// prefix, whose local redis.call and redis.pcall tag cursors as the gate does. The prefix adds no line.
+// prefix, whose local redis.call and redis.pcall tag cursors as the gate does. The prefix adds no line. Code that may call
+// redis.set_repl gets it too: the local one has no effect, since a write that is not replicated would be confirmed and then lost.
 const prefixStart, prefixEnd = "--[[siteshift]] ", " --[[/siteshift]]"
 
 //go:embed cursorprefix.lua
@@ -19,6 +20,16 @@ var cursorPrefixCode string
 
 // callPattern matches each use of call or pcall, and captures its command if that is one plain literal.
 var callPattern = regexp.MustCompile(`call\b(\s*\(\s*(?:'[\w.|-]+'|"[\w.|-]+")\s*[,)])?`)
+
+// apiPattern matches each use of a table that leads to set_repl, and captures the field that a plain access names.
+var apiPattern = regexp.MustCompile(`\b(?:redis|server|_G)\b(\s*\.\s*\w+)?`)
+
+// mayLimitReplication also reports an alias of the table, and a computed field.
+func mayLimitReplication(code string) bool {
+	return strings.Contains(code, "set_repl") || slices.ContainsFunc(apiPattern.FindAllStringSubmatch(code, -1), func(match []string) bool {
+		return match[1] == "" || strings.HasPrefix(match[0], "_G")
+	})
+}
 
 // hasComputedCall also reports the definition of an alias.
 func hasComputedCall(code string) bool {
@@ -56,7 +67,7 @@ func (p CursorPrefix) rewriteCode(code string, isLibrary, isPartial bool) string
 		fmt.Fprintf(&cursorIndexes, "[%q]=%d,", currentName, getCursorIndex(name)+1)
 		mayScan = mayScan || currentName != "" && strings.Contains(upperCaseBody, currentName)
 	}
-	if p.Epoch == 0 || !mayScan {
+	if p.Epoch == 0 || !mayScan && !mayLimitReplication(body) {
 		return shebang + body
 	}
 	return fmt.Sprintf("%s%s%s(%d,%d,{%s},%t);%s%s", shebang, prefixStart, strings.Join(strings.Fields(cursorPrefixCode), " "),
