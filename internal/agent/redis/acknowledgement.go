@@ -107,6 +107,9 @@ func (a *acknowledger) pollOffset(ctx context.Context, send func([]byte) error) 
 			return ctx.Err()
 		}
 		progress, err := a.engine.ReadProgress(ctx)
+		if err := a.engine.checkRuntimeDamage(); err != nil {
+			return err
+		}
 		if offset := uint64(progress.Position.LSN); err == nil && progress.IsSynchronized && offset > a.durableOffset.Load() {
 			a.durableOffset.Store(offset)
 			if err := send(a.encodeAcknowledgement()); err != nil {
@@ -114,7 +117,7 @@ func (a *acknowledger) pollOffset(ctx context.Context, send func([]byte) error) 
 			}
 		}
 		retry = nil
-		if delay < maxOffsetPollDelay || !progress.IsSynchronized {
+		if delay < maxOffsetPollDelay || !progress.IsSynchronized || err != nil {
 			retry = time.After(delay)
 		}
 	}

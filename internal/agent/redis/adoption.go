@@ -78,7 +78,11 @@ func (e *Engine) attachServer(ctx context.Context, role string) error {
 	if count, isChanged := changes["databases"]; isChanged && role != "master" {
 		return fmt.Errorf("the standby needs a restart to have %s databases", count)
 	}
-	return errors.Join(err, e.removeChecksums(isChecksumStale), e.setConfiguration(ctx, changes), e.setConfiguration(ctx, hiddenSettings))
+	e.runtimeDamage.Store(nil)
+	if e.isOriginalProcess() {
+		err = errors.Join(err, e.removeChecksums(isChecksumStale))
+	}
+	return errors.Join(err, e.setConfiguration(ctx, changes), e.setConfiguration(ctx, hiddenSettings))
 }
 
 // ReattachStandby implements engine.Adopter.
@@ -144,7 +148,7 @@ func (e *Engine) enforceDurability(ctx context.Context) error {
 	}
 	changed := maps.Clone(durabilitySettings)
 	maps.DeleteFunc(changed, func(name, value string) bool { return current[name] == value })
-	return errors.Join(e.setConfiguration(ctx, changed), e.updateChecksums(commandFilePattern, maxChecksumStep))
+	return errors.Join(e.setConfiguration(ctx, changed), e.updateChecksums(maxChecksumStep), e.extendBaseChecksum(maxChecksumStep))
 }
 
 // restoreSettings gives a released server its original settings. original is empty for a process that the agent has started.

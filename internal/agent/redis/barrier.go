@@ -106,7 +106,7 @@ func (e *Engine) markVisibleWrites(ctx context.Context) (domain.Position, error)
 	case err != nil:
 	case w.last.isSealed || w.last.epoch == 0:
 		// Nothing follows a seal, and a primary serves no client before beginMarkers.
-		w.end, w.isEndExact = position, false
+		w.end, w.isEndExact, err = position, false, e.checksumWrites()
 	case position != w.end || !w.isEndExact:
 		err = e.appendMarkerLocked(ctx, position, false)
 	}

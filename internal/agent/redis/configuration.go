@@ -14,6 +14,8 @@ import (
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // hostSettingPattern matches the settings that are not carried: those that describe a host, and those that
@@ -46,6 +48,8 @@ type upstreamConfiguration struct {
 	Password *string `json:"password,omitempty"`
 	// DataTime is the reading of a dataClock, if the upstream has one.
 	DataTime time.Time `json:"data_time,omitzero"`
+	// LaggingRank is the result of readLaggingRank. Release 8fd8432b omits it.
+	LaggingRank *domain.Position `json:"lagging_rank,omitempty"`
 }
 
 // decodeConfiguration returns the zero value for an upstream that sends none.

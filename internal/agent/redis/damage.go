@@ -10,8 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 
 	"siteshift.example/siteshift/internal/agent/engine"
+	"siteshift.example/siteshift/internal/platform/durable"
 )
 
 var errDamagedFiles = errors.New("the server cannot load its files")
@@ -27,6 +30,14 @@ func (e *Engine) checkLastLoad() error {
 	}
 	if log, _ := e.Process.ReadStartLog(); damagePattern.MatchString(log) {
 		return fmt.Errorf("%w; see %s", errDamagedFiles, e.Process.GetLogPath())
+	}
+	return nil
+}
+
+// checkRuntimeDamage fails once a file of the running server has been removed or truncated. Such a server confirms no write, so it must restart.
+func (e *Engine) checkRuntimeDamage() error {
+	if damage := e.runtimeDamage.Load(); damage != nil {
+		return fmt.Errorf("%w: %w", engine.ErrDiskChanged, *damage)
 	}
 	return nil
 }
@@ -53,10 +64,24 @@ func (e *Engine) quarantineFiles() error {
 	return e.moveFiles(directory)
 }
 
-// moveFiles moves the snapshot first, since a server without an append-only file would load it.
+// moveFiles moves the snapshot first, since a server without an append-only file would load it. The checksums
+// go last, so that the files which an interruption leaves count as damaged.
 func (e *Engine) moveFiles(directory string) error {
-	for _, path := range append([]string{e.getFilePath("dbfilename"), e.getFilePath("appendfilename")}, e.listAppendOnlyFiles(".*")...) {
-		if err := os.Rename(path, filepath.Join(directory, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	paths, err := e.listAppendOnlyFiles(".*")
+	if err != nil {
+		return err
+	}
+	isChecksum := func(path string) bool { return strings.HasSuffix(path, checksumSuffix) }
+	checksumPaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !isChecksum(path) })
+	moveFile := func(path string) error { return os.Rename(path, filepath.Join(directory, filepath.Base(path))) }
+	singlePaths := []string{e.getFilePath("dbfilename"), e.getFilePath("appendfilename")}
+	for _, path := range slices.Concat(singlePaths, slices.DeleteFunc(paths, isChecksum), checksumPaths) {
+		if err := runWithFaults(moveFile, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, path := range []string{directory, filepath.Dir(e.getAppendOnlyPrefix()), e.Replica.DataDirectory} {
+		if err := runWithFaults(durable.SyncDirectory, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

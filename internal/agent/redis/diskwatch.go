@@ -17,9 +17,12 @@ const (
 )
 
 // WatchCommits implements engine.CommitWatcher by synced writes of its own, since a server that waits for its disk answers
-// no query. A write that fails does not count: the server exits in that case.
+// no query. A write that fails does not count: the server exits in that case. It also reports checkRuntimeDamage.
 func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error {
 	for !e.Resource.Cache && clock.Sleep(ctx, clock.UntilTick(timeout/probesPerTimeout)) == nil {
+		if err := e.checkRuntimeDamage(); err != nil {
+			return err
+		}
 		done := make(chan struct{})
 		go func() {
 			defer close(done)

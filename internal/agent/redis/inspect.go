@@ -200,7 +200,8 @@ func (e *Engine) inspectServer(ctx context.Context, inspection *api.Inspection, 
 		inspection.RequiredFiles = append(inspection.RequiredFiles, module[0])
 	}
 	inspection.Problems = append(inspection.Problems, e.findMissingSettings(current)...)
-	if siblings := engine.ListSiblings(inspection.PID); len(siblings) > 0 && changes["appendonly"] == "yes" && e.hasAppendOnlyFile() {
+	hasFile, err := e.hasAppendOnlyFile()
+	if siblings := engine.ListSiblings(inspection.PID); len(siblings) > 0 && changes["appendonly"] == "yes" && (hasFile || err != nil) {
 		addProblem("process %d shares the directory, and may use its append-only file; give one of the servers another appendfilename", siblings[0])
 	}
 	for _, name := range slices.Sorted(maps.Keys(changes)) {

@@ -28,7 +28,8 @@ func (e *Engine) readMarkerHistory(last marker) ownership.MarkerHistory {
 		return ""
 	}
 	var digests []string
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
+	paths, _ := e.listAppendOnlyFiles(incrementalPattern) // A shorter history shares fewer markers, so it wins no election that the whole one loses.
+	for _, path := range paths {
 		scanMarkers(path, func(encoded []byte) {
 			digests = append(digests[max(len(digests)-maxMarkerHistoryLength, 0):], hashMarker(encoded))
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,13 +12,15 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/platform/clock"
-	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // hasAppendOnlyFile reports whether the server has ever completed an append-only file. If it starts
 // with appendonly and without one, it ignores a snapshot in its directory.
-func (e *Engine) hasAppendOnlyFile() bool {
-	return len(e.listAppendOnlyFiles(".manifest")) > 0 || files.IsPresent(e.getFilePath("appendfilename"))
+func (e *Engine) hasAppendOnlyFile() (bool, error) {
+	if hasManifest, err := checkPresence(e.getAppendOnlyPrefix() + manifestSuffix); err != nil || hasManifest {
+		return hasManifest, err
+	}
+	return checkPresence(e.getFilePath("appendfilename"))
 }
 
 // getFileNames returns the value of each key of fileNameDefaults. A replica keeps its first ones, since a server
@@ -41,22 +44,32 @@ func (e *Engine) getFilePath(settingNames ...string) string {
 
 // listAppendOnlyFiles returns the parts of the append-only file whose names continue with suffixPattern, those of
 // one kind in the order of their numbers. A cache has none.
-func (e *Engine) listAppendOnlyFiles(suffixPattern string) (paths []string) {
-	directory, prefix := filepath.Split(e.getFilePath("appenddirname", "appendfilename"))
-	entries, _ := os.ReadDir(directory)
+func (e *Engine) listAppendOnlyFiles(suffixPattern string) (paths []string, err error) {
+	if e.Resource.Cache {
+		return nil, nil
+	}
+	directory, prefix := filepath.Split(e.getAppendOnlyPrefix())
+	entries, err := callWithFaults(os.ReadDir, directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		suffix, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
-		if isMatch, _ := filepath.Match(suffixPattern, suffix); hasPrefix && isMatch && !e.Resource.Cache {
+		if isMatch, _ := filepath.Match(suffixPattern, suffix); hasPrefix && isMatch {
 			paths = append(paths, filepath.Join(directory, entry.Name()))
 		}
 	}
 	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
-	return paths
+	return paths, nil
 }
 
 // enablePersistence turns the append-only file on, once the server has loaded its data.
 func (e *Engine) enablePersistence(ctx context.Context) error {
 	if _, err := e.readMarker(ctx); err != nil {
+		return err
+	}
+	// The agent's previous run may have ended during the load.
+	if err := e.reconcileChecksums(); err != nil {
 		return err
 	}
 	sections, err := e.client.InfoMap(ctx, "persistence").Result()
@@ -75,8 +88,12 @@ func (e *Engine) awaitPersistence(ctx context.Context) error {
 	if err := e.enablePersistence(ctx); err != nil {
 		return err
 	}
+	hasFile, err := e.hasAppendOnlyFile()
+	if err != nil {
+		return err
+	}
 	// A marker of its own epoch shows that a resumed primary has been here before.
-	if stored, err := e.readMarker(ctx); err == nil && stored.epoch == e.primaryEpoch && stored.author == e.Agent.Name && e.hasAppendOnlyFile() {
+	if stored, err := e.readMarker(ctx); err == nil && stored.epoch == e.primaryEpoch && stored.author == e.Agent.Name && hasFile {
 		e.persistence.confirmedGeneration.Store(e.persistence.getGeneration())
 		return nil
 	}

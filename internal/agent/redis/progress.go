@@ -89,11 +89,16 @@ func (e *Engine) Describe(ctx context.Context) (engine.Description, error) {
 	if err == nil && !progress.IsStandby && e.carried.get().FormatVersion == 0 {
 		err = e.publishConfiguration(ctx)
 	}
+	var laggingRank *domain.Position
+	if err == nil {
+		laggingRank, err = e.readLaggingRank(ctx, progress)
+	}
 	if err != nil {
 		return engine.Description{}, err
 	}
 	encoded, err := json.Marshal(upstreamConfiguration{
 		configuration: e.carried.get().configuration, Password: new(e.getPassword()), DataTime: e.readDataTime(ctx, progress.IsStandby),
+		LaggingRank: laggingRank,
 	})
 	return engine.Description{Position: progress.Position, Configuration: encoded}, err
 }

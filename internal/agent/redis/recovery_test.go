@@ -22,6 +22,7 @@ import (
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/protocol/resp"
 )
 
@@ -530,7 +531,7 @@ func TestCacheReplicasRankByTheirConfiguration(t *testing.T) {
 // damageValue changes value in the append-only files of e, and keeps its length.
 func damageValue(t *testing.T, e *Engine, value string) {
 	matchCount := 0
-	for _, path := range e.listAppendOnlyFiles(".*.aof") {
+	for _, path := range listFiles(t, e, ".*.aof") {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		matchCount += strings.Count(string(content), value)
@@ -569,7 +570,7 @@ func TestDamageInABaseFileWithoutPreambleCountsAsEmpty(t *testing.T) {
 	require.NoError(t, p.primary.client.ConfigSet(ctx, "aof-use-rdb-preamble", "no").Err())
 	require.NoError(t, p.primary.client.BgRewriteAOF(ctx).Err())
 	require.Eventually(t, func() bool {
-		return len(p.primary.listAppendOnlyFiles(".*.base.aof")) == 1 && len(p.primary.listAppendOnlyFiles(incrementalPattern)) == 1
+		return len(listFiles(t, p.primary, ".*.base.aof")) == 1 && len(listFiles(t, p.primary, incrementalPattern)) == 1
 	}, testTimeout, startPollDelay)
 	require.NoError(t, p.primary.EnforceSettings(ctx, false))
 	p.stopFollowing()
@@ -599,13 +600,14 @@ func TestUncoveredWritesLoadOnlyWithoutABindingChecksum(t *testing.T) {
 		expected string
 	}{
 		"file from a rewrite": {func(p *dataPair) {
-			previous := p.primary.listAppendOnlyFiles(incrementalPattern)[0]
+			previous := listFiles(p.T, p.primary, incrementalPattern)[0]
 			require.NoError(p, p.primary.client.BgRewriteAOF(p.Context()).Err())
-			require.Eventually(p, func() bool { return getFileSize(previous) < 0 }, testTimeout, startPollDelay)
+			require.Eventually(p, func() bool { return !files.IsPresent(previous) }, testTimeout, startPollDelay)
 		}, "first"},
 		"checksum of cc449ca": {func(p *dataPair) {
-			path := p.primary.listAppendOnlyFiles(incrementalPattern)[0]
-			checksum := readChecksum(path)
+			path := listFiles(p.T, p.primary, incrementalPattern)[0]
+			checksum, err := readChecksum(path)
+			require.NoError(p, err)
 			require.NoError(p, os.WriteFile(path+checksumSuffix, fmt.Appendf(nil, "size=%d crc32=%x\n", checksum.size, checksum.value), 0o600))
 		}, "direct"},
 		"adoption": {func(p *dataPair) {

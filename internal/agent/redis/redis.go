@@ -59,6 +59,10 @@ type Engine struct {
 	markerHistory atomic.Pointer[ownership.MarkerHistory]
 	isUnproven    atomic.Bool
 	isEmpty       atomic.Bool
+	// runtimeDamage is set once the files of the running server are found not to hold its data.
+	runtimeDamage atomic.Pointer[error]
+	// streamTarget is the upstream's position at the start of the present stream, or nil without one.
+	streamTarget atomic.Pointer[domain.Position]
 	// isAdopting is set while an attached primary confirms writes without a majority.
 	isAdopting  atomic.Bool
 	covered     atomic.Pointer[coveredPosition]
@@ -134,9 +138,15 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if errors.Is(err, errDamagedFiles) {
 		err = e.replaceDamagedFiles(ctx, upstream, err)
 	}
+	if err == nil {
+		err = e.checkRuntimeDamage()
+	}
 	var foreignOrigin uint64
+	var own copyProgress
 	if err == nil && !e.Resource.Cache {
-		foreignOrigin, err = e.findForeignOrigin(ctx)
+		if foreignOrigin, err = e.findForeignOrigin(ctx); err == nil {
+			own, err = e.readCopyProgress(ctx)
+		}
 	}
 	if err != nil {
 		return err
@@ -153,6 +163,9 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	}
 	if foreignOrigin != 0 && !slices.Contains(expected.InheritedOrigins, foreignOrigin) {
 		return e.buildOriginError("the data of another resource")
+	}
+	if err := own.checkUpstream(description.Position, expected.LaggingRank); err != nil {
+		return err
 	}
 	e.recordDataTime(ctx, expected.DataTime, requestedAt)
 	if err := e.takeOverConfiguration(ctx, upstream, expected.configuration); err != nil {
@@ -171,6 +184,8 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	upstream.ReportStreaming(description.Position)
+	e.streamTarget.Store(&description.Position)
+	defer e.streamTarget.Store(nil)
 	return e.relayUpstream(ctx, upstream, replica, connection)
 }
 

@@ -118,23 +118,21 @@ func (e *Engine) launchProcess(ctx context.Context) error {
 		err = e.quarantineFiles()
 	}
 	if err == nil {
-		err = e.verifyChecksums()
+		err = e.prepareFiles()
 	}
 	if err != nil {
 		return err
 	}
-	err = e.discardUncoveredWrites()
-	for _, path := range e.listAppendOnlyFiles(incrementalPattern) {
-		err = errors.Join(err, trimZeroTail(path))
-	}
-	if err := errors.Join(err, e.removeChecksums(isChecksumStale), e.prepareListeners()); err != nil {
+	hasFile, err := e.hasAppendOnlyFile()
+	if err := errors.Join(err, e.prepareListeners()); err != nil {
 		return err
 	}
+	e.runtimeDamage.Store(nil)
 	e.carried.isApplied.Store(false)
 	e.Driver.Scripts.ClearScripts()
 	settings := e.buildSettings()
 	settings[backlogSizeName] = e.chooseBacklogSize(e.carried.get().Settings)
-	if !e.Resource.Cache && !e.hasAppendOnlyFile() {
+	if !e.Resource.Cache && !hasFile {
 		settings["appendonly"] = "no" // until enablePersistence
 	}
 	tunnelHost, tunnelPort := e.getTunnelAddress()

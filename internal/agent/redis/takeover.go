@@ -2,11 +2,9 @@ package redis
 
 import (
 	"context"
-	"errors"
 	"os"
 
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/platform/durable"
 )
 
 // SetAsideData implements engine.DataKeeper. The stored configuration stays, until the upstream replaces it.
@@ -14,7 +12,7 @@ func (e *Engine) SetAsideData(_ context.Context, directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(e.moveFiles(directory), durable.SyncDirectory(directory), durable.SyncDirectory(e.Replica.DataDirectory))
+	return e.moveFiles(directory)
 }
 
 // GetMajorityPosition implements engine.MajorityTracker.
