@@ -16,7 +16,7 @@ import (
 
 // Serve accepts the Redis clients of one resource. It stops as relay.Serve does.
 func Serve(ctx context.Context, listener net.Listener, config relay.Config) {
-	config.AnswersOnlyRequests = true
+	config.AnswersOnlyRequests, config.MovesRequests = true, true
 	relay.Serve(ctx, listener, config, resp.EncodeRetryableError, func(sessions *relay.Relay, client net.Conn) {
 		accepted, err := AcceptClient(config.TLS, client)
 		if err != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	FirstReplyAllowance time.Duration
 	// AnswersOnlyRequests closes a session that has no request without an error.
 	AnswersOnlyRequests bool
+	// MovesRequests is set if the state of a session that must reconnect at once can hold a request, which the next gate starts unasked.
+	MovesRequests bool
 	// AdaptError, if set, changes an encoded error into the reply to the first of requests, which may be incomplete or empty.
 	AdaptError func(reply, requests []byte)
 }

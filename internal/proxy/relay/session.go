@@ -254,6 +254,11 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	context.AfterFunc(ctx, func() { _ = gate.Close() })
 	eventloop.Unwrap(gate).Follow(eventloop.Unwrap(s.client))
 
+	hasMovedRequest := s.MovesRequests && s.reconnectsAtOnce
+	if hasMovedRequest && s.spool.hasInputEnded() {
+		// The gate would start it before it reads the close.
+		return fmt.Errorf("%w: %w", errOutcomeUnknown, errAbandoned)
+	}
 	wasHeld := s.wasHeld && s.unsent.Len() > 0
 	if s.spool.hasInputEnded() && (wasHeld || max(time.Since(s.heldSince), s.getInputAge()) > gatewire.AbandonAge) {
 		// The gate still has to hear of the close, in order to release the session's locks.
@@ -287,7 +292,7 @@ func (s *session) runAtGate(route domain.Route, changed <-chan struct{}) error {
 	switch {
 	case uploadErr != nil:
 		return fmt.Errorf("%w: %w", errOutcomeUnknown, uploadErr)
-	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load() && s.unsent.offset == 0 && s.unsent.Len() == s.startupSize:
+	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load() && s.unsent.offset == 0 && s.unsent.Len() == s.startupSize && !hasMovedRequest:
 		return fmt.Errorf("the gate of %s closed the connection", route.Agent)
 	case errors.Is(err, errOutcomeUnknown) && !hasAnswered.Load():
 		s.discoverRoute()
