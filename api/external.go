@@ -2,6 +2,9 @@ package api
 
 import "siteshift.example/siteshift/internal/domain"
 
+// ExternalLeaseDuration is how long a proxy uses an ExternalRoute after the last evidence that it is current.
+const ExternalLeaseDuration = 3 * SnapshotHeartbeatInterval
+
 // ExternalRoute says which site serves an external resource.
 type ExternalRoute struct {
 	Owner domain.Site `json:"owner"`

@@ -29,6 +29,8 @@ type follower struct {
 	client           *rpc.Client
 	table            *routing.Table
 	httpProxy        Router
+	// confirmRoutes is the callback of snapshot.WatchWithConfirmation.
+	confirmRoutes func(gap time.Duration) error
 
 	// mutex serializes the changes of table and httpProxy.
 	mutex sync.Mutex
@@ -61,6 +63,7 @@ func newFollower(inv *inventory.Inventory, node inventory.Proxy, credential *ide
 		client:           rpc.NewClient(credential),
 		table:            table,
 		httpProxy:        httpProxy,
+		confirmRoutes:    func(time.Duration) error { return nil },
 		latestChanged:    make(chan struct{}, 1),
 	}
 	f.startup, f.endStartup = context.WithTimeout(context.Background(), firstSnapshotTimeout)
@@ -129,7 +132,7 @@ func (f *follower) awaitFirstSnapshot(handler http.HandlerFunc) http.HandlerFunc
 }
 
 func (f *follower) watchSnapshots(ctx context.Context) {
-	snapshot.WatchWithAddress(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
+	snapshot.WatchWithConfirmation(ctx, f.client, f.controlAddresses, f.name, f.applied, func(controlAddress string, current api.Snapshot) {
 		f.applySnapshot(current)
 		f.endStartup()
 		f.latest.Store(&receivedSnapshot{snapshot: f.applied, controlAddress: controlAddress, isUnverified: current.Plan == nil})
@@ -137,7 +140,7 @@ func (f *follower) watchSnapshots(ctx context.Context) {
 		case f.latestChanged <- struct{}{}:
 		default:
 		}
-	})
+	}, f.confirmRoutes)
 }
 
 // acknowledgeSnapshots saves the latest snapshot and reports to the watched control node, until ctx ends.

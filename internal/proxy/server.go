@@ -45,6 +45,8 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	}
 	follower := newFollower(inv, node, credential, table, httpProxy)
 	defer follower.client.Close()
+	follower.confirmRoutes = httpProxy.ConfirmExternalRoutes
+	maintainLease := httpProxy.EnforceExternalLease()
 	s := &server{live: live, stateDirectory: stateDirectory, credential: credential, httpProxy: httpProxy, follower: follower}
 	endpoints := s.listEndpoints(inv, node)
 	serveFunctions := make([]serveFunc, len(endpoints))
@@ -68,6 +70,7 @@ func Run(ctx context.Context, live *inventory.Live, credential *identity.Identit
 	ctx, stopServing := context.WithCancel(ctx)
 	defer stopServing()
 	background.Go(func() { follower.watchSnapshots(watchCtx) })
+	background.Go(func() { maintainLease(watchCtx) })
 	background.Go(func() { httpProxy.MonitorPeers(watchCtx) })
 	background.Go(func() { httpProxy.SurveyInstances(ctx) })
 	background.Go(func() { follower.acknowledgeSnapshots(ctx) })

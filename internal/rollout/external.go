@@ -14,6 +14,8 @@ const (
 	// maxDrainDuration for a proxy that has not acknowledged the hold.
 	minDrainDuration = 200 * time.Millisecond
 	maxDrainDuration = 600 * time.Millisecond
+	// leaseWaitDuration, from the fence on, outlasts the route of such a proxy, also if its control node has yet to notice a lost quorum.
+	leaseWaitDuration = api.ExternalLeaseDuration + 500*time.Millisecond
 	// A command stops waiting for a hook that has failed maxAwaitedFailures times in a row. The hook is still retried.
 	maxAwaitedFailures = 3
 )
@@ -75,6 +77,8 @@ type ExternalState struct {
 	HeldSince    time.Time `json:"held_since,omitzero"`
 	Deadline     time.Time `json:"deadline,omitzero"`
 	HeldWallTime time.Time `json:"held_wall_time,omitzero"`
+	// LeaseEnd, in the same term, is set while a proxy of site From may use the route from before the hold. It delays the promotion.
+	LeaseEnd time.Time `json:"lease_end,omitzero"`
 }
 
 // externalHandoff is one transition of an ExternalState in the making.
@@ -154,6 +158,9 @@ func (c *change) stepExternals() {
 func (h *externalHandoff) endCall() bool {
 	if h.Step != externalIdle && h.TermID != h.change.TermID {
 		h.TermID, h.HeldSince, h.Deadline, h.IsCallLost = h.change.TermID, h.Now, h.Now, h.Call.Hook != ""
+		if !h.LeaseEnd.IsZero() {
+			h.LeaseEnd = h.Now.Add(leaseWaitDuration)
+		}
 		if h.IsCallLost {
 			h.Deadline = h.Now.Add(h.CallTimeout + lostCallMargin)
 			h.logStep("a former leader started hook %s; waiting %s for that call to end", h.Call.Hook, h.CallTimeout.Round(time.Millisecond))
@@ -247,6 +254,9 @@ func (h *externalHandoff) abortHandoff(reason string) {
 func (h *externalHandoff) continueHandoff() {
 	holdTimeLeft := h.service.External.GetMaxHold() - h.Now.Sub(h.HeldSince)
 	isBeforeCommit := h.Step == externalHold || h.Step == externalFence || h.Step == externalConfirm
+	if !h.Now.Before(h.LeaseEnd) || h.isHoldAcknowledged() {
+		h.LeaseEnd = time.Time{}
+	}
 	switch {
 	case h.VerifiedEpoch != h.state.MinJobEpoch && h.Step != externalDiscover:
 		h.ExternalState = ExternalState{Route: h.Route, VerifiedEpoch: h.VerifiedEpoch}
@@ -262,7 +272,9 @@ func (h *externalHandoff) continueHandoff() {
 		h.abortHandoff(fmt.Sprintf("step %s was not finished within max_hold, which is %s", h.Step, h.service.External.GetMaxHold()))
 	case h.Step == externalHold:
 		if h.hasPeerMirrored(h.Version) && h.isDrained() {
-			h.enterStep(externalFence)
+			if h.enterStep(externalFence); !h.isHoldAcknowledged() {
+				h.LeaseEnd = h.Now.Add(leaseWaitDuration)
+			}
 		}
 	case isBeforeCommit:
 		h.startCall(min(holdTimeLeft, h.service.External.GetTimeout()))
@@ -272,7 +284,7 @@ func (h *externalHandoff) continueHandoff() {
 			h.WriterEpoch, h.Deadline = h.state.Version.Epoch, h.Now.Add(h.service.External.GetTimeout()+lostCallMargin)
 			h.enterStep(externalUnfence)
 		}
-	case h.Step == externalPromote && !h.isCommitAtBothSites():
+	case h.Step == externalPromote && (!h.isCommitAtBothSites() || !h.LeaseEnd.IsZero()):
 	case h.Step == externalFollow && h.state.GetLostSite() == h.From:
 		// That hook may erase the writes that only the lost site has.
 	case !h.Now.Before(h.Deadline):
@@ -291,6 +303,12 @@ func (h *externalHandoff) isDrained() bool {
 	elapsed := h.Now.Sub(h.HeldSince)
 	isAcknowledged := len(h.Reports[h.Site].PendingProxies)+len(h.Reports[h.getOtherSite()].PendingProxies) == 0
 	return elapsed >= maxDrainDuration || elapsed >= minDrainDuration && isAcknowledged
+}
+
+// isHoldAcknowledged concerns site From alone, since the other site's proxies reach its server only through these.
+func (h *externalHandoff) isHoldAcknowledged() bool {
+	report, found := h.Reports[h.From]
+	return found && report.Version.Compare(h.Version) >= 0 && len(report.PendingProxies)+len(report.SilentProxies) == 0
 }
 
 func (e ExternalState) isAttemptOf(operation *Operation, destination domain.Site) bool {

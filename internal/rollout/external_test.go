@@ -300,3 +300,22 @@ func TestExternalResourceHasOneWriterUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestExternalPromotionWaitsForTheLeaseOfAProxyThatHasMissedTheHold(t *testing.T) {
+	for _, silentSite := range bothSites {
+		b := startBrokerCluster(t, 1)
+		b.editObservation = func(observation *Observation) {
+			b.stepHooks()
+			if report, found := observation.Reports[silentSite]; found {
+				report.SilentProxies = []string{"paused"}
+				observation.Reports[silentSite] = report
+			}
+		}
+		b.submitCommand(north, buildAdvance("shop", 100))
+		b.runUntil("the fence starts", func() bool { return slices.Contains(b.hookLog, "fence") })
+		fencedAt := b.now
+		b.runUntil("the promotion starts", func() bool { return slices.Contains(b.hookLog, "promote") })
+		require.Equal(t, silentSite == north, b.now.Sub(fencedAt) > api.ExternalLeaseDuration, "%s after the fence", b.now.Sub(fencedAt))
+		require.Equal(t, ridge, b.waitUntilSettled())
+	}
+}

@@ -22,7 +22,8 @@ type configuration struct {
 	// unusedPeers are the other site's proxies that are not in peers.
 	unusedPeers []inventory.Proxy
 	// listenerTLS has nil for a cleartext listener.
-	listenerTLS [originPeer]*servicetls.Loader
+	listenerTLS  [originPeer]*servicetls.Loader
+	hasExternals bool
 	// failure names the settings that are not in effect.
 	failure error
 }
@@ -34,7 +35,7 @@ func (p *Proxy) SetInventory(inv *inventory.Inventory) {
 	defer p.configurationMutex.Unlock()
 	previous := p.configuration.Load()
 	next := &configuration{Inventory: inv, ingress: newIngressRouter(inv.Ingress), services: make(map[string]*service, len(inv.Services))}
-	next.hostNames = map[string]*service{}
+	next.hostNames, next.hasExternals = map[string]*service{}, len(inv.ListExternalResources()) > 0
 	node, _ := inv.FindProxy(p.node.Name)
 	next.setListenerTLS(node, previous)
 	for _, definition := range inv.Services {

@@ -11,7 +11,7 @@ import (
 
 // The headers between proxies. No service or client receives them.
 const (
-	// serviceHeader names the called service. A request without it is a health probe or a fallbackMessage. A second
+	// serviceHeader names the called service. A request without it is a health probe, a route query or a fallbackMessage. A second
 	// value is the verified caller: proxies of all versions delete this field from a client's request, unlike callerHeader.
 	serviceHeader = "Siteshift-Service"
 	// fallbackHeader says that the sender has another site to try.
@@ -34,6 +34,10 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 	serviceName := request.Header.Get(serviceHeader)
 	if serviceName == "" && request.URL.Path == fallbackPath {
 		p.serveFallbackMessage(writer, request)
+		return
+	}
+	if serviceName == "" && request.URL.Path == externalRoutesPath {
+		p.serveExternalRoutes(writer)
 		return
 	}
 	if serviceName == "" {

@@ -66,7 +66,7 @@ func New(inv *inventory.Inventory, node inventory.Proxy, table *routing.Table, c
 	proxy.state.Store(&routingState{steering: routing.NewSteering(inv, node.Site, table, api.Snapshot{})})
 	proxy.lifetime, proxy.endLifetime = context.WithCancel(context.Background())
 	proxy.configuration.Store(&configuration{})
-	proxy.externals.routes = map[string]externalRoute{}
+	proxy.externals.routes, proxy.externals.learned = map[string]externalRoute{}, map[string]api.ExternalRoute{}
 	proxy.exchange.receiptTimes, proxy.exchange.reportedAt = map[fallback.Notice]time.Time{}, time.Now()
 	proxy.exchange.timer = time.AfterFunc(time.Hour, proxy.sendFallbackReport)
 	proxy.exchange.timer.Stop()

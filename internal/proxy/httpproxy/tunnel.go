@@ -56,7 +56,7 @@ func (p *Proxy) serveTunnel(writer http.ResponseWriter, request *http.Request, c
 	}
 	c.servingSite = c.decision.Site
 	startTime := time.Now()
-	response, routeLifetime, err := p.dispatchTunnel(c)
+	response, external, err := p.dispatchTunnel(c)
 	c.markAnswered()
 	connectTime := c.responseTime.Sub(startTime)
 	recordOutcome := func(outcome api.Outcome, replyTime time.Duration) {
@@ -88,18 +88,25 @@ func (p *Proxy) serveTunnel(writer http.ResponseWriter, request *http.Request, c
 		p.addStream(c, c.servingSite, relay.startDrain)
 		defer p.streams.removeStream(c)
 	}
-	if c.service.External != nil {
+	if external != nil {
+		if isAbandoned(client, external.wasHeld) {
+			relay.closeEnds(false)
+			return
+		}
+		relay.admitsInput = func() bool { return external.admitInput(request.Context(), client) }
 		// A request that followed the hold would meet the fence.
 		relay.requestCutDelay, relay.drainTimeout = 0, externalDrainTimeout
-		defer context.AfterFunc(routeLifetime, relay.startDrain)()
+		defer context.AfterFunc(external.route.lifetime, relay.startDrain)()
 	}
 	relay.relayBytes(request.Context())
 }
 
-// dispatchTunnel also returns the lifetime of an external resource's route.
-func (p *Proxy) dispatchTunnel(c *call) (*http.Response, context.Context, error) {
+// dispatchTunnel returns no externalConnection for an ordinary service.
+func (p *Proxy) dispatchTunnel(c *call) (*http.Response, *externalConnection, error) {
 	if c.service.External != nil {
-		return p.dispatchExternal(c)
+		external := &externalConnection{table: &p.externals, service: c.service}
+		response, err := p.dispatchExternal(c, external)
+		return response, external, err
 	}
 	response, err := p.dispatchRequest(c)
 	return response, nil, err

@@ -94,6 +94,10 @@ type tunnelRelay struct {
 	// These start as requestCutDelay and tunnelDrainTimeout.
 	requestCutDelay, drainTimeout time.Duration
 
+	// admitsInput, if set, follows each read from the client, and may block. If it returns false, both ends are reset.
+	admitsInput func() bool
+	isRefused   atomic.Bool
+
 	draining   context.Context
 	startDrain context.CancelFunc
 	// drainTime is the start of the drain, and dropTime that of the dropping. Each is 0 before.
@@ -115,6 +119,10 @@ func (r *tunnelRelay) relayBytes(ctx context.Context) {
 	go r.download.runCopy(r.client, r.instance, func() bool { return true })
 	isOrderly := r.awaitEnd(ctx)
 	r.settleOutcome(false)
+	r.closeEnds(isOrderly)
+}
+
+func (r *tunnelRelay) closeEnds(isOrderly bool) {
 	for _, end := range [...]io.Closer{r.client, r.instance} {
 		if !isOrderly {
 			http1.SetResetOnClose(end, true)
@@ -133,7 +141,9 @@ func (r *tunnelRelay) awaitEnd(ctx context.Context) (isOrderly bool) {
 		}
 		select {
 		case err = <-uploadEnded:
-			uploadEnded = nil
+			if uploadEnded = nil; r.isRefused.Load() {
+				return false
+			}
 		case err = <-downloadEnded:
 			downloadEnded = nil
 			isCausedByInstance := !errors.Is(err, errWriteEnded) && !r.upload.hasInputEnded.Load() && !r.isUploadCut.Load() && ctx.Err() == nil
@@ -194,6 +204,10 @@ func (r *tunnelRelay) continueDrain() bool {
 }
 
 func (r *tunnelRelay) admitUpload() bool {
+	if r.admitsInput != nil && !r.admitsInput() {
+		r.isRefused.Store(true)
+		return false
+	}
 	drainTime := r.drainTime.Load()
 	if drainTime == 0 {
 		return true

@@ -33,16 +33,29 @@ func Watch(ctx context.Context, client *rpc.Client, controlAddresses []string, n
 func WatchWithAddress(
 	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot, receive func(controlAddress string, current api.Snapshot),
 ) {
-	followStreams(ctx, client, controlAddresses, node, known, receive, func() {})
+	followStreams(ctx, client, controlAddresses, node, known, receive, func(time.Duration) error { return nil })
+}
+
+// WatchWithConfirmation is WatchWithAddress that also calls confirm after each message, including a heartbeat. gap is the time since the
+// previous call or the start of the stream, so a message that has waited for a paused process has a long one. An error ends the stream.
+func WatchWithConfirmation(
+	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot,
+	receive func(controlAddress string, current api.Snapshot), confirm func(gap time.Duration) error,
+) {
+	followStreams(ctx, client, controlAddresses, node, known, receive, confirm)
 }
 
 // WatchWithHeartbeats is Watch that also calls notifyMessage for each message, including a heartbeat.
 func WatchWithHeartbeats(ctx context.Context, client *rpc.Client, controlAddresses []string, node string, receive func(api.Snapshot), notifyMessage func()) {
-	followStreams(ctx, client, controlAddresses, node, api.Snapshot{}, func(_ string, current api.Snapshot) { receive(current) }, notifyMessage)
+	followStreams(ctx, client, controlAddresses, node, api.Snapshot{}, func(_ string, current api.Snapshot) { receive(current) }, func(time.Duration) error {
+		notifyMessage()
+		return nil
+	})
 }
 
 func followStreams(
-	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot, receive func(string, api.Snapshot), notifyMessage func(),
+	ctx context.Context, client *rpc.Client, controlAddresses []string, node string, known api.Snapshot, receive func(string, api.Snapshot),
+	confirm func(gap time.Duration) error,
 ) {
 	if len(controlAddresses) == 0 {
 		<-ctx.Done()
@@ -54,7 +67,7 @@ func followStreams(
 	for {
 		for _, index := range order {
 			address := controlAddresses[index]
-			err := readStream(ctx, client, address, request, known, notifyMessage, func(current api.Snapshot) {
+			err := readStream(ctx, client, address, request, known, confirm, func(current api.Snapshot) {
 				known, isOutageLogged = current, false
 				receive(address, current)
 			})
@@ -73,7 +86,8 @@ func followStreams(
 }
 
 func readStream(
-	ctx context.Context, client *rpc.Client, address string, request *api.WatchSnapshotRequest, known api.Snapshot, notifyMessage func(), receive func(api.Snapshot),
+	ctx context.Context, client *rpc.Client, address string, request *api.WatchSnapshotRequest, known api.Snapshot,
+	confirm func(gap time.Duration) error, receive func(api.Snapshot),
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -81,22 +95,22 @@ func readStream(
 	defer silenceTimer.Stop()
 
 	var current api.Snapshot
-	isFirstMessage := true
+	isFirstMessage, previousTime := true, clock.ReadBootTime()
 	err := rpc.WatchSnapshot.Call(ctx, client, address, request, func(delta *api.Snapshot) error {
 		// The time spent in receive is not silence of the control node.
 		silenceTimer.Stop()
 		defer silenceTimer.Reset(silenceTimeout)
-		notifyMessage()
 		switch {
 		case isFirstMessage:
 			current, isFirstMessage = RestoreKnown(*delta, known), false
-		case IsEmpty(*delta):
-			return nil
-		default:
+			receive(current)
+		case !IsEmpty(*delta):
 			current = Merge(current, *delta)
+			receive(current)
 		}
-		receive(current)
-		return nil
+		gap := clock.ReadBootTime() - previousTime
+		previousTime += gap
+		return confirm(gap)
 	})
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
