@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/supervision"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // firstPingDelay keeps a ping's connection out of the write stall.
@@ -57,8 +58,10 @@ func (s *supervisor) watchPrimary(ctx context.Context) error {
 	detector := liveness.NewDetector(clock.ReadBootTime())
 	return pollPrimary(ctx, func(ctx context.Context) error {
 		pid := s.process.GetPID()
+		// A ping that the agent cannot send says nothing about the server.
+		isSilence := func(err error) bool { return err != nil && !files.IsExhaustion(err) }
 		// A promotion may have to start the server.
-		if pid == 0 || s.engine.Ping(ctx) == nil {
+		if pid == 0 || !isSilence(s.engine.Ping(ctx)) {
 			detector.ObserveAnswer(clock.ReadBootTime())
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -102,4 +103,18 @@ func TestAPrimaryWhoseFlushHangsEndsItsIncarnation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	require.ErrorIs(t, s.pursueGoal(ctx, ownership.Goal{Mode: ownership.ModeLead}), errFlushHangs)
+}
+
+// exhaustedEngine cannot open the socket for a ping.
+type exhaustedEngine struct{ engine.Engine }
+
+func (exhaustedEngine) Ping(context.Context) error {
+	return os.NewSyscallError("socket", syscall.EMFILE)
+}
+
+func TestAnAgentWithoutFreeDescriptorsDoesNotBlameItsPrimary(t *testing.T) {
+	s := &supervisor{engine: exhaustedEngine{}, process: startSuspendedProcess(t)}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*liveness.FrozenTimeout)
+	defer cancel()
+	require.NoError(t, s.watchPrimary(ctx))
 }

@@ -28,3 +28,22 @@ func TestAStandbyIsAbsentOnlyWhileItsSiteCanDoWithoutIt(t *testing.T) {
 		require.True(t, s.runUntil(2*ownership.LeaseDuration, func() bool { return !standby.node.CanBeAbsent() }), name)
 	}
 }
+
+func TestAStandbyGetsNoChecksumsBesideAnAgentOfAnEarlierRelease(t *testing.T) {
+	for _, index := range []int{0, 3, 5} {
+		s := newSimulation(1)
+		s.runFor(2 * ownership.LeaseDuration)
+		standby, earlier := s.machines[4], s.machines[index]
+		require.True(t, standby.node.CanBeAbsent())
+		var status ownership.Status
+		require.True(t, s.runUntil(5*ownership.LeaseDuration, func() bool {
+			if len(earlier.output.Messages) > 0 {
+				status = earlier.output.Messages[0].Status
+			}
+			return status.Agent != ""
+		}))
+		status.HandlesChecksums, status.Sequence = false, status.Sequence+1000
+		standby.node.ObserveStatus(s.now, status)
+		require.False(t, standby.node.CanBeAbsent(), status.Agent)
+	}
+}

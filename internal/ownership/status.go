@@ -57,6 +57,8 @@ type Announcement struct {
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// Suspects is set while the sender considers the primary of Record to have failed.
 	Suspects bool `json:"suspects,omitempty"`
+	// HandlesChecksums is set by every release that can rewind a replica without data checksums from one that has them, but 8fd8432b.
+	HandlesChecksums bool `json:"handles_checksums,omitempty"`
 	// Adopting is set while the sender has an Adoption.Primary.
 	Adopting bool `json:"adopting,omitempty"`
 	// Leaving is set while the sender's agent shuts down.

@@ -54,3 +54,35 @@ func TestAHandoffChangesNoTextOfASessionWithAnotherEncoding(t *testing.T) {
 		})
 	}
 }
+
+func TestAHandoffChangesNoValueByParsingItsText(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	startPostgresFixture(t, server).connectDirectly(`CREATE SCHEMA cents; CREATE SCHEMA whole;
+		CREATE DOMAIN cents.amount AS numeric(12, 2); CREATE DOMAIN whole.amount AS numeric(12, 0); CREATE TYPE state AS ENUM ('paid', 'unknown');
+		CREATE FUNCTION parse_state(text) RETURNS state LANGUAGE sql AS $$SELECT 'unknown'::public.state$$;
+		CREATE CAST (text AS state) WITH FUNCTION parse_state(text)`)
+
+	t.Run("a declared parameter type", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect("SET search_path = cents; PREPARE charge(amount) AS SELECT $1::numeric; SET search_path = whole")
+		f.requireAnnouncedClose("would now get other types", connection)
+	})
+
+	t.Run("an XML declaration", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		connection := f.connect("CREATE TEMP TABLE messages AS SELECT '<a/>'::xml AS body, 1.50 AS amount")
+		f.handOff()
+		require.NoError(t, f.execute(connection, `INSERT INTO messages VALUES ('<?xml version="1.0" encoding="UTF-8"?><a/>')`))
+		f.requireBlocker("type xml")
+	})
+
+	runWithAndWithoutPreparation(t, server, "the columns of a cursor", func(f postgresFixture, prepare func()) {
+		pair := f.connectPair()
+		pair.runQuery(`DECLARE states SCROLL CURSOR WITH HOLD FOR
+			SELECT 'paid'::state, ARRAY[1, 2], box '(1,1),(0,0)', 'a'::char(3), 1.5::cents.amount, NULL::state, 'NULL'::text, '{"a": 1}'::json`)
+		prepare()
+		f.handOff()
+		pair.runQuery("FETCH states")
+	})
+}

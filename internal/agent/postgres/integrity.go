@@ -20,7 +20,7 @@ var errStrayTimeline = errors.New("the timeline belongs to no epoch")
 // Freeze implements engine.Engine. A standby keeps running, so that it can be promoted at once.
 func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	e.dataState, e.defect = ownership.DataState{}, nil
-	if err := e.demoteServer(); err != nil {
+	if err := errors.Join(e.demoteServer(), e.stopReceiver(ctx)); err != nil {
 		return domain.Position{}, err
 	}
 	if e.IsEmpty() && e.highestPosition == (domain.Position{}) || e.isRewound.Load() {

@@ -44,6 +44,9 @@ func (e *Engine) streamWAL(ctx context.Context, upstream engine.Upstream, connec
 	if e.isReceiverOverdue = err != nil && ctx.Err() == nil; err != nil {
 		return err
 	}
+	if err := e.trackReceiver(receiver); err != nil {
+		return errors.Join(err, receiver.Close())
+	}
 	e.stallCount.Store(0)
 	onConnect()
 	return runWatched(ctx, func(ctx context.Context) error {

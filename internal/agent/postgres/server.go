@@ -84,6 +84,8 @@ type Engine struct {
 
 	// The mode-changing methods own the remaining fields.
 	streamListener *net.UnixListener
+	// receiver is the WAL receiver of the last stream, until it is known to have exited.
+	receiver *os.Process
 	// primaryEpoch is set from the promotion signal until the server is demoted.
 	primaryEpoch    domain.Epoch
 	primaryTimeline domain.Timeline

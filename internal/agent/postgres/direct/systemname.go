@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sys/unix"
+	"siteshift.example/siteshift/internal/agent/engine"
 )
 
 const (
@@ -57,15 +57,8 @@ func formatDistinguishedName(ctx context.Context, certificate *x509.Certificate)
 
 // readPeerUser asks getent, since package os/user reads only /etc/passwd in a static executable.
 func readPeerUser(ctx context.Context, client net.Conn) (string, error) {
-	socket, err := client.(*net.UnixConn).SyscallConn()
+	peer, err := engine.ReadPeerCredentials(client)
 	if err != nil {
-		return "", err
-	}
-	var peer *unix.Ucred
-	controlErr := socket.Control(func(descriptor uintptr) {
-		peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	})
-	if err := errors.Join(controlErr, err); err != nil {
 		return "", err
 	}
 	entry, err := exec.CommandContext(ctx, "getent", "passwd", strconv.Itoa(int(peer.Uid))).Output()

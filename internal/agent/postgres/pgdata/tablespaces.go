@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -199,9 +198,7 @@ func RemoveStamps(dataDirectory string) (err error) {
 }
 
 // IsTransient reports whether err shows a lack of the process's resources, and so says nothing about a file.
-func IsTransient(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
+func IsTransient(err error) bool { return files.IsExhaustion(err) }
 
 // ListMissing returns the tablespaces whose directory is absent or old, sorted.
 func (t Tablespaces) ListMissing() (names []string) {

@@ -25,7 +25,7 @@
 //     changed.
 //   - A prepared statement with a date or time constant, if DateStyle, IntervalStyle or TimeZone has changed since it was
 //     prepared. Also one with a backslash, if its round trip may have assigned standard_conforming_strings first, and a PREPARE
-//     that is invalid between transactions. The unnamed statement fails with 0A000 instead.
+//     that is invalid between transactions or would get other parameter types. The unnamed statement fails with 0A000 instead.
 //   - A role, a setting or temporary tables whose privilege the user has lost, and a setting that only its SET ROLE permits.
 //   - A session whose role or database has lost its name to another, and one whose SET ROLE names a role that was renamed since.
 //   - A setting or a channel with a character that the conversion to client_encoding and back changes, such as the yen sign in SJIS.
@@ -34,7 +34,7 @@
 //
 // # The handoff waits
 //
-//   - For temporary tables in a database whose event triggers fire for them, and for one with a tsquery that its text does not reproduce.
+//   - For temporary tables in a database whose event triggers fire for them, and for one with a tsquery or an XML value that its text does not reproduce.
 //   - For a temporary table with rows, in a session whose SQL or stored code names ctid, xmin or a computed column, and for one
 //     with the name of a permanent relation that an earlier prepared statement may use.
 //

@@ -61,11 +61,11 @@ UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', reln
 UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ', relname) || string_agg(format('ALTER %I SET NOT NULL', attname), ', ' ORDER BY attnum), ''
 	FROM tables JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND attnotnull GROUP BY relname
 UNION ALL SELECT 'client name', relname, encode(convert_to(relname, $2), 'hex'), '' FROM tables
-UNION ALL SELECT 'tsquery', relname, '', '' FROM tables WHERE EXISTS (
+UNION ALL SELECT 'inexact', relname, inexact::text, '' FROM tables, unnest('{tsquery,xml}'::regtype[]) AS inexact WHERE EXISTS (
 	WITH RECURSIVE types(type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = tables.oid AND attnum > 0
 		UNION SELECT part FROM types JOIN pg_type ON pg_type.oid = type,
 			unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)) AS part)
-	SELECT FROM types WHERE type = 'tsquery'::regtype)
+	SELECT FROM types WHERE type = inexact)
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
 	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
 		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
@@ -74,9 +74,16 @@ UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %
 UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN pg_index ON indrelid = oid
 	WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid)`
 
-	// changedRowQuery names table %[1]s if a row does not survive its conversion to text, which omits the grouping of a tsquery's operands.
-	changedRowQuery = `SELECT 'changed', $1::text, '', '' FROM %[1]s AS whole WHERE record_send(whole.*::%[1]s) <> record_send(whole.*::text::%[1]s) LIMIT 1`
+	// changedRowQuery names table %[1]s and the type $2 if a row does not survive its conversion to text, by the comparison %[2]s.
+	changedRowQuery = `SELECT 'changed', $1::text, $2::text, '' FROM (SELECT whole.*::%[1]s, whole.*::text::%[1]s FROM %[1]s AS whole) AS copies(original, restored)
+	WHERE %[2]s LIMIT 1`
+
+	// columnTypeQuery returns the name of the type $1 with the modifier $2, and whether a list of its values is an array literal.
+	columnTypeQuery = `SELECT format_type(oid, $2), typarray <> 0 AND typdelim = ',' FROM pg_type WHERE oid = $1 AND typtype <> 'p'`
 )
+
+// inexactComparisons covers the types whose text omits something: the grouping of a tsquery's operands, and an XML declaration.
+var inexactComparisons = map[string]string{"tsquery": "record_send(original) <> record_send(restored)", "xml": "record_image_ne(original, restored)"}
 
 // objectCommand is a statement that recreates a part of a temporary table or of a held cursor.
 type objectCommand struct {
@@ -143,8 +150,9 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 	contents, err := s.runCaptureQueries(server, func(requests *batch) {
 		beginExactTransaction(requests)
 		s.useServerEncoding(requests)
-		for _, table := range definitions["tsquery"] {
-			requests.addQuery(fmt.Sprintf(changedRowQuery, pgx.Identifier{"pg_temp", table.name}.Sanitize()), table.name)
+		for _, table := range definitions["inexact"] {
+			typeName := string(table.value)
+			requests.addQuery(fmt.Sprintf(changedRowQuery, pgx.Identifier{"pg_temp", table.name}.Sanitize(), inexactComparisons[typeName]), table.name, typeName)
 		}
 		for _, table := range definitions["table"] {
 			// A truncated text exceeds the limit of addObjectCommand.
@@ -155,7 +163,7 @@ func (s *Session) captureTemporaryTables(server io.ReadWriter, code *storedcode.
 		return err
 	}
 	if rows := contents["changed"]; len(rows) > 0 {
-		return newBlockingError("temporary objects, of which table %q has a tsquery that its text does not reproduce", rows[0].name)
+		return newBlockingError("temporary objects, of which table %q has a value of type %s that its text does not reproduce", rows[0].name, rows[0].value)
 	}
 	actions := s.mergeCommitActions(code)
 	s.mayRenumberRows = len(contents["pruned"]) > 0
@@ -255,8 +263,7 @@ func (s *Session) captureCursor(server io.ReadWriter, cursor captureRow) error {
 	lookups.addQuery(move)
 	lookups.addQuery(isolateCaptureQuery)
 	for _, column := range columns.Fields {
-		lookups.addQuery("SELECT format_type(oid, $2) FROM pg_type WHERE oid = $1 AND typtype <> 'p'",
-			fmt.Sprint(column.DataTypeOID), fmt.Sprint(column.TypeModifier))
+		lookups.addQuery(columnTypeQuery, fmt.Sprint(column.DataTypeOID), fmt.Sprint(column.TypeModifier))
 	}
 	types, err := s.runTransaction(server, &lookups)
 	if err := errors.Join(err, decodeErr); err != nil {
@@ -267,7 +274,12 @@ func (s *Session) captureCursor(server io.ReadWriter, cursor captureRow) error {
 	}
 	var targets, parameters []string
 	for index, column := range columns.Fields {
-		targets = append(targets, fmt.Sprintf("unnest($%d::text[])::%s AS %s", index+1, types.rows[index][0], pgx.Identifier{string(column.Name)}.Sanitize()))
+		// An array's input calls that of its elements, whereas a cast from text may call a user's function.
+		typeName, elementType := string(types.rows[index][0]), "text"
+		if string(types.rows[index][1]) == "t" {
+			elementType = typeName
+		}
+		targets = append(targets, fmt.Sprintf("unnest($%d::%s[])::%s AS %s", index+1, elementType, typeName, pgx.Identifier{string(column.Name)}.Sanitize()))
 		parameters = append(parameters, formatColumnArray(content.rows, index))
 	}
 	if cursor.detail == "true" {

@@ -21,6 +21,10 @@ import (
 // maxStatementNameSize is the size to which PostgreSQL truncates the name of a prepared statement.
 const maxStatementNameSize = 63
 
+// statementQuery returns the prepareTime and the parameter types of the statement called $1.
+const statementQuery = `SELECT extract(epoch FROM prepare_time), pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')
+	FROM pg_catalog.pg_prepared_statement() WHERE name OPERATOR(pg_catalog.=) $1`
+
 // preparedStatement is the part of a statement that is transferred.
 type preparedStatement struct {
 	Name, Text    string
@@ -161,6 +165,7 @@ func (s *Session) checkStatementsResolve(server io.ReadWriter, names []string) e
 		requests.addMessages(&pgproto3.Describe{ObjectType: 'S', Name: name})
 		requests.addLocalSettings(prepared.listRequiredSettings(s.process.parseSettings))
 		requests.addQuery(sqlscan.RenamePrepareStatement(prepared.Text, copyName))
+		requests.addQuery(statementQuery, copyName)
 		requests.endTransaction()
 		requests.addMessages(&pgproto3.Close{ObjectType: 'S', Name: copyName})
 	}
@@ -169,8 +174,21 @@ func (s *Session) checkStatementsResolve(server io.ReadWriter, names []string) e
 		if failure := result.err; failure != nil && failure.Code != codeLockNotAvailable && failure.Code != codeQueryCanceled {
 			return &gatewire.ImmovableError{Reason: fmt.Sprintf("run PREPARE for %q, which is invalid between its transactions (SQLSTATE %s)", names[index], failure.Code)}
 		}
+		if err := s.process.statements[names[index]].checkParameterTypes(result); err != nil {
+			return err
+		}
 	}
 	return err
+}
+
+// checkParameterTypes takes the result of statementQuery for a new PREPARE of p.Text. The server keeps the types of the first
+// one, whereas the text may now name or imply others.
+func (p *preparedStatement) checkParameterTypes(result transactionResult) error {
+	expected := strings.Trim(fmt.Sprint(p.ParameterOIDs), "[]")
+	if len(result.rows) > 0 && string(result.rows[0][1]) != expected {
+		return &gatewire.ImmovableError{Reason: fmt.Sprintf("run PREPARE for %q, whose parameters would now get other types", p.Name)}
+	}
+	return nil
 }
 
 func (b *batch) addLocalSettings(settings []setting) {
@@ -236,6 +254,9 @@ func (s *Session) applyStatements(server io.ReadWriter, isFinal bool) error {
 	for index, added := range missing {
 		switch result := results[index]; {
 		case result.err == nil:
+			if err := added.checkParameterTypes(result); err != nil {
+				return err
+			}
 			added.restoredChecksum = computeColumnChecksum(result.descriptions[0])
 			if len(result.rows) > 0 {
 				added.prepareTime = string(result.rows[0][0])
@@ -250,7 +271,7 @@ func (s *Session) applyStatements(server io.ReadWriter, isFinal bool) error {
 	return s.deferInvalidStatements(server)
 }
 
-// addParseTransaction prepares and describes added. Its only row is the prepareTime of a statement of PREPARE.
+// addParseTransaction prepares and describes added. Its only row is that of statementQuery, for a statement of PREPARE.
 func (s *Session) addParseTransaction(requests *batch, added *statement, isFinal bool) {
 	s.beginRestoreTransaction(requests)
 	settings := added.listRequiredSettings(s.process.parseSettings)
@@ -261,7 +282,7 @@ func (s *Session) addParseTransaction(requests *batch, added *statement, isFinal
 	requests.addLocalSettings(settings)
 	if added.IsSQL {
 		requests.addQuery(added.Text)
-		requests.addQuery("SELECT extract(epoch FROM prepare_time) FROM pg_catalog.pg_prepared_statement() WHERE name OPERATOR(pg_catalog.=) $1", added.Name)
+		requests.addQuery(statementQuery, added.Name)
 	} else {
 		requests.addMessages(added.buildParse(added.Name))
 	}
