@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,12 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-const mysqlMaintenanceInterval = 10 * time.Second
+const (
+	mysqlMaintenanceInterval = 10 * time.Second
+	mysqlRepairInterval      = 250 * time.Millisecond
+	// mysqlComparisonTimeout is how long a handoff waits for a pending comparison of the replicas.
+	mysqlComparisonTimeout = 15 * time.Second
+)
 
 // mysqlBinding is the engineBinding of MySQL.
 type mysqlBinding struct {
@@ -46,7 +52,12 @@ func (b mysqlBinding) configureGate(config *gate.Config) {
 }
 
 func (b mysqlBinding) createMaintainer() engine.Maintainer {
-	return &mysqlMaintenance{supervisor: b.supervisor, server: b.server}
+	return &mysqlMaintenance{supervisor: b.supervisor, server: b.server, findStandbys: b.findStandbys}
+}
+
+func (b mysqlBinding) findStandbys(ctx context.Context) engine.StandbyDialers {
+	standbys, _ := b.findVerifiableStandbys(ctx)
+	return standbys
 }
 
 func (b mysqlBinding) needsWatchdog() bool { return !b.isPrivate() }
@@ -94,12 +105,30 @@ func (mysqlBinding) resetArchive(context.Context, bool) (domain.Timeline, error)
 // mysqlMaintenance is the engine.Maintainer of a MySQL.
 type mysqlMaintenance struct {
 	noMaintenance
-	supervisor *supervisor
-	server     *mysql.Engine
-	findings   atomic.Pointer[[]domain.Finding]
+	supervisor   *supervisor
+	server       *mysql.Engine
+	findStandbys func(context.Context) engine.StandbyDialers
+	findings     atomic.Pointer[[]domain.Finding]
+}
+
+// repeatRepair waits twice as long after each failure in a row, up to mysqlMaintenanceInterval.
+func (m *mysqlMaintenance) repeatRepair(ctx context.Context, failureMessage string, repair func(context.Context) error) {
+	for interval := mysqlRepairInterval; clock.Sleep(ctx, clock.UntilTick(interval)) == nil; {
+		if err := repair(ctx); err == nil {
+			interval = mysqlRepairInterval
+		} else if interval = min(2*interval, mysqlMaintenanceInterval); ctx.Err() == nil {
+			m.supervisor.logger.Warn(failureMessage, "error", err)
+		}
+	}
 }
 
 func (m *mysqlMaintenance) Run(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	repairs.Go(func() { m.repeatRepair(ctx, "cannot convert a table to InnoDB", m.server.ConvertTables) })
+	repairs.Go(func() {
+		m.repeatRepair(ctx, "cannot compare the replicas", func(ctx context.Context) error { return m.server.RunComparisons(ctx, m.findStandbys) })
+	})
 	for clock.Sleep(ctx, clock.UntilTick(mysqlMaintenanceInterval)) == nil {
 		if err := m.server.PurgeLog(); err != nil {
 			m.supervisor.logger.Warn("cannot purge the transaction log", "error", err)
@@ -112,11 +141,16 @@ func (m *mysqlMaintenance) Run(ctx context.Context) {
 	}
 }
 
-// StartHandoff checks the findings in the task that a dry run has too. None of them loses data, so none declines a rollback.
+// StartHandoff checks the findings in the task that a dry run has too. Only a pending comparison can lose data, and so decline a rollback.
 func (m *mysqlMaintenance) StartHandoff(_ context.Context, order ownership.HandoffOrder, _ func(string)) engine.TaskRunner {
 	return func(ctx context.Context, kind ownership.TaskKind) error {
-		if kind != ownership.TaskCheck || order.IsReturn {
+		if kind != ownership.TaskCheck {
 			return nil
+		}
+		waiting, cancel := context.WithTimeout(ctx, mysqlComparisonTimeout)
+		defer cancel()
+		if err := clock.WaitUntil(waiting, mysqlRepairInterval, func() error { return m.server.CheckComparisons(waiting) }); err != nil || order.IsReturn {
+			return err
 		}
 		return m.server.CheckFindings(ctx)
 	}

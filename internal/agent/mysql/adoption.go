@@ -31,7 +31,7 @@ var (
 	// attachedNames are the required settings that an adopted server gets at once.
 	attachedNames = []string{
 		"binlog_error_action", "innodb_flush_log_at_trx_commit", "session_track_schema", "session_track_system_variables", "session_track_transaction_info",
-		"sql_generate_invisible_primary_key", "sql_require_primary_key", "sync_binlog",
+		"sync_binlog",
 	}
 	// quorumNames are those that it gets together with waitSettingName.
 	quorumNames = []string{
@@ -49,15 +49,6 @@ func selectRequired(names []string) map[string]string {
 		values[name] = requiredSettings[option] + session.RequiredSettings[option]
 	}
 	return values
-}
-
-func (s *server) setGlobals(ctx context.Context, values map[string]string) error {
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if err := s.runStatements(ctx, "SET GLOBAL "+name+" = "+session.FormatValue(values[name])); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // DescribeOriginal implements engine.Adopter. It also stores the server's settings for the copies.
@@ -169,7 +160,7 @@ func (s *server) commitFirstGTID(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	for _, statement := range []string{"SET sql_log_bin = 1", "SET gtid_next = '" + newUUID() + ":1'", "BEGIN", "COMMIT"} {
+	for _, statement := range []string{"SET gtid_next = '" + newUUID() + ":1'", "BEGIN", "COMMIT"} {
 		if _, err := connection.ExecContext(ctx, statement); err != nil {
 			return fmt.Errorf("%s: %w", statement, err)
 		}

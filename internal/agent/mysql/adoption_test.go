@@ -34,13 +34,19 @@ func (r *testReplica) attach(standby *testReplica) {
 
 // startAdoption returns a plain server that has been detached, and has passed DescribeOriginal, and an empty replica.
 func startAdoption(t *testing.T) (plain, empty *testReplica) {
+	return startPreparedAdoption(t, func(*testReplica) {}, "DO 0")
+}
+
+// startPreparedAdoption calls prepare before the detach, and runs lastStatement before the adoption.
+func startPreparedAdoption(t *testing.T, prepare func(plain *testReplica), lastStatement string) (plain, empty *testReplica) {
 	plain, empty = startPair(t)
+	prepare(plain)
 	require.Contains(t, plain.release(true), "restarts as a plain server")
 	require.Equal(t, "is stopped, with its data", empty.release(false))
 	require.Contains(t, empty.Inspect(empty.getContext(), nil).Problems[0], "empty the data directory")
 	require.NoError(t, os.RemoveAll(empty.Replica.DataDirectory))
 	require.NoError(t, empty.RefreshListener())
-	plain.runStatements(plain.connect(toolchain.MySQLSuperuser), "SET GLOBAL sync_binlog = 100; SET PERSIST time_zone = '+02:00', character_set_server = latin1")
+	plain.runStatements(plain.connect(toolchain.MySQLSuperuser), "SET GLOBAL sync_binlog = 100; SET PERSIST time_zone = '+02:00', character_set_server = latin1; "+lastStatement)
 	require.Contains(t, plain.Inspect(plain.getContext(), nil).Problems[0], `character_set_server is "latin1", and a copy cannot have "utf8mb4"`)
 	for _, r := range []*testReplica{plain, empty} {
 		delete(r.Resource.Settings, "character_set_server")

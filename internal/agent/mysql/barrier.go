@@ -2,7 +2,9 @@ package mysql
 
 import (
 	"context"
+	"errors"
 	"math"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,11 +18,21 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 		finish(func(context.Context) error { return errNotPrimary })
 		return
 	}
-	if end, isSaved := c.measureBinlog(); isSaved || end.offset != unknownOffset && c.isOpen.Load() && c.monitor.Load().HasAlwaysWaited() {
+	end, isSaved := c.measureBinlog()
+	switch {
+	case c.properties.savedCount.Load() < c.properties.requestCount.Load():
+		finish(func(ctx context.Context) error { return errors.Join(c.awaitProperties(ctx), c.awaitSaved(ctx, end)) })
+	case isSaved || end.offset != unknownOffset && c.isOpen.Load() && !c.hasExposedCommit() && c.monitor.Load().HasAlwaysWaited():
 		finish(nil)
-	} else {
+	default:
 		finish(func(ctx context.Context) error { return c.awaitSaved(ctx, end) })
 	}
+}
+
+// hasExposedCommit reports whether readFirstNumber has acknowledged a commit that is still not saved.
+func (c *capture) hasExposedCommit() bool {
+	exposed := c.exposed.Load()
+	return exposed != nil && !c.getSaved().covers(*exposed)
 }
 
 // measureBinlog returns the end of the file that the stream has reached. If the server has begun a later file, that end is never
@@ -28,7 +40,7 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 func (c *capture) measureBinlog() (end binlogPosition, isSaved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	end = binlogPosition{fileIndex: c.fileIndex, offset: unknownOffset}
+	end = binlogPosition{fileName: filepath.Base(c.file.Name()), fileIndex: c.fileIndex, offset: unknownOffset}
 	var status unix.Stat_t
 	if unix.Fstat(int(c.file.Fd()), &status) == nil && status.Nlink > 0 {
 		end.offset = status.Size

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/semisync"
@@ -53,11 +54,16 @@ type capturedRange struct {
 
 // capture is a primary's only replica. It appends the binary log to the transaction log, and acknowledges what is saved.
 type capture struct {
-	epoch      domain.Epoch
-	server     *server
-	log        *txlog.Log
-	directory  string
-	connection net.Conn
+	epoch       domain.Epoch
+	downstreams *engine.Downstreams
+	// replicaName, settings and hasScheduler describe the replica's configuration.
+	replicaName  string
+	settings     map[string]string
+	hasScheduler bool
+	server       *server
+	log          *txlog.Log
+	directory    string
+	connection   net.Conn
 	// received reads connection.
 	received  countingReader
 	positions positionFile
@@ -69,6 +75,13 @@ type capture struct {
 	isAcknowledging atomic.Bool
 	// isOpen is set once the epoch's first entry is saved. What the server had before may be visible without that.
 	isOpen atomic.Bool
+	// exposed is the last position that was acknowledged before it was saved.
+	exposed atomic.Pointer[binlogPosition]
+	// hasStatementFormat is set once a data change was logged as a statement.
+	hasStatementFormat atomic.Bool
+	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
+	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
+	properties                                                 propertyReader
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -113,6 +126,7 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 	state := log.GetState()
 	c := &capture{
 		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs,
+		downstreams: e.Downstreams, replicaName: e.getReplicaName(), settings: e.mergeSettings(), hasScheduler: e.hasEventScheduler(),
 		unsaved: []capturedRange{{log.GetAppendedLSN(), start}}, saved: binlogPosition{fileIndex: -1},
 	}
 	var err error
@@ -143,14 +157,15 @@ func requestDump(ctx context.Context, running *server, start binlogPosition) (ne
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	// The server ends an earlier dump with the same UUID, or with the same server id if neither has a UUID.
 	request := mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery,
-		"SET @source_binlog_checksum = 'CRC32', @rpl_semi_sync_replica = 1, net_write_timeout = 31536000")
+		"SET @source_binlog_checksum = 'CRC32', @rpl_semi_sync_replica = 1, @replica_uuid = '"+sourceUUID+"', net_write_timeout = 31536000")
 	if _, err = connection.Write(request); err == nil {
 		_, err = mysqlwire.ReadResult(connection, mysqlwire.BaseCapabilities)
 	}
 	if err == nil {
 		argument := append(binary.LittleEndian.AppendUint32(nil, uint32(start.offset)), 0, 0)
-		argument = append(binary.LittleEndian.AppendUint32(argument, sourceServerID), start.fileName...)
+		argument = append(binary.LittleEndian.AppendUint32(argument, captureServerID), start.fileName...)
 		_, err = connection.Write(mysqlwire.AppendCommand(nil, mysqlwire.CommandBinlogDump, string(argument)))
 	}
 	if err != nil {
@@ -237,8 +252,11 @@ func (c *capture) appendTransactions(stream *bufio.Reader, event binlog.Event, p
 	if err := c.guardSettings(c.ctx, pool); err != nil {
 		return err
 	}
+	if err := c.appendCommitProperties(pool); err != nil {
+		return err
+	}
 	for {
-		size, err := c.appendTransaction(stream, event)
+		size, err := c.appendTransaction(stream, event, pool)
 		if err != nil {
 			return err
 		}
@@ -259,16 +277,26 @@ func hasBufferedTransaction(stream *bufio.Reader) bool {
 	return len(head) == eventOffset+typeEnd && head[mysqlwire.HeaderSize] == mysqlwire.ReplyOK && binlog.Event(head[eventOffset:]).BeginsTransaction()
 }
 
-func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event) (size int64, err error) {
+func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, pool *sql.DB) (size int64, err error) {
 	transaction, err := event.DecodeTransaction()
 	isLogged := c.logged.Contains(transaction.ID)
-	for kind := txlog.KindBegin; err == nil; kind = txlog.KindEvent {
+	// head has the GTID and BEGIN until the next event has decided on an annotation, which precedes them.
+	var head []binlog.Event
+	for isInHead := true; err == nil; {
 		if size += int64(len(event)); uint64(size) > transaction.Size || !event.IsInFile() {
 			return 0, fmt.Errorf("the events of transaction %s do not add up to %d bytes", transaction.ID, transaction.Size)
 		}
 		isLast := uint64(size) == transaction.Size
-		if !isLogged {
-			err = c.log.Append(kind, isLast, event)
+		switch {
+		case isLogged:
+		case isInHead && !isLast && (head == nil || event.IsBegin()):
+			head = append(head, event)
+		default:
+			if c.observeEvent(event); isInHead {
+				isInHead = false
+				event, err = c.appendHead(pool, head, event)
+			}
+			err = errors.Join(err, c.log.Append(txlog.KindEvent, isLast && err == nil, event))
 		}
 		if err != nil || isLast {
 			break
@@ -276,6 +304,16 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event) (s
 		event, err = readEvent(stream)
 	}
 	return size, err
+}
+
+// appendHead returns what to log for next, which follows head.
+func (c *capture) appendHead(pool *sql.DB, head []binlog.Event, next binlog.Event) (binlog.Event, error) {
+	next, err := c.annotateTransaction(pool, next)
+	kind := txlog.KindBegin
+	for _, event := range head {
+		err, kind = errors.Join(err, c.log.Append(kind, false, event)), txlog.KindEvent
+	}
+	return next, err
 }
 
 // lockUnsealed takes writeMutex unless it fails.
@@ -369,6 +407,13 @@ func (c *capture) enableAcknowledgements() {
 	c.advanced.NotifyAll()
 }
 
+func (c *capture) sendAcknowledgement(position binlogPosition) error {
+	payload := append(binary.LittleEndian.AppendUint64([]byte{semisyncMagic}, uint64(position.offset)), position.fileName...)
+	_ = c.connection.SetWriteDeadline(time.Now().Add(acknowledgementTimeout))
+	_, err := c.connection.Write(mysqlwire.AppendMessage(nil, 0, payload))
+	return err
+}
+
 func (c *capture) sendAcknowledgements() error {
 	for sent, written := (binlogPosition{fileIndex: -1}), (binlogPosition{fileIndex: -1}); ; {
 		advanced, saved := c.advanced.GetChannel(), c.getSaved()
@@ -379,9 +424,7 @@ func (c *capture) sendAcknowledgements() error {
 			written = saved
 		}
 		if saved != sent && c.isAcknowledging.Load() {
-			payload := append(binary.LittleEndian.AppendUint64([]byte{semisyncMagic}, uint64(saved.offset)), saved.fileName...)
-			_ = c.connection.SetWriteDeadline(time.Now().Add(acknowledgementTimeout))
-			if _, err := c.connection.Write(mysqlwire.AppendMessage(nil, 0, payload)); err != nil {
+			if err := c.sendAcknowledgement(saved); err != nil {
 				return err
 			}
 			sent = saved

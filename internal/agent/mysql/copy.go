@@ -217,6 +217,8 @@ func (e *Engine) copyUpstream(ctx context.Context, upstream engine.Upstream, rea
 var recipientSettings = map[string]string{
 	"innodb-buffer-pool-size": "32M", "innodb-redo-log-capacity": "8M", "innodb-doublewrite": "OFF", "innodb-dedicated-server": "OFF",
 	"skip-networking": "ON", "auto-generate-certs": "OFF", "caching-sha2-password-auto-generate-rsa-keys": "OFF", "sha256-password-auto-generate-rsa-keys": "OFF",
+	// It has no time zone tables and no certificate, and a clone needs packets of 2 MiB.
+	"default-time-zone": "+00:00", "require-secure-transport": "OFF", "tls-certificates-enforced-validation": "OFF", "transaction-read-only": "OFF", "max-allowed-packet": "64M",
 }
 
 func (e *Engine) getRecipientDirectory() string { return e.getPath(copyDirectoryName, "recipient") }

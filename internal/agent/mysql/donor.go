@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
 	"net"
+	"strconv"
+	"strings"
 	"sync"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -14,6 +18,8 @@ import (
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/link"
 )
+
+const packetLimitName, minClonePacketSize = "max_allowed_packet", 2 << 20
 
 // donorSlot admits one copy at a time, as a server does.
 type donorSlot struct {
@@ -97,6 +103,13 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 		return err
 	}
 	_ = login.Close()
+	restoreLimit := func() {}
+	if part == engine.CopyFiles {
+		if restoreLimit, err = running.raisePacketLimit(ctx); err != nil {
+			return err
+		}
+		defer restoreLimit()
+	}
 	donor, err := new(net.Dialer).DialContext(ctx, "unix", running.SocketPath)
 	if err != nil {
 		return err
@@ -104,9 +117,31 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 	return engine.Relay(ctx, connection, donor, engine.CopyBytes, func(ctx context.Context, destination io.Writer, source io.Reader) error {
 		if part == engine.CopyFiles {
 			source = io.TeeReader(source, progressWriter{monitor})
+			// The server has checked the limit before it sends files.
+			_, err := io.CopyN(destination, source, minClonePacketSize)
+			if restoreLimit(); err != nil {
+				return err
+			}
 		}
 		return engine.CopyBytes(ctx, destination, source)
 	})
+}
+
+// raisePacketLimit gives max_allowed_packet the least value with which the server can be cloned.
+func (s *server) raisePacketLimit(ctx context.Context) (restore func(), err error) {
+	var size int
+	if err = s.admin.QueryRowContext(ctx, "SELECT @@global."+packetLimitName).Scan(&size); err != nil || size >= minClonePacketSize {
+		return func() {}, err
+	}
+	s.ownPacketLimit.Store(new(strconv.Itoa(size)))
+	setSize := func(size int) error {
+		return s.setGlobals(s.lifetime, map[string]string{packetLimitName: strconv.Itoa(size)})
+	}
+	return sync.OnceFunc(func() {
+		if err := setSize(size); err != nil {
+			slog.Warn("cannot set max_allowed_packet back after a copy", "server", s.Address, "error", err)
+		}
+	}), setSize(minClonePacketSize)
 }
 
 type progressWriter struct{ monitor engine.CopyMonitor }
@@ -169,6 +204,9 @@ func (e *Engine) offerCopy(ctx context.Context, connection net.Conn, running *se
 	if err != nil {
 		return err
 	}
+	// The counters can exceed the size of a frame, and the primary logs them again within completeInterval.
+	base.Properties = maps.Clone(base.Properties)
+	maps.DeleteFunc(base.Properties, func(key, _ string) bool { return strings.HasPrefix(key, counterPrefix) })
 	options, err := files.ReadIfPresent(e.getPath(optionFileName))
 	if err != nil {
 		return err

@@ -72,7 +72,7 @@ func New(config engine.Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{Config: config, sourceListener: listener}
-	e.Driver.GetServer = e.describeForSessions
+	e.Driver.GetServer, e.Driver.RewriteRequest = e.describeForSessions, e.rewriteRequest
 	return e, nil
 }
 

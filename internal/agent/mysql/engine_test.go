@@ -181,13 +181,11 @@ func TestAReplicaWithWritesOfItsOwnIsLeftToTheOperator(t *testing.T) {
 func TestAWriteThatWouldNotBeReplicatedIsRefused(t *testing.T) {
 	first, second := startPair(t)
 	for statement, expected := range map[string]string{
-		"CREATE TABLE other (id int) ENGINE = MyISAM":       "disabled",
-		"CREATE TABLE other (id int) ENGINE = MEMORY":       "disabled",
-		"/*!80000 SET @@SESSION.SQL_LOG_BIN= 0 */":          "--set-gtid-purged=OFF",
-		"CREATE TEMPORARY TABLE t (id int) ENGINE = MEMORY": "disabled",
-		"SET div_precision_increment = 20":                  "the resource's settings",
-		"SET innodb_ft_enable_stopword = OFF":               "the resource's settings",
-		"SET binlog_format = STATEMENT":                     "leave binlog_format = ROW",
+		"CREATE TABLE other (id int) ENGINE = MyISAM": "disabled",
+		"CREATE TABLE other (id int) ENGINE = MEMORY": "disabled",
+		"/*!80000 SET @@SESSION.SQL_LOG_BIN= 0 */":    "--set-gtid-purged=OFF",
+		"ALTER TABLE items ENGINE = MEMORY":           "disabled",
+		"SET binlog_format = STATEMENT":               "leave binlog_format = ROW",
 	} {
 		_, err := first.connect(toolchain.MySQLSuperuser).ExecContext(first.getContext(), statement)
 		require.ErrorContains(t, err, expected, statement)
@@ -226,22 +224,22 @@ func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 	first, second := startPair(t)
 	early, late := first.connect("shop"), first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(early, "CREATE TABLE names (name text); BEGIN; INSERT INTO names VALUES ('a')")
-	first.runStatements(late, "INSERT INTO names VALUES ('b')")
+	first.runStatements(late, "CREATE TABLE unordered (name text); SET sql_generate_invisible_primary_key = ON; CREATE TABLE names (name text)")
+	first.runStatements(early, "BEGIN; INSERT INTO names VALUES ('a'); INSERT INTO unordered VALUES ('a')")
+	first.runStatements(late, "INSERT INTO names VALUES ('b'); INSERT INTO unordered VALUES ('b')")
 	first.runStatements(early, "COMMIT; ALTER TABLE names DROP my_row_id, ADD id int AUTO_INCREMENT PRIMARY KEY")
-	second.awaitReplay(first)
-	require.Equal(t, "1a,2b", second.readValue("SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.names"))
+	require.Equal(t, "1a,2b", first.requireEqualValue(second, "SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.names"))
+	first.runComparisons(second)
+	require.Zero(t, second.getCopyCount())
 
-	require.NoError(t, first.server.Load().checkTables(first.getContext()))
-	for _, statement := range []string{"ALTER TABLE names MODIFY id int, DROP PRIMARY KEY", "CREATE TABLE unordered (name text)", "SET sql_require_primary_key = OFF"} {
-		_, err := late.ExecContext(first.getContext(), "SET sql_generate_invisible_primary_key = OFF; "+statement)
-		require.ErrorContains(t, err, "sql_require_primary_key", statement)
-	}
-	// An administrator can hide the setting from the gate. A unique key can be dropped.
-	first.runStatements(first.connectTo(first.GetServerAddress(), toolchain.MySQLSuperuser),
-		"SET sql_generate_invisible_primary_key = OFF, sql_require_primary_key = OFF; CREATE TABLE unordered (name int NOT NULL UNIQUE)")
 	require.ErrorContains(t, first.server.Load().checkTables(first.getContext()), "shop.unordered; add a primary key")
-	require.ErrorContains(t, first.CheckFindings(first.getContext()), "shop.unordered")
+	require.NoError(t, first.CheckFindings(first.getContext()))
+	const addition = "ALTER TABLE unordered ADD id int AUTO_INCREMENT PRIMARY KEY"
+	_, err := early.ExecContext(first.getContext(), addition)
+	require.ErrorContains(t, err, "copy them into a new table")
+	first.runStatements(first.connectDirectly(), addition)
+	first.runComparisons(second)
+	require.Equal(t, "1a,2b", first.requireEqualValue(second, "SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.unordered"))
 }
 
 func TestAPrimaryThatCrashesAfterAClientHasDisabledItsFlushesLacksNoRow(t *testing.T) {
@@ -271,9 +269,9 @@ func TestAStandbyThatCannotRepeatAStatementPromisesAsAnEmptyOneAndIsCopied(t *te
 
 	second.isRebuildBlocked.Store(true)
 	// The gate refuses this variable.
-	client := first.connectTo(first.GetServerAddress(), "shop")
+	client := first.connectDirectly()
 	first.runStatements(client, `CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2021-01-01');
-		SET default_week_format = 3; ALTER TABLE days ADD CHECK (WEEK(day) = 53)`)
+		SET sql_log_bin = 0; DELETE FROM days; SET sql_log_bin = 1; ALTER TABLE days ADD CHECK (YEAR(day) = 2020)`)
 	second.waitUntil(func() error {
 		if second.server.Load().replay.Load().getApplierDefect() == nil {
 			return errors.New("the applier has not failed repeatedly")

@@ -43,6 +43,7 @@ type streamReply struct {
 }
 
 func encodeDescription(state txlog.State) (engine.Description, error) {
+	state.Properties = nil // They can exceed the size of a frame.
 	encoded, err := json.Marshal(state)
 	return engine.Description{SystemID: state.SystemID, Position: state.GetEnd(), Configuration: encoded}, err
 }
@@ -88,6 +89,9 @@ var errDamagedStream = errors.New("the upstream has sent a record that does not 
 
 // streamLog runs watch during the stream, which ends with its error.
 func (e *Engine) streamLog(ctx context.Context, upstream engine.Upstream, replay *replayer, watch func(context.Context) error) error {
+	if err := replay.awaitConnection(ctx); err != nil {
+		return errors.Join(err, replay.checkThreads(ctx))
+	}
 	// The upstream's state must be the later one.
 	executed, err := replay.server.readExecuted(ctx)
 	if err != nil {

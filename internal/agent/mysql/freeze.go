@@ -104,7 +104,18 @@ func (e *Engine) createLog(ctx context.Context, running *server) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(txlog.Create(e.getPath(logDirectoryName), txlog.State{SystemID: rand.Uint64() | 1, LSN: firstLSN, GTIDs: executed}), e.openLog())
+	found, err := running.readAssignments(ctx)
+	if err != nil {
+		return err
+	}
+	properties := txlog.Properties{assignmentKey: found.unloggedAt}
+	if sessions, err := running.listUnloggedSessions(ctx); err != nil {
+		return err
+	} else if len(sessions) > 0 {
+		properties[comparisonPrefix] = newComparisonID()
+	}
+	base := txlog.State{SystemID: rand.Uint64() | 1, LSN: firstLSN, GTIDs: executed, Properties: properties}
+	return errors.Join(txlog.Create(e.getPath(logDirectoryName), base), e.openLog())
 }
 
 // GetDataState implements engine.Inspector.

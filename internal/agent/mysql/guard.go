@@ -11,13 +11,13 @@ import (
 
 // guardedNames are the required settings that SET GLOBAL can change, and that the equality of the replicas depends on. A server that has
 // crashed without the two flushes can lack rows whose GTIDs its binary log has.
-var guardedNames = []string{"binlog_format", "innodb_flush_log_at_trx_commit", "sql_require_primary_key", "sync_binlog"}
+var guardedNames = []string{"binlog_format", "innodb_flush_log_at_trx_commit", "sync_binlog"}
 
 // guardQuery returns the names of those that have another value, separated by spaces.
 var guardQuery = func() string {
 	var expressions []string
 	for name, value := range selectRequired(guardedNames) {
-		expressions = append(expressions, fmt.Sprintf("IF(@@global.%[1]s = '%[2]s', NULL, '%[1]s')", name, strings.Replace(value, "ON", "1", 1)))
+		expressions = append(expressions, fmt.Sprintf("IF(@@global.%[1]s = '%[2]s', NULL, '%[1]s')", name, value))
 	}
 	return "SELECT CONCAT_WS(' ', " + strings.Join(expressions, ", ") + ")"
 }()

@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os/exec"
@@ -58,8 +59,9 @@ func (e *Engine) buildOptionFile(ctx context.Context, running *server, globals m
 		return "", err
 	}
 	plugins, err := running.listNames(ctx, "SELECT LOWER(PLUGIN_NAME) FROM information_schema.PLUGINS WHERE PLUGIN_LIBRARY IS NOT NULL")
-	header := "# The settings of the adopted server. The resource's settings override them.\n[mysqld]\n"
-	return header + strings.Join(append(lines, formatChangedOptions(globals, defaults, plugins)...), "\n") + "\n", err
+	hostGroups, hostErr := formatHostGroups(running.Process.PID, globals)
+	header := "# The settings of the adopted server. The resource's settings override them.\n" + hostGroups + "[mysqld]\n"
+	return header + strings.Join(append(lines, formatChangedOptions(globals, defaults, plugins)...), "\n") + "\n", errors.Join(err, hostErr)
 }
 
 // formatChangedOptions compares values, since variables_info shows no source for some options, such as character_set_server.

@@ -25,16 +25,22 @@ var settingsCheck = check{
 	remedy: "put them into the resource's settings and restart its agents, or set them back",
 }
 
-const userTablesQuery = `SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) FROM information_schema.TABLES
-	WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') AND `
+var restoreCheck = check{
+	name: settingsCheck.name, problem: "this server has refused some state of the previous primary", remedy: "correct the cause, and evacuate its agent",
+}
 
-// requiredSettings keeps all but an administrator from creating the tables of these two checks. A unique key is not enough, since it can be dropped.
+const (
+	userTablesSource = ` FROM information_schema.TABLES WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema') AND `
+	userTablesQuery  = "SELECT CONCAT(TABLE_SCHEMA, '.', TABLE_NAME)" + userTablesSource
+)
+
+// keyCheck blocks only an adoption.
 var (
 	engineCheck = check{"mysql_engine", userTablesQuery + "ENGINE <> 'InnoDB'", "a copy would lack the rows of these tables", "run ALTER TABLE ... ENGINE = InnoDB"}
 	keyCheck    = check{
 		"mysql_primary_key", userTablesQuery + `(TABLE_SCHEMA, TABLE_NAME) NOT IN
 			(SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.KEY_COLUMN_USAGE WHERE CONSTRAINT_NAME = 'PRIMARY')`,
-		"the replicas would order the rows of these tables differently", "add a primary key",
+		"a standby scans these tables for each change, and orders their rows differently", "add a primary key",
 	}
 )
 
@@ -54,6 +60,12 @@ var waivableChecks = []check{
 		"the server sees the agent's address, so these accounts work only if their hosts include the clients and the agents of both sites",
 		"widen them with RENAME USER, or waive mysql_account_host if they do",
 	},
+	{
+		"mysql_account_login", `SELECT CONCAT(User, '@', Host) FROM mysql.user WHERE Host <> 'localhost' AND account_locked = 'N' AND (ssl_type IN ('X509', 'SPECIFIED')
+			OR plugin NOT IN ('caching_sha2_password', 'mysql_native_password', 'sha256_password', 'mysql_no_login', 'auth_socket'))`,
+		"these accounts need a client certificate or another authentication plugin, and so cannot log in through an agent",
+		"run ALTER USER ... IDENTIFIED WITH caching_sha2_password BY ... REQUIRE SSL, or waive mysql_account_login if no client uses them",
+	},
 }
 
 // ListFindings returns what a handoff of the primary would lose or change.
@@ -64,8 +76,7 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	}
 	addFinding := func(c check, names string) {
 		if names != "" {
-			message := c.problem + ": " + names
-			findings = append(findings, domain.Finding{Name: c.name, Message: message, Remedy: c.remedy, Blocking: !slices.Contains(e.ListWaivers(), c.name)})
+			findings = append(findings, e.newFinding(c, names))
 		}
 	}
 	changedNames, err := running.listChangedSettings(ctx)
@@ -73,6 +84,12 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 		return nil, fmt.Errorf("%s: %w", settingsCheck.name, err)
 	}
 	addFinding(settingsCheck, strings.Join(changedNames, ", "))
+	if failure := running.restoreFailure.Load(); failure != nil {
+		addFinding(restoreCheck, *failure)
+	}
+	if c := e.capture.Load(); c != nil {
+		addFinding(comparisonCheck, c.describeComparisons())
+	}
 	for _, c := range append([]check{engineCheck, keyCheck}, waivableChecks...) {
 		names, err := running.describeObjects(ctx, c)
 		if err != nil {
@@ -83,20 +100,17 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 	return findings, nil
 }
 
+// newFinding takes the objects that c has found. The finding does not block if there is none.
+func (e *Engine) newFinding(c check, names string) domain.Finding {
+	isBlocking := names != "" && c != keyCheck && !slices.Contains(e.ListWaivers(), c.name)
+	return domain.Finding{Name: c.name, Message: c.problem + ": " + names, Remedy: c.remedy, Blocking: isBlocking}
+}
+
 // listChangedSettings returns those that a client has set to another global value than the server had at its start or its adoption.
-func (s *server) listChangedSettings(ctx context.Context) (names []string, err error) {
-	if s.baseline.Load() == nil {
-		return nil, errNotPrimary
-	}
-	assignments, err := s.listNames(ctx, `SELECT CONCAT(VARIABLE_NAME, '=', COALESCE(VARIABLE_VALUE, '')) FROM performance_schema.global_variables
-		WHERE VARIABLE_NAME IN (SELECT VARIABLE_NAME FROM performance_schema.variables_info WHERE VARIABLE_SOURCE IN ('DYNAMIC', 'PERSISTED'))
-		AND VARIABLE_NAME NOT IN ('event_scheduler', 'gtid_purged', 'read_only', 'super_read_only', 'rpl_semi_sync_source_enabled') ORDER BY 1`)
-	for _, assignment := range assignments {
-		if name, value, _ := strings.Cut(assignment, "="); value != (*s.baseline.Load())[name] {
-			names = append(names, name)
-		}
-	}
-	return names, err
+func (s *server) listChangedSettings(ctx context.Context) ([]string, error) {
+	found, err := s.readAssignments(ctx)
+	roleNames := []string{schedulerName, "gtid_purged", "read_only", "super_read_only", waitSettingName}
+	return slices.DeleteFunc(found.changedNames, func(name string) bool { return slices.Contains(roleNames, name) }), err
 }
 
 // checkPersistedSettings refuses data whose settings of SET PERSIST would silently cease to apply.

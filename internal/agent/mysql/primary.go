@@ -59,7 +59,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 
 func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.Epoch) error {
 	running, log := replay.server, replay.log
-	replay.setFeeding(false)
+	replay.stopFeeding()
 	start, executed, err := running.readBinlogStatus(ctx)
 	if err == nil {
 		err = checkExecuted(executed, log.GetState())
@@ -67,7 +67,13 @@ func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(log.AppendEpoch(epoch, running.UUID), log.Publish(), running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = ON")); err != nil {
+	properties := log.GetProperties()
+	unloggedAt, err := e.restoreProperties(ctx, running, properties)
+	if err != nil {
+		return err
+	}
+	change := txlog.PropertyChange{Properties: txlog.Properties{assignmentKey: unloggedAt}}
+	if err := errors.Join(log.AppendEpoch(epoch, running.UUID), appendChange(log, change), running.runStatements(ctx, "SET GLOBAL rpl_semi_sync_source_enabled = ON")); err != nil {
 		return err
 	}
 	c, err := e.startCapture(ctx, running, start)
@@ -81,11 +87,15 @@ func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.
 	}
 	c.monitor.Store(monitor)
 	e.capture.Store(c)
-	statements := []string{"SET GLOBAL innodb_strict_mode = " + running.Defaults["innodb_strict_mode"] + ", GLOBAL read_only = OFF"}
-	if e.hasEventScheduler() { // super_read_only suspends it again.
-		statements = append(statements, "SET GLOBAL event_scheduler = ON")
+	statements := []string{"SET GLOBAL event_scheduler = OFF", "SET GLOBAL read_only = OFF"}
+	if e.needsScheduler(properties) { // super_read_only suspends it again.
+		statements = []string{"SET GLOBAL read_only = OFF", "SET GLOBAL event_scheduler = ON"}
 	}
-	return running.runStatements(ctx, statements...)
+	if err := running.runStatements(ctx, statements...); err != nil {
+		return err
+	}
+	c.tasks.Go(c.watchProperties)
+	return nil
 }
 
 // WriteMarker implements engine.Engine. The marker exists only in the agents' log.
@@ -95,7 +105,12 @@ func (e *Engine) WriteMarker(ctx context.Context) (domain.Position, error) {
 
 // Seal implements engine.Engine. It changes nothing in the server: a later commit is never acknowledged, so it stays invisible, and
 // its reply does not pass the barrier. super_read_only would wait for such a commit.
-func (e *Engine) Seal(ctx context.Context) (domain.Position, error) { return e.saveEnd(ctx, true) }
+func (e *Engine) Seal(ctx context.Context) (domain.Position, error) {
+	if err := e.checkComparisons(ctx, true); err != nil {
+		return domain.Position{}, err
+	}
+	return e.saveEnd(ctx, true)
+}
 
 func (e *Engine) saveEnd(ctx context.Context, seals bool) (domain.Position, error) {
 	c := e.capture.Load()
@@ -134,6 +149,9 @@ func (e *Engine) demoteWithoutRestart(ctx context.Context, c *capture) error {
 	running := e.server.Load()
 	if running.HasOwnListeners {
 		return errors.New("it has its own listeners")
+	}
+	if running.ConfigurationDigest != e.computeConfigurationDigest() {
+		return errors.New("its configuration has changed since its start")
 	}
 	end, err := c.appendMarker(true)
 	if err != nil {

@@ -77,6 +77,9 @@ func (e *Engine) releasePrimary(ctx context.Context, isPlan bool) (string, error
 	management := e.Management.Get()
 	isPlain := id.PID != 0 && engine.IsListening(id.PID, e.Replica.Address)
 	outcome := fmt.Sprintf("restarts as a plain server: %s --defaults-file=%s", e.getServerPath(), e.getPath(detachedFileName))
+	if _, missingPaths, _ := e.readKeyOptions(); len(missingPaths) > 0 { // writeDetachedOptions returns the error.
+		outcome += "; it has a self-signed certificate and keys of its own, since this host lacks the files of " + strings.Join(missingPaths, ", ")
+	}
 	switch {
 	case isPlain:
 		outcome = "keeps running, with its original settings"
@@ -151,7 +154,7 @@ func (s *server) removeChannel(ctx context.Context) error {
 }
 
 func (e *Engine) restartAsPlainServer(ctx context.Context) error {
-	if err := errors.Join(e.writeDetachedOptions(), os.MkdirAll(e.getSocketDirectory(), 0o700)); err != nil {
+	if err := errors.Join(e.writeDetachedOptions(), e.applyEnvironment(), os.MkdirAll(e.getSocketDirectory(), 0o700)); err != nil {
 		return err
 	}
 	if err := e.stopServer(); err != nil {
@@ -178,8 +181,12 @@ func (e *Engine) writeDetachedOptions() error {
 	if err != nil {
 		return err
 	}
+	keys, _, err := e.readKeyOptions()
+	if err != nil {
+		return err
+	}
 	host, port, _ := net.SplitHostPort(e.Replica.Address) // the inventory has validated it
-	settings := e.mergeSettings(selectRequired(detachedNames), e.readBinlogPaths().getSettings(), map[string]string{
+	settings := e.mergeSettings(keys, e.Resource.Settings, selectRequired(detachedNames), e.readBinlogPaths().getSettings(), map[string]string{
 		"bind-address": host, "port": port, "datadir": e.Replica.DataDirectory, "socket": e.getSocketPath(),
 		"server-id": strconv.FormatUint(uint64(e.newServerID()), 10),
 	})

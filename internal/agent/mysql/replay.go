@@ -16,7 +16,10 @@ import (
 	"siteshift.example/siteshift/internal/platform/wakeup"
 )
 
-const promotionPollInterval = time.Millisecond
+const (
+	promotionPollInterval = time.Millisecond
+	connectionTimeout     = 10 * time.Second
+)
 
 // replayer gives one run of a server the flushed part of the log, and finds how much of it the server has applied.
 type replayer struct {
@@ -25,6 +28,9 @@ type replayer struct {
 	format        binlog.Event
 	pause         applierPause
 	dataDirectory string
+	replicaName   string
+	// environmentMutex is held during restartApplier.
+	environmentMutex sync.Mutex
 
 	// cursorMutex guards cursor, and pendingID, which is set while cursor is inside a transaction.
 	cursorMutex sync.Mutex
@@ -34,6 +40,8 @@ type replayer struct {
 	mutex sync.Mutex
 	// isFeeding is false until the log is known to be that of an elected primary, and while the server is one.
 	isFeeding bool
+	// hasConnected is set once the server has requested the log.
+	hasConnected bool
 	// receivedLSN is the end of what the server has in its relay log, or has applied.
 	appliedLSN, receivedLSN domain.LSN
 	// damage is set once the log cannot be read.
@@ -51,7 +59,7 @@ func (e *Engine) ensureReplayer(ctx context.Context) (*replayer, error) {
 	if replay := running.replay.Load(); replay != nil {
 		return replay, replay.log.GetProgress().Err
 	}
-	replay := &replayer{server: running, log: e.log.Load(), dataDirectory: e.Replica.DataDirectory}
+	replay := &replayer{server: running, log: e.log.Load(), dataDirectory: e.Replica.DataDirectory, replicaName: e.getReplicaName()}
 	if replay.log == nil {
 		return nil, fmt.Errorf("%w: its data is not a copy that an agent has made; empty the data directory", engine.ErrNeedsOperator)
 	}
@@ -99,6 +107,33 @@ func (r *replayer) update(change func()) {
 }
 
 func (r *replayer) setFeeding(isFeeding bool) { r.update(func() { r.isFeeding = isFeeding }) }
+
+// stopFeeding returns once the server's variables are no longer changed for its applier.
+func (r *replayer) stopFeeding() {
+	r.environmentMutex.Lock()
+	defer r.environmentMutex.Unlock()
+	r.setFeeding(false)
+}
+
+func (r *replayer) checkFeeding() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isFeeding
+}
+
+// awaitConnection returns once the server has requested the log. Until then the replica could acknowledge only markers.
+func (r *replayer) awaitConnection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
+	defer cancel()
+	return clock.WaitUntil(ctx, applierPollInterval, func() error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !r.hasConnected {
+			return errors.New("the server's replication has not connected to the agent; see its log")
+		}
+		return nil
+	})
+}
 
 func (r *replayer) getLSNs() (appliedLSN, receivedLSN domain.LSN) {
 	r.mutex.Lock()

@@ -105,6 +105,7 @@ func (e *Engine) ReattachStandby(ctx context.Context) bool {
 	// A promotion enables the wait first, and a demotion disables it last.
 	var isStandby bool
 	err = running.admin.QueryRowContext(ctx, "SELECT @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled").Scan(&isStandby)
+	running.fillPools(ctx)
 	return err == nil && isStandby
 }
 
@@ -158,6 +159,7 @@ func (e *Engine) resumeCapture(ctx context.Context, running *server) error {
 			}
 		})
 	}
+	c.tasks.Go(c.watchProperties)
 	e.capture.Store(c)
 	return nil
 }

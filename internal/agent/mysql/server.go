@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,9 @@ const (
 	// sourceServerID is that of the agent as a source. Every run of a server has a higher, random one, since a
 	// replica ignores the transactions with its own.
 	sourceServerID = 1
+	sourceUUID     = "00000000-0000-0000-0000-000000000001"
+	// captureServerID is that of the agent as a replica. mysqlbinlog has 1 by default.
+	captureServerID = 0xFFFF_FE55
 )
 
 // server is one run of mysqld.
@@ -43,7 +47,11 @@ type server struct {
 	id    uint32
 	admin *sql.DB
 	// baseline is that of storedRun.
-	baseline        atomic.Pointer[map[string]string]
+	baseline atomic.Pointer[map[string]string]
+	// restoreFailure describes what the last promotion could not restore.
+	restoreFailure atomic.Pointer[string]
+	// ownPacketLimit is the value of max_allowed_packet that raisePacketLimit has last replaced.
+	ownPacketLimit  atomic.Pointer[string]
 	isReady         atomic.Bool
 	replay          atomic.Pointer[replayer]
 	lifetime        context.Context
@@ -68,15 +76,14 @@ func (e *Engine) newServerID() uint32 {
 
 // newServer writes the file with which the server creates the agent's account, and then runs statements.
 func (e *Engine) newServer(socketPath, statements string) (*server, error) {
-	// The prefix satisfies validate_password.
-	s := connectServer(serverRun{UUID: newUUID(), User: adminUser, Password: "Aa1-" + rand.Text(), SocketPath: socketPath})
+	s := connectServer(serverRun{UUID: newUUID(), User: adminUser, Password: newPassword(), SocketPath: socketPath})
 	s.id = e.newServerID()
-	script := fmt.Sprintf(`SET SESSION sql_log_bin = OFF;
+	script := fmt.Sprintf(`SET SESSION sql_log_bin = OFF, transaction_read_only = OFF, autocommit = ON;
 SET GLOBAL super_read_only = OFF;
-CREATE USER IF NOT EXISTS %[1]s@localhost IDENTIFIED BY '%[2]s';
-ALTER USER %[1]s@localhost IDENTIFIED WITH caching_sha2_password BY '%[3]s' PASSWORD EXPIRE NEVER PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY ACCOUNT UNLOCK;
+CREATE USER IF NOT EXISTS %[1]s@localhost IDENTIFIED WITH caching_sha2_password BY '%[2]s';
+ALTER USER %[1]s@localhost IDENTIFIED WITH caching_sha2_password BY '%[3]s' WITH MAX_USER_CONNECTIONS 1000 PASSWORD EXPIRE NEVER PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY ACCOUNT UNLOCK;
 GRANT ALL ON *.* TO %[1]s@localhost;
-%[4]s`, adminUser, "Aa1-"+rand.Text(), s.Password, statements)
+%[4]s`, adminUser, newPassword(), s.Password, statements)
 	if err := errors.Join(os.MkdirAll(filepath.Dir(socketPath), 0o700), os.WriteFile(s.getInitFilePath(), []byte(script), 0o600)); err != nil {
 		s.close()
 		return nil, err
@@ -84,6 +91,15 @@ GRANT ALL ON *.* TO %[1]s@localhost;
 	// The process id in the lock file of a killed server may belong to another process by now.
 	_ = os.Remove(socketPath + ".lock")
 	return s, nil
+}
+
+// newPassword satisfies any usual policy of validate_password: it has 48 characters of each class, and no four letters in a row.
+func newPassword() string {
+	var password strings.Builder
+	for _, random := range (rand.Text() + rand.Text())[:48] {
+		password.WriteString("Aa1-" + string(random))
+	}
+	return password.String()
 }
 
 func newUUID() string {
@@ -100,8 +116,8 @@ func (s *server) buildAdminConfig() *mysqldriver.Config {
 	config.Net, config.Addr, config.User, config.Passwd = "unix", s.SocketPath, s.User, s.Password
 	config.InterpolateParams, config.Logger = true, &mysqldriver.NopLogger{}
 	config.Params = map[string]string{
-		"autocommit": "1", "sql_mode": "''", "sql_select_limit": "18446744073709551615", "max_execution_time": "0", "sql_big_selects": "1",
-		"wait_timeout": "31536000", "lock_wait_timeout": "1", "sql_log_bin": "0", "show_gipk_in_create_table_and_information_schema": "1",
+		"autocommit": "1", "transaction_read_only": "0", "sql_mode": "''", "sql_select_limit": "18446744073709551615", "max_execution_time": "0", "sql_big_selects": "1",
+		"wait_timeout": "31536000", "lock_wait_timeout": "1", "information_schema_stats_expiry": "0", "show_gipk_in_create_table_and_information_schema": "1",
 	}
 	return config
 }
@@ -112,6 +128,23 @@ func (s *server) openPool() *sql.DB {
 	pool.SetMaxOpenConns(adminConnectionCount)
 	pool.SetMaxIdleConns(adminConnectionCount)
 	return pool
+}
+
+// fillPools opens every connection of the pools, which the clients could otherwise take up to max_connections. A failure leaves the rest to their first use.
+func (s *server) fillPools(ctx context.Context) {
+	for _, pool := range []*sql.DB{s.admin, s.Inspector} {
+		var connections []*sql.Conn
+		for pool.Stats().OpenConnections < adminConnectionCount {
+			connection, err := pool.Conn(ctx)
+			if err != nil {
+				break
+			}
+			connections = append(connections, connection)
+		}
+		for _, connection := range connections {
+			_ = connection.Close()
+		}
+	}
 }
 
 // closeIdleConnections lets a GRANT take effect, since a connection keeps the global privileges of its login.
@@ -184,11 +217,6 @@ func (s *server) readExecuted(ctx context.Context) (gtid.Set, error) {
 		return nil, err
 	}
 	return gtid.Parse(text)
-}
-
-func (s *server) readGlobals(ctx context.Context) (map[string]string, error) {
-	globals := map[string]string{}
-	return globals, session.ReadVariables(ctx, s.admin, "global_variables", globals)
 }
 
 func (s *server) readStatus(ctx context.Context, name string) (value string, err error) {

@@ -24,10 +24,8 @@ var requiredSettings = map[string]string{
 	"gtid-mode": "ON", "enforce-gtid-consistency": "ON", "log-bin": binlogName, "log-replica-updates": "ON", "log-bin-index": binlogName + ".index",
 	"binlog-format": "ROW", "binlog-checksum": "CRC32", "binlog-encryption": "OFF", "binlog-error-action": "ABORT_SERVER",
 	"sync-binlog": "1", "innodb-flush-log-at-trx-commit": "1",
-	// The other engines are neither copied nor rolled back, and a standby logs a TRUNCATE of its own for a MEMORY table.
-	"disabled-storage-engines": "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB", "default-tmp-storage-engine": "InnoDB",
-	// Without a key, rows are in the order of their inserts on the primary and of their commits on a standby. A new AUTO_INCREMENT column would differ.
-	"sql-generate-invisible-primary-key": "ON", "sql-require-primary-key": "ON",
+	// The other engines are neither copied nor rolled back. Temporary tables need MEMORY and MyISAM, so rewrite.go refuses those for the others.
+	"disabled-storage-engines": "CSV,ARCHIVE,BLACKHOLE,FEDERATED", "default-storage-engine": "InnoDB",
 	// An overdue event of an administrator would write before the server is read-only for it. A promotion starts the scheduler.
 	"event-scheduler": "OFF",
 	// SET PERSIST would override the command line.
@@ -40,6 +38,10 @@ var requiredSettings = map[string]string{
 	// Each start discards the relay log, and the agent sends no heartbeat.
 	"skip-replica-start": "ON", "relay-log": "relay", "sync-relay-log": "0", "relay-log-recovery": "OFF", "replica-net-timeout": "31536000",
 	"replica-preserve-commit-order": "ON", "replica-skip-errors": "OFF", "replica-exec-mode": "STRICT", "replica-max-allowed-packet": "1073741824",
+	"replica-compressed-protocol": "OFF", "replica-parallel-type": "LOGICAL_CLOCK", "server-id-bits": "32",
+
+	// The gate logs in with TLS where an account or the server requires that, and otherwise with the server's RSA key.
+	"auto-generate-certs": "ON", "caching-sha2-password-auto-generate-rsa-keys": "ON", "sha256-password-auto-generate-rsa-keys": "ON",
 
 	"clone-max-concurrency": "1", "clone-autotune-concurrency": "OFF", "clone-donor-timeout-after-network-failure": "0",
 }
@@ -71,7 +73,8 @@ func (e *Engine) mergeSettings(overrides ...map[string]string) map[string]string
 	if os.Geteuid() == 0 {
 		settings["user"] = "root"
 	}
-	for _, layer := range append([]map[string]string{e.Resource.Settings}, overrides...) {
+	options, _ := files.ReadIfPresent(e.getPath(optionFileName)) // The server's start reports an unreadable file.
+	for _, layer := range append([]map[string]string{e.replaceMissingDirectories(options), e.Resource.Settings}, overrides...) {
 		for name, value := range layer {
 			settings[toOptionName(name)] = value
 		}

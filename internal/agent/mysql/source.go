@@ -3,6 +3,7 @@ package mysql
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ import (
 
 // sourceValues answers the queries with which a replica examines its source. Each key ends a query.
 var sourceValues = map[string]string{
-	"server_id": strconv.Itoa(sourceServerID), "server_uuid": "00000000-0000-0000-0000-000000000001", "gtid_mode": "ON",
+	"server_id": strconv.Itoa(sourceServerID), "server_uuid": sourceUUID, "gtid_mode": "ON",
 	"_binlog_checksum": "CRC32", "rpl_semi_sync_source_enabled": "1",
 }
 
@@ -48,6 +49,7 @@ func (r *replayer) serveServer(ctx context.Context, listener *engine.ServerListe
 			defer cancelFeed()
 			err := acceptReplica(connection)
 			if err == nil {
+				r.update(func() { r.hasConnected = true })
 				err = r.sendLog(feedContext, connection)
 			}
 			slog.Debug("the server's replication connection has ended", "error", err)
@@ -133,6 +135,9 @@ func (r *replayer) sendLog(ctx context.Context, connection net.Conn) error {
 	defer func() { reader.Close() }()
 	// The applier's logical clock restarts with each file, as that of the writer has.
 	var lastSequenceNumber uint64
+	// note and previousValues belong to the current entry.
+	var note annotation
+	var previousValues map[string]string
 	for fileCount, needsFile := 0, true; ; {
 		appliedLSN, end, err := r.awaitWork(ctx, reader.LSN)
 		if err == nil && appliedLSN > reader.LSN {
@@ -157,10 +162,24 @@ func (r *replayer) sendLog(ctx context.Context, connection net.Conn) error {
 				needsFile, lastSequenceNumber = false, transaction.SequenceNumber
 				writer.addEvent(event)
 			case txlog.KindEvent:
-				// An adopted primary still has the other engines.
-				writer.addEvent(event.AllowEngineSubstitution())
+				writer.addEvent(r.adaptEvent(event, note))
 			case txlog.KindEpoch:
 				needsFile = true
+			case txlog.KindMarker:
+				if !record.IsLast() {
+					if err = json.Unmarshal(record.GetPayload(), &note); err == nil {
+						previousValues, err = r.prepareEnvironment(ctx, writer, note, reader.LSN-domain.LSN(len(record)))
+					}
+				}
+			}
+			if record.IsLast() {
+				if len(previousValues) > 0 {
+					err = r.restoreEnvironment(ctx, writer, previousValues, reader.LSN)
+				}
+				note, previousValues = annotation{}, nil
+			}
+			if err != nil {
+				break
 			}
 			if reader.LSN == end || len(writer.batch) >= streamBufferSize {
 				if err = writer.flushBatch(); err == nil && record.IsLast() {

@@ -55,7 +55,7 @@ func (e *Engine) launchServer() error {
 	if err := e.checkSupervision(); err != nil {
 		return err
 	}
-	if err := e.rewindBinlog(); err != nil {
+	if err := errors.Join(e.rewindBinlog(), e.applyEnvironment()); err != nil {
 		return err
 	}
 	host, err := engine.SelectPrivateHost(e.Replica)
@@ -136,6 +136,7 @@ func (e *Engine) configureServer(ctx context.Context, running *server) (err erro
 		return err
 	}
 	running.Process = e.Process.GetID()
+	running.fillPools(ctx)
 	return e.writeRun(running, running.Defaults)
 }
 

@@ -49,7 +49,16 @@ func (e *Engine) CompareReplicas(ctx context.Context, standbys engine.StandbyDia
 	if err != nil {
 		return api.Verification{}, err
 	}
-	pending, err := digest.ListTables(ctx, running.admin)
+	tables, err := digest.ListTables(ctx, running.admin)
+	if err != nil {
+		return api.Verification{}, err
+	}
+	return e.compareTables(ctx, running, standbys, tables, reportProgress)
+}
+
+func (e *Engine) compareTables(ctx context.Context, running *server, standbys engine.StandbyDialers, pending []digest.Table,
+	reportProgress func(api.Verification),
+) (_ api.Verification, err error) {
 	c := comparison{Engine: e, standbys: standbys, attemptCounts: map[digest.Table]int{}}
 	c.result.Replicas = slices.Sorted(maps.Keys(standbys))
 	for failureCount := 0; err == nil && len(pending) > 0; {

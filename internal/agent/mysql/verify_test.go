@@ -12,8 +12,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/digest"
-	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func (r *testReplica) compareWith(standby *testReplica) api.Verification {
@@ -31,7 +29,7 @@ func (r *testReplica) compareWith(standby *testReplica) api.Verification {
 func TestVerifyFindsEachDifferenceAndNoneUnderWrites(t *testing.T) {
 	first, second := startPair(t)
 	client := first.connect("shop")
-	first.runStatements(client, "CREATE TABLE `a ``b` (price float, note text, hidden int INVISIBLE, doubled float AS (2 * price)); INSERT INTO `a ``b` (price, note) VALUES (1.0000001, '')")
+	first.runStatements(client, "CREATE TABLE `a ``b` (id serial INVISIBLE, price float, note text, hidden int INVISIBLE, doubled float AS (2 * price)); INSERT INTO `a ``b` (price, note) VALUES (1.0000001, '')")
 	writing, stopWriting := context.WithCancel(t.Context())
 	defer stopWriting()
 	writerResult := make(chan error, 1)
@@ -60,7 +58,7 @@ func TestVerifyFindsEachDifferenceAndNoneUnderWrites(t *testing.T) {
 		{"UPDATE " + table + " SET hidden = NULL", nil},
 		{"DROP TABLE " + table, []string{"COLUMNS", "STATISTICS", "a `b"}},
 	} {
-		require.NoError(t, second.server.Load().runStatements(t.Context(), "SET GLOBAL super_read_only = OFF", change.statement))
+		require.NoError(t, second.server.Load().runUnlogged(t.Context(), "SET GLOBAL super_read_only = OFF", change.statement))
 		var names []string
 		for _, difference := range first.compareWith(second).Differences {
 			names = append(names, difference.Table)
@@ -91,14 +89,4 @@ func TestAScanYieldsToAStatementThatWaitsForItsLock(t *testing.T) {
 	})
 	first.runStatements(client, "DROP VIEW slow")
 	require.ErrorIs(t, <-result, digest.ErrYielded)
-}
-
-func TestKnownBugAProcedureHidesAnUnloggedWriteFromTheGate(t *testing.T) {
-	first, second := startPair(t)
-	admin := first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(admin, `CREATE PROCEDURE insert_unlogged() BEGIN
-		SET session_track_system_variables = '', sql_log_bin = 0; INSERT INTO items (id) VALUES (2); END`)
-	_, err := admin.ExecContext(first.getContext(), "CALL insert_unlogged()")
-	knownbug.Expect(t, "L76", err == nil, "a write that is not replicated is confirmed")
-	require.Len(t, first.compareWith(second).Differences, 1)
 }

@@ -2,14 +2,12 @@
 package binlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
-	"regexp"
 	"slices"
 
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
@@ -193,24 +191,4 @@ func formatUUID(uuid []byte) gtid.Source {
 		return ""
 	}
 	return gtid.Source(text[:8] + "-" + text[8:12] + "-" + text[12:16] + "-" + text[16:20] + "-" + text[20:])
-}
-
-// otherEnginePattern matches each statement that could select a storage engine other than InnoDB.
-var otherEnginePattern = regexp.MustCompile(`(?is)\bENGINE\b.*(MyISAM|MERGE|MEMORY|HEAP|CSV|ARCHIVE|BLACKHOLE|FEDERATED)`)
-
-// AllowEngineSubstitution returns e, or a copy without NO_ENGINE_SUBSTITUTION if it is a statement that may need that. A server
-// whose other engines are disabled then creates an InnoDB table.
-func (e Event) AllowEngineSubstitution() Event {
-	// The status variables follow the post-header, and begin with the flags and the SQL mode.
-	const typeQuery, modeCode, modeCodeOffset, modeSize, noEngineSubstitution = 2, 1, headerSize + 13 + 1 + 4, 8, 1 << 30
-	if e.GetType() != typeQuery || len(e) < modeCodeOffset+1+modeSize+checksumSize || e[modeCodeOffset] != modeCode {
-		return e
-	}
-	if content := e[:len(e)-checksumSize]; bytes.HasSuffix(content, []byte("\x00BEGIN")) || !otherEnginePattern.Match(content) {
-		return e
-	}
-	e = slices.Clone(e)
-	mode := e[modeCodeOffset+1:]
-	binary.LittleEndian.PutUint64(mode, binary.LittleEndian.Uint64(mode)&^noEngineSubstitution)
-	return e.updateChecksum()
 }

@@ -8,11 +8,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/budget"
+	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
@@ -31,6 +34,25 @@ var ErrYielded = errors.New("the scan has yielded to a statement that changes th
 var definitionColumns = map[string]string{
 	"COLUMNS":    "TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME, ORDINAL_POSITION, COLUMN_TYPE, COLLATION_NAME, IS_NULLABLE",
 	"STATISTICS": "TABLE_SCHEMA, TABLE_NAME, INDEX_NAME, SEQ_IN_INDEX, COLUMN_NAME, NON_UNIQUE",
+}
+
+// catalogQueries select the other definitions that are equal on every replica. Each agent has an account of its own.
+var catalogQueries = map[string]string{
+	"ROUTINES":          "SELECT ROUTINE_SCHEMA, ROUTINE_NAME, ROUTINE_DEFINITION FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA <> 'sys'",
+	"TRIGGERS":          "SELECT TRIGGER_SCHEMA, TRIGGER_NAME, ACTION_STATEMENT FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA <> 'sys'",
+	"SCHEMATA":          "SELECT SCHEMA_NAME FROM information_schema.SCHEMATA",
+	"USER_PRIVILEGES":   "SELECT GRANTEE, PRIVILEGE_TYPE FROM information_schema.USER_PRIVILEGES WHERE GRANTEE NOT LIKE '_siteshift_agent_@%'",
+	"SCHEMA_PRIVILEGES": "SELECT GRANTEE, TABLE_SCHEMA, PRIVILEGE_TYPE FROM information_schema.SCHEMA_PRIVILEGES",
+	"TABLE_PRIVILEGES":  "SELECT GRANTEE, TABLE_SCHEMA, TABLE_NAME, PRIVILEGE_TYPE FROM information_schema.TABLE_PRIVILEGES",
+	"USER_ATTRIBUTES":   "SELECT User, Host, plugin, authentication_string, account_locked FROM mysql.user WHERE User <> 'siteshift_agent'",
+}
+
+// ListCatalogs returns the definitions of the schemas, the stored programs and the accounts.
+func ListCatalogs() (tables []Table) {
+	for _, name := range slices.Sorted(maps.Keys(catalogQueries)) {
+		tables = append(tables, Table{Schema: definitionsSchema, Name: name})
+	}
+	return tables
 }
 
 // Table names a table.
@@ -121,11 +143,12 @@ func (s *Snapshot) ScanTable(ctx context.Context, table Table) (result Digest, e
 	return result, err
 }
 
-func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
-
 // buildQuery names the columns, since * omits the invisible ones. A virtual column is computed from the others.
 func (s *Snapshot) buildQuery(ctx context.Context, table Table) (string, error) {
-	source := " FROM " + quoteName(table.Schema) + "." + quoteName(table.Name)
+	source := " FROM " + statement.Name{Schema: table.Schema, Object: table.Name}.String()
+	if query := catalogQueries[table.Name]; table.IsDefinition() && query != "" {
+		return query, nil
+	}
 	if table.IsDefinition() {
 		return "SELECT " + definitionColumns[table.Name] + source + " WHERE " + userSchemaFilter, nil
 	}
@@ -141,7 +164,7 @@ func (s *Snapshot) buildQuery(ctx context.Context, table Table) (string, error) 
 		if err := rows.Scan(&name); err != nil {
 			return "", err
 		}
-		columns = append(columns, quoteName(name))
+		columns = append(columns, statement.QuoteName(name))
 	}
 	if rows.Err() == nil && len(columns) == 0 {
 		return "", sql.ErrNoRows

@@ -42,7 +42,7 @@ const (
 	KindEvent
 	// KindEpoch has an Epoch as JSON.
 	KindEpoch
-	// KindMarker is empty.
+	// KindMarker is empty, or has JSON that may include a PropertyChange. It is an entry of its own, or the first record of a transaction's.
 	KindMarker
 )
 
@@ -122,6 +122,8 @@ type State struct {
 	Epochs   []Epoch    `json:"epochs"`
 	// GTIDs includes what the data had before the log began.
 	GTIDs gtid.Set `json:"gtids"`
+	// Properties is the result of every PropertyChange.
+	Properties Properties `json:"properties,omitempty"`
 }
 
 func (s State) clone() State {
@@ -169,6 +171,7 @@ func (s State) FindFork(other State) domain.LSN {
 type entry struct {
 	id       gtid.ID
 	epoch    *Epoch
+	change   PropertyChange
 	end      domain.LSN
 	checksum uint32
 }
@@ -184,6 +187,10 @@ func (e *entry) observeRecord(record Record) (err error) {
 		e.id = transaction.ID
 	case KindEpoch:
 		err = json.Unmarshal(record.GetPayload(), &e.epoch)
+	case KindMarker:
+		if len(record.GetPayload()) > 0 {
+			err = json.Unmarshal(record.GetPayload(), &e.change)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the record before %s: %w", e.end, err)
@@ -192,7 +199,7 @@ func (e *entry) observeRecord(record Record) (err error) {
 }
 
 func (s *State) addEntry(added entry) {
-	s.LSN, s.Checksum = added.end, added.checksum
+	s.LSN, s.Checksum, s.Properties = added.end, added.checksum, added.change.Apply(s.Properties)
 	if added.id.Number != 0 {
 		s.GTIDs.Add(added.id)
 	}

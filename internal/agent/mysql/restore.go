@@ -1,0 +1,137 @@
+package mysql
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	mysqldriver "github.com/go-sql-driver/mysql"
+
+	"siteshift.example/siteshift/internal/agent/mysql/statement"
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
+)
+
+// restoreWorkerCount leaves one connection of the pool to the pings.
+const restoreWorkerCount = adminConnectionCount - 1
+
+// restoreProperties gives a standby that has applied the whole log the last primary's properties. What the server refuses does not
+// prevent the promotion, and becomes a finding. It returns the value for assignmentKey.
+func (e *Engine) restoreProperties(ctx context.Context, running *server, properties txlog.Properties) (unloggedAt string, err error) {
+	objects, objectsErr := running.readObjects(ctx)
+	if properties[completeKey] == "" { // An earlier release has written the log.
+		objects = nil
+	}
+	events, eventsErr := running.listEventChanges(ctx, properties)
+	counters, countersErr := running.listCounterChanges(ctx, properties)
+	err = errors.Join(objectsErr, eventsErr, countersErr)
+	var statements []string
+	if objects != nil {
+		statements = listObjectChanges(objects, selectPrefix(properties, objectPrefix))
+	}
+	if statements = append(statements, events...); len(statements)+len(counters) > 0 {
+		err = errors.Join(err, running.allowAdminWrites(ctx), running.runUnlogged(ctx, statements...), running.runConcurrently(ctx, counters))
+	}
+	unloggedAt, globalsErr := e.restoreGlobals(ctx, running, properties)
+	if err = errors.Join(err, globalsErr); isServerError(err) && unloggedAt != "" {
+		slog.Error("the new primary lacks some state of the previous one", "resource", e.Resource.Name, "error", err)
+		running.restoreFailure.Store(new(strings.ReplaceAll(err.Error(), "\n", "; ")))
+		return unloggedAt, nil
+	}
+	running.restoreFailure.Store(nil)
+	return unloggedAt, err
+}
+
+// isServerError reports whether err, and each error that it joins, is a server's answer.
+func isServerError(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return !slices.ContainsFunc(joined.Unwrap(), func(part error) bool { return !isServerError(part) })
+	}
+	_, isAnswer := errors.AsType[*mysqldriver.MySQLError](err)
+	return isAnswer
+}
+
+// listObjectChanges returns the statements that turn one result of readObjects into another.
+func listObjectChanges(actual, expected map[string]string) (statements []string) {
+	for _, removal := range slices.Sorted(maps.Keys(actual)) {
+		if actual[removal] != expected[removal] {
+			statements = append(statements, removal)
+		}
+	}
+	for _, removal := range slices.Sorted(maps.Keys(expected)) {
+		if actual[removal] != expected[removal] {
+			statements = append(statements, expected[removal])
+		}
+	}
+	return statements
+}
+
+func (s *server) listEventChanges(ctx context.Context, properties txlog.Properties) (statements []string, err error) {
+	enabled, err := readPairs(ctx, s.admin, buildEventsQuery("ENABLED"))
+	for name, definer := range enabled {
+		if index := strings.LastIndexByte(definer, '@'); index >= 0 && properties[eventPrefix+name] != "" {
+			statements = append(statements, fmt.Sprintf("ALTER DEFINER = %s@%s EVENT %s DISABLE", statement.QuoteName(definer[:index]), statement.QuoteName(definer[index+1:]), name))
+		}
+	}
+	return statements, err
+}
+
+// listCounterChanges only raises counters.
+func (s *server) listCounterChanges(ctx context.Context, properties txlog.Properties) (statements []string, err error) {
+	expected := selectPrefix(properties, counterPrefix)
+	counters, err := readCounters(ctx, s.admin, slices.Collect(maps.Keys(expected)))
+	for table, text := range counters {
+		actual, actualErr := strconv.ParseUint(text, 10, 64)
+		if counter, _ := strconv.ParseUint(expected[table], 10, 64); actualErr == nil && counter > actual {
+			statements = append(statements, fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d, ALGORITHM = INPLACE", table, counter))
+		}
+	}
+	return statements, err
+}
+
+// allowAdminWrites leaves a standby read-only for the clients. The server would resume the scheduler of a former primary.
+func (s *server) allowAdminWrites(ctx context.Context) error {
+	return s.runStatements(ctx, "SET GLOBAL event_scheduler = OFF", "SET GLOBAL super_read_only = OFF")
+}
+
+// runUnlogged attempts each of statements with sql_log_bin = 0. On a primary, that causes a comparison of the replicas.
+func (s *server) runUnlogged(ctx context.Context, statements ...string) error {
+	if len(statements) == 0 {
+		return nil
+	}
+	connection, err := s.admin.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if _, err = connection.ExecContext(ctx, "SET sql_log_bin = 0"); err != nil {
+		return err
+	}
+	for _, text := range statements {
+		if _, failure := connection.ExecContext(ctx, text); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", text, failure))
+		}
+	}
+	if _, failure := connection.ExecContext(ctx, "SET sql_log_bin = 1"); failure != nil {
+		err = errors.Join(err, failure, connection.Raw(func(any) error { return driver.ErrBadConn }))
+	}
+	return err
+}
+
+// runConcurrently is runUnlogged for independent statements, which can share their flushes.
+func (s *server) runConcurrently(ctx context.Context, statements []string) error {
+	var workers sync.WaitGroup
+	var results [restoreWorkerCount]error
+	for index := range results {
+		part := statements[index*len(statements)/len(results) : (index+1)*len(statements)/len(results)]
+		workers.Go(func() { results[index] = s.runUnlogged(ctx, part...) })
+	}
+	workers.Wait()
+	return errors.Join(results[:]...)
+}

@@ -1,0 +1,80 @@
+package statement
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
+)
+
+// loggingValues has the values with which each variable keeps a session's writes in the binary log as rows.
+var loggingValues = map[string][]string{"sql_log_bin": {"1", "on", "true", "default"}, "binlog_format": {"row", "2", "default"}}
+
+// assignment is that of a system variable.
+type assignment struct {
+	name string
+	// value is "" unless it is a single literal.
+	value    string
+	isGlobal bool
+}
+
+// scanAssignments yields those of a SET statement, which may follow the keywords of a stored program's flow control.
+func scanAssignments(tokens sqltext.Statement) iter.Seq[assignment] {
+	return func(yield func(assignment) bool) {
+		isInSet, isGlobal := false, false
+		for index, depth := range scanDepths(tokens) {
+			token := tokens[index]
+			switch isTriggerEvent := tokens.Get(index + 1).Is("ON"); {
+			case !isInSet && depth == 0 && token.Is("UPDATE", "INSERT", "REPLACE", "LOAD") && !isTriggerEvent && !tokens.Get(index+1).Is("("):
+				return
+			case depth > 0 || !token.Is("SET") && (!isInSet || !token.Is(",")):
+				continue
+			}
+			isInSet = true
+			// A scope keyword also applies to the later assignments of its statement.
+			if rest := tokens[index+1:]; isScope(rest.Get(0)) {
+				isGlobal = isGlobalScope(rest.Get(0))
+				index++
+			}
+			if found, isAssignment := readAssignment(tokens[index+1:], isGlobal); isAssignment && !yield(found) {
+				return
+			}
+		}
+	}
+}
+
+func isGlobalScope(token sqltext.Token) bool { return token.Is("GLOBAL", "PERSIST", "PERSIST_ONLY") }
+
+func isScope(token sqltext.Token) bool { return isGlobalScope(token) || token.Is("SESSION", "LOCAL") }
+
+func readAssignment(tokens sqltext.Statement, isGlobal bool) (found assignment, isAssignment bool) {
+	if tokens.HasPrefix("@", "@") {
+		if tokens, isGlobal = tokens[2:], false; isScope(tokens.Get(0)) && tokens.Get(1).Is(".") {
+			tokens, isGlobal = tokens[2:], isGlobalScope(tokens[0])
+		}
+	}
+	found = assignment{name: strings.ToLower(tokens.Get(0).GetName()), isGlobal: isGlobal}
+	valueIndex := slices.IndexFunc(tokens, func(token sqltext.Token) bool { return token.Is("=") }) + 1
+	if valueIndex == len(tokens)-1 || tokens.Get(valueIndex+1).Is(",") {
+		found.value = strings.ToLower(getValue(tokens.Get(valueIndex)))
+	}
+	return found, found.name != "" && valueIndex > 0
+}
+
+// FindLoggingChange returns sql_log_bin or binlog_format if the statement may give it a session value with which the standbys would differ.
+func FindLoggingChange(tokens sqltext.Statement, mode sqltext.Mode) (name string) {
+	for found := range scanAssignments(tokens) {
+		if values := loggingValues[found.name]; values != nil && !found.isGlobal && !slices.Contains(values, found.value) {
+			return found.name
+		}
+	}
+	for index, token := range tokens {
+		if text := tokens.Get(index + 3); token.Is("PREPARE") && text.Kind == sqltext.String {
+			for prepared := range Split(strings.NewReplacer(`'`, " ", `"`, " ", `\`, " ").Replace(text.Text), mode) {
+				return FindLoggingChange(prepared, mode)
+			}
+		}
+	}
+	return ""
+}
