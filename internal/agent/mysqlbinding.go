@@ -147,13 +147,25 @@ func (m *mysqlMaintenance) StartHandoff(_ context.Context, order ownership.Hando
 		if kind != ownership.TaskCheck {
 			return nil
 		}
-		waiting, cancel := context.WithTimeout(ctx, mysqlComparisonTimeout)
-		defer cancel()
-		if err := clock.WaitUntil(waiting, mysqlRepairInterval, func() error { return m.server.CheckComparisons(waiting) }); err != nil || order.IsReturn {
+		if err := m.awaitComparisons(ctx); err != nil || order.IsReturn {
 			return err
 		}
 		return m.server.CheckFindings(ctx)
 	}
+}
+
+func (m *mysqlMaintenance) awaitComparisons(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, mysqlComparisonTimeout)
+	defer cancel()
+	return clock.WaitUntil(ctx, mysqlRepairInterval, func() error { return m.server.CheckComparisons(ctx) })
+}
+
+// CheckSuccessors implements engine.Maintainer. A successor gets the settings and the events. Without agents, writes are held, and the seal follows.
+func (m *mysqlMaintenance) CheckSuccessors(ctx context.Context, agents []string) error {
+	if len(agents) == 0 {
+		return nil
+	}
+	return m.awaitComparisons(ctx)
 }
 
 func (m *mysqlMaintenance) GetFindings() []domain.Finding {

@@ -133,3 +133,21 @@ func TestATableOfAnotherEngineOnAnAdoptedPrimaryKeepsItsRowsInAFailover(t *testi
 	require.ErrorIs(t, defect, errDiverged)
 	require.Equal(t, "1 2", second.readValue("SELECT CONCAT_WS(' ', logs.id, carts.id) FROM shop.logs, shop.carts"))
 }
+
+func TestAnAdoptionNamesASessionThatLogsStatementsAndADetachLiftsAnUnansweredWait(t *testing.T) {
+	first, second := startAdoption(t)
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, "SET binlog_format = STATEMENT")
+	require.Regexp(t, `connection \d+ of \w+ has binlog_format = STATEMENT`, first.Inspect(first.getContext(), nil).Problems)
+	require.NoError(t, first.Management.Update(func(m *engine.Management) {
+		m.Original.Replaced[waitSettingName], m.Original.Replaced["rpl_semi_sync_source_wait_for_replica_count"] = "ON", "1"
+	}))
+	first.attach(second)
+	first.AssumeEpoch(3)
+	first.lead(3, second)
+	first.runComparisons(second)
+	require.Error(t, admin.PingContext(first.getContext()), "a session that has outlasted the inspection is closed")
+
+	require.Contains(t, first.release(true), waitSettingName+" is OFF")
+	require.Equal(t, "0", first.readValue("SELECT @@"+waitSettingName))
+}

@@ -135,7 +135,7 @@ func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binl
 }
 
 // readFirstNumber lets the schema change commit before it is in the log, since it locks the table until then. No later write to that
-// table can commit meanwhile. The barrier holds every reply, and a crash leaves the server with a GTID that the log lacks, so it is copied.
+// table can commit meanwhile.
 func (c *capture) readFirstNumber(pool *sql.DB, numbering statement.Numbering) (first sql.NullString, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, 2*annotationTimeout)
 	defer cancel()
@@ -163,8 +163,7 @@ func (c *capture) readFirstNumber(pool *sql.DB, numbering statement.Numbering) (
 			"WHERE LOCK_STATUS = 'PENDING' AND PROCESSLIST_INFO LIKE 'SELECT MIN(%' AND CONNECTION_TYPE = 'Socket')").Scan(&isQueued)
 	}
 	if err == nil && len(result) == 0 {
-		c.exposed.Store(&end)
-		err = c.sendAcknowledgement(end)
+		err = c.exposeCommits(end)
 	}
 	err = errors.Join(err, <-result)
 	return first, err

@@ -29,7 +29,7 @@ func (e *Engine) StartBarrier(_ bool, finish func(wait func(context.Context) err
 	}
 }
 
-// hasExposedCommit reports whether readFirstNumber has acknowledged a commit that is still not saved.
+// hasExposedCommit reports whether exposeCommits has acknowledged a commit that is still not saved.
 func (c *capture) hasExposedCommit() bool {
 	exposed := c.exposed.Load()
 	return exposed != nil && !c.getSaved().covers(*exposed)

@@ -23,6 +23,8 @@ import (
 
 const (
 	copyRequestStatement = "FLUSH ENGINE LOGS /* siteshift: each other replica needs a copy */"
+	// unloggedCondition selects from performance_schema.variables_by_thread.
+	unloggedCondition = "(VARIABLE_NAME = 'sql_log_bin' AND VARIABLE_VALUE = 'OFF' OR VARIABLE_NAME = 'binlog_format' AND VARIABLE_VALUE <> 'ROW')"
 	// conversionDuration is the time after a statement with another storage engine in which ConvertTables looks for its table.
 	conversionDuration = 10 * time.Second
 )
@@ -117,22 +119,22 @@ func (c *capture) listComparedTables(ctx context.Context, pending map[string]str
 	return selected, nil
 }
 
-// listUnloggedSessions maps the id of each session with sql_log_bin = 0 to "1" if it runs a procedure of the schema sys, which sets it back.
+// listUnloggedSessions maps the id of each session that does not log rows to "1" if it runs a procedure of the schema sys, which sets it back.
 func (s *server) listUnloggedSessions(ctx context.Context) (map[string]string, error) {
 	return readPairs(ctx, s.admin, `SELECT t.PROCESSLIST_ID, EXISTS (SELECT 1 FROM performance_schema.events_statements_current s WHERE s.THREAD_ID = t.THREAD_ID AND OBJECT_SCHEMA = 'sys')
 		FROM performance_schema.threads t STRAIGHT_JOIN performance_schema.variables_by_thread v USING (THREAD_ID)
-		WHERE t.NAME IN ('thread/sql/one_connection', 'thread/sql/event_worker') AND VARIABLE_NAME = 'sql_log_bin' AND VARIABLE_VALUE = 'OFF'`)
+		WHERE t.NAME IN ('thread/sql/one_connection', 'thread/sql/event_worker') AND `+unloggedCondition)
 }
 
-// endUnloggedSessions returns an error while a session can still write without the binary log.
+// endUnloggedSessions returns an error while a session can still write without row events.
 func (s *server) endUnloggedSessions(ctx context.Context) error {
 	sessions, err := s.listUnloggedSessions(ctx)
 	for id, isTemporary := range sessions {
 		if isTemporary != "1" {
-			slog.Warn("closing a session with sql_log_bin = 0", "server", s.Address, "connection_id", id)
+			slog.Warn("closing a session that has changed sql_log_bin or binlog_format", "server", s.Address, "connection_id", id)
 			err = errors.Join(err, s.killThread(ctx, id))
 		}
-		err = errors.Join(err, fmt.Errorf("connection %s has sql_log_bin = 0", id))
+		err = errors.Join(err, fmt.Errorf("connection %s has changed sql_log_bin or binlog_format", id))
 	}
 	return err
 }

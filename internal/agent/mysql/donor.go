@@ -69,6 +69,12 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 	if err != nil {
 		return err
 	}
+	if c := e.capture.Load(); c != nil && !downstream.IsRemote {
+		var releaser sync.WaitGroup
+		defer releaser.Wait()
+		defer cancel()
+		releaser.Go(func() { c.releaseStalledCommits(ctx) })
+	}
 	var request copyRequest
 	if err := link.ReadFrame(connection, &request); err != nil {
 		return err

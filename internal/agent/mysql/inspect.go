@@ -47,6 +47,12 @@ var serverChecks = []check{
 		problem: "admin_user lacks the privileges", remedy: "run GRANT ALL ON *.* for it",
 	},
 	{
+		query: `SELECT CONCAT('connection ', PROCESSLIST_ID, ' of ', PROCESSLIST_USER, ' has ', VARIABLE_NAME, ' = ', VARIABLE_VALUE)
+			FROM performance_schema.threads STRAIGHT_JOIN performance_schema.variables_by_thread USING (THREAD_ID)
+			WHERE NAME = 'thread/sql/one_connection' AND @@global.binlog_format = 'ROW' AND ` + unloggedCondition,
+		problem: "the writes of some sessions would differ on the replicas", remedy: "let those clients reconnect, or run KILL for them",
+	},
+	{
 		query:   "SELECT CONCAT('''', CHANNEL_NAME, '''') FROM performance_schema.replication_connection_configuration",
 		problem: "the server has the replication channels", remedy: "if it is the primary, run RESET REPLICA ALL; if it is a standby, stop it and empty its data directory",
 	},

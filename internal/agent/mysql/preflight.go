@@ -48,7 +48,7 @@ var (
 var waivableChecks = []check{
 	{
 		"mysql_event", `SELECT CONCAT(EVENT_SCHEMA, '.', EVENT_NAME) FROM information_schema.EVENTS WHERE STATUS <> 'DISABLED'`,
-		"these scheduled events may not run on another primary", "run them as jobs, or waive mysql_event and run ALTER EVENT ... ENABLE after each change of the primary",
+		"a change of the primary can skip or interrupt a run of these scheduled events", "run them as jobs, or waive mysql_event",
 	},
 	{
 		"mysql_xa", `SELECT XID_GTRID FROM performance_schema.events_transactions_current WHERE XA_STATE IS NOT NULL AND XID_FORMAT_ID IS NOT NULL AND STATE = 'ACTIVE'

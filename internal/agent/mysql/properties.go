@@ -25,7 +25,8 @@ import (
 const (
 	// counterPrefix and a table map to its AUTO_INCREMENT counter (counters.go).
 	counterPrefix = "counter/"
-	// eventPrefix and a disabled event map to its definer. The server disables an event before its last run, and does not log that.
+	// eventPrefix and an event map to its status. The server disables an event before its last run, and does not log that.
+	// An applier disables each event that it creates or alters.
 	eventPrefix = "event/"
 	// globalPrefix and a variable map to a changedGlobal.
 	globalPrefix = "global/"
@@ -236,21 +237,17 @@ func (c *capture) readEvents(ctx context.Context, pool *sql.DB, previous, change
 	if err != nil {
 		return err
 	}
-	disabled, err := readPairs(ctx, pool, buildEventsQuery("DISABLED"))
+	statuses, err := readPairs(ctx, pool, "SELECT "+qualifyColumns("EVENT_SCHEMA", "EVENT_NAME")+", STATUS FROM information_schema.EVENTS")
 	if err != nil {
 		return err
 	}
-	replacePrefix(changes, previous, eventPrefix, disabled)
+	replacePrefix(changes, previous, eventPrefix, statuses)
 	// A commit may skip the read only once the log has its result.
-	if !maps.Equal(disabled, selectPrefix(previous, eventPrefix)) {
+	if !maps.Equal(statuses, selectPrefix(previous, eventPrefix)) {
 		dueAt = 0
 	}
 	c.properties.eventDueAt.Store(dueAt)
 	return nil
-}
-
-func buildEventsQuery(status string) string {
-	return "SELECT " + qualifyColumns("EVENT_SCHEMA", "EVENT_NAME") + ", DEFINER FROM information_schema.EVENTS WHERE STATUS = '" + status + "'"
 }
 
 // readPlugins omits those that each agent loads by itself.

@@ -86,6 +86,15 @@ func (e *Engine) releasePrimary(ctx context.Context, isPlan bool) (string, error
 	case management.Adoption.Primary != "":
 		outcome = "has stopped during its adoption, and is not started"
 	}
+	original := management.Original
+	if isPlain && original != nil && original.Process == id {
+		var isLifted bool
+		if original, isLifted, err = e.liftOriginalWait(ctx, original); err != nil {
+			return "", err
+		} else if isLifted {
+			outcome += ", except that " + waitSettingName + " is OFF, since too few replicas would acknowledge its commits"
+		}
+	}
 	if isPlan {
 		return outcome, nil
 	}
@@ -101,7 +110,7 @@ func (e *Engine) releasePrimary(ctx context.Context, isPlan bool) (string, error
 	if err != nil {
 		return "", err
 	}
-	if original := management.Original; original != nil && original.Process == running.Process {
+	if original != nil && original.Process == running.Process {
 		err = e.restoreOriginal(ctx, running, original)
 	} else {
 		err = running.removeChannel(ctx)
@@ -110,6 +119,28 @@ func (e *Engine) releasePrimary(ctx context.Context, isPlan bool) (string, error
 		return "", err
 	}
 	return outcome, errors.Join(e.removeLog(), running.endDumps(ctx))
+}
+
+// liftOriginalWait returns original without the semi-synchronous wait, if the server lacks the replicas for that. An adoption has made them asynchronous.
+func (e *Engine) liftOriginalWait(ctx context.Context, original *engine.OriginalServer) (_ *engine.OriginalServer, isLifted bool, err error) {
+	if original.Replaced[waitSettingName] != "ON" {
+		return original, false, nil
+	}
+	running, err := e.connectUnmanaged(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	captures, capturesErr := running.listDumps(ctx)
+	clients, err := running.readStatus(ctx, "Rpl_semi_sync_source_clients")
+	clientCount, _ := strconv.Atoi(clients)
+	requiredCount, _ := strconv.Atoi(original.Replaced["rpl_semi_sync_source_wait_for_replica_count"])
+	if err = errors.Join(err, capturesErr); err != nil || clientCount-len(captures) >= requiredCount {
+		return original, false, err
+	}
+	lifted := *original
+	lifted.Replaced = maps.Clone(original.Replaced)
+	lifted.Replaced[waitSettingName] = "OFF"
+	return &lifted, true, nil
 }
 
 // checkReplayed returns an error for an elected primary whose server still lacks a part of the log.

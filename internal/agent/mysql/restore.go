@@ -72,14 +72,35 @@ func listObjectChanges(actual, expected map[string]string) (statements []string)
 	return statements
 }
 
+// listEventChanges returns the statements that give each event the last primary's status. ALTER EVENT also stores the session's
+// account, SQL mode and character set, so they supply the event's own.
 func (s *server) listEventChanges(ctx context.Context, properties txlog.Properties) (statements []string, err error) {
-	enabled, err := readPairs(ctx, s.admin, buildEventsQuery("ENABLED"))
-	for name, definer := range enabled {
-		if index := strings.LastIndexByte(definer, '@'); index >= 0 && properties[eventPrefix+name] != "" {
-			statements = append(statements, fmt.Sprintf("ALTER DEFINER = %s@%s EVENT %s DISABLE", statement.QuoteName(definer[:index]), statement.QuoteName(definer[index+1:]), name))
-		}
+	rows, err := s.admin.QueryContext(ctx, `SELECT EVENT_SCHEMA, EVENT_NAME, STATUS, DEFINER, SQL_MODE, CHARACTER_SET_CLIENT, COLLATION_CONNECTION FROM information_schema.EVENTS`)
+	if err != nil {
+		return nil, err
 	}
-	return statements, err
+	defer rows.Close()
+	for rows.Next() {
+		var name statement.Name
+		var status, definer, sqlMode, charset, collation string
+		if err := rows.Scan(&name.Schema, &name.Object, &status, &definer, &sqlMode, &charset, &collation); err != nil {
+			return nil, err
+		}
+		expected, index := properties[eventPrefix+name.String()], strings.LastIndexByte(definer, '@')
+		if expected == status || index < 0 || expected != "ENABLED" && status != "ENABLED" || expected == "" {
+			continue
+		}
+		action := "DISABLE"
+		if expected == "ENABLED" {
+			action = "ENABLE"
+		}
+		text := fmt.Sprintf("ALTER DEFINER = %s@%s EVENT %s %s", statement.QuoteName(definer[:index]), statement.QuoteName(definer[index+1:]), name, action)
+		statements = append(statements, fmt.Sprintf("SET sql_mode = '%s', character_set_client = '%s', collation_connection = '%s'", sqlMode, charset, collation), text)
+	}
+	if len(statements) > 0 {
+		statements = append(statements, "SET sql_mode = '', NAMES utf8mb4 COLLATE utf8mb4_general_ci")
+	}
+	return statements, rows.Err()
 }
 
 // listCounterChanges only raises counters.

@@ -41,10 +41,10 @@ func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode
 		if statement.RollsBackToSavepoint(tokens) {
 			c.watchSavepoints()
 		}
+		if !isInBody && statement.ChangesUnloggedState(tokens) {
+			observeReply = func() { c.properties.requestCount.Add(1) }
+		}
 		if isInBody = isInBody || statement.DefinesProgram(tokens); !isInBody && refusal == "" {
-			if statement.ChangesUnloggedState(tokens) {
-				observeReply = func() { c.properties.requestCount.Add(1) }
-			}
 			var added []statement.Edit
 			added, refusal = c.rewriteSchemaChange(tokens, schema, isFirst && statement.GetFirstToken(text, mode) == tokens[0])
 			edits = append(edits, added...)

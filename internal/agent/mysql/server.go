@@ -170,10 +170,15 @@ func (s *server) prepareShutdown() {
 	s.close()
 }
 
+// listDumps returns the connection ids of the captures.
+func (s *server) listDumps(ctx context.Context) ([]string, error) {
+	return s.listNames(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads "+
+		"WHERE PROCESSLIST_COMMAND = 'Binlog Dump' AND CONNECTION_TYPE = 'Socket' AND PROCESSLIST_USER = SUBSTRING_INDEX(USER(), '@', 1)")
+}
+
 // endDumps ends the threads of closed captures, which notice that only at their next event.
 func (s *server) endDumps(ctx context.Context) error {
-	ids, err := s.listNames(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads "+
-		"WHERE PROCESSLIST_COMMAND = 'Binlog Dump' AND CONNECTION_TYPE = 'Socket' AND PROCESSLIST_USER = SUBSTRING_INDEX(USER(), '@', 1)")
+	ids, err := s.listDumps(ctx)
 	for _, id := range ids {
 		err = errors.Join(err, s.killThread(ctx, id))
 	}

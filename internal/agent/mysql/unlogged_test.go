@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // connectDirectly bypasses the gate, as a client of an adopted server or dynamic SQL does.
@@ -162,13 +163,15 @@ func TestANewPrimaryHasTheUnloggedStateOfTheLastOne(t *testing.T) {
 		}
 		return nil
 	})
+	first.runStatements(first.connect("shop"), "SET sql_mode = ANSI_QUOTES; CREATE EVENT cleanup ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 DAY DO DELETE FROM items")
 	first.runStatements(admin, "BEGIN; SAVEPOINT draw; INSERT INTO numbers VALUES (), (), (); INSERT INTO tickets VALUES (); ROLLBACK TO draw; UPDATE items SET content = 'drawn'; COMMIT")
 
 	first.failOver(2, second)
 	const query = `SELECT CONCAT_WS(' ', (SELECT AUTO_INCREMENT FROM information_schema.TABLES WHERE TABLE_NAME = 'numbers'), @@global.time_zone,
 		(SELECT COUNT(*) FROM mysql.component), (SELECT COUNT(*) FROM information_schema.RESOURCE_GROUPS WHERE RESOURCE_GROUP_NAME = 'reports'))`
 	require.Equal(t, "4 +09:00 1 1", second.readValue(query))
-	require.Equal(t, "9 DISABLED", second.readValue("SELECT CONCAT_WS(' ', @@global.validate_password.special_char_count, STATUS) FROM information_schema.EVENTS"))
+	require.Equal(t, "9 DISABLED", second.readValue("SELECT CONCAT_WS(' ', @@global.validate_password.special_char_count, STATUS) FROM information_schema.EVENTS WHERE EVENT_NAME = 'bonus'"))
+	require.Equal(t, "ENABLED shop@% ANSI_QUOTES", second.readValue("SELECT CONCAT_WS(' ', STATUS, DEFINER, SQL_MODE) FROM information_schema.EVENTS WHERE EVENT_NAME = 'cleanup'"))
 	require.Equal(t, "2", second.readValue("SELECT AUTO_INCREMENT FROM information_schema.TABLES WHERE TABLE_NAME = 'tickets'"))
 	require.NoError(t, second.CheckComparisons(second.getContext()))
 
@@ -204,4 +207,11 @@ func TestAFormerPrimaryRestartsIfItsSettingsHaveChanged(t *testing.T) {
 	require.NoError(t, err)
 	second.lead(2, first)
 	require.Equal(t, "+09:00", first.readValue("SELECT @@global.time_zone"))
+}
+
+func TestKnownBugAFailoverBeforeTheComparisonLosesADirectUnloggedWrite(t *testing.T) {
+	first, second := startPair(t)
+	first.runStatements(first.connectDirectly(), "SET sql_log_bin = 0; INSERT INTO items (id) VALUES (2)")
+	first.failOver(2, second)
+	knownbug.Expect(t, "L76", second.readValue(listItems) != "1,2", "a confirmed write that has bypassed the gate and the binary log is lost")
 }

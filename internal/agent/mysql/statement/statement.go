@@ -150,7 +150,7 @@ func MayBuildTable(tokens sqltext.Statement) bool {
 	return tokens.Get(0).Is("OPTIMIZE", "REPAIR", "TRUNCATE") || tokens.Get(0).Is("CREATE", "ALTER") && kind == "TABLE" || kind == "INDEX"
 }
 
-// ChangesUnloggedState reports whether the statement changes a global variable, a plugin, a component or a resource group.
+// ChangesUnloggedState reports whether the statement changes a global variable, a plugin, a component, a resource group or the status of an event.
 func ChangesUnloggedState(tokens sqltext.Statement) bool {
 	if tokens.Get(0).Is("SET") {
 		for assignment := range scanAssignments(tokens) {
@@ -159,7 +159,8 @@ func ChangesUnloggedState(tokens sqltext.Statement) bool {
 			}
 		}
 	}
-	return tokens.Get(0).Is("INSTALL", "UNINSTALL") || GetObjectKind(tokens) == "RESOURCE"
+	kind := GetObjectKind(tokens)
+	return tokens.Get(0).Is("INSTALL", "UNINSTALL") || kind == "RESOURCE" || kind == "EVENT"
 }
 
 // RollsBackToSavepoint also finds that statement inside the body of a stored program.
