@@ -37,14 +37,13 @@ type fixture struct {
 	authority *testserver.Authority
 }
 
-func TestMySQL(t *testing.T) {
-	if err := labtest.CheckMySQL(t); err != nil {
-		t.Skip(err)
-	}
+// startFixture starts a lab whose MySQL has a certificate for clients.
+func startFixture(t *testing.T, editResource func(*inventory.Resource)) *fixture {
 	f := &fixture{authority: testserver.NewAuthority(t)}
 	f.Lab = labtest.StartLab(t, lab.Options{Size: lab.SizeMinimal, HasMySQL: true, EditInventory: func(inv *inventory.Inventory) {
-		index := slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == lab.MySQLDatabase })
-		f.authority.EnableClientTLS(inv, &inv.Resources[index])
+		resource := &inv.Resources[slices.IndexFunc(inv.Resources, func(resource inventory.Resource) bool { return resource.Name == lab.MySQLDatabase })]
+		f.authority.EnableClientTLS(inv, resource)
+		editResource(resource)
 	}})
 	var err error
 	f.config, err = labtest.BuildMySQLConfig(f.GetURL(lab.MySQLDatabase, lab.North))
@@ -52,6 +51,14 @@ func TestMySQL(t *testing.T) {
 	f.controls, err = client.Load(f.GetClientConfigPath())
 	require.NoError(t, err)
 	t.Cleanup(f.controls.Close)
+	return f
+}
+
+func TestMySQL(t *testing.T) {
+	if err := labtest.CheckMySQL(t); err != nil {
+		t.Skip(err)
+	}
+	f := startFixture(t, func(*inventory.Resource) {})
 	plan := &domain.Plan{FormatVersion: domain.PlanFormatVersion, Batches: []domain.Batch{{Name: batchName, Members: members}}}
 	f.runUntilDone(t, api.Command{Kind: api.CommandApply, Plan: plan})
 	runStatements(t, f.connect(t, asAdmin), "CREATE TABLE visits (id serial PRIMARY KEY, client text NOT NULL)",

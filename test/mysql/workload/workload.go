@@ -27,6 +27,8 @@ type Request struct {
 	Slot int
 	// MayBeRejected is set if the request can read what a handoff carries only in part.
 	MayBeRejected bool
+	// MayBlock is set if a transaction can be open afterwards, and IsImmovable if the request leaves state that cannot move.
+	MayBlock, IsImmovable bool
 }
 
 // ResetStatements give a schema its initial rows again.
@@ -110,7 +112,7 @@ func DrawRequest(random *rand.Rand) Request {
 	case draw < 40:
 		return Request{Kind: Query, Text: pick(settings)}
 	case draw < 60:
-		return Request{Kind: Query, Text: pick(transactions)}
+		return Request{Kind: Query, Text: pick(transactions), MayBlock: true}
 	case draw < 95:
 		return Request{Kind: Query, Text: pick(statements)}
 	case draw < 135:
@@ -118,7 +120,7 @@ func DrawRequest(random *rand.Rand) Request {
 	case draw < 139:
 		return Request{Kind: Query, Text: pick(partialReads), MayBeRejected: true}
 	case draw < 141:
-		return Request{Kind: Query, Text: pick(immovable)}
+		return Request{Kind: Query, Text: pick(immovable), IsImmovable: true}
 	case draw < 153:
 		return Request{Kind: Query, Text: pick(removals)}
 	case draw < 167:

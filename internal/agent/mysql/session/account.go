@@ -50,6 +50,12 @@ func (s *Session) listAccounts(server *Server) (accounts []account, err error) {
 	return accounts, rows.Err()
 }
 
+// listRecentAccounts is listAccounts for a session that has logged in. The sessions of a pool share one query.
+func (s *Session) listRecentAccounts() ([]account, error) {
+	read, _ := s.server.accounts.LoadOrStore(s.state.Startup.Login.User, new(sharedRead[[]account]))
+	return read.(*sharedRead[[]account]).getValue(func([]account) ([]account, error) { return s.listAccounts(s.server) })
+}
+
 func compareAccounts(a, b account) int {
 	return cmp.Or(rankHost(b.host)-rankHost(a.host), len(b.user)-len(a.user), strings.Compare(b.host, a.host))
 }
@@ -125,7 +131,7 @@ func (s *Session) findAccountProblem() (string, error) {
 	if user := s.state.Account[:max(0, strings.LastIndexByte(s.state.Account, '@'))]; user != "" && user != s.state.Startup.Login.User {
 		return "", nil // The session has the account that its own is a proxy for.
 	}
-	accounts, err := s.listAccounts(s.server)
+	accounts, err := s.listRecentAccounts()
 	current, exists := findAccount(accounts, func(a account) bool { return a.getName() == s.state.Account })
 	if err != nil || exists && s.acceptsSession(current) {
 		return "", err

@@ -1,29 +1,22 @@
 package session
 
 import (
-	"context"
 	"database/sql"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	mysqldriver "github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
-	"siteshift.example/siteshift/internal/lab/toolchain"
-	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
-	"siteshift.example/siteshift/test/loopback"
 )
 
 const (
@@ -40,45 +33,11 @@ type testServer struct {
 }
 
 func startServer(t *testing.T, options ...string) *testServer {
-	path, err := toolchain.FindMySQL()
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip(err)
+	for name, value := range RequiredSettings {
+		options = append(options, "--"+name+"="+value)
 	}
-	require.NoError(t, err)
-	directory, err := os.MkdirTemp("", "mysql-")
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	data := filepath.Join(directory, "data")
-	require.NoError(t, toolchain.InitializeMySQL(t.Context(), toolchain.AccountCurrent, data, "shop", testPassword))
-	reservation, err := loopback.Listen()
-	require.NoError(t, err)
-	s := &testServer{address: reservation.Addr().String()}
-	require.NoError(t, reservation.Close())
-	host, port, _ := net.SplitHostPort(s.address)
-	arguments := []string{"--no-defaults", "--datadir=" + data, "--tmpdir=" + directory, "--socket=" + directory + "/s", "--bind-address=" + host, "--port=" + port,
-		"--mysqlx=OFF", "--skip-name-resolve", "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0", "--innodb-flush-method=nosync", "--log-error=" + directory + "/log"}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--user=root")
-	}
-	for _, settings := range []map[string]string{toolchain.BuildSmallMySQLSettings(), RequiredSettings} {
-		for name, value := range settings {
-			arguments = append(arguments, "--"+name+"="+value)
-		}
-	}
-	command := exec.Command(path, append(arguments, options...)...)
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
-
-	config := mysqldriver.NewConfig()
-	config.Net, config.Addr, config.User, config.InterpolateParams, config.MultiStatements = "unix", directory+"/s", "root", true, true
-	config.Params, config.Logger = map[string]string{"sql_mode": "''", "autocommit": "1"}, &mysqldriver.NopLogger{}
-	connector, err := mysqldriver.NewConnector(config)
-	require.NoError(t, err)
-	s.inspector = sql.OpenDB(connector)
-	t.Cleanup(func() { _ = s.inspector.Close() })
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	require.NoError(t, clock.WaitUntil(ctx, 20*time.Millisecond, func() error { return s.inspector.PingContext(ctx) }))
+	started := testserver.StartMySQL(t, testPassword, options...)
+	s := &testServer{address: started.Address, inspector: started.Admin}
 	s.driver = &Driver{GetServer: func() (*Server, error) { return s.server, nil }}
 	s.beginRun(t)
 	return s

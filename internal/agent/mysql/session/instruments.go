@@ -10,9 +10,18 @@ var tableInstruments = []string{
 	"memory/memory/HP_INFO", "memory/myisam/MI_INFO", "memory/myisammrg/MYRG_INFO", "memory/csv/Transparent_file", "memory/archive/record_buffer",
 }
 
+// The memory of a BLACKHOLE table belongs to no thread. While one is open, any session that owns the definition of a table counts as having it.
+const (
+	blackholeInstrument  = "memory/blackhole/blackhole_share"
+	definitionInstrument = "memory/sql/dd::objects"
+	blackholeQuery       = `SELECT 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name
+		WHERE THREAD_ID = %[1]d AND CURRENT_COUNT_USED > 0 AND EVENT_NAME = '` + definitionInstrument + "'"
+)
+
 // requiredInstruments are those of the Performance Schema that show locks, statements of PREPARE and temporary tables.
 var requiredInstruments = slices.Concat(tableInstruments, []string{
 	"wait/lock/metadata/sql/mdl", "statement/abstract/new_packet", "statement/abstract/Query", "statement/sql/prepare_sql", "statement/sp/stmt",
+	blackholeInstrument, definitionInstrument,
 })
 
 // instrumentation describes the Performance Schema of one server.
@@ -20,7 +29,8 @@ type instrumentation struct {
 	// generation counts the times that an instrument was found disabled. What a session acquires at such a time never shows.
 	generation int
 	// hasLostRecords is set if a size limit has kept the server from recording a lock or an allocation.
-	hasLostRecords bool
+	hasLostRecords    bool
+	hasBlackholeTable bool
 }
 
 // enableInstruments enables what an inspection depends on. All of it is enabled by default.
@@ -32,7 +42,8 @@ func (s *Server) enableInstruments(ctx context.Context) (instrumentation, error)
 		}
 		// The sizes are read first, since a query of the status visits every thread.
 		query := `SELECT '', '', '' FROM performance_schema.global_status WHERE (@@performance_schema_max_metadata_locks <> -1 OR @@performance_schema_max_memory_classes < 470)
-			AND VARIABLE_NAME IN ('Performance_schema_metadata_lock_lost', 'Performance_schema_memory_classes_lost') AND VARIABLE_VALUE > 0`
+			AND VARIABLE_NAME IN ('Performance_schema_metadata_lock_lost', 'Performance_schema_memory_classes_lost') AND VARIABLE_VALUE > 0
+			UNION ALL SELECT 'blackhole', '', '' FROM performance_schema.memory_summary_global_by_event_name WHERE CURRENT_COUNT_USED > 0 AND EVENT_NAME = '` + blackholeInstrument + "'"
 		for table, selection := range selections {
 			query += " UNION ALL SELECT '" + table + "', '', '' FROM performance_schema." + table + selection
 		}
@@ -40,7 +51,7 @@ func (s *Server) enableInstruments(ctx context.Context) (instrumentation, error)
 		if err := scanRows(ctx, s.Inspector, query, func(table, _, _ string) { tables[table] = true }); err != nil {
 			return current, err
 		}
-		current.hasLostRecords = tables[""]
+		current.hasLostRecords, current.hasBlackholeTable = tables[""], tables["blackhole"]
 		for table, selection := range selections {
 			if !tables[table] {
 				continue
@@ -64,6 +75,9 @@ func (s *Session) findInstrumentProblem() (string, error) {
 		return "unknown locks or temporary tables; remove the limits performance_schema_max_metadata_locks and performance_schema_max_memory_classes", nil
 	case current.generation != s.instrumentGeneration:
 		return "unknown locks or temporary tables, because an instrument of the Performance Schema was disabled after its login", nil
+	case current.hasBlackholeTable:
+		found, err := s.inspectThread(blackholeQuery)
+		return found.obstacle, err
 	}
 	return "", nil
 }

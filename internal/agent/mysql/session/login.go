@@ -184,7 +184,9 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	login.Attributes = append(mysqlwire.AppendText(mysqlwire.AppendText(nil, GateAttribute), "1"), login.Attributes...)
 	instruments, err := s.server.enableInstruments(s.ctx)
 	accounts := s.loginAccounts
-	if s.loginAccounts, s.instrumentGeneration = nil, instruments.generation; err == nil && accounts == nil {
+	if s.loginAccounts, s.instrumentGeneration = nil, instruments.generation; err == nil && s.state.Phase == loggedIn {
+		accounts, err = s.listRecentAccounts()
+	} else if err == nil && accounts == nil {
 		accounts, err = s.listAccounts(s.server)
 	}
 	if err != nil {

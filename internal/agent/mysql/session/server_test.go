@@ -17,6 +17,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/gate/driver"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/loopback"
 )
 
@@ -35,6 +36,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("each method of authentication works without TLS", s.testMethods)
 	t.Run("a dry run names a login that is no longer valid", s.testChangedAccounts)
 	t.Run("the account for the client's address decides", s.testSpecificAccount)
+	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)
 	t.Run("replies equal those of a direct connection", s.testDifferential)
 }
 
@@ -80,13 +82,14 @@ func (s *testServer) testImmovableState(t *testing.T) {
 		"SET session_track_schema = OFF": "closes: session_track_schema", "CREATE DATABASE doomed; USE doomed; DO 1": "closes: a default schema",
 		"SET autocommit = 0; SAVEPOINT a": errInTransaction.Error(), "XA START 'a'": errInTransaction.Error(),
 	}
-	for _, engine := range []string{"InnoDB", "MEMORY", "MyISAM", "MERGE", "CSV", "ARCHIVE"} {
+	for _, engine := range []string{"InnoDB", "MEMORY", "MyISAM", "MERGE", "CSV", "ARCHIVE", "BLACKHOLE"} {
 		cases["CREATE TEMPORARY TABLE scratch (id int NOT NULL) ENGINE = "+engine] = "closes: a temporary table"
 	}
 	s.runStatements(t, "GRANT ALL ON doomed.* TO shop")
 	for statements, expected := range cases {
 		c := s.connect(t, statements)
 		s.runStatements(t, "DROP DATABASE IF EXISTS doomed")
+		s.server.instrumentation.readAt = time.Time{}
 		err := c.predict()
 		if immovable, isImmovable := errors.AsType[*gatewire.ImmovableError](err); isImmovable {
 			err = errors.New(map[bool]string{true: "blocks: ", false: "closes: "}[immovable.IsBlocking] + immovable.Reason)
@@ -94,6 +97,7 @@ func (s *testServer) testImmovableState(t *testing.T) {
 		require.ErrorContains(t, err, expected, statements)
 		if expected == "closes: a temporary table" {
 			require.Empty(t, c.query("DROP TEMPORARY TABLE scratch"))
+			s.server.instrumentation.readAt = time.Time{}
 			require.NoError(t, c.move(), statements)
 		}
 		c.close()
@@ -154,6 +158,14 @@ func (s *testServer) testHiddenSavepoint(t *testing.T) {
 	require.Empty(t, c.query("INSERT INTO customers (id) VALUES (2)"))
 	require.Contains(t, c.query("ROLLBACK TO nested"), errSavepointLost.Error())
 	c.close()
+}
+
+func (s *testServer) testConnectionID(t *testing.T) {
+	c := s.connect(t)
+	previous := c.query("SELECT CONNECTION_ID()")
+	require.Contains(t, c.session.Describe().Interruption, "CONNECTION_ID()")
+	require.NoError(t, c.move())
+	knownbug.Expect(t, "W63", c.query("SELECT CONNECTION_ID()") != previous, "CONNECTION_ID() has changed")
 }
 
 func (s *testServer) testPreviousState(t *testing.T) {
@@ -234,6 +246,7 @@ func (s *testServer) testChangedAccounts(t *testing.T) {
 		s.runStatements(t, "DROP USER IF EXISTS rotating; CREATE USER rotating IDENTIFIED BY 'secret'")
 		c := s.connectAs(t, buildLogin("rotating", "", 0))
 		s.runStatements(t, "ALTER USER rotating "+change)
+		s.server.accounts.Clear()
 		if err := c.move(); isValid {
 			require.NoError(t, err, change)
 		} else {
