@@ -30,7 +30,7 @@ public class Differential {
 
   static String connect(String[] arguments, String name, String transport) throws SQLException {
     statements.keySet().removeIf(key -> key.startsWith(name + " "));
-    var options = "?useServerPrepStmts=true&allowMultiQueries=true&allowPublicKeyRetrieval=true" + (transport.equals("tls") ? "&sslMode=trust" : "");
+    var options = "?useServerPrepStmts=true&allowMultiQueries=true&allowPublicKeyRetrieval=true" + (transport.equals("tls") ? "&sslMode=trust&useSSL=true&trustServerCertificate=true" : "");
     connections.put(name, DriverManager.getConnection("jdbc:mariadb://" + arguments[0] + "/" + name + options, name, arguments[1]));
     return connections.get(name).getMetaData().getDatabaseProductVersion();
   }
