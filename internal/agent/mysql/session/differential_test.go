@@ -23,9 +23,9 @@ type comparison struct {
 	*testing.T
 	direct, gated *testClient
 	// statementIDs has both ids of each statement of the workload.
-	statementIDs map[int][2]uint32
-	isAtRisk     bool
-	history      []string
+	statementIDs                       map[int][2]uint32
+	isAtRisk, mayBlock, mayBeImmovable bool
+	history                            []string
 }
 
 // testDifferential compares every byte of each reply, with a dry run, an aborted handoff or a move between any two requests.
@@ -68,8 +68,8 @@ func (c *comparison) interrupt(kind int) (hasMoved bool) {
 		err = c.gated.move()
 	}
 	c.history = append(c.history, fmt.Sprintf("  %s: %v", []string{"dry run", "abort", "move", "move"}[kind], err))
-	if _, isImmovable := errors.AsType[*gatewire.ImmovableError](err); isImmovable {
-		require.Regexp(c, "has a (temporary table|lock of kind|statement of PREPARE)", err.Error(), c.formatHistory())
+	if immovable, isImmovable := errors.AsType[*gatewire.ImmovableError](err); isImmovable {
+		require.True(c, immovable.IsBlocking && c.mayBlock || !immovable.IsBlocking && c.mayBeImmovable, c.formatHistory())
 	}
 	if kind > 0 && err == nil {
 		c.isAtRisk = c.gated.session.Describe().Interruption != ""
@@ -80,6 +80,7 @@ func (c *comparison) interrupt(kind int) (hasMoved bool) {
 // compareRequest returns false if the gate has closed the session, as it has announced.
 func (c *comparison) compareRequest(request workload.Request) bool {
 	c.history = append(c.history, fmt.Sprintf("%s %d %q", request.Kind, request.Slot, request.Text))
+	c.mayBlock, c.mayBeImmovable = c.mayBlock || request.MayBlock, c.mayBeImmovable || request.IsImmovable
 	var replies [2][]byte
 	ids := c.statementIDs[request.Slot]
 	for index, client := range []*testClient{c.direct, c.gated} {

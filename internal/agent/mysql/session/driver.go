@@ -29,7 +29,7 @@ import (
 var RequiredSettings = map[string]string{
 	"performance-schema": "ON", "session-track-transaction-info": "CHARACTERISTICS", "session-track-schema": "ON",
 	"session-track-system-variables": addTrackedNames("autocommit,character_set_results,character_set_connection,rand_seed1,rand_seed2," +
-		"binlog_format,sql_log_bin,sql_require_primary_key,innodb_ft_enable_stopword,innodb_ft_user_stopword_table"),
+		"binlog_format,sql_log_bin"),
 	"performance-schema-max-metadata-locks": "-1",
 }
 

@@ -11,6 +11,7 @@ var tableInstruments = []string{
 }
 
 // The memory of a BLACKHOLE table belongs to no thread. While one is open, any session that owns the definition of a table counts as having it.
+// The engine itself has one allocation, and each table two.
 const (
 	blackholeInstrument  = "memory/blackhole/blackhole_share"
 	definitionInstrument = "memory/sql/dd::objects"
@@ -43,7 +44,7 @@ func (s *Server) enableInstruments(ctx context.Context) (instrumentation, error)
 		// The sizes are read first, since a query of the status visits every thread.
 		query := `SELECT '', '', '' FROM performance_schema.global_status WHERE (@@performance_schema_max_metadata_locks <> -1 OR @@performance_schema_max_memory_classes < 470)
 			AND VARIABLE_NAME IN ('Performance_schema_metadata_lock_lost', 'Performance_schema_memory_classes_lost') AND VARIABLE_VALUE > 0
-			UNION ALL SELECT 'blackhole', '', '' FROM performance_schema.memory_summary_global_by_event_name WHERE CURRENT_COUNT_USED > 0 AND EVENT_NAME = '` + blackholeInstrument + "'"
+			UNION ALL SELECT 'blackhole', '', '' FROM performance_schema.memory_summary_global_by_event_name WHERE CURRENT_COUNT_USED > 1 AND EVENT_NAME = '` + blackholeInstrument + "'"
 		for table, selection := range selections {
 			query += " UNION ALL SELECT '" + table + "', '', '' FROM performance_schema." + table + selection
 		}
