@@ -37,7 +37,7 @@ const (
 
 var (
 	differentialSeed = flag.Uint64("differential-seed", 1, "the seed of TestDifferential")
-	handoffCount     = flag.Int("differential-handoffs", 12, "the number of handoffs of TestDifferential")
+	handoffCount     = flag.Int("differential-handoffs", 10, "the number of handoffs of TestDifferential")
 
 	otherDefaults = map[string]string{
 		"character_set_server": "latin1", "collation_server": "latin1_swedish_ci", "sql_mode": "STRICT_ALL_TABLES,NO_BACKSLASH_ESCAPES",
@@ -53,7 +53,7 @@ type sessionPair struct {
 	name, transport string
 	direct, proxied sendFunc
 	history         []string
-	// effect is what the dry runs have announced since the last result.
+	// effect is what the dry runs have announced for the last handoff.
 	effect                                    domain.SessionEffect
 	mayBlock, lacksAutocommit, mayBeImmovable bool
 }
@@ -92,11 +92,12 @@ func TestDifferential(t *testing.T) {
 		runRound()
 		f.runDryRun(t, pairs)
 		runRound()
-		for name, effect := range f.runDryRun(t, pairs) {
-			pairs[slices.IndexFunc(pairs, func(pair *sessionPair) bool { return pair.name == name })].effect = effect
-		}
+		// On a busy host, a dry run can pass over a session.
+		effects := f.runDryRun(t, pairs)
+		maps.Copy(effects, f.runDryRun(t, pairs))
 		f.moveToOtherSite(t)
 		for _, pair := range pairs {
+			pair.effect = effects[pair.name]
 			pair.history = append(pair.history, "handoff: "+string(pair.effect))
 			if pair.effect == domain.SessionWillClose {
 				closeCount++

@@ -8,7 +8,8 @@ function formatRows($result): string {
 }
 
 function runQuery(mysqli $connection, string $text): string {
-    $connection->multi_query($text);
+    // A closed connection causes a warning besides the exception.
+    @$connection->multi_query($text);
     $output = "";
     do {
         $output .= formatRows($connection->store_result()) . " $connection->affected_rows $connection->insert_id $connection->warning_count;";
