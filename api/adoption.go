@@ -245,6 +245,10 @@ type DetachReplicaRequest struct {
 	Preparation DetachPreparation `json:"preparation,omitempty"`
 	// Primary is the agent that keeps the writable server. DetachPlan does not need it.
 	Primary string `json:"primary,omitempty"`
+	// MarksRecord, with DetachPlan, makes a replica of the following site detach only that site's record. Release 8fd8432b ignores it.
+	MarksRecord bool `json:"marks_record,omitempty"`
+	// IsFollowerRecordDetached is set once that has succeeded.
+	IsFollowerRecordDetached bool `json:"follower_record_detached,omitempty"`
 }
 
 // DetachedReplica says what a detach does, or has done, to one replica.
@@ -257,6 +261,9 @@ type DetachedReplica struct {
 	Epoch   domain.Epoch `json:"epoch,omitempty"`
 	Address string       `json:"address,omitempty"`
 	Outcome string       `json:"outcome,omitempty"`
+	// WaitsForBothSites, in the reply to DetachPlan, is that of the site's record. IsRecordDetached answers MarksRecord.
+	WaitsForBothSites bool `json:"waits_for_both_sites,omitempty"`
+	IsRecordDetached  bool `json:"record_detached,omitempty"`
 	// Blocker names the sessions that have outlasted DetachAwaitSessions.
 	Blocker string `json:"blocker,omitempty"`
 	// Error is set if the agent is unreachable or has failed.

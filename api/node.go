@@ -97,6 +97,8 @@ type ProxyReport struct {
 	SaveError string `json:"save_error,omitempty"`
 	// SavedWeights holds the weights of RoutingVersion while the site sends no plan, and is nil otherwise.
 	SavedWeights map[string]domain.Weight `json:"saved_weights,omitempty"`
+	// SavedFinalizedBatches is the PinningPolicy.FinalizedBatches that belongs to SavedWeights.
+	SavedFinalizedBatches []string `json:"saved_finalized_batches,omitempty"`
 	// Traffic maps a batch name to the calls that entered it through this proxy under RoutingVersion.
 	Traffic map[string]BatchTraffic `json:"traffic,omitempty"`
 	// Steps is that of the snapshot. Traffic and Strata of these batches cover the whole step.

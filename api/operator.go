@@ -103,6 +103,8 @@ type SubmitCommandRequest struct {
 	Command Command `json:"command"`
 	// IsForwarded is set by the other site, and prevents a second forwarding.
 	IsForwarded bool `json:"is_forwarded,omitempty"`
+	// Age is the time since the client first sent the command, and 0 in that first request.
+	Age time.Duration `json:"age,omitempty"`
 }
 
 // GetProgressRequest is the request of GetProgress.

@@ -23,6 +23,8 @@ type PinningPolicy struct {
 	IsSourceClosed bool `json:"is_source_closed,omitempty"`
 	// FinalizedBatches names the batches whose services follow no affinity rule any more.
 	FinalizedBatches []string `json:"finalized_batches,omitempty"`
+	// LostSite has been taken over, and has not rejoined. Its proxies send read-only sessions to the other site.
+	LostSite domain.Site `json:"lost_site,omitempty"`
 }
 
 // Trial runs a small share of a batch's pinned calls at the target site while their stores are at the source site.

@@ -28,7 +28,7 @@ const (
 	LossRecentWrites Loss = "recent_writes"
 	// LossUnloggedTables replaces LossNone if ResourceTakeover.LosesUnloggedTables is set.
 	LossUnloggedTables Loss = "unlogged_tables"
-	// LossCacheContents is that of a cache, which starts empty.
+	// LossCacheContents is that of a cache, which starts empty. One that the survivor owns does if another resource may lose writes.
 	LossCacheContents Loss = "cache_contents"
 	// LossUnavailable is that of a resource which the survivor cannot serve, and leaves as it is.
 	LossUnavailable Loss = "unavailable"

@@ -17,3 +17,12 @@ an era without marks voids those of an old disk.
 **Evidence.** The simulation runs takeovers by either site, returns, rejoins, handoffs, finalizations, detaches, adoptions by both releases, restores of any earlier backup and old disks in random order.
 It found one fault of the fix: a kept mark made the primary of a new adoption count as deposed before it had a record, so it served no standby.
 The Promela model has no restore, adoption or rejoin to extend, since its stores are perfect registers. The simulation runs the real nodes instead.
+
+## Leads about takeovers
+
+| Lead | Outcome |
+|---|---|
+| A finalization races a takeover by the source site | Confirmed in both simulations. The target's records stayed final after they had lost the resource, so a restore made it a second owner, and the finalized state outranked the takeover's. A finalization now counts only with the site's last loss (`hasLastLoss`, `outranksState`; `TestATakeoverUndoesAFinalizationThatTheSurvivorHasNotHeardOf`). Refusing the takeover lost: the source site cannot know, and may hold the last copy. |
+| `--stateless` moves jobs once the link returns | Confirmed, since a job follows the weight. It now stays until the batch's next cutover or rollback (`TestATakeoverOfStatelessServicesMovesNoJobOnceTheLinkReturns`). |
+| The lost site's read-only address fails until the rejoin | Confirmed by reading: its proxies tried only the stopped standbys. They now use the survivor's (`TestReadersCrossTheLinkOnlyOnceTheirResourceIsFinalized`). |
+| Returning agents of cc449ca promote a server | No bug of this release. A cluster must not skip a version, and a takeover needs a complete upgrade. Such an agent knows no takeover. |

@@ -31,7 +31,11 @@ func (r *replica) runDetachStep(ctx context.Context, request *api.DetachReplicaR
 	switch {
 	case request.Primary == "":
 		result.Primary, err = r.findPrimaryToKeep(ctx)
-		result.Epoch = max(r.getNodeStatus().Record.Epoch, r.readDetachedEpoch())
+		record := r.getNodeStatus().Record
+		result.Epoch, result.WaitsForBothSites = max(record.Epoch, r.readDetachedEpoch()), record.WaitsForBothSites && !record.Detached
+	case request.MarksRecord:
+		err = r.markRecordDetached(ctx, order)
+		result.IsRecordDetached = err == nil && !r.nodeConfig.IsReadReplica
 	case request.Step == api.DetachConfirm:
 		result.Outcome, err = r.confirmRelease(ctx, order)
 	case !management.IsAdopted:
@@ -164,6 +168,7 @@ func (r *replica) markRecordDetached(ctx context.Context, order engine.ReleaseOr
 		return nil
 	}
 	detach := ownership.DetachOrder{Primary: order.Primary, IsPrimary: order.IsPrimary, IsAtOwningSite: order.IsAtOwningSite}
+	detach.PrecedesOwner, detach.FollowsOtherSite = order.MarksRecord, order.IsFollowerRecordDetached
 	transition := &ownership.Transition{Kind: ownership.Read}
 	for range storeAttemptCount {
 		record, err := r.submitUntilAnswered(ctx, *transition)

@@ -19,6 +19,7 @@ func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierSta
 	server.Subscriptions.AwaitBarrier = func(ctx context.Context) error { return awaitWorkerBarrier(ctx, false) }
 	server.Direct.Hooks = direct.Hooks{
 		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
+		CopyFeedback: (&session.Driver{CheckStreamStart: server.CheckStreamStart}).CopyFeedback,
 		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
 		IsDetached:   r.forwarding.isOpen.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
 		// After a takeover, `site open` shows the lost writes on purpose.

@@ -23,6 +23,9 @@ func (s *supervisor) storeTakeovers(takeovers ownership.Takeovers) {
 		return
 	}
 	err := s.management.Update(func(m *engine.Management) {
+		if takeovers.Lost.Epoch > m.Takeovers.Lost.Epoch {
+			m.IsFinalized, m.IsFinalizedAlone = false, false
+		}
 		m.Takeovers, m.SetAsideEpoch = takeovers, max(m.SetAsideEpoch, domain.Epoch(s.setAsideEpoch.Load()))
 	})
 	if err == nil {

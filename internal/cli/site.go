@@ -147,7 +147,7 @@ func describeLoss(resource api.ResourceTakeover, survivor domain.Site) string {
 	switch {
 	case resource.Loss == api.LossUnavailable:
 		return "NOT TAKEN OVER: " + resource.Blocker
-	case resource.IsOwned:
+	case resource.IsOwned && resource.Loss == api.LossNone:
 		return fmt.Sprintf("nothing: site %s owns it", survivor)
 	case resource.Loss == api.LossNone:
 		return "nothing"

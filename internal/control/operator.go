@@ -36,6 +36,9 @@ func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequ
 		request.Command.KeepsPause = request.Command.Kind == api.CommandAbort &&
 			n.getMachine().CheckPermission(current.State, caller.Subject, api.Command{Kind: api.CommandResume}) != ""
 	}
+	if err := current.State.Migration.CheckResubmission(request.Command, time.Now().Add(-request.Age)); err != nil && request.Age > 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	if request.Command.Kind == api.CommandTakeover {
 		return n.submitTakeover(ctx, request.Command)
 	}
@@ -53,7 +56,7 @@ func (n *node) submitCommand(ctx context.Context, request *api.SubmitCommandRequ
 		return next, err
 	})
 	if errors.Is(err, rollout.ErrNotWriter) && !request.IsForwarded && n.canReachHomeSite() {
-		return forwardToHomeSite(ctx, n, rpc.SubmitCommand, &api.SubmitCommandRequest{Command: request.Command, IsForwarded: true})
+		return forwardToHomeSite(ctx, n, rpc.SubmitCommand, &api.SubmitCommandRequest{Command: request.Command, IsForwarded: true, Age: request.Age})
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,9 @@
 package ownership
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // DetachOrder is what one replica knows when it is asked to give its resource back.
 type DetachOrder struct {
@@ -10,6 +13,8 @@ type DetachOrder struct {
 	// IsAdopting is set while the replica has an Adoption.Primary.
 	IsAdopting  bool
 	Incarnation Incarnation
+	// PrecedesOwner is set at a follower whose record is to be detached first, and FollowsOtherSite at the owner once that is done.
+	PrecedesOwner, FollowsOtherSite bool
 }
 
 // ChooseTransition returns the change that makes record, a fresh read of the replica's site store, detached.
@@ -26,6 +31,12 @@ func (o DetachOrder) ChooseTransition(record Record) (*Transition, error) {
 	case !record.Initialized && (o.IsAdopting || !o.IsAtOwningSite):
 		// This competes with the first record of an adoption that is still running.
 		return new(record.BuildDetachedVerification()), nil
+	case record.Initialized && isExpected && o.IsAtOwningSite && record.WaitsForBothSites && !o.FollowsOtherSite:
+		// The follower's record would go on stating that it holds every confirmed write.
+		return nil, errors.New("the resource waits for both sites, and the other site has not recorded the detach")
+	case o.PrecedesOwner && record.Reservation != EpochReservation{}:
+		// A detached record decides on no release.
+		return nil, fmt.Errorf("a handoff has armed epoch %d", record.Reservation.Epoch)
 	case record.Initialized && isExpected:
 		return &Transition{Kind: Detach, Basis: record}, nil
 	}

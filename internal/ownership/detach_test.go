@@ -45,3 +45,31 @@ func TestADetachKeepsOnlyAPrimaryThatHasEverySavedWrite(t *testing.T) {
 	}
 	require.Greater(t, detachedCount, seedCount/4)
 }
+
+func TestAnOwnerThatWaitsForBothSitesIsDetachedOnlyAfterTheFollower(t *testing.T) {
+	s := startWaitingSimulation(1)
+	primary, follower := s.findWritable(), ownership.DetachOrder{PrecedesOwner: true}
+	order := ownership.DetachOrder{Primary: primary.name, IsPrimary: true, IsAtOwningSite: true, Incarnation: primary.state.Incarnation}
+	_, err := order.ChooseTransition(s.stores["north"].record)
+	require.ErrorContains(t, err, "waits for both sites")
+	beforeWait := s.stores["north"].record
+	beforeWait.WaitsForBothSites = false
+	transition, err := order.ChooseTransition(beforeWait)
+	require.NoError(t, err)
+	require.False(t, s.applyTransition("north", primary.name, *transition).Detached)
+
+	armed := s.stores["ridge"].record
+	armed.Reservation.Epoch = 9
+	_, err = follower.ChooseTransition(armed)
+	require.ErrorContains(t, err, "has armed")
+	transition, err = follower.ChooseTransition(s.stores["ridge"].record)
+	require.NoError(t, err)
+	require.NotEmpty(t, s.applyTransition("ridge", "follower", *transition).FindTakeoverBlocker())
+	s.runFor(3 * time.Second)
+	s.requireOwner(t, "north")
+
+	order.FollowsOtherSite = true
+	transition, err = order.ChooseTransition(s.stores["north"].record)
+	require.NoError(t, err)
+	require.True(t, s.applyTransition("north", primary.name, *transition).Detached)
+}

@@ -63,9 +63,9 @@ type Record struct {
 	Decision ReleaseDecision `json:"verdict,omitzero"`
 	// Detached marks a resource that siteshift has given back. Its primary never changes again.
 	Detached bool `json:"detached,omitempty"`
-	// Finalized is set at the owner once the other site is closed. It is never cleared.
+	// Finalized is set at the owner once the other site is closed. Only a takeover by that site, which has not heard of it, clears it.
 	Finalized bool `json:"finalized,omitempty"`
-	// FinalizedAlone has the same effect on this resource, but the other site stays open for the rest. It is never cleared.
+	// FinalizedAlone has the same effect on this resource, but the other site stays open for the rest.
 	FinalizedAlone bool `json:"finalized_alone,omitempty"`
 	// Closed is set at a follower that has learned of either. Its servers never start again.
 	Closed bool `json:"closed,omitempty"`

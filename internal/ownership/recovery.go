@@ -78,7 +78,9 @@ func (n *Node) buildRecovery() Recovery {
 	recovery := Recovery{Active: true, Finalized: n.isSourceSiteClosed(), FinalizedAlone: n.isFinalizedAlone(), Nonce: n.recovery.nonce, LastRoute: n.GetLastRoute(), Takeovers: n.takeovers}
 	for _, agent := range n.config.LocalPeers {
 		peer := n.peers[agent].Recovery
-		recovery.Finalized, recovery.FinalizedAlone = recovery.Finalized || peer.Finalized, recovery.FinalizedAlone || peer.FinalizedAlone
+		if n.hasLastLoss(peer.Takeovers) {
+			recovery.Finalized, recovery.FinalizedAlone = recovery.Finalized || peer.Finalized, recovery.FinalizedAlone || peer.FinalizedAlone
+		}
 		if peer.LastRoute.Supersedes(recovery.LastRoute) {
 			recovery.LastRoute = peer.LastRoute
 		}

@@ -110,6 +110,9 @@ func (r *Record) takeOver(t Transition) error {
 	if blocker := r.FindTakeoverBlocker(); blocker != "" {
 		return errors.New(blocker)
 	}
+	if r.Role == RoleOwner && t.EmptiesCache && t.Generation > r.Takeovers.DeclaredGeneration {
+		r.removePrimary(0)
+	}
 	r.Generation, r.Takeovers.DeclaredGeneration = max(r.Generation, t.Generation), max(r.Takeovers.DeclaredGeneration, t.Generation)
 	r.WaitsForBothSites = false
 	if r.Role == RoleOwner {
@@ -139,14 +142,15 @@ func (r *Record) advanceLostSite(t Transition) error {
 	return nil
 }
 
-// acceptTakeover makes the lost site a follower. It forgets its handoffs, whose positions belong to the divergent log.
+// acceptTakeover makes the lost site a follower. It forgets its handoffs, whose positions belong to the divergent log, and a
+// finalization that the other site had not heard of.
 func (r *Record) acceptTakeover(t Transition) error {
 	r.Takeovers = r.Takeovers.withLoss(t.Takeover)
 	if r.Epoch < t.Takeover.Epoch {
 		r.Role, r.Epoch = RoleFollower, t.Takeover.Epoch
 		r.Reservation, r.Release, r.Decision = EpochReservation{}, Release{}, ReleaseDecision{}
 		r.MinPosition, r.SealedPosition = domain.Position{}, domain.Position{}
-		r.WaitsForBothSites = false
+		r.WaitsForBothSites, r.Finalized, r.FinalizedAlone = false, false, false
 	}
 	return nil
 }

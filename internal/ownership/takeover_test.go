@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // takeoverState is the part of a simulation that concerns its last takeover.
@@ -385,4 +386,14 @@ func TestAReplicaHoldsEveryWriteBeforeItsCompleteTimeAlthoughStatusesAreLate(t *
 	require.True(t, isKnown)
 	require.Less(t, completeAt, cutAt)
 	require.Greater(t, completeAt, cutAt-4*time.Second)
+}
+
+func TestASiteThatIsOnlyCutOffConfirmsNoWriteAfterItsTakeover(t *testing.T) {
+	s := newSimulation(1)
+	require.True(t, s.takeOver("ridge"))
+	s.requireWithin(30*time.Second, "the survivor's first write", s.isSurvivorServing)
+	divergentLength := len(s.divergentLog)
+	s.runFor(10 * time.Second)
+	require.Empty(t, s.violation)
+	knownbug.Expect(t, "L78", len(s.divergentLog) > divergentLength, "both sites confirm writes")
 }

@@ -76,7 +76,13 @@ func (l *lifecycle) loseSite() {
 	}
 	l.setLinkCut(true)
 	l.runFor(l.drawDuration(200 * time.Millisecond))
-	l.owner, l.isLost, l.isDown, l.rejoin = sites[l.random.IntN(2)], true, true, nil
+	survivor := sites[l.random.IntN(2)]
+	if l.owner == sites[1] && survivor == sites[0] && l.random.IntN(2) == 0 {
+		l.applyTransition(l.owner, "control", ownership.Transition{Kind: []ownership.TransitionKind{ownership.Finalize, ownership.FinalizeAlone}[l.random.IntN(2)]})
+		l.runFor(l.drawDuration(100 * time.Millisecond))
+		l.takeBackups()
+	}
+	l.owner, l.isLost, l.isDown, l.rejoin = survivor, true, true, nil
 	for _, m := range l.listMachines(l.getFollowerSite()) {
 		m.node = nil
 	}

@@ -50,6 +50,7 @@ const (
 	// Reset makes a detached record new again, for another adoption. It then has the marks Takeovers.
 	Reset TransitionKind = "reset"
 	// TakeOver makes the site the owner without a release. Epoch is the last one that the other site is known to have used.
+	// With EmptiesCache, a site that is the owner already begins an election.
 	TakeOver TransitionKind = "take_over"
 	// AdvanceLostSite sets the phase of the site that has lost the resource in a takeover.
 	AdvanceLostSite TransitionKind = "advance_lost_site"
@@ -75,6 +76,7 @@ type Transition struct {
 	Decision     ReleaseDecision   `json:"verdict,omitzero"`
 	Takeover     TakeoverMark      `json:"takeover,omitzero"`
 	Takeovers    Takeovers         `json:"takeovers,omitzero"`
+	EmptiesCache bool              `json:"empties_cache,omitempty"`
 	IsSourceSite bool              `json:"is_source_site,omitempty"`
 }
 
@@ -267,7 +269,9 @@ func (r *Record) verifyRecord(t Transition) error {
 		return fmt.Errorf("the record is verified at version %d", r.Version)
 	}
 	generation := max(r.Generation, t.Basis.Generation)
-	t.Basis.Finalized, t.Basis.FinalizedAlone = t.Basis.Finalized || r.Finalized, t.Basis.FinalizedAlone || r.FinalizedAlone
+	if r.Takeovers.Lost.Epoch >= t.Basis.Takeovers.Lost.Epoch {
+		t.Basis.Finalized, t.Basis.FinalizedAlone = t.Basis.Finalized || r.Finalized, t.Basis.FinalizedAlone || r.FinalizedAlone
+	}
 	*r = t.Basis
 	r.Generation, r.Unverified, r.Initialized = generation, false, true
 	return nil

@@ -181,6 +181,9 @@ func (f *follower) acknowledgeSnapshots(ctx context.Context) {
 			report.InboundCalls, report.SaveError, reported = f.table.Inbound.TakeCounts(), saveError, latest
 			if latest.isUnverified {
 				report.SavedWeights = latest.snapshot.Weights
+				if pinning := latest.snapshot.Pinning; pinning != nil {
+					report.SavedFinalizedBatches = pinning.FinalizedBatches
+				}
 			}
 			sender.sendReport(ctx, latest.controlAddress, report)
 			f.httpProxy.SetSampledBatches(sender.sampledBatches)

@@ -16,13 +16,13 @@ func (s State) hasFinalizedBatch(name string) bool {
 	return s.IsFinalized || slices.Contains(s.FinalizedBatches, name)
 }
 
-// isBatchFinalized also trusts the target site's records, which outlast a restore and a forced move of the state.
+// isBatchFinalized also trusts the target site's records and the proxies, which outlast a restore and a forced move of the state.
 func (c *change) isBatchFinalized(name string) bool {
-	return c.state.hasFinalizedBatch(name) || slices.ContainsFunc(c.listBatchResources(name), c.isRecordFinalizedAlone)
+	return c.state.hasFinalizedBatch(name) || slices.Contains(c.state.ReportedFinalizedBatches, name) || slices.ContainsFunc(c.listBatchResources(name), c.isRecordFinalizedAlone)
 }
 
 func (c *change) isRecordFinalizedAlone(resource string) bool {
-	return c.Records[c.Inventory.TargetSite][resource].FinalizedAlone
+	return c.Records[c.Inventory.TargetSite][resource].FinalizedAlone && !c.isTakenFromTarget(resource)
 }
 
 // ReplicaFilter reports whether the replicas of resource at site are out of service for good.
@@ -164,8 +164,9 @@ func (c *change) markBatchFinalized(name string) {
 // recoverFinalizedBatches marks each batch whose records are finalized, in a state that is older than the finalization. The
 // members of an unconfirmed batch may be outdated, so it waits for the operator.
 func (c *change) recoverFinalizedBatches() {
-	for resource, record := range c.Records[c.Inventory.TargetSite] {
-		if !record.FinalizedAlone {
+	c.recoverReportedBatches()
+	for resource := range c.Records[c.Inventory.TargetSite] {
+		if !c.isRecordFinalizedAlone(resource) {
 			continue
 		}
 		name := c.findBatchOf(resource)
@@ -173,4 +174,18 @@ func (c *change) recoverFinalizedBatches() {
 			c.markBatchFinalized(name)
 		}
 	}
+}
+
+// recoverReportedBatches covers a batch without a resource, which has no record. A proxy forgets the list once any batch is confirmed.
+func (c *change) recoverReportedBatches() {
+	if c.state.IsUnconfirmed {
+		c.state.ReportedFinalizedBatches = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.state.ReportedFinalizedBatches, c.SavedRouting.FinalizedBatches))))
+		return
+	}
+	for _, name := range c.state.ReportedFinalizedBatches {
+		if c.state.Batches[name].Weight == fullWeight && len(c.listOpenRecords(c.listBatchResources(name))) == 0 {
+			c.markBatchFinalized(name)
+		}
+	}
+	c.state.ReportedFinalizedBatches = nil
 }

@@ -18,7 +18,7 @@ const finalizedShopReason = "batch shop is finalized, and nothing of it returns 
 // checkFinalizedBatches requires that no site has finalized a batch or a record that the source site still serves.
 func (c *modelCluster) checkFinalizedBatches() {
 	for _, site := range c.sites {
-		if !slices.Contains(site.state.Migration.FinalizedBatches, "shop") {
+		if !slices.Contains(site.state.Migration.FinalizedBatches, "shop") || c.hasMissedTakeover(site.state.Migration) {
 			continue
 		}
 		require.Equal(c.t, fullWeight, site.state.GetWeights()["shop"])

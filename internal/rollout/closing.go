@@ -353,8 +353,8 @@ func (c *change) recoverFinalization() {
 }
 
 func (c *change) hasFinalizedRecord() bool {
-	for _, record := range c.Records[c.Site] {
-		if record.Finalized {
+	for resource, record := range c.Records[c.Site] {
+		if record.Finalized && !c.isTakenFromTarget(resource) {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ func (c *modelCluster) moveAllBatches() *modelCluster {
 // checkFinalized requires that a finalized state has left nothing at the source site.
 func (c *modelCluster) checkFinalized() {
 	for _, site := range c.sites {
-		if site.state.Migration.IsFinalized {
+		if site.state.Migration.IsFinalized && !c.hasMissedTakeover(site.state.Migration) {
 			require.Equal(c.t, map[string]domain.Weight{"shop": 100, "accounts": 100}, site.state.GetWeights())
 			require.False(c.t, c.effects.leaseEnds[north].After(c.now), "the job runs at the closed site")
 			for _, resource := range resourceNames {

@@ -312,7 +312,7 @@ func (c *modelCluster) stepProxy(site *modelSite) {
 				weights[name] = saved
 			}
 		}
-		site.savedRouting = SavedRouting{RoutingVersion: site.state.RoutingVersion, Weights: weights}
+		site.savedRouting = SavedRouting{RoutingVersion: site.state.RoutingVersion, Weights: weights, FinalizedBatches: site.state.Migration.FinalizedBatches}
 	}
 	c.stepTrial(site)
 	for batch, weight := range site.state.GetWeights() {

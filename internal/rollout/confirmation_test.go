@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 func buildConfirmation(shopWeight, accountsWeight domain.Weight) api.Command {
@@ -92,4 +93,38 @@ func TestLossOfBothStoresIsNotTakenForANewDeployment(t *testing.T) {
 	require.ErrorContains(t, err, "expected one of")
 	c.confirmShownWeights()
 	c.requireShop(api.BatchMoved, 100, ridge)
+}
+
+func TestTheProxiesKeepTheFinalizationOfABatchWithoutAResource(t *testing.T) {
+	c := startCluster(t, 1)
+	c.inv.Services = append(c.inv.Services, inventory.Service{Name: "mailer"})
+	plan := buildPlan()
+	plan.Batches = append(plan.Batches, domain.Batch{Name: "mail", Members: []string{"mailer"}})
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandApply, Plan: plan})
+	restoreStores := c.backUpStores()
+	c.requireOutcome(api.CommandDone, buildAdvance("mail", 100))
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandFinalizeBatch, Batch: "mail"})
+	c.runFor(time.Second)
+	restoreStores()
+	c.runFor(5 * time.Second)
+	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	c.runFor(time.Second)
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, buildRollback("mail", 0)).Reason, "is finalized")
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandConfirm, Weights: map[string]domain.Weight{"accounts": 0, "mail": 100}})
+	c.runFor(time.Second)
+	require.Equal(t, []string{"mail"}, c.sites[north].state.Migration.FinalizedBatches)
+}
+
+func TestACommandIsNotResubmittedOnceItsResultMayBeEvicted(t *testing.T) {
+	c := startCluster(t, 1)
+	firstSentAt, pause := c.observeSite(north).WallTime, api.Command{ID: "evicted", Kind: api.CommandPause}
+	for range maxFinishedOperations {
+		require.NoError(t, c.sites[north].state.Migration.CheckResubmission(pause, firstSentAt.Add(time.Nanosecond)))
+		c.runFor(tickInterval)
+		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandResume})
+	}
+	state := c.sites[north].state.Migration
+	require.ErrorContains(t, state.CheckResubmission(pause, firstSentAt), "may have run")
+	require.NoError(t, state.CheckResubmission(buildRollback("shop", 0), firstSentAt))
+	require.NoError(t, state.CheckResubmission(pause, c.observeSite(north).WallTime))
 }

@@ -68,6 +68,7 @@ func (c *change) stepCutover(operation *Operation) {
 	switch {
 	case !isComplete:
 	case isShifting:
+		c.releaseJobs(command.Batch)
 		c.enterPhase(operation, PhaseRouting)
 	case command.DryRun:
 		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")

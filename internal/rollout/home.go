@@ -24,8 +24,7 @@ const savedRollbackPrefix = "saved-routing-"
 // both are, the home of the newer state continues with it as unconfirmed, and the other site adopts that.
 func (c *change) adoptPeerState() {
 	peer, hasLostState := c.Peer.Migration, !c.site.IsVerified(c.RestoreID)
-	// A finalized state outranks one that a site took by force without knowing of it.
-	isPeerNewer := peer.IsFinalized && !c.state.IsFinalized || peer.IsFinalized == c.state.IsFinalized && peer.Version.Compare(c.state.Version) > 0
+	isPeerNewer := c.outranksState(peer, *c.state)
 	newer := *c.state
 	if isPeerNewer {
 		newer = peer

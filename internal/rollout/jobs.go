@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -70,10 +71,24 @@ func (m Machine) GetJobSignal(site SiteState, restoreID string, job inventory.Jo
 
 // getJobDestination returns the site at which job belongs.
 func (c *change) getJobDestination(job inventory.Job) domain.Site {
-	if c.state.IsFinalized || c.state.Batches[c.findBatchOf(job.GetMember())].Weight == fullWeight {
+	if c.state.IsFinalized {
 		return c.Inventory.TargetSite
 	}
-	return c.Inventory.SourceSite
+	return c.getJobSite(c.state.Batches[c.findBatchOf(job.GetMember())])
+}
+
+func (c *change) getJobSite(batch Batch) domain.Site {
+	if batch.Weight == fullWeight {
+		return cmp.Or(batch.JobSite, c.Inventory.TargetSite)
+	}
+	return cmp.Or(batch.JobSite, c.Inventory.SourceSite)
+}
+
+// releaseJobs lets the jobs of the batch called name follow its weight again.
+func (c *change) releaseJobs(name string) {
+	batch := c.state.Batches[name]
+	batch.JobSite = ""
+	c.state.Batches[name] = batch
 }
 
 func (c *change) stepJobs() {

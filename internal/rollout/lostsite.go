@@ -146,6 +146,30 @@ func (c *change) recoverTakeover() {
 	c.commitTakeover(operation)
 }
 
+// isTakenFromTarget reports whether the source site has taken resource over, and the target site's record may not show that yet.
+// A finalization in that record then does not count, since the source site had not heard of it.
+func (c *change) isTakenFromTarget(resource string) bool {
+	source, target := c.Inventory.SourceSite, c.Inventory.TargetSite
+	return c.Records[source][resource].Takeovers.Won.Epoch > c.Records[target][resource].Epoch ||
+		c.state.GetLostSite() == target && !c.state.Takeover.IsRestored && slices.Contains(listTakenResources(c.state.Takeover.Report), resource)
+}
+
+// outranksState reports whether state replaces other. A finalized state outranks one that a site took by force without knowing
+// of it, but not a later takeover of the resources, which have moved.
+func (m Machine) outranksState(state, other State) bool {
+	hasLaterTakeover := func(state, finalized State) bool {
+		return state.TakeoverVersion.Compare(finalized.Version) > 0 && state.GetLostSite() == m.Inventory.TargetSite
+	}
+	switch {
+	case state.IsFinalized == other.IsFinalized:
+		return state.Version.Compare(other.Version) > 0
+	case state.IsFinalized:
+		return !hasLaterTakeover(other, state)
+	default:
+		return hasLaterTakeover(state, other)
+	}
+}
+
 func (c *change) hasRecord(site domain.Site, isSelected func(ownership.Record) bool) bool {
 	for _, record := range c.Records[site] {
 		if isSelected(record) {

@@ -86,7 +86,7 @@ func (c *change) finishChange() SiteState {
 		c.state.IsUnconfirmed != c.previous.Migration.IsUnconfirmed || !reflect.DeepEqual(c.state.Plan, c.previous.Migration.Plan) ||
 		!maps.Equal(c.state.GetExternalRoutes(), c.previous.Migration.GetExternalRoutes()) ||
 		!maps.Equal(c.site.GetConfirmedWeights(), c.previous.GetConfirmedWeights()) ||
-		!slices.Equal(c.state.FinalizedBatches, c.previous.Migration.FinalizedBatches) {
+		!slices.Equal(c.state.FinalizedBatches, c.previous.Migration.FinalizedBatches) || c.state.GetLostSite() != c.previous.Migration.GetLostSite() {
 		c.site.RoutingVersion = c.getNextRoutingVersion()
 	}
 	if !reflect.DeepEqual(c.previous, c.site) {

@@ -55,8 +55,9 @@ type Observation struct {
 // SavedRouting is the newest routing that a proxy of this site has kept from before a restore or a loss of the store.
 type SavedRouting struct {
 	// RoutingVersion is 0 if no proxy has reported its weights.
-	RoutingVersion uint64
-	Weights        map[string]domain.Weight
+	RoutingVersion   uint64
+	Weights          map[string]domain.Weight
+	FinalizedBatches []string
 	// IsIncomplete is set while a proxy has reported no routing version.
 	IsIncomplete bool
 }

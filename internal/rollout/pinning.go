@@ -13,7 +13,7 @@ const returnDelay = 5 * time.Second
 // BuildPinningPolicy returns the exceptions to the affinity rules for this site's proxies.
 func (s SiteState) BuildPinningPolicy() *api.PinningPolicy {
 	policy := &api.PinningPolicy{ReturnDelays: map[string]time.Duration{}, Trials: map[string]api.Trial{}, IsSourceClosed: s.Migration.IsFinalized}
-	policy.FinalizedBatches = s.Migration.FinalizedBatches
+	policy.FinalizedBatches, policy.LostSite = s.Migration.FinalizedBatches, s.Migration.GetLostSite()
 	for name, weight := range s.GetWeights() {
 		switch batch := s.Migration.Batches[name]; {
 		case batch.IsReturning && batch.RollbackCause != "":

@@ -73,6 +73,8 @@ type State struct {
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// FinalizedBatches names the batches that were finalized singly, in order. It is replaced, and never shrinks.
 	FinalizedBatches []string `json:"finalized_batches,omitempty"`
+	// ReportedFinalizedBatches are those that the proxies have reported to an unconfirmed state. It is replaced.
+	ReportedFinalizedBatches []string `json:"reported_finalized_batches,omitempty"`
 	// TakeoverVersion is the state that has committed the last takeover, also one of stateless services.
 	TakeoverVersion Version       `json:"takeover_version,omitzero"`
 	Takeover        *SiteTakeover `json:"takeover,omitempty"`
@@ -104,6 +106,8 @@ type Batch struct {
 	RaisedRoutingVersion uint64 `json:"raised_routing_version,omitempty"`
 	// NeedsAnalysis is set while the analysis of Weight has neither passed nor been skipped.
 	NeedsAnalysis bool `json:"needs_analysis,omitempty"`
+	// JobSite keeps the batch's jobs where a takeover of the stateless services has left them, until its next cutover or rollback.
+	JobSite domain.Site `json:"job_site,omitempty"`
 	// IsReturning is set from the start of a rollback or an undo until the source site owns the batch's
 	// resources, or until one of them is ordered to the target site again.
 	IsReturning bool `json:"is_returning,omitempty"`

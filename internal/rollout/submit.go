@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
@@ -59,6 +60,21 @@ func (m Machine) Submit(site SiteState, command api.Command, observation Observa
 		return site, fmt.Errorf("%w: %s", ErrNotWriter, c.describeWriter())
 	}
 	return c.finishChange(), nil
+}
+
+// CheckResubmission returns an error if command, which was first sent at firstSentAt, may have run and been evicted since.
+// A rollback is never refused, and does no harm twice.
+func (s State) CheckResubmission(command api.Command, firstSentAt time.Time) error {
+	laterCount := 0
+	for _, operation := range s.Operations {
+		if operation.Phase == PhaseFinished && !operation.PhaseWallTime.Before(firstSentAt) {
+			laterCount++
+		}
+	}
+	if laterCount < maxFinishedOperations || command.Kind == api.CommandRollback || s.findOperation(command.ID) != nil {
+		return nil
+	}
+	return fmt.Errorf("the command may have run, but %d others have ended since it was first sent, and have replaced its result; check `siteshift audit` before you repeat it", laterCount)
 }
 
 // checkCommand validates what does not depend on the state, and fills in defaults.

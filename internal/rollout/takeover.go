@@ -29,6 +29,8 @@ type SiteTakeover struct {
 	// Generation is that of the takeover, and PhaseGeneration that of the command which has set Report.Phase.
 	Generation      domain.Generation `json:"generation"`
 	PhaseGeneration domain.Generation `json:"phase_generation,omitempty"`
+	// EmptiedCaches are those that the survivor owned already, and that may hold values of the writes which this run has given up.
+	EmptiedCaches []string `json:"emptied_caches,omitempty"`
 	// IsRestored is set if no intact store has verified the takeover. It may have ended since, so it takes no further resource.
 	IsRestored bool `json:"is_restored,omitempty"`
 }
@@ -150,8 +152,9 @@ func (c *change) commitTakeover(operation *Operation) {
 	c.routeAllBatchesHere(operation)
 	if !operation.Command.IsStatelessOnly {
 		c.raiseGeneration(operation)
+		emptiedCaches := c.listEmptiedCaches(*operation.Result.Takeover)
 		report := mergeTakeoverReports(c.state, *operation.Result.Takeover)
-		c.state.Takeover, operation.Result.Takeover = &SiteTakeover{Report: report, Generation: operation.Generation}, &report
+		c.state.Takeover, operation.Result.Takeover = &SiteTakeover{Report: report, Generation: operation.Generation, EmptiedCaches: emptiedCaches}, &report
 		operation.Resources = c.listAllResources()
 		c.takeOverJobs()
 		c.takeOverExternals()
@@ -159,6 +162,18 @@ func (c *change) commitTakeover(operation *Operation) {
 	c.markRoutingChange(operation)
 	operation.Result.UnroutedSites = []domain.Site{c.Site}
 	c.enterPhase(operation, PhaseTakeover)
+}
+
+// listEmptiedCaches includes those of an earlier run that their records lack.
+func (c *change) listEmptiedCaches(report api.TakeoverReport) (names []string) {
+	for _, resource := range report.Resources {
+		isPending := c.state.GetLostSite() == report.LostSite && slices.Contains(c.state.Takeover.EmptiedCaches, resource.Name) &&
+			c.Records[c.Site][resource.Name].Takeovers.DeclaredGeneration < c.state.Takeover.Generation
+		if resource.IsOwned && resource.Loss == api.LossCacheContents || isPending {
+			names = append(names, resource.Name)
+		}
+	}
+	return names
 }
 
 // mergeTakeoverReports keeps what an earlier run of the command has stated of the resources that it has taken over.
@@ -170,7 +185,7 @@ func mergeTakeoverReports(state *State, report api.TakeoverReport) api.TakeoverR
 	report.Phase, report.Resources = earlier.Phase, slices.Clone(report.Resources)
 	for index, resource := range report.Resources {
 		earlierIndex := slices.IndexFunc(earlier.Resources, func(candidate api.ResourceTakeover) bool { return candidate.Name == resource.Name })
-		if resource.IsOwned && earlierIndex >= 0 && earlier.Resources[earlierIndex].Loss != api.LossUnavailable {
+		if resource.IsOwned && resource.Loss != api.LossCacheContents && earlierIndex >= 0 && earlier.Resources[earlierIndex].Loss != api.LossUnavailable {
 			report.Resources[index] = earlier.Resources[earlierIndex]
 		}
 	}
@@ -205,6 +220,9 @@ func (c *change) routeAllBatchesHere(operation *Operation) {
 			batch.RaisedRoutingVersion = c.getNextRoutingVersion()
 		} else if weight > 0 {
 			batch.RaisedRoutingVersion = previous.RaisedRoutingVersion
+		}
+		if jobSite := c.getJobSite(previous); operation.Command.IsStatelessOnly && jobSite != c.Site {
+			batch.JobSite = jobSite
 		}
 		c.state.Batches[planned.Name] = batch
 		if _, isDue := c.findDueHook(planned.Name, c.getHookLevel(weight)); isDue {
@@ -335,6 +353,7 @@ func (m Machine) ListTakeoverTransitions(site SiteState, restoreID string, recor
 		if max(record.Takeovers.DeclaredGeneration, record.Takeovers.RejoinedGeneration) < takeover.Generation && record.FindTakeoverBlocker() == "" {
 			transitions[name] = ownership.Transition{
 				Kind: ownership.TakeOver, Generation: takeover.Generation, Epoch: max(remote.Epoch, remote.HighestUsedEpoch), IsSourceSite: m.Site == m.Inventory.SourceSite,
+				EmptiesCache: slices.Contains(takeover.EmptiedCaches, name),
 			}
 		}
 	}

@@ -28,6 +28,12 @@ func (c *modelCluster) stepTakeovers(name domain.Site) {
 	}
 }
 
+// hasMissedTakeover reports whether north has taken over without knowing of the finalization in state, which ridge keeps until it hears north.
+func (c *modelCluster) hasMissedTakeover(state State) bool {
+	survivor := c.sites[north].state.Migration
+	return survivor.GetLostSite() == ridge && survivor.TakeoverVersion.Compare(state.Version) > 0 && !survivor.hasFinalizedBatch("shop")
+}
+
 // loseSite cuts the link. The lost site's leader keeps running, which is the worst case.
 func (c *modelCluster) loseSite() *modelCluster {
 	c.isCut, c.history.allowsTwoWriters, c.handoffs = true, true, nil
@@ -295,4 +301,56 @@ func TestTheReportOfATakeoverNamesUnloggedTables(t *testing.T) {
 	}
 	_, warnings := inspectOrders(nil)
 	require.Regexp(t, "unlogged.*orders", warnings)
+}
+
+func TestATakeoverOfStatelessServicesMovesNoJobOnceTheLinkReturns(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob().loseSite()
+	c.requireTakeover(api.CommandDone, api.Command{Site: north, IsStatelessOnly: true})
+	c.isCut = false
+	c.runFor(2 * time.Minute)
+	require.Equal(t, []any{north, domain.Epoch(1)}, []any{c.effects.lastRun.ActiveSite, c.effects.lastRun.Epoch})
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	c.runUntil("the job runs at ridge", func() bool { return c.effects.lastRun.ActiveSite == ridge })
+}
+
+func TestATakeoverEmptiesTheSurvivorsCachesOnceIfAWriteMayBeLost(t *testing.T) {
+	for _, isLossless := range []bool{false, true} {
+		c := startCluster(t, 1)
+		c.inv.Resources[slices.IndexFunc(c.inv.Resources, func(resource inventory.Resource) bool { return resource.Name == "carts" })].Cache = true
+		c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+		if isLossless {
+			c.applyTransition(ridge, "users", ownership.Transition{Kind: ownership.StartWaiting, Basis: c.getRecord(ridge, "users")})
+		}
+		expectedEpoch, expectedLoss, databaseEpoch := c.getRecord(ridge, "carts").Epoch, api.LossNone, c.getRecord(ridge, "orders").Epoch
+		if !isLossless {
+			expectedEpoch, expectedLoss = expectedEpoch+1, api.LossCacheContents
+		}
+		c.loseSite()
+		for range 2 {
+			report := c.requireTakeover(api.CommandDone, api.Command{Site: north}).Takeover
+			require.Contains(t, report.Resources, api.ResourceTakeover{Name: "carts", Loss: expectedLoss, IsOwned: true})
+			require.Equal(t, []any{expectedEpoch, databaseEpoch}, []any{c.getRecord(ridge, "carts").Epoch, c.getRecord(ridge, "orders").Epoch})
+		}
+	}
+}
+
+func TestATakeoverUndoesAFinalizationThatTheSurvivorHasNotHeardOf(t *testing.T) {
+	for _, command := range []api.Command{finalizeShopCommand, finalizeCommand} {
+		c := startCluster(t, 1).moveAllBatches()
+		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: ridge})
+		c.submitCommand(ridge, command)
+		c.runUntil("ridge has committed the finalization", func() bool { return c.sites[ridge].state.Migration.hasFinalizedBatch("shop") })
+		c.loseSite()
+		require.True(t, c.getRecord(ridge, "orders").IsFinal())
+		require.False(t, c.sites[north].state.Migration.hasFinalizedBatch("shop"))
+		c.requireTakeover(api.CommandDone, api.Command{Site: ridge})
+		c.isCut = false
+		c.runFor(5 * time.Second)
+		for _, site := range c.sites {
+			require.False(t, site.state.Migration.hasFinalizedBatch("shop"))
+		}
+		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: ridge})
+		c.moveAllBatches().requireShop(api.BatchMoved, 100, ridge)
+		c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
+	}
 }

@@ -66,7 +66,21 @@ func (m Machine) InspectTakeover(site SiteState, isStatelessOnly bool, probe Los
 		}
 		report.Resources = append(report.Resources, entry)
 	}
+	c.markOutdatedCaches(report.Resources)
 	return report
+}
+
+// markOutdatedCaches empties each cache of the survivor if any other resource may lose a write, since nothing shows what a cache was filled from.
+func (c *change) markOutdatedCaches(entries []api.ResourceTakeover) {
+	mayLoseWrites := slices.ContainsFunc(entries, func(entry api.ResourceTakeover) bool {
+		isStaying := entry.Loss == api.LossUnavailable && (entry.IsExternal || c.findLastingBlocker(entry.Name) != "")
+		return entry.Loss != api.LossNone && entry.Loss != api.LossCacheContents && !isStaying
+	})
+	for index, entry := range entries {
+		if resource, _ := c.Inventory.FindResource(entry.Name); mayLoseWrites && resource.Cache && entry.Loss == api.LossNone {
+			entries[index].Loss = api.LossCacheContents
+		}
+	}
 }
 
 // inspectResource reports the second best replica, since the winner of an election holds at least what a majority does.

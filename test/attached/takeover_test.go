@@ -11,6 +11,7 @@ import (
 
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -63,6 +64,17 @@ func TestAConsumerThatIsAheadOfATakeoverSkipsNoChange(t *testing.T) {
 		}
 		return nil
 	})
+
+	directURL := f.replaceHost(ridgeURL, f.lab.WaitForPrimary(t, database).Address)
+	require.ErrorContains(t, startChangeStream(t.Context(), directURL, positions[0]), match[0])
+
+	var isBelowPosition []bool
+	labtest.WaitUntil(t, func() (err error) {
+		const format = "SELECT max(lsn) < '%s' FROM pg_logical_slot_peek_binary_changes('subscriber', NULL, NULL, 'proto_version', '1', 'publication_names', 'payments')"
+		isBelowPosition, err = queryColumn[bool](t.Context(), ridgeURL, fmt.Sprintf(format, positions[0]))
+		return err
+	})
+	knownbug.Expect(t, "W65", isBelowPosition[0], "a consumer that sends no position gets new commits below the one that it filters by")
 
 	t.Log("the subscriber continues from the position in the error")
 	// The origin is in use until its worker has exited.

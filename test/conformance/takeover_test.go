@@ -314,6 +314,8 @@ func runTakeover(t *testing.T, lostSite domain.Site, doAllWait bool) {
 	if !doAllWait {
 		l.waitForUnreplicatedWrites(t)
 	}
+	// A detach would end the wait unknown to the survivor.
+	l.RunCommand(t, "detach", ledgerName).RequireExitCode(t, 3)
 	l.killLostSite(t)
 	report := l.takeOver(t)
 	lost := l.requireReportedLoss(t, report, time.Now())

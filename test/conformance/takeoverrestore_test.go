@@ -43,22 +43,36 @@ func (l *takeoverLab) restoreStore(t *testing.T, site domain.Site, backupPath st
 	l.startLostSite(t)
 }
 
-func (l *takeoverLab) listResourceNames() (names []string) {
+// buildArguments returns the arguments of command for every resource but excludedName.
+func (l *takeoverLab) buildArguments(command, excludedName string) []string {
+	arguments := []string{command}
 	for _, history := range l.histories {
-		names = append(names, history.resource)
+		if history.resource != excludedName {
+			arguments = append(arguments, history.resource)
+		}
 	}
-	return names
+	return arguments
 }
 
-func (l *takeoverLab) runForAllResources(t *testing.T, command string) {
-	l.MustRunCommand(t, append([]string{command}, l.listResourceNames()...)...)
+// emptyStoppedMySQLReplicas follows the advice of an adoption, which takes no stopped MySQL.
+func (l *takeoverLab) emptyStoppedMySQLReplicas(t *testing.T, primaryName string) {
+	for _, process := range l.MustGetStatus(t).Processes {
+		if process.Resource == lab.MySQLDatabase && process.Name != primaryName {
+			require.NoError(t, os.RemoveAll(process.DataDirectory))
+		}
+	}
 }
 
 // adoptAgainAndRestore follows reconcileAndRejoin. survivorBackupPath is from between the takeover and the rejoin.
 func (l *takeoverLab) adoptAgainAndRestore(t *testing.T, lost map[string]map[int]time.Time, survivorBackupPath string) {
 	backupPaths := map[domain.Site]string{l.survivor: survivorBackupPath, l.lostSite: l.createBackup(t, l.lostSite)}
-	l.runForAllResources(t, "detach")
-	l.runForAllResources(t, "adopt")
+	var mySQLPrimary lab.Process
+	if slices.Contains(l.buildArguments("", ""), lab.MySQLDatabase) {
+		mySQLPrimary = l.WaitForPrimary(t, lab.MySQLDatabase)
+	}
+	l.MustRunCommand(t, l.buildArguments("detach", "")...)
+	l.emptyStoppedMySQLReplicas(t, mySQLPrimary.Name)
+	l.MustRunCommand(t, l.buildArguments("adopt", "")...)
 	l.RequireHealthy(t)
 	for _, site := range []domain.Site{l.survivor, l.lostSite} {
 		l.restoreStore(t, site, backupPaths[site])
@@ -71,19 +85,21 @@ func (l *takeoverLab) adoptAgainAndRestore(t *testing.T, lost map[string]map[int
 	}
 }
 
-func TestADetachAndAnAdoptionBeforeTheRejoinKeepTheDivergedWrites(t *testing.T) {
+func TestADetachAndAnAdoptionBetweenATakeoverAndItsRejoinKeepTheDivergedWrites(t *testing.T) {
 	skipUnlessLong(t)
 	l := startTakeoverLab(t, lab.North, false)
 	require.NoError(t, l.CutLink(t.Context(), linkemulator.Selector{}))
 	l.waitForUnreplicatedWrites(t)
 	l.killLostSite(t)
 	lost := l.requireReportedLoss(t, l.takeOver(t), time.Now())
-	l.runForAllResources(t, "detach")
+	// The adoption of a MySQL would be declined until its stopped copies were moved away.
+	detach := l.buildArguments("detach", lab.MySQLDatabase)
+	l.MustRunCommand(t, detach...)
 	l.startLostSite(t)
 	// The command is incomplete until the lost site's records have the takeover.
 	labtest.WaitUntil(t, func() error {
-		return l.BuildCommand(t.Context(), append([]string{"detach"}, l.listResourceNames()...)...).Run()
+		return l.BuildCommand(t.Context(), detach...).Run()
 	})
-	l.runForAllResources(t, "adopt")
+	l.MustRunCommand(t, l.buildArguments("adopt", lab.MySQLDatabase)...)
 	l.reconcileAndRejoin(t, lost)
 }

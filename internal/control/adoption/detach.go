@@ -15,8 +15,11 @@ import (
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
+const unrecordedDetachProblem = "the resource waits for both sites, and the other site cannot record that this ends; " +
+	"repeat the command once its agents and control nodes answer with the current release, or take that site over first"
+
 // detachResource releases the primary first: its agent makes the detach durable in the site store, after
-// which no agent that misses the rest can be elected.
+// which no agent that misses the rest can be elected. Only a follower's record that relies on the owner's wait precedes it.
 func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequest) (*api.DetachResult, error) {
 	resource, agents, err := c.listAgents(request.Resource)
 	if err != nil {
@@ -52,9 +55,11 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 				replica.Error, replica.HasRefused = err.Error(), !isUnreachable && !c.AreReplicasClosed(resource.Name, replica.Site)
 			case order.Preparation != "":
 				replica.Blocker = cmp.Or(answer.Blocker, replica.Blocker)
+			case order.MarksRecord:
+				replica.IsRecordDetached = answer.IsRecordDetached
 			case step != api.DetachConfirm:
 				replica.Address, replica.Primary, replica.Outcome = answer.Address, answer.Primary, answer.Outcome
-				replica.Epoch = answer.Epoch
+				replica.Epoch, replica.WaitsForBothSites = answer.Epoch, answer.WaitsForBothSites
 			case answer.Outcome != "":
 				replica.Outcome += "; " + answer.Outcome
 			}
@@ -98,6 +103,10 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 		}
 	}
 	primary, isPrimary := &result.Replicas[primaryIndex], func(index int) bool { return index == primaryIndex }
+	waitsForBothSites := primary.WaitsForBothSites
+	isFollower := func(index int) bool {
+		return agents[index].Site != primary.Site && resource.HasMember(agents[index].Name)
+	}
 	runStep(api.DetachPlan, selectsAll)
 	if c.hasRejoined(ctx, resource, agents, result.Replicas, primaryIndex) {
 		// Under a name that no agent has, each replica is released as a standby.
@@ -107,6 +116,9 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	}
 	if primary.Error != "" {
 		result.Problem = primary.Agent + ": " + primary.Error
+	}
+	if waitsForBothSites && !slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.Site != primary.Site && replica.Error == "" }) {
+		result.Problem = cmp.Or(result.Problem, unrecordedDetachProblem)
 	}
 	if request.DryRun || result.Problem != "" {
 		return result, nil
@@ -132,6 +144,17 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	}
 	if err := c.RecordAction(ctx, resource.Name, fmt.Sprintf("detach with primary %q", order.Primary)+describeBlockers(result)); err != nil {
 		return nil, err
+	}
+	if waitsForBothSites {
+		order.MarksRecord = true
+		runStep(api.DetachPlan, isFollower)
+		order.MarksRecord = false
+		order.IsFollowerRecordDetached = slices.ContainsFunc(result.Replicas, func(replica api.DetachedReplica) bool { return replica.IsRecordDetached })
+		if !order.IsFollowerRecordDetached {
+			result.Problem = unrecordedDetachProblem
+			markUnchanged(result)
+			return result, nil
+		}
 	}
 	runStep(api.DetachRelease, isPrimary)
 	if primary.Error != "" {

@@ -85,13 +85,13 @@ func (c *Client) FollowCommand(ctx context.Context, command api.Command, onEvent
 // pollCommand submits command to group until that succeeds, then polls it until ctx ends. accepted is closed once any group has accepted it.
 func pollCommand(ctx context.Context, command api.Command, group *AddressGroup, groupIndex int, polls chan<- poll, accepted <-chan struct{}) {
 	request := api.GetProgressRequest{CommandID: command.ID}
-	for isSubmitted, startedAt := false, time.Now(); ; {
+	for isSubmitted, startedAt, age := false, time.Now(), time.Duration(0); ; age = time.Since(startedAt) {
 		next := poll{groupIndex: groupIndex}
 		if isSubmitted {
 			// A hedged call may still encode its request after another has been answered.
 			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.GetProgress, new(request))
 		} else {
-			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.SubmitCommand, &api.SubmitCommandRequest{Command: command})
+			next.progress, next.err = callWithTimeout(ctx, callTimeout, group, rpc.SubmitCommand, &api.SubmitCommandRequest{Command: command, Age: age})
 		}
 		delay := retryDelay
 		if next.err == nil {

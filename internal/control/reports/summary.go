@@ -60,7 +60,7 @@ func (t *Table) GetSavedRouting() (saved rollout.SavedRouting) {
 		// A proxy reports without its weights until its snapshot stream has reconnected.
 		saved.IsIncomplete = saved.IsIncomplete || report.RoutingVersion == 0 || report.SavedWeights == nil
 		if report.SavedWeights != nil && report.RoutingVersion > saved.RoutingVersion {
-			saved.RoutingVersion, saved.Weights = report.RoutingVersion, report.SavedWeights
+			saved.RoutingVersion, saved.Weights, saved.FinalizedBatches = report.RoutingVersion, report.SavedWeights, report.SavedFinalizedBatches
 		}
 	})
 	return saved

@@ -48,10 +48,14 @@ func (t *Table) updateFinalization(snapshot api.Snapshot) {
 	t.finalization.Store(&next)
 }
 
-// findReaderSite returns this site, unless its servers of resource have stopped for good.
+// findReaderSite returns this site, unless its servers of resource have stopped for good or until a rejoin.
 func (t *Table) findReaderSite(resource string) domain.Site {
-	if f := t.finalization.Load(); f != nil && (f.policy.IsSourceClosed || slices.Contains(f.policy.FinalizedBatches, f.batchOf[resource])) {
+	switch f := t.finalization.Load(); {
+	case f == nil:
+	case f.policy.IsSourceClosed || slices.Contains(f.policy.FinalizedBatches, f.batchOf[resource]):
 		return f.inventory.TargetSite
+	case f.policy.LostSite == t.site:
+		return f.inventory.GetOtherSite(t.site)
 	}
 	return t.site
 }

@@ -21,6 +21,8 @@ func TestReadersCrossTheLinkOnlyOnceTheirResourceIsFinalized(t *testing.T) {
 		{nil, "north-1"},
 		{&api.PinningPolicy{FinalizedBatches: []string{"search"}}, "north-1"},
 		{&api.PinningPolicy{FinalizedBatches: []string{"checkout", "search"}}, "ridge-1"},
+		{&api.PinningPolicy{LostSite: "north"}, "ridge-1"},
+		{&api.PinningPolicy{LostSite: "ridge"}, "north-1"},
 		{&api.PinningPolicy{IsSourceClosed: true}, "ridge-1"},
 	} {
 		table.Update(api.Snapshot{Plan: plan, Pinning: step.policy})

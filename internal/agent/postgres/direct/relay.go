@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/protocol/hba"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/transport/link"
 	"siteshift.example/siteshift/internal/transport/tlsserver"
@@ -193,10 +194,17 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 		return err
 	}
 	go func() {
+		var requests io.Reader = c.client
+		if c.isReplication && c.database != hba.PhysicalReplication && c.CopyFeedback != nil {
+			reader, writer := io.Pipe()
+			defer reader.Close()
+			go func() { _ = writer.CloseWithError(c.CopyFeedback(ctx, writer, c.client)) }()
+			requests = reader
+		}
 		if c.CopyRequests == nil {
-			_, _ = io.Copy(server, c.client)
+			_, _ = io.Copy(server, requests)
 		} else {
-			_ = c.CopyRequests(server, c.client)
+			_ = c.CopyRequests(server, requests)
 		}
 		_ = server.(interface{ CloseWrite() error }).CloseWrite()
 	}()

@@ -39,6 +39,8 @@ type Hooks struct {
 	IsDetached func() bool
 	// CopyRequests, if set, forwards the messages that follow the startup packet.
 	CopyRequests func(server io.Writer, client io.Reader) error
+	// CopyFeedback, if set, precedes CopyRequests on a connection for logical replication.
+	CopyFeedback func(ctx context.Context, server io.Writer, client io.Reader) error
 	// IsUserRefused reports whether direct access is closed to every application of user.
 	IsUserRefused func(user string) bool
 	// NewReplyObserver returns a function that gets each CommandComplete and ReadyForQuery of one connection, before its barrier.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"regexp"
 	"strings"
@@ -16,13 +17,18 @@ var startReplicationPattern = regexp.MustCompile(`^\s*START_REPLICATION\s+SLOT\s
 // CopyFeedback implements driver.ChangeStreamer. It replaces a START_REPLICATION that Driver.CheckStreamStart rejects by a
 // statement that raises that error.
 func (s *Session) CopyFeedback(server io.Writer, client io.Reader) error {
+	return s.driver.CopyFeedback(s.ctx, server, client)
+}
+
+// CopyFeedback is Session.CopyFeedback for a direct client.
+func (d *Driver) CopyFeedback(ctx context.Context, server io.Writer, client io.Reader) error {
 	for requests := bufio.NewReader(client); ; {
 		start, size, err := peekRequest(requests)
 		if err != nil {
 			return err
 		}
 		destination := server
-		if rejection := s.checkStreamStart(start[0], start[pgwire.HeaderSize:]); rejection != nil {
+		if rejection := d.checkStreamStart(ctx, start[0], start[pgwire.HeaderSize:]); rejection != nil {
 			if _, err := server.Write(buildRaisingRequest(pgwire.RequestQuery, nil, rejection)); err != nil {
 				return err
 			}
@@ -34,14 +40,14 @@ func (s *Session) CopyFeedback(server io.Writer, client io.Reader) error {
 	}
 }
 
-func (s *Session) checkStreamStart(kind byte, body []byte) error {
+func (d *Driver) checkStreamStart(ctx context.Context, kind byte, body []byte) error {
 	match := startReplicationPattern.FindSubmatch(body)
-	if kind != pgwire.RequestQuery || match == nil || s.driver.CheckStreamStart == nil {
+	if kind != pgwire.RequestQuery || match == nil || d.CheckStreamStart == nil {
 		return nil
 	}
 	start, err := domain.ParseLSN(string(match[2]))
 	if err != nil {
 		return err
 	}
-	return s.driver.CheckStreamStart(s.ctx, strings.ToLower(string(match[1])), start)
+	return d.CheckStreamStart(ctx, strings.ToLower(string(match[1])), start)
 }
