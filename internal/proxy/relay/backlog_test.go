@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
@@ -71,6 +72,22 @@ func TestACloseBehindALargeSendBufferOnASlowNetworkArrives(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Sum32(), actual.Sum32())
 	require.Nil(t, spool.file)
+}
+
+func TestACloseBehindASendBufferOfOver256MiBArrives(t *testing.T) {
+	spool, sender := createSpool(t)
+	sent := make(chan error, 1)
+	go func() {
+		var err error
+		for index, chunk := 0, make([]byte, 1<<20); index < 300 && err == nil; index++ {
+			_, err = sender.Write(chunk)
+		}
+		sent <- errors.Join(err, sender.Close())
+	}()
+	// Like a kernel, the sender never pauses.
+	require.NoError(t, spool.readAhead(time.Hour, maxClientBufferSize, isNeverCanceled, func(time.Duration) { awaitEvent(t, spool) }))
+	require.True(t, spool.hasInputEnded(), "the proxy has stopped reading after %d bytes", spool.writeOffset)
+	require.NoError(t, <-sent)
 }
 
 // awaitEvent returns once the event loop has seen the input that was sent last, of which it spools one byte.

@@ -13,5 +13,5 @@
 //
 // A delayed request must not start once its client has closed the connection or its sending side. That close can wait behind a
 // large pipeline, so the proxy first reads the pipeline ahead into its temporary directory, for up to the length of the delay.
-// Beyond 4 GiB for all connections, it closes the connection. It can miss a close behind a client's send buffer of over 256 MiB.
+// Beyond 4 GiB for all connections, it closes the connection.
 package relay

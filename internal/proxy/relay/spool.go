@@ -19,8 +19,8 @@ const (
 	maxSpooledSize = 4 << 30
 	// maxWaitingSpoolSize limits what one session reads ahead while it only waits.
 	maxWaitingSpoolSize = 64 << 20
-	// maxClientBufferSize exceeds the send buffer of a client's socket: 4 MiB by default, and 16 to 128 MiB on tuned hosts.
-	maxClientBufferSize = 256 << 20
+	// maxClientBufferSize is the largest send buffer that a client's socket can have. The default is 4 MiB.
+	maxClientBufferSize = 2 << 30
 	// minBacklogSize is the unread input from which a client's close may be unable to arrive. It exceeds a TLS record.
 	minBacklogSize = 32 << 10
 	// quietTimeout is the time without input after which the client's socket counts as empty. It exceeds TCP's least retransmission timeout.
