@@ -79,7 +79,7 @@ func (s *service) applyDefinition(definition inventory.Service) *service {
 
 // hasSameConnections reports whether both connect to an instance, and probe it, in the same way.
 func (s *service) hasSameConnections(other *service) bool {
-	return s.HealthPath == other.HealthPath && reflect.DeepEqual(s.GetInstanceTLS(), other.GetInstanceTLS())
+	return s.HealthPath == other.HealthPath && s.IsHTTP() == other.IsHTTP() && reflect.DeepEqual(s.GetInstanceTLS(), other.GetInstanceTLS())
 }
 
 // reuseUpstreams replaces each upstream of g with that of previous at the same address, and returns the

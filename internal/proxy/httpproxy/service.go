@@ -64,6 +64,7 @@ func (s *service) setInstances(addresses []string) {
 
 func (s *service) newInstance(address string) *upstream {
 	instance, host := newUpstream(address, nil), address
+	instance.isTCP = s.Protocol == inventory.ProtocolTCP
 	if instance.tls = s.GetInstanceTLS(); instance.tls != nil {
 		// A server with several names refuses a Host that differs from the SNI.
 		host = instance.tls.ServerName

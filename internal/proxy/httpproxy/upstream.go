@@ -74,6 +74,10 @@ type upstream struct {
 	// probeRequest is the health check. Without one, an upstream is probed by a dial, and only while it is ejected or answers no call.
 	probeRequest func(ctx context.Context) (*http.Request, error)
 
+	// isTCP is set for an instance of a service with protocol tcp, and countsProbes once it has greeted a probe as MySQL does.
+	isTCP        bool
+	countsProbes atomic.Bool
+
 	isEjected atomic.Bool
 	isProbing atomic.Bool
 	// expectsHTTP2 is set during an instance's HTTP/2 handshake, and after one that has succeeded or timed out.
@@ -325,6 +329,9 @@ func (u *upstream) sendProbe() error {
 // probeConnection dials the instance. The kernel accepts connections for a paused process, so a gRPC
 // instance must also answer the HTTP/2 handshake. Any answer counts, since the address may serve HTTP/1.1 by now.
 func (u *upstream) probeConnection(ctx context.Context) error {
+	if u.countsProbes.Load() && !u.isEjected.Load() {
+		return nil
+	}
 	socket, err := u.dialConnection(ctx)
 	if err != nil {
 		return err
@@ -334,6 +341,9 @@ func (u *upstream) probeConnection(ctx context.Context) error {
 		return awaitRefusal(socket)
 	}
 	if !u.expectsHTTP2.Load() {
+		if u.isTCP && hasMySQLGreeting(socket) {
+			u.countsProbes.Store(true)
+		}
 		return socket.Close()
 	}
 	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{})
