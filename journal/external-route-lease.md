@@ -12,6 +12,7 @@ A proxy cannot tell an outage of the control nodes, in which it must keep servin
 
 - A stream's message renews the lease only if it follows the previous one within 1.5 s. After a pause, a heartbeat from before the hold may still be in the socket, so that stream is replaced.
 - After 0.7 s of silence the proxy asks up to three proxies of each site for their routes, and takes the newest. The first answers after a pause renew nothing, since those proxies may have been paused too.
+- The answer of a sibling that has had no lease since its start renews nothing (W67).
 - Each read from a client is checked after it has returned, so a pause between the check and the write affects only a request that is concurrent with the handoff.
 - Without an acknowledgement from every proxy of the old owner's site, `promote` waits until 2 s after the start of the fence.
 

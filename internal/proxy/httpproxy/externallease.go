@@ -23,7 +23,7 @@ import (
 // route only for api.ExternalLeaseDuration after evidence that it is current, and a handoff without its acknowledgement waits for
 // longer. The evidence is a message of a control node or, while those are silent, the routes of other proxies. See journal/external-route-lease.md.
 const (
-	// externalRoutesPath returns the routes of a proxy's snapshot. Release 8fd8432b answers 204, as to a health probe.
+	// externalRoutesPath returns a routesAnswer. Release 8fd8432b answers 204, as to a health probe.
 	externalRoutesPath = "/external-routes/v1"
 	maxRoutesSize      = 4 << 20
 	// A query starts at the first check after routeQueryAge without a renewal, and ends before the lease does.
@@ -35,6 +35,12 @@ const (
 )
 
 var errStreamGap = errors.New("the stream may have outdated messages waiting, and the routes of external resources need a current one")
+
+type routesAnswer struct {
+	Routes map[string]api.ExternalRoute `json:"routes,omitempty"`
+	// IsUnconfirmed is set by a proxy that has had no lease since its start. Its site may have been taken over meanwhile.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+}
 
 // externalLease holds times of clock.ReadBootTime.
 type externalLease struct {
@@ -117,7 +123,7 @@ func (p *Proxy) maintainExternalLease(ctx context.Context) {
 		isContinuous := p.externals.hasLease() || startedAt-queriedAt < api.ExternalLeaseDuration
 		queriedAt = startedAt
 		renewedAt := lease.renewedAt.Load()
-		routes, isAnswered := queryRoutes(ctx, slices.Concat(siblings, listUsablePeers(current.peers)))
+		routes, isAnswered := queryRoutes(ctx, siblings, listUsablePeers(current.peers))
 		if !isAnswered || lease.renewedAt.Load() != renewedAt {
 			continue
 		}
@@ -144,20 +150,20 @@ func listUsablePeers(peers upstreamGroup) []*upstream {
 	return usable[:min(queriedProxyCount, len(usable))]
 }
 
-// queryRoutes returns the newest route of each resource that any of proxies has.
-func queryRoutes(ctx context.Context, proxies []*upstream) (newest map[string]api.ExternalRoute, isAnswered bool) {
+// queryRoutes returns the newest route of each resource that any proxy has. isAnswered ignores the siblings that have only their saved routes.
+func queryRoutes(ctx context.Context, siblings, peers []*upstream) (newest map[string]api.ExternalRoute, isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeQueryTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	newest = map[string]api.ExternalRoute{}
-	for _, proxy := range proxies {
+	for index, proxy := range slices.Concat(siblings, peers) {
 		queries.Go(func() {
-			routes, err := proxy.fetchRoutes(ctx)
+			answer, err := proxy.fetchRoutes(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
-			isAnswered = isAnswered || err == nil
-			for name, route := range routes {
+			isAnswered = isAnswered || err == nil && (!answer.IsUnconfirmed || index >= len(siblings))
+			for name, route := range answer.Routes {
 				if supersedes(route, newest[name]) {
 					newest[name] = route
 				}
@@ -173,28 +179,34 @@ func supersedes(route, other api.ExternalRoute) bool {
 	return route.Epoch > other.Epoch || route.Epoch == other.Epoch && route.IsHeld
 }
 
-func (u *upstream) fetchRoutes(ctx context.Context) (routes map[string]api.ExternalRoute, err error) {
+func (u *upstream) fetchRoutes(ctx context.Context) (answer routesAnswer, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+u.address+externalRoutesPath, nil)
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	response, err := u.sendRequest(httpmessage.Outbound{Request: request})
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNoContent {
-		return nil, nil
+		return answer, nil
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxRoutesSize)).Decode(&routes); err != nil {
-		return nil, err
-	}
-	return routes, nil
+	err = json.NewDecoder(io.LimitReader(response.Body, maxRoutesSize)).Decode(&answer)
+	return answer, err
 }
 
+// serveExternalRoutes includes the changes of an owner that this proxy has learned, but no learned hold, which two proxies would keep alive.
 func (p *Proxy) serveExternalRoutes(writer http.ResponseWriter) {
-	p.externals.mutex.Lock()
-	routes := maps.Clone(p.externals.latest)
-	p.externals.mutex.Unlock()
-	_ = json.NewEncoder(writer).Encode(routes) // The caller repeats its query.
+	t := &p.externals
+	answer := routesAnswer{Routes: map[string]api.ExternalRoute{}, IsUnconfirmed: t.lease.renewedAt.Load() < 0}
+	t.mutex.Lock()
+	maps.Copy(answer.Routes, t.latest)
+	for name, route := range t.learned {
+		if route.Epoch > max(answer.Routes[name].Epoch, 1) {
+			answer.Routes[name] = api.ExternalRoute{Owner: route.Owner, Epoch: route.Epoch}
+		}
+	}
+	t.mutex.Unlock()
+	_ = json.NewEncoder(writer).Encode(answer) // The caller repeats its query.
 }

@@ -2,6 +2,7 @@ package httpproxy_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -29,7 +30,7 @@ type externalFixture struct {
 	requests []string
 }
 
-func newExternalFixture(t *testing.T, proxyCount int) *externalFixture {
+func newExternalFixture(t *testing.T, proxyCount int, options ...func(*inventory.Inventory)) *externalFixture {
 	f := &externalFixture{t: t, listener: openListener(t)}
 	serveAs := func(site string) []string {
 		return startTCPInstance(t, func(connection *net.TCPConn) {
@@ -45,9 +46,9 @@ func newExternalFixture(t *testing.T, proxyCount int) *externalFixture {
 			}
 		})
 	}
-	f.fixture = newFixtureWithProxies(t, proxyCount, serveAs("north"), serveAs("ridge"), func(inv *inventory.Inventory) {
+	f.fixture = newFixtureWithProxies(t, proxyCount, serveAs("north"), serveAs("ridge"), append(options, func(inv *inventory.Inventory) {
 		inv.Services[0].Protocol, inv.Services[0].External = inventory.ProtocolTCP, &inventory.External{MaxHold: time.Hour}
-	})
+	})...)
 	return f
 }
 
@@ -143,4 +144,32 @@ func TestProxyWithoutControlNodesFollowsTheRoutesOfOtherProxies(t *testing.T) {
 	held := f.sendLine(dialListener(t, f.listener), "held")
 	setExternalRoute(api.ExternalRoute{Owner: "ridge", Epoch: 2}, f.proxies[1:]...)
 	require.Equal(t, "ridge", f.readSite(held))
+}
+
+func TestRestartedProxiesOfASiteDoNotConfirmEachOthersSavedRoutes(t *testing.T) {
+	t.Parallel()
+	for _, isLinkUp := range []bool{true, false} {
+		t.Run(fmt.Sprintf("link up %t", isLinkUp), func(t *testing.T) {
+			t.Parallel()
+			f := newExternalFixture(t, 4, func(inv *inventory.Inventory) {
+				for index := 1; index < len(inv.Proxies) && !isLinkUp; index += 2 {
+					inv.Proxies[index].Peer.Address = getRefusingAddress(t)
+				}
+			})
+			setExternalRoute(api.ExternalRoute{Owner: "ridge", Epoch: 2}, f.proxies[1], f.proxies[3])
+			maintainOwnLease, maintainSiblingLease := f.north.EnforceExternalLease(), f.proxies[2].EnforceExternalLease()
+			go maintainOwnLease(t.Context())
+			go maintainSiblingLease(t.Context())
+			f.serveClients()
+			client := f.sendLine(dialListener(t, f.listener), "write")
+			if isLinkUp {
+				require.Equal(t, "ridge", f.readSite(client))
+				return
+			}
+			require.Never(t, func() bool { return len(f.listRequests()) > 0 }, api.ExternalLeaseDuration, pollInterval)
+			// A control node tells the sibling that the site still owns the resource.
+			require.NoError(t, f.proxies[2].ConfirmExternalRoutes(0))
+			require.Equal(t, "north", f.readSite(client))
+		})
+	}
 }
