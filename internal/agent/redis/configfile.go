@@ -19,7 +19,7 @@ const (
 )
 
 // requiredCommands are used by the agent or the gate. They may be renamed, but not disabled.
-var requiredCommands = strings.Fields("ACL CLIENT CONFIG DISCARD FUNCTION INFO REPLICAOF")
+var requiredCommands = strings.Fields("ACL CLIENT CONFIG FUNCTION INFO REPLICAOF")
 
 // replicationCommands are sent under their original names: by a replica, or by a primary for an expiry, a script or a command that it rewrites.
 var replicationCommands = strings.Fields(`PING PSYNC REPLCONF DEL EXEC HDEL HSET LMOVE LPOP MULTI PERSIST PEXPIREAT RPOP RPOPLPUSH SELECT SET SREM

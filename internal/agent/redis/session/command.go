@@ -26,7 +26,7 @@ const (
 	effectSubscription
 	// effectScan takes a cursor and returns the next one.
 	effectScan
-	// effectAbortedExec is an EXEC that was replaced with DISCARD, since its WATCH was on another server.
+	// effectAbortedExec is an EXEC that was made to fail, since its WATCH was on another server.
 	effectAbortedExec
 	// effectClientID returns the ID of the server connection.
 	effectClientID

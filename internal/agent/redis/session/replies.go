@@ -97,6 +97,10 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 	case command.effect == effectOffset:
 		s.finishOffsetCommand(hasFailed)
 		return nil
+	case command.effect == effectAbortedExec && s.transaction.isInMulti:
+		whole, hasFailed = s.transaction.encodeAbort(s.isRESP3()), false
+	case command.effect == effectAbortedExec: // The server has refused the MULTI.
+		whole = resp.EncodeError("ERR", "EXEC without MULTI")
 	case hasFailed && s.transaction.isInMulti:
 		s.transaction.observeQueueError(whole.GetText())
 	case (command.effect == effectClientID || command.effect == effectHello) && !hasFailed && !s.transaction.isInMulti:
@@ -109,8 +113,6 @@ func (s *Session) finishReply(marker byte, whole resp.Value) []byte {
 		s.transaction.digestPairs = append(s.transaction.digestPairs, command.arguments[1:]...)
 	case command.effect == effectScript:
 		whole = replaceDigests(whole, command.arguments[1:])
-	case command.effect == effectAbortedExec && !hasFailed:
-		whole = s.transaction.encodeAbort(s.isRESP3())
 	}
 	if command.effect != effectNone {
 		s.removeObserved()

@@ -256,7 +256,8 @@ func (s *Session) observeCommand(command command, leading [][]byte, encoded []by
 	case command.effect == effectScan:
 		encoded = s.translateCursor(command, leading, encoded)
 	case command.effect == effectExec && command.argumentCount == 0 && s.mustAbortExec():
-		command.effect, encoded = effectAbortedExec, s.encodeCommand("DISCARD")
+		// The server discards the transaction at an EXEC with an argument. Unlike DISCARD, that needs no further permission.
+		command.effect, encoded = effectAbortedExec, s.encodeCommand("EXEC", "abort")
 	}
 	if command.effect != effectNone && command.effect != effectScript && !s.isUntracked {
 		s.addObserved(command, command.arguments...)
