@@ -38,17 +38,27 @@ func (n *Node) ObservePartialRecord(now time.Duration, receivedLSN domain.LSN) {
 // can replay, so the upstream must have advanced meanwhile, or be waiting for a position in a handoff.
 func (n *Node) checkStall() {
 	position, upstream := n.replica.Position, n.peers[n.goal.Upstream]
-	isBehind := n.config.HasOrderedLog() && n.goal.Mode == ModeFollow && position != domain.Position{} && n.replica.Rebuild.Phase != RebuildRequested &&
-		n.now-upstream.receivedAt < 3*remoteHeartbeatInterval && upstream.Position.Compare(position) > 0
+	isBehind := n.goal.Mode == ModeFollow && position != domain.Position{} && n.replica.Rebuild.Phase != RebuildRequested &&
+		n.now-upstream.receivedAt < 3*remoteHeartbeatInterval && n.isAheadOfReplica(upstream.Position)
 	if !isBehind || position != n.stall.position {
 		n.stall = stallState{position: position, upstreamPosition: upstream.Position, startedAt: n.now}
 		return
 	}
-	if n.stall.upstreamPosition.Compare(position) <= 0 {
+	if !n.isAheadOfReplica(n.stall.upstreamPosition) {
 		n.stall.upstreamPosition = upstream.Position
 	}
-	isAwaited := upstream.Position != n.stall.upstreamPosition || upstream.Request.Position.Compare(position) > 0
+	isAwaited := upstream.Position != n.stall.upstreamPosition || n.isAheadOfReplica(upstream.Request.Position)
 	n.stall.isStalled = n.stall.isStalled || isAwaited && n.now-n.stall.startedAt >= ReplayStallTimeout
+}
+
+// isAheadOfReplica compares an upstream's position with this replica's. Without an ordered log it judges only a follower's primary,
+// for which any other timeline than its own is the owner's later one.
+func (n *Node) isAheadOfReplica(position domain.Position) bool {
+	own := n.replica.Position
+	if n.config.HasOrderedLog() {
+		return position.Compare(own) > 0
+	}
+	return n.record.Primary == n.config.Agent && position != domain.Position{} && (position.Timeline != own.Timeline || position.LSN > own.LSN)
 }
 
 // findSitePosition returns the lowest position of the site's replicas that are heard and keep their data.

@@ -10,3 +10,8 @@
 - **Tests:** `TestEachFileThatIsEmptyTruncatedOrMissingCountsAsDamage`, `TestNoFailureOrCrashDuringAStartLosesASavedWrite`, `TestFilesOfThePreviousReleaseLoadUnlessTheirBaseIsEmpty`.
 - **Cost:** A start reads the base once more. The base gets a `.crc32` file, which 8fd8432b ignores. A file-level copy of a running replica can count as damaged.
 - **Limits:** A base without the RDB preamble has no recorded length from the end of its rewrite until the next write or periodic check.
+
+## The other files
+
+An empty or truncated `siteshift-configuration.json` kept the replica from starting, and without the file a replica could win an election with no ACL user. A duplicate now replaces it
+(`TestEitherFileOfTheStoredConfigurationRestoresTheOther`). A failed read of `redis.pid`, of the stored clock offset or of the data directory no longer counts as a missing file.

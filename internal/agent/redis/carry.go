@@ -28,6 +28,8 @@ const (
 	carriedFileName           = "siteshift-configuration.json"
 	carriedFormatVersion      = 1
 	configurationPollInterval = time.Second
+	// duplicateSuffix names a second copy. A replica without either would win an election without the ACL users.
+	duplicateSuffix = ".duplicate"
 )
 
 // storedConfiguration is the content of carriedFileName. A replica's server starts with it.
@@ -71,19 +73,37 @@ func (e *Engine) useConfiguration(stored storedConfiguration) {
 
 // loadConfiguration reads the stored configuration. Without one, FormatVersion stays zero.
 func (e *Engine) loadConfiguration() error {
-	var stored storedConfiguration
-	content, err := os.ReadFile(e.getCarriedPath())
+	stored, err := readConfigurationFile(e.getCarriedPath())
+	duplicate, duplicateErr := readConfigurationFile(e.getCarriedPath() + duplicateSuffix)
+	_, isMalformed := errors.AsType[*json.SyntaxError](err)
+	needsRepair := err != nil || !reflect.DeepEqual(stored, duplicate)
+	if (isMalformed || errors.Is(err, fs.ErrNotExist)) && !errors.Is(duplicateErr, fs.ErrNotExist) {
+		stored, err = duplicate, duplicateErr
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	e.useConfiguration(stored)
+	if err == nil && needsRepair {
+		if err := e.writeConfiguration(stored); err != nil {
+			slog.Warn("the stored configuration has only one intact file", "resource", e.Resource.Name, "error", err)
+		}
+	}
+	return nil
+}
+
+func readConfigurationFile(path string) (stored storedConfiguration, err error) {
+	content, err := callWithFaults(os.ReadFile, path)
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
 	if err == nil && stored.FormatVersion != carriedFormatVersion {
 		err = fmt.Errorf("format_version is %d, but this build reads version %d", stored.FormatVersion, carriedFormatVersion)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", e.getCarriedPath(), err)
+	if err != nil {
+		return storedConfiguration{}, fmt.Errorf("%s: %w", path, err)
 	}
-	e.useConfiguration(stored)
-	return nil
+	return stored, nil
 }
 
 // storeConfigurationLocked makes a changed configuration durable, and has the downstream replicas fetch it.
@@ -106,7 +126,10 @@ func (e *Engine) writeConfiguration(stored storedConfiguration) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(e.getCarriedPath(), content)
+	if err := durable.WriteFile(e.getCarriedPath(), content); err != nil {
+		return err
+	}
+	return durable.WriteFile(e.getCarriedPath()+duplicateSuffix, content)
 }
 
 // forgetConfiguration lets a later adoption find the server as it is then.
@@ -115,7 +138,7 @@ func (e *Engine) forgetConfiguration() error {
 	defer e.carried.mutex.Unlock()
 	e.useConfiguration(storedConfiguration{})
 	e.dataClock.clearSamples()
-	return errors.Join(os.RemoveAll(e.getClockOffsetPath()), os.RemoveAll(e.getCarriedPath()))
+	return errors.Join(os.RemoveAll(e.getClockOffsetPath()), os.RemoveAll(e.getCarriedPath()+duplicateSuffix), os.RemoveAll(e.getCarriedPath()))
 }
 
 // publishConfiguration stores the configuration of a primary.

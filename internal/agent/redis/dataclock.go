@@ -124,18 +124,19 @@ type storedClock struct {
 }
 
 // readStoredClock returns the zero value for a missing or damaged file.
-func (e *Engine) readStoredClock() (stored storedClock) {
-	content, _ := files.ReadIfPresent(e.getClockOffsetPath())
-	_ = json.Unmarshal([]byte(content), &stored)
-	return stored
+func (e *Engine) readStoredClock() (stored storedClock, err error) {
+	content, err := callWithFaults(files.ReadIfPresent, e.getClockOffsetPath())
+	_ = json.Unmarshal([]byte(content), &stored) // The next sample from the upstream replaces it.
+	return stored, err
 }
 
 // restoreClock continues the estimate of an earlier run of the agent.
-func (e *Engine) restoreClock() {
-	stored := e.readStoredClock()
+func (e *Engine) restoreClock() error {
+	stored, err := e.readStoredClock()
 	if bootID, err := clock.ReadBootID(); err == nil && stored.BootID == bootID {
 		e.dataClock.bootTime, e.dataClock.uncertainty = stored.BootTime, stored.Uncertainty
 	}
+	return err
 }
 
 // storeClock writes the estimate, if it has changed.
@@ -145,7 +146,7 @@ func (e *Engine) storeClock(ctx context.Context) {
 	e.dataClock.mutex.Lock()
 	next := storedClock{Offset: offset, BootID: bootID, BootTime: e.dataClock.bootTime, Uncertainty: e.dataClock.uncertainty}
 	e.dataClock.mutex.Unlock()
-	stored := e.readStoredClock()
+	stored, _ := e.readStoredClock() // An unreadable file is written again.
 	difference := max((offset - stored.Offset).Abs(), next.BootTime.Sub(stored.BootTime).Abs(), stored.Uncertainty)
 	if !isKnown || ctx.Err() != nil || difference <= uncertainty+maxClockOffset/4 {
 		return

@@ -14,8 +14,8 @@
 //
 // # Configuration
 //
-// The copy is siteshift-configuration.json in the data directory. A Redis that holds data saves a change through a proxy like a
-// write, and a direct one follows within about a second. A cache's failover keeps the latest copy among the replicas that vote. A
+// The copy is siteshift-configuration.json in the data directory, with a duplicate that replaces a damaged one. A Redis that holds data
+// saves a change through a proxy like a write, and a direct one follows within about a second. A cache's failover keeps the latest copy among the replicas that vote. A
 // handoff undoes a CONFIG SET of a setting that the inventory names. A replica keeps the file names that it was adopted with.
 //
 //   - The other site stops replicating while it refuses a setting or lacks a module, and status names the cause. A standby of the
@@ -35,12 +35,11 @@
 // # Files
 //
 // A write waits for its own sync, the marker's, the replica's and that of the replica's checksum. The checksum is a .crc32 file
-// beside each append-only file of commands. A replica acknowledges a write only once that covers it, and a start discards the
-// rest. A replica whose files do not load or do not match counts as empty.
+// beside each part of the append-only file. A replica acknowledges a write only once that covers it, and a start discards the
+// rest. A replica whose files do not load or do not match counts as empty (verification.go).
 //
-// A server that rejects a command of its primary or of its own file exits, and takes a full copy. The other site takes one if it
-// had received an unconfirmed write that a failover discarded. A replica with the data of another resource or cluster is left
-// untouched.
+// A server that rejects a command of its primary or of its own file exits, and takes a full copy. The other site receives only
+// saved writes. A replica with the data of another resource or cluster is left untouched.
 //
 // Files that the first version wrote last do not name their resource. They win an election only if they continue another
 // replica's, and otherwise status asks the operator to check them. They count as this resource's if they share a marker (epoch,

@@ -19,7 +19,8 @@ const (
 	// disklessPrefix begins a snapshot after which the server sends nothing until the replica's first acknowledgement.
 	disklessPrefix = "$EOF:"
 	// backlogRetention is how long a replica has to connect again after a copy, whatever the size of the backlog.
-	backlogRetention = 5 * time.Second
+	backlogRetention  = 5 * time.Second
+	barrierRetryDelay = 100 * time.Millisecond
 )
 
 var errOutdatedConfiguration = errors.New("the configuration has changed during the copy")
@@ -103,7 +104,21 @@ func (r *downstreamRelay) forwardStream(ctx context.Context, replica io.Writer, 
 			return errOutdatedConfiguration
 		}
 	}
+	if r.downstream.IsRemote && !r.engine.Resource.Cache {
+		return engine.CopyAfterBarrier(ctx, replica, stream, r.engine.awaitSavedStream)
+	}
 	return engine.CopyBytes(ctx, replica, stream)
+}
+
+// awaitSavedStream returns once no failover can discard what the primary has sent, so that the other site shows only saved data.
+// It outlasts a busy server, since the end of the stream would restart a copy.
+func (e *Engine) awaitSavedStream(ctx context.Context) error {
+	for {
+		_, err := e.WriteMarker(ctx)
+		if err == nil || errors.Is(err, errNotPrimary) || clock.Sleep(ctx, barrierRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 func (r *downstreamRelay) forwardCommands(ctx context.Context, server io.Writer, replica io.Reader) error {

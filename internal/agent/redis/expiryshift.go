@@ -79,7 +79,11 @@ func (e *Engine) translateExpiryTimes(ctx context.Context, keepsKeys bool) error
 	offset, uncertainty, isMeasured := e.measureClockOffset(ctx)
 	if !isMeasured {
 		// A reboot may have set the clock, so a stored offset only ever postpones an expiry.
-		offset = max(e.readStoredClock().Offset, totalShift)
+		stored, err := e.readStoredClock()
+		if err != nil {
+			return err
+		}
+		offset = max(stored.Offset, totalShift)
 	}
 	if shift := (offset - totalShift).Round(time.Millisecond); keepsKeys && shift.Abs() > maxClockOffset+uncertainty {
 		slog.Warn("shifting all expiry times, since the wall clock differs from the last primary's", "resource", e.Resource.Name, "shift", shift)

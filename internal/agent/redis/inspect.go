@@ -76,7 +76,11 @@ func (e *Engine) listChanges(ctx context.Context) (current, changes map[string]s
 	hasPassword := func(line string) bool {
 		return strings.HasPrefix(line, "user default ") && !strings.Contains(line, " nopass")
 	}
-	if slices.ContainsFunc(e.client.ACLList(ctx).Val(), hasPassword) {
+	users, err := e.client.ACLList(ctx).Result()
+	if err := ignoreRefusal(err); err != nil {
+		return nil, nil, fmt.Errorf("ACL LIST has failed: %w", err)
+	}
+	if slices.ContainsFunc(users, hasPassword) {
 		delete(changes, "requirepass")
 	}
 	for _, name := range secondChannelSettingNames {
@@ -110,9 +114,11 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 	}
 	id, fields, err := e.findServer(ctx)
 	if errors.Is(err, os.ErrNotExist) {
-		inspection.Server, err = api.ServerEmpty, nil
-		if e.hasStoredData() {
+		var hasData bool
+		if hasData, err = e.hasStoredData(); hasData {
 			inspection.Server = api.ServerStopped
+		} else if err == nil {
+			inspection.Server = api.ServerEmpty
 		}
 	} else if err == nil {
 		inspection.PID, inspection.Version, inspection.Server = id.PID, getServerVersion(fields), api.ServerStandby
@@ -132,13 +138,27 @@ func (e *Engine) Inspect(ctx context.Context, primary *api.Inspection) api.Inspe
 }
 
 // hasStoredData reports whether the data directory holds a snapshot or an append-only file, under any name.
-func (e *Engine) hasStoredData() bool {
-	listPaths := func(pattern string) []string {
-		paths, _ := filepath.Glob(filepath.Join(e.Replica.DataDirectory, pattern))
-		return paths
+func (e *Engine) hasStoredData() (bool, error) {
+	entries, err := callWithFaults(os.ReadDir, e.Replica.DataDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
 	}
-	hasMatch := func(pattern string) bool { return len(listPaths(pattern)) > 0 }
-	return slices.ContainsFunc([]string{"*.rdb", "*.aof", "appendonly*", "*/*.manifest"}, hasMatch) || slices.ContainsFunc(listPaths("*"), isSnapshot)
+	isManifest := func(entry os.DirEntry) bool { return strings.HasSuffix(entry.Name(), manifestSuffix) }
+	for _, entry := range entries {
+		name, path := entry.Name(), filepath.Join(e.Replica.DataDirectory, entry.Name())
+		if strings.HasSuffix(name, ".rdb") || strings.HasSuffix(name, ".aof") || strings.HasPrefix(name, "appendonly") || isSnapshot(path) {
+			return true, nil
+		}
+		children, readErr := callWithFaults(os.ReadDir, path)
+		if slices.ContainsFunc(children, isManifest) {
+			return true, nil
+		}
+		// The server could not use a directory that its user may not read either, such as lost+found.
+		if entry.IsDir() && !errors.Is(readErr, os.ErrPermission) && !errors.Is(readErr, os.ErrNotExist) {
+			err = errors.Join(err, readErr)
+		}
+	}
+	return false, err
 }
 
 func isSnapshot(path string) bool {

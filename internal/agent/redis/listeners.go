@@ -55,11 +55,12 @@ func (e *Engine) GetServerAddress() string {
 func (e *Engine) IsPrivate() bool { return e.public.privateHost.Load() != nil }
 
 // observeListeners finds out whether a running server is private.
-func (e *Engine) observeListeners() {
+func (e *Engine) observeListeners() error {
 	// Only a server that an agent has started has this file.
-	content, _ := os.ReadFile(filepath.Join(e.Replica.DataDirectory, "redis.pid"))
-	pid, _ := strconv.Atoi(strings.TrimSpace(string(content)))
+	content, err := callWithFaults(files.ReadIfPresent, filepath.Join(e.Replica.DataDirectory, "redis.pid"))
+	pid, _ := strconv.Atoi(strings.TrimSpace(content))
 	e.public.privateHost.Store(e.FindPrivateHost(pid))
+	return err
 }
 
 // localPrivilegeNames are the settings whose value "local" trusts each client with a loopback address.
@@ -215,8 +216,7 @@ func (e *Engine) CloseOwnListeners(ctx context.Context) error {
 	}
 	// The reply may be lost.
 	err = e.client.ConfigSet(ctx, "bind", host).Err()
-	e.observeListeners()
-	return errors.Join(err, e.RefreshListeners())
+	return errors.Join(err, e.observeListeners(), e.RefreshListeners())
 }
 
 // restoreOwnListeners gives process id its addresses back.

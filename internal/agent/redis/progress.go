@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
+	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 // ReadProgress implements engine.Engine. The timeline is the start of the replication ID. The checksums
@@ -45,6 +48,9 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 		return progress, nil
 	}
 	progress.Position, err = parsePosition(fields)
+	if progress.IsStandby && e.isReceiving(ctx, progress, fields) {
+		progress.PartialLSN = domain.LSN(clock.ReadBootTime()) // Only its growth counts.
+	}
 	switch {
 	case e.Resource.Cache:
 		progress.MajorityLSN = progress.Position.LSN
@@ -59,6 +65,25 @@ func (e *Engine) ReadProgress(ctx context.Context) (engine.Progress, error) {
 	}
 	return progress, err
 }
+
+// isReceiving reports whether a standby has a reason for a constant position: it takes a copy, or has only a part of a large command
+// or transaction. The server itself ends a transfer that stands still. fields are those of INFO replication.
+func (e *Engine) isReceiving(ctx context.Context, progress engine.Progress, fields map[string]string) bool {
+	// A handshake that is refused ends sooner.
+	const minCopyDuration = 2 * time.Second
+	isConstant := e.lastPolledOffset.Swap(int64(progress.Position.LSN)) == int64(progress.Position.LSN)
+	if !progress.IsSynchronized {
+		return e.streamTarget.Load() != nil && clock.ReadBootTime()-time.Duration(e.streamStartedAt.Load()) > minCopyDuration
+	}
+	if !isConstant || fields["slave_read_repl_offset"] == fields["slave_repl_offset"] {
+		return false
+	}
+	// A paused server reads complete commands too, and blocks its upstream's connection.
+	upstream, err := e.client.Do(ctx, "CLIENT", "LIST", "TYPE", "master").Text()
+	return err == nil && !blockedClientPattern.MatchString(upstream)
+}
+
+var blockedClientPattern = regexp.MustCompile(` flags=\S*b`)
 
 // parsePosition reads the fields of INFO replication.
 func parsePosition(fields map[string]string) (position domain.Position, err error) {

@@ -63,6 +63,8 @@ type Engine struct {
 	runtimeDamage atomic.Pointer[error]
 	// streamTarget is the upstream's position at the start of the present stream, or nil without one.
 	streamTarget atomic.Pointer[domain.Position]
+	// streamStartedAt is the clock.ReadBootTime of that start, and lastPolledOffset the offset at the last ReadProgress.
+	streamStartedAt, lastPolledOffset atomic.Int64
 	// isAdopting is set while an attached primary confirms writes without a majority.
 	isAdopting  atomic.Bool
 	covered     atomic.Pointer[coveredPosition]
@@ -93,13 +95,11 @@ func New(config engine.Config) (*Engine, error) {
 		OnEmptied:      func() {},
 		markers:        markerWriter{lock: semaphore.NewWeighted(1)},
 	}
-	if err := e.loadConfiguration(); err != nil {
+	if err := errors.Join(e.loadConfiguration(), e.observeListeners(), e.restoreClock()); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	e.observeListeners()
 	e.client, e.Driver.HoldsData = e.createClient(0), !config.Resource.Cache
 	e.Driver.AdminClient = e.client
-	e.restoreClock()
 	return e, nil
 }
 
@@ -184,6 +184,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 		return err
 	}
 	upstream.ReportStreaming(description.Position)
+	e.streamStartedAt.Store(int64(clock.ReadBootTime()))
 	e.streamTarget.Store(&description.Position)
 	defer e.streamTarget.Store(nil)
 	return e.relayUpstream(ctx, upstream, replica, connection)
