@@ -23,7 +23,7 @@ import (
 
 const (
 	// tableLookupTimeout bounds the time for which a rare ALTER TABLE delays the other sessions of its event loop.
-	tableLookupTimeout = 500 * time.Millisecond
+	tableLookupTimeout = 2 * time.Second
 	// A message of SIGNAL has at most 128 characters.
 	keylessRefusal = "replicas would number the rows of a table without a primary key differently; copy them into a new table with the key"
 )

@@ -193,9 +193,9 @@ func TestATableThatHasBypassedTheGateWithAnotherEngineIsConverted(t *testing.T) 
 	first, second := startPair(t)
 	client := first.connect("shop")
 	first.runStatements(client, `CREATE PROCEDURE create_log() CREATE TABLE logs (id int PRIMARY KEY) ENGINE = MyISAM; CALL create_log(); INSERT INTO logs VALUES (1);
-		CREATE TEMPORARY TABLE totals (cents int) ENGINE = MEMORY; CREATE TABLE carts LIKE totals; INSERT INTO carts VALUES (2);
-		SET sql_mode = ''; CREATE TABLE dumped (id int PRIMARY KEY) ENGINE = MyISAM`)
+		CREATE TEMPORARY TABLE totals (cents int) ENGINE = MEMORY; CREATE TABLE carts LIKE totals; INSERT INTO carts VALUES (2)`)
 	require.NoError(t, first.ConvertTables(first.getContext()))
+	first.runStatements(client, "SET sql_mode = ''; CREATE TABLE dumped (id int PRIMARY KEY) ENGINE = MyISAM")
 	require.Equal(t, "InnoDB", first.requireEqualValue(second, "SELECT GROUP_CONCAT(DISTINCT ENGINE) FROM information_schema.TABLES WHERE TABLE_SCHEMA = 'shop'"))
 	require.Equal(t, "1 2", first.requireEqualValue(second, "SELECT CONCAT_WS(' ', id, cents) FROM shop.logs, shop.carts"))
 }
