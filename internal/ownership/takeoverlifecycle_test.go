@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -252,4 +254,20 @@ func runLifecycleSchedule(seed uint64) *simulation {
 
 func TestNoOrderOfTakeoverRestoreDetachAdoptionAndFinalizationLosesAWrite(t *testing.T) {
 	runSchedules(t, *scheduleCount/20, runLifecycleSchedule)
+}
+
+func TestARestoredTakeoverThatNoHostKnowsDecidesNothingDuringALinkCut(t *testing.T) {
+	s := newSimulation(1)
+	restored := s.stores["ridge"].record
+	restored.Unverified, restored.Takeovers.DeclaredGeneration = true, 1
+	s.setLinkCut(true)
+	s.replaceRecord("ridge", restored)
+	for _, m := range s.listMachines("ridge") {
+		m.startAgent()
+	}
+	s.runFor(10 * time.Second)
+	require.True(t, s.stores["ridge"].record.Unverified)
+	s.setLinkCut(false)
+	require.True(t, s.runUntil(30*time.Second, s.isHealthy), s.violation)
+	s.requireOwner(t, "north")
 }
