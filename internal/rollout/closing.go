@@ -219,6 +219,9 @@ func (c *change) submitRehearsalEnd(command api.Command) {
 // startFinalize first takes the migration state to the target site, where the operation continues.
 func (c *change) startFinalize(operation *Operation) {
 	if c.Site != c.Inventory.TargetSite && !operation.Command.DryRun {
+		if c.declineOnAnySourceDependence(operation) {
+			return
+		}
 		operation.HasEffect = true
 		c.releaseState(operation, c.Inventory.TargetSite)
 		return

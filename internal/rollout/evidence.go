@@ -12,9 +12,10 @@ import (
 func (c *change) declineOnSourceDependence(operation *Operation, batchNames, services []string) bool {
 	source, target := c.Inventory.SourceSite, c.Inventory.TargetSite
 	problems := collectProblems(services, func(service string) string {
-		// A service that runs at neither site loses nothing.
 		available, requiredCount := c.Reports[target].Instances[service], max(1, c.Inventory.Analysis.RequiredInstances[service])
-		if available.Healthy >= requiredCount || c.Reports[source].Instances[service].Healthy == 0 {
+		// A service that runs at neither site loses nothing. A silent source site may still serve one that the target site lists.
+		remaining, isReported := c.Reports[source].Instances[service]
+		if isUnused := remaining.Healthy == 0 && (isReported || available.Total == 0); isUnused || available.Healthy >= requiredCount {
 			return ""
 		}
 		return fmt.Sprintf("%s has %d healthy instances at site %s and needs %d", service, available.Healthy, target, requiredCount)

@@ -61,6 +61,7 @@ func TestNothingIsFinalizedWhileTheSourceSiteServesIt(t *testing.T) {
 		c := startCluster(t, 1).moveAllBatches()
 		c.instanceCounts[ridge] = 0
 		require.Contains(t, c.requireOutcome(api.CommandDeclined, command).Reason, "checkout has 0 healthy instances at site ridge")
+		require.Equal(t, north, c.getHomeSite())
 		c.instanceCounts[ridge] = 1
 		c.editObservation = func(observation *Observation) {
 			if report, found := observation.Reports[ridge]; found {
@@ -101,4 +102,14 @@ func TestAnUnknownMemberOfATeamGivesItsBatchToNoOtherTeam(t *testing.T) {
 	bob := identity.Subject{Role: identity.RoleTeam, Name: "bob"}
 	require.Contains(t, site.machine.CheckPermission(site.state, bob, buildAdvance("shop", 5)), `"Checkout"`)
 	require.Empty(t, site.machine.CheckPermission(site.state, bob, buildRollback("shop", 0)))
+}
+
+func TestASilentSourceSiteMayStillServeWhatTheTargetSiteLacks(t *testing.T) {
+	c := startCluster(t, 1).moveAllBatches()
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: ridge})
+	c.isCut, c.instanceCounts[ridge] = true, 0
+	c.runFor(time.Minute)
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, finalizeCommand).Reason, "checkout has 0 healthy instances at site ridge")
+	c.instanceCounts[ridge] = 1
+	c.requireOutcome(api.CommandDone, finalizeCommand)
 }

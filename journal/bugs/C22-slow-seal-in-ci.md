@@ -17,5 +17,4 @@ all package tests stay on the disk. No limit or assertion changed.
 
 **A wrong result on the way.** One run under disk load showed the exact message of CI. That was a mistake in my first version of the fix of C25, which sent a gap without the switch record.
 
-**Not excluded.** By reading, the seal can also wait for a record that is in the WAL file but that nothing flushes: one without a commit, which shares a page with an
-asynchronous commit after the switch. No run showed it.
+**A second cause of the same message** is T49, which is fixed too. It showed only with `archive_mode=always`, which this scenario does not use, but it can also follow a switch.

@@ -10,3 +10,6 @@ The rule of an advance, as many instances as the source has, was rejected: an id
 **Test.** `TestNothingIsFinalizedWhileTheSourceSiteServesIt`.
 
 **Cost.** A finalize is declined for up to 10 s after a spill-over.
+
+**A model tester then found two gaps,** both fixed. `finalize` had moved the migration state before it was declined (R53), so it now checks first too. And a silent source site counted as having no instance (H164):
+it now counts as serving each service of which the target site lists instances (`TestASilentSourceSiteMayStillServeWhatTheTargetSiteLacks`).

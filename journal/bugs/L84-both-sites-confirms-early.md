@@ -16,4 +16,14 @@ PostgreSQL's local wait for sequence records now also covers the tags `CALL` and
 
 **Test.** `TestNoReplyRevealsACommitThatTheOtherSiteLacks`.
 
-**Cost.** While other sessions write, each statement of a transaction waits up to one round trip, with the transaction's locks held. Before, only its end did. A single statement with autocommit, and a resource without the key, are unchanged. Not measured.
+**Cost.** While other sessions write, each statement of a transaction waits up to one round trip, with the transaction's locks held. Before, only its end did. A single statement with autocommit, and a resource without the key, are unchanged.
+A model tester measured it, once each, on four shared cores with a round trip of 9 ms:
+
+| | 8fd8432b | Now |
+|---|---|---|
+| A transaction of 10 statements alone, median | 15 ms | 16 ms |
+| The same beside 4 writers | 15 ms | 73 ms |
+| `COPY` of 50 MB to the client, beside them | 0.17 s | 0.84 s |
+| 16 clients that lock one row for 10 statements | 179 commits/s | 16 commits/s |
+
+Four handoffs under those loads moved, with stalls of at most 0.74 s. At 60 commits/s on that row, the database is now saturated, and declines a handoff. The second option above would cost such a row one round trip in all, and is the next thing to try.

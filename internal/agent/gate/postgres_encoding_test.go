@@ -69,6 +69,17 @@ func TestAHandoffChangesNoValueByParsingItsText(t *testing.T) {
 		f.requireAnnouncedClose("would now get other types", connection)
 	})
 
+	runWithAndWithoutPreparation(t, server, "a temporary parameter type, and a column without a binary form", func(f postgresFixture, prepare func()) {
+		pair := f.connectPair()
+		pair.runQuery(`CREATE TEMP TABLE items AS SELECT 1 AS id, 'a & b'::tsquery AS words, '=r/postgres'::aclitem AS access;
+			PREPARE read_id(items) AS SELECT ($1).id`)
+		prepare()
+		for range 2 {
+			f.handOff()
+			pair.runQuery("EXECUTE read_id('(7,,)')")
+		}
+	})
+
 	t.Run("an XML declaration", func(t *testing.T) {
 		f := startPostgresFixture(t, server)
 		connection := f.connect("CREATE TEMP TABLE messages AS SELECT '<a/>'::xml AS body, 1.50 AS amount")

@@ -19,6 +19,8 @@ const (
 	// A log that grows maxGrowthCount times, over at least pauseTimeout, counts as never quiet.
 	pauseTimeout   = 40 * time.Millisecond
 	maxGrowthCount = 10
+	// flushDelay is how long the end of the log may stand still before the seal runs flushQuery.
+	flushDelay = 10 * time.Millisecond
 	// voterWaitTimeout is how long a switchover waits to give the end of the log to both standbys.
 	voterWaitTimeout = 250 * time.Millisecond
 	// preparationValidity is how long after Preflight a seal counts as part of that handoff.
@@ -26,6 +28,10 @@ const (
 	repairWaitTimeout   = 5 * time.Second
 	repairPollInterval  = 50 * time.Millisecond
 )
+
+// flushQuery commits unless the log is flushed up to $1. A record without a commit reaches the file with the page of an
+// asynchronous commit, and no WAL sender sends it before the next flush.
+const flushQuery = `SELECT pg_logical_emit_message(true, 'siteshift', 'marker') WHERE pg_current_wal_flush_lsn() - '0/0' < $1::int8`
 
 var errLogGrows = fmt.Errorf("the log has kept growing for %s", pauseTimeout)
 
@@ -93,13 +99,13 @@ func (e *Engine) sealByPause(ctx context.Context, log pgdata.Log) (domain.Positi
 	} else if err != nil {
 		slog.Info("sealing within a segment", "resource", e.Resource.Name, "reason", err)
 	}
-	position, err := e.pauseWhenQuiet(ctx, reader, logEnd)
+	position, err := e.pauseWhenQuiet(ctx, reader, logEnd, log.SegmentSize)
 	for errors.Is(err, errLogGrows) {
 		logEnd = reader.SkipRecords(logEnd)
 		e.terminateWriters(ctx)
 		// A suspended postmaster lets no writer connect again.
 		if err = errors.Join(ctx.Err(), e.Process.Signal(syscall.SIGSTOP)); err == nil {
-			position, err = e.pauseWhenQuiet(ctx, reader, logEnd)
+			position, err = e.pauseWhenQuiet(ctx, reader, logEnd, log.SegmentSize)
 		}
 	}
 	if err != nil {
@@ -129,11 +135,17 @@ func (e *Engine) terminateWriters(ctx context.Context) {
 }
 
 // pauseWhenQuiet reads the log from logEnd, and pauses the server as soon as the streams have reached its end.
-func (e *Engine) pauseWhenQuiet(ctx context.Context, reader *pgdata.Reader, logEnd domain.LSN) (domain.Position, error) {
+func (e *Engine) pauseWhenQuiet(ctx context.Context, reader *pgdata.Reader, logEnd, segmentSize domain.LSN) (domain.Position, error) {
+	// A switch is flushed without help, and a record after it would cost the promotion a copy of the segment.
+	flushAt := time.Now().Add(flushDelay)
 	for startedAt, growthCount := time.Now(), 0; growthCount < maxGrowthCount || time.Since(startedAt) < pauseTimeout; {
 		if next := reader.SkipRecords(logEnd); next != logEnd {
-			logEnd = next
+			logEnd, flushAt = next, time.Now().Add(flushDelay)
 			growthCount++
+		} else if logEnd%segmentSize != 0 && !flushAt.IsZero() && time.Now().After(flushAt) {
+			flushAt = time.Time{}
+			// The query can last until the sealed server is resumed or killed. After a failure, the seal times out.
+			go func(end domain.LSN) { _, _ = e.Pool.Exec(context.WithoutCancel(ctx), flushQuery, int64(end)) }(logEnd)
 		}
 		if e.cutStreams(logEnd, time.Since(startedAt)) {
 			e.setSealMethod(sealedByPause)

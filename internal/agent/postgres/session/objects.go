@@ -83,7 +83,7 @@ UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN p
 )
 
 // inexactComparisons covers the types whose text omits something: the grouping of a tsquery's operands, and an XML declaration.
-var inexactComparisons = map[string]string{"tsquery": "record_send(original) <> record_send(restored)", "xml": "record_image_ne(original, restored)"}
+var inexactComparisons = map[string]string{"tsquery": "CASE WHEN record_image_ne(original, restored) THEN record_send(original) <> record_send(restored) END", "xml": "record_image_ne(original, restored)"}
 
 // objectCommand is a statement that recreates a part of a temporary table or of a held cursor.
 type objectCommand struct {

@@ -21,8 +21,10 @@ import (
 // maxStatementNameSize is the size to which PostgreSQL truncates the name of a prepared statement.
 const maxStatementNameSize = 63
 
-// statementQuery returns the prepareTime and the parameter types of the statement called $1.
-const statementQuery = `SELECT extract(epoch FROM prepare_time), pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')
+// statementQuery returns the prepareTime and the parameter types of the statement called $1, and whether one of those is temporary.
+const statementQuery = `SELECT extract(epoch FROM prepare_time), pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '),
+	pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) ANY (
+		SELECT typnamespace FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) ANY (parameter_types::pg_catalog.oid[]))
 	FROM pg_catalog.pg_prepared_statement() WHERE name OPERATOR(pg_catalog.=) $1`
 
 // preparedStatement is the part of a statement that is transferred.
@@ -254,7 +256,8 @@ func (s *Session) applyStatements(server io.ReadWriter, isFinal bool) error {
 	for index, added := range missing {
 		switch result := results[index]; {
 		case result.err == nil:
-			if err := added.checkParameterTypes(result); err != nil {
+			// A restored temporary table has a new row type.
+			if err := added.checkParameterTypes(result); err != nil && string(result.rows[0][2]) != "t" {
 				return err
 			}
 			added.restoredChecksum = computeColumnChecksum(result.descriptions[0])
