@@ -50,3 +50,20 @@ type SlotReport struct {
 	IsStreaming  bool              `json:"is_streaming"`
 	IsRestarting bool              `json:"is_restarting"`
 }
+
+// SlotOfferRequest asks a replica for the slots that the caller lacks at its promotion.
+type SlotOfferRequest struct {
+	Resource      string   `json:"resource"`
+	ExcludedNames []string `json:"excluded_names"`
+}
+
+// SlotOffer is one replica's copy of a slot, with the position in that replica's log up to which it is confirmed.
+type SlotOffer struct {
+	Files     SlotFiles       `json:"files"`
+	Confirmed domain.Position `json:"confirmed"`
+}
+
+// SlotOffers answers a SlotOfferRequest.
+type SlotOffers struct {
+	Offers []SlotOffer `json:"offers"`
+}

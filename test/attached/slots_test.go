@@ -2,6 +2,7 @@ package attached
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
+
+const dropCopiesSQL = "SELECT pg_drop_replication_slot(slot_name)::text FROM pg_replication_slots WHERE slot_type = 'logical' AND pg_is_in_recovery()"
 
 func TestSlotsFollowThePrimaryWithinASite(t *testing.T) {
 	t.Parallel()
@@ -48,6 +51,26 @@ func TestSlotsFollowThePrimaryWithinASite(t *testing.T) {
 	signalStandbys(f.lab.ResumeProcess)
 	require.NoError(t, direct.Close(t.Context()))
 	consumers.waitForAllPayments()
+
+	t.Log("a failover to a replica that has lost its copies, as in a rewind")
+	consumers.waitForCopies()
+	primary = f.lab.WaitForPrimary(t, database)
+	standbys := slices.DeleteFunc(f.listServers(lab.North), func(server lab.Process) bool { return server.Name == primary.Name })
+	require.NoError(t, f.lab.PauseProcess(t.Context(), primary.Agent))
+	for _, standby := range standbys {
+		// A slot is in use until the last order has advanced it.
+		labtest.WaitUntil(t, func() error {
+			_, err := queryColumn[string](t.Context(), standby.SocketURL, dropCopiesSQL)
+			return err
+		})
+	}
+	labtest.WaitUntil(t, func() error {
+		_, err := queryColumn[any](t.Context(), f.url, "INSERT INTO payments VALUES (2) ON CONFLICT DO NOTHING")
+		return err
+	})
+	require.NoError(t, f.lab.ResumeProcess(t.Context(), primary.Agent))
+	consumers.waitForAllPayments()
+	consumers.waitForCopies()
 
 	t.Log("the copies of a dropped slot are dropped")
 	f.executeSQL(consumers.subscriberURL, "DROP SUBSCRIPTION subscriber")

@@ -54,6 +54,7 @@ func (e *Engine) promoteStandby(ctx context.Context, goal ownership.Goal) error 
 	if err := e.demoteServer(); err != nil {
 		return err
 	}
+	e.recoverSlots(ctx)
 	if err := e.startStandby(); err != nil {
 		return err
 	}

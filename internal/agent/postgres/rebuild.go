@@ -62,6 +62,7 @@ func (e *Engine) beginRebuild(ctx context.Context, upstream engine.Upstream) err
 		return err
 	}
 	e.forgetLog()
+	e.Slots.ForgetInstallations()
 	e.missingWALCount = 0
 	e.failedStartCount.Store(0)
 	e.isRewound.Store(false)

@@ -55,6 +55,8 @@ type Engine struct {
 	Retention *retention.Manager
 	// FetchSegment, if set, is tried before a copy for missing WAL.
 	FetchSegment SegmentFetcher
+	// RequestSlots, if set, supplies the logical slots that this replica lacks at its promotion.
+	RequestSlots SlotRequester
 	// SharesHost, if set, reports whether another server of the resource has this one's paths.
 	SharesHost func() bool
 	// lastMarkerLSN tells lagging standbys from current ones at the seal.

@@ -32,6 +32,8 @@ var (
 	ReadPageDigests = NewUnary[api.PageRequest, api.PageDigests]("/siteshift.v1.Agent/ReadPageDigests", Agent)
 	// ApplySlotOrder installs, advances and drops a standby's copies of the logical replication slots.
 	ApplySlotOrder = NewUnary[api.SlotOrder, api.SlotReport]("/siteshift.v1.Agent/ApplySlotOrder", Agent)
+	// ReadSlotOffers returns the called replica's copies of the logical replication slots.
+	ReadSlotOffers = NewUnary[api.SlotOfferRequest, api.SlotOffers]("/siteshift.v1.Agent/ReadSlotOffers", Agent)
 	// ReadSegmentChunk returns a part of a WAL segment, for a primary that must archive it and lacks it.
 	ReadSegmentChunk = NewUnary[api.SegmentRequest, api.SegmentChunk]("/siteshift.v1.Agent/ReadSegmentChunk", Agent)
 )

@@ -82,6 +82,7 @@ func New(config Config) *Maintainer {
 	m := &Maintainer{Config: config}
 	m.warmer = &prewarm.Warmer{ListBuffers: m.Server.ListBuffers, LoadBlocks: m.loadBlocksAtTarget}
 	m.Server.FetchSegment, m.Server.Retention.RunCheckpoint = m.fetchRemovedSegment, m.runRemovingCheckpoint
+	m.Server.RequestSlots = m.requestSlots
 	m.getSessionReplicator = sync.OnceValue(m.newSessionReplicator)
 	m.Server.Pages = m.newPageChecker()
 	return m
@@ -107,6 +108,7 @@ func (s Service) RegisterProcedures(mux *http.ServeMux) {
 	rpc.ReadUnloggedInstallation.Register(mux, s.readUnloggedInstallation)
 	rpc.ReadPageDigests.Register(mux, s.readPageDigests)
 	rpc.ApplySlotOrder.Register(mux, s.applySlotOrder)
+	rpc.ReadSlotOffers.Register(mux, s.readSlotOffers)
 	rpc.ReadSegmentChunk.Register(mux, s.readSegmentChunk)
 }
 

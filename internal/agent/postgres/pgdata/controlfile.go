@@ -30,6 +30,7 @@ const (
 	stateShutDown                        = 1
 	stateShuttingDown                    = 3
 	stateInArchiveRecovery               = 5
+	walLevelLogical                      = 2
 	stateInProduction                    = 6
 	minSegmentSize, maxSegmentSize       = 1 << 20, 1 << 30
 )
@@ -54,7 +55,9 @@ type controlFields struct {
 	HasFullPageWrites bool
 	_                 [79]byte
 	MinRecoveryLSN    domain.LSN
-	_                 [36]byte
+	_                 [28]byte
+	WALLevel          int32
+	_                 [4]byte
 	Limits            Limits
 	_                 [16]byte
 	BlockSize         uint32
@@ -133,6 +136,9 @@ func (c *ControlFile) UnmarshalJSON(encoded []byte) (err error) {
 
 // IsShutDown reports whether the server last ran as a primary and has written its shutdown checkpoint.
 func (c ControlFile) IsShutDown() bool { return c.State == stateShutDown }
+
+// IsLogical reports whether the server, or a standby's primary, has wal_level=logical.
+func (c ControlFile) IsLogical() bool { return c.WALLevel == walLevelLogical }
 
 // IsPrimary reports whether the server runs, or last ran, as a primary.
 func (c ControlFile) IsPrimary() bool {

@@ -10,9 +10,10 @@ import (
 
 // These describe ReplicationSlotOnDisk.
 const (
-	slotStateMagic    = 0x1051CA1
-	persistencyOffset = 84
-	restartLSNOffset  = 96
+	slotStateMagic     = 0x1051CA1
+	persistencyOffset  = 84
+	restartLSNOffset   = 96
+	confirmedLSNOffset = 112
 )
 
 // ParseSlotRestartLSN decodes the state file of a persistent replication slot.
@@ -24,6 +25,14 @@ func ParseSlotRestartLSN(state []byte) (domain.LSN, error) {
 		return 0, errors.New("its creation is not complete")
 	}
 	return domain.LSN(binary.NativeEndian.Uint64(state[restartLSNOffset:])), nil
+}
+
+// ParseSlotConfirmedLSN returns the confirmed_flush_lsn in the state file of a logical slot.
+func ParseSlotConfirmedLSN(state []byte) (domain.LSN, error) {
+	if len(state) < confirmedLSNOffset+8 {
+		return 0, fmt.Errorf("its state file has %d bytes, expected at least %d", len(state), confirmedLSNOffset+8)
+	}
+	return domain.LSN(binary.NativeEndian.Uint64(state[confirmedLSNOffset:])), nil
 }
 
 // IsSlotSynced reports whether state is the file of a slot that PostgreSQL 17 or later has copied from its primary.

@@ -65,6 +65,17 @@ func (s *Server) listReplicatedNames() ([]string, error) {
 	return slices.Sorted(maps.Keys(incarnations)), err
 }
 
+// ListNames returns the slots of every kind that the server would load.
+func (s *Server) ListNames() (names []string, err error) {
+	entries, err := os.ReadDir(s.getSlotPath())
+	for _, entry := range entries {
+		if namePattern.MatchString(entry.Name()) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
 func (s *Server) readState(name string) (state []byte, restartLSN domain.LSN, err error) {
 	state, err = os.ReadFile(s.getSlotPath(name, stateFileName))
 	if err != nil {
@@ -77,12 +88,12 @@ func (s *Server) readState(name string) (state []byte, restartLSN domain.LSN, er
 // ReadMinRestartLSN returns the lowest LSN that a slot other than RetentionSlotName needs after a restart of the server, or pgdata.NoLimit.
 func (s *Server) ReadMinRestartLSN() (domain.LSN, error) {
 	minLSN := pgdata.NoLimit
-	entries, err := os.ReadDir(s.getSlotPath())
-	for _, entry := range entries {
-		if !namePattern.MatchString(entry.Name()) || entry.Name() == RetentionSlotName {
+	names, err := s.ListNames()
+	for _, name := range names {
+		if name == RetentionSlotName {
 			continue
 		}
-		_, restartLSN, stateErr := s.readState(entry.Name())
+		_, restartLSN, stateErr := s.readState(name)
 		if err = errors.Join(err, stateErr); restartLSN != 0 {
 			minLSN = min(minLSN, restartLSN)
 		}

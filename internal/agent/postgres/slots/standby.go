@@ -40,6 +40,13 @@ func (s *Server) getInstallationTime(name string) time.Time {
 	return s.installedAt[name]
 }
 
+// ForgetInstallations precedes a rewind or a copy, whose removal of a new copy is no reason for reinstallDelay.
+func (s *Server) ForgetInstallations() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.installedAt)
+}
+
 // ApplyOrder makes the copies of a standby that has replayed up to replayed follow order. A failure that concerns one slot is
 // in the report.
 func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed domain.Position, host Host) (*api.SlotReport, error) {

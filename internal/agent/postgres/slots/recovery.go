@@ -1,0 +1,93 @@
+package slots
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
+)
+
+// A rewind or a copy removes a replica's slots, and an election must promote the longest log, with or without them.
+// So a replica takes the copies that it lacks from the others before its promotion.
+
+// ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy.
+func (s *Server) ListMissingNames(ctx context.Context) ([]string, error) {
+	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM pg_replication_origin WHERE starts_with(roname, $1)", originPrefix)
+	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	var names []string
+	for _, origin := range origins {
+		if name, _, _ := strings.Cut(origin, " "); !files.IsPresent(s.getSlotPath(name)) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// ReadOffers returns the replicated slots that are not in excludedNames. It needs no running server.
+func (s *Server) ReadOffers(excludedNames []string) (offers []api.SlotOffer, err error) {
+	incarnations, markerErr := s.readMarkers()
+	log, err := s.OpenLog()
+	if err := errors.Join(markerErr, err); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(incarnations)) {
+		// Without an incarnation, DropUnrecordedSlots could not tell whether the original still exists.
+		if slices.Contains(excludedNames, name) || incarnations[name] == "" || !namePattern.MatchString(name) {
+			continue
+		}
+		if _, restartLSN, err := s.readState(name); err == nil && restartLSN == 0 { // The server has invalidated it.
+			continue
+		}
+		slot, readErr := s.readFiles(name)
+		confirmedLSN, parseErr := pgdata.ParseSlotConfirmedLSN(slot.State)
+		timeline, ancestors, err := pgdata.ReadNewestHistory(log.Directory)
+		if err := errors.Join(readErr, parseErr, err); err != nil {
+			return nil, fmt.Errorf("slot %s: %w", name, err)
+		}
+		slot.Incarnation = incarnations[name]
+		offers = append(offers, api.SlotOffer{Files: slot, Confirmed: ancestors.FindPosition(timeline, confirmedLSN)})
+	}
+	return offers, nil
+}
+
+// IsOfferInLog reports whether the log that ends at logEnd contains the offer's confirmed position. A deposed primary's
+// slot can be confirmed in WAL that was not saved, and would then skip the commits that have replaced it.
+func IsOfferInLog(offer api.SlotOffer, logEnd domain.Position, ancestors pgdata.History) bool {
+	return offer.Confirmed.LSN <= logEnd.LSN && ancestors.FindPosition(logEnd.Timeline, offer.Confirmed.LSN) == offer.Confirmed
+}
+
+// InstallOffer needs a stopped server that has at most maxSlotCount slots. It downloads the WAL that the slot needs.
+func (s *Server) InstallOffer(ctx context.Context, offer api.SlotOffer, maxSlotCount int, host Host) error {
+	names, err := s.ListNames()
+	switch {
+	case err != nil:
+		return err
+	case !namePattern.MatchString(offer.Files.Name):
+		return fmt.Errorf("the name does not match %s", namePattern)
+	case len(names) >= maxSlotCount:
+		return fmt.Errorf("max_replication_slots is %d, expected at least %d", maxSlotCount, len(names)+1)
+	}
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	for {
+		segments, err := s.listMissingSegments(offer.Files)
+		if err != nil {
+			return err
+		}
+		if len(segments) == 0 {
+			return s.writeFiles(offer.Files)
+		}
+		if err := s.fetchSegments(ctx, segments, host); err != nil {
+			return err
+		}
+	}
+}

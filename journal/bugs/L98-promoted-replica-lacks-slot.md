@@ -1,0 +1,21 @@
+# L98: the promotion of a just-rewound replica destroyed a logical slot on all replicas
+
+**Found by** a model tester, under random faults: a consumer missed 6,636 rows. An `evacuate` that exited 0, or a second failover, showed it.
+
+**Cause.** `pg_rewind` and a copy remove a replica's slots, and the replica can win before the primary has sent them again. The standbys
+then dropped their copies, since the new primary's order lacked the slot. A rewind just after an installation also left `reinstallDelay` in force, so the gap lasted up to a minute.
+
+**Fix.** Before any promotion, `recoverSlots` compares the slots' origins in the catalog with the replica's copies. It takes a missing one, and
+its WAL, from any other replica, if its own log contains that copy's confirmed position. A rebuild ends `reinstallDelay`.
+
+**Options that lost.**
+- Ranking by copies in the election: the longest log must win, with or without them.
+- A second check of the successors in a switchover: it leaves a gap, and does nothing for a failover.
+- Keeping the slot through the rewind: a deposed primary's slot can be confirmed after the fork, and a copied replica has none to keep.
+
+**Tests.** The third step of `TestSlotsFollowThePrimaryWithinASite`, `TestAStandbyWithoutACopyTakesAnOfferAndDeliversEveryChange`, `TestARebuildEndsTheReinstallDelay`.
+
+**Cost.** With `wal_level=logical`, one query in each promotion. A replica that lacks a slot restarts, waits up to 2 s for an offer, and up to 15 s for the WAL.
+The copy comes from a state file, so the consumer may receive more changes again. The procedure `ReadSlotOffers` is new: a replica of 8fd8432b offers nothing.
+
+**Left.** The slot is still lost if no replica that has it answers in those 2 s. Waiting longer would trade the database's availability for the slot.
