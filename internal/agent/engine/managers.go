@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 var (
@@ -22,12 +25,16 @@ var (
 // FindManagers returns a problem, with its remedy, for each service manager that would restart the
 // process pid. Such a restart could bring back a primary that the agents have replaced.
 func FindManagers(ctx context.Context, pid int) (problems []string) {
-	stat, _ := readProcessStat(pid)
-	if parent, err := readProcessStat(stat.PPID); err == nil && slices.Contains(supervisorNames, parent.Comm) {
+	stat, statErr := readProcessStat(pid)
+	parent, parentErr := readProcessStat(stat.PPID)
+	cgroups, cgroupErr := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	if err := errors.Join(statErr, parentErr, cgroupErr); files.IsExhaustion(err) {
+		return []string{fmt.Sprintf("the service manager of process %d is unknown: %v", pid, err)}
+	}
+	if parentErr == nil && slices.Contains(supervisorNames, parent.Comm) {
 		problems = append(problems,
 			fmt.Sprintf("%s (pid %d) restarts the server; remove the server from its configuration and start it by hand", parent.Comm, parent.PID))
 	}
-	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
 	mainPIDs := []int{pid}
 	// A script that waits for the server ends with it. An agent does not.
 	if stat.PPID != os.Getpid() {

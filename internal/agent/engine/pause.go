@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // Pause suspends the server and its children. It does not wait until each has stopped.
@@ -28,7 +30,9 @@ func (p *Process) Resume() error {
 // Resume undoes Pause for a server that is no longer tracked.
 func (id ProcessID) Resume() error {
 	// Pause suspends no child if the kernel cannot list them.
-	_ = signalChildren(id.PID, syscall.SIGCONT)
+	if err := signalChildren(id.PID, syscall.SIGCONT); files.IsExhaustion(err) {
+		return errors.Join(err, syscall.Kill(id.PID, syscall.SIGCONT))
+	}
 	return syscall.Kill(id.PID, syscall.SIGCONT)
 }
 

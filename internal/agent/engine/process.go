@@ -188,6 +188,6 @@ func (p *Process) Kill(names ...string) {
 func (p *Process) KillSelected(isSelected func(pid int) bool) {
 	if p.isOwned.Load() {
 		p.Stop(syscall.SIGKILL, killTimeout)
-		p.killSelected(isSelected, killTimeout)
+		p.killSelected(func(pid int) (bool, error) { return isSelected(pid), nil }, killTimeout)
 	}
 }

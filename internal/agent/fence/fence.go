@@ -20,6 +20,7 @@ import (
 	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
@@ -104,7 +105,7 @@ func (p Primary) awaitDeposition(ctx context.Context, client *rpc.Client, addres
 	request := &api.UpdateRecordRequest{Resource: p.Resource, Transition: ownership.Transition{Kind: ownership.Read}}
 	process, startedAt := engine.NewProcess(p.DataDirectory, "", nil), time.Now()
 	for index := 0; ctx.Err() == nil; _ = clock.Sleep(ctx, min(minPollInterval+time.Since(startedAt)/100, maxPollInterval)) {
-		if current, _ := process.Identify(p.Process.PID); current != p.Process {
+		if current, err := process.Identify(p.Process.PID); current != p.Process && !files.IsExhaustion(err) {
 			break
 		}
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)

@@ -18,6 +18,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 const (
@@ -98,13 +99,19 @@ func (t *ProcessTable) findMember(dataDirectory string) *memberProcess {
 }
 
 func (t *ProcessTable) scanLocked() {
-	t.scannedAt = time.Now()
-	processes, _ := procfs.AllProcs()
+	// A scan that lacks descriptors keeps the last result, and the next call repeats it.
+	startedAt := time.Now()
+	processes, err := procfs.AllProcs()
+	if files.IsExhaustion(err) {
+		return
+	}
 	members, isOtherProgram := map[int]*memberProcess{}, make(map[int]bool, len(processes))
 	for _, process := range processes {
 		if t.isOtherProgram[process.PID] {
 			isOtherProgram[process.PID] = true
-		} else if arguments, _ := process.CmdLine(); commandPattern.MatchString(strings.Join(arguments, " ")) && isOwnProcess(process) {
+		} else if arguments, err := process.CmdLine(); files.IsExhaustion(err) {
+			return
+		} else if commandPattern.MatchString(strings.Join(arguments, " ")) && isOwnProcess(process) {
 			if members[process.PID] = t.members[process.PID]; members[process.PID] == nil {
 				members[process.PID] = readMemberProcess(process, arguments)
 			}
@@ -112,7 +119,7 @@ func (t *ProcessTable) scanLocked() {
 			isOtherProgram[process.PID] = clock.ReadBootTime()-time.Duration(stat.Starttime)*clockTick > execWindow
 		}
 	}
-	t.members, t.isOtherProgram = members, isOtherProgram
+	t.members, t.isOtherProgram, t.scannedAt = members, isOtherProgram, startedAt
 }
 
 // resolveProcessPath returns a path to the file that process pid calls path.

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // writeFailurePattern matches the messages of EDQUOT and ENOSPC. statfs does not show every quota, and XFS reports a project's as ENOSPC.
@@ -17,8 +18,10 @@ var writeFailurePattern = regexp.MustCompile(`(Disk q|Q)uota exceeded|No space l
 
 // checkFreeSpace returns an error if the disk of the data, of the WAL or of a tablespace is full. A copy restores a missing WAL directory or tablespace.
 func (e *Engine) checkFreeSpace() error {
-	// The pattern is valid.
-	tablespaces, _ := fs.Glob(os.DirFS(e.DataDirectory), "pg_tblspc/*")
+	tablespaces, err := files.Glob(e.DataDirectory, "pg_tblspc/*")
+	if pgdata.IsTransient(err) {
+		return err
+	}
 	for _, name := range append(tablespaces, "pg_wal") {
 		if err := durable.CheckFreeSpace(filepath.Join(e.DataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

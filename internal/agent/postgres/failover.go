@@ -60,8 +60,8 @@ func (e *Engine) takeOverStoppedServer(ctx context.Context) {
 // checkTimelineIsUnused returns engine.ErrEpochInUse if a restored backup has archived timeline.
 func (e *Engine) checkTimelineIsUnused(ctx context.Context, timeline domain.Timeline) error {
 	// The takeover of the archive reports an error.
-	archived, _ := e.Archive.MergePosition(domain.Position{})
-	if isKnownNotToArchive := archived == (domain.Position{}) && e.Management.Get().Lineage.SystemID != 0; isKnownNotToArchive {
+	archived, err := e.Archive.MergePosition(domain.Position{})
+	if isKnownNotToArchive := err == nil && archived == (domain.Position{}) && e.Management.Get().Lineage.SystemID != 0; isKnownNotToArchive {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timelineCheckTimeout)

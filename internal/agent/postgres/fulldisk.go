@@ -59,8 +59,9 @@ func (e *Engine) removeSegments(endLSN domain.LSN, maxCount int, retainedSize do
 		return 0, err
 	}
 	// A base backup's recovery starts before its control file's checkpoint, and the WAL summarizer may lag behind that.
-	if summaries, _ := os.ReadDir(filepath.Join(log.Directory, "summaries")); len(summaries) > 0 || pgdata.IsUnrecoveredBackup(e.DataDirectory) {
-		return count, nil
+	summaries, err := files.ListIfPresent(filepath.Join(log.Directory, pgdata.SummaryDirectoryName))
+	if err != nil || len(summaries) > 0 || pgdata.IsUnrecoveredBackup(e.DataDirectory) {
+		return count, err
 	}
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	slotLSN, slotErr := e.Slots.ReadMinRestartLSN()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -67,13 +68,16 @@ func isDefect(err error) bool {
 // inspectData returns an error unless a promotion would continue the resource's history from end.
 func (e *Engine) inspectData(ctx context.Context, end domain.Position) (ownership.DataState, error) {
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
-	log, openErr := e.OpenLog()
+	var tailChecksum uint32
+	tailErr := e.withLog(func(log pgdata.Log) error {
+		tailChecksum, _ = log.ComputeTailChecksum(end.Timeline, end.LSN)
+		return nil
+	})
 	tablespaces, err := e.readTablespaces()
-	if err := errors.Join(controlErr, openErr, err, e.checkLineage()); err != nil {
+	if err := errors.Join(controlErr, tailErr, err, e.checkLineage()); err != nil {
 		return ownership.DataState{}, err
 	}
-	state := ownership.DataState{SystemID: control.SystemID, Incomplete: len(tablespaces.ListMissing()) > 0}
-	state.TailChecksum, _ = log.ComputeTailChecksum(end.Timeline, end.LSN)
+	state := ownership.DataState{SystemID: control.SystemID, Incomplete: len(tablespaces.ListMissing()) > 0, TailChecksum: tailChecksum}
 	return state, e.checkReplayable(ctx, end)
 }
 
@@ -87,8 +91,11 @@ func (e *Engine) checkReplayable(ctx context.Context, end domain.Position) error
 
 // checkLineage returns an error for the data of another database system, or of a stray timeline.
 func (e *Engine) checkLineage() error {
-	// The server reports an unreadable control file itself.
+	// The server reports a damaged control file itself.
 	control, err := pgdata.ReadControlFile(e.DataDirectory)
+	if pgdata.IsTransient(err) {
+		return err
+	}
 	if expected := e.Management.Get().Lineage.SystemID; err == nil && expected != 0 && control.SystemID != expected {
 		return instance.DescribeForeignData(e.DataDirectory, control.SystemID, expected)
 	}
@@ -98,10 +105,10 @@ func (e *Engine) checkLineage() error {
 // checkTimeline returns errStrayTimeline if the server has left recovery without its agent, or before the end of its log.
 func (e *Engine) checkTimeline() error {
 	// A promotion removes standby.signal before it writes the history and the control file, and the agent records its own before all three.
-	// The server reports an unreadable control file itself.
-	control, _ := pgdata.ReadControlFile(e.DataDirectory)
+	// The server reports a damaged control file itself.
+	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	timeline, ancestors, err := e.histories.ReadNewestHistory(e.WALDirectory, e.Process.GetPID())
-	if err != nil {
+	if err := errors.Join(err, pgdata.SelectTransient(controlErr)); err != nil {
 		return err
 	}
 	lineage := e.Management.Get().Lineage
@@ -109,21 +116,38 @@ func (e *Engine) checkTimeline() error {
 	switch {
 	case known != 0 && timeline > known:
 		return e.checkUnrecordedTimeline(timeline)
+	case timeline < known && e.hasEmptiedHistory(lineage):
+		return fmt.Errorf("%w: the history file of timeline %d is empty", errStrayTimeline, known)
 	case timeline == confirmed.Timeline && confirmed.LSN != 0 && ancestors.GetStart() != confirmed.LSN:
 		return fmt.Errorf("%w: timeline %d begins at %s, expected %s", errStrayTimeline, timeline, ancestors.GetStart(), confirmed.LSN)
 	case timeline != known || !control.IsPrimary() || pgdata.IsUnrecoveredBackup(e.DataDirectory):
-	case timeline > promotion.Timeline || e.isRestoredBackup(lineage):
-		// A start without standby.signal continues the timeline, with other records than its primary has written.
-		return fmt.Errorf("%w: a standby or a backup has run as a second primary of timeline %d", errStrayTimeline, timeline)
+	default:
+		isRestored, err := e.isRestoredBackup(lineage)
+		if timeline > promotion.Timeline || isRestored {
+			// A start without standby.signal continues the timeline, with other records than its primary has written.
+			return fmt.Errorf("%w: a standby or a backup has run as a second primary of timeline %d", errStrayTimeline, timeline)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return checkPromotion(promotion, timeline, ancestors)
 }
 
+// hasEmptiedHistory reports whether the history file of the highest timeline in lineage is empty, although that has a recorded fork.
+// A promotion would replace it with a placeholder, and so begin a history that no other replica can follow.
+func (e *Engine) hasEmptiedHistory(lineage engine.Lineage) bool {
+	timeline := lineage.GetHighestTimeline()
+	hasFork := func(start domain.Position) bool { return start.Timeline == timeline && start.LSN != 0 }
+	info, err := os.Stat(pgdata.GetHistoryPath(e.WALDirectory, timeline))
+	return err == nil && info.Size() == 0 && (hasFork(lineage.ConfirmedStart) || hasFork(lineage.Promotion))
+}
+
 // isRestoredBackup reports whether the primary's data directory was replaced with a backup of the timeline of lineage.Promotion.
-func (e *Engine) isRestoredBackup(lineage engine.Lineage) bool {
-	start := pgdata.ReadRecoveredBackupStart(e.DataDirectory)
+func (e *Engine) isRestoredBackup(lineage engine.Lineage) (bool, error) {
+	start, err := pgdata.ReadRecoveredBackupStart(e.DataDirectory)
 	isUnexpected := lineage.Promotion.LSN != 0 || lineage.BackupStart != nil && *lineage.BackupStart != start
-	return isUnexpected && start.Timeline == lineage.Promotion.Timeline
+	return isUnexpected && start.Timeline == lineage.Promotion.Timeline, err
 }
 
 // checkUnrecordedTimeline is checkTimeline for a timeline above those in the management file. That file may be older than the data.
@@ -137,8 +161,8 @@ func (e *Engine) checkUnrecordedTimeline(timeline domain.Timeline) error {
 			}
 			timeline = end.Timeline
 		}
-		if e.hasTimelineNote(timeline) {
-			return nil
+		if hasNote, err := e.hasTimelineNote(timeline); hasNote || pgdata.IsTransient(err) {
+			return err
 		}
 		if hasMarker, err := log.HasEpochMarker(timeline); hasMarker || err != nil {
 			return err
@@ -155,17 +179,22 @@ func (e *Engine) formatTimelineNote(timeline domain.Timeline) (string, error) {
 	return fmt.Sprintf("%d %s\n", timeline, ancestors.GetStart()), err
 }
 
-func (e *Engine) hasTimelineNote(timeline domain.Timeline) bool {
-	expected, err := e.formatTimelineNote(timeline)
-	actual, _ := files.ReadIfPresent(e.getTimelineNotePath())
-	return err == nil && actual == expected
+func (e *Engine) hasTimelineNote(timeline domain.Timeline) (bool, error) {
+	expected, formatErr := e.formatTimelineNote(timeline)
+	actual, readErr := files.ReadIfPresent(e.getTimelineNotePath())
+	err := errors.Join(formatErr, readErr)
+	return err == nil && actual == expected, err
 }
 
 // noteTimeline records in the data directory that the agent has begun or adopted the primary's timeline. That outlasts the WAL
 // with the epoch marker. It leaves a failure to the next call.
 func (e *Engine) noteTimeline() {
 	timeline := e.Management.Get().Lineage.Promotion.Timeline
-	if timeline == 0 || !e.isManaged() || e.hasTimelineNote(timeline) {
+	if timeline == 0 || !e.isManaged() {
+		return
+	}
+	// A note that cannot be read is written again.
+	if hasNote, _ := e.hasTimelineNote(timeline); hasNote {
 		return
 	}
 	if content, err := e.formatTimelineNote(timeline); err == nil {
@@ -190,8 +219,13 @@ func (e *Engine) confirmTimeline() {
 // recordStandby notes that the server is a standby on timeline. systemID is 0 unless an upstream has confirmed it. A
 // failure must not stop the replication, on which the primary's commits may depend.
 func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
-	control, _ := pgdata.ReadControlFile(e.DataDirectory)
-	err := e.Management.Update(func(m *engine.Management) {
+	control, err := pgdata.ReadControlFile(e.DataDirectory)
+	if pgdata.IsTransient(err) {
+		// Without the control file, a former primary would be recorded as a standby, and would then count as a second primary.
+		slog.Warn("the standby's timeline is not recorded", "resource", e.Resource.Name, "error", err)
+		return
+	}
+	err = e.Management.Update(func(m *engine.Management) {
 		m.Lineage.StandbyTimeline = timeline
 		if control.IsPrimary() && m.Lineage.Promotion.Timeline < timeline {
 			// checkTimeline has accepted this former primary, which keeps that state until its recovery begins.
@@ -208,14 +242,15 @@ func (e *Engine) recordStandby(systemID uint64, timeline domain.Timeline) {
 
 // recordPromotion notes that the agent lets the server write promotion.Timeline, if that begins at promotion.LSN or later.
 func (e *Engine) recordPromotion(promotion domain.Position) error {
-	control, err := pgdata.ReadControlFile(e.DataDirectory)
-	if err != nil {
+	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
+	backupStart, err := pgdata.ReadRecoveredBackupStart(e.DataDirectory)
+	if err := errors.Join(controlErr, err); err != nil {
 		return err
 	}
 	return e.Management.Update(func(m *engine.Management) {
 		m.Lineage = engine.Lineage{
 			SystemID: control.SystemID, Promotion: promotion, ConfirmedStart: domain.Position{Timeline: promotion.Timeline},
-			BackupStart: new(pgdata.ReadRecoveredBackupStart(e.DataDirectory)),
+			BackupStart: &backupStart,
 		}
 	})
 }

@@ -78,7 +78,10 @@ func TestATimelineThatTheManagementFileLacksIsStrayUnlessItHasAnEpochMarker(t *t
 	oldFile := e.Management.Get()
 	require.NoError(t, errors.Join(e.Management.Update(func(m *engine.Management) { m.IsAdopted = true }), e.recordRunningPrimary()))
 	require.NoError(t, runWatched(t.Context(), func(context.Context) error {
-		require.Eventually(t, func() bool { return e.hasTimelineNote(2) }, time.Minute, 10*time.Millisecond)
+		require.Eventually(t, func() bool {
+			hasNote, err := e.hasTimelineNote(2)
+			return hasNote && err == nil
+		}, time.Minute, 10*time.Millisecond)
 		return nil
 	}, func(ctx context.Context) error { return e.watchTablespaces(ctx, true) }))
 	require.NoError(t, e.Management.Update(func(m *engine.Management) { *m = oldFile }))

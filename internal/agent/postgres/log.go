@@ -15,12 +15,22 @@ import (
 // server was stopped, or that has lost what the server has acknowledged.
 func (e *Engine) measureLog() (domain.Position, error) {
 	position, err := e.FindLogEnd()
+	if pgdata.IsTransient(err) {
+		return position, err
+	}
 	if position.Compare(e.highestPosition) < 0 {
 		return position, fmt.Errorf("%w: it ends at %s, expected at least %s", engine.ErrDiskChanged, position, e.highestPosition)
 	}
 	e.highestPosition = position
 	if flushed := e.streams.SwapFlushedPosition(domain.Position{}); flushed != (domain.Position{}) {
-		if err := errors.Join(err, e.withLog(func(log pgdata.Log) error { return log.CheckFlushed(flushed, position) })); err != nil {
+		switch err := errors.Join(err, e.withLog(func(log pgdata.Log) error { return log.CheckFlushed(flushed, position) })); {
+		case pgdata.IsTransient(err):
+			// The next measurement repeats the check, unless a stream has reported a later position meanwhile.
+			if later := e.streams.SwapFlushedPosition(flushed); later.Compare(flushed) > 0 {
+				e.streams.SwapFlushedPosition(later)
+			}
+			return position, err
+		case err != nil:
 			return position, fmt.Errorf("%w: %w", engine.ErrDiskChanged, err)
 		}
 	}
@@ -40,7 +50,7 @@ func (e *Engine) withLog(use func(pgdata.Log) error) error {
 	if err != nil {
 		return err
 	}
-	return use(log)
+	return log.RunChecked(use)
 }
 
 func (e *Engine) prepareFork(end domain.Position, timeline domain.Timeline) error {

@@ -23,9 +23,18 @@ func (e *Engine) CompareLog(ctx context.Context, tails ownership.PeerTails) (own
 }
 
 // compareTails compares the replica's log, which ends at end, with tails.
-func (e *Engine) compareTails(ctx context.Context, end domain.Position, tails ownership.PeerTails) (ownership.LogComparison, error) {
+func (e *Engine) compareTails(ctx context.Context, end domain.Position, tails ownership.PeerTails) (comparison ownership.LogComparison, err error) {
+	comparison.Tails = tails
+	err = e.withLog(func(log pgdata.Log) (err error) {
+		comparison, err = e.compareTailsInLog(ctx, log, end, tails)
+		return err
+	})
+	return comparison, err
+}
+
+func (e *Engine) compareTailsInLog(ctx context.Context, log pgdata.Log, end domain.Position, tails ownership.PeerTails) (ownership.LogComparison, error) {
 	comparison := ownership.LogComparison{Tails: tails}
-	log, err := e.OpenLog()
+	supervised, err := e.readSupervisedPosition()
 	if err != nil {
 		return comparison, err
 	}
@@ -39,7 +48,7 @@ func (e *Engine) compareTails(ctx context.Context, end domain.Position, tails ow
 		}
 	}
 	isUndecided := slices.Contains(comparison.Matches[:], ownership.TailUnknown) && !slices.Contains(comparison.Matches[:], ownership.TailContained)
-	if supervised := e.readSupervisedPosition(); isUndecided && supervised.LSN != 0 {
+	if isUndecided && supervised.LSN != 0 {
 		// The agent keeps the WAL from its last note on, whereas a server without its settings removes that.
 		if comparison.HasUnsupervisedRun = !log.HasRecord(end.Timeline, supervised.LSN); comparison.HasUnsupervisedRun {
 			return comparison, nil
@@ -72,18 +81,19 @@ func (e *Engine) getSupervisedNotePath() string {
 	return pgdata.GetNotePath(e.DataDirectory, "checkpoint")
 }
 
-// readSupervisedPosition returns the last checkpoint that noteSupervisedPosition has recorded, or zero.
-func (e *Engine) readSupervisedPosition() domain.Position {
-	content, _ := files.ReadIfPresent(e.getSupervisedNotePath())
+// readSupervisedPosition returns the last checkpoint that noteSupervisedPosition has recorded, or zero. It returns only a transient error.
+func (e *Engine) readSupervisedPosition() (domain.Position, error) {
+	content, err := files.ReadIfPresent(e.getSupervisedNotePath())
 	position, _ := pgdata.ParsePosition(content)
-	return position
+	return position, pgdata.SelectTransient(err)
 }
 
 // noteSupervisedPosition records in the data directory that the log is the resource's up to its last checkpoint. That replaces the
 // tail of a replica which lags by more than the retained WAL. It leaves a failure to the next call.
 func (e *Engine) noteSupervisedPosition() {
 	control, err := pgdata.ReadControlFile(e.DataDirectory)
-	if err == nil && e.isLogMatched.Load() && e.isManaged() && control.CheckpointLSN != e.readSupervisedPosition().LSN {
+	supervised, noteErr := e.readSupervisedPosition()
+	if errors.Join(err, noteErr) == nil && e.isLogMatched.Load() && e.isManaged() && control.CheckpointLSN != supervised.LSN {
 		_ = pgdata.WriteNote(e.getSupervisedNotePath(), fmt.Appendf(nil, "%d %s\n", control.Timeline, control.CheckpointLSN))
 	}
 }
@@ -98,9 +108,9 @@ func (e *Engine) matchUpstreamLog(ctx context.Context, upstream engine.Upstream,
 	if !canCompare || e.isLogMatched.Load() || e.isForked.Load() || e.isRewound.Load() {
 		return nil
 	}
-	end, common, isComparable := e.findCommonTail(description)
+	end, common, isComparable, err := e.findCommonTail(description)
 	if !isComparable {
-		return nil
+		return err
 	}
 	callContext, cancel := context.WithTimeout(ctx, logComparisonTimeout)
 	defer cancel()
@@ -139,18 +149,22 @@ func (e *Engine) matchUpstreamLog(ctx context.Context, upstream engine.Upstream,
 
 // findCommonTail returns the end of the replica's log, and its tail at the last position that the upstream's history has.
 // The checksum is 0 if the log no longer has those records.
-func (e *Engine) findCommonTail(description engine.Description) (end domain.Position, common domain.LogTail, isComparable bool) {
+func (e *Engine) findCommonTail(description engine.Description) (end domain.Position, common domain.LogTail, isComparable bool, transientErr error) {
 	control, controlErr := pgdata.ReadControlFile(e.DataDirectory)
 	log, openErr := e.OpenLog()
 	end, endErr := e.FindLogEnd()
 	ancestors, err := pgdata.ReadHistory(e.WALDirectory, end.Timeline)
-	if errors.Join(controlErr, openErr, endErr, err, e.checkLineage()) != nil || control.SystemID != description.SystemID || end.Timeline > description.Position.Timeline {
-		return end, common, false
+	err = errors.Join(controlErr, openErr, endErr, err, e.checkLineage())
+	if err != nil || control.SystemID != description.SystemID || end.Timeline > description.Position.Timeline {
+		return end, common, false, pgdata.SelectTransient(err)
 	}
 	common.End = end
 	if history := pgdata.History(description.History); end.Timeline != description.Position.Timeline && !history.ContainsPosition(end) {
 		common.End = append(ancestors, end).FindFork(append(slices.Clone(history), description.Position))
 	}
-	common.Checksum, _ = log.ComputeTailChecksum(end.Timeline, common.End.LSN)
-	return end, common, true
+	err = log.RunChecked(func(log pgdata.Log) error {
+		common.Checksum, _ = log.ComputeTailChecksum(end.Timeline, common.End.LSN)
+		return nil
+	})
+	return end, common, err == nil, err
 }

@@ -44,19 +44,19 @@ func (e *Engine) getSlotArguments(serverArguments []string) []string {
 }
 
 // fetchMissingWAL continues a log that ends at logEnd from other sources than the upstream, and reports whether it has grown.
-func (e *Engine) fetchMissingWAL(ctx context.Context, logEnd domain.Position) (hasGrown bool) {
+func (e *Engine) fetchMissingWAL(ctx context.Context, logEnd domain.Position) (hasGrown bool, transientErr error) {
 	log, err := e.OpenLog()
 	if err != nil || e.FetchSegment == nil {
-		return false
+		return false, pgdata.SelectTransient(err)
 	}
 	first := logEnd.LSN - logEnd.LSN%log.SegmentSize
 	for start := first; err == nil && start < logEnd.LSN+max(maxFetchSize, log.SegmentSize) && start+log.SegmentSize <= e.source.Position.LSN; start += log.SegmentSize {
 		timeline := e.source.History.FindPosition(e.source.Position.Timeline, start+log.SegmentSize).Timeline
 		err = e.fetchSegment(ctx, e.FetchSegment, log, pgdata.Segment{Timeline: timeline, Start: start}, logEnd)
 	}
-	end, _ := e.FindLogEnd()
+	end, endErr := e.FindLogEnd()
 	slog.Info("searched the other replicas and the archive for removed WAL", "resource", e.Resource.Name, "from", logEnd, "to", end, "stopped_by", err)
-	return end.Compare(logEnd) > 0
+	return end.Compare(logEnd) > 0, pgdata.SelectTransient(err, endErr)
 }
 
 func (e *Engine) fetchSegment(ctx context.Context, fetch SegmentFetcher, log pgdata.Log, segment pgdata.Segment, logEnd domain.Position) error {

@@ -20,8 +20,11 @@ func (e *Engine) HasDamagedPage() bool { return files.IsPresent(e.getDamageFlagP
 
 // CheckCompleteness fails if the replica is known to need a copy.
 func (e *Engine) CheckCompleteness() error {
-	// The server reports an unreadable directory itself.
-	tablespaces, _ := e.readTablespaces()
+	// The server reports a damaged directory itself.
+	tablespaces, err := e.readTablespaces()
+	if pgdata.IsTransient(err) {
+		return err
+	}
 	if missing := tablespaces.ListMissing(); len(missing) > 0 {
 		return fmt.Errorf("the files of %v are missing", missing)
 	}

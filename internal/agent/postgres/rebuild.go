@@ -25,11 +25,14 @@ func (e *Engine) awaitRebuild(ctx context.Context, upstream engine.Upstream) err
 	if e.isRebuildAllowed || e.IsEmpty() {
 		return nil
 	}
-	// A log that cannot be read supplies no write to an election.
-	logEnd, _ := e.FindLogEnd()
+	// A damaged log supplies no write to an election.
+	logEnd, err := e.FindLogEnd()
+	if pgdata.IsTransient(err) {
+		return err
+	}
 	request := engine.RebuildRequest{CreateBackup: e.CreateBackup}
 	request.Position, request.IsAcknowledged = repair.FindSavedPosition(logEnd, e.source)
-	err := upstream.AwaitRebuild(ctx, request)
+	err = upstream.AwaitRebuild(ctx, request)
 	// The next upstream may have the WAL.
 	e.isRebuildAllowed, e.missingWALCount = err == nil, 0
 	return err
@@ -82,10 +85,14 @@ func (e *Engine) findDiscardedPosition() (domain.Position, error) {
 	// The first release has left the flag empty.
 	recorded, _ := pgdata.ParsePosition(flag)
 	positions := []domain.Position{recorded, e.highestPosition}
-	if flag != "" && e.Management.Get().Lineage.StandbyTimeline != 0 && !errors.Is(e.checkTimeline(), errStrayTimeline) {
-		// A rewound standby acknowledges WAL before it is consistent. A log that cannot be read is a lost disk.
-		end, _ := e.FindLogEnd()
-		positions = append(positions, end)
+	if flag != "" && e.Management.Get().Lineage.StandbyTimeline != 0 {
+		// A rewound standby acknowledges WAL before it is consistent. A damaged log is a lost disk.
+		timelineErr := e.checkTimeline()
+		end, endErr := e.FindLogEnd()
+		if !errors.Is(timelineErr, errStrayTimeline) {
+			positions = append(positions, end)
+		}
+		err = errors.Join(err, pgdata.SelectTransient(timelineErr, endErr))
 	}
 	return slices.MaxFunc(positions, domain.Position.Compare), err
 }

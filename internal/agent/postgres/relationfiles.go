@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,12 +78,12 @@ func (e *Engine) readTablespaces() (pgdata.Tablespaces, error) {
 	return tablespaces, err
 }
 
-// readListing returns an empty listing in place of an unreadable one.
-func (e *Engine) readListing() (listing relationListing) {
+// readListing returns an empty listing in place of an absent or invalid one.
+func (e *Engine) readListing() (listing relationListing, err error) {
 	listing.Removed = map[string]string{}
-	content, _ := os.ReadFile(e.getListingPath())
-	_ = json.Unmarshal(content, &listing)
-	return listing
+	content, err := files.ReadIfPresent(e.getListingPath())
+	_ = json.Unmarshal([]byte(content), &listing)
+	return listing, err
 }
 
 func (e *Engine) writeListing(listing relationListing) error {
@@ -115,7 +114,10 @@ func (e *Engine) updateListing(versions map[string]string) error {
 	if !e.isManaged() {
 		return nil
 	}
-	listing := e.readListing()
+	listing, err := e.readListing()
+	if err != nil {
+		return err
+	}
 	present, err := pgdata.ListRelationFiles(e.DataDirectory)
 	removed, added := subtractPaths(listing.Present, present), subtractPaths(present, listing.Present)
 	if versions == nil {
@@ -153,9 +155,9 @@ func groupByDirectory(paths []string) map[string][]string {
 
 // checkRemovedFiles returns errRelationFileLost, and marks the replica until its next copy, if a removed file is still in the catalog.
 func (e *Engine) checkRemovedFiles(ctx context.Context) error {
-	listing := e.readListing()
-	if len(listing.Removed) == 0 {
-		return nil
+	listing, err := e.readListing()
+	if err != nil || len(listing.Removed) == 0 {
+		return err
 	}
 	var lost []string
 	for directory, paths := range groupByDirectory(slices.Sorted(maps.Keys(listing.Removed))) {

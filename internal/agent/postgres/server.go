@@ -196,14 +196,18 @@ func (e *Engine) startStandby() error {
 		return err
 	}
 	e.RestoreForeignFiles()
-	if err := e.noteRemovedFiles(); err != nil {
+	if err := e.noteRemovedFiles(); pgdata.IsTransient(err) {
+		return err
+	} else if err != nil {
 		slog.Warn("the replica starts without a check for lost files", "resource", e.Resource.Name, "error", err)
 	}
 	e.recordStandby(0, position.Timeline)
 	if err := e.Archive.RestoreUntrackedBacklog(position); err != nil {
 		slog.Error("unarchived WAL from before the repair is not offered to the archiver until the next start", "resource", e.Resource.Name, "error", err)
 	}
-	e.Archive.ReleaseBacklog()
+	if err := e.Archive.ReleaseBacklog(); err != nil {
+		return err
+	}
 	if err := e.startServer(); err != nil {
 		return err
 	}

@@ -175,12 +175,20 @@ func (e *Engine) describeReplica(source repair.Upstream) (repair.Replica, error)
 		return replica, fmt.Errorf("%w: %w", engine.ErrNeedsOperator, err)
 	case err == nil:
 		replica.LogEnd = logEnd
-		if log, err := e.OpenLog(); err == nil && logEnd.Timeline != source.Position.Timeline && !e.isRewound.Load() {
+	}
+	var gapErr error
+	if replica.LogEnd != (domain.Position{}) && logEnd.Timeline != source.Position.Timeline && !e.isRewound.Load() {
+		gapErr = e.withLog(func(log pgdata.Log) error {
 			replica.HasGap = log.HasRecordsAfterGap(logEnd)
-		}
+			return nil
+		})
+	}
+	timelineErr := e.checkTimeline()
+	if err := pgdata.SelectTransient(gapErr, timelineErr); err != nil {
+		return replica, err
 	}
 	hasConflict := target == logEnd.Timeline && ancestors.ConflictsWith(target, append(slices.Clone(source.History), source.Position))
-	replica.IsStray = replica.LogEnd != domain.Position{} && (hasConflict || errors.Is(e.checkTimeline(), errStrayTimeline))
+	replica.IsStray = replica.LogEnd != domain.Position{} && (hasConflict || errors.Is(timelineErr, errStrayTimeline))
 	if !replica.IsStray || target != logEnd.Timeline {
 		return replica, nil
 	}
@@ -201,8 +209,11 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	}
 	e.markUnreplayableTablespaces(&replica, description)
 	if !replica.IsRunning {
-		// describeReplica has handled an unreadable directory.
-		lostNames, _ := pgdata.ListLostStamps(e.DataDirectory)
+		// describeReplica has handled a damaged directory.
+		lostNames, err := pgdata.ListLostStamps(e.DataDirectory)
+		if pgdata.IsTransient(err) {
+			return false, err
+		}
 		for _, name := range lostNames {
 			// An upstream that has dropped the tablespace lacks nothing, and the replay may move a database out of the old files.
 			if _, isListed := source.Tablespaces[name]; !isListed {
@@ -240,9 +251,11 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 	case repair.Rewind:
 		return true, e.rewindToUpstream(ctx, upstream, description)
 	case repair.CopyForMissingWAL:
-		if e.fetchMissingWAL(ctx, logEnd) {
+		if hasGrown, err := e.fetchMissingWAL(ctx, logEnd); hasGrown {
 			e.missingWALCount = 0
 			return true, nil
+		} else if err != nil {
+			return false, err
 		}
 		// If that WAL is damaged, the upstream cannot recover from a crash before its next checkpoint, and needs this replica's data.
 		if !source.IsRemote {

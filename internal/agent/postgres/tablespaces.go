@@ -28,16 +28,15 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 	// DROP TABLESPACE removes the directory just before the link, so one check proves nothing.
 	const maxFailureCount = 2
-	listMissing := func() []string {
-		// Without a listing, nothing counts as lost.
-		tablespaces, _ := e.readTablespaces()
+	listMissing := func() ([]string, error) {
+		tablespaces, err := e.readTablespaces()
 		if isPrimary {
 			// One file does not justify closing every session. The replica still loses the next election.
 			delete(tablespaces, relationFilesName)
 		}
-		return tablespaces.ListMissing()
+		return tablespaces.ListMissing(), err
 	}
-	initial := listMissing()
+	initial, initialErr := listMissing()
 	for failureCount := 0; clock.Sleep(ctx, clock.UntilTick(tablespaceCheckInterval)) == nil; {
 		e.noteSupervisedPosition()
 		if e.Process.GetPID() != 0 && e.isManaged() {
@@ -47,11 +46,17 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 			e.noteTimeline()
 		}
 		e.finishTablespaceDrops(ctx)
-		e.stampTablespaces(isPrimary && len(initial) == 0)
-		if missing := listMissing(); len(missing) <= len(initial) {
+		e.stampTablespaces(isPrimary && initialErr == nil && len(initial) == 0)
+		switch missing, err := listMissing(); {
+		case err != nil: // Without a listing, nothing counts as lost or as present.
+		case initialErr != nil:
+			initial, initialErr = missing, nil
+		case len(missing) <= len(initial):
 			failureCount = 0
-		} else if failureCount++; failureCount == maxFailureCount {
-			return fmt.Errorf("the files of %v are missing", missing)
+		default:
+			if failureCount++; failureCount == maxFailureCount {
+				return fmt.Errorf("the files of %v are missing", missing)
+			}
 		}
 	}
 	return ctx.Err()

@@ -53,6 +53,11 @@ func (a *Adopter) HasDivergedFrom(tail api.LogTail, allowsRewind bool) (bool, er
 		return tail.End.Timeline >= end.Timeline || !allowsRewind, nil
 	}
 	// A replica whose WAL the primary has removed is copied again.
-	checksum, isKnown := log.ComputeTailChecksum(end.Timeline, tail.End.LSN)
-	return isKnown && checksum != tail.Checksum, nil
+	var hasDiverged bool
+	err = log.RunChecked(func(log pgdata.Log) error {
+		checksum, isKnown := log.ComputeTailChecksum(end.Timeline, tail.End.LSN)
+		hasDiverged = isKnown && checksum != tail.Checksum
+		return nil
+	})
+	return hasDiverged && err == nil, err
 }

@@ -25,11 +25,16 @@ func (a *Adopter) checkStandbySlots(value string) (problems []string) {
 
 // findSyncedSlots returns a problem for each slot of a running or stopped server that PostgreSQL has synchronized. A promotion keeps that flag.
 func (a *Adopter) findSyncedSlots(isStandby bool) (problems []string) {
-	// The server reports an unreadable slot itself.
-	entries, _ := os.ReadDir(filepath.Join(a.DataDirectory, "pg_replslot"))
+	// The server reports a damaged slot itself.
+	entries, err := os.ReadDir(filepath.Join(a.DataDirectory, "pg_replslot"))
+	if pgdata.IsTransient(err) {
+		return []string{err.Error()}
+	}
 	for _, entry := range entries {
 		directory := filepath.Join(a.DataDirectory, "pg_replslot", entry.Name())
-		if state, _ := os.ReadFile(filepath.Join(directory, "state")); pgdata.IsSlotSynced(state) {
+		if state, err := os.ReadFile(filepath.Join(directory, "state")); pgdata.IsTransient(err) {
+			problems = append(problems, err.Error())
+		} else if pgdata.IsSlotSynced(state) {
 			remedy := "stop its consumer, copy it to another name with pg_copy_logical_replication_slot, drop it, copy it back, and drop the first copy"
 			if isStandby {
 				remedy = "stop this standby, set sync_replication_slots = off, and remove " + directory

@@ -207,7 +207,9 @@ func (a *Adopter) findManagers(settings map[string]serverSetting, applications [
 		}
 	}
 	startPath := filepath.Join(filepath.Dir(settings["config_file"].Value), "start.conf")
-	if content, _ := os.ReadFile(startPath); regexp.MustCompile(`(?m)^\s*auto\b`).Match(content) {
+	if content, err := files.ReadIfPresent(startPath); err != nil {
+		problems = append(problems, err.Error())
+	} else if regexp.MustCompile(`(?m)^\s*auto\b`).MatchString(content) {
 		problems = append(problems,
 			fmt.Sprintf("%s starts the server at boot, even after it has been replaced as the primary; change auto to manual there", startPath))
 	}

@@ -139,7 +139,10 @@ func isWithin(directory, path string) bool {
 func (a *Adopter) findUnportableIncludes(settings map[string]serverSetting) (problems []string) {
 	for _, name := range []string{"hba_file", "ident_file"} {
 		path := settings[name].Value
-		content, _ := files.ReadIfPresent(path)
+		content, err := files.ReadIfPresent(path)
+		if err != nil {
+			problems = append(problems, err.Error())
+		}
 		if match := includePattern.FindStringSubmatch(content); match != nil && !isWithin(a.DataDirectory, path) {
 			problems = append(problems, fmt.Sprintf("%s refers to %s by a relative path; make it absolute, and install that file on every data host", path, match[1]))
 		}

@@ -25,7 +25,10 @@ func (a *Adopter) inspectStoppedServer(ctx context.Context, inspection *api.Insp
 	settings := map[string]serverSetting{}
 	readSetting := func(name string) string {
 		// The server reports an invalid configuration at its start.
-		value, _ := a.ReadConfiguredValue(ctx, name, a.FormatArguments(a.Resource.Settings))
+		value, err := a.ReadConfiguredValue(ctx, name, a.FormatArguments(a.Resource.Settings))
+		if pgdata.IsTransient(err) {
+			inspection.Problems = append(inspection.Problems, err.Error())
+		}
 		settings[name] = serverSetting{Name: name, Value: value}
 		return value
 	}

@@ -24,11 +24,14 @@ func (t *Tracker) getBacklogPath(name string) string {
 func (t *Tracker) RetainBacklog() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// Without a position, no successor continues the archive. A log that cannot be read has nothing to retain.
-	_ = t.loadStateLocked()
-	names, _ := t.listReadyFiles()
-	log, _ := t.OpenLog()
-	control, _ := pgdata.ReadControlFile(filepath.Dir(t.WALDirectory))
+	// Without a position, no successor continues the archive. A damaged log has nothing to retain, and must not prevent its repair.
+	stateErr := t.loadStateLocked()
+	names, listErr := t.listReadyFiles()
+	log, openErr := t.OpenLog()
+	control, controlErr := pgdata.ReadControlFile(filepath.Dir(t.WALDirectory))
+	if err := pgdata.SelectTransient(stateErr, listErr, openErr, controlErr); err != nil {
+		return err
+	}
 	isOld := func(name string) bool {
 		segment, isSegment := pgdata.ParseSegmentName(name, log.SegmentSize)
 		return isSegment && segment.Start+log.SegmentSize <= control.RedoLSN

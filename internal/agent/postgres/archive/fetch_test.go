@@ -100,11 +100,11 @@ func TestAFormerPrimaryKeepsItsBacklogUntilThatIsArchived(t *testing.T) {
 	require.NoError(t, errors.Join(listError, err))
 	first, _ := pgdata.ParseSegmentName(names[0], serverLog.SegmentSize)
 
-	tracker.ReleaseBacklog()
+	require.NoError(t, tracker.ReleaseBacklog())
 	require.NoDirExists(t, tracker.getBacklogPath(""), "no primary has tracked the archive")
 	_, err = tracker.MergePosition(first.GetPosition())
 	require.NoError(t, err)
-	tracker.ReleaseBacklog()
+	require.NoError(t, tracker.ReleaseBacklog())
 	_, err = tracker.MergePosition(domain.Position{Timeline: 1, LSN: first.Start + serverLog.SegmentSize})
 	require.NoError(t, err)
 	for index, name := range names {

@@ -247,28 +247,32 @@ func (t *Tracker) RecordSeal(end domain.Position) {
 
 // ReleaseBacklog leaves the unarchived WAL of a stopped server to the next primary. This replica would
 // otherwise archive it a second time after a later promotion, which is all that a failure here causes.
-func (t *Tracker) ReleaseBacklog() {
-	if err := t.RetainBacklog(); err != nil {
+// It returns only a transient error, after which the server must not start, since it could remove that WAL.
+func (t *Tracker) ReleaseBacklog() error {
+	if err := t.RetainBacklog(); pgdata.IsTransient(err) {
+		return err
+	} else if err != nil {
 		slog.Error("unarchived WAL may be removed before the next primary has it", "resource", t.Resource, "error", err)
 	}
 	archived, err := t.MergePosition(domain.Position{})
 	if err != nil || archived == (domain.Position{}) {
-		return
+		return pgdata.SelectTransient(err)
 	}
 	log, err := t.OpenLog()
 	if err != nil {
-		return
+		return pgdata.SelectTransient(err)
 	}
 	// After a crash, a complete segment may lack its status file.
 	if end, isShutDown, _ := log.FindShutdownPosition(); isShutDown {
 		_, _ = t.recordProgress(end)
 	}
 	t.ownTimeline.Store(0)
-	names, _ := t.listReadyFiles()
+	names, err := t.listReadyFiles()
 	for _, name := range names {
 		// No other replica has the partial segment that a promotion leaves.
 		if !strings.HasSuffix(name, ".partial") {
 			_ = os.Rename(t.getStatusPath(name+readySuffix), t.getStatusPath(name+doneSuffix))
 		}
 	}
+	return pgdata.SelectTransient(err)
 }

@@ -22,12 +22,14 @@ func (t *Tracker) getUntrackedPath(name string) string {
 	return filepath.Join(t.WALDirectory, "siteshift_unarchived", name)
 }
 
-// listUntrackedBacklog returns the files that await the archiver, unless a position is tracked. An unreadable directory has none.
-func (t *Tracker) listUntrackedBacklog() (names []string) {
-	if archived, _ := t.MergePosition(domain.Position{}); archived == (domain.Position{}) {
-		names, _ = t.listReadyFiles()
+// listUntrackedBacklog returns the files that await the archiver, unless a position is tracked. A damaged directory has
+// none, so that it can be repaired.
+func (t *Tracker) listUntrackedBacklog() ([]string, error) {
+	if archived, err := t.MergePosition(domain.Position{}); archived != (domain.Position{}) || pgdata.IsTransient(err) {
+		return nil, pgdata.SelectTransient(err)
 	}
-	return names
+	names, err := t.listReadyFiles()
+	return names, pgdata.SelectTransient(err)
 }
 
 func (t *Tracker) getBacklogNotePath() string {
@@ -37,8 +39,9 @@ func (t *Tracker) getBacklogNotePath() string {
 // NoteUntrackedBacklog records the last unarchived segment that the agent's own server has completed. No later start rewrites it.
 // An older note only retains less, so the file is overwritten in place without a sync, and a failure is left to the next call.
 func (t *Tracker) NoteUntrackedBacklog() {
-	names := slices.DeleteFunc(t.listUntrackedBacklog(), func(name string) bool { return filepath.Ext(name) != "" })
-	if len(names) == 0 {
+	names, err := t.listUntrackedBacklog()
+	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != "" })
+	if err != nil || len(names) == 0 {
 		return
 	}
 	if file, err := os.OpenFile(t.getBacklogNotePath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
@@ -49,8 +52,12 @@ func (t *Tracker) NoteUntrackedBacklog() {
 
 // DiscardUntrackedBacklog withdraws the files that a second primary of minTimeline may have written since NoteUntrackedBacklog.
 func (t *Tracker) DiscardUntrackedBacklog(minTimeline domain.Timeline) (err error) {
-	lastNotedName, _ := files.ReadIfPresent(t.getBacklogNotePath())
-	for _, name := range t.listUntrackedBacklog() {
+	lastNotedName, noteErr := files.ReadIfPresent(t.getBacklogNotePath())
+	names, listErr := t.listUntrackedBacklog()
+	if err := pgdata.SelectTransient(noteErr, listErr); err != nil {
+		return err
+	}
+	for _, name := range names {
 		if name >= fmt.Sprintf("%08X", uint64(minTimeline)) && name > lastNotedName {
 			slog.Error(gapMessage, "resource", t.Resource, "file", name)
 			err = errors.Join(err, files.RemoveIfPresent(t.getStatusPath(name+readySuffix)))
@@ -61,9 +68,9 @@ func (t *Tracker) DiscardUntrackedBacklog(minTimeline domain.Timeline) (err erro
 
 // RetainUntrackedBacklog links a stopped server's unarchived files into a directory that a rewind or a copy preserves.
 func (t *Tracker) RetainUntrackedBacklog() error {
-	names := t.listUntrackedBacklog()
-	if len(names) == 0 {
-		return nil
+	names, err := t.listUntrackedBacklog()
+	if err != nil || len(names) == 0 {
+		return err
 	}
 	if err := os.MkdirAll(t.getUntrackedPath(""), 0o700); err != nil {
 		return err

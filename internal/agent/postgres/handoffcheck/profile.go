@@ -47,7 +47,10 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 	} else if withUsage {
 		return profile, err
 	}
-	profile.SlotCopies, profile.SlotIncarnations = c.Slots.ListCopies(), c.Slots.ReadIncarnations()
+	profile.SlotCopies = c.Slots.ListCopies()
+	if profile.SlotIncarnations, err = c.Slots.ReadIncarnations(); err != nil {
+		return profile, err
+	}
 	profile.Host, err = c.inspectHost(ctx)
 	if err != nil || !withUsage {
 		return profile, err
@@ -62,7 +65,8 @@ func (c *Checker) DescribeUsage(ctx context.Context) (*preflight.Usage, error) {
 	err := c.readUsage(ctx, usage)
 	for index, slot := range usage.Slots {
 		usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
-		usage.Slots[index].Incarnation = c.Slots.ReadIncarnation(slot.Name)
+		incarnation, readErr := c.Slots.ReadIncarnation(slot.Name)
+		usage.Slots[index].Incarnation, err = incarnation, errors.Join(err, readErr)
 	}
 	return usage, err
 }

@@ -18,6 +18,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/platform/durable"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // getPreservedPath returns the directory that holds one directory for each call of PreserveForeignFiles.
@@ -40,7 +41,7 @@ func (i *Instance) PreserveForeignFiles(includesWALDirectory bool) error {
 func (i *Instance) PreserveFilesFromRewind() error {
 	names, listErr := i.listForeignEntries(".")
 	version, versionErr := pgdata.ReadMajorVersion(i.DataDirectory)
-	paths, err := fs.Glob(os.DirFS(i.DataDirectory), tablespaceLinksName+"/*/PG_*")
+	paths, err := files.Glob(i.DataDirectory, tablespaceLinksName+"/*/PG_*")
 	if err := errors.Join(listErr, versionErr, err); err != nil {
 		return err
 	}
@@ -52,11 +53,11 @@ func (i *Instance) PreserveFilesFromRewind() error {
 	return i.preserveEntries(names)
 }
 
-// HasPreservedWAL reports whether the file name of a subdirectory of pg_wal awaits RestoreForeignFiles.
+// HasPreservedWAL reports whether the file name of a subdirectory of pg_wal may await RestoreForeignFiles.
 func (i *Instance) HasPreservedWAL(name string) bool {
 	// A name that is no valid pattern matches nothing.
-	paths, _ := fs.Glob(os.DirFS(i.getPreservedPath()), "*/"+walDirectoryName+"/*/"+filepath.Base(name))
-	return len(paths) > 0
+	paths, err := files.Glob(i.getPreservedPath(), "*/"+walDirectoryName+"/*/"+filepath.Base(name))
+	return len(paths) > 0 || pgdata.IsTransient(err)
 }
 
 // isInLinkedLocation reports whether name is directly in the location of a tablespace outside the data directory.

@@ -83,7 +83,10 @@ func (i *Instance) DialSocket(ctx context.Context) (net.Conn, error) {
 func (i *Instance) FindServer() (engine.ProcessID, error) {
 	i.logs.Invalidate()
 	i.OnFindServer()
-	pidFile := pgdata.ReadPIDFile(i.DataDirectory)
+	pidFile, err := pgdata.LoadPIDFile(i.DataDirectory)
+	if pgdata.IsTransient(err) {
+		return engine.ProcessID{}, err
+	}
 	id, err := i.Process.Identify(pidFile.PID)
 	if err != nil {
 		return id, err

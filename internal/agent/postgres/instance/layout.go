@@ -107,9 +107,11 @@ func countOwnSegments(directory string, systemID uint64) (count int, err error) 
 	entries, err := listEntries(directory)
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
-		switch id := pgdata.ReadSegmentSystemID(path); id {
-		case 0:
-		case systemID:
+		switch id, readErr := pgdata.ReadSegmentSystemID(path); {
+		case readErr != nil:
+			return 0, readErr
+		case id == 0:
+		case id == systemID:
 			count++
 		default:
 			return 0, DescribeForeignData(path, id, systemID)

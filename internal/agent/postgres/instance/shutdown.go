@@ -46,8 +46,12 @@ func (i *Instance) pauseArchiver(ctx context.Context) error {
 	}
 	return clock.WaitUntil(ctx, archiverPollInterval, func() error {
 		// A command is a child process, whereas archive_library shows only in the process title.
-		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
-		if len(children) > 0 || strings.Contains(engine.ReadCommandLine(pid), "archiver archiving ") {
+		children, childrenErr := engine.ListChildren(pid)
+		title, titleErr := engine.LoadCommandLine(pid)
+		if err := pgdata.SelectTransient(childrenErr, titleErr); err != nil {
+			return err
+		}
+		if len(children) > 0 || strings.Contains(title, "archiver archiving ") {
 			return fmt.Errorf("the archiver (pid %d) has not finished its file within %s", pid, archiveCommandTimeout)
 		}
 		return nil
@@ -88,7 +92,7 @@ func (i *Instance) StopGracefully(ctx context.Context) error {
 	var killAt time.Time
 	senderDeadline := time.Now().Add(senderExitTimeout)
 	for err = syscall.Kill(id.PID, syscall.SIGINT); err == nil; err = clock.Sleep(ctx, exitPollInterval) {
-		if current, _ := i.Process.Identify(id.PID); current != id {
+		if current, err := i.Process.Identify(id.PID); current != id && !pgdata.IsTransient(err) {
 			return nil
 		}
 		// After the shutdown checkpoint, only an archiver or a WAL sender can delay the exit. SIGQUIT

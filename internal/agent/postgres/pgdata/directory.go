@@ -1,6 +1,7 @@
 package pgdata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // ErrUnsupported reports a server whose formats this package does not know.
@@ -48,6 +50,22 @@ type Log struct {
 	Directory   string
 	SegmentSize domain.LSN
 	pageMagic   uint16
+	// transientErr, if set, receives each transient error of a Reader.
+	transientErr *error
+}
+
+// RunChecked calls use, which must not keep its argument or use it concurrently. It returns only the transient error of a
+// read if there was one, since the methods without an error result have then taken intact WAL for absent.
+func (l Log) RunChecked(use func(Log) error) error {
+	l.transientErr = new(error)
+	err := use(l)
+	return cmp.Or(*l.transientErr, err)
+}
+
+func (l Log) recordTransientError(err error) {
+	if l.transientErr != nil && IsTransient(err) {
+		*l.transientErr = err
+	}
 }
 
 // OpenLog reads the format of the WAL in dataDirectory.
@@ -94,12 +112,18 @@ type PIDFile struct {
 
 // ReadPIDFile returns the zero value if dataDirectory has no readable postmaster.pid.
 func ReadPIDFile(dataDirectory string) PIDFile {
+	pidFile, _ := LoadPIDFile(dataDirectory)
+	return pidFile
+}
+
+// LoadPIDFile is ReadPIDFile for a caller that takes the zero value for a stopped server. An absent file is no error.
+func LoadPIDFile(dataDirectory string) (PIDFile, error) {
 	var lines [8]string
-	content, _ := os.ReadFile(filepath.Join(dataDirectory, "postmaster.pid"))
-	copy(lines[:], strings.Split(string(content), "\n"))
+	content, err := files.ReadIfPresent(filepath.Join(dataDirectory, "postmaster.pid"))
+	copy(lines[:], strings.Split(content, "\n"))
 	for index := range lines {
 		lines[index] = strings.TrimSpace(lines[index])
 	}
 	pid, _ := strconv.Atoi(lines[0])
-	return PIDFile{PID: pid, Port: lines[3], SocketDirectory: lines[4], IsStarted: lines[7] == "ready" || lines[7] == "standby"}
+	return PIDFile{PID: pid, Port: lines[3], SocketDirectory: lines[4], IsStarted: lines[7] == "ready" || lines[7] == "standby"}, err
 }

@@ -101,9 +101,10 @@ func (l Log) allocateSegment(path string) error {
 	return os.Rename(file.Name(), path)
 }
 
-// isInUse reports whether the file of segment exists and holds that segment, and not an older one or zeros.
+// isInUse reports whether the file of segment exists and holds that segment, and not an older one or zeros. A file that
+// cannot be read may hold it, and so must not be renamed, replaced or removed.
 func (l Log) isInUse(segment Segment) bool {
 	reader := l.NewReader(segment.Timeline)
 	defer reader.Close()
-	return reader.loadPage(segment.Start)
+	return reader.loadPage(segment.Start) || reader.err != nil
 }

@@ -22,6 +22,7 @@ var ErrUnrepeatable = errors.New("the replay would copy a database by file from 
 // newHistoryReader returns a Reader of timeline and its ancestors, which the caller must close.
 func (l Log) newHistoryReader(timeline domain.Timeline) (*Reader, error) {
 	ancestors, err := ReadHistory(l.Directory, timeline)
+	l.recordTransientError(err)
 	return &Reader{log: l, timeline: timeline, ancestors: ancestors}, err
 }
 
@@ -32,16 +33,17 @@ func (l Log) readControlFile() (ControlFile, error) {
 // FindEnd returns the end of the last complete record on the newest timeline that has one. It reads
 // only the last segments; CheckReplayable covers the others.
 func (l Log) FindEnd() (domain.Position, error) {
-	// isLinked reports an unreadable control file if it depends on it.
-	control, _ := l.readControlFile()
-	for {
+	// isLinked reports a damaged control file if it depends on it.
+	control, controlErr := l.readControlFile()
+	for !IsTransient(controlErr) {
 		end, err := l.scanForEnd(control)
 		// A checkpoint can write behind the backward scan, and then remove the segments ahead of it.
 		previousLSN := control.CheckpointLSN
-		if control, _ = l.readControlFile(); control.CheckpointLSN == previousLSN {
+		if control, controlErr = l.readControlFile(); control.CheckpointLSN == previousLSN && !IsTransient(controlErr) {
 			return end, err
 		}
 	}
+	return domain.Position{}, controlErr
 }
 
 func (l Log) scanForEnd(control ControlFile) (domain.Position, error) {

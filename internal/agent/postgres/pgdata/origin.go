@@ -2,7 +2,6 @@ package pgdata
 
 import (
 	"bytes"
-	"os"
 	"path/filepath"
 	"regexp"
 
@@ -70,10 +69,10 @@ func IsUnrecoveredBackup(dataDirectory string) bool {
 }
 
 // ReadRecoveredBackupStart returns the start of the base backup that dataDirectory was last recovered from, or zero.
-func ReadRecoveredBackupStart(dataDirectory string) (start domain.Position) {
-	label, _ := os.ReadFile(filepath.Join(dataDirectory, "backup_label.old"))
-	if fields := backupLabelPattern.FindStringSubmatch(string(label)); fields != nil {
+func ReadRecoveredBackupStart(dataDirectory string) (start domain.Position, err error) {
+	label, err := files.ReadIfPresent(filepath.Join(dataDirectory, "backup_label.old"))
+	if fields := backupLabelPattern.FindStringSubmatch(label); fields != nil {
 		start, _ = ParsePosition(fields[2] + " " + fields[1])
 	}
-	return start
+	return start, err
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 // relationDirectoryPatterns match the directories of shared relations, and those of each database in each tablespace.
@@ -21,8 +23,10 @@ func ListRelationFiles(dataDirectory string) (paths []string, err error) {
 func listForkFiles(dataDirectory string, isSelected func(forkSuffix string) bool) (paths []string, err error) {
 	root := os.DirFS(dataDirectory)
 	for _, pattern := range relationDirectoryPatterns {
-		// The pattern is valid.
-		directories, _ := fs.Glob(root, pattern)
+		directories, err := files.Glob(dataDirectory, pattern)
+		if err != nil {
+			return nil, err
+		}
 		for _, directory := range directories {
 			entries, err := fs.ReadDir(root, directory)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {

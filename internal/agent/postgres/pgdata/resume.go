@@ -31,7 +31,7 @@ func (l Log) PrepareSegment(requested Segment, replayed domain.Position) domain.
 	existing := l.NewReader(requested.Timeline)
 	defer existing.Close()
 	// Records that are in the file but not replayed yet may have been acknowledged.
-	if _, end := existing.scanSegment(requested.Start, requested.Start); end > replayed.LSN ||
+	if _, end := existing.scanSegment(requested.Start, requested.Start); end > replayed.LSN || existing.err != nil ||
 		l.copySegmentPrefix(source.file, l.GetPath(requested), start-requested.Start) != nil {
 		return requested.Start
 	}

@@ -68,19 +68,20 @@ func (l Log) ListSegments() (segments []Segment, err error) {
 	return segments, err
 }
 
-// ReadSegmentSystemID returns the identifier of the server that has written the segment at path, or 0 for any other file.
-func ReadSegmentSystemID(path string) uint64 {
+// ReadSegmentSystemID returns the identifier of the server that has written the segment at path, or 0 for any other
+// file, and for a damaged one. It returns only a transient error.
+func ReadSegmentSystemID(path string) (uint64, error) {
 	if _, isSegment := ParseSegmentName(filepath.Base(path), minSegmentSize); !isSegment {
-		return 0
+		return 0, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return 0
+		return 0, SelectTransient(err)
 	}
 	defer file.Close()
 	var header [firstPageHeaderSize]byte
 	size, _ := io.ReadFull(file, header[:])
-	return ParseSegmentSystemID(header[:size])
+	return ParseSegmentSystemID(header[:size]), nil
 }
 
 // ParseSegmentSystemID is ReadSegmentSystemID for the first bytes of a file.
@@ -92,7 +93,7 @@ func ParseSegmentSystemID(header []byte) uint64 {
 	return binary.NativeEndian.Uint64(header[pageHeaderSize:])
 }
 
-// HasSegment reports whether the file of segment exists, and begins with that segment's first page.
+// HasSegment reports whether the file of segment exists, and begins with that segment's first page or cannot be read.
 func (l Log) HasSegment(segment Segment) bool { return l.isInUse(segment) }
 
 // ReadSegmentChunk returns the next bytes at offset of the segment called name, or none if the log does not have the complete segment.
@@ -119,7 +120,7 @@ func (l Log) ReadFileChunk(segment Segment, offset domain.LSN) ([]byte, error) {
 	reader := l.NewReader(segment.Timeline)
 	defer reader.Close()
 	if !reader.loadPage(segment.Start) {
-		return nil, nil
+		return nil, SelectTransient(reader.err)
 	}
 	chunk := make([]byte, minSegmentSize)
 	// PostgreSQL renames a segment before it overwrites it.

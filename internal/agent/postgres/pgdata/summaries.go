@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,7 +70,10 @@ func (l Log) SummarizeAsRewritten(dataDirectory string) error {
 	}
 	content := binary.NativeEndian.AppendUint32(nil, summaryMagic)
 	for _, pattern := range relationDirectoryPatterns {
-		directories, _ := fs.Glob(os.DirFS(dataDirectory), pattern) // The pattern is valid.
+		directories, err := files.Glob(dataDirectory, pattern)
+		if err != nil {
+			return err
+		}
 		for _, directory := range directories {
 			tablespaceOID, databaseOID := parseRelationDirectory(directory)
 			content = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(content, tablespaceOID), databaseOID)

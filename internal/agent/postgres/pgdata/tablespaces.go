@@ -67,10 +67,10 @@ func readStampAttribute(directory, prefix string) string {
 
 func (t tablespace) getLinkName() string { return filepath.Join(tablespaceLinksName, t.oid) }
 
-// findLastEntry returns the highest name in directory that has prefix. An unreadable directory has none.
+// findLastEntry returns the highest name in directory that has prefix.
 func findLastEntry(directory, prefix string) (name string, err error) {
-	entries, err := os.ReadDir(directory)
-	if IsTransient(err) {
+	entries, err := files.ListIfPresent(directory)
+	if err != nil {
 		return "", err
 	}
 	for _, entry := range entries {
@@ -87,9 +87,12 @@ func listTablespaces(dataDirectory string) (tablespaces []tablespace, err error)
 	if err := errors.Join(versionErr, err); err != nil {
 		return nil, err
 	}
+	// A tablespace whose disk cannot be read is lost.
 	findEntry := func(directory, prefix string) string {
 		name, findErr := findLastEntry(directory, prefix)
-		err = errors.Join(err, findErr)
+		if IsTransient(findErr) {
+			err = errors.Join(err, findErr)
+		}
 		return name
 	}
 	for _, link := range links {
@@ -97,7 +100,11 @@ func listTablespaces(dataDirectory string) (tablespaces []tablespace, err error)
 			continue
 		}
 		// The stamp in base is read first and advanced last.
-		t := tablespace{oid: link.Name(), expectedStamp: findEntry(filepath.Join(dataDirectory, "base"), stampPrefix+link.Name()+"-")}
+		expectedStamp, stampErr := findLastEntry(filepath.Join(dataDirectory, "base"), stampPrefix+link.Name()+"-")
+		if stampErr != nil {
+			return nil, stampErr
+		}
+		t := tablespace{oid: link.Name(), expectedStamp: expectedStamp}
 		location := filepath.Join(dataDirectory, t.getLinkName())
 		if name := findEntry(location, FormatTablespacePrefix(version)); name != "" {
 			t.directory = filepath.Join(location, name)
@@ -185,9 +192,9 @@ func replaceStamp(directory, previous, next string) (err error) {
 
 // RemoveStamps undoes StampTablespaces, and removes each file of GetNotePath.
 func RemoveStamps(dataDirectory string) (err error) {
-	for _, parent := range []string{"base", tablespaceLinksName + "/*/*"} {
-		// The pattern is valid.
-		names, _ := fs.Glob(os.DirFS(dataDirectory), parent+"/"+stampPrefix+"*")
+	for _, parent := range []string{"base", tablespaceLinksName + "/*/PG_*"} {
+		names, listErr := files.Glob(dataDirectory, parent+"/"+stampPrefix+"*")
+		err = errors.Join(err, listErr)
 		for _, name := range names {
 			err = errors.Join(err, files.RemoveIfPresent(filepath.Join(dataDirectory, name)))
 			// Most of these directories have no attribute.
@@ -199,6 +206,11 @@ func RemoveStamps(dataDirectory string) (err error) {
 
 // IsTransient reports whether err shows a lack of the process's resources, and so says nothing about a file.
 func IsTransient(err error) bool { return files.IsExhaustion(err) }
+
+// SelectTransient joins the transient ones of failures. It is for a caller that carries on after a damaged file, such as a repair.
+func SelectTransient(failures ...error) error {
+	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return !IsTransient(err) })...)
+}
 
 // ListMissing returns the tablespaces whose directory is absent or old, sorted.
 func (t Tablespaces) ListMissing() (names []string) {

@@ -190,6 +190,7 @@ func (r *Reader) readFilePage(lsn domain.LSN) bool {
 func (r *Reader) recordError(err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 		r.err = err
+		r.log.recordTransientError(err)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
+	"siteshift.example/siteshift/internal/platform/files"
 	"siteshift.example/siteshift/internal/transport/filestream"
 	"siteshift.example/siteshift/internal/transport/link"
 )
@@ -146,7 +146,11 @@ func (s Source) sendOrigin(ctx context.Context, received request, send sendFunc)
 	}
 	minRedo := log.Position.LSN - min(log.Position.LSN, maxInitialWALSize)
 	// Replaying a CREATE TABLESPACE would link the copy to the source's location instead of its own.
-	if tablespaces, _ := os.ReadDir(filepath.Join(s.DataDirectory, "pg_tblspc")); len(tablespaces) > 0 || received.NeedsCheckpoint {
+	tablespaces, err := files.ListIfPresent(filepath.Join(s.DataDirectory, "pg_tblspc"))
+	if err != nil {
+		return err
+	}
+	if len(tablespaces) > 0 || received.NeedsCheckpoint {
 		minRedo = log.Position.LSN
 	}
 	control, err := s.ensureCheckpoint(ctx, minRedo)

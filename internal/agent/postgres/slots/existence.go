@@ -29,17 +29,13 @@ func formatOriginName(name, incarnation string) string {
 	return originPrefix + name + " " + incarnation
 }
 
-// ReadIncarnation tells a slot from an earlier one of its name. It returns "" if that is unknown.
-func (s *Server) ReadIncarnation(name string) string {
-	incarnation, _ := files.ReadIfPresent(s.getSlotPath(name, markerFileName))
-	return incarnation
+// ReadIncarnation tells a slot from an earlier one of its name. It returns "" if none is recorded.
+func (s *Server) ReadIncarnation(name string) (string, error) {
+	return files.ReadIfPresent(s.getSlotPath(name, markerFileName))
 }
 
-// ReadIncarnations returns the incarnation of each replicated slot. It omits one that it cannot read, as ListCopies does.
-func (s *Server) ReadIncarnations() map[string]string {
-	incarnations, _ := s.readMarkers()
-	return incarnations
-}
+// ReadIncarnations returns the incarnation of each replicated slot.
+func (s *Server) ReadIncarnations() (map[string]string, error) { return s.readMarkers() }
 
 // DropUnrecordedSlots must run between a promotion and the first client. It drops the copies whose originals were dropped.
 func (s *Server) DropUnrecordedSlots(ctx context.Context) error {

@@ -267,7 +267,9 @@ func TestTheSlotsOfTheLastReleaseKeepTheirCopiesAndADetachRemovesOnlyTheOrigins(
 	}
 	c.runRound()
 	c.promoteStandby()
-	require.Equal(t, map[string]string{"decoder": inheritedIncarnation}, c.standby.ReadIncarnations())
+	incarnations, err := c.standby.ReadIncarnations()
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"decoder": inheritedIncarnation}, incarnations)
 	admin, err := c.standby.ConnectDatabase(t.Context(), "")
 	require.NoError(t, err)
 	defer admin.Close(t.Context())
@@ -291,8 +293,11 @@ func TestAStandbyThatMissesADropGetsANewCopyForTheNewSlotOfThatName(t *testing.T
 	c.isUnreachable = true
 	c.primary.runSQL("INSERT INTO payments VALUES (1)", "SELECT pg_drop_replication_slot('decoder')", createSlotSQL)
 	c.runRound()
-	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, Incarnation: c.primary.ReadIncarnation("decoder")}}}
-	require.NotEmpty(t, preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies(), SlotIncarnations: c.standby.ReadIncarnations()}, "standby"))
+	incarnation, primaryErr := c.primary.ReadIncarnation("decoder")
+	incarnations, err := c.standby.ReadIncarnations()
+	require.NoError(t, errors.Join(primaryErr, err))
+	usage := preflight.Usage{Slots: []preflight.Slot{{Name: "decoder", IsLogical: true, Incarnation: incarnation}}}
+	require.NotEmpty(t, preflight.CheckSlotCopies(usage, preflight.Profile{SlotCopies: c.standby.ListCopies(), SlotIncarnations: incarnations}, "standby"))
 	require.False(t, c.primary.HasPendingDrop(), "an unreachable standby must not delay every reply")
 	c.isUnreachable = false
 	c.installCopy()

@@ -78,19 +78,22 @@ func (s *Server) completeTransferLocked(sealed domain.Position) error {
 }
 
 // findManifest returns the transfer that has ended at logEnd, if its files are unchanged.
-func (s *Server) findManifest(logEnd domain.Position) (stored manifest, found bool) {
-	content, err := os.ReadFile(filepath.Join(s.DataDirectory, manifestPath))
-	if err != nil || json.Unmarshal(content, &stored) != nil || stored.FormatVersion != manifestFormatVersion || stored.SealedPosition != logEnd {
-		return stored, false
+func (s *Server) findManifest(logEnd domain.Position) (stored manifest, found bool, err error) {
+	content, err := files.ReadIfPresent(filepath.Join(s.DataDirectory, manifestPath))
+	if err != nil || json.Unmarshal([]byte(content), &stored) != nil || stored.FormatVersion != manifestFormatVersion || stored.SealedPosition != logEnd {
+		return stored, false, err
 	}
 	for _, file := range stored.Files {
 		info, err := os.Stat(filepath.Join(s.DataDirectory, file.StagingPath))
+		if errors.Is(err, os.ErrNotExist) {
+			return stored, false, nil
+		}
 		if err != nil || info.Size() != file.Size || !info.ModTime().Equal(file.ModifiedAt) {
-			return stored, false
+			return stored, false, err
 		}
 	}
 	bootID, err := clock.ReadBootID()
-	return stored, err == nil && bootID == stored.BootID
+	return stored, err == nil && bootID == stored.BootID, err
 }
 
 // PrepareInstallation precedes the signal for the promotion into epoch. Without a transfer that has ended at logEnd, it writes nothing.
@@ -99,9 +102,9 @@ func (s *Server) PrepareInstallation(logEnd domain.Position, epoch domain.Epoch)
 	defer s.mutex.Unlock()
 	s.installation.Store(nil)
 	path := filepath.Join(s.DataDirectory, scriptPath)
-	stored, found := s.findManifest(logEnd)
+	stored, found, err := s.findManifest(logEnd)
 	if !found {
-		return files.RemoveIfPresent(path)
+		return errors.Join(err, files.RemoveIfPresent(path))
 	}
 	s.scheduleDiscardLocked()
 	s.installation.Store(&installation{manifest: stored, epoch: epoch})
@@ -135,6 +138,8 @@ func (s *Server) FinishInstallation() (failures error) {
 		}
 		if installed, err := os.Open(filepath.Join(s.DataDirectory, file.Path)); err == nil {
 			failures = errors.Join(failures, installed.Sync(), installed.Close())
+		} else if !errors.Is(err, os.ErrNotExist) { // A client may have dropped the relation.
+			failures = errors.Join(failures, err)
 		}
 	}
 	return failures
