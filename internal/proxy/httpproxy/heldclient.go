@@ -13,7 +13,7 @@ import (
 )
 
 // A close arrives only after the input before it, which may wait in the client's send buffer while at least minHiddenCloseSize bytes are
-// unread. The proxy then reads ahead for readAheadDuration, which exceeds TCP's least retransmission timeout.
+// unread. The proxy then reads ahead for readAheadDuration, and for as long again as the input has waited while a retransmission is due.
 const (
 	minHiddenCloseSize = 16 << 10
 	readAheadDuration  = 250 * time.Millisecond
@@ -27,7 +27,7 @@ func isAbandoned(client io.ReadWriteCloser, wasHeld bool) bool {
 	if !isSocket {
 		return false // The reset of a stream cancels its request.
 	}
-	hasInputEnded, unreadSize, isOverdue := false, minHiddenCloseSize, false
+	hasInputEnded, unreadSize, inputAge := false, minHiddenCloseSize, time.Duration(0)
 	// It fails for a connection that hides its descriptor, which is then read.
 	_ = rawsocket.Control(socket.Conn, func(descriptor int) {
 		hasInputEnded = rawsocket.HasEvent(descriptor, unix.POLLRDHUP)
@@ -35,18 +35,22 @@ func isAbandoned(client io.ReadWriteCloser, wasHeld bool) bool {
 			unreadSize = size
 		}
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			isOverdue = time.Duration(info.Last_data_recv)*time.Millisecond > gatewire.AbandonAge
+			inputAge = time.Duration(info.Last_data_recv) * time.Millisecond
 		}
 	})
-	return (wasHeld || isOverdue) && (hasInputEnded || unreadSize >= minHiddenCloseSize && socket.readAhead() != nil)
+	return (wasHeld || inputAge > gatewire.AbandonAge) && (hasInputEnded || unreadSize >= minHiddenCloseSize && socket.readAhead(inputAge) != nil)
 }
 
 // readAhead appends the waiting input to s.prefix, and returns an error unless the connection is still open after that.
-func (s *prefixedSocket) readAhead() error {
+func (s *prefixedSocket) readAhead(inputAge time.Duration) error {
 	buffer := largeBuffers.Get().(*[largeBufferSize]byte)
 	defer largeBuffers.Put(buffer)
 	// Only the time in reads that find no input counts, so that a slow process reads as much as a fast one.
-	for remaining := readAheadDuration; remaining > 0; {
+	var losses rawsocket.LossMonitor
+	for remaining, retransmissionDeadline := readAheadDuration, time.Now().Add(inputAge); remaining > 0; {
+		if losses.AwaitsRetransmission(s.Conn) && time.Now().Before(retransmissionDeadline) {
+			remaining = readAheadDuration
+		}
 		startedAt, hadInput := time.Now(), s.hasInput()
 		if err := s.SetReadDeadline(startedAt.Add(min(remaining, readAheadDuration/2))); err != nil {
 			return err

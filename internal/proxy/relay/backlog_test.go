@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/internal/transport/rawsocket"
 	"siteshift.example/siteshift/test/loopback"
 )
 
@@ -115,6 +117,31 @@ func TestACheckOfAClientThatKeepsSendingEndsAfterTheDelay(t *testing.T) {
 	require.False(t, spool.hasInputEnded())
 	require.LessOrEqual(t, pollCount, int(delay/backlogPollInterval))
 	require.GreaterOrEqual(t, pollCount, int(delay/maxBacklogStep))
+}
+
+func TestACheckOutlastsTheBackoffOfAClientWhoseSegmentWasDropped(t *testing.T) {
+	spool, sender := createSpool(t)
+	client := eventloop.Unwrap(spool.Conn)
+	sendInput(t, client, sender, make([]byte, minBacklogSize))
+	require.NoError(t, rawsocket.Control(client, func(descriptor int) {
+		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+		require.NoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
+	}))
+	_, err := sender.Write([]byte("rest"))
+	require.NoError(t, errors.Join(err, sender.Close()))
+	require.Eventually(t, func() bool { return new(rawsocket.LossMonitor).AwaitsRetransmission(client) }, time.Minute, time.Millisecond)
+	pollCount := 0
+	require.NoError(t, spool.readAhead(time.Hour, maxClientBufferSize, isNeverCanceled, func(time.Duration) {
+		const lossPollCount = int(2 * quietTimeout / backlogPollInterval)
+		if pollCount++; pollCount == lossPollCount {
+			require.NoError(t, rawsocket.Control(client, func(descriptor int) {
+				require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+			}))
+		} else if pollCount > lossPollCount {
+			awaitEvent(t, spool)
+		}
+	}))
+	require.True(t, spool.hasInputEnded())
 }
 
 func TestACheckOfAClientThatHasSentEverythingEndsEarly(t *testing.T) {

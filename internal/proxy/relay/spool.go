@@ -23,7 +23,7 @@ const (
 	maxClientBufferSize = 2 << 30
 	// minBacklogSize is the unread input from which a client's close may be unable to arrive. It exceeds a TLS record.
 	minBacklogSize = 32 << 10
-	// quietTimeout is the time without input after which the client's socket counts as empty. It exceeds TCP's least retransmission timeout.
+	// quietTimeout is the time without input after which the client's socket counts as empty, unless a retransmission is due.
 	quietTimeout = 250 * time.Millisecond
 	// maxDirectRate is the number of bytes a second that no server exceeds on one connection.
 	maxDirectRate       = 1 << 30
@@ -45,6 +45,7 @@ type inputSpool struct {
 	readErr error
 	// coveredDuration is the part of the current delay during which the socket has been read.
 	coveredDuration time.Duration
+	losses          rawsocket.LossMonitor
 }
 
 // NetConn serves eventloop.Unwrap.
@@ -136,6 +137,9 @@ func (p *inputSpool) readAhead(duration time.Duration, sizeLimit int64, isCancel
 	for quietDuration := time.Duration(0); duration > 0 && sizeLimit > 0 && quietDuration < quietTimeout && !p.hasInputEnded(); {
 		if isCanceled() {
 			return errUploadInterrupted
+		}
+		if p.losses.AwaitsRetransmission(eventloop.Unwrap(p.Conn)) {
+			quietDuration = 0
 		}
 		size, err := p.spoolChunk(buffer[:])
 		if err != nil {
