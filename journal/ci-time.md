@@ -34,3 +34,9 @@ With these changes a run took 1,259 s on an idle host, and four runs in a row ea
 | The kernel reuses a closed port on 127.0.0.1, so a client that redials a stopped server can reach another test's listener. That was seen once in 180 runs of one test, and is the likely cause of its failure. | Each listener has a random loopback address (`test/loopback`). |
 | 32 packages ran 32 tests each | A package for every four cores. The longest package bounds that stage anyway. |
 | Ten labs saturated the disk, and handoffs aborted in their seal | A slot for every 4 cores, and four adoption scenarios at a time instead of sixteen |
+
+## Labs on a tmpfs, and a slot for every 5 cores
+
+With the labs on a tmpfs (bugs/C22), the first run took 1,682 s up to the end of `make test`, on a machine with an empty build cache and some other work beside it. The packaged demo and the upgrade test both failed in the same three minutes,
+at a load average of 348, with checkouts of several seconds. That was the start of the lab stage, when eight labs ran beside the first builds of the package, of the released version and of the race detector's executable. Both passed afterwards
+with the machine 88% busy. The cause is inferred from that. There are now six slots on 32 cores.

@@ -86,11 +86,15 @@ func readStat(pid int) (procfs.ProcStat, error) {
 // readState returns the process's state letter, or "" if it has exited.
 func (p processID) readState() string {
 	stat, err := readStat(p.PID)
-	// A process holds its sockets until its last thread has exited.
-	if err != nil || stat.Starttime != p.StartTime || stat.State == "Z" && stat.NumThreads <= 1 {
+	if err != nil || stat.Starttime != p.StartTime || hasExited(stat) {
 		return ""
 	}
 	return stat.State
+}
+
+// hasExited never turns false again. A process holds its sockets until its last thread has exited, and has the state X while it is reaped.
+func hasExited(stat procfs.ProcStat) bool {
+	return stat.State == "X" || stat.State == "Z" && stat.NumThreads <= 1
 }
 
 func (p processID) isRunning() bool { return p.readState() != "" }

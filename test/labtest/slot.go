@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// coresPerSlot is over twice what a lab uses on average. With 3, the labs' starts and copies saturated the disk, and handoffs aborted.
-const coresPerSlot = 4
+// coresPerSlot leaves room for the labs that start, copy or run a checked load together, and for the builds of their tests. With 4, those saturated the cores.
+const coresPerSlot = 5
 
 // slotQueue lets one test of a package compete at a time, so that a package with many parallel tests does not starve a sequential one.
 var slotQueue sync.Mutex
