@@ -61,6 +61,11 @@ var settings = []string{
 	"SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET SESSION TRANSACTION READ ONLY", "SET SESSION TRANSACTION READ WRITE", "SET SESSION TRANSACTION READ WRITE",
 	"SET timestamp = 1000000000.5", "SET timestamp = DEFAULT", "SET rand_seed1 = 12345, rand_seed2 = 987654321, @is_seeded = 1", "SET insert_id = 9",
 	"SET @a = 1.50, @b = 0.1e0, @c = _latin1 X'e9'", "SET @a = 18446744073709551615, @b = NULL, @c = X'ff00'", "SELECT name, amount INTO @a, @b FROM items WHERE id = 3",
+	"SET character_set_results = binary", "SET NAMES sjis", "SET NAMES binary", "SET collation_database = latin1_bin", "SET character_set_server = ascii",
+	"SET sql_select_limit = 0", "SET sql_buffer_result = 1, big_tables = 1", "SET sql_auto_is_null = 1", "SET completion_type = 0, sql_warnings = 1", "SET default_collation_for_utf8mb4 = utf8mb4_general_ci",
+	"SET cte_max_recursion_depth = 30, max_sort_length = 4", "SET optimizer_trace = 'enabled=on', profiling = 1", "SET innodb_ft_user_stopword_table = NULL, innodb_lock_wait_timeout = 3", "SET explicit_defaults_for_timestamp = 0",
+	"SET @a = JSON_OBJECT('a', 1), @b = -0e0, @c = CAST(NULL AS CHAR)", "SET @a = 1e308, @b = 0.000000000000000000000000000001, @c = NOW() > 0", "SET @a = b'101', @b = DATE '2026-01-01', @c = ''", "SET last_insert_id = 18446744073709551615",
+	"SET session_track_state_change = 1, session_track_gtids = OWN_GTID", "SET ROLE NONE", "SET max_execution_time = 100000",
 	"DO LAST_INSERT_ID(41)", "CALL set_zone_and_fail()",
 }
 
@@ -80,7 +85,7 @@ var statements = []string{
 
 var reads = []string{
 	"SELECT ROW_COUNT()", "SELECT row_count() + 1 AS n, FOUND_ROWS(), ROW_COUNT( ) * 2", "SET @a = ROW_COUNT()", "SELECT FOUND_ROWS()", "CALL read_found_rows()",
-	"SHOW WARNINGS", "SHOW WARNINGS", "SELECT LAST_INSERT_ID(), @@insert_id", "SELECT @a, @b, HEX(@c)", "SELECT IF(@is_seeded, RAND(), 0)", "SELECT NOW(6) < '2002-01-01'",
+	"SHOW WARNINGS", "SHOW WARNINGS", "SELECT LAST_INSERT_ID(), @@insert_id", "SELECT @a, @b, HEX(@c)", "SELECT @a, @b, @c, COLLATION(@c)", "SELECT IF(@is_seeded, RAND(), 0)", "SELECT NOW(6) < '2002-01-01'",
 	"SELECT @@time_zone, @@sql_mode, @@collation_connection, @@character_set_client, @@character_set_results, @@transaction_isolation, @@transaction_read_only, " +
 		"@@autocommit, @@sql_big_selects, @@max_join_size, @@long_query_time, @@collation_database, @@optimizer_switch, @@foreign_key_checks",
 }
@@ -100,7 +105,7 @@ var removals = []string{"DROP TEMPORARY TABLE IF EXISTS scratch", "DEALLOCATE PR
 var preparations = []string{
 	"SELECT COUNT(*) FROM items WHERE IF(amount > 0, 'open', 'closed') = ?", "SELECT ? = 'OPEN', COLLATION('a'), 'a' || 'b'",
 	"SELECT COUNT(*), ? FROM items WHERE sold_at >= TIMESTAMP '2026-01-01 12:00:00+00:00'", "SELECT MONTHNAME(sold_at), WEEK(sold_at), amount / 7 FROM items WHERE id = 1 AND ? <> ''",
-	"SELECT GROUP_CONCAT(name ORDER BY id), ? FROM items", "UPDATE items SET name = ?, amount = amount + 1 WHERE id IN (11, 12)", "SELECT FOUND_ROWS(), ?",
+	"SELECT GROUP_CONCAT(name ORDER BY id), ? FROM items", "UPDATE items SET name = ?, amount = amount + 1 WHERE id IN (11, 12)", "SELECT FOUND_ROWS(), ?", "SET @c = ?", "SELECT COLLATION(?)", "SELECT COLLATION(CAST(? AS CHAR CHARSET utf8mb4))",
 }
 
 var values = []string{"open", "OPEN", "open ", `D:\reports\n`, "O'Neill \"a\"\n", "Zoë"}

@@ -100,7 +100,7 @@ func formatLiteral(column mysqlwire.Column, value []byte, charset, collation str
 		_, fraction, _ := strings.Cut(text, ".")
 		return fmt.Sprintf("CAST(%s AS DECIMAL(65, %d))", text, len(fraction))
 	case value == nil:
-		return "NULL"
+		return fmt.Sprintf("CONVERT(NULL USING `%s`) COLLATE `%s`", charset, collation)
 	}
 	return fmt.Sprintf("_%s X'%x' COLLATE `%s`", charset, value, collation)
 }

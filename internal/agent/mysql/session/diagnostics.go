@@ -62,8 +62,7 @@ func (s *Session) addDiagnosticsReads(p *script, found inspection) (finish func(
 	}
 	p.addQuery("GET DIAGNOSTICS @"+rowCountVariable+" = ROW_COUNT", nil)
 	if !s.lacksConditions {
-		p.addQuery("SHOW WARNINGS LIMIT 65535", func(result mysqlwire.Result) error {
-			limit, _ := strconv.ParseUint(found.variables["sql_select_limit"], 10, 64)
+		p.addQuery("SHOW WARNINGS", func(result mysqlwire.Result) error {
 			state.HasConditions, state.Conditions = len(result.Rows) > 0, nil
 			for _, row := range result.Rows {
 				var encoded []byte
@@ -72,7 +71,7 @@ func (s *Session) addDiagnosticsReads(p *script, found inspection) (finish func(
 				}
 				state.Conditions = append(state.Conditions, encoded)
 			}
-			if uint64(len(result.Rows)) > limit || len(slices.Concat(state.Conditions...)) > maxConditionsSize {
+			if state.CarriesConditions = len(slices.Concat(state.Conditions...)) <= maxConditionsSize; !state.CarriesConditions {
 				state.Conditions = nil
 			}
 			return nil
@@ -194,7 +193,7 @@ func (s *Session) supplyDiagnostics(packet []byte) ([]byte, error) {
 		}
 		first = slices.Clone(statement)
 	}
-	if s.lacksConditions && statementCount == 1 && len(first) == 2 && first.HasPrefix("SHOW", "WARNINGS") && len(s.state.Conditions) > 0 {
+	if s.lacksConditions && statementCount == 1 && len(first) == 2 && first.HasPrefix("SHOW", "WARNINGS") && s.state.CarriesConditions {
 		r.addedRows = s.state.Conditions
 		return packet, nil
 	}

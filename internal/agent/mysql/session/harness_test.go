@@ -133,7 +133,7 @@ func (c *testClient) exchange(command byte, argument string) (reply []byte, err 
 		}
 		if c.isDirect {
 			if size == 0 {
-				c.session.replies = replyScanner{}
+				c.session.replies, c.session.isUncertain = replyScanner{}, false
 				continue
 			}
 			output = input
@@ -160,9 +160,6 @@ func (c *testClient) sendRequests(requests []byte) (reply []byte, err error) {
 		} else {
 			reply = append(reply, c.session.TakeRewrittenReplies(nil)...)
 		}
-	}
-	if c.isDirect {
-		c.session.isUncertain = false
 	}
 	return reply, err
 }

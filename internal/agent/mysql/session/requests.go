@@ -101,7 +101,8 @@ func (s *Session) buildPrelude(payload []byte) (p script) {
 		s.addLatePreparation(&p, unprepared)
 	case s.state.IsDisturbed:
 		s.addDiagnosticsRestore(&p)
-	case isPreparation && s.isUncertain:
+	// After an error, the trackers keep their changes until an OK packet, which a client that uses EOF packets may never get.
+	case s.isUncertain && (isPreparation || s.state.Startup.Login.Capabilities&mysqlwire.ClientDeprecateEOF == 0):
 		p.addStatusProbe()
 	case len(s.unknownNames) == 0:
 	// The report is invisible while ROW_COUNT() is 0, as it is after SET NAMES.

@@ -123,6 +123,8 @@ func (s *Session) describeRisk() string {
 		return "its CONNECTION_ID() changes"
 	case s.state.Savepoint == savepointPossible:
 		return "it is closed if it rolls back to a savepoint that its last procedure has set"
+	case s.hasStatement((*statement).hasUserVariable):
+		return "its prepared statements take the current types of their user variables, as after a schema change"
 	case s.state.HasConditions:
 		return "it is closed if its next statement reads the last one's warnings other than by SHOW WARNINGS"
 	case rowCount != 0 && rowCount != -1:

@@ -69,7 +69,11 @@ func TestAnErrorLeavesTheTransactionStatusOpen(t *testing.T) {
 	s := newIdleSession()
 	exchange(t, s, "\x03CALL p()", encodeMessages("\x01", "column", eofPayload, errorPayload))
 	require.False(t, s.IsIdle())
-	exchange(t, s, "\x03ROLLBACK", encodeMessages(okPayload))
+	_, probe, err := s.ScanRequest(mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, "SELECT 1"))
+	require.ErrorIs(t, err, driver.ErrReplyPending)
+	require.Equal(t, byte(mysqlwire.CommandPing), probe[mysqlwire.HeaderSize], "an EOF packet would not report what the procedure has set")
+	_, err = s.ScanReplies(encodeMessages(okPayload, "\x01", "column", eofPayload, eofPayload))
+	require.NoError(t, err)
 	require.True(t, s.IsIdle())
 }
 
@@ -187,7 +191,9 @@ func FuzzClientInputIsConsumedOrRefused(f *testing.F) {
 		s.Describe()
 		for len(input) > 0 {
 			size, _, err := s.ScanRequest(input)
-			if errors.Is(err, driver.ErrReplyPending) {
+			if errors.Is(err, driver.ErrReplyPending) && s.replies.isHidden {
+				_, err = s.ScanReplies(encodeMessages(okPayload))
+			} else if errors.Is(err, driver.ErrReplyPending) {
 				_, err = s.ScanReplies(encodeMessages(errorPayload))
 			} else {
 				require.Positive(t, size)

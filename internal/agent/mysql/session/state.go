@@ -69,9 +69,10 @@ type state struct {
 	Seeds               [2]int64
 	// RowCountReaders is the result of Server.listRowCountReaders.
 	RowCountReaders []string
-	// HasConditions is set if the client's last statement has had a warning or an error. A capture stores the rows of SHOW WARNINGS in Conditions.
-	HasConditions bool
-	Conditions    [][]byte
+	// HasConditions is set if the client's last statement has had a warning or an error. A capture that sets CarriesConditions has stored
+	// the rows of SHOW WARNINGS in Conditions.
+	HasConditions, CarriesConditions bool
+	Conditions                       [][]byte
 }
 
 // parserContext is what the meaning of a statement depends on. An empty variable is unknown.

@@ -99,6 +99,20 @@ func (s *Session) hasStatement(isMatch func(*statement) bool) bool {
 	return false
 }
 
+func (p *statement) hasUserVariable() bool {
+	if !strings.Contains(p.Text, "@") {
+		return false
+	}
+	for tokens := range sqltext.Split(p.Text, sqltext.ParseMode(p.Context.SQLMode), len(p.Text)) {
+		for index, token := range tokens {
+			if token.Is("@") && !tokens.Get(index-1).Is("@") && !tokens.Get(index+1).Is("@") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // findStatementProblem returns "" if the next server can prepare each statement as this one has.
 func (s *Session) findStatementProblem(variables map[string]string) string {
 	tracked := strings.Split(variables[trackedListName], ",")
