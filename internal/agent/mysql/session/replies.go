@@ -54,8 +54,9 @@ type expectedReply struct {
 	remainingCount int
 	// statement is that of the command, if it has one.
 	statement *statement
-	// isHidden is set for a request of the gate.
-	isHidden bool
+	// isHidden is set for a request of the gate. The client is then sent only replacement, if that payload is set.
+	isHidden    bool
+	replacement []byte
 	// observeReply is a result of Driver.RewriteRequest.
 	observeReply func()
 
@@ -109,6 +110,9 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 			final.Reply = r.output
 		}
 		if isHidden && r.phase == phaseNone {
+			if r.replacement != nil {
+				r.output = mysqlwire.AppendMessage(r.output, 1, r.replacement)
+			}
 			r.beginHiddenStep()
 		}
 	}

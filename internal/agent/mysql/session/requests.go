@@ -97,10 +97,10 @@ func (s *Session) buildPrelude(payload []byte) (p script) {
 	isPreparation := command == mysqlwire.CommandPrepare
 	switch unprepared := s.findUnprepared(payload); {
 	case command == mysqlwire.CommandQuit, command == mysqlwire.CommandCloseStatement:
-	case unprepared != nil:
-		s.addLatePreparation(&p, unprepared)
 	case s.state.IsDisturbed:
 		s.addDiagnosticsRestore(&p)
+	case unprepared != nil:
+		s.addLatePreparation(&p, unprepared)
 	// After an error, the trackers keep their changes until an OK packet, which a client that uses EOF packets may never get.
 	case s.isUncertain && (isPreparation || s.state.Startup.Login.Capabilities&mysqlwire.ClientDeprecateEOF == 0):
 		p.addStatusProbe()

@@ -143,6 +143,7 @@ func (s *testServer) testStaleStatement(t *testing.T) {
 		actual, err := c.execute(id, "1")
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+		require.Equal(t, "Error 1054 Unknown column 'fax' in 'field list'", c.query("SHOW WARNINGS"))
 	}
 	s.runStatements(t, "ALTER TABLE shop.customers RENAME COLUMN telefax TO fax")
 	actual, err := c.execute(id, "1")

@@ -216,12 +216,18 @@ func (s *Session) addLatePreparation(p *script, prepared *statement) {
 		p.addStatement(prepared)
 		return
 	}
-	restoreCharset := formatAssignment("character_set_client", current.ClientCharset)
-	p.addSchema(prepared.Context.Schema)
-	p.addAssignments(restoreCharset)
+	addSchema := func(schema string) {
+		// An assignment would clear the error of the preparation.
+		if identifierPattern.MatchString(schema) {
+			p.addCommand(mysqlwire.CommandInitDB, schema)
+			return
+		}
+		p.addSchema(schema)
+		p.addAssignments(formatAssignment("character_set_client", current.ClientCharset))
+	}
+	addSchema(prepared.Context.Schema)
 	p.addStatement(prepared)
-	p.addSchema(current.Schema)
-	p.addAssignments(restoreCharset)
+	addSchema(current.Schema)
 }
 
 // beginStatementCommand gives packet the server's id of its statement. No statement has the id 0.
@@ -257,6 +263,17 @@ func (s *Session) beginStatementCommand(packet []byte) ([]byte, error) {
 		s.replies.statement = found
 		return packet, nil
 	case mysqlwire.CommandExecute:
+		// An execution of no statement would add a second error to the warnings.
+		if found.failure != nil && !s.requests.isContinued {
+			var p script
+			p.addRowCount(-1)
+			s.beginReply(command, phaseResult)
+			s.updateDiagnostics(-1, true)
+			requests := s.beginScript(&p)
+			s.replies.replacement, found.failure = found.failure, nil
+			_, err := found.completeTypes(packet)
+			return requests, err
+		}
 		var err error
 		if packet, err = found.completeTypes(packet); err != nil {
 			return nil, err
