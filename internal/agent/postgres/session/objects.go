@@ -36,7 +36,7 @@ const (
 
 	// temporaryTablesQuery returns a row of kind immovable unless the temporary schema has only plain tables
 	// of at most $1 bytes, which can be created without side effects. Otherwise it returns their definitions,
-	// and their names in the encoding $2.
+	// and their names in the encoding $2. A CHECK that the rows no longer pass, as one on now() can, is restored as NOT VALID.
 	temporaryTablesQuery = `
 WITH objects AS (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
 tables AS (
@@ -61,16 +61,19 @@ UNION ALL SELECT 'table', relname, format('CREATE TEMPORARY TABLE %I (%s)', reln
 UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ', relname) || string_agg(format('ALTER %I SET NOT NULL', attname), ', ' ORDER BY attnum), ''
 	FROM tables JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND attnotnull GROUP BY relname
 UNION ALL SELECT 'client name', relname, encode(convert_to(relname, $2), 'hex'), '' FROM tables
-UNION ALL SELECT 'inexact', relname, inexact::text, '' FROM tables, unnest('{tsquery,xml}'::regtype[]) AS inexact WHERE EXISTS (
+UNION ALL SELECT 'inexact', relname, inexact, '' FROM tables, unnest('{tsquery,xml,domain}'::text[]) AS inexact WHERE EXISTS (
 	WITH RECURSIVE types(type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = tables.oid AND attnum > 0
 		UNION SELECT part FROM types JOIN pg_type ON pg_type.oid = type,
 			unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)) AS part)
-	SELECT FROM types WHERE type = inexact)
+	SELECT FROM types WHERE CASE inexact WHEN 'domain' THEN EXISTS (SELECT FROM pg_constraint WHERE contypid = type) ELSE type::regtype::text = inexact END)
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
 	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
 		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
-UNION ALL SELECT 'index', '', format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %s', relname, conname, pg_get_constraintdef(pg_constraint.oid)), ''
-	FROM tables JOIN pg_constraint ON conrelid = tables.oid WHERE contype <> 'n'
+UNION ALL SELECT 'index', '', CASE WHEN contype <> 'c' OR NOT convalidated THEN addition
+		WHEN NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE')) THEN addition || ' NOT VALID'
+		ELSE format('DO %L', format('BEGIN %s; EXCEPTION WHEN OTHERS THEN %1$s NOT VALID; END', addition)) END, ''
+	FROM tables JOIN pg_constraint ON conrelid = tables.oid,
+		format('ALTER TABLE pg_temp.%I ADD CONSTRAINT %I %s', relname, conname, pg_get_constraintdef(pg_constraint.oid)) AS addition WHERE contype <> 'n'
 UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN pg_index ON indrelid = oid
 	WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid)`
 
@@ -83,7 +86,12 @@ UNION ALL SELECT 'index', '', pg_get_indexdef(indexrelid), '' FROM tables JOIN p
 )
 
 // inexactComparisons covers the types whose text omits something: the grouping of a tsquery's operands, and an XML declaration.
-var inexactComparisons = map[string]string{"tsquery": "CASE WHEN record_image_ne(original, restored) THEN record_send(original) <> record_send(restored) END", "xml": "record_image_ne(original, restored)"}
+// For a domain, the conversion itself fails if a value no longer passes its constraints, as the restore would.
+var inexactComparisons = map[string]string{
+	"tsquery": "CASE WHEN record_image_ne(original, restored) THEN record_send(original) <> record_send(restored) END",
+	"xml":     "record_image_ne(original, restored)",
+	"domain":  "record_image_ne(original, restored) IS NULL",
+}
 
 // objectCommand is a statement that recreates a part of a temporary table or of a held cursor.
 type objectCommand struct {
