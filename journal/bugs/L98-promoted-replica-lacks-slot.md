@@ -19,3 +19,5 @@ its WAL, from any other replica, if its own log contains that copy's confirmed p
 The copy comes from a state file, so the consumer may receive more changes again. The procedure `ReadSlotOffers` is new: a replica of 8fd8432b offers nothing.
 
 **Left.** The slot is still lost if no replica that has it answers in those 2 s. Waiting longer would trade the database's availability for the slot.
+
+While the origins are locked, a drop reaches the standbys only as an order ([W26](W26-dropped-slot-returns.md)). A standby remembers such drops, and does not take those slots back from one that has missed the order.

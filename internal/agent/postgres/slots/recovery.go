@@ -19,13 +19,15 @@ import (
 // A rewind or a copy removes a replica's slots, and an election must promote the longest log, with or without them.
 // So a replica takes the copies that it lacks from the others before its promotion.
 
-// ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy.
+// ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy
+// although no order has dropped it.
 func (s *Server) ListMissingNames(ctx context.Context) ([]string, error) {
 	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM pg_replication_origin WHERE starts_with(roname, $1)", originPrefix)
 	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	var names []string
 	for _, origin := range origins {
-		if name, _, _ := strings.Cut(origin, " "); !files.IsPresent(s.getSlotPath(name)) {
+		_, isDropped := s.droppedOrigins.Load(originPrefix + origin)
+		if name, _, _ := strings.Cut(origin, " "); !isDropped && !files.IsPresent(s.getSlotPath(name)) {
 			names = append(names, name)
 		}
 	}

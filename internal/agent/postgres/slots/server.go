@@ -46,6 +46,8 @@ type Server struct {
 	requestRestart func()
 	// installedAt has an entry for each installed copy that has not been advanced yet.
 	installedAt map[string]time.Time
+	// droppedOrigins has the origin of each copy that an order has omitted. The origin can outlast the slot; see SaveDrops.
+	droppedOrigins sync.Map
 }
 
 // localSlot is a row of pg_replication_slots.

@@ -255,6 +255,9 @@ func TestADropReachesTheStandbysWhileTheOriginsAreLocked(t *testing.T) {
 	}))
 	require.False(t, c.primary.HasPendingDrop())
 	require.Empty(t, c.standby.ListCopies())
+	missingNames, err := c.standby.ListMissingNames(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, missingNames, "a promotion would take the slot from a standby that has missed the order")
 	c.runRound()
 	require.Empty(t, c.primary.runSQL("SELECT roname FROM pg_replication_origin"))
 }

@@ -107,6 +107,8 @@ func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.Slot
 		if failure, isFromServer := errors.AsType[*pgconn.PgError](err); !isFromServer || failure.Code != codeUndefinedFile {
 			return err
 		}
+	case index < 0:
+		s.droppedOrigins.Store(formatOriginName(slot.Name, incarnation), nil)
 	}
 	_, err = s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1) WHERE pg_is_in_recovery()", slot.Name)
 	return err
