@@ -136,6 +136,7 @@ func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 
 	t.Log("the stopped standbys are copied, since their replay would link them to the primary's files")
 	l.MustRunCommand(t, "adopt", database, "--wait-for-seeding")
+	var standbyLink string
 	for _, process := range l.MustGetStatus(t).Processes {
 		if process.Resource != database || process.Agent == primary.Agent {
 			continue
@@ -150,6 +151,36 @@ func TestCreateTablespaceFailsIfReplicasShareAHost(t *testing.T) {
 		target, err := os.Readlink(links[0])
 		require.NoError(t, err)
 		require.Equal(t, filepath.Join(directory, process.Agent), filepath.Dir(target))
+		if process.Site != primary.Site {
+			standbyLink = links[0]
+		}
+	}
+
+	t.Log("a standby that shares the primary's tablespace is copied, and leaves the primary's files")
+	l.RequireHealthy(t)
+	direct = labtest.ConnectPostgres(t, primary.DirectURL)
+	executeSQL(t, direct, "CREATE TABLE placed TABLESPACE later AS SELECT generate_series(1, 1000) AS id")
+	executeSQL(t, direct, "CHECKPOINT")
+	placedFiles, err := filepath.Glob(filepath.Join(location, "PG_*", "[0-9]*", "[0-9]*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, placedFiles)
+	ownTarget, err := os.Readlink(standbyLink)
+	require.NoError(t, err)
+	labtest.WaitUntil(t, func() error {
+		relativePath, _ := filepath.Rel(location, placedFiles[0])
+		_, err := os.Stat(filepath.Join(ownTarget, relativePath))
+		return err
+	})
+	temporaryLink := filepath.Join(filepath.Dir(filepath.Dir(standbyLink)), "pgsql_tmp.link")
+	require.NoError(t, errors.Join(os.Symlink(location, temporaryLink), os.Rename(temporaryLink, standbyLink)))
+	labtest.WaitUntil(t, func() error {
+		if target, err := os.Readlink(standbyLink); target != ownTarget {
+			return errors.Join(fmt.Errorf("%s links to %q, expected %s", standbyLink, target, ownTarget), err)
+		}
+		return nil
+	})
+	for _, path := range placedFiles {
+		require.FileExists(t, path)
 	}
 }
 

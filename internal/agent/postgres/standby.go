@@ -208,6 +208,9 @@ func (e *Engine) repairReplica(ctx context.Context, upstream engine.Upstream, de
 		return false, err
 	}
 	e.markUnreplayableTablespaces(&replica, description)
+	if err := e.markSharedTablespaces(&replica); err != nil {
+		return false, err
+	}
 	if !replica.IsRunning {
 		// describeReplica has handled a damaged directory.
 		lostNames, err := pgdata.ListLostStamps(e.DataDirectory)

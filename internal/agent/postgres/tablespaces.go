@@ -46,6 +46,12 @@ func (e *Engine) watchTablespaces(ctx context.Context, isPrimary bool) error {
 			e.noteTimeline()
 		}
 		e.finishTablespaceDrops(ctx)
+		if !isPrimary {
+			// The next round repeats a listing that fails.
+			if sharedNames, _ := e.listSharedTablespaces(); len(sharedNames) > 0 {
+				return fmt.Errorf("another replica uses the directories of %v too", sharedNames)
+			}
+		}
 		e.stampTablespaces(isPrimary && initialErr == nil && len(initial) == 0)
 		switch missing, err := listMissing(); {
 		case err != nil: // Without a listing, nothing counts as lost or as present.
@@ -74,6 +80,34 @@ func (e *Engine) markUnreplayableTablespaces(replica *repair.Replica, upstream e
 			replica.Tablespaces[name] = false
 		}
 	}
+}
+
+func (e *Engine) listSharedTablespaces() ([]string, error) {
+	names, err := e.ListSharedTablespaces()
+	if len(names) == 0 || e.SharesHost == nil || !e.SharesHost() {
+		return nil, pgdata.SelectTransient(err)
+	}
+	return names, nil
+}
+
+// markSharedTablespaces stops a standby whose replay writes into another replica's files, and counts those as lost, so that
+// a copy places them below tablespace_directory.
+func (e *Engine) markSharedTablespaces(replica *repair.Replica) error {
+	names, err := e.listSharedTablespaces()
+	if len(names) == 0 {
+		return err
+	}
+	e.KillServer()
+	replica.IsRunning = false
+	if e.Replica.TablespaceDirectory == "" {
+		return fmt.Errorf("%w: another replica uses the directories of %v too; set tablespace_directory", engine.ErrNeedsOperator, names)
+	}
+	for _, name := range names {
+		if replica.Tablespaces != nil {
+			replica.Tablespaces[name] = false
+		}
+	}
+	return nil
 }
 
 // finishTablespaceDrops removes the links of dropped tablespaces, which would count as lost files. It leaves a failure to the next call.

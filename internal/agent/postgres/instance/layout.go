@@ -41,8 +41,13 @@ func (i *Instance) ClearDataDirectory(systemID uint64) error {
 	if err := i.PreserveForeignFiles(linkErr != nil); err != nil {
 		return err
 	}
+	sharedNames, err := i.ListSharedTablespaces()
+	if err != nil {
+		return err
+	}
 	err = removeEntries(linksDirectory, func(entry fs.DirEntry) (bool, error) {
-		if entry.Type() != fs.ModeSymlink {
+		// The files of a shared tablespace are another replica's too, so only its link is removed.
+		if entry.Type() != fs.ModeSymlink || slices.Contains(sharedNames, filepath.Join(tablespaceLinksName, entry.Name())) {
 			return true, nil
 		}
 		return false, removeEntries(filepath.Join(linksDirectory, entry.Name()), func(entry fs.DirEntry) (bool, error) {

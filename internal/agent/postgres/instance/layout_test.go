@@ -10,6 +10,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
 )
 
@@ -69,4 +70,22 @@ func TestACopyUsesAnOccupiedWALDirectoryOnlyIfItHoldsTheResourcesWAL(t *testing.
 	require.ErrorIs(t, i.ClearDataDirectory(control.SystemID+1), engine.ErrNeedsOperator)
 	require.DirExists(t, filepath.Join(i.Replica.WALDirectory, "archive_status"))
 	require.NoError(t, instance.CheckWALDirectory(i, control.SystemID))
+}
+
+func TestClearingAReplicaLeavesATablespaceThatAnotherReplicaUses(t *testing.T) {
+	root := t.TempDir()
+	i := instancetest.NewStopped(root)
+	i.Resource.Replicas = []inventory.Replica{{DataDirectory: i.DataDirectory}, {DataDirectory: filepath.Join(root, "other")}}
+	instancetest.WriteFile(t, "15\n", root, "data", "PG_VERSION")
+	shared := instancetest.WriteFile(t, "", root, "shared", "PG_15_202209061", "5", "16400")
+	own := instancetest.WriteFile(t, "", root, "own", "PG_15_202209061", "5", "16401")
+	for _, directory := range []string{"data", "other"} {
+		require.NoError(t, instance.LinkDirectory(filepath.Join(root, directory, "pg_tblspc", "16384"), filepath.Join(root, "shared")))
+	}
+	require.NoError(t, instance.LinkDirectory(filepath.Join(root, "data", "pg_tblspc", "16385"), filepath.Join(root, "own")))
+
+	require.NoError(t, i.ClearDataDirectory(0))
+	require.FileExists(t, shared)
+	require.NoFileExists(t, own)
+	require.NoFileExists(t, filepath.Join(root, "data", "pg_tblspc", "16384"))
 }
