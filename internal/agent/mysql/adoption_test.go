@@ -145,7 +145,10 @@ func TestAnAdoptionNamesASessionThatLogsStatementsAndADetachLiftsAnUnansweredWai
 	first.attach(second)
 	first.AssumeEpoch(3)
 	first.lead(3, second)
+	copyCount := second.getCopyCount()
 	first.runComparisons(second)
+	first.requireEqualValue(second, listItems)
+	require.Equal(t, copyCount, second.getCopyCount(), "a copy has the accounts of an adopted server")
 	require.Error(t, admin.PingContext(first.getContext()), "a session that has outlasted the inspection is closed")
 
 	require.Contains(t, first.release(true), waitSettingName+" is OFF")

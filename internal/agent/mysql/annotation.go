@@ -60,13 +60,16 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 	}
 	note := annotation{PropertyChange: txlog.PropertyChange{Properties: txlog.Properties{}}, Variables: map[string]string{}}
 	if query.Text == copyRequestStatement {
-		note.CopySource = c.replicaName
+		note.CopySource, event = c.replicaName, event.ReplaceText(query, copyDemandStatement)
 	}
 	c.schemaChangedAt.Store(time.Now().UnixNano())
 	for tokens := range statement.Split(query.Text, query.Mode) {
 		if err := c.readEnvironment(pool, query, tokens, &note); err != nil {
 			slog.Warn("cannot read the variables of a schema change; the replicas will be compared", "server", c.server.Address, "error", err)
 			note.Properties[comparisonPrefix] = newComparisonID()
+		}
+		if table, isReset := statement.FindCounterReset(tokens, query.Schema); isReset {
+			note.Properties[counterPrefix+table.String()] = ""
 		}
 		if table, isAlter := statement.GetAlteredTable(tokens, query.Schema); isAlter && statement.CallsWeek(tokens) {
 			note.Properties[comparisonPrefix+table.String()] = newComparisonID()

@@ -22,6 +22,8 @@ import (
 // If a standby differs, the primary logs a transaction that only it can execute, so every other replica is copied.
 
 const (
+	// The primary runs copyRequestStatement, and the log has copyDemandStatement for it. A failing applier causes a copy (applier.go).
+	copyDemandStatement  = "SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'siteshift: the primary has data that its binary log lacks, so this replica needs a copy'"
 	copyRequestStatement = "FLUSH ENGINE LOGS /* siteshift: each other replica needs a copy */"
 	// unloggedCondition selects from performance_schema.variables_by_thread.
 	unloggedCondition = "(VARIABLE_NAME = 'sql_log_bin' AND VARIABLE_VALUE = 'OFF' OR VARIABLE_NAME = 'binlog_format' AND VARIABLE_VALUE <> 'ROW')"

@@ -99,9 +99,10 @@ func (c *capture) readChangedCounters(ctx context.Context, readsAll bool, previo
 
 // readDrawnCounters reads the changed counters if a transaction commits that has rolled back to a savepoint. The server does not show its tables.
 func (c *capture) readDrawnCounters(ctx context.Context, pool *sql.DB, changes txlog.Properties) error {
+	// A transaction gets its GTID in its commit, so that of a dump has none.
 	var hasRollback bool
-	err := pool.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM performance_schema.events_transactions_current STRAIGHT_JOIN performance_schema.threads USING (THREAD_ID)
-		WHERE NUMBER_OF_ROLLBACK_TO_SAVEPOINT > 0 AND STATE = 'ACTIVE' AND PROCESSLIST_COMMAND <> 'Sleep')`).Scan(&hasRollback)
+	err := pool.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM performance_schema.events_transactions_current
+		WHERE NUMBER_OF_ROLLBACK_TO_SAVEPOINT > 0 AND STATE = 'ACTIVE' AND GTID <> 'AUTOMATIC')`).Scan(&hasRollback)
 	if err != nil || !hasRollback {
 		return err
 	}

@@ -121,15 +121,13 @@ func (e *Engine) ServeCopy(ctx context.Context, connection net.Conn, downstream 
 		return err
 	}
 	return engine.Relay(ctx, connection, donor, engine.CopyBytes, func(ctx context.Context, destination io.Writer, source io.Reader) error {
-		if part == engine.CopyFiles {
-			source = io.TeeReader(source, progressWriter{monitor})
-			// The server has checked the limit before it sends files.
-			_, err := io.CopyN(destination, source, minClonePacketSize)
-			if restoreLimit(); err != nil {
-				return err
-			}
+		if part != engine.CopyFiles {
+			return engine.CopyBytes(ctx, destination, source)
 		}
-		return engine.CopyBytes(ctx, destination, source)
+		// The server has checked the packet limit before it sends files.
+		progress := &progressWriter{monitor: monitor, observeFiles: restoreLimit}
+		queue := readAheadQueue{maxSize: maxReadAheadSize}
+		return queue.copyAhead(ctx, io.MultiWriter(destination, progress), source, running.hasExclusiveLock, cancel)
 	})
 }
 
@@ -150,10 +148,18 @@ func (s *server) raisePacketLimit(ctx context.Context) (restore func(), err erro
 	}), setSize(minClonePacketSize)
 }
 
-type progressWriter struct{ monitor engine.CopyMonitor }
+type progressWriter struct {
+	monitor engine.CopyMonitor
+	// observeFiles is called for each write after the first minClonePacketSize bytes.
+	observeFiles func()
+	size         int
+}
 
-func (w progressWriter) Write(data []byte) (int, error) {
+func (w *progressWriter) Write(data []byte) (int, error) {
 	w.monitor.ReportProgress(len(data))
+	if w.size += len(data); w.size > minClonePacketSize {
+		w.observeFiles()
+	}
 	return len(data), nil
 }
 

@@ -19,8 +19,6 @@ import (
 const (
 	// environmentReadTimeout keeps a lock in the server from delaying the acknowledgements.
 	environmentReadTimeout = 250 * time.Millisecond
-	// copyDemandStatement replaces the statement of an annotation with another CopySource. The failing applier causes the copy (applier.go).
-	copyDemandStatement = "SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'siteshift: the primary has data that its binary log lacks, so this replica needs a copy'"
 )
 
 // adaptEvent returns what a standby executes for event. Each of its tables is InnoDB, even while the primary's is not yet.
@@ -29,8 +27,8 @@ func (r *replayer) adaptEvent(event binlog.Event, note annotation) binlog.Event 
 	if !isQuery {
 		return event
 	}
-	if note.CopySource != "" && note.CopySource != r.replicaName {
-		return event.ReplaceText(query, copyDemandStatement)
+	if note.CopySource == r.replicaName { // A crash has rolled it back.
+		return event.ReplaceText(query, copyRequestStatement)
 	}
 	for tokens := range statement.Split(query.Text, query.Mode) {
 		if engine, isFound := statement.FindOtherEngine(tokens); isFound {

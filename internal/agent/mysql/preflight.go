@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
@@ -96,6 +97,9 @@ func (e *Engine) ListFindings(ctx context.Context) (findings []domain.Finding, e
 			return nil, fmt.Errorf("%s: %w", c.name, err)
 		}
 		addFinding(c, names)
+		if primary := e.capture.Load(); primary != nil && c == engineCheck && names != "" {
+			primary.conversionRequestedAt.Store(time.Now().UnixNano())
+		}
 	}
 	return findings, nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -21,6 +23,8 @@ const (
 	// relaxApplierStatement lets a standby repeat what a session has done without that mode. The threads of its applier keep the value of their start.
 	relaxApplierStatement = "SET GLOBAL innodb_strict_mode = OFF"
 )
+
+var plainNamePattern = regexp.MustCompile(`^\w+$`)
 
 var errUnsupervisedRun = fmt.Errorf("%w: a server has run on its data without the agent; empty the data directory, or remove %s from it if that server has written nothing",
 	engine.ErrNeedsOperator, identityFileName)
@@ -135,9 +139,28 @@ func (e *Engine) configureServer(ctx context.Context, running *server) (err erro
 	if err != nil {
 		return err
 	}
+	if err := e.removeOrphanedSchemas(ctx, running); err != nil {
+		return err
+	}
 	running.Process = e.Process.GetID()
 	running.fillPools(ctx)
 	return e.writeRun(running, running.Defaults)
+}
+
+// removeOrphanedSchemas removes the empty directory that a crash during CREATE DATABASE leaves. The statement would fail on it when it
+// is repeated. The server escapes other characters in a directory's name.
+func (e *Engine) removeOrphanedSchemas(ctx context.Context, running *server) error {
+	schemas, err := running.listNames(ctx, "SELECT LOWER(SCHEMA_NAME) FROM information_schema.SCHEMATA")
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(e.Replica.DataDirectory)
+	for _, entry := range entries {
+		if entry.IsDir() && plainNamePattern.MatchString(entry.Name()) && !slices.Contains(schemas, strings.ToLower(entry.Name())) {
+			_ = os.Remove(e.getPath(entry.Name())) // A directory with files is not the server's.
+		}
+	}
+	return err
 }
 
 // configureSource makes the agent the server's source, and discards the relay log. The server stays connected while it is the primary.

@@ -185,8 +185,11 @@ func TestANewPrimaryHasTheUnloggedStateOfTheLastOne(t *testing.T) {
 	require.Equal(t, "1,2", first.readValue(listItems))
 
 	first.runStatements(first.connect(toolchain.MySQLSuperuser), "SET GLOBAL time_zone = SYSTEM")
+	first.runStatements(first.connect("shop"), "TRUNCATE tickets")
 	first.failOver(4, second)
 	require.Equal(t, "5 SYSTEM 0 0", second.readValue(query), "its own earlier change does not return")
+	second.runStatements(second.connect("shop"), "INSERT INTO tickets VALUES ()")
+	require.Equal(t, "1", second.readValue("SELECT id FROM shop.tickets"))
 }
 
 func TestATableThatHasBypassedTheGateWithAnotherEngineIsConverted(t *testing.T) {

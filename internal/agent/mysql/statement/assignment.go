@@ -69,12 +69,16 @@ func FindLoggingChange(tokens sqltext.Statement, mode sqltext.Mode) (name string
 			return found.name
 		}
 	}
-	for index, token := range tokens {
-		if text := tokens.Get(index + 3); token.Is("PREPARE") && text.Kind == sqltext.String {
-			for prepared := range Split(strings.NewReplacer(`'`, " ", `"`, " ", `\`, " ").Replace(text.Text), mode) {
-				return FindLoggingChange(prepared, mode)
+	// A string may be the text for PREPARE.
+	for _, token := range tokens {
+		if token.Kind != sqltext.String {
+			continue
+		}
+		for prepared := range Split(token.GetString(mode), mode) {
+			if prepared.HasPrefix("SET") && name == "" {
+				name = FindLoggingChange(prepared, mode)
 			}
 		}
 	}
-	return ""
+	return name
 }

@@ -26,10 +26,11 @@ func TestOnlyASessionAssignmentThatCanStopRowLoggingIsFound(t *testing.T) {
 		"CREATE PROCEDURE p() BEGIN IF a THEN SET sql_log_bin = 0; END IF; END":  "sql_log_bin",
 		"CREATE PROCEDURE p(a char(1) CHARACTER SET latin1) SET sql_log_bin = 0": "sql_log_bin",
 		"PREPARE s FROM 'SET binlog_format = ''STATEMENT'''":                     "binlog_format",
+		"DECLARE text text DEFAULT 'SET sql_log_bin = 0'":                        "sql_log_bin",
 		"SET binlog_format = 'row', sql_log_bin = ON":                            "",
 		"SET GLOBAL wait_timeout = 1, binlog_format = MIXED":                     "",
 		"SET @sql_log_bin = 0, @a = @@sql_log_bin = 0":                           "",
-		"SET @text = 'SET sql_log_bin = 0' -- SET sql_log_bin = 0":               "",
+		"SET @text = 'or SET sql_log_bin = 0' -- SET sql_log_bin = 0":            "",
 		"BEGIN UPDATE settings SET sql_log_bin = 0":                              "",
 		"SET": "",
 	} {

@@ -49,6 +49,23 @@ func GetAlteredTable(tokens sqltext.Statement, defaultSchema string) (table Name
 	return table, tokens.HasPrefix("ALTER", "TABLE")
 }
 
+// FindCounterReset returns the table whose AUTO_INCREMENT counter the statement may lower.
+func FindCounterReset(tokens sqltext.Statement, defaultSchema string) (table Name, isFound bool) {
+	switch {
+	case tokens.HasPrefix("TRUNCATE"):
+		table, _ = readName(skipKeyword(tokens[1:], "TABLE"), 0, defaultSchema)
+	case tokens.HasPrefix("CREATE", "TABLE", "IF", "NOT", "EXISTS"): // The server logs it even if the table exists.
+	case tokens.HasPrefix("CREATE", "TABLE"),
+		tokens.HasPrefix("ALTER", "TABLE") && slices.ContainsFunc(tokens, func(token sqltext.Token) bool { return token.Is("AUTO_INCREMENT", "SERIAL") }):
+		table, _ = readName(tokens, 2, defaultSchema)
+	case tokens.HasPrefix("DROP", "TABLE", "IF", "EXISTS"):
+		table, _ = readName(tokens, 4, defaultSchema)
+	case tokens.HasPrefix("DROP", "TABLE"):
+		table, _ = readName(tokens, 2, defaultSchema)
+	}
+	return table, table != Name{}
+}
+
 // Numbering describes an ALTER TABLE that defines an AUTO_INCREMENT column. The server gives each row without a value the next
 // number of the table's counter, in the order of the old clustered index.
 type Numbering struct {
