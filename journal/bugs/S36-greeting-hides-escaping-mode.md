@@ -11,3 +11,5 @@
 **Test.** `TestDifferential`; `the greeting is the server's` in the package `session`.
 
 **Cost.** One more round trip from the proxy to the gate for each connection. A proxy or gate of 8fd8432b keeps the constant greeting.
+With the other changes to sessions, a PHP login, query and close over loopback took 6.4, 9.2 and 8.1 ms, against 2.7, 7.2 and 7.1 ms for 8fd8432b, in alternating runs on four cores of a shared host.
+One query took 137, 207 and 163 µs, against 104, 176 and 179 µs.

@@ -191,12 +191,13 @@ func FuzzClientInputIsConsumedOrRefused(f *testing.F) {
 		s.Describe()
 		for len(input) > 0 {
 			size, _, err := s.ScanRequest(input)
-			if errors.Is(err, driver.ErrReplyPending) && s.replies.isHidden {
-				_, err = s.ScanReplies(encodeMessages(okPayload))
-			} else if errors.Is(err, driver.ErrReplyPending) {
-				_, err = s.ScanReplies(encodeMessages(errorPayload))
-			} else {
+			switch {
+			case !errors.Is(err, driver.ErrReplyPending):
 				require.Positive(t, size)
+			case s.replies.isHidden:
+				_, err = s.ScanReplies(encodeMessages(okPayload))
+			default:
+				_, err = s.ScanReplies(encodeMessages(errorPayload))
 			}
 			require.NoError(t, err)
 			input = input[size:]
