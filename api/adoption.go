@@ -245,7 +245,7 @@ type DetachReplicaRequest struct {
 	Preparation DetachPreparation `json:"preparation,omitempty"`
 	// Primary is the agent that keeps the writable server. DetachPlan does not need it.
 	Primary string `json:"primary,omitempty"`
-	// MarksRecord, with DetachPlan, makes a replica of the following site detach only that site's record. Release 8fd8432b ignores it.
+	// MarksRecord, with DetachPlan, makes a replica of the following site record that the owner's wait for it may end. Release 8fd8432b ignores it.
 	MarksRecord bool `json:"marks_record,omitempty"`
 	// IsFollowerRecordDetached is set once that has succeeded.
 	IsFollowerRecordDetached bool `json:"follower_record_detached,omitempty"`

@@ -84,8 +84,8 @@ func (r *Record) detachResource(t Transition) error {
 	if err := r.checkBasis(t.Basis.Role, t.Basis); err != nil {
 		return err
 	}
-	if r.WaitsForBothSites && !t.Basis.WaitsForBothSites || r.Reservation.Epoch > t.Basis.Reservation.Epoch {
-		return fmt.Errorf("a wait for both sites or a handoff has begun since version %d", t.Basis.Version)
+	if r.WaitsForBothSites && !t.Basis.WaitsForBothSites {
+		return fmt.Errorf("a wait for both sites has begun since version %d", t.Basis.Version)
 	}
 	r.Detached = true
 	return nil

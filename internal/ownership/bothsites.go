@@ -92,7 +92,7 @@ func (n *Node) trackArrival() {
 func (n *Node) chooseWaitTransition() *Transition {
 	record, isExpected := n.record, n.replica.ExpectsWait
 	switch {
-	case record.Primary != n.config.Agent || record.Role == RoleReleased:
+	case record.Primary != n.config.Agent || record.Role == RoleReleased || record.IsWaitEnded:
 		return nil
 	case record.Role == RoleFollower:
 		isOwnerWaiting := n.remoteRecord.WaitsForBothSites || !n.remoteRecord.isVerified()
@@ -121,6 +121,14 @@ func (r *Record) changeWaiting(t Transition) error {
 	if r.Version != t.Basis.Version {
 		return fmt.Errorf("the record has version %d, expected %d", r.Version, t.Basis.Version)
 	}
-	r.WaitsForBothSites = t.Kind == StartWaiting
+	r.WaitsForBothSites = t.Kind == StartWaiting && !r.IsWaitEnded
+	return nil
+}
+
+func (r *Record) endWaiting(Transition) error {
+	if r.Role != RoleFollower {
+		return fmt.Errorf("role is %s, expected %s", r.Role, RoleFollower)
+	}
+	r.WaitsForBothSites, r.IsWaitEnded = false, true
 	return nil
 }

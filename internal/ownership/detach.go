@@ -13,7 +13,7 @@ type DetachOrder struct {
 	// IsAdopting is set while the replica has an Adoption.Primary.
 	IsAdopting  bool
 	Incarnation Incarnation
-	// PrecedesOwner is set at a follower whose record is to be detached first, and FollowsOtherSite at the owner once that is done.
+	// PrecedesOwner is set at a follower whose record is only to end its wait, and FollowsOtherSite at the owner once that is done.
 	PrecedesOwner, FollowsOtherSite bool
 }
 
@@ -26,17 +26,17 @@ func (o DetachOrder) ChooseTransition(record Record) (*Transition, error) {
 		isExpected = o.IsPrimary && record.Role == RoleOwner && record.Primary == o.Primary && record.Incarnation == o.Incarnation
 	}
 	switch {
-	case record.Detached:
+	case record.Detached, o.PrecedesOwner && record.IsWaitEnded && !record.Unverified:
 		return nil, nil
+	case o.PrecedesOwner:
+		// A takeover stays possible if the detach goes no further.
+		return &Transition{Kind: EndWaiting}, nil
 	case !record.Initialized && (o.IsAdopting || !o.IsAtOwningSite):
 		// This competes with the first record of an adoption that is still running.
 		return new(record.BuildDetachedVerification()), nil
 	case record.Initialized && isExpected && o.IsAtOwningSite && record.WaitsForBothSites && !o.FollowsOtherSite:
 		// The follower's record would go on stating that it holds every confirmed write.
 		return nil, errors.New("the resource waits for both sites, and the other site has not recorded the detach")
-	case o.PrecedesOwner && record.Reservation != EpochReservation{}:
-		// A detached record decides on no release.
-		return nil, fmt.Errorf("a handoff has armed epoch %d", record.Reservation.Epoch)
 	case record.Initialized && isExpected:
 		return &Transition{Kind: Detach, Basis: record}, nil
 	}

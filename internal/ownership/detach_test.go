@@ -58,15 +58,12 @@ func TestAnOwnerThatWaitsForBothSitesIsDetachedOnlyAfterTheFollower(t *testing.T
 	require.NoError(t, err)
 	require.False(t, s.applyTransition("north", primary.name, *transition).Detached)
 
-	armed := s.stores["ridge"].record
-	armed.Reservation.Epoch = 9
-	_, err = follower.ChooseTransition(armed)
-	require.ErrorContains(t, err, "has armed")
 	transition, err = follower.ChooseTransition(s.stores["ridge"].record)
 	require.NoError(t, err)
-	require.NotEmpty(t, s.applyTransition("ridge", "follower", *transition).FindTakeoverBlocker())
+	require.Empty(t, s.applyTransition("ridge", "follower", *transition).FindTakeoverBlocker())
 	s.runFor(3 * time.Second)
 	s.requireOwner(t, "north")
+	require.Equal(t, []bool{true, false}, []bool{s.stores["north"].record.WaitsForBothSites, s.stores["ridge"].record.WaitsForBothSites})
 
 	order.FollowsOtherSite = true
 	transition, err = order.ChooseTransition(s.stores["north"].record)

@@ -79,6 +79,8 @@ type Record struct {
 	// WaitsForBothSites is set at the owner while its replies wait for the other site's flush, and at the follower while
 	// it holds every write that the owner has confirmed.
 	WaitsForBothSites bool `json:"waits_for_both_sites,omitempty"`
+	// IsWaitEnded is set at a follower whose owner may stop waiting for a detach. It rules out WaitsForBothSites until the role changes.
+	IsWaitEnded bool `json:"is_wait_ended,omitempty"`
 }
 
 // EpochReservation is a follower's undertaking to decide on the release of one epoch within a timeout.

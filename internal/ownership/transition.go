@@ -59,6 +59,8 @@ const (
 	// StartWaiting and StopWaiting change Record.WaitsForBothSites.
 	StartWaiting TransitionKind = "start_waiting"
 	StopWaiting  TransitionKind = "stop_waiting"
+	// EndWaiting sets Record.IsWaitEnded.
+	EndWaiting TransitionKind = "end_waiting"
 )
 
 // Transition is a requested change to a Record. Each kind reads only the fields that it needs.
@@ -101,7 +103,7 @@ func (r Record) Apply(transition Transition) (Record, error) {
 	if err := apply(&next, transition); err != nil {
 		return r, fmt.Errorf("%s rejected: %w", transition.Kind, err)
 	}
-	if next != r {
+	if next.IsWaitEnded = next.IsWaitEnded && next.Role == RoleFollower; next != r {
 		next.Version = max(r.Version, next.Version) + 1
 	}
 	return next, nil
@@ -127,6 +129,7 @@ var transitionFunctions = map[TransitionKind]func(*Record, Transition) error{
 	AdvanceLostSite:      (*Record).advanceLostSite,
 	AcceptTakeover:       (*Record).acceptTakeover,
 	StartWaiting:         (*Record).changeWaiting,
+	EndWaiting:           (*Record).endWaiting,
 	StopWaiting:          (*Record).changeWaiting,
 }
 

@@ -27,8 +27,8 @@ func (c *change) stepPreflight(operation *Operation) {
 	}
 	switch {
 	case (operation.Command.Kind != api.CommandAdvance || operation.Command.DryRun) && c.stopOnRestriction(operation):
-	case operation.Command.Kind == api.CommandFinalize && c.Site == c.Inventory.TargetSite && c.isLinkDown():
-		// The source site may be gone already.
+	case operation.Command.Kind == api.CommandFinalize && c.Site == c.Inventory.TargetSite && c.isLinkDown() && !c.hasRecord(c.Site, waitsForBothSites):
+		// The source site may be gone already. If it relies on a wait, it must learn of the command or be taken over.
 		c.startFinalize(operation)
 	case !isConfirmed:
 		c.waitForPeer(operation)

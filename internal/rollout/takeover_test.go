@@ -354,3 +354,26 @@ func TestATakeoverUndoesAFinalizationThatTheSurvivorHasNotHeardOf(t *testing.T) 
 		c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
 	}
 }
+
+func TestAFinalizationEndsNoWaitThatATakeoverWouldReport(t *testing.T) {
+	for _, isCutFirst := range []bool{true, false} {
+		c := startCluster(t, 1).moveAllBatches()
+		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: ridge})
+		for site := range c.sites {
+			c.applyTransition(site, "orders", ownership.Transition{Kind: ownership.StartWaiting, Basis: c.getRecord(site, "orders")})
+		}
+		if isCutFirst {
+			c.loseSite()
+		}
+		commandID := c.submitCommand(ridge, finalizeCommand)
+		if !isCutFirst {
+			c.runUntil("ridge has committed the finalization", func() bool { return c.sites[ridge].state.Migration.IsFinalized })
+			c.loseSite()
+		}
+		c.runUntil("the command has ended", func() bool { return c.getProgress(ridge, commandID).Result.Outcome != "" })
+		require.Equal(t, !isCutFirst, c.sites[ridge].state.Migration.IsFinalized)
+		entries := c.inspectTakeover(north, false, LostSiteProbe{}).Resources
+		entry := entries[slices.IndexFunc(entries, func(entry api.ResourceTakeover) bool { return entry.Name == "orders" })]
+		require.Equal(t, map[bool]api.Loss{true: api.LossNone, false: api.LossRecentWrites}[isCutFirst], entry.Loss)
+	}
+}

@@ -87,6 +87,7 @@ func (c *change) markOutdatedCaches(entries []api.ResourceTakeover) {
 func (c *change) inspectResource(resource inventory.Resource, hasUnloggedTables bool) api.ResourceTakeover {
 	record := c.Records[c.Site][resource.Name]
 	entry := api.ResourceTakeover{Name: resource.Name, Loss: api.LossNone, IsOwned: record.Role == ownership.RoleOwner, WaitedForBothSites: record.WaitsForBothSites}
+	entry.WaitedForBothSites = entry.WaitedForBothSites && (entry.IsOwned || !c.isBeingFinalized(resource.Name))
 	entry.LosesUnloggedTables = hasUnloggedTables && !entry.IsOwned
 	if record.Role == ownership.RoleReleased {
 		// The other site confirms no write until this one follows, if its own record has the wait.
@@ -135,6 +136,16 @@ func (c *change) inspectResource(resource inventory.Resource, hasUnloggedTables 
 		entry.Loss = api.LossUnavailable
 	}
 	return entry
+}
+
+func waitsForBothSites(record ownership.Record) bool { return record.WaitsForBothSites }
+
+// isBeingFinalized reports whether the other site may have finalized resource since this one last heard it, which ends the wait for both sites.
+func (c *change) isBeingFinalized(resource string) bool {
+	return slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
+		kind := running.Command.Kind
+		return (kind == api.CommandFinalize || kind == api.CommandFinalizeBatch) && !running.Command.DryRun && slices.Contains(running.Resources, resource)
+	})
 }
 
 // findLastingBlocker says why resource cannot be taken over, whatever its replicas hold, or returns "".

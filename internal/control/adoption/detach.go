@@ -19,7 +19,7 @@ const unrecordedDetachProblem = "the resource waits for both sites, and the othe
 	"repeat the command once its agents and control nodes answer with the current release, or take that site over first"
 
 // detachResource releases the primary first: its agent makes the detach durable in the site store, after
-// which no agent that misses the rest can be elected. Only a follower's record that relies on the owner's wait precedes it.
+// which no agent that misses the rest can be elected. Only the end of the follower's reliance on the owner's wait precedes it.
 func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequest) (*api.DetachResult, error) {
 	resource, agents, err := c.listAgents(request.Resource)
 	if err != nil {
@@ -145,7 +145,7 @@ func (c Coordinator) detachResource(ctx context.Context, request *api.DetachRequ
 	if err := c.RecordAction(ctx, resource.Name, fmt.Sprintf("detach with primary %q", order.Primary)+describeBlockers(result)); err != nil {
 		return nil, err
 	}
-	if waitsForBothSites {
+	if waitsForBothSites && primary.Error == "" {
 		order.MarksRecord = true
 		runStep(api.DetachPlan, isFollower)
 		order.MarksRecord = false
