@@ -55,6 +55,10 @@ func (r *replica) answerLostSite(status ownership.Status) {
 
 // setAsideData pursues ownership.ModeSetAside. It ends the incarnation, which has reported the divergent log.
 func (s *supervisor) setAsideData(ctx context.Context, goal ownership.Goal) error {
+	if s.management.Get().SetAsideEpoch >= goal.Epoch {
+		// The node has seen the new incarnation before the epoch, and has repeated the goal.
+		return nil
+	}
 	s.engine.Reset()
 	for {
 		err := s.moveDivergentFiles(ctx, goal.Epoch)
