@@ -55,7 +55,7 @@ var settings = []string{
 	"SET sql_mode = 'ANSI'", "SET sql_mode = 'NO_BACKSLASH_ESCAPES,PIPES_AS_CONCAT'", "SET sql_mode = DEFAULT", "SET sql_mode = ''",
 	"SET time_zone = '+03:00'", "SET time_zone = DEFAULT", "SET lc_time_names = 'de_DE'", "SET lc_time_names = 'ja_JP'", "SET lc_messages = 'fr_FR'",
 	"SET group_concat_max_len = 9", "SET group_concat_max_len = 100000", "SET block_encryption_mode = 'aes-256-ecb'",
-	"SET div_precision_increment = 9", "SET default_week_format = 3",
+	"SET div_precision_increment = 4", "SET default_week_format = 0",
 	"SET sql_select_limit = 3", "SET sql_select_limit = DEFAULT", "SET max_join_size = 50", "SET sql_big_selects = 1", "SET sql_safe_updates = 1", "SET sql_safe_updates = 0",
 	"SET sql_notes = 0", "SET foreign_key_checks = 0, optimizer_switch = 'derived_merge=off', long_query_time = 0.5",
 	"SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET SESSION TRANSACTION READ ONLY", "SET SESSION TRANSACTION READ WRITE", "SET SESSION TRANSACTION READ WRITE",

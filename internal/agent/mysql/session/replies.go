@@ -224,7 +224,7 @@ func (s *Session) finishResult(payload []byte, isLegacyEOF bool) ([]byte, error)
 	refusal := s.refusal
 	if s.observeOK(ok); r.isHidden {
 		s.refusal, r.savepoint = refusal, s.state.Savepoint
-	} else if s.refusal != "" {
+	} else if s.refusal = cmp.Or(s.refusal, s.findTableVariableRefusal(ok)); s.refusal != "" {
 		return payload, &gatewire.FinalReplyError{Reason: "siteshift: " + s.refusal}
 	}
 	// An EOF packet has no room for the end of the characteristics.

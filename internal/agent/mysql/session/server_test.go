@@ -36,6 +36,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("each method of authentication works without TLS", s.testMethods)
 	t.Run("a dry run names a login that is no longer valid", s.testChangedAccounts)
 	t.Run("the account for the client's address decides", s.testSpecificAccount)
+	t.Run("a variable of generated columns cannot stay changed", s.testTableVariables)
 	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)
 	t.Run("replies equal those of a direct connection", s.testDifferential)
 }
@@ -159,6 +160,14 @@ func (s *testServer) testHiddenSavepoint(t *testing.T) {
 	require.Empty(t, c.query("INSERT INTO customers (id) VALUES (2)"))
 	require.Contains(t, c.query("ROLLBACK TO nested"), errSavepointLost.Error())
 	c.close()
+}
+
+func (s *testServer) testTableVariables(t *testing.T) {
+	for _, name := range tableVariableNames {
+		c := s.connect(t, "SET "+name+" = DEFAULT", "SET "+name+" = 7; DO 1; SET "+name+" = DEFAULT")
+		require.NoError(t, c.move())
+		require.Contains(t, c.query("SET "+name+" = 7"), "closed with an error: siteshift: under a session's own "+name)
+	}
 }
 
 func (s *testServer) testConnectionID(t *testing.T) {

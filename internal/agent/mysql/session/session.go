@@ -34,6 +34,8 @@ type connection struct {
 	instrumentGeneration int
 	// settings has the variables of resolutionNames, and is replaced when one changes.
 	settings map[string]string
+	// hasChangedTableVariable is set from a change of one of tableVariableNames to the end of its request.
+	hasChangedTableVariable bool
 	// unknownNames are those of contextNames that have changed without a report of the tracker.
 	unknownNames []string
 	// rowCount is ROW_COUNT(). With lacksRowCount the server has another value, and with lacksConditions it has no warnings.

@@ -65,6 +65,7 @@ func (s *Session) observeVariable(name, value string) {
 	default:
 		// The statements that were prepared earlier share the map.
 		if current, exists := s.settings[name]; (!exists || current != value) && slices.Contains(resolutionNames, name) {
+			s.hasChangedTableVariable = s.hasChangedTableVariable || exists && slices.Contains(tableVariableNames, name)
 			changed := map[string]string{}
 			maps.Copy(changed, s.settings)
 			s.settings, changed[name] = changed, value
