@@ -13,3 +13,5 @@
 **Cost.** A statement of `PREPARE` whose inferred parameter types have changed with its table now closes its session too.
 
 **A regression (D109),** found by a model tester and fixed: a parameter with a temporary table's row type has another OID after the restore, and closed its session. Only the capture compares such a statement now.
+
+**W96,** found by a model tester and fixed: a later change compared the types by their printed names, which `quote_all_identifiers` alters. They are compared by OID again.

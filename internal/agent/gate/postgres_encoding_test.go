@@ -88,6 +88,12 @@ func TestAHandoffChangesNoValueByParsingItsText(t *testing.T) {
 		f.requireBlocker("type xml")
 	})
 
+	t.Run("a tsquery under quote_all_identifiers", func(t *testing.T) {
+		f := startPostgresFixture(t, server)
+		f.connect("SET quote_all_identifiers = on", "CREATE TEMP TABLE searches AS SELECT 'a & (b & c)'::tsquery AS words")
+		f.requireBlocker("type tsquery")
+	})
+
 	runWithAndWithoutPreparation(t, server, "the columns of a cursor", func(f postgresFixture, prepare func()) {
 		pair := f.connectPair()
 		pair.runQuery(`DECLARE states SCROLL CURSOR WITH HOLD FOR

@@ -65,7 +65,7 @@ UNION ALL SELECT 'inexact', relname, inexact, '' FROM tables, unnest('{tsquery,x
 	WITH RECURSIVE types(type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = tables.oid AND attnum > 0
 		UNION SELECT part FROM types JOIN pg_type ON pg_type.oid = type,
 			unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)) AS part)
-	SELECT FROM types WHERE CASE inexact WHEN 'domain' THEN EXISTS (SELECT FROM pg_constraint WHERE contypid = type) ELSE type::regtype::text = inexact END)
+	SELECT FROM types WHERE CASE inexact WHEN 'domain' THEN EXISTS (SELECT FROM pg_constraint WHERE contypid = type) ELSE type = to_regtype('pg_catalog.' || inexact) END)
 UNION ALL SELECT 'hiding', relname, '', '' FROM tables
 	WHERE EXISTS (SELECT FROM pg_class AS hidden WHERE hidden.relname = tables.relname::name AND relpersistence <> 't'
 		AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema'))
