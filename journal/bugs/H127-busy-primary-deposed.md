@@ -1,0 +1,11 @@
+# H127, C24: a busy primary was deposed after 1 s
+
+- **Found by:** A model tester, and the runs at a tenth of the full size.
+- **Symptom:** 200 queries on a one-core host closed all sessions and emptied a cache. On a busy machine, `lab up` and the demo failed.
+- **Cause:** The standbys suspected a primary as soon as its lease lapsed. The agent had the share of one server process, against 64 that the gate admitted at once.
+  Each step also waited for a mutex that was held during an fsync, and for the gate's.
+- **Fix:** Suspicion has its own timeout. The gate admits 16 requests for each core on small hosts too. The agent takes nice -10 where it may. A steady step waits for neither mutex.
+  [slow-hosts.md](../slow-hosts.md) has the options that lost.
+- **Test:** `TestALapsedLeaseStartsNoElection`, the other tests of `suspicion_test.go`, and `TestARaisedPriorityAppliesToEachThreadAndToNoChild`.
+- **Cost:** A dead host or a killed agent fails over 1.5 s later.
+- **Left:** An agent without `LimitNICE`, as in a lab, still starves beside about 60 computing processes for each core.
