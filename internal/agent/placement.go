@@ -31,7 +31,8 @@ func (a *agent) balancePrimaries(ctx context.Context) {
 			placement.IsInBatch = r.getBatchWeight() > 0
 			placements[r.resource] = placement
 		}
-		balancer.ObserveCapacity(clock.ReadBootTime(), a.hostMonitor.GetCapacity(a.getSlowness() != nil))
+		isSlow := a.getSlowness() != nil
+		balancer.ObserveCapacity(clock.ReadBootTime(), a.hostMonitor.GetCapacity(isSlow), isSlow)
 		successors, host := balancer.PlanMoves(clock.ReadBootTime(), placements)
 		for _, r := range replicas {
 			r.mutex.Lock()

@@ -20,6 +20,8 @@ const (
 	minLoadGainShare Load = 0.1
 	// capacityTimeConstant keeps a short slowdown of a host from moving its primaries.
 	capacityTimeConstant = time.Minute
+	// maxBatchLoadRatio is the ratio between two hosts' loads for their capacity that a batch tolerates.
+	maxBatchLoadRatio = 2
 )
 
 // Host is what placement knows of a host. Each one gets a share of the load in proportion to its capacity.
@@ -54,8 +56,9 @@ type Balancer struct {
 	observedAt               time.Duration
 }
 
-// ObserveCapacity takes the cores that the host has offered since the last call, or 0 if that is not known.
-func (b *Balancer) ObserveCapacity(now time.Duration, coreCount float64) {
+// ObserveCapacity takes the cores that the host has offered since the last call, or 0 if that is not known. The capacity of
+// a host that has been confirmed as slow falls at once.
+func (b *Balancer) ObserveCapacity(now time.Duration, coreCount float64, isSlow bool) {
 	if coreCount > 0 {
 		elapsed := min(now-b.observedAt, capacityTimeConstant).Seconds()
 		if b.secondCount == 0 {
@@ -63,6 +66,9 @@ func (b *Balancer) ObserveCapacity(now time.Duration, coreCount float64) {
 		}
 		decay := math.Exp(-elapsed / capacityTimeConstant.Seconds())
 		b.coreSeconds, b.secondCount, b.observedAt = decay*b.coreSeconds+coreCount*elapsed, decay*b.secondCount+elapsed, now
+		if isSlow {
+			b.coreSeconds = min(b.coreSeconds, coreCount*b.secondCount)
+		}
 	}
 }
 
@@ -103,8 +109,9 @@ func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement)
 
 // gainsFromMove reports whether destination would be clearly less busy than source is. During a batch, the move must also even
 // out the loads themselves. A host that has restarted then regains its primaries, but no change of capacity moves one back and forth.
+// The exception is a source beyond maxBatchLoadRatio, which could not carry its primaries after the cutover.
 func (p Placement) gainsFromMove(source, destination Host) bool {
 	isGain := func(before, after Load) bool { return before-after >= max(minLoadGain, minLoadGainShare*before) }
-	after := destination.Load + p.Load
-	return isGain(source.scaleLoadTo(destination, 0), after) && (!p.IsInBatch || isGain(source.Load, after))
+	before, after := source.scaleLoadTo(destination, 0), destination.Load+p.Load
+	return isGain(before, after) && (!p.IsInBatch || isGain(source.Load, after) || isGain(before, maxBatchLoadRatio*after))
 }

@@ -62,7 +62,7 @@ func (s *balancedSite) runBalancer(host int) {
 			placements[strconv.Itoa(database)] = ownership.Placement{Load: 1, Candidates: candidates, IsInBatch: s.isInBatch}
 		}
 	}
-	s.balancers[host].ObserveCapacity(s.now, s.capacities[host]*(0.95+0.1*s.random.Float64()))
+	s.balancers[host].ObserveCapacity(s.now, s.capacities[host]*(0.95+0.1*s.random.Float64()), s.capacities[host] < 8)
 	successors, status := s.balancers[host].PlanMoves(s.now, placements)
 	s.statuses[host] = status
 	for resource, successor := range successors {
@@ -96,7 +96,10 @@ func TestEachHostGetsPrimariesInProportionToItsCapacity(t *testing.T) {
 			for host, capacity := range capacities {
 				require.InDelta(t, siteDatabaseCount*capacity/totalCapacity, s.countPrimaries(host), 2, "host %d of %v", host, capacities)
 			}
-			require.Less(t, s.moveCount, siteDatabaseCount/2)
+			require.Less(t, s.moveCount, siteDatabaseCount)
+			s.moveCount = 0
+			s.runFor(10 * time.Minute)
+			require.LessOrEqual(t, s.moveCount, 2, "the noise of the capacities moves primaries")
 		}
 	}
 }
@@ -107,12 +110,22 @@ func TestHostsThatAreSlowInTurnMoveNoPrimaryDuringABatch(t *testing.T) {
 		s.isInBatch = true
 		for range 20 {
 			for index, host := range s.random.Perm(siteHostCount) {
-				s.capacities[host] = []float64{8, 8, 4, 4, 4, 2}[index]
+				s.capacities[host] = []float64{8, 8, 8, 4, 4, 4}[index]
 			}
 			s.runFor(time.Minute)
 		}
 		require.Zero(t, s.moveCount)
 	}
+}
+
+func TestAHostThatCouldNotCarryItsPrimariesGivesMostAwayDuringABatch(t *testing.T) {
+	s := newBalancedSite(1)
+	s.isInBatch, s.capacities[0] = true, 1.6
+	s.runFor(5 * time.Second)
+	require.LessOrEqual(t, s.countPrimaries(0), 2)
+	moveCount := s.moveCount
+	s.runFor(10 * time.Minute)
+	require.Equal(t, moveCount, s.moveCount)
 }
 
 func TestARestartedHostRegainsPrimariesDuringABatch(t *testing.T) {
@@ -132,7 +145,7 @@ func TestARestartedHostRegainsPrimariesDuringABatch(t *testing.T) {
 func TestAHostOfUnknownCapacityCountsAsEqual(t *testing.T) {
 	for peerLoad, expectedMoveCount := range map[ownership.Load]int{1: 1, 5: 0} {
 		var balancer ownership.Balancer
-		balancer.ObserveCapacity(time.Hour, 64)
+		balancer.ObserveCapacity(time.Hour, 64, false)
 		successors, _ := balancer.PlanMoves(time.Hour, map[string]ownership.Placement{
 			"orders": {Load: 1, Candidates: map[string]ownership.Host{"old": {Load: peerLoad}}}, "others": {Load: 3},
 		})
@@ -145,8 +158,8 @@ func TestASwitchoverGoesToTheHostWithTheMostCapacityAlthoughItReportsLater(t *te
 		s := newSimulation(seed)
 		fast, slow := s.machines[1+seed%2], s.machines[2-seed%2]
 		fast.otherLoad, fast.receiveDelay = 2, 50*time.Millisecond
-		fast.balancer.ObserveCapacity(s.now, 8)
-		slow.balancer.ObserveCapacity(s.now, 2.3)
+		fast.balancer.ObserveCapacity(s.now, 8, false)
+		slow.balancer.ObserveCapacity(s.now, 2.3, false)
 		s.runFor(2 * ownership.LeaseDuration)
 		s.machines[0].startSwitchover(t, true)
 		s.runFor(2 * ownership.LeaseDuration)

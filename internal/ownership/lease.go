@@ -9,6 +9,8 @@ import (
 type leaseState struct {
 	// expiry ends this node's own lease. With three replicas, one grant makes a majority.
 	expiry time.Duration
+	// grantReceivedAt is the arrival of the last grant, even one that was too late to count.
+	grantReceivedAt time.Duration
 	// inheritedExpiry ends any grant that the previous run of the agent gave.
 	inheritedExpiry time.Duration
 
@@ -17,9 +19,11 @@ type leaseState struct {
 	grantExpiry time.Duration
 	grantUnsent bool
 
-	// primarySeenAt is the last sign that the primary renews its lease.
-	primarySeenAt time.Duration
-	suspicion     suspicionState
+	// primarySeenAt is the last sign that the primary both sends and receives, and primaryLeasedAt the last that it has a lease.
+	primarySeenAt, primaryLeasedAt time.Duration
+	// steppedAt is the time of the last Step.
+	steppedAt time.Duration
+	suspicion suspicionState
 	// Until restartDeadline, a primary that has announced its leave is not suspected.
 	restartDeadline time.Duration
 	// appointmentCount counts the peers that were appointed in a row without becoming writable.
@@ -31,9 +35,11 @@ type leaseState struct {
 // updateLease handles the status of a local peer.
 func (n *Node) updateLease(status Status) {
 	lease := &n.lease
-	if n.record.Primary == n.config.Agent && status.Grant.Epoch == n.record.Epoch && status.Grant.Incarnation == n.replica.Incarnation &&
-		n.now-status.Grant.SentAt <= maxGrantDelay {
-		lease.expiry = max(lease.expiry, status.Grant.SentAt+LeaseDuration-leaseMargin)
+	if n.record.Primary == n.config.Agent && status.Grant.Epoch == n.record.Epoch && status.Grant.Incarnation == n.replica.Incarnation {
+		lease.grantReceivedAt = n.now
+		if n.now-status.Grant.SentAt <= maxGrantDelay {
+			lease.expiry = max(lease.expiry, status.Grant.SentAt+LeaseDuration-leaseMargin)
+		}
 	}
 	if status.Agent == lease.grantee && status.Record.Epoch > lease.grant.Epoch {
 		// The holder has seen a later epoch, and so has stopped using the lease.
@@ -59,7 +65,7 @@ func (n *Node) hasLease() bool { return n.now < n.lease.expiry }
 
 // hasRenewedLease reports whether a grant has answered a status of the last maxGrantDelay.
 func (n *Node) hasRenewedLease() bool {
-	return n.now < n.lease.expiry-unrenewedLeaseDuration
+	return n.now < n.lease.expiry-(LeaseDuration-leaseMargin-maxGrantDelay)
 }
 
 // buildPromise returns this node's promise for the running election or survey, if it can give one.

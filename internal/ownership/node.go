@@ -198,7 +198,7 @@ func (n *Node) mergeRecord(record Record) {
 func (n *Node) adoptRecord(record Record) {
 	if !record.hasSamePrimary(n.record) {
 		n.lease.expiry, n.lease.primarySeenAt, n.upstreamCheckedAt = 0, n.now, n.now
-		n.lease.restartDeadline = 0
+		n.lease.restartDeadline, n.lease.primaryLeasedAt = 0, n.now
 		n.updateElectionBackoff(record)
 	}
 	if record.Reservation != n.record.Reservation {
@@ -217,6 +217,7 @@ func (n *Node) Step(now time.Duration) Output {
 	if n.config.IsReadReplica {
 		return n.stepReadReplica()
 	}
+	n.discountOwnDelay()
 	n.advanceAdoption()
 	n.advanceHandoff()
 	n.advanceSwitchover()
@@ -273,7 +274,7 @@ func (n *Node) GetStatus() Status {
 	}
 	if n.record.Primary == n.config.Agent {
 		status.MajorityPosition, status.IsWaiting = n.replica.MajorityPosition, n.replica.IsWaiting && n.record.WaitsForBothSites
-		status.ExpectsWait = n.replica.ExpectsWait
+		status.ExpectsWait, status.GrantReceivedAt = n.replica.ExpectsWait, n.lease.grantReceivedAt
 	}
 	if n.config.HasOrderedLog() && n.record.Primary == n.config.Agent {
 		status.SitePosition = n.findSitePosition()

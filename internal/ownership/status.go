@@ -12,10 +12,12 @@ import (
 type Status struct {
 	Agent    string `json:"agent"`
 	Sequence uint64 `json:"sequence"`
-	// SentAt is a reading of the sender's monotonic clock. Only the sender interprets it.
+	// SentAt is a reading of the sender's monotonic clock. A receiver only compares it with others of that sender.
 	SentAt   time.Duration   `json:"sent_at"`
 	Position domain.Position `json:"position,omitzero"`
 	Grant    Grant           `json:"grant,omitzero"`
+	// GrantReceivedAt is sent by a primary. It is the arrival of its last grant, even a late one, on the clock of SentAt.
+	GrantReceivedAt time.Duration `json:"grant_received_at,omitempty"`
 	// HostLoad and HostCapacity are the fields of the sender's Host.
 	HostLoad     Load    `json:"host_load,omitempty"`
 	HostCapacity float64 `json:"host_capacity,omitempty"`

@@ -50,7 +50,7 @@ func TestAFollowersPrimaryLeavesASlowHostAndDoesNotReturn(t *testing.T) {
 	s := newSimulation(1)
 	slow := s.findMachine(s.stores["ridge"].record.Primary)
 	for _, m := range s.machines {
-		m.balancer.ObserveCapacity(s.now, map[bool]float64{false: 8, true: 4}[m == slow])
+		m.balancer.ObserveCapacity(s.now, map[bool]float64{false: 8, true: 4}[m == slow], m == slow)
 	}
 	s.runFor(ownership.StallLimit)
 	successor := s.stores["ridge"].record.Primary

@@ -40,14 +40,26 @@ func (n *Node) observePrimaryHealth(status Status) {
 	if status.Writable {
 		lease.appointmentCount, lease.backoffExpiry = 0, 0
 	}
+	if status.Leased {
+		lease.primaryLeasedAt = n.now
+	}
 	isServing := status.Ready || n.record.Role != RoleFollower
 	switch {
 	case status.Renewed && isServing || n.now < lease.backoffExpiry:
 		lease.primarySeenAt = n.now
-	case status.Leased && isServing:
-		lease.primarySeenAt = max(lease.primarySeenAt, n.now-unrenewedLeaseDuration)
+	case isServing && status.GrantReceivedAt != 0 && n.now-lease.primaryLeasedAt < lateGrantTimeout:
+		lease.primarySeenAt = max(lease.primarySeenAt, n.now-(status.SentAt-status.GrantReceivedAt))
 	}
 	n.measureHold(status)
+}
+
+// discountOwnDelay keeps the time in which this node has not run, and so has given no grant, from counting against the primary.
+func (n *Node) discountOwnDelay() {
+	lease := &n.lease
+	if delay := n.now - lease.steppedAt - maxGrantDelay; delay > 0 && n.record.Primary != "" {
+		lease.primarySeenAt = min(lease.primarySeenAt+delay, n.now)
+	}
+	lease.steppedAt = n.now
 }
 
 // measureHold handles a status of the record's primary. The target of a handoff counts from its reservation until it is writable.
@@ -68,7 +80,7 @@ func (n *Node) measureHold(status Status) {
 
 func (r HandoffRequest) isHandoff() bool { return r.AttemptID != 0 && !r.DryRun }
 
-// getSuspicionTimeout returns how long the primary may fail to renew its lease. A failover closes every session, so a slow
+// getSuspicionTimeout returns how long the primary may fail to send or to receive. A failover closes every session, so a slow
 // primary gets all the time that StallLimit leaves. One whose own status shows that its server has stopped gets no such time,
 // and one that is leaving has its restartDeadline instead.
 func (n *Node) getSuspicionTimeout() time.Duration {

@@ -57,6 +57,34 @@ func TestALapsedLeaseStartsNoElectionAfterAShortHandoff(t *testing.T) {
 	}
 }
 
+func TestSlowStandbysDoNotDeposeAPrimary(t *testing.T) {
+	for name, setFault := range slowHostFaults {
+		s := startHandoff(t, 1, isReleased)
+		require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
+		s.runFor(ownership.LeaseDuration)
+		record, primary := s.stores["ridge"].record, s.findWritable()
+		for _, isActive := range []bool{true, false} {
+			for _, m := range s.machines[3:] {
+				setFault(m, isActive && m != primary)
+			}
+			s.runFor(ownership.StallLimit + ownership.LeaseDuration)
+			require.Equal(t, !isActive, primary.canReply(), name)
+		}
+		require.Equal(t, record.Epoch, s.stores["ridge"].record.Epoch, name)
+	}
+}
+
+func TestAPrimaryWhoseGrantsStayLateIsSuspectedInTheEnd(t *testing.T) {
+	s := newSimulation(1)
+	s.runFor(ownership.LeaseDuration)
+	primary := s.findWritable()
+	slowHostFaults["late grants"](primary, true)
+	require.False(t, s.runUntil(2*ownership.StallLimit-ownership.LeaseDuration, s.stores["north"].isElecting))
+	require.True(t, s.runUntil(3*ownership.LeaseDuration, s.stores["north"].isElecting))
+}
+
+func (s *siteStore) isElecting() bool { return s.record.IsElecting() }
+
 func TestAFailoverDuringAHandoffFitsTheBudgetOfItsOrder(t *testing.T) {
 	s := newSimulation(1)
 	source := s.findWritable()

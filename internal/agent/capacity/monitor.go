@@ -29,8 +29,8 @@ type Monitor struct {
 	mutex        sync.Mutex
 	samples      []api.HostLoad
 	workDuration time.Duration
-	// nominalCoreCount and stolenShare are those of the last sample.
-	nominalCoreCount, stolenShare float64
+	// nominalCoreCount, stolenShare and availableCoreCount are those of the last sample.
+	nominalCoreCount, stolenShare, availableCoreCount float64
 }
 
 // Run samples until ctx ends.
@@ -45,7 +45,7 @@ func (m *Monitor) Run(ctx context.Context, listServerPIDs func() []int) {
 		load := api.HostLoad{BootID: sample.ID, CoreCount: sample.CoreCount, BusyCoreCount: sample.CoreCount - sample.FreeCoreCount}
 		m.mutex.Lock()
 		m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], load)
-		m.nominalCoreCount, m.stolenShare = current.findLimits().countCores(), sample.StolenShare
+		m.nominalCoreCount, m.stolenShare, m.availableCoreCount = current.findLimits().countCores(), sample.StolenShare, sample.AvailableCoreCount
 		m.mutex.Unlock()
 		previous = current
 	}
@@ -69,16 +69,16 @@ func (m *Monitor) DescribeHost() (load api.HostLoad) {
 }
 
 // GetCapacity returns the cores that the host would offer under load, or 0 before the first sample. A slow host has at most
-// slowHostShare of its cores, whatever its slow component.
+// slowHostShare of its cores, whatever its slow component. Only then do other programs count, since those may be the site's other agents.
 func (m *Monitor) GetCapacity(isSlow bool) float64 {
 	const slowHostShare = 0.5
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	share := 1 - m.stolenShare
+	coreCount := (1 - m.stolenShare) * m.nominalCoreCount
 	if isSlow {
-		share = min(share, slowHostShare)
+		return min(coreCount, slowHostShare*m.nominalCoreCount, m.availableCoreCount)
 	}
-	return share * m.nominalCoreCount
+	return coreCount
 }
 
 // IsSaturated reports whether the last sample has found next to no free processor.

@@ -23,6 +23,6 @@
 // Unless its callers wait for a second, a primary stays for a Cooldown after each new epoch, while its batch is between two
 // stages, and until stolen time has lasted for a minute. One that has changed twice in a row stays for a quarter of its Cooldown in any case.
 //
-// A host moves four primaries at a time, and counts with half of its cores in placement. A disk or a network that turns slow as it
+// A host moves four primaries at a time, and counts with at most half of its cores in placement. A disk or a network that turns slow as it
 // recovers at a peer counts, for an hour, as overloaded by a primary.
 package health
