@@ -111,6 +111,10 @@ func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement)
 // out the loads themselves. A host that has restarted then regains its primaries, but no change of capacity moves one back and forth.
 // The exception is a source beyond maxBatchLoadRatio, which could not carry its primaries after the cutover.
 func (p Placement) gainsFromMove(source, destination Host) bool {
+	// Moves through a host that counts as equal to both a large and a small one would never end.
+	if source.Capacity > 0 && destination.Capacity == 0 {
+		return false
+	}
 	isGain := func(before, after Load) bool { return before-after >= max(minLoadGain, minLoadGainShare*before) }
 	before, after := source.scaleLoadTo(destination, 0), destination.Load+p.Load
 	return isGain(before, after) && (!p.IsInBatch || isGain(source.Load, after) || isGain(before, maxBatchLoadRatio*after))

@@ -142,14 +142,14 @@ func TestARestartedHostRegainsPrimariesDuringABatch(t *testing.T) {
 	}
 }
 
-func TestAHostOfUnknownCapacityCountsAsEqual(t *testing.T) {
-	for peerLoad, expectedMoveCount := range map[ownership.Load]int{1: 1, 5: 0} {
+func TestAHostOfUnknownCapacityGetsOnlyThePrimariesThatMustMove(t *testing.T) {
+	for _, isRecovering := range []bool{false, true} {
 		var balancer ownership.Balancer
 		balancer.ObserveCapacity(time.Hour, 64, false)
 		successors, _ := balancer.PlanMoves(time.Hour, map[string]ownership.Placement{
-			"orders": {Load: 1, Candidates: map[string]ownership.Host{"old": {Load: peerLoad}}}, "others": {Load: 3},
+			"orders": {Load: 1, Candidates: map[string]ownership.Host{"old": {Load: 1}}, IsRecovering: isRecovering}, "others": {Load: 20},
 		})
-		require.Len(t, successors, expectedMoveCount)
+		require.Equal(t, isRecovering, successors["orders"] == "old")
 	}
 }
 

@@ -21,8 +21,8 @@ type leaseState struct {
 
 	// primarySeenAt is the last sign that the primary both sends and receives, and primaryLeasedAt the last that it has a lease.
 	primarySeenAt, primaryLeasedAt time.Duration
-	// steppedAt is the time of the last Step.
-	steppedAt time.Duration
+	// steppedAt is the time of the last Step, and delayedAt that of the last one that came late.
+	steppedAt, delayedAt time.Duration
 	suspicion suspicionState
 	// Until restartDeadline, a primary that has announced its leave is not suspected.
 	restartDeadline time.Duration

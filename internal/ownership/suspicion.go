@@ -43,14 +43,20 @@ func (n *Node) observePrimaryHealth(status Status) {
 	if status.Leased {
 		lease.primaryLeasedAt = n.now
 	}
+	n.measureHold(status)
 	isServing := status.Ready || n.record.Role != RoleFollower
 	switch {
 	case status.Renewed && isServing || n.now < lease.backoffExpiry:
 		lease.primarySeenAt = n.now
-	case isServing && status.GrantReceivedAt != 0 && n.now-lease.primaryLeasedAt < lateGrantTimeout:
+	case isServing && status.GrantReceivedAt != 0 && n.toleratesLateGrants():
 		lease.primarySeenAt = max(lease.primarySeenAt, n.now-(status.SentAt-status.GrantReceivedAt))
 	}
-	n.measureHold(status)
+}
+
+// toleratesLateGrants is false around a handoff, whose StallLimit comes first, unless this node is slow itself and so may be the cause.
+func (n *Node) toleratesLateGrants() bool {
+	lease := &n.lease
+	return n.now-lease.primaryLeasedAt < lateGrantTimeout && (n.now >= lease.suspicion.heldExpiry || n.now-lease.delayedAt < SuspicionTimeout)
 }
 
 // discountOwnDelay keeps the time in which this node has not run, and so has given no grant, from counting against the primary.
@@ -58,6 +64,9 @@ func (n *Node) discountOwnDelay() {
 	lease := &n.lease
 	if delay := n.now - lease.steppedAt - maxGrantDelay; delay > 0 && n.record.Primary != "" {
 		lease.primarySeenAt = min(lease.primarySeenAt+delay, n.now)
+	}
+	if lease.steppedAt != 0 && n.now-lease.steppedAt > steadyTickInterval+maxGrantDelay/4 {
+		lease.delayedAt = n.now
 	}
 	lease.steppedAt = n.now
 }

@@ -58,20 +58,43 @@ func TestALapsedLeaseStartsNoElectionAfterAShortHandoff(t *testing.T) {
 }
 
 func TestSlowStandbysDoNotDeposeAPrimary(t *testing.T) {
-	for name, setFault := range slowHostFaults {
-		s := startHandoff(t, 1, isReleased)
-		require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
-		s.runFor(ownership.LeaseDuration)
-		record, primary := s.stores["ridge"].record, s.findWritable()
-		for _, isActive := range []bool{true, false} {
-			for _, m := range s.machines[3:] {
-				setFault(m, isActive && m != primary)
-			}
-			s.runFor(ownership.StallLimit + ownership.LeaseDuration)
-			require.Equal(t, !isActive, primary.canReply(), name)
+	for _, followsHandoff := range []bool{false, true} {
+		s := newSimulation(1)
+		if followsHandoff {
+			require.True(t, s.orderHandoff(ownership.HandoffOrder{}))
+			require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
 		}
-		require.Equal(t, record.Epoch, s.stores["ridge"].record.Epoch, name)
+		s.runFor(ownership.LeaseDuration)
+		primary := s.findWritable()
+		epoch := s.stores[primary.site].record.Epoch
+		setStandbyFault := func(name string, isActive bool) {
+			for _, m := range s.machines {
+				slowHostFaults[name](m, isActive && m.site == primary.site && m != primary)
+			}
+		}
+		setStandbyFault("late grants", true)
+		for range 6 {
+			setStandbyFault("starved agent", followsHandoff)
+			s.runFor(250 * time.Millisecond)
+			setStandbyFault("starved agent", false)
+			s.runFor(750 * time.Millisecond)
+		}
+		require.False(t, primary.canReply())
+		setStandbyFault("late grants", false)
+		s.runFor(ownership.LeaseDuration)
+		setStandbyFault("starved agent", true)
+		s.runFor(ownership.StallLimit)
+		setStandbyFault("starved agent", false)
+		s.requireOwner(t, primary.site)
+		require.Equal(t, epoch, s.stores[primary.site].record.Epoch)
 	}
+}
+
+func TestLateGrantsDoNotExtendTheStallOfAHandoff(t *testing.T) {
+	s := startHandoff(t, 1, isReleased)
+	require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
+	slowHostFaults["late grants"](s.findWritable(), true)
+	require.True(t, s.runUntil(ownership.SuspicionTimeout+ownership.LeaseDuration/2, s.stores["ridge"].isElecting))
 }
 
 func TestAPrimaryWhoseGrantsStayLateIsSuspectedInTheEnd(t *testing.T) {

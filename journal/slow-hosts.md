@@ -1,0 +1,59 @@
+# A slow host must not become an outage
+
+**Problem.** On six uneven hosts a site, 8fd8432b failed 1.1% to 5.6% of the requests against 0.07% to 0.3% for cc449ca, with no fault injected. Its reactions to slowness caused more of it:
+elections after a lapse of 1 s (H127), paced repairs that a majority waited for (H143), and a balancer that emptied slow hosts (H144).
+
+All figures below are from labs on four cores of a shared virtual machine, with PostgreSQL 15 and fsync on a tmpfs. No run on separate machines has been repeated.
+
+## Suspicion
+
+Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed versions. An old standby suspects sooner, but an election needs both.
+
+| The primary | Is replaced after |
+|---|---|
+| reports that its server has stopped | no time, or 1 s if it cannot reach the site store |
+| does not send, or does not receive | 2.5 s, or 2 s during a handoff, less the holds of the handoffs that followed each other within a minute, and at least 1 s |
+| sends and receives, but gets every grant too late | 10 s; for a minute from a handoff, as in the row above, unless a standby has been running late itself |
+
+| Option | Result |
+|---|---|
+| 3 s | A killed agent's database was writable after 4.1 and 3.3 s, against a goal of 4 s. With 2.5 s, it took 3.6 s, and a killed server's 0.9 s. One run each. |
+| One timeout, also in a cutover | Rejected on paper: a hold of 2.25 s, the timeout and an election exceed 5 s. |
+| Count from the last renewal, whatever the primary receives | Built first. Two starved standbys answered late, and then deposed the primaries of the one fast host: see the second column below. |
+
+The cost is 1.5 s more for a dead host, and 9 s more for a primary whose own round trips stay above 400 ms. That primary can also win the election again, as before, if no standby's log is longer.
+
+## The agent's share of the processor
+
+200 queries of 0.1 s on a one-core host, one run each:
+
+| Build | Computing processes | Result |
+|---|---|---|
+| 8fd8432b | 74 | A failover after 1 s |
+| A timeout of 3 s alone | 67 | A failover: the agent was silent for 2.6 s |
+| 2.5 s, and 16 requests a core without the floor of 64 | 42 | All 200 completed in 18 s |
+
+Admission cannot give a guarantee. A request inside a transaction never waits, and a hard limit on computing requests would let reports block every checkout, and the session that could cancel them.
+A higher nice value for the servers lost too: they would yield to other programs, and with the kernel's autogroups it has no effect, since each PostgreSQL process has its own session.
+So the agent raises itself and its autogroup, which needs `LimitNICE`. A lab does not grant that, so only a package test has covered it, and its effect on latency was not measured.
+
+## Pacing
+
+A resource's work is exempt while its site lacks a majority that a write or a handoff needs. Exempting the whole host would have been shorter, but one resource's long outage would then unpace every other's background work.
+A single resource's warming stays paced, since it may read for four minutes.
+
+The primary of a database of 170 MB was paused for 4 s, and then its successor, beside 12 busy loops. The longest time without a write includes both pauses:
+
+REWINDS
+
+## Placement
+
+Nine nearly idle databases moved to a site where one host had a core, and two shared another with two busy loops, from 25 s before the cutover. Each slow host got about 0.2 cores.
+
+PLACEMENT
+
+The first design counted a slow host as half, averaged that over a minute, and moved nothing for it during a batch. It assumed that slow hosts are only somewhat slower, as on the six hosts,
+where a build without any reaction did best. Hosts with a fifth of the capacity could not promote three databases each. A slow host now counts with what it measures, at once, and a batch tolerates a ratio of two.
+A host that is slow by its disk or its network counts as half, so it moves nothing during a batch.
+
+8fd8432b does well here because the one fast host can carry the whole batch. On the six hosts it could not.
