@@ -12,16 +12,18 @@ Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed version
 | The primary | Is replaced after |
 |---|---|
 | reports that its server has stopped | no time, or 1 s if it cannot reach the site store |
-| does not send, or does not receive | 2.5 s, or 2 s during a handoff, less the holds of the handoffs that followed each other within a minute, and at least 1 s |
-| sends and receives, but gets every grant too late | 10 s; for a minute from a handoff, as in the row above, unless a standby has been running late itself |
+| renews no lease | 2.5 s, or 2 s during a handoff, less the holds of the handoffs that followed each other within a minute, and at least 1 s |
+| gets its grants too late, from a standby whose own steps are late | 10 s |
 
 | Option | Result |
 |---|---|
 | 3 s | A killed agent's database was writable after 4.1 and 3.3 s, against a goal of 4 s. With 2.5 s, it took 3.6 s, and a killed server's 0.9 s. One run each. |
 | One timeout, also in a cutover | Rejected on paper: a hold of 2.25 s, the timeout and an election exceed 5 s. |
 | Count from the last renewal, whatever the primary receives | Built first. Two starved standbys answered late, and then deposed the primaries of the one fast host: see the second column below. |
+| 10 s for any primary that still receives its grants | Built second. A model tester delayed only the primary's inbound path by 0.6 s, and writes stopped for 10.6 s against 1.7 s. |
 
-The cost is 1.5 s more for a dead host, and 9 s more for a primary whose own round trips stay above 400 ms. That primary can also win the election again, as before, if no standby's log is longer.
+The cost is 1.5 s more for a dead host. A host that loses 60% of its packets also renews often enough to stay, while its connections stall: a model tester saw no failover in 14 s, against one after 3.9 s before.
+A suspected primary can still win the election again, if no standby's log is longer.
 
 ## The agent's share of the processor
 

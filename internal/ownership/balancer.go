@@ -117,5 +117,6 @@ func (p Placement) gainsFromMove(source, destination Host) bool {
 	}
 	isGain := func(before, after Load) bool { return before-after >= max(minLoadGain, minLoadGainShare*before) }
 	before, after := source.scaleLoadTo(destination, 0), destination.Load+p.Load
-	return isGain(before, after) && (!p.IsInBatch || isGain(source.Load, after) || isGain(before, maxBatchLoadRatio*after))
+	isOverloaded := isGain(source.scaleLoadTo(destination, -emptyHostLoad), maxBatchLoadRatio*(after-emptyHostLoad))
+	return isGain(before, after) && (!p.IsInBatch || isGain(source.Load, after) || isOverloaded)
 }

@@ -122,7 +122,7 @@ func TestAHostThatCouldNotCarryItsPrimariesGivesMostAwayDuringABatch(t *testing.
 	s := newBalancedSite(1)
 	s.isInBatch, s.capacities[0] = true, 1.6
 	s.runFor(5 * time.Second)
-	require.LessOrEqual(t, s.countPrimaries(0), 2)
+	require.Contains(t, []int{1, 2}, s.countPrimaries(0))
 	moveCount := s.moveCount
 	s.runFor(10 * time.Minute)
 	require.Equal(t, moveCount, s.moveCount)

@@ -19,11 +19,11 @@ type leaseState struct {
 	grantExpiry time.Duration
 	grantUnsent bool
 
-	// primarySeenAt is the last sign that the primary both sends and receives, and primaryLeasedAt the last that it has a lease.
+	// primarySeenAt is the last sign of the primary's health, and primaryLeasedAt the last that it has a lease.
 	primarySeenAt, primaryLeasedAt time.Duration
 	// steppedAt is the time of the last Step, and delayedAt that of the last one that came late.
 	steppedAt, delayedAt time.Duration
-	suspicion suspicionState
+	suspicion            suspicionState
 	// Until restartDeadline, a primary that has announced its leave is not suspected.
 	restartDeadline time.Duration
 	// appointmentCount counts the peers that were appointed in a row without becoming writable.

@@ -48,15 +48,15 @@ func (n *Node) observePrimaryHealth(status Status) {
 	switch {
 	case status.Renewed && isServing || n.now < lease.backoffExpiry:
 		lease.primarySeenAt = n.now
-	case isServing && status.GrantReceivedAt != 0 && n.toleratesLateGrants():
+	case isServing && status.GrantReceivedAt != 0 && (status.Leased || n.toleratesLateGrants()):
 		lease.primarySeenAt = max(lease.primarySeenAt, n.now-(status.SentAt-status.GrantReceivedAt))
 	}
 }
 
-// toleratesLateGrants is false around a handoff, whose StallLimit comes first, unless this node is slow itself and so may be the cause.
+// toleratesLateGrants reports whether this node is slow itself, and so may be the reason that the primary has no lease.
 func (n *Node) toleratesLateGrants() bool {
 	lease := &n.lease
-	return n.now-lease.primaryLeasedAt < lateGrantTimeout && (n.now >= lease.suspicion.heldExpiry || n.now-lease.delayedAt < SuspicionTimeout)
+	return n.now-lease.primaryLeasedAt < lateGrantTimeout && n.now-lease.delayedAt < SuspicionTimeout
 }
 
 // discountOwnDelay keeps the time in which this node has not run, and so has given no grant, from counting against the primary.
@@ -89,7 +89,7 @@ func (n *Node) measureHold(status Status) {
 
 func (r HandoffRequest) isHandoff() bool { return r.AttemptID != 0 && !r.DryRun }
 
-// getSuspicionTimeout returns how long the primary may fail to send or to receive. A failover closes every session, so a slow
+// getSuspicionTimeout returns how long the primary may fail to renew its lease. A failover closes every session, so a slow
 // primary gets all the time that StallLimit leaves. One whose own status shows that its server has stopped gets no such time,
 // and one that is leaving has its restartDeadline instead.
 func (n *Node) getSuspicionTimeout() time.Duration {

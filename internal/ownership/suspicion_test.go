@@ -74,7 +74,7 @@ func TestSlowStandbysDoNotDeposeAPrimary(t *testing.T) {
 		}
 		setStandbyFault("late grants", true)
 		for range 6 {
-			setStandbyFault("starved agent", followsHandoff)
+			setStandbyFault("starved agent", true)
 			s.runFor(250 * time.Millisecond)
 			setStandbyFault("starved agent", false)
 			s.runFor(750 * time.Millisecond)
@@ -90,20 +90,11 @@ func TestSlowStandbysDoNotDeposeAPrimary(t *testing.T) {
 	}
 }
 
-func TestLateGrantsDoNotExtendTheStallOfAHandoff(t *testing.T) {
-	s := startHandoff(t, 1, isReleased)
-	require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
-	slowHostFaults["late grants"](s.findWritable(), true)
-	require.True(t, s.runUntil(ownership.SuspicionTimeout+ownership.LeaseDuration/2, s.stores["ridge"].isElecting))
-}
-
-func TestAPrimaryWhoseGrantsStayLateIsSuspectedInTheEnd(t *testing.T) {
+func TestAPrimaryWhoseOwnPathDelaysItsGrantsIsSuspected(t *testing.T) {
 	s := newSimulation(1)
 	s.runFor(ownership.LeaseDuration)
-	primary := s.findWritable()
-	slowHostFaults["late grants"](primary, true)
-	require.False(t, s.runUntil(2*ownership.StallLimit-ownership.LeaseDuration, s.stores["north"].isElecting))
-	require.True(t, s.runUntil(3*ownership.LeaseDuration, s.stores["north"].isElecting))
+	slowHostFaults["late grants"](s.findWritable(), true)
+	require.True(t, s.runUntil(ownership.SuspicionTimeout+ownership.LeaseDuration, s.stores["north"].isElecting))
 }
 
 func (s *siteStore) isElecting() bool { return s.record.IsElecting() }

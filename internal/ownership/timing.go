@@ -16,12 +16,12 @@ const (
 	// maxGrantDelay is the age of a status after which its sender ignores a grant for it. A primary that
 	// sends but does not receive is thereby free of its grants before they run out.
 	maxGrantDelay = LeaseDuration * 2 / 5
-	// SuspicionTimeout is how long a primary may fail to send or to receive before its standbys replace it. The rest of
+	// SuspicionTimeout is how long a primary may fail to renew its lease before its standbys replace it. The rest of
 	// StallLimit is for the election, and for the undo of a cutover.
 	SuspicionTimeout = StallLimit / 2
 	// handoffSuspicionTimeout applies during a handoff, whose failover has to fit the stall budget of one order.
 	handoffSuspicionTimeout = StallLimit/2 - reopenAllowance
-	// lateGrantTimeout precedes SuspicionTimeout for a primary whose grants all arrive too late. Its standbys may be the slow ones.
+	// lateGrantTimeout precedes SuspicionTimeout at a standby that is slow itself, if its grants reach the primary too late.
 	lateGrantTimeout = StallLimit * 3 / 2
 	// WatchdogTimeout is the silence of an agent after which its watchdog connects to the site store, before the lease has ended.
 	WatchdogTimeout = LeaseDuration * 7 / 10
