@@ -34,7 +34,7 @@ Annotations and properties are the payload of markers, which the first release s
 
 - `variables_info` has the time of any session's last `SET` of a variable, also inside a procedure. So the agent's own connections no longer set `sql_log_bin`.
 - An account statement holds the privilege cache while it waits for its acknowledgement, and the tables of variables need that lock. The capture reads global values by `SELECT @@`, and
-  reads a session's only for statements on tables. If both kinds commit at once, that read times out after 2 s, and a comparison follows.
+  reads a session's only for statements on tables. If both kinds commit at once, the capture abandons that read after 20 ms, and a comparison follows.
 - The old counter is unreadable once the `ALTER` holds its lock. For a statement that has bypassed the gate, the capture therefore acknowledges first, and reads the lowest number.
   The barrier covers that. A direct client of an adopted server has none, so for the milliseconds of that read its commit is confirmed before it is saved. A marker proves a majority just before.
 - A dropped `AUTO_INCREMENT` column resets the counter, and a redefined one passes it on.
@@ -45,3 +45,8 @@ Annotations and properties are the payload of markers, which the first release s
 
 The invisible key, `sql_require_primary_key` and the disabled engines also applied to temporary tables (W75, D98), and the server has no setting for permanent ones only.
 They are gone. The order of rows matters only for a numbering, which is refused. The gate gives a permanent table's other engine an unknown name, which the server refuses or replaces as it did a disabled one.
+
+## Cost
+
+One session's single-row updates, on a tmpfs and four shared cores, three alternating runs: 1.9 to 2.1 ms each, and 2.2 to 2.5 ms while commits are checked for a rollback to a savepoint.
+One read of the properties took 10 ms, once a second and at a seal. The gate's check of a plain `SELECT` took 72 ns.

@@ -94,11 +94,14 @@ func (c *capture) readEnvironment(pool *sql.DB, query binlog.Query, tokens sqlte
 	}
 	const engineName = "default_storage_engine"
 	condition := fmt.Sprintf("PROCESSLIST_ID = %d", query.ConnectionID)
-	values, err := readThreadVariables(ctx, pool, condition, slices.Concat(replayedSessionNames, []string{engineName}))
-	if err == nil && len(values) == 0 {
-		// The session has not waited, as during an adoption, or it has set pseudo_thread_id.
-		values, err = readPairs(ctx, pool, buildVariablesQuery("global_variables", replayedSessionNames))
-	}
+	values, err := c.readUnlessLocked(pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
+		values, err := readThreadVariables(ctx, pool, condition, slices.Concat(replayedSessionNames, []string{engineName}))
+		if err == nil && len(values) == 0 {
+			// The session has not waited, as during an adoption, or it has set pseudo_thread_id.
+			return readPairs(ctx, pool, buildVariablesQuery("global_variables", replayedSessionNames))
+		}
+		return values, err
+	})
 	if _, hasOtherEngine := statement.FindOtherEngine(tokens); hasOtherEngine || values[engineName] != "InnoDB" {
 		c.conversionRequestedAt.Store(time.Now().UnixNano())
 	}

@@ -203,16 +203,16 @@ func (c *capture) appendCommitProperties(pool *sql.DB) error {
 	if !hasDueEvent && !hasSavepoints {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
-	defer cancel()
-	changes := txlog.Properties{}
-	var err error
-	if hasDueEvent {
-		err = c.readEvents(ctx, pool, c.log.GetProperties(), changes)
-	}
-	if hasSavepoints {
-		err = errors.Join(err, c.readDrawnCounters(ctx, pool, changes))
-	}
+	changes, err := c.readUnlessLocked(pool, func(ctx context.Context, pool *sql.DB) (_ map[string]string, err error) {
+		changes := txlog.Properties{}
+		if hasDueEvent {
+			err = c.readEvents(ctx, pool, c.log.GetProperties(), changes)
+		}
+		if hasSavepoints {
+			err = errors.Join(err, c.readDrawnCounters(ctx, pool, changes))
+		}
+		return changes, err
+	})
 	if err != nil && c.ctx.Err() == nil {
 		slog.Warn("cannot read the unlogged state of a commit; it is logged within a second", "server", c.server.Address, "error", err)
 	}

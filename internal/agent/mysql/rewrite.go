@@ -38,6 +38,16 @@ func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode
 	var edits []statement.Edit
 	for tokens := range statement.Split(text, mode) {
 		refusal := c.findLoggingRefusal(tokens, schema, mode)
+		if refusal == "" && statement.SetsOnlyLogging(tokens) && !strings.Contains(strings.TrimRight(text, "; \n"), ";") {
+			// The session has that value already, and the server's record of the assignment would cause a comparison.
+			return []byte("DO 0"), nil
+		}
+		if tokens.HasPrefix("USE") {
+			schema = tokens.Get(1).GetName()
+		}
+		if !c.server.HasOwnListeners && statement.SetsOtherEngine(tokens) {
+			refusal = "only InnoDB tables are replicated; leave default_storage_engine = InnoDB"
+		}
 		if statement.RollsBackToSavepoint(tokens) {
 			c.watchSavepoints()
 		}
@@ -90,7 +100,7 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 		if err != nil {
 			slog.Debug("cannot inspect the table of a schema change", "server", c.server.Address, "error", err)
 		}
-		if isPermanent = found.isPermanent; isFirst && found.hasUnorderedRows {
+		if isPermanent = found.isPermanent; found.hasUnorderedRows {
 			return nil, keylessRefusal
 		}
 		if isFirst && found.counter != "" {
@@ -142,7 +152,8 @@ func (s *server) describeTable(table statement.Name, numbering statement.Numberi
 // readProcedures finds those that change sql_log_bin or binlog_format, and their callers. Those of the schema sys write no user's table.
 func (c *capture) readProcedures(ctx context.Context, previous, changes txlog.Properties) error {
 	const filter = ` FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA <> 'sys' AND ROUTINE_TYPE = 'PROCEDURE'
-		AND LOWER(ROUTINE_DEFINITION) REGEXP 'sql_log_bin|binlog_format|call|rollback'`
+		AND LOCATE('sql_log_bin', LOWER(ROUTINE_DEFINITION)) + LOCATE('binlog_format', LOWER(ROUTINE_DEFINITION))
+		+ LOCATE('call', LOWER(ROUTINE_DEFINITION)) + LOCATE('rollback', LOWER(ROUTINE_DEFINITION)) > 0`
 	selection := "SELECT " + qualifyColumns("ROUTINE_SCHEMA", "LOWER(ROUTINE_NAME)")
 	bodies, err := readPairs(ctx, c.server.admin, selection+", CONCAT(SQL_MODE, ' ', ROUTINE_DEFINITION)"+filter)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -217,4 +218,42 @@ func TestKnownBugAFailoverBeforeTheComparisonLosesADirectUnloggedWrite(t *testin
 	first.runStatements(first.connectDirectly(), "SET sql_log_bin = 0; INSERT INTO items (id) VALUES (2)")
 	first.failOver(2, second)
 	knownbug.Expect(t, "L76", second.readValue(listItems) != "1,2", "a confirmed write that has bypassed the gate and the binary log is lost")
+}
+
+func TestTheGateJudgesEachStatementOfARequestAndNoHarmlessOneBlocksAMove(t *testing.T) {
+	first, _ := startPair(t)
+	admin := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(admin, "CREATE TABLE unordered (name text); INSERT INTO unordered VALUES ('a'), ('b'); USE mysql")
+	for text, expected := range map[string]string{
+		"USE shop; ALTER TABLE unordered ADD id serial": "copy them into a new table",
+		"SET default_storage_engine = MyISAM":           "leave default_storage_engine",
+	} {
+		_, err := admin.ExecContext(first.getContext(), text)
+		require.ErrorContains(t, err, expected)
+	}
+	first.runStatements(admin, "SET SESSION sql_log_bin = 1")
+	first.runStatements(admin, "CREATE PROCEDURE shop.large() DO '"+strings.Repeat("slbr ", 600_000)+"'")
+	require.NoError(t, first.CheckComparisons(first.getContext()))
+}
+
+func TestTheCaptureDoesNotWaitForAnAccountStatementThatWaitsForIt(t *testing.T) {
+	first, second := startPair(t)
+	admin, result := first.connect(toolchain.MySQLSuperuser), make(chan error, 1)
+	second.stopFollowing()
+	go func() {
+		_, err := admin.ExecContext(t.Context(), "CREATE USER waiting")
+		result <- err
+	}()
+	c := first.capture.Load()
+	first.waitUntil(func() error {
+		_, err := c.readUnlessLocked(c.server.Inspector, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
+			return readPairs(ctx, pool, buildVariablesQuery("global_variables", replayedSessionNames))
+		})
+		if !errors.Is(err, errPrivilegeLock) {
+			return errors.Join(errors.New("the read has not been abandoned"), err)
+		}
+		return nil
+	})
+	second.follow(first)
+	require.NoError(t, <-result)
 }

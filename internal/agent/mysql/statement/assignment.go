@@ -62,6 +62,22 @@ func readAssignment(tokens sqltext.Statement, isGlobal bool) (found assignment, 
 	return found, found.name != "" && valueIndex > 0
 }
 
+// SetsOnlyLogging reports whether the statement is one assignment of the session's sql_log_bin.
+func SetsOnlyLogging(tokens sqltext.Statement) bool {
+	found := slices.Collect(scanAssignments(tokens))
+	return tokens.HasPrefix("SET") && len(splitList(tokens)) == 1 && len(found) == 1 && found[0].name == "sql_log_bin" && !found[0].isGlobal
+}
+
+// SetsOtherEngine reports whether the statement makes a storage engine other than InnoDB the default for permanent tables.
+func SetsOtherEngine(tokens sqltext.Statement) bool {
+	for found := range scanAssignments(tokens) {
+		if found.name == "default_storage_engine" && slices.Contains(otherEngines, found.value) {
+			return true
+		}
+	}
+	return false
+}
+
 // FindLoggingChange returns sql_log_bin or binlog_format if the statement may give it a session value with which the standbys would differ.
 func FindLoggingChange(tokens sqltext.Statement, mode sqltext.Mode) (name string) {
 	for found := range scanAssignments(tokens) {
