@@ -10,6 +10,9 @@ Each entry records one design decision: the problem, every option that was tried
 - [Physical or logical replication](physical-or-logical-replication.md)
 - [What a handoff rules out before its release](handoff-readiness.md)
 - [Taking over from a lost site](site-takeover.md)
+- [The marks of a takeover](takeover-marks.md)
+- [Failed reads in the agent](failed-reads.md)
+- [Slow hosts: suspicion, pacing and placement](slow-hosts.md)
 - [Restarting an agent](agent-restart.md)
 - [Placement and the holds of a batch](placement.md)
 - [Telling a busy primary from a frozen one](busy-or-frozen.md)
@@ -18,6 +21,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Sequence values and the reply barrier](sequence-values.md)
 - [The engine boundary](engine-boundary.md)
 - [The MySQL engine](mysql-engine.md)
+- [MySQL's state that the binary log lacks](mysql-unlogged-state.md)
 - [The speed of MySQL, and its clients](mysql-speed.md)
 - [Redis: scripts, refills, data and sessions](redis-warmth-and-data.md)
 - [Redis and read replicas in the random simulation](simulation-of-redis-and-read-replicas.md)
@@ -80,6 +84,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Finalizing one batch](finalizing-one-batch.md)
 - [One active site, and hooks across leaders](jobs-and-hooks.md)
 - [External resources](external-resources.md)
+- [The lease of an external route](external-route-lease.md)
 - [Teams, change windows and webhooks](teams-windows-and-webhooks.md)
 - [Lost results and the stall limit](rollout-simulation.md)
 
@@ -117,6 +122,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Independent tests of the fixes to routing, Redis and the control plane](independent-tests-of-routing-redis-and-control.md)
 - [Independent tests of the takeover, MySQL, forwarding and the estate](independent-tests-of-takeover-mysql-and-forwarding.md)
 - [Independent tests of the upgrade, a fresh clone and MySQL](independent-tests-of-the-upgrade-and-mysql.md)
+- [Independent tests of 8fd8432b, and of the fixes to data, MySQL and stability](independent-tests-of-the-data-invariants.md)
 - [Finding a lab's processes](lab-processes.md)
 - [Leads on adoption and preflight that were no bug](lifecycle-leads.md)
 - [Link emulator](link-emulator.md)
