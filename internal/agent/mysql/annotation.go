@@ -28,7 +28,7 @@ var (
 	// replayedSessionNames and replayedGlobalNames are the variables that can change the result of a statement, and that its event lacks.
 	replayedSessionNames = []string{
 		"block_encryption_mode", "default_week_format", "div_precision_increment", "innodb_ft_enable_stopword", "innodb_ft_user_stopword_table",
-		"max_points_in_geometry", "old_alter_table", "restrict_fk_on_non_standard_key",
+		"max_points_in_geometry", "old_alter_table",
 	}
 	replayedGlobalNames = []string{
 		"authentication_policy", "automatic_sp_privileges", "innodb_default_row_format", "innodb_file_per_table", "innodb_ft_server_stopword_table",

@@ -257,3 +257,14 @@ func TestTheCaptureDoesNotWaitForAnAccountStatementThatWaitsForIt(t *testing.T) 
 	second.follow(first)
 	require.NoError(t, <-result)
 }
+
+func TestASchemaChangeWithDefaultVariablesNeedsNoRestartOfTheApplier(t *testing.T) {
+	first, second := startPair(t)
+	second.awaitReplay(first)
+	variables, err := readPairs(first.getContext(), first.server.Load().admin, buildVariablesQuery("session_variables", replayedSessionNames))
+	require.NoError(t, err)
+	require.NoError(t, selectGlobals(first.getContext(), first.server.Load().admin, replayedGlobalNames, variables))
+	change, err := second.server.Load().replay.Load().compareEnvironment(second.getContext(), annotation{Variables: variables})
+	require.NoError(t, err)
+	require.Empty(t, change.values)
+}
