@@ -224,7 +224,8 @@ func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 	first, second := startPair(t)
 	early, late := first.connect("shop"), first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(late, "CREATE TABLE unordered (name text); SET sql_generate_invisible_primary_key = ON; CREATE TABLE names (name text)")
+	first.runStatements(first.connectDirectly(), "CREATE TABLE unordered (name text)")
+	first.runStatements(early, "CREATE TABLE names (name text)")
 	first.runStatements(early, "BEGIN; INSERT INTO names VALUES ('a'); INSERT INTO unordered VALUES ('a')")
 	first.runStatements(late, "INSERT INTO names VALUES ('b'); INSERT INTO unordered VALUES ('b')")
 	first.runStatements(early, "COMMIT; ALTER TABLE names DROP my_row_id, ADD id int AUTO_INCREMENT PRIMARY KEY")

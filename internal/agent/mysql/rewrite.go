@@ -94,6 +94,10 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 	engine, hasOtherEngine := statement.FindOtherEngine(tokens)
 	// An adopted server accepts such a table, as it did before. ConvertTables then changes it.
 	hasOtherEngine = hasOtherEngine && !c.server.HasOwnListeners
+	// A standby would scan a table without a key for each row event. The server's own setting also applies to temporary tables.
+	if edit, isNeeded := statement.AddInvisibleKey(tokens); isNeeded {
+		edits = append(edits, edit)
+	}
 	isPermanent := true
 	if table, isAlter := statement.GetAlteredTable(tokens, schema); isAlter && (isNumbering || hasOtherEngine) {
 		found, err := c.server.describeTable(table, numbering)

@@ -223,7 +223,8 @@ func TestKnownBugAFailoverBeforeTheComparisonLosesADirectUnloggedWrite(t *testin
 func TestTheGateJudgesEachStatementOfARequestAndNoHarmlessOneBlocksAMove(t *testing.T) {
 	first, _ := startPair(t)
 	admin := first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(admin, "CREATE TABLE unordered (name text); INSERT INTO unordered VALUES ('a'), ('b'); USE mysql")
+	first.runStatements(first.connectDirectly(), "CREATE TABLE unordered (name text)")
+	first.runStatements(admin, "INSERT INTO unordered VALUES ('a'), ('b'); USE mysql")
 	for text, expected := range map[string]string{
 		"USE shop; ALTER TABLE unordered ADD id serial": "copy them into a new table",
 		"SET default_storage_engine = MyISAM":           "leave default_storage_engine",

@@ -49,6 +49,27 @@ func GetAlteredTable(tokens sqltext.Statement, defaultSchema string) (table Name
 	return table, tokens.HasPrefix("ALTER", "TABLE")
 }
 
+// AddInvisibleKey returns the edit that gives a new permanent table without a primary key the one of sql_generate_invisible_primary_key.
+// It leaves a table that could not have that key, or whose columns the statement does not list.
+func AddInvisibleKey(tokens sqltext.Statement) (edit Edit, isNeeded bool) {
+	nameIndex := 2
+	if tokens.HasPrefix("CREATE", "TABLE", "IF", "NOT", "EXISTS") {
+		nameIndex = 5
+	}
+	_, start := readName(tokens, nameIndex, "")
+	if !tokens.HasPrefix("CREATE", "TABLE") || len(tokens) == maxTokenCount || !tokens.Get(start).Is("(") ||
+		tokens.Get(start+1).Is("(", "LIKE", "SELECT", "WITH", "TABLE", "VALUES") {
+		return edit, false
+	}
+	for index, token := range tokens {
+		isKeyAttribute := token.Is("KEY") && !tokens.Get(index-1).Is("(", ",", "UNIQUE", "FOREIGN", "FULLTEXT", "SPATIAL")
+		if isKeyAttribute || token.Is("AUTO_INCREMENT", "SERIAL", "PARTITION") || strings.EqualFold(token.GetName(), "my_row_id") {
+			return edit, false
+		}
+	}
+	return Edit{Offset: tokens[start].Offset + 1, Text: "my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE PRIMARY KEY, "}, true
+}
+
 // FindCounterReset returns the table whose AUTO_INCREMENT counter the statement may lower.
 func FindCounterReset(tokens sqltext.Statement, defaultSchema string) (table Name, isFound bool) {
 	switch {
