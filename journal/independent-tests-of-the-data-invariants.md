@@ -18,7 +18,7 @@ All testers were models, each on four cores of one machine, with labs on a tmpfs
 | Takeover, Redis, external resources | L99, H165, L102 | L83, L90, L91, W65, W72, W90, D96, and the triggers of L82, L85 and W73. H155 was not reviewed. |
 | Leases and placement | H167, H168, T50; H127 still shows without the raised priority | H143, H144, T48, H131. Raising a priority was refused on this machine, so only a package test covers it. |
 | Slots, tablespaces, failed reads, W95 | W96 | Most of `failed-reads.md`, and W95 for external resources |
-| MySQL | L100, L101, H166, H169, H170, T51, T52 | |
+| MySQL | Eight regressions: L100, L101, H166, H169, H170, H171, T51, T52. A rolling upgrade from 8fd8432b passed. | L76's direct path, L95, L97, W80, W83, W84, W87, W91, H145 to H148, and nearly all fixes of sessions |
 
 Nobody but its author has tried the fixes of these second finds, except L99, H165, H168, T49 and T50, whose scripts a tester ran again.
 
@@ -33,6 +33,7 @@ A tester who wrote none of them compared the changes to existing tests.
 | The new `ownership/balancer_test.go` | Its author doubled its limit of moves, and gave its slowest host 4 cores instead of 2, after the first version. It also gained two checks. |
 | `checkFinalized`, `checkFinalizedBatches` in the rollout's model | Weaker: they skip a finalization that a later takeover by the source site has superseded. No earlier test reached that state. |
 | The random faults of `ownership` and `test/fault` | Unchanged, but weaker (C27): 17% and 37% of them outlast the suspicion timeout, against 67% and 75% before. Their durations should rise. |
+| MySQL's `TestAWriteThatWouldNotBeReplicatedIsRefused`, `TestANewKeyNumbers…` and the test of `FOUND_ROWS()` | Weaker when reviewed: they had dropped the refusal of `div_precision_increment` and the imposed key, which L100, L101 and H170 then needed. Those fixes' tests were not reviewed. |
 | The others | As strict or stricter. The changes of the takeover's last two commits were not reviewed. |
 
 `TestTheLongestWaitIncludesTheQueueOfAClientWithASchedule` failed once at a load average of 140. That fits T30, whose starved gate misses a client's queue; it was not examined further.
@@ -40,6 +41,8 @@ The upgrade test failed once on four shared cores, when an agent exited 245 ms i
 
 ## Leads
 
+- MySQL's gate refuses `SET sql_log_bin = @old`, `SET binlog_format = @@global.binlog_format`, and a procedure with a local variable called `binlog_format`.
+- The reproduction of W84 has no verdict, since its former primary is never elected again.
 - Restoring `mysqldump --all-databases` stopped all five appliers at `mysql.slave_worker_info`, and forced five copies.
 - A full disk of a MySQL primary gave no write and no failover in 25 s.
 - A Redis checksum may end inside a command, so that an intact replica counts as damaged with `aof-load-truncated no`.

@@ -125,9 +125,26 @@ func (s *Session) PredictCapture() error {
 	return err
 }
 
+// awaitIdleThread returns once the session's thread has finished its last request, or after idleThreadTimeout.
+func (s *Session) awaitIdleThread() error {
+	const query = `SELECT 'obstacle', 'a request', 0 FROM performance_schema.threads WHERE THREAD_ID = %[1]d AND PROCESSLIST_COMMAND <> 'Sleep'`
+	const idleThreadTimeout, pollInterval = time.Second, time.Millisecond
+	for deadline := time.Now().Add(idleThreadTimeout); ; time.Sleep(pollInterval) {
+		if found, err := s.inspectThread(query); err != nil || found.obstacle == "" || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // inspectSession returns a *gatewire.ImmovableError unless the session can move. It does not use the session's connection.
 func (s *Session) inspectSession() (found inspection, err error) {
 	found, err = s.inspectThread(variablesQuery, otherStateQuery)
+	// The server sends the reply to a request before it releases that request's locks.
+	if err == nil && found.lockKind != "" {
+		if err = s.awaitIdleThread(); err == nil {
+			found, err = s.inspectThread(variablesQuery, otherStateQuery)
+		}
+	}
 	var reasons [3]string
 	if err == nil {
 		reasons[0], err = s.findInstrumentProblem()
