@@ -46,7 +46,7 @@ func TestAnArchiveDirectoryThatLosesFilesNeedsARestoreCommand(t *testing.T) {
 	e := newTestEngine(t, server)
 	runSQL := instancetest.OpenSession(t, e.Instance)
 	spool := filepath.Join(server.Directory, "spool")
-	runSQL("COPY (SELECT) TO PROGRAM 'mkdir "+spool+"'", "ALTER SYSTEM SET archive_command = 'cp %p "+spool+"/%f'", "SELECT pg_reload_conf()",
+	runSQL("COPY (SELECT) TO PROGRAM 'mkdir "+spool+"; cat'", "ALTER SYSTEM SET archive_command = 'cp %p "+spool+"/%f'", "SELECT pg_reload_conf()",
 		"SELECT pg_create_restore_point('first'), pg_switch_wal()", "SELECT pg_create_restore_point('second'), pg_switch_wal()")
 	waitForRow(t, runSQL(), "SELECT FROM pg_stat_archiver WHERE archived_count >= 2 AND current_setting('archive_command') <> ''")
 	require.NoError(t, e.CheckArchiveAccess(t.Context(), false))
