@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 ## The write stall and peak load
 
+- [Where a batch's time goes](where-the-time-goes.md)
 - [Write stall](write-stall.md)
 - [The floor of the write stall](stall-floor.md)
 - [The peer in the write stall benchmark](stall-peer.md)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"siteshift.example/siteshift/bench/internal/fleet"
 	"siteshift.example/siteshift/internal/domain"
@@ -22,6 +23,9 @@ const formatVersion = 1
 const specificationFile = "estate.yaml"
 
 const firstServicePort = 10700
+
+// maxWriteProbeInterval bounds the length of a hold that the probes can miss.
+const maxWriteProbeInterval = 250 * time.Millisecond
 
 // callsPerInstance is the rate of calls, received and made, beyond which a service gets another instance.
 const callsPerInstance = 400
@@ -43,6 +47,8 @@ type specification struct {
 	FormatVersion  int `yaml:"format_version"`
 	generated.Size `yaml:",inline"`
 	RequestRate    float64 `yaml:"request_rate"`
+	// WriteProbeInterval is the time between two probes of a database from one site.
+	WriteProbeInterval time.Duration `yaml:"write_probe_interval"`
 	// DatabaseSize is the size of the table that each database starts with.
 	DatabaseSize inventory.ByteCount `yaml:"database_size"`
 	MaxBatchSize int                 `yaml:"max_batch_size"`
@@ -106,7 +112,7 @@ type deployment struct {
 
 func readSpecification(path string) (*deployment, error) {
 	d := &deployment{specification: specification{
-		FormatVersion: formatVersion, RequestRate: 60_000, DatabaseSize: 32 << 20, BatchCount: 12,
+		FormatVersion: formatVersion, RequestRate: 60_000, WriteProbeInterval: 200 * time.Millisecond, DatabaseSize: 32 << 20, BatchCount: 12,
 		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 2, CheckoutShare: 0.0025},
 	}}
 	if err := inventory.DecodeYAMLFile(path, &d.specification); err != nil {
@@ -145,6 +151,8 @@ func (s *specification) checkFields() error {
 		return fmt.Errorf("format_version is %d, but this build reads version %d", s.FormatVersion, formatVersion)
 	case !(s.RequestRate > 0):
 		return fmt.Errorf("request_rate is %g, expected a positive rate", s.RequestRate)
+	case s.WriteProbeInterval <= 0 || s.WriteProbeInterval > maxWriteProbeInterval:
+		return fmt.Errorf("write_probe_interval is %s, expected a positive duration of at most %s", s.WriteProbeInterval, maxWriteProbeInterval)
 	case !filepath.IsAbs(s.DataDirectory) || !filepath.IsAbs(s.PostgresBinDirectory) || !filepath.IsAbs(s.RedisServerPath):
 		return fmt.Errorf("data_directory, postgres_bin_directory and redis_server_path are %q, %q and %q, expected absolute paths",
 			s.DataDirectory, s.PostgresBinDirectory, s.RedisServerPath)

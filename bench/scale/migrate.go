@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,7 @@ import (
 const (
 	historySuffix = ".history"
 	planFile      = "plan.json"
-	// Each site probes each database of a batch during its cutover.
-	writeProbeInterval   = 20 * time.Millisecond
+	// Each site probes every database throughout the migration.
 	probeConnectionCount = 2
 	probeWarmUp          = 500 * time.Millisecond
 	// maxAttemptCount limits the repetitions of a command that a fault or a thin sample has stopped.
@@ -44,8 +44,8 @@ type migration struct {
 	// commands records the commands, and checks the epochs of a few resources with clients of its own.
 	commands *history.Recorder
 	probes   *recorder
-	// probeSchedules counts the write probes, which outlast their command by backlogTime.
-	probeSchedules sync.WaitGroup
+	// stallWindowEnd is backlogTime after the end of the last command that could move a database.
+	stallWindowEnd time.Time
 }
 
 // runMigration adopts the estate, plans from the cluster's traces, moves every batch, rolls the checkout's batch back and
@@ -63,9 +63,7 @@ func runMigration(ctx context.Context, d *deployment, o options) (err error) {
 		return err
 	}
 	stopSampling := m.startSeedingSamples(ctx)
-	scriptError := m.runScript(ctx)
-	scriptError = errors.Join(scriptError, stopSampling())
-	m.probeSchedules.Wait()
+	scriptError := errors.Join(m.runProbedScript(ctx), stopSampling())
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fleet.StopTimeout)
 	defer cancel()
 	recorded, err := m.commands.Finish(ctx)
@@ -187,7 +185,7 @@ func (m *migration) moveBatch(ctx context.Context, batch api.BatchStatus) error 
 	return nil
 }
 
-// changeWeight keeps the new state for stateDuration, and probes the databases if they move.
+// changeWeight keeps the new state for stateDuration.
 func (m *migration) changeWeight(ctx context.Context, batch api.BatchStatus, weight domain.Weight, skipsAnalysis bool) error {
 	command := api.Command{Kind: api.CommandAdvance, Batch: batch.Name, Weight: &weight, SkipAnalysis: skipsAnalysis}
 	if weight == 0 {
@@ -197,14 +195,15 @@ func (m *migration) changeWeight(ctx context.Context, batch api.BatchStatus, wei
 	}
 	if weight == 0 || weight == 100 {
 		// The stall windows of two cutovers do not overlap.
-		m.probeSchedules.Wait()
-		probeCtx, stopProbes := context.WithCancel(ctx)
-		defer func() { time.AfterFunc(backlogTime-m.stateDuration, stopProbes) }()
-		if err := m.probeDatabases(probeCtx, batch.Resources); err != nil {
+		if err := clock.Sleep(ctx, time.Until(m.stallWindowEnd)); err != nil {
 			return err
 		}
 	}
-	if err := m.repeatCommand(ctx, command); err != nil {
+	err := m.repeatCommand(ctx, command)
+	if weight == 0 || weight == 100 {
+		m.stallWindowEnd = time.Now().Add(backlogTime)
+	}
+	if err != nil {
 		return err
 	}
 	duration := m.stateDuration
@@ -216,22 +215,27 @@ func (m *migration) changeWeight(ctx context.Context, batch api.BatchStatus, wei
 	return clock.Sleep(ctx, duration)
 }
 
-// probeDatabases starts write probes of the databases among resources, which run until ctx ends.
-func (m *migration) probeDatabases(ctx context.Context, resources []string) error {
+// runProbedScript writes to every database at a constant rate, from before the first command until the last stall window has ended.
+func (m *migration) runProbedScript(ctx context.Context) error {
+	var schedules sync.WaitGroup
+	defer schedules.Wait()
+	ctx, stopProbes := context.WithCancel(ctx)
+	defer stopProbes()
 	for index, database := range m.workload.Databases {
 		for _, site := range sites {
-			if !slices.Contains(resources, database.Name) {
-				continue
-			}
 			url := m.formatResourceURL(m.getProbeHost(site, database.Name), database.Name)
-			runProbes, err := m.probes.startWriteProbes(ctx, index, url, probeConnectionCount, writeProbeInterval)
+			runProbes, err := m.probes.startWriteProbes(ctx, index, url, probeConnectionCount, m.WriteProbeInterval)
 			if err != nil {
 				return err
 			}
-			m.probeSchedules.Go(func() { runProbes(ctx) })
+			schedules.Go(func() { runProbes(ctx) })
 		}
 	}
-	return clock.Sleep(ctx, probeWarmUp)
+	if err := clock.Sleep(ctx, probeWarmUp); err != nil {
+		return err
+	}
+	err := m.runScript(ctx)
+	return cmp.Or(err, clock.Sleep(ctx, time.Until(m.stallWindowEnd)))
 }
 
 var errDrift = errors.New("the traffic has a dependency that the plan lacks")

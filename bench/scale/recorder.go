@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"siteshift.example/siteshift/bench/internal/fleet"
@@ -77,6 +78,9 @@ type chunk struct {
 
 // errNotSent marks an error that occurred before the request was sent.
 var errNotSent = errors.New("not sent")
+
+// errOmitted marks a probe that is neither sent nor recorded.
+var errOmitted = errors.New("omitted")
 
 // recorder sends operations and streams them to a file. Its keys are its own, so its history is
 // checked against one clock and without the other recorders' histories.
@@ -146,6 +150,8 @@ func (r *recorder) recordOperation(o operation, send func(ctx context.Context, o
 	answer, err := send(ctx, &o, fmt.Sprintf("%d.%d.%d", r.clientID, o.Key, o.Sequence))
 	o.End = time.Since(r.startTime)
 	switch {
+	case errors.Is(err, errOmitted):
+		return
 	case errors.Is(err, errNotSent):
 		o.Outcome = outcomeFailed
 	case err != nil:
@@ -188,7 +194,8 @@ func (r *recorder) sendRequest(ctx context.Context, o *operation, ingress *host,
 }
 
 // startWriteProbes opens connectionCount connections to the proxy at url. The returned function writes
-// to the database at each interval until its context ends, and then closes them.
+// to the database at each interval until its context ends, and then closes them. It omits a probe while
+// every connection has an earlier one open, so no latency includes a queue of the probes' own.
 func (r *recorder) startWriteProbes(
 	ctx context.Context, databaseIndex int, url string, connectionCount int32, interval time.Duration,
 ) (func(context.Context), error) {
@@ -198,12 +205,16 @@ func (r *recorder) startWriteProbes(
 	}
 	return func(ctx context.Context) {
 		defer pool.Close()
-		next := rand.N(interval)
+		next, connections := rand.N(interval), semaphore.NewWeighted(int64(connectionCount))
 		r.runSchedule(ctx, func() (operation, time.Duration) {
 			defer func() { next = interval }()
 			// The keys are apart from those of the requests, since a probe invalidates no cache.
 			return operation{Kind: kindWriteProbe, Database: uint16(databaseIndex), Key: keyCount + rand.Int32N(keyCount)}, next
 		}, func(ctx context.Context, _ *operation, query string) (string, error) {
+			if !connections.TryAcquire(1) {
+				return "", errOmitted
+			}
+			defer connections.Release(1)
 			connection, err := pool.Acquire(ctx)
 			if err != nil {
 				return "", errors.Join(errNotSent, err)

@@ -38,6 +38,7 @@ func writeReport(destination io.Writer, d *deployment, o options) error {
 		baseline := window{r.commands[0].Start.Add(-baselineStateCount * o.stateDuration), r.commands[0].Start}
 		r.writeStates(output, baseline, o.stateDuration)
 		r.writeCommands(output)
+		r.writePhases(output)
 		r.writeRollbacks(output)
 		r.writeUsage(output, "Before the move", baseline)
 		r.writeUsage(output, "During the move", window{baseline.End, r.commands[len(r.commands)-1].End})
@@ -210,4 +211,5 @@ func (r *results) writeUsage(output io.Writer, title string, w window) {
 		fmt.Fprintf(output, "%s\t%.1f\t%.2f\t%.2f\t%d MiB\n",
 			name, used.cores[name], used.cores[name]*10_000/requestRate, used.maxCores[name], used.maxResidentBytes[name]>>20)
 	}
+	r.writeHostTime(output, w)
 }

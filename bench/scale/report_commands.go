@@ -17,37 +17,40 @@ import (
 const (
 	// backlogTime extends a command, so that its stall includes the backlog and the clean-up.
 	backlogTime = 10 * time.Second
-	// minGap is the shortest time without an acknowledged probe that counts toward the limit on stalls.
-	minGap = 5 * writeProbeInterval
+	// A time without an acknowledged probe counts toward the limit on stalls from minGap and two probe intervals on.
+	minGap = 100 * time.Millisecond
 	// maxClockSkew is how far the hosts' clocks may differ.
 	maxClockSkew = 250 * time.Millisecond
 )
 
 // writeCommands reports each command that moved a database or was not done, and checks the limit on stalls.
 func (r *results) writeCommands(output io.Writer) {
-	var stalls, ingressStalls []float64
+	var stalls, ingressStalls, controlStalls []float64
 	var longestGap time.Duration
 	faultyCount := 0
-	fmt.Fprintln(output, "\nCOMMAND\tAT\tTOOK\tDATABASES\tMEDIAN STALL\tWORST\tERRORS\tSTILL SEEDING\tOUTCOME")
+	fmt.Fprintln(output, "\nCOMMAND\tAT\tTOOK\tDATABASES\tMEDIAN STALL\tWORST\tOTHER DATABASES\tWORST\tERRORS\tSTILL SEEDING\tOUTCOME")
 	for _, c := range r.commands {
 		measured := window{c.Start, c.End.Add(backlogTime)}
 		seconds := window{c.Start.Truncate(time.Second), measured.End.Add(time.Second)}
-		var commandStalls, commandIngressStalls []float64
+		var commandStalls, commandIngressStalls, commandControlStalls []float64
 		for index, database := range r.workload.Databases {
 			probes := measureLatency(r.writeProbes[database.Name], measured)
 			isHandedOver := slices.ContainsFunc(c.record.Result.Handoffs, func(h api.HandoffReport) bool { return h.Resource == database.Name && h.HoldDuration > 0 })
 			if isHandedOver {
 				writes, _ := r.sumRoutes(seconds, getRouteIndex(kindWrite, index))
 				commandStalls, commandIngressStalls = append(commandStalls, probes.Max), append(commandIngressStalls, writes.getMaxMilliseconds())
+			} else if !r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
+				commandControlStalls = append(commandControlStalls, probes.Max)
 			}
-			if isHandedOver && probes.Max > load.ConvertToMilliseconds(history.MaxStall) && !r.hasFault(measured) {
+			// A hold can begin one interval before the first probe that it delays.
+			if isHandedOver && probes.Max > load.ConvertToMilliseconds(history.MaxStall-r.WriteProbeInterval) && !r.hasFault(measured) {
 				r.verdict.AddViolation(load.Violation{Kind: stallExceeded, Detail: fmt.Sprintf("a probe of %s took %.0f ms during %s, without a fault",
 					database.Name, probes.Max, describeCommand(c.record.Command))})
 			}
 			// The check does not depend on the handoffs that the command reports.
 			weight := c.record.Command.Weight
 			if isHandedOver || weight != nil && *weight%100 == 0 && r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
-				gap := sumGaps(r.writeProbes[database.Name], measured)
+				gap := sumGaps(r.writeProbes[database.Name], measured, max(minGap, 2*r.WriteProbeInterval))
 				longestGap = max(longestGap, gap)
 				if gap > history.MaxStall {
 					r.verdict.AddViolation(load.Violation{
@@ -61,14 +64,20 @@ func (r *results) writeCommands(output io.Writer) {
 			faultyCount, outcome = faultyCount+len(commandStalls), "fault; "+outcome
 		} else {
 			stalls, ingressStalls = append(stalls, commandStalls...), append(ingressStalls, commandIngressStalls...)
+			if len(commandStalls) > 0 {
+				controlStalls = append(controlStalls, commandControlStalls...)
+			}
 		}
 		if stall := load.SummarizeLatencies(commandStalls); stall.SampleCount > 0 || c.record.Result.Outcome != api.CommandDone {
 			requests, _ := r.sumRoutes(seconds)
-			fmt.Fprintf(output, "%s\t%s\t%.1f s\t%d\t%.0f ms\t%.0f ms\t%d\t%d\t%s\n", describeCommand(c.record.Command), c.Start.Format(time.TimeOnly),
-				c.End.Sub(c.Start).Seconds(), stall.SampleCount, stall.Median, stall.Max, requests.ErrorCount, r.countSeedingResources(c.End), outcome)
+			control := load.SummarizeLatencies(commandControlStalls)
+			fmt.Fprintf(output, "%s\t%s\t%.1f s\t%d\t%.0f ms\t%.0f ms\t%.0f ms\t%.0f ms\t%d\t%d\t%s\n",
+				describeCommand(c.record.Command), c.Start.Format(time.TimeOnly), c.End.Sub(c.Start).Seconds(), stall.SampleCount, stall.Median, stall.Max,
+				control.Median, control.Max, requests.ErrorCount, r.countSeedingResources(c.End), outcome)
 		}
 	}
 	fmt.Fprintf(output, "\nStall of a write at a database proxy, without a fault: %s\n", formatLatencies(stalls))
+	fmt.Fprintf(output, "The same for the databases of other batches, which shows the hosts' own delay: %s\n", formatLatencies(controlStalls))
 	fmt.Fprintf(output, "Stall of a write request at the ingress, without a fault: %s\n", formatLatencies(ingressStalls))
 	fmt.Fprintf(output, "Longest time without an acknowledged write in one command, with the %d handoffs near faults: %s\n",
 		faultyCount, longestGap.Round(time.Millisecond))
@@ -79,8 +88,8 @@ func formatLatencies(milliseconds []float64) string {
 	return fmt.Sprintf("median %.0f ms, p99 %.0f ms, worst %.0f ms of %d", latency.Median, latency.P99, latency.Max, latency.SampleCount)
 }
 
-// sumGaps returns the time in w for which no probe was acknowledged.
-func sumGaps(probes []sample, w window) (total time.Duration) {
+// sumGaps returns the time in w for which no probe was acknowledged, in gaps of at least minDuration.
+func sumGaps(probes []sample, w window, minDuration time.Duration) (total time.Duration) {
 	ends := []time.Time{w.Start, w.End}
 	for _, probe := range probes {
 		if probe.isAcknowledged && w.contains(probe.End) {
@@ -89,7 +98,7 @@ func sumGaps(probes []sample, w window) (total time.Duration) {
 	}
 	slices.SortFunc(ends, time.Time.Compare)
 	for index := 1; index < len(ends); index++ {
-		if gap := ends[index].Sub(ends[index-1]); gap >= minGap {
+		if gap := ends[index].Sub(ends[index-1]); gap >= minDuration {
 			total += gap
 		}
 	}

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/generated"
 	"siteshift.example/siteshift/internal/lab/load"
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/test/fault/history"
 )
 
@@ -41,6 +44,59 @@ func TestReportAddsUpTheHoldsOfOneCommand(t *testing.T) {
 		r.writeCommands(io.Discard)
 		require.Equal(t, expectedCount, r.verdict.ViolationCounts[stallExceeded], "two holds of %g s", holdSeconds)
 	}
+}
+
+// simulateProbes returns the probes of two connections at each interval, with writes held or refused during outage.
+func simulateProbes(interval time.Duration, outage window, isRefused bool) (probes []sample) {
+	heldCount := 0
+	for start := buildWindow(99, 0).Start; start.Before(buildWindow(121, 0).Start); start = start.Add(interval) {
+		switch latency := 5 * time.Millisecond; {
+		case !outage.contains(start) || isRefused:
+			probes = append(probes, sample{window: window{start, start.Add(latency)}, isAcknowledged: !outage.contains(start)})
+		case heldCount < probeConnectionCount:
+			heldCount++
+			probes = append(probes, sample{window: window{start, outage.End}, isAcknowledged: true})
+		}
+	}
+	return probes
+}
+
+func TestReportFailsAWriteThatIsHeldOrRefusedForOverFiveSeconds(t *testing.T) {
+	for _, interval := range []time.Duration{20 * time.Millisecond, maxWriteProbeInterval} {
+		for seconds, isViolation := range map[float64]bool{4.4: false, 5.01: true} {
+			for _, c := range []struct{ isRefused, affectsOneSite bool }{{false, false}, {true, false}, {false, true}} {
+				r := buildRollbackResults()
+				r.WriteProbeInterval, r.routes = interval, make([]map[int64]routeTotals, 3)
+				r.commands[0].record.Result.Handoffs = []api.HandoffReport{buildHandoff(generated.CheckoutDatabase, "hold", time.Second)}
+				// The outage begins just after a probe.
+				probes := simulateProbes(interval, buildWindow(101.006, 101.006+seconds), c.isRefused)
+				if c.affectsOneSite {
+					probes = append(probes, simulateProbes(interval, window{}, false)...)
+				}
+				r.writeProbes[generated.CheckoutDatabase] = probes
+				r.writeCommands(io.Discard)
+				require.Equal(t, isViolation, r.verdict.ViolationCounts[stallExceeded] > 0, "interval %s, outage of %g s, %+v", interval, seconds, c)
+			}
+		}
+	}
+}
+
+func buildHandoff(resource, phase string, duration time.Duration) api.HandoffReport {
+	return api.HandoffReport{Resource: resource, HandoffResult: ownership.HandoffResult{
+		Outcome: ownership.OutcomeMoved, HoldDuration: duration, Phases: []ownership.PhaseDuration{{Phase: phase, Duration: duration}},
+	}}
+}
+
+func TestReportListsTheMedianTheNinthDecileAndTheLastOfAPhase(t *testing.T) {
+	r := buildRollbackResults()
+	result := &r.commands[0].record.Result
+	for index := 1; index <= 20; index++ {
+		result.Handoffs = append(result.Handoffs, buildHandoff(fmt.Sprint("db-", index), "warm", time.Duration(index)*time.Second))
+	}
+	result.Handoffs = append(result.Handoffs, api.HandoffReport{Resource: "declined", HandoffResult: ownership.HandoffResult{Outcome: ownership.OutcomeDeclined}})
+	var output strings.Builder
+	r.writePhases(&output)
+	require.Contains(t, output.String(), "warm\t20\t10000\t18000\t20000\tdb-20 in first@0\n")
 }
 
 func TestReportRequiresEveryClientToReturnAfterARollback(t *testing.T) {

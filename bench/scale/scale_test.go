@@ -79,6 +79,7 @@ func TestTinyEstateMigratesWithoutViolation(t *testing.T) {
 	require.Greater(t, r.verdict.AcknowledgedWriteCount, 100)
 	require.Equal(t, api.CommandMoveControl, r.commands[len(r.commands)-1].record.Command.Kind)
 	require.Regexp(t, `database proxy, without a fault: median [1-9]\d* ms.* of [4-9]\n`, report.String())
+	require.Regexp(t, `from hold to the end +[1-9]\d* +\d+ +\d+ +\d+ `, report.String())
 	require.Regexp(t, `Rollback at .* of 2 `, report.String())
 }
 
@@ -104,7 +105,8 @@ func writeTinySpecification(t *testing.T, root string) (addresses []string) {
 	redis, err := toolchain.FindRedis()
 	require.NoError(t, err)
 	content := fmt.Sprintf("service_count: 12\ndatabase_count: 2\ncache_count: 1\nrequest_rate: %g\ncheckout_share: 0.1\ndatabase_size: 100kB\nmax_batch_size: 12\n"+
-		"data_directory: %s/disks\npostgres_bin_directory: %s\nredis_server_path: %s\nhosts:\n", scaleToCores(40), root, postgres, redis)
+		"write_probe_interval: %s\ndata_directory: %s/disks\npostgres_bin_directory: %s\nredis_server_path: %s\nhosts:\n",
+		scaleToCores(40), min(maxWriteProbeInterval, time.Duration(float64(time.Second)/scaleToCores(50))), root, postgres, redis)
 	for _, site := range sites {
 		for _, roles := range []string{"control, agent, services", "control, agent, services", "control, agent"} {
 			addresses = append(addresses, fmt.Sprintf("%s.%d", loopback, 2+len(addresses)))

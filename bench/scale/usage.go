@@ -28,8 +28,10 @@ type usageSample struct {
 	Host   netip.Addr
 	// These are summed over the machine's cores. Busy time includes what a hypervisor has stolen.
 	BusySeconds, IdleSeconds, StealSeconds float64
-	CPUSeconds                             map[fleet.Role]float64
-	ResidentBytes                          map[fleet.Role]int
+	// KernelSeconds is part of the busy time, and DiskWaitSeconds of the idle time.
+	KernelSeconds, DiskWaitSeconds float64
+	CPUSeconds                     map[fleet.Role]float64
+	ResidentBytes                  map[fleet.Role]int
 	// The byte counts are the TCP payload that the host sent to the other site.
 	RequestBytes, ReplicationBytes int64
 }
@@ -82,6 +84,8 @@ func (s *usageSampler) takeSample() (usageSample, error) {
 	getBusy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
 	sample.BusySeconds = getBusy(total.CPUTotal) - getBusy(s.processors)
 	sample.IdleSeconds = total.CPUTotal.Idle + total.CPUTotal.Iowait - s.processors.Idle - s.processors.Iowait
+	getKernel := func(c procfs.CPUStat) float64 { return c.System + c.IRQ + c.SoftIRQ }
+	sample.KernelSeconds, sample.DiskWaitSeconds = getKernel(total.CPUTotal)-getKernel(s.processors), total.CPUTotal.Iowait-s.processors.Iowait
 	sample.StealSeconds, s.processors = total.CPUTotal.Steal-s.processors.Steal, total.CPUTotal
 	for _, nodeRole := range []fleet.Role{fleet.RoleControl, fleet.RoleAgent, fleet.RoleProxy, roleServices} {
 		// A node that this host does not run, or that is restarting, has no process.
