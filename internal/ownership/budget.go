@@ -15,9 +15,13 @@ func (h *handoff) getArmTimeout() time.Duration {
 	return min(h.getRemainingBudget()-reopenAllowance, maxArmTimeout)
 }
 
-// getDeferralLimit leaves enough of the TotalBudget for one attempt.
+// getDeferralLimit leaves enough of the TotalBudget for one attempt. A retry keeps the time for which runHold has ended the previous one.
 func (h *handoff) getDeferralLimit() time.Duration {
-	return max(0, min(MaxDeferral, h.order.TotalBudget-h.result.HoldDuration-MinStallBudget))
+	reserve := MinStallBudget
+	if h.attemptCount > 1 {
+		reserve = minRetryArmTimeout + reopenAllowance
+	}
+	return max(0, min(MaxDeferral, h.order.TotalBudget-h.result.HoldDuration-reserve))
 }
 
 // chargeDeferral counts the time since the last task's result, in which a deferral that has begun goes on.

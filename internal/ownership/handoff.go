@@ -31,6 +31,8 @@ const (
 	// is aborted costs a restart, and a hold that is released costs nothing more.
 	sealAllowance = 300 * time.Millisecond
 	minArmTimeout = firstDrainTimeout + sealAllowance + releaseAllowance
+	// minRetryArmTimeout gives a retry a longer drain than the first attempt has.
+	minRetryArmTimeout = 2 * minArmTimeout
 )
 
 type phase string

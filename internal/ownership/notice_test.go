@@ -48,3 +48,20 @@ func TestTheDrainTimeoutStartsWhenTheNoticeEnds(t *testing.T) {
 		require.False(t, isHolding(source), "after a notice of %s", noticeDuration)
 	}
 }
+
+func TestADeferralLeavesARetryALongerDrainThanTheFirstAttempt(t *testing.T) {
+	s, source := startWithNotice(t)
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{TotalBudget: ownership.StallLimit * 3 / 4, AwaitsTransactions: true}))
+	require.True(t, s.runUntil(orderTimeout, func() bool { return isHolding(source) }))
+	source.defersTransactions = true
+	result := s.waitForResult(t)
+	var holdDurations []time.Duration
+	for _, phase := range result.Phases {
+		if phase.Phase == "hold" {
+			holdDurations = append(holdDurations, phase.Duration)
+		}
+	}
+	require.Positive(t, result.DeferralDuration)
+	require.Len(t, holdDurations, 2)
+	require.Greater(t, holdDurations[1], holdDurations[0], result.Reason)
+}

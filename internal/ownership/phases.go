@@ -119,7 +119,7 @@ func (n *Node) runArm(h *handoff) {
 // between the transactions of two databases that are both being held.
 func (n *Node) runHold(h *handoff) {
 	drainTimeout := h.noticeDuration + h.captureDuration + firstDrainTimeout<<(h.attemptCount-1)
-	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < 2*minArmTimeout || n.now-h.startedAt >= orderTimeout
+	isLastAttempt := h.attemptCount == maxAttemptCount || h.getArmTimeout()-drainTimeout < minRetryArmTimeout || n.now-h.startedAt >= orderTimeout
 	sealDeadline := h.arm.Timeout - releaseAllowance - sealAllowance
 	switch {
 	case h.order.IsUrgent:
