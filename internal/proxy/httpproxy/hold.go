@@ -20,9 +20,9 @@ const replaySpeed = 2
 // holdTable holds new pinned calls while a resource is handed over, so that they start at the new
 // owner. It only saves latency: safety is the gate's job.
 //
-// A call may use any resource of its batch. If another one than its own stopped it, it would still be
-// open when its own moves. A hold therefore covers the calls that are pinned to the moving resource,
-// and to those of its batch that have yet to leave the same site.
+// A call may use any resource of its hold group. If another one than its own stopped it, it would
+// still be open when its own moves. A hold therefore covers the calls that are pinned to the moving resource,
+// and to those of its group that have yet to leave the same site.
 type holdTable struct {
 	mutex sync.Mutex
 	// openCounts maps a resource to its pinned calls that await their response headers.
@@ -102,7 +102,7 @@ func (t *holdTable) signalDrainsLocked() {
 
 // startHold holds new calls until ctx ends. The returned channel is closed once no call is open.
 func (t *holdTable) startHold(ctx context.Context, moving string, steering *routing.Steering) <-chan struct{} {
-	resources := slices.DeleteFunc(slices.Clone(steering.ListBatchResources(moving)), func(resource string) bool {
+	resources := slices.DeleteFunc(slices.Clone(steering.ListHoldGroup(moving)), func(resource string) bool {
 		return resource != moving && steering.GetOwner(resource) != steering.GetOwner(moving)
 	})
 	t.mutex.Lock()
@@ -124,7 +124,7 @@ func (t *holdTable) startHold(ctx context.Context, moving string, steering *rout
 // which c must be steered again.
 func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, arrivedAt time.Time) bool {
 	resource := c.decision.Resource
-	p.holds.startWatches(steering.ListBatchResources(resource), func(watched string) { p.watchResource(p.lifetime, watched) })
+	p.holds.startWatches(steering.ListHoldGroup(resource), func(watched string) { p.watchResource(p.lifetime, watched) })
 	retryAt, released := p.holds.startCall(resource, c.baggage.resource, arrivedAt)
 	if retryAt.IsZero() {
 		c.holds, c.baggage.resource = p.holds, resource

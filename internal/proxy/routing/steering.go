@@ -66,8 +66,8 @@ type Steering struct {
 	maxTrialRank TrialRank
 	sampler      *trialSampler
 	pinning      *api.PinningPolicy
-	// batchResources maps a resource to those that move with it, itself included.
-	batchResources map[string][]string
+	// holdGroups is the result of indexHoldGroups.
+	holdGroups map[string][]string
 	// returnTimes maps a batch to the time from which the calls that are pinned to its resources run at the source site.
 	returnTimes map[string]time.Time
 }
@@ -85,22 +85,11 @@ type servicePolicy struct {
 func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snapshot api.Snapshot) *Steering {
 	s := &Steering{
 		site: site, sourceSite: inv.SourceSite, targetSite: inv.TargetSite, table: table, plan: snapshot.Plan, corrections: snapshot.Affinity,
-		inventory: inv, services: map[string]servicePolicy{}, weights: snapshot.Weights, sampler: newTrialSampler(), batchResources: map[string][]string{},
+		inventory: inv, services: map[string]servicePolicy{}, weights: snapshot.Weights, sampler: newTrialSampler(),
 	}
 	plan := *cmp.Or(snapshot.Plan, &domain.Plan{})
 	batchOf := inv.IndexBatches(plan)
-	resourcesOf := map[string][]string{}
-	for _, resource := range inv.Resources {
-		if batch := batchOf[resource.Name]; batch != "" {
-			resourcesOf[batch] = append(resourcesOf[batch], resource.Name)
-		}
-	}
-	for _, resource := range inv.Resources {
-		s.batchResources[resource.Name] = resourcesOf[batchOf[resource.Name]]
-		if batchOf[resource.Name] == "" {
-			s.batchResources[resource.Name] = []string{resource.Name}
-		}
-	}
+	s.holdGroups = indexHoldGroups(inv, plan)
 	for _, service := range inv.Services {
 		policy := servicePolicy{batch: batchOf[service.Name], runsAtBothSites: service.RunsAtBothSites}
 		policy.trialLimit = convertToTrialRank(inv.GetTrialPercent(service))
@@ -122,6 +111,34 @@ func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snaps
 	}
 	s.applyPinningPolicy(snapshot.Pinning, nil)
 	return s
+}
+
+// indexHoldGroups maps each resource to those that its pinned calls may use too, itself included. A plan that was written
+// by hand and lists no hold groups does not say which, so each of its batches counts as one.
+func indexHoldGroups(inv *inventory.Inventory, plan domain.Plan) map[string][]string {
+	storeGroups := plan.HoldGroups
+	if storeGroups == nil && plan.Basis == nil {
+		for _, batch := range plan.Batches {
+			storeGroups = append(storeGroups, batch.Members)
+		}
+	}
+	resourceOf, groups := inv.IndexResources(), map[string][]string{}
+	for _, resource := range inv.Resources {
+		groups[resource.Name] = []string{resource.Name}
+	}
+	for _, stores := range storeGroups {
+		// One resource can have stores in several groups.
+		var merged []string
+		for _, store := range stores {
+			merged = append(merged, groups[resourceOf[store]]...)
+		}
+		slices.Sort(merged)
+		merged = slices.Compact(merged)
+		for _, resource := range merged {
+			groups[resource] = merged
+		}
+	}
+	return groups
 }
 
 // DeriveSteering returns the steering of a later snapshot. It compiles the rules only if they have changed.
@@ -187,9 +204,9 @@ func (s *Steering) IndexShiftingOperations() map[domain.OperationKey]uint64 {
 	return trialIDs
 }
 
-// ListBatchResources returns the resources that move with resource, itself included. The caller must
+// ListHoldGroup returns the resources that requests use together with resource, itself included. The caller must
 // not modify the slice.
-func (s *Steering) ListBatchResources(resource string) []string { return s.batchResources[resource] }
+func (s *Steering) ListHoldGroup(resource string) []string { return s.holdGroups[resource] }
 
 // GetOwner returns the site that owns resource, as far as the proxy knows.
 func (s *Steering) GetOwner(resource string) domain.Site {

@@ -130,3 +130,22 @@ func TestAServiceInNoBatchRunsAtTheTargetOnceTheSourceIsClosed(t *testing.T) {
 		require.Equal(t, expected, steering.SteerCall(routing.Call{Service: "added"}).Site)
 	}
 }
+
+func TestHoldGroupsFollowThePlan(t *testing.T) {
+	inv := newInventory()
+	inv.Resources = append(inv.Resources, inventory.Resource{Name: "payments-db"}, inventory.Resource{Name: "reviews-db"}, inventory.Resource{Name: "stock-db"})
+	batches := []domain.Batch{{Name: "checkout", Members: []string{"orders", "orders_schema", "payments-db", "reviews-db", "stock-db"}}}
+	for name, test := range map[string]struct {
+		plan     domain.Plan
+		expected []string
+	}{
+		"listed":          {domain.Plan{HoldGroups: [][]string{{"orders_schema", "payments-db"}}}, []string{"orders-db", "payments-db"}},
+		"two stores":      {domain.Plan{HoldGroups: [][]string{{"orders_schema", "payments-db"}, {"orders-db", "stock-db"}}}, []string{"orders-db", "payments-db", "stock-db"}},
+		"none measured":   {domain.Plan{Basis: &domain.PlanBasis{}}, []string{"payments-db"}},
+		"written by hand": {domain.Plan{}, []string{"orders-db", "payments-db", "reviews-db", "stock-db"}},
+	} {
+		test.plan.Batches = batches
+		steering := routing.NewSteering(inv, "north", routing.NewTable(inv, "north"), api.Snapshot{Plan: &test.plan})
+		require.Equal(t, test.expected, steering.ListHoldGroup("payments-db"), name)
+	}
+}
