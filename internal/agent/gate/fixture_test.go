@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +26,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/hba"
 	"siteshift.example/siteshift/internal/proxy/clienttls"
 	"siteshift.example/siteshift/internal/proxy/pgproxy"
@@ -94,6 +97,10 @@ func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.C
 	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: resourceName}}}
 	for index, config := range configs {
 		config.Resource, config.StartBarrier = resourceName, startBarrier
+		if config.SilenceTimeout == 0 && hasRaceDetector() {
+			// A heartbeat queues behind a stream's window of 2 MiB, which takes seconds under the detector on a busy host.
+			config.SilenceTimeout = 10 * gatewire.SilenceTimeout
+		}
 		f.gates[index], f.gateListeners[index] = gate.New(config), &recordingListener{Listener: listen(t)}
 		route := getRoute(domain.Epoch(index))
 		inv.Agents = append(inv.Agents, inventory.Agent{
@@ -121,6 +128,11 @@ func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.C
 		close(f.proxyStopped)
 	})
 	return f
+}
+
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func listen(t testing.TB) net.Listener {

@@ -50,6 +50,8 @@ type Config struct {
 	QueueTimeout time.Duration
 	// HoldTimeout is the longest wait of a request for a primary, and must equal that of the proxies. Zero selects gatewire.HoldTimeout.
 	HoldTimeout time.Duration
+	// SilenceTimeout is the time without a heartbeat after which a proxy's transactions are closed. Zero selects gatewire.SilenceTimeout.
+	SilenceTimeout time.Duration
 	// ObserveRequest, if set, is called for each new session and each route query. It reports whether the server is an unmanaged primary.
 	ObserveRequest func() (isForwarding bool)
 	// ObserveDial, if set, receives the local address of each server connection before its first use.
@@ -116,6 +118,7 @@ func New(config Config) *Gate {
 		config.Loop = eventloop.GetResourceLoop(config.Resource)
 	}
 	config.HoldTimeout = cmp.Or(config.HoldTimeout, gatewire.HoldTimeout)
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, gatewire.SilenceTimeout)
 	gate := &Gate{config: config}
 	if config.Driver != nil {
 		gate.traits, gate.capturePreparer = config.Driver.GetTraits(), config.Driver.GetCapturePreparer()

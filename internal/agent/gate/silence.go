@@ -9,9 +9,6 @@ import (
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
-// maxSilentSweepCount counts the silence in steps, so that a pause of the agent uses up only one.
-const maxSilentSweepCount = int(gatewire.SilenceTimeout / gatewire.HeartbeatInterval)
-
 // serveHeartbeats exchanges heartbeats with one relay until their stream ends.
 func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello gatewire.Hello) {
 	defer proxy.Close()
@@ -42,6 +39,8 @@ func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello ga
 func (g *Gate) sweepSessions() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	// The silence is counted in steps, so that a pause of the agent uses up only one.
+	maxSilentSweepCount := int(g.config.SilenceTimeout / gatewire.HeartbeatInterval)
 	counts := map[string]int{}
 	for s := range g.sessions {
 		counts[s.relayID] = g.silentSweepCounts[s.relayID] + 1

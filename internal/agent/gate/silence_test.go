@@ -71,7 +71,12 @@ func (w cuttableWriter) Write(data []byte) (int, error) {
 
 func TestTransactionsOfAnUnreachableProxyReleaseTheirLocks(t *testing.T) {
 	t.Parallel()
-	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	server := testserver.StartPostgres(t)
+	config := buildPostgresConfig(t, server)
+	if hasRaceDetector() {
+		config.SilenceTimeout = gatewire.SilenceTimeout // instead of the fixture's extension
+	}
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
 	admin := f.connectDirectly("CREATE TABLE counter AS SELECT 0 AS total")
 	idle, locker := f.connect(), f.connect("BEGIN; UPDATE counter SET total = total + 10")
 	ctx, cancel := context.WithTimeout(t.Context(), ownership.StallLimit)
