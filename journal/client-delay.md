@@ -114,3 +114,19 @@ In a third, which followed the second within seconds and so began with a usual p
 With c6bfd2bc, payments-db of the sample shop was declined for "no headroom" at its ordinary load: in two of three runs of `make bench` on an idle machine, with estimates of 2.5 and 2.8 s, and in two of three runs of CI's dashboard test.
 The first of those was wrongly put down to a busy host. That commit is the only change that lengthens the estimate, since it keeps a busy period through pauses of up to 1 s; the mechanism was not traced further.
 The declines at 95% and 120% above (longest waits 1.7 and 4.9 s) were measured with it, and no longer hold.
+
+## Decisions need a measurement (C29)
+
+The simulation had only uniform jitter. `unevenhost_test.go` makes up to half of the wake-ups late by up to 100 ms on average, and raises the commit time from 1 to 20 ms to 30 to 200 ms. None of its clients has a queue.
+The figures are the hosts, of 100, on which a cutover would have been declined or postponed, for closed loops with a think time of 5 ms. Those for an undo were at most four lower.
+
+| The estimate counts | 1 session | 4 | 16 | 64 |
+|---|---|---|---|---|
+| Always (8fd8432b) | 55 | 57 | 61 | 55 |
+| If two thirds of the sessions have half their usual pause in their own busy period | 0 | 0 | 18 | 27 |
+| **If the sum of all busy sessions' pauses is a third of the usual one** | 0 | 0 | 12 | 10 |
+
+The second row selects its samples: the busy periods that last are those that have had no late wake-up yet. In the last row, every remaining host has had its lateness fall by over half just as its commits slowed.
+Its clients then send the same bytes as those with a queue (`TestKnownBugManyClosedLoopsAreMisjudgedIfTheirLatenessHalvesAsTheServerSlows`).
+
+Bounding the estimate by the time since the pauses ended changed no figure, and made the backlog of an outage of 4 s seem to grow. A sum over all sessions, busy or not, lets idle readers hide the queue of the writers.

@@ -12,7 +12,10 @@
 //
 // A busy gate reads requests late, which looks like a pause. Replies that leave together share that delay, so a pause is also
 // compared with the shortest one of its cohort. Think times far below that delay cannot be told from a queue,
-// so the estimate for such a session is reported, but undoes no cutover.
+// so the estimate for such a session is only reported.
+//
+// A Status decides cutovers, moves and alerts. It includes the estimates only while a measurement agrees: the mean pause of the
+// busy sessions has fallen to a third of the usual one. Otherwise it has only the waits that the gates have seen.
 //
 // If demand rises above the capacity, its new rate is not observable. The waits are then lower bounds, and
 // Status.SaturationDuration shows it. See journal/client-delay.md for the constants.

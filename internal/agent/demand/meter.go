@@ -42,6 +42,7 @@ type Meter struct {
 	delayedShare float64
 	cohorts      cohortTable
 	rate         rateMeter
+	pauses       pauseMeter
 
 	measurement measurement
 	isMeasuring atomic.Bool
@@ -167,6 +168,9 @@ func (m *Meter) ObserveRequest(s *Session, request Request) {
 	}
 	if isShort := s.observeArrival(request.ArrivedAt, request.PathDelay, m.describePopulationLocked()); isSample {
 		updateShare(&m.shortPauseShare, isShort)
+	}
+	if isSample && s.isBusy() {
+		m.pauses.observePause(max(0, request.ArrivedAt.Sub(s.repliedAt)-request.PathDelay), s.pace.Pause, request.SentAt)
 	}
 	s.sentAt = request.SentAt
 	m.unansweredCount++

@@ -74,12 +74,16 @@ type queueEstimator struct {
 	usualDuration time.Duration
 	// recentPause and recentInterval are moving averages over about eight requests.
 	recentPause, recentInterval time.Duration
-	// sharedDelay is the same average of the shortest pause in the cohorts of the short pauses.
-	sharedDelay time.Duration
 }
 
-// isQueueUncertain is true if the gate reads requests so late that most think times would end meanwhile. A closed loop then sends the same bytes as a queue.
-func (e *queueEstimator) isQueueUncertain() bool { return e.sharedDelay > e.pace.Pause }
+// hasUsualPauses reports whether the mean pause of the busy period, and the mean part of it that exceeds the shared delay, are at least half of the usual ones.
+func (e *queueEstimator) hasUsualPauses() bool {
+	count := time.Duration(e.period.requestCount)
+	return 2*e.period.pauseSum >= e.pace.Pause*count && (!e.pace.hasSpread() || 2*e.period.spreadSum >= e.pace.Spread*count)
+}
+
+// isBusy reports whether the recent requests have taken a quarter of the usual interval, so that a queue is possible.
+func (e *queueEstimator) isBusy() bool { return 4*(e.recentInterval-e.recentPause) >= e.pace.Interval }
 
 func (e *queueEstimator) hasQueue() bool { return e.period.evidence >= minEvidence }
 
@@ -132,7 +136,6 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	}
 	switch {
 	case isShort && e.pace.isPaced():
-		e.sharedDelay += (sharedDelay - e.sharedDelay) / 8
 		gain := math.Log(float64(e.pace.Pause)/float64(max(pause, pauseResolution))) - all.getDrift()
 		if all.isBacklogged || e.hasQueue() {
 			period.evidence = max(period.evidence, minEvidence)
@@ -142,7 +145,7 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	case !isShort:
 		period.evidence -= longPausePenalty
 	}
-	if !isShort && (!e.hasQueue() || pause >= previousWait/8) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
+	if !isShort && (!e.hasQueue() || pause >= previousWait/8 || e.hasUsualPauses()) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
 		e.completePeriod(pause, all)
 		return isShort
 	}

@@ -87,13 +87,17 @@ func simulate(s scenario) outcome {
 		run.serverFreeAt = max(run.serverFreeAt, run.now) + s.holdDuration
 		run.watchTrend()
 	})
-	for run.now < s.measuredFrom+s.duration {
-		next := heap.Pop(&run.events).(event)
-		run.now = next.at
-		next.run()
-	}
+	run.runUntil(s.measuredFrom + s.duration)
 	run.reported = run.meter.GetWaits(run.getTime()).Longest
 	return run.outcome
+}
+
+func (s *simulation) runUntil(end time.Duration) {
+	for s.now < end {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.at
+		next.run()
+	}
 }
 
 func (s *simulation) getTime() time.Time { return epoch.Add(s.now) }

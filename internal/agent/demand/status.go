@@ -22,10 +22,9 @@ const (
 )
 
 // Status describes the clients of a resource now. Each delay is the 90th percentile of the sessions that are in use, so that no
-// single report or lock wait decides it.
+// single report or lock wait decides it. The estimated wait inside the clients counts only while they have measurably stopped pausing.
 type Status struct {
-	// Delay is the wait of the latest request, answered or not. AnsweredDelay is that of the latest answered one. It decides
-	// whether a cutover is undone, and so omits the wait inside a client that may be a closed loop.
+	// Delay is the wait of the latest request, answered or not. AnsweredDelay is that of the latest answered one.
 	Delay, AnsweredDelay time.Duration
 	// ClientDelay is the part of Delay that lies before the gate.
 	ClientDelay time.Duration
@@ -79,12 +78,13 @@ func (status Status) DescribeSaturation() string {
 func (m *Meter) GetStatus(now time.Time) (status Status) {
 	var delays, answeredDelays, clientDelays, saturations []time.Duration
 	m.mutex.Lock()
+	hasQueues := m.hasQueuesLocked(now)
 	for s := range m.sessions {
 		isUnanswered, idleDuration := !s.sentAt.IsZero(), now.Sub(s.repliedAt)
 		if isUnanswered || idleDuration < recentWindow+4*s.pace.Interval {
 			status.addDemand(s, m.rate.scaleInterval(s.pace.Interval))
 		}
-		if !isUnanswered && idleDuration >= recentWindow {
+		if !s.isInUse(now) {
 			continue
 		}
 		var answeredDelay, openDelay time.Duration
@@ -97,12 +97,11 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 				status.LongRequestCount++
 			}
 		}
-		delays = append(delays, max(answeredDelay, openDelay))
-		if s.isQueueUncertain() {
-			answeredDelay = min(answeredDelay, s.serviceWait)
+		clientDelay := s.getClientWait()
+		if !hasQueues {
+			answeredDelay, openDelay, clientDelay = min(answeredDelay, s.serviceWait), openDelay-clientDelay, 0
 		}
-		answeredDelays = append(answeredDelays, answeredDelay)
-		clientDelays = append(clientDelays, s.getClientWait())
+		delays, answeredDelays, clientDelays = append(delays, max(answeredDelay, openDelay)), append(answeredDelays, answeredDelay), append(clientDelays, clientDelay)
 		age := s.arrivedAt.Sub(s.period.startedAt)
 		if s.hasQueue() && s.pace.PeriodCount >= minPeriodCount && s.period.requestCount >= minSaturatedCount && age >= recentWindow {
 			saturations = append(saturations, age)
@@ -110,11 +109,29 @@ func (m *Meter) GetStatus(now time.Time) (status Status) {
 	}
 	m.mutex.Unlock()
 	status.Delay, status.AnsweredDelay, status.ClientDelay = findPercentile(delays, 90), findPercentile(answeredDelays, 90), findPercentile(clientDelays, 90)
-	if len(saturations) >= max(minSaturatedSessionCount, len(delays)/2) && status.Delay >= minSaturatedDelay {
+	if hasQueues && len(saturations) >= max(minSaturatedSessionCount, len(delays)/2) && status.Delay >= minSaturatedDelay {
 		status.SaturationDuration = findPercentile(saturations, 50)
 	}
 	status.Headroom = 1 - status.BusyCount/float64(max(1, status.SessionCount))
 	return status
+}
+
+// hasQueuesLocked reports whether the clients have measurably stopped pausing.
+func (m *Meter) hasQueuesLocked(now time.Time) bool {
+	if !m.pauses.arePausesShort {
+		return false
+	}
+	var usualPauseSum time.Duration
+	for s := range m.sessions {
+		if s.hasQueue() && s.isInUse(now) {
+			usualPauseSum += s.pace.Pause
+		}
+	}
+	return usualPauseSum >= minUsualPauseSum
+}
+
+func (s *Session) isInUse(now time.Time) bool {
+	return !s.sentAt.IsZero() || now.Sub(s.repliedAt) < recentWindow
 }
 
 func (status *Status) addDemand(s *Session, interval time.Duration) {
