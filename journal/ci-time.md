@@ -40,3 +40,19 @@ With these changes a run took 1,259 s on an idle host, and four runs in a row ea
 With the labs on a tmpfs (bugs/C22), the first run took 1,682 s up to the end of `make test`, on a machine with an empty build cache and some other work beside it. The packaged demo and the upgrade test both failed in the same three minutes,
 at a load average of 348, with checkouts of several seconds. That was the start of the lab stage, when eight labs ran beside the first builds of the package, of the released version and of the race detector's executable. Both passed afterwards
 with the machine 88% busy. The cause is inferred from that. There are now six slots on 32 cores.
+
+## Test processes shared the weight of one session
+
+`TestOperatorMovesABatchAndRollsItBackByClicking` failed when a transaction outlasted the last drain of a handoff. Its lab had needed 14 s to seed its replicas, so the host was saturated.
+
+With autogroups, Linux divides a busy core between sessions first. Each node of a lab and each PostgreSQL process has a session of its own. All test processes, load generators and compilers shared the session of `.ci/run`,
+so together they weighed as much as one backend. That would explain the pauses of seconds that test processes have seen, and much of the load average.
+
+| A job of 133 ms on four cores, beside 4 busy sessions and 16 busy processes in the caller's session | Three runs |
+|---|---|
+| In the caller's session | 3,103, 3,103 and 3,076 ms |
+| In its own session | 296, 284 and 476 ms |
+
+CI now runs each test executable through `setsid`. `make test` does not, since Ctrl-C would no longer reach the tests.
+
+The builds with the race detector and with `-trimpath` compiled every dependency again, beside the first labs and beside the first tests under the detector. CI now fills the build cache and runs the linters while the tools are installed.
