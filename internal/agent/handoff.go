@@ -24,6 +24,7 @@ type handoffRun struct {
 	// runEngineTask does the part of a task that is particular to the kind of resource.
 	runEngineTask engine.TaskRunner
 	backlog       *backlogForecast
+	rendezvous    *rendezvousClient
 	// lifetime ends with the handoff, or with its abort.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -37,6 +38,7 @@ func (r *replica) startHandoffRun(ctx context.Context, order ownership.HandoffOr
 	}
 	run.lifetime, run.cancel = context.WithCancel(ctx)
 	run.backlog = r.supervisor.startBacklogForecast(run.lifetime, r.gate)
+	run.rendezvous = r.supervisor.joinRendezvous(run.lifetime, order)
 	run.runEngineTask = r.supervisor.maintenance.StartHandoff(run.lifetime, order, r.reportPreparationProgress)
 	return run
 }
@@ -46,16 +48,10 @@ func (r *replica) reportPreparationProgress(step string) {
 	r.updateNode((*ownership.Node).ObserveProgress)
 }
 
-// endRun cancels the running task. The rest of the batch must not wait for a handoff that has ended.
-func (h *handoffRun) endRun() {
-	h.cancel()
-	go h.callRendezvous(context.WithoutCancel(h.lifetime), h.order, true)
-}
-
 // applyTask cancels the task of the previous output, and starts task.
 func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, task ownership.Task) {
 	if r.handoff != nil && task.HandoffID != r.previous.Task.HandoffID {
-		r.handoff.endRun()
+		r.handoff.cancel()
 		r.handoff = nil
 	}
 	if task.ID == 0 {
@@ -98,7 +94,7 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 		err = h.engine.Preflight(ctx)
 	case ownership.TaskRendezvous:
 		stop := h.gate.KeepCapturesPrepared(ctx)
-		h.callRendezvous(ctx, h.order, false)
+		h.rendezvous.awaitPermission(ctx)
 		stop()
 	case ownership.TaskSample:
 		h.backlog.awaitPrediction()

@@ -18,6 +18,7 @@ func (a *agent) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	rpc.Handoff.Register(mux, a.runHandoff)
 	rpc.AwaitRendezvous.Register(mux, a.rendezvous.AwaitRendezvous)
+	rpc.ReportPreparation.Register(mux, a.rendezvous.ReportPreparation)
 	rpc.ReadStall.Register(mux, a.readStall)
 	rpc.ProbeHost.Register(mux, a.probeHost)
 	rpc.ReadHostLoad.Register(mux, a.readHostLoad)

@@ -5,39 +5,96 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
-// rendezvousCallTimeout exceeds the time within which a queue answers.
-const rendezvousCallTimeout = time.Second
+const (
+	// These exceed the time within which a queue answers. A cutover waits for a slow agent as long as its standbys do.
+	forwardRendezvousCallTimeout = ownership.SuspicionTimeout
+	returnRendezvousCallTimeout  = time.Second
+	preparationReportInterval    = 2 * time.Second
+)
 
-// callRendezvous waits for the permission to hold writes, or reports that the handoff has ended. It only saves
-// latency, so a failure blocks nothing.
-func (s *supervisor) callRendezvous(ctx context.Context, order ownership.HandoffOrder, hasEnded bool) {
-	rendezvous := order.Rendezvous
-	request := &api.RendezvousRequest{
-		Generation: order.Generation, Resource: s.resource, Count: rendezvous.Count, Timeout: rendezvous.Timeout, Group: rendezvous.Group, HasEnded: hasEnded,
+// rendezvousClient is one handoff's part in the rendezvous of its batch. Safety does not depend on it, so the handoff goes
+// on if the rendezvous's agent fails.
+type rendezvousClient struct {
+	*supervisor
+	order     ownership.HandoffOrder
+	startedAt time.Time
+	hasPassed atomic.Bool
+}
+
+// joinRendezvous reports the handoff's preparation until lifetime ends, and then its end.
+func (s *supervisor) joinRendezvous(lifetime context.Context, order ownership.HandoffOrder) *rendezvousClient {
+	c := &rendezvousClient{supervisor: s, order: order, startedAt: time.Now()}
+	if order.Rendezvous.Agent == "" {
+		return c
 	}
-	// Concurrent holds end sooner and stall for longer, which only a return is worth.
-	if order.IsReturn {
-		request.CoreCount = runtime.NumCPU()
+	if order.AwaitsBatch() {
+		go c.reportPreparation(lifetime)
 	}
-	if s.traits.IsHandoffExpensive {
-		request.Hosts = slices.Compact([]string{s.agent.findHost(s.agent.config.Name), s.agent.findHost(s.getTunnelPolicy().RemotePrimary)})
-	}
-	for isQueued := rendezvous.Agent != ""; isQueued; {
-		callContext, cancel := context.WithTimeout(ctx, rendezvousCallTimeout)
-		response, err := callPeer(callContext, s.agent, rendezvous.Agent, rpc.AwaitRendezvous, request)
-		cancel()
-		if err != nil && !hasEnded {
-			s.logger.Info("the handoff goes on without the rest of its batch", "error", err)
+	context.AfterFunc(lifetime, func() {
+		request := c.buildRequest()
+		if request.HasEnded = true; c.hasPassed.Load() {
+			request.Count = 0
 		}
-		isQueued = err == nil && response.IsQueued
+		_, _ = c.sendRequest(context.WithoutCancel(lifetime), request) // The queue has a timeout for each handoff.
+	})
+	return c
+}
+
+func (c *rendezvousClient) reportPreparation(ctx context.Context) {
+	report := &api.PreparationReport{Generation: c.order.Generation, Resource: c.resource}
+	for ctx.Err() == nil && !c.hasPassed.Load() {
+		callContext, cancel := context.WithTimeout(ctx, forwardRendezvousCallTimeout)
+		_, _ = callPeer(callContext, c.agent, c.order.Rendezvous.Agent, rpc.ReportPreparation, report) // Release 8fd8432b lacks the procedure.
+		cancel()
+		_ = clock.Sleep(ctx, preparationReportInterval)
 	}
+}
+
+// awaitPermission returns once the handoff may hold writes.
+func (c *rendezvousClient) awaitPermission(ctx context.Context) {
+	for request := c.buildRequest(); ctx.Err() == nil && !c.hasPassed.Load(); {
+		response, err := c.sendRequest(ctx, request)
+		if err != nil && ctx.Err() == nil {
+			c.logger.Info("the handoff goes on without the rest of its batch", "error", err)
+		}
+		c.hasPassed.Store(ctx.Err() == nil && (err != nil || !response.IsQueued))
+	}
+}
+
+func (c *rendezvousClient) buildRequest() *api.RendezvousRequest {
+	rendezvous, host := c.order.Rendezvous, c.agent.hostMonitor.DescribeHost()
+	request := &api.RendezvousRequest{
+		Generation: c.order.Generation, Resource: c.resource, Count: rendezvous.Count, Timeout: rendezvous.Timeout, Group: rendezvous.Group,
+		IdleCoreCount: int(host.CoreCount - host.BusyCoreCount),
+	}
+	if c.order.IsReturn {
+		// Simultaneous holds end sooner and stall for longer, which only a return is worth.
+		request.CoreCount = runtime.NumCPU()
+		request.Timeout = max(rendezvous.Timeout-time.Since(c.startedAt), time.Nanosecond)
+	}
+	if c.traits.IsHandoffExpensive {
+		request.Hosts = slices.Compact([]string{c.agent.findHost(c.agent.config.Name), c.agent.findHost(c.getTunnelPolicy().RemotePrimary)})
+	}
+	return request
+}
+
+func (c *rendezvousClient) sendRequest(ctx context.Context, request *api.RendezvousRequest) (*api.RendezvousResponse, error) {
+	timeout := forwardRendezvousCallTimeout
+	if c.order.IsReturn {
+		timeout = returnRendezvousCallTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return callPeer(ctx, c.agent, c.order.Rendezvous.Agent, rpc.AwaitRendezvous, request)
 }
 
 // findHost names the machine of an agent. Agents on loopback addresses share one.

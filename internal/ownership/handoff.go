@@ -69,6 +69,7 @@ type handoff struct {
 	phase                phase
 	phaseAt              time.Duration
 	result               HandoffResult
+	hasPassedRendezvous  bool
 
 	attemptCount int
 	attemptID    uint64

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"siteshift.example/siteshift/internal/domain"
 )
 
 // phaseFunctions holds one function for each phase of a handoff at the source. Each either returns
@@ -46,7 +48,14 @@ func (n *Node) runWarm(h *handoff) { n.runPreparation(h, TaskWarm, phaseAdmit) }
 func (n *Node) runAdmit(h *handoff) { n.runPreparation(h, TaskAdmit, phaseCheckpoint) }
 
 // runCheckpoint writes what the log does not carry, and may raise the lag that runCatchUp waits out.
-func (n *Node) runCheckpoint(h *handoff) { n.runPreparation(h, TaskCheckpoint, phaseRendezvous) }
+// A batch waits for that too, so that a slow target or a long predicted stall declines before any write is held.
+func (n *Node) runCheckpoint(h *handoff) {
+	if h.order.AwaitsBatch() {
+		n.runPreparation(h, TaskCheckpoint, phaseCatchUp)
+	} else {
+		n.runPreparation(h, TaskCheckpoint, phaseRendezvous)
+	}
+}
 
 func (n *Node) runPreparation(h *handoff, kind TaskKind, next phase) {
 	if h.runTask(kind) {
@@ -56,13 +65,11 @@ func (n *Node) runPreparation(h *handoff, kind TaskKind, next phase) {
 	}
 }
 
-// runRendezvous follows the phases whose duration differs between resources. It only saves latency, so its
-// timeout aborts nothing.
+// runRendezvous follows the phases whose duration differs between resources. Its task ends by itself, and the timeouts of
+// the order do not count it.
 func (n *Node) runRendezvous(h *handoff) {
-	// The handoffs that time out all hold at once, on hosts that have proved slow.
-	const minQueueTimeout, maxQueueTimeout = 10 * time.Second, 20 * time.Second
-	queueTimeout := min(max(time.Duration(h.order.Rendezvous.Count)*time.Second, minQueueTimeout), maxQueueTimeout)
-	if h.order.Rendezvous.Agent == "" || h.runTask(TaskRendezvous) || n.now-h.phaseAt >= h.order.Rendezvous.Timeout+queueTimeout {
+	if h.order.Rendezvous.Agent == "" || h.runTask(TaskRendezvous) {
+		h.startedAt, h.hasPassedRendezvous = h.startedAt+n.now-h.phaseAt, true
 		n.enterPhase(phaseGap)
 	}
 }
@@ -81,6 +88,9 @@ func (n *Node) runCatchUp(h *handoff) {
 		n.postponeHold(h)
 	case isConfirmed && h.order.DryRun:
 		n.finishHandoff(OutcomeReady, "")
+	case isConfirmed && !h.hasPassedRendezvous:
+		h.request.Position = domain.Position{}
+		n.enterPhase(phaseRendezvous)
 	case isConfirmed:
 		h.request.ArmEpoch, h.request.ArmTimeout = n.record.getNextEpoch(), h.getArmTimeout()
 		h.readTicket = n.store.requestRead()

@@ -9,6 +9,9 @@ import (
 // MinStallBudget is the smallest budget with which a handoff starts.
 const MinStallBudget = minArmTimeout + reopenAllowance
 
+// ReturnPreparationTimeout is the age of a return at which all its optional preparation ends.
+const ReturnPreparationTimeout = 750 * time.Millisecond
+
 // HandoffOrder asks the primary to hand its resource to the other site.
 type HandoffOrder struct {
 	Generation domain.Generation `json:"generation"`
@@ -35,8 +38,12 @@ type HandoffOrder struct {
 	Rendezvous Rendezvous `json:"rendezvous,omitzero"`
 }
 
-// Rendezvous lets Count handoffs of one generation wait for each other at Agent, at the end of their preflight, for at
-// most Timeout. Agent then lets a few of them hold writes at a time, and those with the same Group together.
+// AwaitsBatch reports whether the handoff holds no write until every other of its batch is ready.
+func (o HandoffOrder) AwaitsBatch() bool { return o.Rendezvous.Count > 1 && !o.IsReturn }
+
+// Rendezvous lets Count handoffs of one generation wait for each other at Agent, at the end of their preparation. Timeout counts from
+// the start of a return, and otherwise from the last report of a handoff that is not ready. Agent then lets a few of them hold
+// writes at a time, and those with the same Group together.
 type Rendezvous struct {
 	Agent   string        `json:"agent"`
 	Count   int           `json:"count"`
@@ -100,12 +107,15 @@ type PhaseDuration struct {
 	Duration time.Duration `json:"duration"`
 }
 
-// GetPreparationDuration returns the duration of the phases that grow with the size of the resource or of its batch.
-func (r HandoffResult) GetPreparationDuration() (total time.Duration) {
+// GetRendezvousDuration returns the time for which the handoff has waited for the rest of its batch.
+func (r HandoffResult) GetRendezvousDuration() (total time.Duration) {
 	for _, entry := range r.Phases {
-		if name := phase(entry.Phase); name == phaseWarm || name == phaseCheckpoint || name == phaseRendezvous {
+		if phase(entry.Phase) == phaseRendezvous {
 			total += entry.Duration
 		}
 	}
 	return total
 }
+
+// HasPassedPreflight reports whether the handoff has ended in a later phase than its first.
+func (r HandoffResult) HasPassedPreflight() bool { return len(r.Phases) > 1 }

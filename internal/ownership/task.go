@@ -21,9 +21,9 @@ const (
 	TaskAdmit TaskKind = "admit"
 	// TaskCheckpoint prepares the primary for the seal.
 	TaskCheckpoint TaskKind = "checkpoint"
-	// TaskRendezvous waits for the other handoffs of the batch, for at most Rendezvous.Timeout.
+	// TaskRendezvous waits for the other handoffs of the batch, and for its turn on the hosts.
 	TaskRendezvous TaskKind = "rendezvous"
-	// TaskAwaitGap waits as long for a time without long transactions.
+	// TaskAwaitGap waits, for at most TransactionWait, for a time without long transactions.
 	TaskAwaitGap TaskKind = "await_gap"
 	// TaskSample returns a position that is not yet at the other site.
 	TaskSample TaskKind = "sample"

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/rendezvous"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
@@ -32,6 +34,55 @@ type modelHandoff struct {
 	basis    ownership.Record
 	release  ownership.Release
 	hold     time.Duration
+	// The preparation ends at preparedAt, in a decline if failsPreparation is set.
+	preparedAt                            time.Time
+	failsPreparation, hasPassedRendezvous bool
+	phases                                []ownership.PhaseDuration
+}
+
+type holdQueueKey struct {
+	agent      string
+	generation domain.Generation
+}
+
+func (c *modelCluster) getHoldQueue(h *modelHandoff) *rendezvous.HoldQueue {
+	key := holdQueueKey{h.order.Handoff.Rendezvous.Agent, h.order.Handoff.Generation}
+	if c.holdQueues[key] == nil {
+		c.holdQueues[key] = &rendezvous.HoldQueue{}
+	}
+	return c.holdQueues[key]
+}
+
+// callRendezvous reports whether the real queue lets h hold writes.
+func (c *modelCluster) callRendezvous(h *modelHandoff, hasEnded bool) bool {
+	ordered, queue := h.order.Handoff.Rendezvous, c.getHoldQueue(h)
+	request := api.RendezvousRequest{Resource: h.order.ID.Resource, Count: ordered.Count, Timeout: ordered.Timeout, HasEnded: hasEnded}
+	if h.hasPassedRendezvous {
+		request.Count = 0
+	}
+	queue.ObserveRequest(c.now, request)
+	queue.AdmitWaiting(c.now)
+	return queue.IsAdmitted(request.Resource)
+}
+
+// stepPreparation reports whether h has passed its preparation and its rendezvous.
+func (c *modelCluster) stepPreparation(h *modelHandoff) bool {
+	record := c.getRecord(h.origin, h.order.ID.Resource)
+	switch {
+	case h.order.Handoff.Generation < record.Generation || record.Primary != h.order.Agent:
+		c.endHandoff(h, ownership.OutcomeDeclined)
+	case c.now.Before(h.preparedAt):
+		if h.order.Handoff.AwaitsBatch() {
+			c.getHoldQueue(h).ObservePreparation(c.now, h.order.ID.Resource)
+		}
+	case h.failsPreparation:
+		h.phases = []ownership.PhaseDuration{{Phase: "preflight"}, {Phase: "warm"}}
+		c.endHandoff(h, ownership.OutcomeDeclined)
+	case c.callRendezvous(h, false):
+		h.phases = []ownership.PhaseDuration{{Phase: "preflight"}, {Phase: "rendezvous", Duration: c.now.Sub(h.preparedAt)}}
+		h.hasPassedRendezvous = true
+	}
+	return h.hasPassedRendezvous
 }
 
 func (c *modelCluster) getRecord(name domain.Site, resource string) ownership.Record {
@@ -62,7 +113,7 @@ func (c *modelCluster) stepAgents() {
 	}
 	c.handoffs = slices.DeleteFunc(c.handoffs, func(handoff *modelHandoff) bool { return handoff.step == stepEnded })
 	for _, name := range bothSites {
-		for _, resource := range resourceNames {
+		for _, resource := range c.resources {
 			if record := c.getRecord(name, resource); record.IsElecting() && c.random.IntN(5) == 0 && c.now.After(c.electionsBlockedUntil) {
 				c.applyTransition(name, resource, ownership.Transition{
 					Kind: ownership.Appoint, Basis: record, Agent: string(name) + []string{"-0", "-1"}[c.random.IntN(2)],
@@ -83,6 +134,9 @@ func (c *modelCluster) stepHandoff(h *modelHandoff) {
 	case stepDeliver:
 		c.deliverOrder(h)
 	case stepArm:
+		if h.order.Handoff.Rendezvous.Agent != "" && !c.stepPreparation(h) {
+			return
+		}
 		arm := ownership.EpochReservation{AttemptID: c.random.Uint64(), Epoch: max(h.basis.Epoch, h.basis.HighestUsedEpoch) + 1}
 		switch {
 		case c.isCut || c.drawFault() || forcedOutcome == ownership.OutcomeDeclined || c.hasLongTransaction && h.order.Handoff.AwaitsTransactions ||
@@ -125,7 +179,12 @@ func (c *modelCluster) deliverOrder(h *modelHandoff) {
 	case h.basis.Role != ownership.RoleOwner || h.basis.Primary != h.order.Agent:
 		c.endHandoff(h, ownership.OutcomeDeclined)
 	default:
-		h.step = stepArm
+		var duration time.Duration
+		if c.drawPreparation != nil {
+			duration, h.failsPreparation = c.drawPreparation(h.order)
+		}
+		h.step, h.preparedAt = stepArm, c.now.Add(duration)
+		h.failsPreparation = h.failsPreparation || h.order.ID.Resource == "orders" && c.lag > defaultMaxLag && !h.order.Handoff.IsReturn
 	}
 }
 
@@ -151,6 +210,9 @@ func (c *modelCluster) applyReleaseDecision(h *modelHandoff) {
 }
 
 func (c *modelCluster) endHandoff(h *modelHandoff, outcome ownership.Outcome) {
+	if h.step > stepDeliver && h.order.Handoff.Rendezvous.Agent != "" {
+		c.callRendezvous(h, true)
+	}
 	h.step = stepEnded
 	c.answerCallers(h, outcome)
 }
@@ -165,7 +227,7 @@ func (c *modelCluster) answerCallers(h *modelHandoff, outcome ownership.Outcome)
 		if result, isWaiting := calls[caller.order.ID]; !isWaiting || result != nil {
 			continue
 		}
-		calls[caller.order.ID] = &CallResult{Result: ownership.HandoffResult{Outcome: outcome, Reason: "model", HoldDuration: h.hold}}
+		calls[caller.order.ID] = &CallResult{Result: ownership.HandoffResult{Outcome: outcome, Reason: "model", HoldDuration: h.hold, Phases: h.phases}}
 		calls[caller.order.ID].Result.HasLongTransaction = c.hasLongTransaction && h.order.Handoff.AwaitsTransactions
 		if c.editResult != nil {
 			c.editResult(h.order, &calls[caller.order.ID].Result)

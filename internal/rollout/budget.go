@@ -119,11 +119,13 @@ func (c *change) computeTotalBudget(operation *Operation, transfer *Transfer) ti
 }
 
 // computeStallBudget gives an attempt half of what is left of the resource's stall limit, so that a
-// later attempt or an undo has some too. Reported forward attempts share the first half, and the last
-// attempt to return may take the rest.
+// later attempt or an undo has some too. Reported forward attempts share the first half. In a batch, whose undo
+// would hold every resource again, they only have to start within it. The last attempt to return may take the rest.
 func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
 	remaining, total := c.getRemainingLimit(transfer), c.computeTotalBudget(operation, transfer)
 	switch {
+	case operation.isBatchCutover() && transfer.Holds.Reported < ownership.StallLimit/2:
+		return min(total, remaining/2)
 	case operation.Phase == PhaseCutover:
 		return min(total, remaining/2, ownership.StallLimit/2-transfer.Holds.Reported)
 	case transfer.AbortCount > 0 || transfer.Holds.IsDiverging:

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/rendezvous"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
@@ -116,6 +117,11 @@ type modelCluster struct {
 	// answerDriftCheck is nil if no check gets a result.
 	answerDriftCheck func(DriftCheck) DriftResult
 
+	// drawPreparation, if set, returns how long the preparation of an order takes, and whether it ends in a decline.
+	drawPreparation func(Order) (duration time.Duration, isDeclined bool)
+
+	resources    []string
+	holdQueues   map[holdQueueKey]*rendezvous.HoldQueue
 	handoffs     []*modelHandoff
 	effects      modelEffects
 	commandCount int
@@ -124,14 +130,25 @@ type modelCluster struct {
 
 // startCluster returns a cluster to which the plan has been applied.
 func startCluster(t *testing.T, seed uint64) *modelCluster {
+	return startClusterWithShopResources(t, seed, nil)
+}
+
+// startClusterWithShopResources adds the resources called addedNames to the first batch.
+func startClusterWithShopResources(t *testing.T, seed uint64, addedNames []string) *modelCluster {
 	c := &modelCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0).UTC(), inv: buildInventory(), sites: map[domain.Site]*modelSite{},
 		trafficPerTick: api.BatchTraffic{Source: api.CohortTraffic{RequestCount: 100}, Target: api.CohortTraffic{RequestCount: 10}},
 		forcedOutcomes: map[string]ownership.Outcome{}, history: newModelHistory(), instanceCounts: map[domain.Site]int{north: 10, ridge: 10},
+		resources: slices.Concat(resourceNames, addedNames), holdQueues: map[holdQueueKey]*rendezvous.HoldQueue{},
+	}
+	plan := buildPlan()
+	plan.Batches[0].Members = append(plan.Batches[0].Members, addedNames...)
+	for _, name := range addedNames {
+		c.inv.Resources = append(c.inv.Resources, inventory.Resource{Name: name, Replicas: c.inv.Resources[0].Replicas})
 	}
 	for _, name := range bothSites {
 		site := &modelSite{machine: Machine{Inventory: c.inv, Site: name}, records: SiteRecords{north: {}, ridge: {}}}
-		for _, resource := range resourceNames {
+		for _, resource := range c.resources {
 			record := ownership.NewRecord(name == north)
 			record.Primary, record.Initialized = string(name)+"-0", true
 			site.records[name][resource] = record
@@ -140,7 +157,7 @@ func startCluster(t *testing.T, seed uint64) *modelCluster {
 		c.crashLeader(name)
 	}
 	c.runFor(time.Second)
-	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandApply, Plan: buildPlan()})
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandApply, Plan: plan})
 	return c
 }
 
@@ -194,7 +211,7 @@ func buildSample(cohort api.CohortTraffic) api.CallSample {
 // pollAgents returns the answers of the agents that the site can reach.
 func (c *modelCluster) pollAgents(name domain.Site, now time.Time) Health {
 	health := Health{PolledAt: now, Replicas: map[string][]api.ReplicaStatus{}}
-	for _, resource := range resourceNames {
+	for _, resource := range c.resources {
 		for _, agent := range c.inv.Agents {
 			replica := api.ReplicaStatus{Resource: resource, Agent: agent.Name, Site: agent.Site, Healthy: true, KeyCount: 1000}
 			if record := c.getRecord(agent.Site, resource); record.Role == ownership.RoleOwner && record.Primary == agent.Name {
@@ -286,8 +303,9 @@ func (c *modelCluster) stepLeader(name domain.Site) {
 			c.sendOrder(name, order)
 		}
 	}
-	for _, resource := range resourceNames {
-		if generation, found := site.state.ListFences()[resource]; found && !c.drawFault() {
+	fences := site.state.ListFences()
+	for _, resource := range c.resources {
+		if generation, found := fences[resource]; found && !c.drawFault() {
 			c.applyTransition(name, resource, ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation})
 		}
 	}

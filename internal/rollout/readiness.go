@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"slices"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -14,7 +13,7 @@ const (
 	// capacityTimeout is the wait for instances that are starting.
 	capacityTimeout = 5 * time.Second
 	// A cutover waits for as long as the lag falls to lagProgressRatio of its value within
-	// lagProgressTimeout. It then starts with the lagging resources, whose logs get priority on the link.
+	// lagProgressTimeout. Its handoffs then wait for the lagging resources, whose logs get priority on the link.
 	lagProgressTimeout = 10 * time.Second
 	lagProgressRatio   = 0.95
 )
@@ -63,45 +62,25 @@ func (c *change) waitForLag(operation *Operation) bool {
 		return operation.LagBytes > 0 || c.measureSince(operation.PhaseStartedAt) < healthTimeout
 	}
 	var lagBytes uint64
-	operation.LaggingResources = nil
+	var lagging []string
 	for _, resource := range operation.Resources {
 		if c.isLagging(resource) {
-			operation.LaggingResources, lagBytes = append(operation.LaggingResources, resource), lagBytes+c.getReplication(resource).LagBytes
+			lagging, lagBytes = append(lagging, resource), lagBytes+c.getReplication(resource).LagBytes
 		}
 	}
-	if len(operation.LaggingResources) == 0 {
+	if len(lagging) == 0 {
 		return false
 	}
 	if lagBytes > 0 && (operation.LagBytes == 0 || float64(lagBytes) <= lagProgressRatio*float64(operation.LagBytes)) {
 		operation.LagBytes, operation.PhaseStartedAt = lagBytes, c.Now
 	}
-	c.reportWait(operation, "the cutover waits, with writes flowing, because "+joinNames(collectProblems(operation.LaggingResources, c.findReplicationProblem)))
+	c.reportWait(operation, "the cutover waits, with writes flowing, because "+joinNames(collectProblems(lagging, c.findReplicationProblem)))
 	return c.measureSince(operation.PhaseStartedAt) < lagProgressTimeout
 }
 
 func (c *change) isLagging(resource string) bool {
 	replication := c.getReplication(resource)
 	return replication != nil && replication.IsStreaming && c.findReplicationProblem(resource) != ""
-}
-
-// selectDueTransfers leaves out the resources that would split the batch while a lagging one catches up.
-func (c *change) selectDueTransfers(operation *Operation) (due []*Transfer) {
-	var all []*Transfer
-	for index := range operation.Transfers {
-		transfer := &operation.Transfers[index]
-		all = append(all, transfer)
-		if slices.Contains(operation.LaggingResources, transfer.Resource) && transfer.ArrivedAt.IsZero() &&
-			(!c.hasCurrentHealth(operation) || c.isLagging(transfer.Resource)) {
-			due = append(due, transfer)
-		}
-	}
-	if len(due) > 0 {
-		return due
-	}
-	if operation.LaggingResources != nil {
-		operation.LaggingResources, operation.PhaseStartedAt = nil, c.Now
-	}
-	return all
 }
 
 // reportHandoffWaits passes on what the agents' running handoffs are waiting for.

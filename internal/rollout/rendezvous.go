@@ -1,43 +1,50 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/ownership"
 )
 
-// A resource that is ready waits this long, with writes flowing, for the rest of its batch. In a cutover, that covers
-// the longest warm-up of buffers and sessions.
-const (
-	forwardRendezvousTimeout = 12 * time.Second
-	returnRendezvousTimeout  = time.Second
-)
+// forwardRendezvousTimeout is how long the ready resources of a cutover wait, with writes flowing, for one that has no running
+// handoff. The leader has undone the cutover by then, so it ends only a rendezvous whose agent has lost its state.
+const forwardRendezvousTimeout = forwardTimeout + 5*time.Second
 
-// buildRendezvous lets one agent schedule the holds of an operation. Only first attempts wait for each other.
+// buildRendezvous lets one agent schedule the holds of an operation. The attempts of a cutover wait for each other until one
+// has held writes, and the first attempts of a return for as long as their optional preparation lasts.
 func (c *change) buildRendezvous(operation *Operation, transfer *Transfer) ownership.Rendezvous {
 	if len(operation.Transfers) < 2 || operation.Command.DryRun {
 		return ownership.Rendezvous{}
 	}
 	rendezvous := ownership.Rendezvous{Timeout: forwardRendezvousTimeout, Group: c.findHoldGroup(transfer.Resource)}
-	if operation.Phase == PhaseReturn {
-		rendezvous.Timeout = returnRendezvousTimeout
-	}
+	var runningAgent string
 	for index := range operation.Transfers {
-		if origin := c.getOriginRecord(&operation.Transfers[index]); origin.Role == ownership.RoleOwner && origin.Primary != "" {
-			rendezvous.Agent = origin.Primary
+		other := &operation.Transfers[index]
+		if origin := c.getOriginRecord(other); origin.Role == ownership.RoleOwner {
+			rendezvous.Agent = cmp.Or(origin.Primary, rendezvous.Agent)
 			rendezvous.Count++
 		}
-	}
-	for _, other := range operation.Transfers {
-		if running := other.Pending.Handoff; running.Generation == operation.Generation && running.Rendezvous.Agent != "" {
-			rendezvous.Agent = running.Rendezvous.Agent
+		if running := &other.Pending.Handoff; running.Generation == operation.Generation {
+			runningAgent = cmp.Or(running.Rendezvous.Agent, runningAgent)
 		}
 	}
-	if transfer.AttemptCount > 1 {
+	rendezvous.Agent = cmp.Or(runningAgent, rendezvous.Agent)
+	if operation.Phase == PhaseReturn {
+		rendezvous.Timeout = ownership.ReturnPreparationTimeout
+	}
+	if operation.Phase == PhaseReturn && transfer.AttemptCount > 1 || operation.Phase == PhaseCutover && operation.hasHeldWrites() {
 		rendezvous.Count = 0
 	}
 	return rendezvous
+}
+
+// hasHeldWrites reports whether an order of the operation's cutover is known to have held writes.
+func (o *Operation) hasHeldWrites() bool {
+	return slices.ContainsFunc(o.Transfers, func(transfer Transfer) bool {
+		return transfer.AttemptCount > 0 && !o.Command.DryRun && (!transfer.ArrivedAt.IsZero() || transfer.Holds.Reported > 0)
+	})
 }
 
 // findHoldGroup returns the first store of the plan's hold group that has resource, or "".

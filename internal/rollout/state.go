@@ -194,8 +194,6 @@ type Operation struct {
 	ReadyWeight domain.Weight `json:"ready_weight,omitempty"`
 	// LagBytes is the lag at its last decrease in PhaseReadiness.
 	LagBytes uint64 `json:"lag_bytes,omitempty"`
-	// LaggingResources are handed over first. The others follow once these have caught up.
-	LaggingResources []string `json:"lagging_resources,omitempty"`
 	// HookLevel is the number of hook stages that the advance has reached, and HookSequence its last call.
 	HookLevel      int    `json:"hook_level,omitempty"`
 	HookSequence   uint64 `json:"hook_sequence,omitempty"`
@@ -253,9 +251,9 @@ type Transfer struct {
 	AbortCount   int         `json:"abort_count,omitempty"`
 	RetryAt      time.Time   `json:"retry_at,omitzero"`
 	Holds        HoldAccount `json:"holds,omitzero"`
-	// PreparationDuration is the time that the attempts have spent on work which the next one reuses.
-	PreparationDuration time.Duration `json:"preparation_duration,omitempty"`
-	// DeclinedSince is when the first declined attempt since the last election was ordered.
+	// FirstFailedAt is the end of the first attempt that has not waited for a long transaction, plus the later ones' waits for the batch.
+	FirstFailedAt time.Time `json:"first_failed_at,omitzero"`
+	// DeclinedSince is the start of the declineTimeout. An election clears it.
 	DeclinedSince time.Time `json:"declined_since,omitzero"`
 	// FailingSince is when the attempts began to fail in FailingEpoch of the origin.
 	FailingSince time.Time    `json:"failing_since,omitzero"`

@@ -24,6 +24,7 @@ func (c *change) adoptTimers(operation *Operation) {
 	for index := range operation.Transfers {
 		transfer := &operation.Transfers[index]
 		resetTimer(&transfer.ArrivedAt, c.Now)
+		resetTimer(&transfer.FirstFailedAt, c.Now)
 		resetTimer(&transfer.DeclinedSince, c.Now)
 		resetTimer(&transfer.FailingSince, c.Now)
 		resetTimer(&transfer.Pending.OrderedAt, c.Now.Add(-ownership.StallLimit))

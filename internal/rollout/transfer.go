@@ -159,6 +159,11 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	}
 	transfer.Pending, transfer.RetryAt = Order{}, c.Now.Add(min(time.Duration(transfer.AttemptCount)*retryDelayStep, maxRetryDelay))
 	transfer.HasLongTransaction = call.Result.HasLongTransaction
+	if !transfer.FirstFailedAt.IsZero() {
+		transfer.FirstFailedAt = transfer.FirstFailedAt.Add(call.Result.GetRendezvousDuration())
+	} else if !transfer.HasLongTransaction {
+		transfer.FirstFailedAt = c.Now
+	}
 	// A primary that has held writes or waited for a transaction was serving until now.
 	if transfer.FailingSince.IsZero() || call.Result.HoldDuration > 0 || transfer.HasLongTransaction {
 		transfer.FailingSince, transfer.FailingEpoch = c.Now, origin.Epoch
@@ -167,10 +172,9 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 		}
 	}
 	if call.Error == "" {
-		if call.Result.Outcome == ownership.OutcomeDeclined && !transfer.HasLongTransaction && transfer.DeclinedSince.IsZero() {
-			transfer.DeclinedSince = order.OrderedAt
+		if call.Result.Outcome == ownership.OutcomeDeclined {
+			c.noteDecline(operation, transfer, order, call.Result)
 		}
-		transfer.PreparationDuration += call.Result.GetPreparationDuration()
 		transfer.Holds.addResult(order, call.Result, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)
 		if order.ID.Generation < operation.Generation {

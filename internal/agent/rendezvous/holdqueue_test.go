@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,20 +14,33 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+func (q *HoldQueue) tryAdmit(now time.Time, request api.RendezvousRequest) bool {
+	q.ObserveRequest(now, request)
+	q.AdmitWaiting(now)
+	return q.IsAdmitted(request.Resource)
+}
+
 func TestARendezvousCompletesOnceEachResourceOfItsGenerationHasCalled(t *testing.T) {
-	var table Table
-	isCompleteAfter := func(generation domain.Generation, resource string) bool {
-		return table.tryAdmit(api.RendezvousRequest{Generation: generation, Resource: resource, Count: 2})
-	}
-	require.False(t, isCompleteAfter(1, "orders"))
-	require.False(t, isCompleteAfter(1, "orders"))
-	require.False(t, isCompleteAfter(2, "payments"))
-	require.True(t, isCompleteAfter(1, "payments"))
-	require.True(t, isCompleteAfter(1, "orders"))
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		isCompleteAfter := func(generation domain.Generation, resource string) bool {
+			select {
+			case <-table.submitRequest(api.RendezvousRequest{Generation: generation, Resource: resource, Count: 2}):
+				return true
+			default:
+				return false
+			}
+		}
+		require.False(t, isCompleteAfter(1, "orders"))
+		require.False(t, isCompleteAfter(1, "orders"))
+		require.False(t, isCompleteAfter(2, "payments"))
+		require.True(t, isCompleteAfter(1, "payments"))
+		require.True(t, isCompleteAfter(1, "orders"))
+	})
 }
 
 func TestAHoldQueueWaitsNeitherForAMissingHandoffNorForADeadOne(t *testing.T) {
-	queue, now := newHoldQueue(), time.Now()
+	queue, now := &HoldQueue{}, time.Now()
 	tryAdmit := func(index int) bool {
 		return queue.tryAdmit(now, api.RendezvousRequest{Resource: fmt.Sprint(index), Count: 100, Timeout: time.Second, Hosts: []string{"host"}})
 	}
@@ -42,7 +56,7 @@ func TestAHoldQueueWaitsNeitherForAMissingHandoffNorForADeadOne(t *testing.T) {
 
 func TestAHostWithMoreCoresRunsMoreHolds(t *testing.T) {
 	for coreCount, expectedCount := range map[int]int{0: 1, 4: 1, 15: 1, 16: 2, 32: 4} {
-		queue, now, admittedCount := newHoldQueue(), time.Now(), 0
+		queue, now, admittedCount := &HoldQueue{}, time.Now(), 0
 		for index := range 10 {
 			if queue.tryAdmit(now, api.RendezvousRequest{Resource: fmt.Sprint(index), Hosts: []string{"host"}, CoreCount: coreCount}) {
 				admittedCount++
@@ -55,7 +69,7 @@ func TestAHostWithMoreCoresRunsMoreHolds(t *testing.T) {
 func TestAHoldQueueBoundsEachHostAndKeepsGroupsTogether(t *testing.T) {
 	const resourceCount = 60
 	for seed := range uint64(30) {
-		random, queue, now := rand.New(rand.NewPCG(seed, 0)), newHoldQueue(), time.Now()
+		random, queue, now := rand.New(rand.NewPCG(seed, 0)), &HoldQueue{}, time.Now()
 		groupSize := []int{1, 3, resourceCount}[seed%3]
 		var waiting []api.RendezvousRequest
 		for _, index := range random.Perm(resourceCount) {
@@ -68,7 +82,7 @@ func TestAHoldQueueBoundsEachHostAndKeepsGroupsTogether(t *testing.T) {
 		for len(waiting) > 0 {
 			admitted := slices.DeleteFunc(slices.Clone(waiting), func(request api.RendezvousRequest) bool { return !queue.tryAdmit(now, request) })
 			require.NotEmpty(t, admitted, "seed %d", seed)
-			waiting = slices.DeleteFunc(waiting, func(request api.RendezvousRequest) bool { return queue.isAdmitted(request.Resource) })
+			waiting = slices.DeleteFunc(waiting, func(request api.RendezvousRequest) bool { return queue.IsAdmitted(request.Resource) })
 			holdCounts := map[string]int{}
 			for _, request := range admitted {
 				isSplit := slices.ContainsFunc(waiting, func(other api.RendezvousRequest) bool { return other.Group == request.Group })
@@ -83,4 +97,61 @@ func TestAHoldQueueBoundsEachHostAndKeepsGroupsTogether(t *testing.T) {
 			now = now.Add(backlogAllowance)
 		}
 	}
+}
+
+func TestAHandoffThatHasEndedOrFallenSilentIsNotReady(t *testing.T) {
+	queue, now := &HoldQueue{}, time.Now()
+	tryAdmit := func(resource string, hasEnded bool) bool {
+		return queue.tryAdmit(now, api.RendezvousRequest{Resource: resource, Count: 3, Timeout: time.Minute, HasEnded: hasEnded})
+	}
+	tryAdmit("declined", true)
+	tryAdmit("deposed", false)
+	require.False(t, tryAdmit("orders", false))
+	tryAdmit("deposed", true)
+	require.False(t, tryAdmit("declined", false))
+	now = now.Add(2 * renewalTimeout)
+	require.False(t, tryAdmit("deposed", false))
+	require.False(t, tryAdmit("orders", false))
+	require.True(t, tryAdmit("declined", false))
+	tryAdmit("orders", true)
+	require.True(t, tryAdmit("orders", false), "a later attempt waits for no other")
+}
+
+func TestAHoldQueueWaitsForAsLongAsAHandoffReportsItsPreparation(t *testing.T) {
+	queue, now := &HoldQueue{}, time.Now()
+	request := api.RendezvousRequest{Resource: "orders", Count: 2, Timeout: 2 * time.Second}
+	for range 100 {
+		now = now.Add(time.Second)
+		require.False(t, queue.tryAdmit(now, request))
+		queue.ObservePreparation(now, "large")
+	}
+	queue.ObservePreparation(now.Add(time.Second), request.Resource)
+	require.True(t, queue.tryAdmit(now.Add(request.Timeout), request))
+}
+
+func TestAHandoffThatHasGoneOnAloneEndsTheWaitOfTheOthers(t *testing.T) {
+	queue, now := &HoldQueue{}, time.Now()
+	require.False(t, queue.tryAdmit(now, api.RendezvousRequest{Resource: "orders", Count: 2, Timeout: time.Minute}))
+	queue.tryAdmit(now, api.RendezvousRequest{Resource: "payments", HasEnded: true})
+	require.True(t, queue.IsAdmitted("orders"))
+}
+
+func TestHoldsOverlapOnIdleCoresAndStartWithoutPolling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const resourceCount = 5
+		var table Table
+		startedAt, delays := time.Now(), make(chan time.Duration)
+		for index := range resourceCount {
+			go func() {
+				request := &api.RendezvousRequest{Resource: fmt.Sprint(index), Count: resourceCount, Hosts: []string{"host"}, IdleCoreCount: 3}
+				for response := (&api.RendezvousResponse{IsQueued: true}); response.IsQueued; {
+					response, _ = table.AwaitRendezvous(t.Context(), request)
+				}
+				delays <- time.Since(startedAt)
+			}()
+		}
+		for _, expected := range []time.Duration{0, holdSpacing, 2 * holdSpacing, admissionTimeout, admissionTimeout + holdSpacing} {
+			require.Equal(t, expected, <-delays)
+		}
+	})
 }
