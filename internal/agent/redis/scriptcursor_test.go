@@ -100,6 +100,9 @@ func TestLuaCodeCannotKeepAWriteFromTheReplicas(t *testing.T) {
 	for _, statement := range []string{
 		"redis.set_repl(redis.REPL_AOF)", "redis.set_repl(redis.REPL_REPLICA)", "redis['set_' .. 'repl'](0)",
 		"local api = redis api['set_' .. 'repl'](0)", "_G.redis.set_repl(0)", "rawget(_G, 'red' .. 'is')['set_' .. 'repl'](0)",
+		"loadstring('redis.set_repl(0)')()", "loadstring('red' .. 'is.set_' .. 'repl(0)')()", "loadstring([[loadstring('redis.set_repl(0)')()]])()",
+		"local parts = {'.set_repl(0)', 'redis'} load(function() return table.remove(parts) end)()",
+		"pcall(function() getfenv()['red' .. 'is']['set_' .. 'repl'](0) end)", // Valkey has no getfenv.
 	} {
 		body := statement + " return redis.call('INCR', 'count')"
 		library := "#!lua name=shop\nredis.register_function('count', function() " + body + " end)"
@@ -110,5 +113,20 @@ func TestLuaCodeCannotKeepAWriteFromTheReplicas(t *testing.T) {
 	}
 	p.stopFollowing()
 	restartServer(t, p.primary)
-	require.Equal(t, "18", p.primary.client.Get(t.Context(), "count").Val())
+	require.Equal(t, "33", p.primary.client.Get(t.Context(), "count").Val())
+}
+
+func TestCompiledLuaCodeGetsTheRepliesOfADirectConnection(t *testing.T) {
+	t.Parallel()
+	p := startDataPair(t, "")
+	for _, expression := range []string{
+		"loadstring('return select(2, ...) -- comment')('a', 'b')", "select(2, loadstring('end'))", "select(2, loadstring('return 1 end', 'name'))",
+		`select(2, pcall(loadstring('\nerror("failure")')))`, "loadstring('return redis.call([[GET]], [[key]])')()", "load(function() end)()",
+		"loadstring('return ARGV[1]')()", "select('#', loadstring(''))", "pcall(function() return getfenv(1).tostring(getfenv(0).math.pi) end)",
+	} {
+		script := "return tostring((" + expression + "))"
+		expected, err := p.primary.client.Eval(t.Context(), script, nil, "argument").Text()
+		require.NoError(t, err, expression)
+		require.Equal(t, expected, p.runInSession(1000, []string{"EVAL", script, "0", "argument"}).GetText(), expression)
+	}
 }

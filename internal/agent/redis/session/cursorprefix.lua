@@ -1,4 +1,4 @@
-local redis, server, _G = (function(tag_offset, cursor_limit, cursor_indexes, is_library)
+local redis, server, _G, loadstring, load, getfenv = (function(tag_offset, cursor_limit, cursor_indexes, is_library)
   local function wrap_call(name)
     return function(...)
       local command = ...
@@ -21,7 +21,32 @@ local redis, server, _G = (function(tag_offset, cursor_limit, cursor_indexes, is
     redis.set_repl(redis.REPL_ALL)
   end
   local globals = {redis = api, server = api}
-  if not is_library then return setmetatable(api, {__index = redis}), api, setmetatable(globals, {__index = _G}) end
+  local function list_locals() return api, api, globals, globals.loadstring, globals.load, globals.getfenv end
+  function globals.loadstring(code, name)
+    local chunk, message = loadstring(code, name)
+    if not chunk then return chunk, message end
+    chunk, message = loadstring('local redis, server, _G, loadstring, load, getfenv = ... return function(...) ' .. code .. '\nend', name or code)
+    if not chunk then return chunk, message end
+    return chunk(list_locals())
+  end
+  function globals.load(read_part, name)
+    local parts = {}
+    for part in read_part do
+      if part == '' then break end
+      parts[#parts + 1] = part
+    end
+    return globals.loadstring(table.concat(parts), name or '=(load)')
+  end
+  function globals.getfenv(level)
+    level = level or 1
+    local environment = getfenv(type(level) == 'number' and level > 0 and level + 1 or level)
+    return environment == _G and globals or environment
+  end
+  if not is_library then
+    setmetatable(api, {__index = redis})
+    setmetatable(globals, {__index = _G})
+    return list_locals()
+  end
   local names = {'log', 'LOG_DEBUG', 'LOG_VERBOSE', 'LOG_NOTICE', 'LOG_WARNING', 'REDIS_VERSION', 'REDIS_VERSION_NUM'}
   for index = 1, #names do api[names[index]] = redis[names[index]] end
   function api.register_function(definition, positional_callback)
@@ -35,5 +60,5 @@ local redis, server, _G = (function(tag_offset, cursor_limit, cursor_indexes, is
     definition.callback = run_callback
     return redis.register_function(definition)
   end
-  return api, api, globals
+  return list_locals()
 end)

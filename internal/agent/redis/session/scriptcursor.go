@@ -24,9 +24,12 @@ var callPattern = regexp.MustCompile(`call\b(\s*\(\s*(?:'[\w.|-]+'|"[\w.|-]+")\s
 // apiPattern matches each use of a table that leads to set_repl, and captures the field that a plain access names.
 var apiPattern = regexp.MustCompile(`\b(?:redis|server|_G)\b(\s*\.\s*\w+)?`)
 
-// mayLimitReplication also reports an alias of the table, and a computed field.
+// indirectionPattern matches the functions that compile code or return the global table. The prefix replaces them too.
+var indirectionPattern = regexp.MustCompile(`\b(?:loadstring|load|getfenv)\b`)
+
+// mayLimitReplication also reports an alias of the table, a computed field, and computed code.
 func mayLimitReplication(code string) bool {
-	return strings.Contains(code, "set_repl") || slices.ContainsFunc(apiPattern.FindAllStringSubmatch(code, -1), func(match []string) bool {
+	return strings.Contains(code, "set_repl") || indirectionPattern.MatchString(code) || slices.ContainsFunc(apiPattern.FindAllStringSubmatch(code, -1), func(match []string) bool {
 		return match[1] == "" || strings.HasPrefix(match[0], "_G")
 	})
 }
