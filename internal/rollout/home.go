@@ -184,6 +184,7 @@ func (c *change) takeStateByForce(command api.Command) {
 // seizeState is the part of takeStateByForce that a takeover shares.
 func (c *change) seizeState() {
 	c.startEpoch(c.Site)
+	c.recordSeizedFinalization()
 	switch {
 	case c.site.IsVerified(c.RestoreID):
 	case c.RestoreID != "":

@@ -75,6 +75,8 @@ type State struct {
 	FinalizedBatches []string `json:"finalized_batches,omitempty"`
 	// ReportedFinalizedBatches are those that the proxies have reported to an unconfirmed state. It is replaced.
 	ReportedFinalizedBatches []string `json:"reported_finalized_batches,omitempty"`
+	// SeizedFinalization is replaced, and never modified.
+	SeizedFinalization *SeizedFinalization `json:"seized_finalization,omitempty"`
 	// TakeoverVersion is the state that has committed the last takeover, also one of stateless services.
 	TakeoverVersion Version       `json:"takeover_version,omitzero"`
 	Takeover        *SiteTakeover `json:"takeover,omitempty"`

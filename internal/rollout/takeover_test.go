@@ -377,3 +377,63 @@ func TestAFinalizationEndsNoWaitThatATakeoverWouldReport(t *testing.T) {
 		require.Equal(t, map[bool]api.Loss{true: api.LossNone, false: api.LossRecentWrites}[isCutFirst], entry.Loss)
 	}
 }
+
+func TestATakeoverReportsTheLossOfAFinalizationThatAnEarlierCommandHasEnded(t *testing.T) {
+	for name, prepare := range map[string]func(*modelCluster){
+		"late replicas": func(c *modelCluster) {
+			answersAt := c.now.Add(lateReplicaTimeout / 2)
+			c.editObservation = func(observation *Observation) {
+				if c.now.Before(answersAt) {
+					observation.Health.Replicas["orders"] = nil
+				}
+			}
+		},
+		"stateless takeover": func(c *modelCluster) {
+			c.requireTakeover(api.CommandDone, api.Command{Site: ridge, IsStatelessOnly: true})
+		},
+		"forced move": func(c *modelCluster) {
+			c.submitCommand(north, api.Command{Kind: api.CommandMoveControl, Site: north, Force: true})
+			c.runFor(2 * fenceTimeout)
+		},
+	} {
+		for _, command := range []api.Command{finalizeShopCommand, finalizeCommand} {
+			t.Run(name+"/"+string(command.Kind), func(t *testing.T) {
+				c := startWaitingCluster(t)
+				c.submitCommand(ridge, command)
+				c.runUntil("ridge has committed the finalization", func() bool { return c.sites[ridge].state.Migration.hasFinalizedBatch("shop") })
+				prepare(c.loseSite())
+				require.Equal(t, api.LossRecentWrites, findLoss(*c.requireTakeover(api.CommandDone, api.Command{Site: ridge}).Takeover, "orders"))
+			})
+		}
+	}
+}
+
+func TestAnInterruptedFinalizationEndsNoWaitOnceTheOtherSiteHasAnswered(t *testing.T) {
+	c := startWaitingCluster(t)
+	// The command waits for a majority of replicas, and so commits nothing.
+	c.editObservation = func(observation *Observation) { observation.Health.Replicas["orders"] = nil }
+	commandID := c.submitCommand(ridge, finalizeShopCommand)
+	c.runUntil("north has stored the command", func() bool { return c.sites[north].state.Migration.HasOperation(commandID) })
+	c.loseSite().requireTakeover(api.CommandDone, api.Command{Site: ridge, IsStatelessOnly: true})
+	c.runUntil("the command has ended", func() bool { return c.getProgress(ridge, commandID).Result.Outcome != "" })
+	c.editObservation = nil
+	require.False(t, c.getRecord(ridge, "orders").IsFinal())
+	require.Equal(t, api.LossRecentWrites, findLoss(c.inspectTakeover(north, false, LostSiteProbe{}), "orders"))
+	c.isCut = false
+	c.runFor(5 * time.Second)
+	require.Equal(t, api.LossNone, findLoss(c.loseSite().inspectTakeover(north, false, LostSiteProbe{}), "orders"))
+}
+
+// startWaitingCluster makes ridge the home and the owner of everything. The resource "orders" waits for both sites.
+func startWaitingCluster(t *testing.T) *modelCluster {
+	c := startCluster(t, 1).moveAllBatches()
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandMoveControl, Site: ridge})
+	for site := range c.sites {
+		c.applyTransition(site, "orders", ownership.Transition{Kind: ownership.StartWaiting, Basis: c.getRecord(site, "orders")})
+	}
+	return c
+}
+
+func findLoss(report api.TakeoverReport, resource string) api.Loss {
+	return report.Resources[slices.IndexFunc(report.Resources, func(entry api.ResourceTakeover) bool { return entry.Name == resource })].Loss
+}

@@ -87,7 +87,7 @@ func (c *change) markOutdatedCaches(entries []api.ResourceTakeover) {
 func (c *change) inspectResource(resource inventory.Resource, hasUnloggedTables bool) api.ResourceTakeover {
 	record := c.Records[c.Site][resource.Name]
 	entry := api.ResourceTakeover{Name: resource.Name, Loss: api.LossNone, IsOwned: record.Role == ownership.RoleOwner, WaitedForBothSites: record.WaitsForBothSites}
-	entry.WaitedForBothSites = entry.WaitedForBothSites && (entry.IsOwned || !c.isBeingFinalized(resource.Name))
+	entry.WaitedForBothSites = entry.WaitedForBothSites && (entry.IsOwned || !slices.Contains(c.listFinalizingResources(), resource.Name))
 	entry.LosesUnloggedTables = hasUnloggedTables && !entry.IsOwned
 	if record.Role == ownership.RoleReleased {
 		// The other site confirms no write until this one follows, if its own record has the wait.
@@ -140,12 +140,36 @@ func (c *change) inspectResource(resource inventory.Resource, hasUnloggedTables 
 
 func waitsForBothSites(record ownership.Record) bool { return record.WaitsForBothSites }
 
-// isBeingFinalized reports whether the other site may have finalized resource since this one last heard it, which ends the wait for both sites.
-func (c *change) isBeingFinalized(resource string) bool {
-	return slices.ContainsFunc(c.state.listRunning(), func(running *Operation) bool {
-		kind := running.Command.Kind
-		return (kind == api.CommandFinalize || kind == api.CommandFinalizeBatch) && !running.Command.DryRun && slices.Contains(running.Resources, resource)
-	})
+// SeizedFinalization outlasts a finalization that was running when a site took the migration state by force. The other site may
+// have completed it, until it has stored Version.
+type SeizedFinalization struct {
+	Version   Version  `json:"version"`
+	Resources []string `json:"resources"`
+}
+
+// listFinalizingResources returns those that the other site may have finalized since this one last heard it, which ends the wait for both sites.
+func (c *change) listFinalizingResources() (names []string) {
+	if seized := c.state.SeizedFinalization; seized != nil {
+		names = slices.Clone(seized.Resources)
+	}
+	for _, running := range c.state.listRunning() {
+		if kind := running.Command.Kind; (kind == api.CommandFinalize || kind == api.CommandFinalizeBatch) && !running.Command.DryRun {
+			names = append(names, running.Resources...)
+		}
+	}
+	return names
+}
+
+func (c *change) recordSeizedFinalization() {
+	if names := c.listFinalizingResources(); len(names) > 0 {
+		c.state.SeizedFinalization = &SeizedFinalization{Version: c.getNextVersion(), Resources: slices.Compact(slices.Sorted(slices.Values(names)))}
+	}
+}
+
+func (c *change) clearSeizedFinalization() {
+	if seized := c.state.SeizedFinalization; seized != nil && c.hasPeerMirrored(seized.Version) {
+		c.state.SeizedFinalization = nil
+	}
 }
 
 // findLastingBlocker says why resource cannot be taken over, whatever its replicas hold, or returns "".
