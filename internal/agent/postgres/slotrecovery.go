@@ -17,8 +17,6 @@ import (
 const (
 	// missingSlotQueryTimeout applies to a standby that is starting, or that holds a lock on a catalog.
 	missingSlotQueryTimeout = 500 * time.Millisecond
-	// slotOfferTimeout limits how long a replica that does not answer delays the promotion of one that lacks a slot.
-	slotOfferTimeout = 2 * time.Second
 	// slotInstallationTimeout limits the download of the WAL that the slots of a lagging consumer need.
 	slotInstallationTimeout = 15 * time.Second
 )
@@ -29,7 +27,7 @@ type PeerSlot struct {
 	Host slots.Host
 }
 
-// SlotRequester sends the slots of each other replica that are not in excludedNames, and closes the channel after the last answer.
+// SlotRequester sends the slots of each other replica that are not in excludedNames, and closes the channel after the last answer that it waits for.
 type SlotRequester func(ctx context.Context, excludedNames []string) <-chan []PeerSlot
 
 // recoverSlots precedes a promotion. It stops the standby if it installs a copy. A slot that no reachable replica has must not
@@ -62,7 +60,7 @@ func (e *Engine) findMissingSlots(ctx context.Context) (map[string]PeerSlot, err
 	if err := errors.Join(listErr, logErr, err); err != nil {
 		return nil, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, slotOfferTimeout)
+	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	offered := map[string]PeerSlot{}
 	for answer := range e.RequestSlots(ctx, presentNames) {
@@ -78,7 +76,7 @@ func (e *Engine) findMissingSlots(ctx context.Context) (map[string]PeerSlot, err
 		}
 	}
 	if len(missingNames) > 0 {
-		return offered, fmt.Errorf("no replica has offered a copy of %v within %s", missingNames, slotOfferTimeout)
+		return offered, fmt.Errorf("no replica has offered a copy of %v", missingNames)
 	}
 	return offered, nil
 }
