@@ -8,11 +8,11 @@ import (
 	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestAnExtensionThatIsFirstUsedDuringAHandoff(t *testing.T) {
+// The drain does not hold a direct client or a background worker, and a sealed server answers no query.
+func TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSeal(t *testing.T) {
 	c, execute := startRecheckedServer(t)
-	recheck, err := c.StartRecheck(t.Context())
-	require.NoError(t, err)
-	defer recheck.Close()
+	recheck := startHostRecheck(t, c, removeCitext)
+	require.NoError(t, recheck.FindBlocker(t.Context(), StageDrained))
 	execute("CREATE EXTENSION citext")
-	knownbug.Expect(t, "W70", recheck.FindBlocker(t.Context(), StageDrained) == nil, "the handoff continues without a check that the target has the extension")
+	knownbug.Expect(t, "W70", recheck.FindBlocker(t.Context(), StageSealed) == nil, "the handoff continues although the target lacks the extension")
 }

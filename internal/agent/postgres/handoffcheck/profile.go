@@ -145,9 +145,22 @@ func (c *Checker) readConfiguration(ctx context.Context) (configuration prefligh
 	return configuration, err
 }
 
-func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage) error {
+func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage) (err error) {
+	if err := c.readCatalogs(ctx, usage, nil); err != nil {
+		return err
+	}
+	usage.UnloggedRelations, err = c.newUnloggedInspector(false).listUsedRelations(ctx, StageOpen)
+	if err != nil {
+		return err
+	}
+	usage.Archive, err = c.Archive.ReadBacklog(ctx)
+	return err
+}
+
+// readCatalogs sets the slots of usage, and what it needs of a host. It logs in to the databases with databaseOIDs, or to all if that is nil.
+func (c *Checker) readCatalogs(ctx context.Context, usage *preflight.Usage, databaseOIDs []uint32) error {
 	const instanceQuery = `SELECT
-		array(SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2),
+		array(SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND ($1::oid[] IS NULL OR oid = ANY ($1))),
 		array(SELECT unnest(ARRAY[datcollate, datctype]) FROM pg_database),
 		array(SELECT datcollate FROM pg_database WHERE datlocprovider = 'c'),
 		EXISTS (SELECT FROM pg_database WHERE datlocprovider = 'i'),
@@ -162,7 +175,7 @@ func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage) error {
 			array(SELECT regexp_replace(probin, '^\$libdir/|\.so$', '', 'g') || '.so' FROM pg_proc WHERE probin IS NOT NULL
 				UNION SELECT extname || '.control' FROM pg_extension)`
 	var databases []string
-	err := c.Pool.QueryRow(ctx, instanceQuery).Scan(&databases, &usage.Locales, &usage.CollationLocales, &usage.UsesICU, &usage.Files, &usage.Slots)
+	err := c.Pool.QueryRow(ctx, instanceQuery, databaseOIDs).Scan(&databases, &usage.Locales, &usage.CollationLocales, &usage.UsesICU, &usage.Files, &usage.Slots)
 	if err != nil {
 		return err
 	}
@@ -179,10 +192,5 @@ func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage) error {
 		usage.Files = append(usage.Files, files...)
 		usage.UsesICU = usage.UsesICU || usesICU
 	}
-	usage.UnloggedRelations, err = c.newUnloggedInspector(false).listUsedRelations(ctx, StageOpen)
-	if err != nil {
-		return err
-	}
-	usage.Archive, err = c.Archive.ReadBacklog(ctx)
-	return err
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Recheck follows one handoff from before its preflight to its seal, and finds what replication does not
-// carry and the preflight has not seen. Without unlogged relations, it makes a constant number of system calls.
+// carry and the preflight has not seen. Without unlogged relations and differing hosts, it makes a constant number of system calls.
 type Recheck struct {
 	checker *Checker
 	// Transfer covers the unlogged relations whose contents do not block the handoff.
@@ -24,6 +24,7 @@ type Recheck struct {
 
 	mutex    sync.Mutex
 	unlogged *unloggedInspector
+	hosts    hostWatch
 	// The remaining fields hold the state at the start.
 	sequences         map[string]*unloggedRelation
 	slotNames         []string
@@ -42,7 +43,7 @@ func (c *Checker) StartRecheck(ctx context.Context) (*Recheck, error) {
 	if err == nil {
 		r.Transfer, err = c.PlanUnloggedTransfer(ctx, usedNames)
 	}
-	if err := errors.Join(err, slotError, configurationError, r.openSlotDirectories(ctx)); err != nil {
+	if err := errors.Join(err, slotError, configurationError, r.openSlotDirectories(ctx), r.hosts.startScan(ctx, c)); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -79,8 +80,9 @@ func (r *Recheck) FindBlocker(ctx context.Context, stage CheckStage) error {
 	}
 	findings = append(findings, preflight.CheckUsage(preflight.Usage{Slots: slots})...)
 	findings = append(findings, preflight.CheckDroppedSlots(r.listDroppedSlots())...)
-	blocker := preflight.JoinBlocking(preflight.ApplyWaivers(findings, r.checker.ListWaivers()))
-	return errors.Join(blocker, relationError, slotError, r.findNewSequence(), r.findSettingChange())
+	hostFindings, hostError := r.hosts.listFindings(ctx, r.checker, stage)
+	blocker := preflight.JoinBlocking(preflight.ApplyWaivers(append(findings, hostFindings...), r.checker.ListWaivers()))
+	return errors.Join(blocker, relationError, slotError, hostError, r.findNewSequence(), r.findSettingChange())
 }
 
 // findNewSequence blocks on a sequence that the other site may not have written to its init fork.

@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/peers"
+	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/inventory"
@@ -59,8 +60,8 @@ func (s Service) readProfile(ctx context.Context, request *api.ProfileRequest) (
 }
 
 // refreshFindings checks the primary and each replica that answers. Only the other site's replicas can
-// block a handoff. It returns an error if the one that would be promoted has not been checked.
-func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) ([]domain.Finding, error) {
+// block a handoff. It returns an error if the one that would be promoted has not been checked. recheck may be nil.
+func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool, recheck *handoffcheck.Recheck) ([]domain.Finding, error) {
 	source, err := m.Server.Checker.ReadProfile(ctx, true)
 	if err != nil {
 		return nil, err
@@ -82,6 +83,9 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool) 
 		profile, callError := peers.Call(ctx, m.Peers, peer.Name, rpc.ReadProfile, request)
 		var differences []domain.Finding
 		if callError == nil {
+			if recheck != nil && peer.Site != m.Server.Agent.Site {
+				recheck.WatchHost(peer.Name, source.Host, profile.Host)
+			}
 			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
 		}
 		mutex.Lock()
@@ -135,7 +139,7 @@ func (m *Maintainer) checkPeriodically(ctx context.Context) {
 		for m.Gate.HasBacklog() && clock.Sleep(ctx, readinessPollInterval) == nil {
 			continue
 		}
-		_, err := m.refreshFindings(ctx, false)
+		_, err := m.refreshFindings(ctx, false, nil)
 		if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil && ctx.Err() == nil {
 			m.Logger.Info("the preflight checks are incomplete", "error", err)
 		}

@@ -180,7 +180,7 @@ func (m *Maintainer) downloadSegment(ctx context.Context, agents []string, name 
 func (h *handoff) refreshFindingsWithSlotCopies(ctx context.Context, precedesHandoff bool) ([]domain.Finding, error) {
 	var deadline time.Time
 	for minFindingCount := math.MaxInt; ; {
-		findings, err := h.refreshFindings(ctx, precedesHandoff)
+		findings, err := h.refreshFindings(ctx, precedesHandoff, h.recheck)
 		if !preflight.IsBlockedOnlyBySlotCopies(findings) {
 			return findings, err
 		}

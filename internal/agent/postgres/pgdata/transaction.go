@@ -15,9 +15,10 @@ const (
 	transactionCommitPrepared  = 0x30
 	transactionAbortPrepared   = 0x40
 	transactionHasFlags        = 0x80
-	// These two are flags in the record's data.
+	// These three are flags in the record's data.
 	transactionHasDatabase        = 1 << 0
 	transactionHasSubtransactions = 1 << 1
+	transactionHasInvalidations   = 1 << 3
 	maxEndRecordSize              = 40_000
 )
 
@@ -79,4 +80,28 @@ func (r *Reader) ReadSubtransactions(record Record) (ids []uint32) {
 		ids = append(ids, takeWord())
 	}
 	return ids
+}
+
+// extraHeaderSizes has the headers of the top-level transaction and of the replication origin, which precede that of the main data.
+var extraHeaderSizes = map[byte]int{0xFC: 5, 0xFD: 3}
+
+// ReadChangedDatabase returns the OID of the database whose catalog a commit record changes, or 0.
+func (r *Reader) ReadChangedDatabase(record Record) uint32 {
+	const timestampSize, maxPrefixSize = 8, 64
+	if !record.hasTransactionOperation(transactionCommit, transactionCommitPrepared) || record.info&transactionHasFlags == 0 {
+		return 0
+	}
+	var prefix [maxPrefixSize]byte
+	size := 0
+	r.readBytes(record.start, min(int(record.size), maxPrefixSize), func(chunk []byte) { size += copy(prefix[size:], chunk) })
+	data := prefix[recordHeaderSize:]
+	for range len(extraHeaderSizes) {
+		data = data[extraHeaderSizes[data[0]]:]
+	}
+	data = data[mainDataHeaderSizes[data[0]]+timestampSize:]
+	// A record with invalidations always names its database.
+	if binary.NativeEndian.Uint32(data)&transactionHasInvalidations == 0 {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(data[4:])
 }
