@@ -41,7 +41,7 @@ var restartedNodes = map[string]string{
 var replicaRestartKeys = []string{"config_file", "wal_directory", "tablespace_directory"}
 
 // secretKeys may hold a credential, so a Difference omits their values.
-var secretKeys = []string{"url", "requirepass", "masterauth", "primaryauth"}
+var secretKeys = []string{"url", "requirepass", "masterauth", "primaryauth", "sentinel_password"}
 
 // Difference describes the change of one Entry.
 type Difference struct {

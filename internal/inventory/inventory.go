@@ -174,6 +174,8 @@ type Resource struct {
 	QueueTimeout time.Duration `yaml:"queue_timeout,omitempty"`
 	// SentinelName is the name by which the clients of a Redis ask Sentinel for its primary.
 	SentinelName string `yaml:"sentinel_name,omitempty"`
+	// SentinelPassword is the requirepass of its Sentinels.
+	SentinelPassword string `yaml:"sentinel_password,omitempty"`
 	// PatroniAPI is optional.
 	PatroniAPI *PatroniAPI `yaml:"patroni_api,omitempty"`
 	// PatroniStartCommand is a program and its arguments, with which an agent starts the Patroni of a detached server.

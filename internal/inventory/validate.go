@@ -149,6 +149,9 @@ func (v *validator) checkResources() {
 		}
 		v.checkClientTLS(field+".client_tls", resource.ClientTLS)
 		v.checkSentinelName(field+".sentinel_name", resource)
+		if resource.SentinelPassword != "" && resource.SentinelName == "" {
+			v.addProblem(field+".sentinel_password", "needs a sentinel_name")
+		}
 		for clientIndex, client := range resource.AllowedDirectClients {
 			v.checkValue(fmt.Sprintf("%s.allowed_direct_clients[%d].user", field, clientIndex), client.User, client.User != "", "a user name")
 		}

@@ -69,6 +69,7 @@ func TestLoadDeploymentNamesTheFileAndTheField(t *testing.T) {
 		"missing state directory":      {"state_directory: /var/lib/siteshift/north-control-1, ", "", "controls[0].state_directory: is missing"},
 		"unknown kind":                 {"kind: postgres", "kind: oracle", `resources[0].kind: is "oracle"`},
 		"Sentinel name with a space":   {"cache: true", "sentinel_name: my shop", `resources[1].sentinel_name: is "my shop"`},
+		"Sentinel password alone":      {"cache: true", "sentinel_password: secret", "resources[1].sentinel_password: needs a sentinel_name"},
 		"Patroni API of a Redis":       {"cache: true", "patroni_api: {port: 8008}", "resources[1].patroni_api: applies only to PostgreSQL"},
 		"Patroni API without a port":   {"kind: postgres", "kind: postgres\n    patroni_api: {}", "resources[0].patroni_api.port: is 0"},
 		"Patroni API on a used port":   {"kind: postgres", "kind: postgres\n    patroni_api: {port: 5432}", "resources[0].patroni_api.port: is"},

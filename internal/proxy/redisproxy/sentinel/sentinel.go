@@ -1,10 +1,11 @@
 // Package sentinel answers the discovery commands of Redis Sentinel, so that Sentinel's clients need no change. It
-// names the proxy as the primary of an adopted Redis, and the server that is the primary of any other. It reveals
-// only addresses, so it accepts any password.
+// names the proxy as the primary of an adopted Redis, and the server that is the primary of any other. A client
+// learns of a resource with a sentinel_password only after it has sent that.
 package sentinel
 
 import (
 	"context"
+	"crypto/subtle"
 	"net"
 	"sync"
 	"time"
@@ -31,8 +32,11 @@ type directory struct {
 	// primaries maps each sentinel_name to an address, which is empty if it is unknown.
 	primaries map[string]string
 	// peers are the Sentinel addresses of the site's other proxies.
-	peers []string
+	peers         []string
+	hasHiddenName bool
 }
+
+func (d *directory) needsPassword() bool { return d.hasHiddenName && len(d.primaries) == 0 }
 
 // server is the state that the sessions of one listener share.
 type server struct {
@@ -71,7 +75,8 @@ func (s *server) probePrimaries(ctx context.Context) {
 	probes.Wait()
 }
 
-func (s *server) buildDirectory() *directory {
+// buildDirectory omits the resources that need another password.
+func (s *server) buildDirectory(password string) *directory {
 	inv := s.GetInventory()
 	node, _ := inv.FindProxy(s.ProxyName)
 	built := &directory{primaries: map[string]string{}}
@@ -84,6 +89,10 @@ func (s *server) buildDirectory() *directory {
 	}
 	for _, resource := range inv.Resources {
 		if resource.SentinelName == "" {
+			continue
+		}
+		if expected := resource.SentinelPassword; expected != "" && subtle.ConstantTimeCompare([]byte(expected), []byte(password)) == 0 {
+			built.hasHiddenName = true
 			continue
 		}
 		address, _ := s.probedAddresses.Load(resource.Name)

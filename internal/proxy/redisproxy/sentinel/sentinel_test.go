@@ -29,6 +29,10 @@ func startListener(t *testing.T, getAdoption func(string) (bool, bool), servers 
 	for _, server := range servers {
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Address: server.Address})
 	}
+	return serveInventory(t, inv, getAdoption)
+}
+
+func serveInventory(t *testing.T, inv *inventory.Inventory, getAdoption func(string) (bool, bool)) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var server sync.WaitGroup
@@ -94,6 +98,37 @@ func TestUnknownPrimaryAndBadCommandsGetErrors(t *testing.T) {
 		reply, err := io.ReadAll(client)
 		require.NoError(t, err)
 		require.Contains(t, string(reply), expected)
+		require.NoError(t, client.Close())
+	}
+}
+
+func TestAResourceWithAPasswordIsKnownOnlyToClientsThatSendIt(t *testing.T) {
+	t.Parallel()
+	address := serveInventory(t, &inventory.Inventory{
+		Proxies: []inventory.Proxy{{Node: inventory.Node{Name: "own"}}},
+		Resources: []inventory.Resource{
+			{SentinelName: "shop", SentinelPassword: "first", ProxyAddress: "127.0.0.1:6380"}, {SentinelName: "locks", SentinelPassword: "second", ProxyAddress: "127.0.0.1:6381"},
+		},
+	}, func(string) (bool, bool) { return true, true })
+	const query = "SENTINEL MASTERS\r\n"
+	for login, expectedPrefix := range map[string]string{
+		"": "-NOAUTH", "AUTH\r\n": "-WRONGPASS", "AUTH other\r\n": "-WRONGPASS", "HELLO 3\r\n": "-NOAUTH", "HELLO 3 AUTH default other\r\n": "-WRONGPASS",
+		"SUBSCRIBE +switch-master\r\n": "-NOAUTH", "AUTH first\r\n": "+OK", "AUTH default first\r\n": "+OK", "HELLO 3 SETNAME AUTH AUTH default first\r\n": "%",
+	} {
+		client, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		_, err = io.WriteString(client, login+query+"QUIT\r\n")
+		require.NoError(t, err)
+		reply, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+		require.True(t, strings.HasPrefix(string(reply), expectedPrefix), "%q: %q", login, reply)
+		require.Equal(t, expectedPrefix[0] != '-', strings.Contains(string(reply), "6380"), login)
+		require.NotContains(t, string(reply), "6381", login)
+	}
+	for _, version := range []int{2, 3} {
+		client := goredis.NewSentinelClient(&goredis.Options{Addr: address, Protocol: version, Password: "second", ReadTimeout: testTimeout})
+		require.Equal(t, []string{"127.0.0.1", "6381"}, client.GetMasterAddrByName(t.Context(), "locks").Val())
 		require.NoError(t, client.Close())
 	}
 }

@@ -20,6 +20,8 @@ const (
 	switchChannel        = "+switch-master"
 	maxSubscriptionCount = 100
 	okReply              = "+OK\r\n"
+	loginRequiredReply   = "-NOAUTH Authentication required.\r\n"
+	wrongPasswordReply   = "-WRONGPASS invalid username-password pair or user is disabled.\r\n"
 )
 
 // session is one client connection.
@@ -30,7 +32,10 @@ type session struct {
 	// mutex guards the remaining fields, and orders the writes.
 	mutex         sync.Mutex
 	isRESP3       bool
+	password      string
 	subscriptions []subscription
+	// announced has the last address of each primary that the client may know.
+	announced map[string]string
 }
 
 // splitCommand is the bufio.SplitFunc for commands. It returns an inline one as an array too.
@@ -61,8 +66,8 @@ func (s *session) serveCommands(ctx context.Context) {
 	defer s.client.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	first := s.server.buildDirectory()
-	announcer.Go(func() { s.announceSwitches(ctx, first.primaries) })
+	s.announced = s.server.buildDirectory("").primaries
+	announcer.Go(func() { s.announceSwitches(ctx) })
 	commands := bufio.NewScanner(s.client)
 	commands.Buffer(nil, resp.MaxInspectedSize)
 	commands.Split(splitCommand)
@@ -81,10 +86,12 @@ func (s *session) serveCommands(ctx context.Context) {
 	}
 }
 
-func (s *session) writeReply(encodeLocked func() []byte) error {
+func (s *session) writeReply(encodeLocked func() []byte) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, err := s.client.Write(encodeLocked())
+	if reply := encodeLocked(); len(reply) > 0 {
+		_, err = s.client.Write(reply)
+	}
 	return err
 }
 
@@ -92,9 +99,17 @@ func (s *session) runCommandLocked(name string, arguments []string) []byte {
 	if (name == "SENTINEL" || name == "CLIENT") && len(arguments) > 0 {
 		name, arguments = name+" "+strings.ToUpper(arguments[0]), arguments[1:]
 	}
-	current := s.server.buildDirectory()
+	current := s.server.buildDirectory(s.password)
+	if current.needsPassword() && !slices.Contains([]string{"AUTH", "HELLO", "QUIT"}, name) {
+		return []byte(loginRequiredReply)
+	}
 	switch name {
-	case "AUTH", "QUIT", "CLIENT SETNAME", "CLIENT SETINFO":
+	case "AUTH":
+		if len(arguments) == 0 || !s.authenticateLocked(arguments[len(arguments)-1]) {
+			return []byte(wrongPasswordReply)
+		}
+		return []byte(okReply)
+	case "QUIT", "CLIENT SETNAME", "CLIENT SETINFO":
 		return []byte(okReply)
 	case "PING":
 		if len(s.subscriptions) > 0 && !s.isRESP3 {
@@ -102,7 +117,7 @@ func (s *session) runCommandLocked(name string, arguments []string) []byte {
 		}
 		return []byte("+PONG\r\n")
 	case "HELLO":
-		return s.selectProtocolLocked(arguments)
+		return s.selectProtocolLocked(current, arguments)
 	case "ROLE":
 		return encodeArray(resp.AppendBulkString(nil, "sentinel"), resp.EncodeCommand(slices.Sorted(maps.Keys(current.primaries))...))
 	case "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE":
@@ -149,11 +164,34 @@ func (s *session) runQueryLocked(current *directory, subcommand, primaryName str
 	return encodeUnknownCommand("SENTINEL " + subcommand)
 }
 
-func (s *session) selectProtocolLocked(arguments []string) []byte {
-	if len(arguments) > 0 {
-		if arguments[0] != "2" && arguments[0] != "3" {
-			return []byte("-NOPROTO unsupported protocol version\r\n")
+// authenticateLocked keeps the earlier password if it fails. Any user name is accepted.
+func (s *session) authenticateLocked(password string) bool {
+	visible := s.server.buildDirectory(password)
+	if visible.needsPassword() {
+		return false
+	}
+	if password != s.password {
+		maps.Copy(visible.primaries, s.announced)
+		s.password, s.announced = password, visible.primaries
+	}
+	return true
+}
+
+func (s *session) selectProtocolLocked(current *directory, arguments []string) []byte {
+	if len(arguments) > 0 && arguments[0] != "2" && arguments[0] != "3" {
+		return []byte("-NOPROTO unsupported protocol version\r\n")
+	}
+	hasPassword := false
+	// The options are AUTH with two arguments, and SETNAME with one.
+	for index := 1; index+2 < len(arguments) && !hasPassword; index += 2 {
+		if hasPassword = strings.EqualFold(arguments[index], "AUTH"); hasPassword && !s.authenticateLocked(arguments[index+2]) {
+			return []byte(wrongPasswordReply)
 		}
+	}
+	if !hasPassword && current.needsPassword() {
+		return []byte(loginRequiredReply)
+	}
+	if len(arguments) > 0 {
 		s.isRESP3 = arguments[0] == "3"
 	}
 	version := 2

@@ -55,22 +55,25 @@ func (s *session) markPushLocked(array []byte) []byte {
 }
 
 // announceSwitches publishes each primary that differs from the announced one, until ctx ends.
-func (s *session) announceSwitches(ctx context.Context, announced map[string]string) {
+func (s *session) announceSwitches(ctx context.Context) {
 	for clock.Sleep(ctx, clock.UntilTick(pollInterval)) == nil {
-		for name, address := range s.server.buildDirectory().primaries {
-			if address == "" || address == announced[name] {
-				continue
-			}
-			if announced[name] != "" {
-				oldHost, oldPort := s.splitAddress(announced[name])
-				host, port := s.splitAddress(address)
-				_ = s.writeReply(func() []byte {
-					return s.encodeSwitchLocked(strings.Join([]string{name, oldHost, oldPort, host, port}, " "))
-				})
-			}
-			announced[name] = address
-		}
+		_ = s.writeReply(s.encodeSwitchesLocked)
 	}
+}
+
+func (s *session) encodeSwitchesLocked() (messages []byte) {
+	for name, address := range s.server.buildDirectory(s.password).primaries {
+		if address == "" || address == s.announced[name] {
+			continue
+		}
+		if s.announced[name] != "" {
+			oldHost, oldPort := s.splitAddress(s.announced[name])
+			host, port := s.splitAddress(address)
+			messages = append(messages, s.encodeSwitchLocked(strings.Join([]string{name, oldHost, oldPort, host, port}, " "))...)
+		}
+		s.announced[name] = address
+	}
+	return messages
 }
 
 func (s *session) encodeSwitchLocked(payload string) (messages []byte) {
