@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"reflect"
 	"sync"
 	"time"
 
@@ -19,8 +20,10 @@ const reloadInterval = time.Second
 type Server struct {
 	files inventory.ClientTLS
 
-	mutex    sync.Mutex
-	config   *tls.Config
+	mutex  sync.Mutex
+	config *tls.Config
+	// material is that of config, from the first reload on.
+	material tlsserver.Material
 	loadedAt time.Time
 }
 
@@ -41,7 +44,11 @@ func NewServer(files *inventory.ClientTLS) (*Server, error) {
 func (s *Server) Accept(client net.Conn, adjust func(*tls.Config)) (*Connection, error) {
 	config := s.getConfig().Clone()
 	adjust(config)
-	return tlsserver.Accept(client, config)
+	connection, err := tlsserver.Accept(client, config)
+	if err == nil && s.files.CRLFile != "" {
+		connection.Guard = tlsserver.NewRevocationGuard(connection.ConnectionState(), s.getConfig)
+	}
+	return connection, err
 }
 
 // getConfig keeps the last configuration while the files are invalid, as they are during a rotation.
@@ -49,12 +56,22 @@ func (s *Server) getConfig() *tls.Config {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.loadedAt) >= reloadInterval {
-		if config, err := tlsserver.LoadConfig(s.files); err == nil {
-			s.config = config
-		} else {
+		if err := s.reloadLocked(); err != nil {
 			slog.Warn("cannot reload client_tls", "error", err)
 		}
 		s.loadedAt = time.Now()
 	}
 	return s.config
+}
+
+func (s *Server) reloadLocked() error {
+	material, err := tlsserver.ReadMaterial(s.files)
+	if err != nil || reflect.DeepEqual(material, s.material) {
+		return err
+	}
+	config, err := material.BuildConfig()
+	if err == nil {
+		s.config, s.material = config, material
+	}
+	return err
 }

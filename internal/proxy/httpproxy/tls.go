@@ -46,10 +46,14 @@ func (p *Proxy) AcceptEgress(listener net.Listener) net.Listener {
 
 func (l tlsListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
-	if loader := l.proxy.configuration.Load().listenerTLS[l.origin]; err == nil && loader != nil {
-		return loader.Accept(socket), nil
+	if loader := l.getLoader(); err == nil && loader != nil {
+		return loader.Accept(socket, l.getLoader), nil
 	}
 	return socket, err
+}
+
+func (l tlsListener) getLoader() *servicetls.Loader {
+	return l.proxy.configuration.Load().listenerTLS[l.origin]
 }
 
 // admitClient refuses a cleartext request at a listener with TLS, also on a connection from before it had that.

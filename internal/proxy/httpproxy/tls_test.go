@@ -240,3 +240,40 @@ func TestAMirrorCarriesTheVerifiedCaller(t *testing.T) {
 	require.Regexp(t, cartCallerPattern, <-callers)
 	require.Regexp(t, cartCallerPattern, <-callers)
 }
+
+func TestARevocationEndsOnlyThatClientsOpenConnections(t *testing.T) {
+	t.Parallel()
+	pki := newPKI(t)
+	var changed inventory.Inventory
+	f := newFixtureWithHandler(t, echoBody, pki.secureListeners, func(inv *inventory.Inventory) { changed = *inv })
+	revoked, valid := pki.issueConfig("revoked"), pki.issueConfig("cart")
+	connect := func(config *tls.Config) (sendCall func() error) {
+		connection, err := tls.Dial("tcp", f.north.egress.Addr().String(), config)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		reader := bufio.NewReader(connection)
+		return func() error {
+			_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: orders\r\n\r\n")
+			response, err := http.ReadResponse(reader, nil)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		}
+	}
+	sendRevokedCall, sendValidCall, multiplexed := connect(revoked), connect(valid), f.withTLSClient(revoked, true)
+	require.NoError(t, sendRevokedCall())
+	require.NoError(t, sendValidCall())
+	require.Equal(t, http.StatusOK, multiplexed.sendRequest(newRequest(t, f.north.egress, "GET /", nil)).status)
+
+	changed.Proxies = slices.Clone(changed.Proxies)
+	files := *changed.Proxies[0].EgressTLS
+	files.CRLFile, changed.Proxies[0].EgressTLS = pki.RevokeCertificate(testserver.Certificate{SerialNumber: revoked.Certificates[0].Leaf.SerialNumber}), &files
+	f.north.SetInventory(&changed)
+	require.Eventually(t, func() bool { return sendRevokedCall() != nil }, testTimeout, 10*pollInterval)
+	require.Eventually(t, func() bool {
+		response, err := multiplexed.client.Do(newRequest(t, f.north.egress, "GET /", nil))
+		return err != nil || response.Body.Close() != nil
+	}, testTimeout, 10*pollInterval)
+	require.NoError(t, sendValidCall())
+}

@@ -19,6 +19,7 @@ import (
 
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/transport/link"
+	"siteshift.example/siteshift/internal/transport/tlsserver"
 )
 
 // The ALPN protocols.
@@ -41,6 +42,7 @@ type Connection struct {
 	startOnce func() error
 	secured   atomic.Pointer[tls.Conn]
 	caller    string
+	guard     atomic.Pointer[tlsserver.RevocationGuard]
 	isReset   atomic.Bool
 }
 
@@ -63,7 +65,8 @@ func newConnection(socket net.Conn) *Connection {
 }
 
 // Accept returns the server's end of socket. Its first Read performs the handshake, whose duration the caller must limit.
-func (l *Loader) Accept(socket net.Conn) *Connection {
+// getLoader returns the listener's present loader, or nil. Its revocation lists also apply to the open connection.
+func (l *Loader) Accept(socket net.Conn, getLoader func() *Loader) *Connection {
 	c := newConnection(socket)
 	c.startOnce = sync.OnceValue(func() error {
 		if !c.startsWithHandshake() {
@@ -77,6 +80,7 @@ func (l *Loader) Accept(socket net.Conn) *Connection {
 		err := secured.Handshake()
 		if err == nil {
 			c.caller = describeCaller(secured.ConnectionState())
+			c.guard.Store(tlsserver.NewRevocationGuard(secured.ConnectionState(), func() *tls.Config { return getLoader().getRevokingConfig() }))
 			c.secured.Store(secured)
 		} else if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			refusalLog.Do(func() {
@@ -139,10 +143,12 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return c.getStream().Read(buffer)
+	return c.guard.Load().ReadChecked(c.getStream(), buffer)
 }
 
-func (c *Connection) Write(data []byte) (int, error) { return c.getStream().Write(data) }
+func (c *Connection) Write(data []byte) (int, error) {
+	return c.guard.Load().WriteChecked(c.getStream(), data)
+}
 
 // IsIdle reports whether the peer has neither sent data nor closed the connection, which is unusable otherwise. The socket
 // cannot tell: it also receives session tickets, and TLS may have buffered a record.

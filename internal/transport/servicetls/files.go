@@ -166,6 +166,15 @@ func (l *Loader) GetConfig() (config *tls.Config, problem error) {
 	return l.config, l.problem
 }
 
+// getRevokingConfig returns nil unless l has revocation lists. l may be nil.
+func (l *Loader) getRevokingConfig() *tls.Config {
+	if l == nil || l.files.revocationLists == "" {
+		return nil
+	}
+	config, _ := l.GetConfig()
+	return config
+}
+
 func (l *Loader) reloadLocked() error {
 	material, err := l.files.readFiles()
 	if err != nil || l.config != nil && l.problem == nil && reflect.DeepEqual(material, l.material) {

@@ -29,7 +29,20 @@ type Material struct {
 }
 
 // LoadConfig is BuildConfig for the contents of files.
-func LoadConfig(files inventory.ClientTLS) (config *tls.Config, err error) {
+func LoadConfig(files inventory.ClientTLS) (*tls.Config, error) {
+	material, err := ReadMaterial(files)
+	if err != nil {
+		return nil, err
+	}
+	config, err := material.BuildConfig()
+	if err != nil {
+		return nil, fmt.Errorf("certificate_file %s with key_file %s: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	return config, nil
+}
+
+// ReadMaterial returns the contents of files.
+func ReadMaterial(files inventory.ClientTLS) (_ Material, err error) {
 	readFile := func(key, path string) []byte {
 		if path == "" {
 			return nil
@@ -44,13 +57,7 @@ func LoadConfig(files inventory.ClientTLS) (config *tls.Config, err error) {
 		Certificate: readFile("certificate_file", files.CertificateFile), Key: readFile("key_file", files.KeyFile),
 		ClientAuthorities: readFile("client_ca_file", files.ClientCAFile), RevocationLists: readFile("crl_file", files.CRLFile),
 	}
-	if err != nil {
-		return nil, err
-	}
-	if config, err = material.BuildConfig(); err != nil {
-		return nil, fmt.Errorf("certificate_file %s with key_file %s: %w", files.CertificateFile, files.KeyFile, err)
-	}
-	return config, nil
+	return material, err
 }
 
 // BuildConfig returns a configuration that verifies a client's certificate if there are both that and ClientAuthorities.
@@ -78,7 +85,13 @@ type Connection struct {
 	*tls.Conn
 	// Client has every field but the address.
 	Client gatewire.Client
+	// Guard may be set before the first read or write.
+	Guard *RevocationGuard
 }
+
+func (c *Connection) Read(buffer []byte) (int, error) { return c.Guard.ReadChecked(c.Conn, buffer) }
+
+func (c *Connection) Write(data []byte) (int, error) { return c.Guard.WriteChecked(c.Conn, data) }
 
 // Accept performs the handshake.
 func Accept(client net.Conn, config *tls.Config) (*Connection, error) {
@@ -91,7 +104,7 @@ func Accept(client net.Conn, config *tls.Config) (*Connection, error) {
 	if chains := connection.ConnectionState().VerifiedChains; len(chains) > 0 {
 		description.HasCertificate, description.CommonName = true, getFirstCommonName(chains[0][0].Subject)
 	}
-	return &Connection{connection, description}, nil
+	return &Connection{Conn: connection, Client: description}, nil
 }
 
 // getFirstCommonName returns the one that PostgreSQL compares with the user. subject.CommonName is the last.
