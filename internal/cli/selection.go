@@ -101,7 +101,8 @@ func (p *printer) runForEach(ctx context.Context, names []string, concurrency in
 	var finishedCount atomic.Int64
 	var actions errgroup.Group
 	actions.SetLimit(concurrency)
-	for index, name := range names {
+	for _, index := range listStartOrder(len(names), concurrency) {
+		name := names[index]
 		if ctx.Err() != nil {
 			table.Results[index] = buildResourceResult(name, nil, withExitCode(exitIncomplete, errors.New("not started")))
 			continue
@@ -115,6 +116,18 @@ func (p *printer) runForEach(ctx context.Context, names []string, concurrency in
 	}
 	_ = actions.Wait() // Each failure is part of the table.
 	return table
+}
+
+// listStartOrder returns each index below count once, such that concurrency consecutive ones are far apart.
+// Neighbours in an inventory tend to share a host, whose budget for background work their copies would share.
+func listStartOrder(count, concurrency int) (indexes []int) {
+	stride := (count + concurrency - 1) / concurrency
+	for offset := range stride {
+		for index := offset; index < count; index += stride {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 type resourceResult struct {

@@ -43,3 +43,10 @@ func TestAdoptPrintsAServersRefusalOnlyOnceItHasLasted(t *testing.T) {
 	require.False(t, filter.markIfDue("agent", refusal, true, start))
 	require.True(t, filter.markIfDue("agent", refusal, true, start.Add(maxTransientDuration)))
 }
+
+func TestConcurrentResourcesAreFarApartInTheInventory(t *testing.T) {
+	require.Equal(t, []int{0, 3, 6, 1, 4, 7, 2, 5}, listStartOrder(8, 3))
+	require.Equal(t, []int{0, 1, 2}, listStartOrder(3, 1))
+	require.Equal(t, []int{0, 1, 2}, listStartOrder(3, 64))
+	require.Empty(t, listStartOrder(0, 4))
+}
