@@ -99,7 +99,8 @@ func (s *Supervisor) RunNode(ctx context.Context, role Role, name string, contro
 		command.Dir, command.Stdout, command.Stderr = "/", logFile, logFile
 		command.Env = append(os.Environ(), "HOME="+s.Directory)
 		command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, StopTimeout
-		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+		// A kernel with autogroups shares the processors between sessions, and each PostgreSQL process has its own.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 		s.Account.PrepareCommand(command)
 		if err := command.Start(); err != nil {
 			return fmt.Errorf("start %s: %w", name, err)
