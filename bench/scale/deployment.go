@@ -49,6 +49,8 @@ type specification struct {
 	RequestRate    float64 `yaml:"request_rate"`
 	// WriteProbeInterval is the time between two probes of a database from one site.
 	WriteProbeInterval time.Duration `yaml:"write_probe_interval"`
+	// PoolSize is the most connections of one service instance to one database.
+	PoolSize int32 `yaml:"pool_size"`
 	// DatabaseSize is the size of the table that each database starts with.
 	DatabaseSize inventory.ByteCount `yaml:"database_size"`
 	MaxBatchSize int                 `yaml:"max_batch_size"`
@@ -112,7 +114,7 @@ type deployment struct {
 
 func readSpecification(path string) (*deployment, error) {
 	d := &deployment{specification: specification{
-		FormatVersion: formatVersion, RequestRate: 60_000, WriteProbeInterval: 200 * time.Millisecond, DatabaseSize: 32 << 20, BatchCount: 12,
+		FormatVersion: formatVersion, RequestRate: 60_000, WriteProbeInterval: 200 * time.Millisecond, PoolSize: 8, DatabaseSize: 32 << 20, BatchCount: 12,
 		Size: generated.Size{Seed: 1, ServiceCount: 1800, DatabaseCount: 320, CacheCount: 16, CallsPerRead: 2, CheckoutShare: 0.0025},
 	}}
 	if err := inventory.DecodeYAMLFile(path, &d.specification); err != nil {
@@ -151,6 +153,8 @@ func (s *specification) checkFields() error {
 		return fmt.Errorf("format_version is %d, but this build reads version %d", s.FormatVersion, formatVersion)
 	case !(s.RequestRate > 0):
 		return fmt.Errorf("request_rate is %g, expected a positive rate", s.RequestRate)
+	case s.PoolSize < 1:
+		return fmt.Errorf("pool_size is %d, expected at least 1", s.PoolSize)
 	case s.WriteProbeInterval <= 0 || s.WriteProbeInterval > maxWriteProbeInterval:
 		return fmt.Errorf("write_probe_interval is %s, expected a positive duration of at most %s", s.WriteProbeInterval, maxWriteProbeInterval)
 	case !filepath.IsAbs(s.DataDirectory) || !filepath.IsAbs(s.PostgresBinDirectory) || !filepath.IsAbs(s.RedisServerPath):
@@ -243,7 +247,7 @@ func (d *deployment) countConnections(database string) int {
 		}
 		for _, service := range h.services {
 			if slices.Contains(d.workload.ListStores(service), database) {
-				count += poolSize
+				count += int(d.PoolSize)
 			}
 		}
 	}

@@ -38,6 +38,7 @@ func writeReport(destination io.Writer, d *deployment, o options) error {
 		baseline := window{r.commands[0].Start.Add(-baselineStateCount * o.stateDuration), r.commands[0].Start}
 		r.writeStates(output, baseline, o.stateDuration)
 		r.writeCommands(output)
+		r.writeOutages(output)
 		r.writePhases(output)
 		r.writeRollbacks(output)
 		r.writeUsage(output, "Before the move", baseline)

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ const (
 // writeCommands reports each command that moved a database or was not done, and checks the limit on stalls.
 func (r *results) writeCommands(output io.Writer) {
 	var stalls, ingressStalls, controlStalls []float64
-	var longestGap time.Duration
+	var longestGap, longestControlGap time.Duration
 	faultyCount := 0
 	fmt.Fprintln(output, "\nCOMMAND\tAT\tTOOK\tDATABASES\tMEDIAN STALL\tWORST\tOTHER DATABASES\tWORST\tERRORS\tSTILL SEEDING\tOUTCOME")
 	for _, c := range r.commands {
@@ -35,12 +36,15 @@ func (r *results) writeCommands(output io.Writer) {
 		var commandStalls, commandIngressStalls, commandControlStalls []float64
 		for index, database := range r.workload.Databases {
 			probes := measureLatency(r.writeProbes[database.Name], measured)
-			isHandedOver := slices.ContainsFunc(c.record.Result.Handoffs, func(h api.HandoffReport) bool { return h.Resource == database.Name && h.HoldDuration > 0 })
+			gap := sumGaps(r.writeProbes[database.Name], measured, max(minGap, 2*r.WriteProbeInterval))
+			holdDuration := sumHolds(c.record.Result.Handoffs, database.Name)
+			isHandedOver := holdDuration > 0
 			if isHandedOver {
 				writes, _ := r.sumRoutes(seconds, getRouteIndex(kindWrite, index))
 				commandStalls, commandIngressStalls = append(commandStalls, probes.Max), append(commandIngressStalls, writes.getMaxMilliseconds())
 			} else if !r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
 				commandControlStalls = append(commandControlStalls, probes.Max)
+				longestControlGap = max(longestControlGap, gap)
 			}
 			// A hold can begin one interval before the first probe that it delays.
 			if isHandedOver && probes.Max > load.ConvertToMilliseconds(history.MaxStall-r.WriteProbeInterval) && !r.hasFault(measured) {
@@ -50,7 +54,8 @@ func (r *results) writeCommands(output io.Writer) {
 			// The check does not depend on the handoffs that the command reports.
 			weight := c.record.Command.Weight
 			if isHandedOver || weight != nil && *weight%100 == 0 && r.isInBatch(database.Name, c.record.Command.Batch) && probes.SampleCount > 0 {
-				gap := sumGaps(r.writeProbes[database.Name], measured, max(minGap, 2*r.WriteProbeInterval))
+				// The reported holds include those that are too short for the probes.
+				gap = max(gap, holdDuration)
 				longestGap = max(longestGap, gap)
 				if gap > history.MaxStall {
 					r.verdict.AddViolation(load.Violation{
@@ -79,8 +84,42 @@ func (r *results) writeCommands(output io.Writer) {
 	fmt.Fprintf(output, "\nStall of a write at a database proxy, without a fault: %s\n", formatLatencies(stalls))
 	fmt.Fprintf(output, "The same for the databases of other batches, which shows the hosts' own delay: %s\n", formatLatencies(controlStalls))
 	fmt.Fprintf(output, "Stall of a write request at the ingress, without a fault: %s\n", formatLatencies(ingressStalls))
-	fmt.Fprintf(output, "Longest time without an acknowledged write in one command, with the %d handoffs near faults: %s\n",
-		faultyCount, longestGap.Round(time.Millisecond))
+	fmt.Fprintf(output, "Longest time without an acknowledged write in one command, with the %d handoffs near faults: %s; in other batches: %s\n",
+		faultyCount, longestGap.Round(time.Millisecond), longestControlGap.Round(time.Millisecond))
+}
+
+// writeOutages checks the limit on stalls for every database, whether or not a command runs.
+func (r *results) writeOutages(output io.Writer) {
+	var longest time.Duration
+	for _, database := range r.workload.Databases {
+		probes := r.writeProbes[database.Name]
+		if len(probes) == 0 {
+			continue
+		}
+		first := slices.MinFunc(probes, func(a, b sample) int { return a.Start.Compare(b.Start) })
+		last := slices.MaxFunc(probes, func(a, b sample) int { return a.End.Compare(b.End) })
+		for gap := range iterateGaps(probes, window{first.Start, last.End}) {
+			if r.hasFault(gap) {
+				continue
+			}
+			duration := gap.End.Sub(gap.Start)
+			if longest = max(longest, duration); duration > history.MaxStall {
+				r.verdict.AddViolation(load.Violation{Kind: stallExceeded, Detail: fmt.Sprintf("%s acknowledged no probe for %s from %s, without a fault",
+					database.Name, duration, gap.Start.Format(time.TimeOnly))})
+			}
+		}
+	}
+	fmt.Fprintf(output, "Longest single time without an acknowledged write, of any database and without a fault: %s\n", longest.Round(time.Millisecond))
+}
+
+// sumHolds returns the time for which handoffs report to have held the writes of resource.
+func sumHolds(handoffs []api.HandoffReport, resource string) (total time.Duration) {
+	for _, handoff := range handoffs {
+		if handoff.Resource == resource {
+			total += handoff.HoldDuration
+		}
+	}
+	return total
 }
 
 func formatLatencies(milliseconds []float64) string {
@@ -90,6 +129,16 @@ func formatLatencies(milliseconds []float64) string {
 
 // sumGaps returns the time in w for which no probe was acknowledged, in gaps of at least minDuration.
 func sumGaps(probes []sample, w window, minDuration time.Duration) (total time.Duration) {
+	for gap := range iterateGaps(probes, w) {
+		if duration := gap.End.Sub(gap.Start); duration >= minDuration {
+			total += duration
+		}
+	}
+	return total
+}
+
+// iterateGaps divides w at the end of each acknowledged probe.
+func iterateGaps(probes []sample, w window) iter.Seq[window] {
 	ends := []time.Time{w.Start, w.End}
 	for _, probe := range probes {
 		if probe.isAcknowledged && w.contains(probe.End) {
@@ -97,12 +146,13 @@ func sumGaps(probes []sample, w window, minDuration time.Duration) (total time.D
 		}
 	}
 	slices.SortFunc(ends, time.Time.Compare)
-	for index := 1; index < len(ends); index++ {
-		if gap := ends[index].Sub(ends[index-1]); gap >= minDuration {
-			total += gap
+	return func(yield func(window) bool) {
+		for index := 1; index < len(ends); index++ {
+			if !yield(window{ends[index-1], ends[index]}) {
+				return
+			}
 		}
 	}
-	return total
 }
 
 func (r *results) isInBatch(node, batchName string) bool {

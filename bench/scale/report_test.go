@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,6 +79,31 @@ func TestReportFailsAWriteThatIsHeldOrRefusedForOverFiveSeconds(t *testing.T) {
 				require.Equal(t, isViolation, r.verdict.ViolationCounts[stallExceeded] > 0, "interval %s, outage of %g s, %+v", interval, seconds, c)
 			}
 		}
+	}
+}
+
+func TestReportAddsUpHoldsThatAreTooShortForTheProbes(t *testing.T) {
+	for holdCount, expectedCount := range map[int]int{18: 0, 19: 1} {
+		r := buildRollbackResults()
+		r.WriteProbeInterval, r.routes = maxWriteProbeInterval, make([]map[int64]routeTotals, 3)
+		r.commands[0].record.Result.Handoffs = slices.Repeat([]api.HandoffReport{buildHandoff(generated.CheckoutDatabase, "hold", 270*time.Millisecond)}, holdCount)
+		r.writeProbes[generated.CheckoutDatabase] = simulateProbes(maxWriteProbeInterval, window{}, false)
+		r.writeCommands(io.Discard)
+		require.Equal(t, expectedCount, r.verdict.ViolationCounts[stallExceeded], "%d holds", holdCount)
+	}
+}
+
+func TestReportFailsAnOutageThatNoCommandOrFaultExplains(t *testing.T) {
+	for _, c := range []struct {
+		outage        window
+		faults        []window
+		expectedCount int
+	}{{buildWindow(101, 105), nil, 0}, {buildWindow(101, 107), nil, 1}, {buildWindow(115, 122), nil, 1}, {buildWindow(101, 107), []window{buildWindow(100, 111)}, 0}} {
+		r := buildRollbackResults()
+		r.commands, r.faults = nil, c.faults
+		r.writeProbes[generated.CheckoutDatabase] = simulateProbes(maxWriteProbeInterval, c.outage, true)
+		r.writeOutages(io.Discard)
+		require.Equal(t, c.expectedCount, r.verdict.ViolationCounts[stallExceeded], "%+v", c)
 	}
 }
 

@@ -29,7 +29,6 @@ const (
 	sitePath        = "/site"
 	requestTimeout  = 15 * time.Second
 	maxResponseSize = 4096
-	poolSize        = 8
 )
 
 // service is one instance of a generated service. It uses stock drivers and never retries.

@@ -69,7 +69,7 @@ func (s *service) openStores(ctx context.Context) error {
 			s.caches[name] = cache
 			continue
 		}
-		pool, err := openPool(ctx, url+"&application_name="+s.Node, poolSize, queryTracer{s, name})
+		pool, err := openPool(ctx, url+"&application_name="+s.Node, s.deployment.PoolSize, queryTracer{s, name})
 		if err != nil {
 			return err
 		}
