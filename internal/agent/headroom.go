@@ -54,9 +54,6 @@ func runWhile(ctx context.Context, check func() error, work func(context.Context
 // runPreparation runs a task that loads the hosts while writes flow. In a cutover, it fails as soon as the clients are behind, or a
 // request has waited for the whole stall budget.
 func (h *handoffRun) runPreparation(ctx context.Context, kind ownership.TaskKind) error {
-	if h.traits.IsHandoffExpensive {
-		defer h.agent.budget.BeginBurst(ctx)()
-	}
 	check := func() error {
 		if wait := h.gate.GetWaits().Recent; wait > h.order.StallBudget && !h.order.IsReturn {
 			return fmt.Errorf("a request has waited for %s during the preparation, expected at most %s", wait.Round(time.Millisecond), h.order.StallBudget)

@@ -2,6 +2,9 @@ package ownership
 
 import "siteshift.example/siteshift/internal/domain"
 
+// IsAwaited reports whether the rest of a batch, or the deadline of a rollback, waits for the handoff.
+func (o HandoffOrder) IsAwaited() bool { return o.IsReturn || o.Rendezvous.Agent != "" }
+
 // findOwnerRequest returns the running handoff request of the other site's primary.
 func (n *Node) findOwnerRequest() HandoffRequest {
 	peer, found := n.peers[n.remoteRecord.Primary]

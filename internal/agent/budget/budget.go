@@ -7,11 +7,13 @@ package budget
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"siteshift.example/siteshift/internal/platform/clock"
-	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 const (
@@ -33,9 +35,9 @@ type Budget struct {
 // hostState is shared by all budgets of a host.
 type hostState struct {
 	// listDirectories returns the log directories whose flushes a commit may wait for.
-	listDirectories      func() []string
-	flush                func(directories []string)
-	countRunnableThreads func() int
+	listDirectories func() []string
+	flush           func(directories []string)
+	bursts          *semaphore.Weighted
 
 	mutex      sync.Mutex
 	controller controller
@@ -47,15 +49,13 @@ type hostState struct {
 	// changed is closed when another step may be able to start.
 	changed chan struct{}
 	// bytesPaidAt is the time by which all granted bytes are paid for.
-	bytesPaidAt    time.Time
-	burstCount     int
-	burstCheckedAt time.Time
+	bytesPaidAt time.Time
 }
 
 // New returns the budget of a host. listDirectories returns the log directories whose flushes a commit may wait for.
 func New(listDirectories func() []string) *Budget {
 	return &Budget{hostState: &hostState{
-		listDirectories: listDirectories, flush: flushProbeFiles, countRunnableThreads: processors.CountRunnableThreads,
+		listDirectories: listDirectories, flush: flushProbeFiles, bursts: semaphore.NewWeighted(int64(burstsPerCore * runtime.NumCPU())),
 		controller: newController(), changed: make(chan struct{}),
 	}}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,22 +81,20 @@ func TestWritersShareMostOfADiskAndKeepItsQueueShort(t *testing.T) {
 	}
 }
 
-func TestBurstsRunInTurnOnlyOnASaturatedHost(t *testing.T) {
-	const burstCount, burstDuration = 5, 300 * time.Millisecond
-	for runnableCount, runsInTurn := range map[int]bool{1: false, 1 << 20: true} {
+func TestBurstsWaitOnlyForAFreeSlotAndOccupyItForALimitedTime(t *testing.T) {
+	const roundCount = 5
+	for _, burstDuration := range []time.Duration{10 * time.Millisecond, time.Minute} {
 		runWithBudget(t, nil, nil, func(t *testing.T, b *Budget) {
-			b.countRunnableThreads = func() int { return runnableCount }
 			startedAt := time.Now()
 			var bursts sync.WaitGroup
-			for range burstCount {
+			for range roundCount * burstsPerCore * runtime.NumCPU() {
 				bursts.Go(func() {
 					defer b.BeginBurst(t.Context())()
 					time.Sleep(burstDuration)
 				})
 			}
 			bursts.Wait()
-			require.Equal(t, runsInTurn, time.Since(startedAt) >= burstCount*burstDuration)
-			require.Equal(t, runsInTurn, time.Since(startedAt) >= 2*burstDuration)
+			require.Equal(t, (roundCount-1)*min(burstDuration, maxBurstDuration)+burstDuration, time.Since(startedAt))
 		})
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// maxPause bounds the wait of one capture, so that a round ends within MaxPacedRoundDuration. maxUrgentPause applies to a rollback.
 	maxPause       = 500 * time.Millisecond
 	maxUrgentPause = 40 * time.Millisecond
+	// creditPerCore is the CPU time of a handoff's captures that are not paced. It covers about 30 first captures, or 300 later ones.
+	creditPerCore = 250 * time.Millisecond
 	// MaxPacedRoundDuration is the longest time that the pauses add to one round of captures.
 	MaxPacedRoundDuration = maxSessionsPerWorker * maxPause
 )
@@ -29,6 +31,20 @@ type capturePacer struct {
 	mutex sync.Mutex
 	// busyAt is when the server was last seen to be busy. The captures so far are paid for at paidAt.
 	busyAt, paidAt time.Time
+	// credit is the CPU time that captures may still take without a pause.
+	credit time.Duration
+}
+
+func (p *capturePacer) setCredit(credit time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.credit = credit
+}
+
+func (p *capturePacer) hasCredit() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.credit > 0
 }
 
 // computePause returns how long the next capture has to wait. The waiting ones start together, and so share their catalog queries.
@@ -48,6 +64,10 @@ func (p *capturePacer) computePause(isBusy bool, now time.Time) time.Duration {
 func (p *capturePacer) chargeCapture(serverTime time.Duration, coreCount int, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.credit > 0 {
+		p.credit -= serverTime * captureCostRatio
+		return
+	}
 	cost := time.Duration(float64(serverTime) * captureCostRatio / (captureShare * float64(coreCount)))
 	p.paidAt = now.Add(min(max(0, p.paidAt.Sub(now))+cost, maxPause))
 }

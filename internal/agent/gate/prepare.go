@@ -17,13 +17,19 @@ const (
 	// minPreparationConcurrency workers handles at most maxSessionsPerWorker sessions in turn.
 	minPreparationConcurrency = 6
 	maxSessionsPerWorker      = 80
+	// roundConcurrency is the number of sessions that a handoff's round has in progress. Most of them wait for the end of a transaction.
+	roundConcurrency = 32
 	// boundaryTimeout is how long PrepareHandoff waits for one session to end its transaction and be captured.
 	boundaryTimeout = 250 * time.Millisecond
 )
 
 // runPaced calls run for each index below count, and stops at the first error.
 func runPaced(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
-	return runConcurrently(ctx, max(minPreparationConcurrency, 1+count/maxSessionsPerWorker), count, run)
+	return runConcurrently(ctx, countWorkers(count), count, run)
+}
+
+func countWorkers(sessionCount int) int {
+	return max(minPreparationConcurrency, 1+sessionCount/maxSessionsPerWorker)
 }
 
 func runConcurrently(ctx context.Context, workerCount, count int, run func(ctx context.Context, index int) error) error {

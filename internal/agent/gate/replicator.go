@@ -3,12 +3,16 @@ package gate
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
@@ -42,6 +46,9 @@ var errUnsentState = errors.New("its state has not reached the other site in tim
 // between two transactions, and keeps a connection with that state at the next primary. The hold then reads and
 // sends only what has changed since. A SessionReplicator serves any number of handoffs, and is safe for concurrent use.
 type SessionReplicator struct {
+	// Budget may be nil.
+	Budget *budget.Budget
+
 	gate *Gate
 	send func(context.Context, *api.SessionRequest) (*api.SessionResult, error)
 	// mutex is held for a whole round.
@@ -68,6 +75,8 @@ type sessionCopy struct {
 	capturedAt, sentAt time.Time
 	// isCaptured is false if the session reached no transaction boundary at capturedAt.
 	isCaptured, isBlocking bool
+	// isMovable is set if the last capture has returned a state.
+	isMovable bool
 	// hasChanged is set if the last capture has found other definitions than the one before.
 	hasChanged bool
 }
@@ -91,17 +100,20 @@ func (r *SessionReplicator) Maintain(ctx context.Context, minAge time.Duration) 
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, maintenanceConcurrency, len(sessions), func(ctx context.Context, index int) error {
-		return r.updateCopy(ctx, sessions[index])
-	})
+	r.gate.capturePacer.setCredit(0)
+	return r.updateCopies(ctx, sessions, maintenanceConcurrency, maintenanceConcurrency)
 }
 
-// Synchronize runs the first round of a handoff, which captures every session. A failure costs only time.
+// Synchronize runs the first round of a handoff, which captures each session that has no copy, or has been used since its
+// last capture. A failure costs only time.
 func (r *SessionReplicator) Synchronize(ctx context.Context) error {
 	r.gate.durations.CompareAndSwap(nil, newDurationTracker())
 	r.mutex.Lock()
-	for _, copied := range r.copies {
-		copied.capturedAt, copied.isBlocking = time.Time{}, false
+	r.gate.capturePacer.setCredit(creditPerCore * time.Duration(runtime.NumCPU()))
+	for _, s := range r.gate.listSessions() {
+		if copied := r.copies[s.ctx]; copied != nil && !copied.isCurrent(s) {
+			copied.capturedAt, copied.isBlocking = time.Time{}, false
+		}
 	}
 	err := r.resetLostCopies(ctx)
 	r.mutex.Unlock()
@@ -170,7 +182,7 @@ func (r *SessionReplicator) Update(ctx context.Context) error {
 	}
 	// The sessions without a connection at the next primary come first.
 	slices.SortFunc(sessions, func(left, right *session) int { return r.copies[left.ctx].sentAt.Compare(r.copies[right.ctx].sentAt) })
-	err = r.updateCopies(ctx, sessions)
+	err = r.updateCopies(ctx, sessions, roundConcurrency, countWorkers(len(sessions)))
 	if ctx.Err() != nil {
 		r.abandonedSize.Add(r.estimateUnreachedSize(sessions))
 	}
@@ -188,14 +200,35 @@ func (r *SessionReplicator) CatchUp(ctx context.Context) error {
 			return err
 		}
 		previousCount = len(sessions)
-		if err := r.updateCopies(ctx, sessions); err != nil {
+		if err := r.updateCopies(ctx, sessions, roundConcurrency, countWorkers(len(sessions))); err != nil {
 			return err
 		}
 	}
 }
 
-func (r *SessionReplicator) updateCopies(ctx context.Context, sessions []*session) error {
-	return runPaced(ctx, len(sessions), func(ctx context.Context, index int) error { return r.updateCopy(ctx, sessions[index]) })
+// updateCopies has concurrency sessions in progress. At most workerCount of them pause for the clients, and as many are being sent.
+func (r *SessionReplicator) updateCopies(ctx context.Context, sessions []*session, concurrency, workerCount int) error {
+	pauses, sends := semaphore.NewWeighted(int64(workerCount)), semaphore.NewWeighted(int64(workerCount))
+	return runConcurrently(ctx, max(concurrency, workerCount), len(sessions), func(ctx context.Context, index int) error {
+		s := sessions[index]
+		if s.ctx.Err() != nil {
+			return nil //nolint:nilerr // The session has ended, and needs no copy.
+		}
+		if !r.gate.capturePacer.hasCredit() {
+			if err := runWithSemaphore(ctx, pauses, func() error { return r.gate.yieldToClients(ctx) }); err != nil {
+				return err
+			}
+		}
+		return r.updateCopy(ctx, s, sends)
+	})
+}
+
+func runWithSemaphore(ctx context.Context, slots *semaphore.Weighted, run func() error) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return run()
 }
 
 // estimateUnreachedSize gives each session that has no copy, and that a cancelled round has not captured, the median size of the others.
@@ -242,6 +275,11 @@ func (r *SessionReplicator) Run(ctx context.Context) {
 			_ = r.Update(ctx)
 		}
 	}
+}
+
+// isCurrent reports whether the next primary has the state of s, which has had no request since.
+func (c *sessionCopy) isCurrent(s *session) bool {
+	return c.isCaptured && c.isMovable && !c.sentAt.IsZero() && c.consumedCount == s.consumedCount.Load()
 }
 
 func (c *sessionCopy) isDue(s *session) bool {
@@ -309,28 +347,39 @@ func (r *SessionReplicator) removeEnded(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
-	if s.ctx.Err() != nil {
-		return nil //nolint:nilerr // The session has ended, and needs no copy.
-	}
-	if err := r.gate.yieldToClients(ctx); err != nil {
-		return err
+func (r *SessionReplicator) updateCopy(ctx context.Context, s *session, sends *semaphore.Weighted) error {
+	s.mutex.Lock()
+	isIdle := !s.isInFlightLocked()
+	s.mutex.Unlock()
+	// The capture of a session in flight follows its request, and so makes no further process runnable.
+	endBurst := func() {}
+	if isIdle {
+		endBurst = r.Budget.BeginBurst(ctx)
 	}
 	copied, report, consumedCount := r.copies[s.ctx], r.gate.report.Load(), s.consumedCount.Load()
 	result, isCaptured := s.inspectState(ctx, report, true)
+	endBurst()
 	copied.capturedAt, copied.isCaptured = time.Now(), isCaptured
 	if !isCaptured {
 		return nil
 	}
-	copied.consumedCount, copied.isBlocking = consumedCount, report.isBlockedBy(result.err)
+	copied.consumedCount, copied.isBlocking, copied.isMovable = consumedCount, report.isBlockedBy(result.err), result.err == nil
 	copied.hasChanged = copied.id != "" && result.definitionKey != copied.definitionKey
 	if result.state == nil || result.definitionKey == copied.definitionKey && time.Since(copied.sentAt) < renewalInterval {
 		return nil
 	}
 	copied.id, copied.sentAt, copied.stateSize = result.id, time.Time{}, len(result.state)
-	r.unansweredSize.Add(int64(len(result.state)))
-	answer, err := r.sendRequest(ctx, api.SessionRequest{State: result.state})
-	r.unansweredSize.Add(-int64(len(result.state)))
+	var answer *api.SessionResult
+	err := runWithSemaphore(ctx, sends, func() (err error) {
+		r.unansweredSize.Add(int64(len(result.state)))
+		answer, err = r.sendRequest(ctx, api.SessionRequest{State: result.state})
+		r.unansweredSize.Add(-int64(len(result.state)))
+		if err == nil && !answer.HasFailed {
+			s.shareBaseState(result.state)
+			s.awaitBaseStateSent(ctx)
+		}
+		return err
+	})
 	if err != nil && ctx.Err() != nil {
 		r.abandonedSize.Add(int64(len(result.state)))
 	}
@@ -338,8 +387,6 @@ func (r *SessionReplicator) updateCopy(ctx context.Context, s *session) error {
 		return err // A later round sends a failed session again.
 	}
 	copied.definitionKey, copied.sentAt = result.definitionKey, copied.capturedAt
-	s.shareBaseState(result.state)
-	s.awaitBaseStateSent(ctx)
 	r.sentSize.Add(int64(len(result.state)))
 	return nil
 }

@@ -2,7 +2,7 @@ package maintenance
 
 import (
 	"context"
-	"sync"
+	"time"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
@@ -21,11 +21,17 @@ type handoff struct {
 	// recheck is set by ownership.TaskCheck, which has succeeded before any other task starts.
 	recheck   *handoffcheck.Recheck
 	sendPages unlogged.Sender
+	startedAt time.Time
+	// warming ends with stopWarming, before writes are held.
+	warming     context.Context
+	stopWarming context.CancelFunc
 }
 
 // StartHandoff implements engine.Maintainer.
 func (m *Maintainer) StartHandoff(lifetime context.Context, order ownership.HandoffOrder, reportProgress func(string)) engine.TaskRunner {
-	return (&handoff{Maintainer: m, lifetime: lifetime, order: order, reportProgress: reportProgress, sendPages: m.sendPagesToOtherSite}).runTask
+	h := &handoff{Maintainer: m, lifetime: lifetime, order: order, reportProgress: reportProgress, sendPages: m.sendPagesToOtherSite, startedAt: time.Now()}
+	h.warming, h.stopWarming = context.WithCancel(lifetime)
+	return h.runTask
 }
 
 func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
@@ -36,10 +42,11 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 		if err := h.copyUnloggedRelations(ctx); err != nil {
 			return err
 		}
-		var warming sync.WaitGroup
-		warming.Go(func() { h.warmTarget(ctx) })
-		defer warming.Wait()
-		return h.prepareSessions(ctx, h.lifetime)
+		awaitWarming := h.startWarming()
+		if err := h.prepareSessions(ctx, h.lifetime); err != nil {
+			return err
+		}
+		awaitWarming(ctx)
 	case ownership.TaskCheckpoint:
 		if !h.order.DryRun {
 			if err := h.skipArchivedTimelines(ctx); err != nil {
@@ -56,6 +63,7 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 			}
 		}
 	case ownership.TaskSample:
+		h.stopWarming()
 		if err := h.sendUnloggedChanges(ctx, false); err != nil {
 			return err
 		}
@@ -88,7 +96,7 @@ func (h *handoff) checkFindings(ctx context.Context) (err error) {
 	}
 	context.AfterFunc(h.lifetime, h.recheck.Close)
 	context.AfterFunc(h.lifetime, h.recheck.Transfer.Close)
-	findings, err := h.refreshFindingsWithSlotCopies(ctx, !h.order.DryRun)
+	findings, err := h.refreshFindingsWithSlotCopies(ctx)
 	if blocker := preflight.JoinBlocking(findings); blocker != nil {
 		return blocker
 	}

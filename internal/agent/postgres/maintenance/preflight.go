@@ -1,19 +1,18 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/capacity"
 	"siteshift.example/siteshift/internal/agent/peers"
-	"siteshift.example/siteshift/internal/agent/postgres/handoffcheck"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
 	"siteshift.example/siteshift/internal/inventory"
@@ -28,6 +27,8 @@ const (
 	// targetTimeout limits the wait for the profile of a replica of the other site.
 	targetTimeout          = 3 * time.Second
 	upstreamProfileTimeout = 30 * time.Second
+	// minStandbyTimeout is the least time for which a batch waits for the other profiles once it has the target's.
+	minStandbyTimeout = 250 * time.Millisecond
 	// blockedCopyDelay is the time between two checks of a host that cannot take a copy.
 	blockedCopyDelay = 2 * time.Second
 )
@@ -60,8 +61,12 @@ func (s Service) readProfile(ctx context.Context, request *api.ProfileRequest) (
 }
 
 // refreshFindings checks the primary and each replica that answers. Only the other site's replicas can
-// block a handoff. It returns an error if the one that would be promoted has not been checked. recheck may be nil.
-func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool, recheck *handoffcheck.Recheck) ([]domain.Finding, error) {
+// block a handoff. It returns an error if the one that would be promoted has not been checked. h is nil outside a handoff.
+func (m *Maintainer) refreshFindings(ctx context.Context, h *handoff) ([]domain.Finding, error) {
+	callContext, cancelCalls := context.WithCancel(ctx)
+	defer cancelCalls()
+	startedAt, target := time.Now(), m.GetState().Tunnel.RemotePrimary
+	answers := m.requestProfiles(callContext, h != nil && !h.order.DryRun)
 	source, err := m.Server.Checker.ReadProfile(ctx, true)
 	if err != nil {
 		return nil, err
@@ -69,27 +74,21 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool, 
 	if source.Usage.UnloggedRelations, err = m.removeTransferable(ctx, source.Usage.UnloggedRelations); err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	findings, target := preflight.CheckUsage(*source.Usage), m.GetState().Tunnel.RemotePrimary
-	burstSize := m.estimateBurstSize()
-	m.runForEachPeer(func(peer inventory.Agent) {
-		timeout := peers.OptionalCallTimeout
-		if peer.Site != m.Server.Agent.Site {
-			timeout = targetTimeout
+	findings := preflight.CheckUsage(*source.Usage)
+	// A slow standby must not delay a batch, unless the periodic check has found a reason to wait for it.
+	awaitsStandbys := h == nil || h.order.DryRun || !h.order.IsAwaited() || preflight.JoinBlocking(m.GetFindings()) != nil
+	for answer := range answers {
+		peer, callError := answer.peer, answer.err
+		if peer.Name == target && !awaitsStandbys {
+			time.AfterFunc(max(minStandbyTimeout, time.Since(startedAt)), cancelCalls)
 		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		request := &api.ProfileRequest{Resource: m.Resource, PrecedesHandoff: precedesHandoff && peer.Site != m.Server.Agent.Site, BurstSize: burstSize}
-		profile, callError := peers.Call(ctx, m.Peers, peer.Name, rpc.ReadProfile, request)
 		var differences []domain.Finding
 		if callError == nil {
-			if recheck != nil && peer.Site != m.Server.Agent.Site {
-				recheck.WatchHost(peer.Name, source.Host, profile.Host)
+			if h != nil && peer.Site != m.Server.Agent.Site {
+				h.recheck.WatchHost(peer.Name, source.Host, answer.profile.Host)
 			}
-			differences, callError = checkProfile(source, *profile, peer.Name, peer.Name == target)
+			differences, callError = checkProfile(source, *answer.profile, peer.Name, peer.Name == target)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
 		if callError != nil && peer.Name == target {
 			err = fmt.Errorf("agent %s of site %s has not answered the preflight checks: %w", peer.Name, peer.Site, callError)
 		}
@@ -97,13 +96,42 @@ func (m *Maintainer) refreshFindings(ctx context.Context, precedesHandoff bool, 
 			finding.Blocking = peer.Site != m.Server.Agent.Site
 			findings = append(findings, finding)
 		}
-	})
+	}
 	slices.SortFunc(findings, func(a, b domain.Finding) int { return strings.Compare(a.String(), b.String()) })
 	findings = preflight.ApplyWaivers(findings, m.Server.ListWaivers())
 	if ctx.Err() == nil {
 		m.findings.Store(&findings)
 	}
-	return findings, err
+	return findings, cmp.Or(err, ctx.Err())
+}
+
+type profileAnswer struct {
+	peer    inventory.Agent
+	profile *preflight.Profile
+	err     error
+}
+
+// requestProfiles closes the returned channel after one answer for each other replica, or once ctx has ended.
+func (m *Maintainer) requestProfiles(ctx context.Context, precedesHandoff bool) <-chan profileAnswer {
+	answers, burstSize := make(chan profileAnswer), m.estimateBurstSize()
+	go func() {
+		defer close(answers)
+		m.runForEachPeer(func(peer inventory.Agent) {
+			timeout, isRemote := peers.OptionalCallTimeout, peer.Site != m.Server.Agent.Site
+			if isRemote {
+				timeout = targetTimeout
+			}
+			callContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			request := &api.ProfileRequest{Resource: m.Resource, PrecedesHandoff: precedesHandoff && isRemote, BurstSize: burstSize}
+			profile, err := peers.Call(callContext, m.Peers, peer.Name, rpc.ReadProfile, request)
+			select {
+			case answers <- profileAnswer{peer, profile, err}:
+			case <-ctx.Done():
+			}
+		})
+	}()
+	return answers
 }
 
 func (m *Maintainer) removeTransferable(ctx context.Context, unloggedNames []string) ([]string, error) {
@@ -139,7 +167,7 @@ func (m *Maintainer) checkPeriodically(ctx context.Context) {
 		for m.Gate.HasBacklog() && clock.Sleep(ctx, readinessPollInterval) == nil {
 			continue
 		}
-		_, err := m.refreshFindings(ctx, false, nil)
+		_, err := m.refreshFindings(ctx, nil)
 		if err := errors.Join(err, m.skipArchivedTimelines(ctx)); err != nil && ctx.Err() == nil {
 			m.Logger.Info("the preflight checks are incomplete", "error", err)
 		}

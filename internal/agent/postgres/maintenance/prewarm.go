@@ -14,43 +14,40 @@ import (
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
-// A handoff waits this long for the target's buffers, with writes flowing. The rest of a batch must not wait for
-// one resource, whose target has been warmed since the batch's first step.
 const (
-	warmTimeout         = 4 * time.Minute
-	batchWarmTimeout    = 2500 * time.Millisecond
-	rollbackWarmTimeout = time.Second
+	// warmTimeout is how long a handoff waits for the target's buffers, with writes flowing.
+	warmTimeout = 4 * time.Minute
+	// A batch or a rollback waits until it is batchWarmDeadline old, since its targets have been warmed from its first stage on.
+	// The pass continues for up to batchWarmTimeout, while the handoff waits for something else.
+	batchWarmDeadline = ownership.ReturnPreparationTimeout
+	batchWarmTimeout  = 2500 * time.Millisecond
 )
 
-func chooseWarmTimeout(order ownership.HandoffOrder) time.Duration {
-	switch {
-	case order.IsReturn:
-		return rollbackWarmTimeout
-	case order.Rendezvous.Count > 1:
-		return batchWarmTimeout
-	default:
-		return warmTimeout
-	}
-}
-
-// warmTarget sends the primary's blocks to the replica that the handoff would promote. Cold buffers
+// startWarming sends the primary's blocks to the replica that the handoff would promote, until h.stopWarming. Cold buffers
 // cost only time, so a failure blocks nothing.
-func (h *handoff) warmTarget(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, chooseWarmTimeout(h.order))
-	defer cancel()
-	defer h.reportProgress("")
-	// Listing the buffers takes 0.1 s of CPU time a gigabyte.
-	var maxAge time.Duration
-	if h.order.IsReturn || h.order.Rendezvous.Count > 1 {
-		maxAge = 2 * activeWarmInterval
-		// The rest of the batch waits for this pass, whose short timeout bounds its load.
-		ctx = budget.WithUrgency(ctx)
+func (h *handoff) startWarming() (await func(context.Context)) {
+	timeout, deadline, maxAge, ctx := warmTimeout, time.Now().Add(warmTimeout), time.Duration(0), h.warming
+	if h.order.IsAwaited() {
+		// Listing the buffers takes 0.1 s of CPU time a gigabyte. The short timeout bounds the load of the pass.
+		timeout, deadline, maxAge, ctx = batchWarmTimeout, h.startedAt.Add(batchWarmDeadline), 2*activeWarmInterval, budget.WithUrgency(ctx)
 	}
-	err := h.warmer.RunPass(ctx, maxAge, func(loadedBytes, totalBytes uint64) {
-		h.reportProgress(fmt.Sprintf("warming the other site's buffers (%s of %s)", humanize.Bytes(loadedBytes), humanize.Bytes(totalBytes)))
-	})
-	if err != nil {
-		h.Logger.Info("the other site's buffers are not warm yet", "error", err)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	go func() {
+		defer cancel()
+		defer h.reportProgress("")
+		err := h.warmer.RunPass(ctx, maxAge, func(loadedBytes, totalBytes uint64) {
+			h.reportProgress(fmt.Sprintf("warming the other site's buffers (%s of %s)", humanize.Bytes(loadedBytes), humanize.Bytes(totalBytes)))
+		})
+		if err != nil {
+			h.Logger.Info("the other site's buffers are not warm yet", "error", err)
+		}
+	}()
+	return func(task context.Context) {
+		select {
+		case <-ctx.Done():
+		case <-task.Done():
+		case <-time.After(time.Until(deadline)):
+		}
 	}
 }
 

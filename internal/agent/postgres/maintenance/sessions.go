@@ -47,21 +47,28 @@ func (h *handoff) prepareSessions(ctx, lifetime context.Context) error {
 
 // keepSessionsPrepared runs on a primary, so that a cutover or a rollback finds few sessions left to prepare.
 func (m *Maintainer) keepSessionsPrepared(ctx context.Context) {
-	for clock.Sleep(ctx, sessionMaintenanceInterval) == nil {
-		if _, isStreaming := m.Server.Downstreams.GetRemoteReplay(); isStreaming && m.isHandoffExpected() && !m.Gate.HasBacklog() {
+	var preparedTarget string
+	var preparedAt time.Time
+	for delay := firstWarmDelay; clock.Sleep(ctx, delay) == nil; delay = clock.UntilTick(readinessPollInterval) {
+		target := m.GetState().Tunnel.RemotePrimary
+		isDue := m.isHandoffExpected() && (target != preparedTarget || time.Since(preparedAt) >= sessionMaintenanceInterval)
+		if _, isStreaming := m.Server.Downstreams.GetRemoteReplay(); isDue && isStreaming && !m.Gate.HasBacklog() {
 			m.runUntilHandoff(ctx, "sessions", func(ctx context.Context) error {
 				return m.getSessionReplicator().Maintain(ctx, minMaintainedSessionAge)
 			})
+			preparedTarget, preparedAt = target, time.Now()
 		}
 	}
 }
 
 func (m *Maintainer) newSessionReplicator() *gate.SessionReplicator {
-	return m.Gate.NewSessionReplicator(func(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
+	replicator := m.Gate.NewSessionReplicator(func(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
 		// A handoff waits for these logins, and so does the rest of its batch.
 		request.IsUrgent = budget.IsUrgent(ctx) || m.GetState().IsHandingOff
 		return peers.Call(ctx, m.Peers, m.GetState().Tunnel.RemotePrimary, rpc.PrepareSession, request)
 	})
+	replicator.Budget = m.Server.Budget
+	return replicator
 }
 
 func (s Service) prepareSession(ctx context.Context, request *api.SessionRequest) (*api.SessionResult, error) {
@@ -71,6 +78,9 @@ func (s Service) prepareSession(ctx context.Context, request *api.SessionRequest
 	}
 	if request.IsUrgent {
 		ctx = budget.WithUrgency(ctx)
+	}
+	if request.IsUrgent && request.State != nil {
+		defer m.Server.Budget.BeginBurst(ctx)()
 	}
 	err = m.Server.Budget.RunStep(ctx, func() error { return m.Gate.PrepareServer(request) })
 	if err != nil {

@@ -177,10 +177,10 @@ func (m *Maintainer) downloadSegment(ctx context.Context, agents []string, name 
 }
 
 // refreshFindingsWithSlotCopies is refreshFindings, but waits for the copies of a new slot, or those of a rewound replica.
-func (h *handoff) refreshFindingsWithSlotCopies(ctx context.Context, precedesHandoff bool) ([]domain.Finding, error) {
+func (h *handoff) refreshFindingsWithSlotCopies(ctx context.Context) ([]domain.Finding, error) {
 	var deadline time.Time
 	for minFindingCount := math.MaxInt; ; {
-		findings, err := h.refreshFindings(ctx, precedesHandoff, h.recheck)
+		findings, err := h.refreshFindings(ctx, h)
 		if !preflight.IsBlockedOnlyBySlotCopies(findings) {
 			return findings, err
 		}

@@ -1,9 +1,0 @@
-package processors
-
-import (
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
-
-func TestTheCallingThreadCountsAsRunnable(t *testing.T) { require.Positive(t, CountRunnableThreads()) }
