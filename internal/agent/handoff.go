@@ -40,6 +40,7 @@ func (r *replica) startHandoffRun(ctx context.Context, order ownership.HandoffOr
 	run.backlog = r.supervisor.startBacklogForecast(run.lifetime, r.gate)
 	run.rendezvous = r.supervisor.joinRendezvous(run.lifetime, order)
 	run.runEngineTask = r.supervisor.maintenance.StartHandoff(run.lifetime, order, r.reportPreparationProgress)
+	go r.replaceSlowTarget(run.lifetime)
 	return run
 }
 
@@ -56,6 +57,11 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 	}
 	if task.ID == 0 {
 		return
+	}
+	// A second check follows a change of the target. The handoff keeps its position in its batch.
+	if r.handoff != nil && task.Kind == ownership.TaskCheck {
+		r.handoff.cancel()
+		r.handoff = nil
 	}
 	if r.handoff == nil {
 		r.handoff = r.startHandoffRun(ctx, task.Order)

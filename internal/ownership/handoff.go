@@ -90,6 +90,7 @@ type handoff struct {
 	drained                       bool
 	terminate                     bool
 	retryAt                       time.Duration
+	hasChangedTarget              bool
 }
 
 func (h *handoff) isSealed() bool {
@@ -206,6 +207,9 @@ func (n *Node) abortHandoff(reason string) {
 
 // advanceHandoff runs the phases until one has to wait.
 func (n *Node) advanceHandoff() {
+	if n.handoff != nil {
+		n.restartForNewTarget(n.handoff)
+	}
 	for previous := phase(""); n.handoff != nil && n.handoff.phase != previous; {
 		previous = n.handoff.phase
 		// The goal must reflect the phase before the phase asks whether the goal is reached.

@@ -43,6 +43,7 @@ type placementState struct {
 	basis     Record
 	// disconnectedAt holds the last time that a follower's primary had failed for long to connect to the owner.
 	disconnectedAt map[string]time.Duration
+	targetChange   targetChangeState
 
 	// position was sampled at sampledAt, and previousPosition one interval earlier.
 	position, previousPosition domain.Position
@@ -77,13 +78,17 @@ func (n *Node) DescribePlacement() (placement Placement) {
 	}
 	placement.Candidates = map[string]Host{}
 	for _, peer := range n.listRecentStatuses(n.config.LocalPeers, maxGrantDelay) {
-		disconnectedAt, wasDisconnected := p.disconnectedAt[peer.Agent]
-		isHealthy := peer.Ready && !peer.Leaving && !peer.DiskFull && (!wasDisconnected || n.now-disconnectedAt >= disconnectionPenalty)
+		isHealthy := peer.Ready && !peer.Leaving && !peer.DiskFull && !n.hasBeenDisconnected(peer.Agent) && !n.hasBeenSlowTarget(peer.Agent)
 		if isHealthy && peer.HostLoad > 0 && peer.Position.Compare(minPosition) >= 0 {
 			placement.Candidates[peer.Agent] = peer.getHost()
 		}
 	}
 	return placement
+}
+
+func (n *Node) hasBeenDisconnected(agent string) bool {
+	disconnectedAt, found := n.placement.disconnectedAt[agent]
+	return found && n.now-disconnectedAt < disconnectionPenalty
 }
 
 // canYieldPrimary excludes a server whose promotion costs next to nothing. The new primary of a Redis may also need a copy.

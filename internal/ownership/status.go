@@ -113,6 +113,8 @@ type HandoffRequest struct {
 	ArmEpoch   domain.Epoch  `json:"arm_epoch,omitempty"`
 	ArmTimeout time.Duration `json:"arm_timeout,omitempty"`
 	DryRun     bool          `json:"dry_run,omitempty"`
+	// TargetChange is ignored by release 8fd8432b.
+	TargetChange TargetChange `json:"target_change,omitzero"`
 }
 
 // Recovery describes a site whose store holds a new or restored record.

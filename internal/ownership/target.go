@@ -30,7 +30,11 @@ func (n *Node) canConfirm(position domain.Position) bool {
 
 // needsCurrentPosition reports whether the other site waits for this replica, or may at any moment.
 func (n *Node) needsCurrentPosition() bool {
-	position := n.findOwnerRequest().Position
+	request := n.findOwnerRequest()
+	if request.TargetChange.Successor == n.config.Agent {
+		return true
+	}
+	position := request.Position
 	isAwaited := !n.hasReplayed(position) || n.record.Primary == n.config.Agent && n.replica.MajorityLSN < position.LSN
 	return position != domain.Position{} && (n.record.Reservation != EpochReservation{} || isAwaited)
 }
@@ -65,5 +69,5 @@ func (n *Node) chooseTargetTransition() *Transition {
 			AttemptID: request.AttemptID, Epoch: request.ArmEpoch, Incarnation: n.replica.Incarnation, Timeout: request.ArmTimeout,
 		}}
 	}
-	return nil
+	return n.chooseTargetChange()
 }
