@@ -2,6 +2,7 @@ package processors
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,5 +15,13 @@ func ReadProcessTime(pid int) time.Duration {
 	if pid > 0 {
 		_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading)
 	}
+	return time.Duration(reading.Nano())
+}
+
+// ReadThreadTime returns the CPU time of the calling thread.
+func ReadThreadTime() time.Duration {
+	var reading unix.Timespec
+	// A raw call does not wake the runtime's monitor thread. It fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&reading)), 0)
 	return time.Duration(reading.Nano())
 }

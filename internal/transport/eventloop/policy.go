@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	shrinkWindow      = time.Second
 	shrunkUtilization = 0.3
 	// Below minThreadUtilization, the last worker ends, and then the loop returns to the shared thread.
-	minThreadUtilization = 0.25
+	minThreadUtilization = 0.4
 	// A round with this many messages and this duration has kept most of them waiting, and counts backlogWeight times. A proxy and
 	// a gate can pass one such batch back and forth, so that neither is busy for much more than half of the time.
 	minBacklogMessageCount = 8
@@ -50,8 +52,14 @@ type roundMeter struct {
 
 func (l *Loop) beginRound() roundMeter { return roundMeter{l, getUptime(), l.messageCount.Load()} }
 
-func (r roundMeter) measureLoad() time.Duration {
-	return computeLoad(getUptime()-r.startTime, r.loop.messageCount.Load()-r.initialCount)
+// measureLoad leaves out the time for which the thread has waited for a CPU, since further threads would wait too, and wake each other.
+func (p *poller) measureLoad(round roundMeter) time.Duration {
+	duration, previousTime := getUptime()-round.startTime, p.threadTime
+	// The difference includes the wait for the events, and is arbitrary if the goroutine has changed its thread.
+	if p.threadTime = processors.ReadThreadTime(); p.threadTime > previousTime {
+		duration = min(duration, p.threadTime-previousTime)
+	}
+	return computeLoad(duration, round.loop.messageCount.Load()-round.initialCount)
 }
 
 // computeLoad returns the busy time that a round counts for.
@@ -60,6 +68,18 @@ func computeLoad(duration time.Duration, messageCount int64) time.Duration {
 		return backlogWeight * duration
 	}
 	return duration
+}
+
+// overloadMeter sums the load of the shared thread beyond maxSharedUtilization, and subtracts its spare time.
+type overloadMeter struct{ excessTime time.Duration }
+
+// observeLoad reports an overload once, and then starts again.
+func (m *overloadMeter) observeLoad(duration, busyTime time.Duration) (isOverloaded bool) {
+	m.excessTime = max(0, m.excessTime+busyTime-time.Duration(maxSharedUtilization*float64(duration)))
+	if isOverloaded = m.excessTime > maxExcessTime; isOverloaded {
+		m.excessTime = 0
+	}
+	return isOverloaded
 }
 
 // loadSample is the time for which a loop's thread, and all of its workers together, were busy within duration.

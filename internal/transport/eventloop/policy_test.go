@@ -1,10 +1,14 @@
 package eventloop
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/internal/platform/processors"
 )
 
 // simulatePolicy returns the last decision for a constant load, which is given in threads.
@@ -57,5 +61,33 @@ func TestALoopThatHandlesLargeBatchesGetsWorkersAtAThirdOfAThread(t *testing.T) 
 		sample := loadSample{duration: 3 * roundDuration, loopTime: computeLoad(roundDuration, messageCount)}
 		workerCount, _ := new(threadPolicy).observeLoad(sample, 0, 8)
 		require.Equal(t, expectedCount, workerCount, "%d messages", messageCount)
+	}
+}
+
+func TestARoundCountsOnlyItsCPUTime(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	p := &poller{threadTime: processors.ReadThreadTime()}
+	startTime, round := p.threadTime, new(Loop).beginRound()
+	time.Sleep(sharedWindow)
+	load := p.measureLoad(round)
+	require.Positive(t, load)
+	require.LessOrEqual(t, load, processors.ReadThreadTime()-startTime)
+}
+
+func TestOnlyALastingOrHeavyOverloadDetachesALoop(t *testing.T) {
+	for name, c := range map[string]struct {
+		utilizations    []float64
+		expectsOverload bool
+	}{
+		"backlogs after pauses": {utilizations: slices.Repeat([]float64{0.5, 0.5, 0.5, 0.5, 0, 2}, 100)},
+		"a lasting overload":    {utilizations: slices.Repeat([]float64{0.8}, 25), expectsOverload: true},
+		"saturation":            {utilizations: []float64{0, 0, backlogWeight}, expectsOverload: true},
+	} {
+		var meter overloadMeter
+		isOverloaded := slices.ContainsFunc(c.utilizations, func(utilization float64) bool {
+			return meter.observeLoad(sharedWindow, time.Duration(utilization*float64(sharedWindow)))
+		})
+		require.Equal(t, c.expectsOverload, isOverloaded, name)
 	}
 }

@@ -17,6 +17,8 @@ type poller struct {
 	descriptor int
 	events     [maxEventCount]unix.EpollEvent
 	busyPoll   busyPollState
+	// threadTime is the CPU time of the thread after the last round.
+	threadTime time.Duration
 	// These have the indexes of loops. busyTimes sums the loads of their rounds.
 	hasQueuedWork [maxLoopCount]bool
 	busyTimes     [maxLoopCount]time.Duration
@@ -73,7 +75,7 @@ func (p *poller) runSharedRound(timeout time.Duration) (hasTimedOut bool) {
 			l.runEvents(events[:eventCount])
 			p.hasQueuedWork[index] = !l.beginWait()
 			p.busyPoll.end = max(p.busyPoll.end, time.Duration(l.busyPollEnd.Load()))
-			p.busyTimes[index] += round.measureLoad()
+			p.busyTimes[index] += p.measureLoad(round)
 		}
 		events = events[eventCount:]
 	}
@@ -93,7 +95,7 @@ func (p *poller) runDedicated(l *Loop, isStopping *atomic.Bool, runEvents func([
 		if events, _ := p.awaitEvents(sharedWindow, isBusyPolling, l.hasQueuedWork.Load); len(events) > 0 || l.hasQueuedWork.Load() {
 			round := l.beginRound()
 			runEvents(events)
-			l.busyTime.Add(int64(round.measureLoad()))
+			l.busyTime.Add(int64(p.measureLoad(round)))
 		}
 	}
 }

@@ -18,9 +18,11 @@ import (
 // Waking a thread costs more than forwarding a message, and a busier thread sleeps less often. All loops
 // therefore share one thread, until that has too much work. See journal/fleet-cost.md.
 const (
-	// The shared thread gives up its busiest loop after a sharedWindow with more than maxSharedUtilization.
+	// The shared thread gives up its busiest loop once its load, sampled every sharedWindow, has exceeded maxSharedUtilization
+	// by maxExcessTime. The backlog after a short pause of the process stays below that.
 	sharedWindow         = 50 * time.Millisecond
 	maxSharedUtilization = 0.7
+	maxExcessTime        = 100 * time.Millisecond
 	// parkTimeout is the time without events after which the shared thread returns to the scheduler.
 	parkTimeout = 5 * time.Millisecond
 	// maxUnpolledTime spares an idle process the call of wakeRuntimePoller.
@@ -71,6 +73,7 @@ func startSharedThread() (*poller, error) {
 func (t sharedThread) runLoops() {
 	// unparkedAt is zero once another thread has taken over Go's poller.
 	var unparkedAt time.Time
+	var overload overloadMeter
 	for {
 		startTime := time.Now()
 		for time.Since(startTime) < sharedWindow {
@@ -82,7 +85,7 @@ func (t sharedThread) runLoops() {
 				wakeRuntimePoller()
 			}
 		}
-		if t.computeUtilization(startTime) > maxSharedUtilization {
+		if overload.observeLoad(time.Since(startTime), t.sumBusyTimes()) {
 			t.detachLoop(slices.Index(t.busyTimes[:], slices.Max(t.busyTimes[:])))
 		}
 		clear(t.busyTimes[:])
@@ -93,12 +96,11 @@ func (t sharedThread) runLoops() {
 // parkUntilEvent, and the runtime replaces it only after 10 to 20 ms. See journal/large-data.md.
 func wakeRuntimePoller() { go func() {}() }
 
-func (p *poller) computeUtilization(startTime time.Time) float64 {
-	var totalTime time.Duration
+func (p *poller) sumBusyTimes() (totalTime time.Duration) {
 	for _, busyTime := range p.busyTimes {
 		totalTime += busyTime
 	}
-	return totalTime.Seconds() / time.Since(startTime).Seconds()
+	return totalTime
 }
 
 func (t sharedThread) parkUntilEvent() {

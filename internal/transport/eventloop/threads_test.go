@@ -18,12 +18,19 @@ func (l *Loop) isOnSharedThread() bool {
 func TestABusyLoopLeavesTheSharedThreadUntilItIsIdle(t *testing.T) {
 	dialed, accepted := connectSockets(t)
 	require.NoError(t, accepted.MoveToLoop(&loops[0]))
-	var delay atomic.Int64
-	delay.Store(int64(sharedWindow))
+	shared, err := startSharedThread()
+	require.NoError(t, err)
+	var load atomic.Int64
+	load.Store(int64(time.Hour))
 	reader := NewReader(accepted)
 	go func() {
 		_ = reader.Consume(func() Action {
-			loops[0].deferAction(func() { time.Sleep(time.Duration(delay.Load())) })
+			loops[0].deferAction(func() {
+				// Real work would depend on the share of a CPU that the test gets.
+				if loops[0].isOnSharedThread() {
+					shared.busyTimes[0] += time.Duration(load.Load())
+				}
+			})
 			_, _ = accepted.Write(reader.Bytes())
 			reader.Discard(reader.Buffered())
 			return ReadMore
@@ -33,7 +40,7 @@ func TestABusyLoopLeavesTheSharedThreadUntilItIsIdle(t *testing.T) {
 	for loops[0].isOnSharedThread() {
 		requireEcho(t, dialed)
 	}
-	delay.Store(0)
+	load.Store(0)
 	for !loops[0].isOnSharedThread() {
 		requireEcho(t, dialed)
 		time.Sleep(sharedWindow)
