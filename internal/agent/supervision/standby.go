@@ -59,8 +59,9 @@ type Standby struct {
 	Capabilities domain.Capabilities
 	GoalID       uint64
 
-	position   domain.Position
-	advancedAt time.Duration
+	position domain.Position
+	// healthyAt is the time of the last advance of position, or of the last diagnosis without a finding.
+	healthyAt time.Duration
 	// diskWait has been the same since diskWaitAt.
 	diskWait    liveness.Activity
 	diskWaitAt  time.Duration
@@ -69,15 +70,16 @@ type Standby struct {
 
 // NeedsDiagnosis reports whether the replay has stood still for long. The agent itself suspends a recovery for moments, to pace it.
 func (s *Standby) NeedsDiagnosis(now time.Duration, progress Progress) bool {
-	return progress.IsStandby && progress.Position == s.position && now-s.advancedAt >= liveness.FrozenTimeout
+	return progress.IsStandby && progress.Position == s.position && now-s.healthyAt >= liveness.FrozenTimeout
 }
 
 // Step updates report. The goal counts as reached while the standby answers.
 func (s *Standby) Step(now time.Duration, poll StandbyPoll, report *Report) PollRate {
 	progress := poll.Progress
 	isDiagnosed := s.NeedsDiagnosis(now, progress)
-	if progress.Position != s.position {
-		s.position, s.advancedAt = progress.Position, now
+	// A diagnosis reads the state of each of the server's processes, which was a fifth of an idle agent's work.
+	if progress.Position != s.position || isDiagnosed && !poll.IsReplaySuspended && !poll.DiskWait.IsWaitingForDisk {
+		s.position, s.healthyAt = progress.Position, now
 	}
 	isDiskHung := isDiagnosed && s.isDiskHung(now, poll.DiskWait)
 	report.ReachedGoalID, report.KeyCount, report.PartialLSN = 0, progress.KeyCount, progress.PartialLSN

@@ -142,3 +142,18 @@ func TestASuspendedReplayCountsOnlyAfterItHasStoodStill(t *testing.T) {
 		require.Equal(t, now < liveness.FrozenTimeout, report.IsStreaming)
 	}
 }
+
+func TestAnIdleStandbyIsDiagnosedOnceInEachFrozenTimeout(t *testing.T) {
+	position := domain.Position{Timeline: 2, LSN: 1}
+	standby, report := Standby{GoalID: 1}, Report{StreamTarget: position}
+	poll := StandbyPoll{Progress: Progress{IsStandby: true, Position: position}}
+	standby.Step(0, poll, &report)
+	standby.Step(liveness.FrozenTimeout, poll, &report)
+	require.False(t, standby.NeedsDiagnosis(2*liveness.FrozenTimeout-1, poll.Progress))
+
+	poll.IsReplaySuspended = true
+	for _, now := range []time.Duration{2 * liveness.FrozenTimeout, 2*liveness.FrozenTimeout + 1} {
+		standby.Step(now, poll, &report)
+		require.False(t, report.IsStreaming)
+	}
+}
