@@ -7,4 +7,4 @@
 - **Options that lost:** Rejecting the script breaks those that only spare the replicas their temporary keys. The server's count of changes shows such a write only while there is no other.
 - **Test:** `TestLuaCodeCannotKeepAWriteFromTheReplicas`.
 - **Cost:** Temporary keys are replicated.
-- **Limits:** A script that was loaded directly and is called by its digest (D93), and code that `loadstring` compiles. Redis does not replicate the delivery count of a repeated read of a pending stream entry.
+- **Limits:** A script that was loaded directly and is called by its digest (D93); see [L102](L102-set-repl-outside-the-prefix.md). Redis does not replicate the delivery count of a repeated read of a pending stream entry.

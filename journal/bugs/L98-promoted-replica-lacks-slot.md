@@ -18,6 +18,10 @@ its WAL, from any other replica, if its own log contains that copy's confirmed p
 **Cost.** With `wal_level=logical`, one query in each promotion. A replica that lacks a slot restarts, waits up to 2 s for an offer, and up to 15 s for the WAL.
 The copy comes from a state file, so the consumer may receive more changes again. The procedure `ReadSlotOffers` is new: a replica of 8fd8432b offers nothing.
 
-**Left.** The slot is still lost if no replica that has it answers in those 2 s. Waiting longer would trade the database's availability for the slot.
+**The wait for an offer.** It first ended after 2 s, also on a slow host or while an agent restarted. But no commit is possible without a standby of the own site, so waiting for one costs no write.
+The promotion now repeats its request until one of them has answered, for up to a minute, and the 2 s apply only to the further replicas. `TestAPromotionWaitsForTheSlotsOfOneReplicaOfItsSite` shows that with simulated peers; no lab has arranged it.
+
+**Left.** The slot is still lost if the first replica that answers lacks it too, and no other offers it within 2 s (`TestASlotThatOnlyTheSlowestReplicaHas`), or if its WAL takes over 15 s to fetch.
+Waiting longer would stop a site that could serve. Keeping the other copies, and moving the primary to one of them later, would avoid both, and was not tried.
 
 While the origins are locked, a drop reaches the standbys only as an order ([W26](W26-dropped-slot-returns.md)). A standby remembers such drops, and does not take those slots back from one that has missed the order.

@@ -6,3 +6,11 @@
 - **Fix:** If any resource waits, `finalize` needs the source site to have stored the command, or to have been taken over. A site that has stored a running finalization reports no wait for its resources.
 - **Test:** `TestAFinalizationEndsNoWaitThatATakeoverWouldReport`.
 - **Cost:** With such a resource and the source site gone, `site takeover` must precede `finalize`.
+
+## The remainder: the finalization no longer runs
+
+- **Found by:** A model, by reading, for replicas that answer late. The rollout's simulation showed it, and two more triggers: an earlier `site takeover --stateless`, and an earlier `control move --force`. It was not run on a lab.
+- **Cause:** The only evidence was the running operation, which each of these commands ends.
+- **Fix:** A site that takes the migration state by force stores the resources of a running finalization as `seized_finalization`. A report shows no wait for them until the other site has stored that state.
+- **Test:** `TestATakeoverReportsTheLossOfAFinalizationThatAnEarlierCommandHasEnded`, `TestAnInterruptedFinalizationEndsNoWaitOnceTheOtherSiteHasAnswered`.
+- **Cost:** One optional field, which a control node of 8fd8432b drops.

@@ -58,3 +58,18 @@ func TestDescendantInItsOwnSessionEndsWithAKilledSupervisor(t *testing.T) {
 	require.ErrorContains(t, newRunner(t, 0, command).RunOnce(t.Context()), "the supervisor process ended")
 	require.Empty(t, output.String(), "a descendant runs without a lease")
 }
+
+func TestWorkThatADaemonTakesOverEndsWithTheJob(t *testing.T) {
+	daemon := exec.Command("sh", "-c", "read request && exec cat")
+	requests, err := daemon.StdinPipe()
+	require.NoError(t, err)
+	var reply strings.Builder
+	daemon.Stdout = &reply
+	require.NoError(t, daemon.Start())
+	command := exec.Command("echo", "start")
+	command.Stdout = requests
+	runError := newRunner(t, 0, command).RunOnce(t.Context())
+	_, err = io.WriteString(requests, "running")
+	require.NoError(t, errors.Join(runError, err, requests.Close(), daemon.Wait()))
+	knownbug.Expect(t, "W71", reply.String() == "running", "work that the command has handed to a daemon runs without a lease")
+}

@@ -1,4 +1,4 @@
-# W68, W70 and L80 are real, and stay open
+# W68 and L80 are real, and stay open
 
 A model found each by reading, and another examined them again.
 
@@ -6,9 +6,7 @@ A model found each by reading, and another examined them again.
 PostgreSQL logs no drop, so if the host fails just after the reply, the survivors have the same bytes as without the drop. `TestASlotThatIsDroppedWithoutTheAgentJustBeforeAFailover` shows that.
 The other trigger needs locked origins, a standby that misses the order for 0.5 s, and a failover to it before the lock ends. Waiting for that standby would block `DROP SUBSCRIPTION` while it is down. No fix was tried.
 
-**W70: an extension that is first used during a handoff is not checked.** `TestAnExtensionThatIsFirstUsedDuringAHandoff` shows it. The check needs a login to every database, which would lie inside the hold.
-Keeping those connections from the preflight on, as the check of unlogged tables does, is the likely fix, and was not tried. The missed `NOTIFY` of `pg_cron` was not reproduced.
-
-**L80: an incremental backup of a converted standby does not combine with a backup of its primary without checksums.** It was not reproduced. The standby cannot know where the earlier backup came from,
+**L80: an incremental backup of a converted standby does not combine with a backup of its primary without checksums.** `TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary` shows it on PostgreSQL 18.
+`pg_combinebackup` warns that only some backups have checksums, and advises to disable them in its output. The standby cannot know where the earlier backup came from,
 so every range of WAL would need a summary like that of D88. By reading, one that ends in the future stops PostgreSQL's summarizer, and one that is renewed leaves a gap after each renewal.
 Turning `summarize_wal` off would break the chains that use only that standby, which work today.

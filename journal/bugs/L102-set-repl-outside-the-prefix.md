@@ -1,0 +1,21 @@
+# L102: `redis.set_repl` kept its effect in code without the prefix (partly open)
+
+- **Found by:** A model tester, while checking the fix of [L92](L92-script-write-without-replication.md).
+- **Symptom:** A write was confirmed, and gone after a handoff. On Redis 7.0, the standby had 18 of 21 increments after three calls of `loadstring('redis.set_repl(0)')()`.
+- **Cause:** The prefix replaces `redis` by a local variable. Code that `loadstring` or `load` compiles, and the table from `getfenv`, see the global one.
+- **Fix:** The prefix replaces those three functions too, and code that names one gets the prefix. Compiled code receives the same locals, so its cursors are tagged as well.
+  They are passed as arguments of the chunk, which needs no `setfenv`. The original text is compiled first, for its error message.
+- **Test:** `TestLuaCodeCannotKeepAWriteFromTheReplicas`, `TestCompiledLuaCodeGetsTheRepliesOfADirectConnection`, on Redis and Valkey.
+- **Cost:** Such code is compiled twice. A `setfenv` on it no longer replaces `redis`.
+
+## Open, with D93: code that a direct client has loaded
+
+Redis 7 returns no script's text, so the gate can neither prefix such a script (L102) nor load it at the next primary (D93). A library gets its prefix at the adoption and at each promotion.
+`TestAScriptThatWasLoadedDirectlyCannotKeepAWriteFromTheReplicas` and `TestAHandoffKeepsAScriptThatWasLoadedDirectly` are the expected failures. None of these options was built.
+
+| Option | Obstacle |
+|---|---|
+| Answer `NOSCRIPT` for a digest that the gate does not know | A client that loads its scripts once, or calls them in `MULTI`, would fail from the adoption on, although few scripts call `set_repl`. |
+| Treat the agent's direct connections as sessions | It would cover loads after `onboard`, on the plain port. It misses the usual case, a load before the adoption, and changes what an administrator's connection may do. |
+| Read the text from the server's memory | It needs the layout of each version's dictionary, or a search of all data. |
+| Valkey's `SCRIPT SHOW` | It covers only Valkey, and puts a call of the agent before a client's request. It is the next thing to try. |

@@ -1,0 +1,19 @@
+# W70: an extension that was first used during a handoff was not checked (partly open)
+
+- **Found by:** A model, by reading.
+- **Symptom:** A `CREATE EXTENSION` that committed after the preflight moved to a site whose hosts lacked the extension. The same held for a locale, and for the first collation of another libc or ICU.
+- **Cause:** Only the preflight read the catalogs, since that takes a login to every database.
+- **Fix:** The preflight tells the recheck which hosts of the other site lack anything that the primary's host has. If there is one, the recheck scans the handoff's WAL for commits with
+  cache invalidations, which name their database, and reads those catalogs after the drain. If it cannot read the WAL, it reads all of them.
+- **Test:** `TestTheRecheckBlocksOnTheFirstUseOfWhatTheTargetLacks`, `TestTheRecheckFindsAnExtensionInAnyKindOfCommit`, on PostgreSQL 15 and 18. In one lab whose target lacked `citext`, the handoff
+  aborted and named it, and one with a new `hstore` moved.
+- **Cost:** One query in the preflight. Equal hosts add nothing to the hold. Differing ones add one query, and a login for each database that has had DDL, a temporary table or an `ANALYZE` since the preflight.
+
+| Option | Result |
+|---|---|
+| Log in to every database during the hold | Built first. It took 27 to 31 ms for two databases on busy cores, so hundreds would abort every handoff. |
+| Keep the preflight's connections | Rejected by reading: they take connection slots, and block `DROP DATABASE` and a copy of `template1`. |
+| Abort on any change of a catalog between the drain and the seal | Rejected by reading: a direct client with temporary tables could block every rollback. |
+
+**Open.** The drain holds neither a direct client nor a background worker. Its first use between the drain and the seal is not checked (`TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSeal`),
+and by reading a listener can miss its `NOTIFY`, which was not reproduced. Also by reading, a commit that is logged before the preflight and waits for a standby throughout it escapes both checks. A move within a site has no such recheck.
