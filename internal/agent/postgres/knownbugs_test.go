@@ -25,10 +25,11 @@ func TestADirectClientOfAnAdoptedServerCancelsItsCommit(t *testing.T) {
 	require.NoError(t, e.ResumePrimary(t.Context(), e.Process.GetID()))
 	require.NoError(t, e.EnforceSettings(t.Context(), false))
 	waitForRow(t, execute(), "SELECT WHERE current_setting('synchronous_standby_names') <> ''")
-	execute("CHECKPOINT") // The checkpointer publishes that setting to the sessions.
 	client, err := pgx.Connect(t.Context(), server.URL)
 	require.NoError(t, err)
 	defer client.Close(t.Context())
+	// The checkpointer publishes that setting. The postmaster has signalled it before it accepted the client.
+	execute("CHECKPOINT")
 	pending := client.PgConn().Exec(t.Context(), "INSERT INTO entries VALUES (1)")
 	waitForRow(t, execute(), "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 	require.NoError(t, client.PgConn().CancelRequest(t.Context()))
