@@ -9,3 +9,68 @@ One machine has 32 cores, no delay within a site and no uneven hosts. Only separ
 3. What do the changes that follow from the first answer gain, old against new, on the same hosts?
 
 A tenth comes first, as the rehearsal of the new probe and of the scripts.
+
+## Method
+
+`bench/scale` with four calls for each read, 1% checkouts, databases of 8 MiB, three batches, `--skip-analysis` and no injected fault. PostgreSQL 15.18, fsync on.
+The full size had 189 virtual machines: at each site 54 data hosts and 32 service hosts of 8 cores, and three control hosts. A tenth had 29. The link had 9 ms and 1 Gbit/s.
+The hosts refuse `LimitNICE`, so the agents ran at their servers' priority. Traffic passes through tunnels that use the hosts' cores.
+
+**The probe is new.** The old one added 100 writes/s to each database of a batch just before its cutover, and measured its own queue. Now each site writes to every database
+every 200 ms throughout, and omits a write while both of its connections are busy. The databases of the other batches are the control. A model that did not write it
+found two gaps, which are closed: holds too short for the probes are added up from the handoffs' results, and a gap of 5 s fails the run also outside a command.
+
+**The limit.** From `hold` to the end, a handoff needs two round trips on the link, about eight within a site and a promotion: 80 ms on these hosts. The members of a batch
+share nothing but the site stores, so its limit is one member's time without any wait for others. That is the sum of the phases' medians, 1.0 s here.
+
+## Before: the full size at 73a6c4c9
+
+One run, at 60,000 requests/s. **No answer was wrong, in 23.5 million requests.** Two of six cutovers moved their batch, in 14.4 and 14.7 s, which is 14 times the limit. One to
+three members undid each of the other four, which took 20 to 39 s. The one rollback took 14.3 s. The run was stopped there, so the third batch did not move.
+
+Milliseconds, for the first cutover, of 128 resources. "Ended" counts from the start of a member's handoff.
+
+| Phase | Duration: 50% | 90% | Last | Ended: 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| `preflight` | 198 | 589 | 1,366 | 198 | 589 | 1,366 | Not traced |
+| `warm` | 111 | 417 | **7,461** | 365 | 1,084 | 8,132 | Its target's host lost a third of its time to the hypervisor |
+| `checkpoint` | 15 | 36 | **5,048** | 388 | 1,169 | 8,181 | It waited for a standby's rewind, after a false failover |
+| `rendezvous` | **7,929** | 8,674 | 10,131 | 8,310 | 9,251 | 10,364 | Waiting for the last `warm`, and then for a turn |
+| `catch_up`, `arm` | 65, 51 | 151, 70 | 718, 469 | 8,438 | 9,338 | 10,422 | A source host with 70% steal time |
+| `hold` | **270** | 305 | 981 | 8,718 | 9,617 | 10,683 | The same host |
+| `seal`, `confirm` | 20, 52 | 45, 124 | 192, 288 | 8,793 | 9,672 | 10,715 | |
+| `release`, `verdict` | 29, 33 | 61, 44 | 101, 113 | 8,875 | 9,716 | 10,761 | |
+| `promote` | 119 | 301 | **2,742** | 9,030 | 9,909 | 11,799 | A target host with 58% steal time |
+| From `hold` to the end | **552** | 806 | 3,286 | | | | |
+
+The command took 2.6 s longer than its last member. In the rollback, half had ended after 1.9 s and 90% after 3.4 s, and the last after 13.7 s, of which 12.0 s were one `warm`.
+
+| Hosts, during the moves | User code | Kernel | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|
+| Data | 10% | 21% | 2% | 19% | **48%** |
+| Services | 15% | 24% | 0% | 16% | 45% |
+| Control | 12% | 14% | 0% | 13% | 62% |
+
+Up to the 90%, a member spent 88% of its time in `rendezvous`, waiting for one other. Before the move, proxies and agents used 19.3 cores for 10,000 requests/s.
+
+| Longest probe around a cutover or rollback | Median | p99 | Worst |
+|---|---|---|---|
+| Databases that moved | 409 ms | 3.3 s | 6.0 s |
+| Databases of other batches | 201 ms | 1.9 s | 4.0 s |
+
+### The hosts' own share
+
+**2.8% of the requests failed, and 1.9% already did in the minute before the first command.** That has two causes.
+
+- Nine of north's 48 shared data hosts lost 34 to 70% of their time. A write took 200 to 440 ms on the worst, against 30 to 40 ms elsewhere, so its databases' pools overflowed.
+  Of 54 moves off slow hosts, 14 held writes for 2.5 s and then gave up; the worst host kept some primaries for minutes.
+- The benchmark's pools of 8 connections were too small for these latencies. The second busiest database had 2,200 requests/s and writes of 66 ms, which needs about 145 of its 152 connections.
+  The checkout's median was 2.7 s, although its database answered a write in 37 ms. `pool_size` is now a setting.
+
+The check of P4 counted 163 violations, most of them sums of gaps of 400 ms or more within a command. That sum reached 21 s for a database that moved, and 27 s for one that did not.
+The longest single gap was 5.9 s. There were 12 elections, all of primaries that their standbys still heard, on three hosts. Seven came after only 1 s, which is what recent holds leave of the suspicion timeout.
+
+### Adoption
+
+`adopt --all` worked in the inventory's order, so at a tenth all concurrent copies left one host and shared its budget for background work. A copy of 39 MB took 1.5 s alone, and up to 35 s there.
+Concurrent resources are now far apart in the inventory.
