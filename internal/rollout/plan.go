@@ -228,10 +228,18 @@ func (c *change) findBatchOf(member string) string {
 }
 
 func (c *change) listBatchResources(batchName string) []string {
+	// Like Inventory.FindResource, resourceOfNode prefers the first resource.
+	resourceOfNode, isListed := map[string]string{}, map[string]bool{}
+	for _, resource := range slices.Backward(c.Inventory.Resources) {
+		resourceOfNode[resource.Name] = resource.Name
+		for _, node := range resource.GraphNodes {
+			resourceOfNode[node] = resource.Name
+		}
+	}
 	var names []string
 	for _, member := range listMembers(c.state.Plan, batchName) {
-		if resource, found := c.Inventory.FindResource(member); found && !slices.Contains(names, resource.Name) {
-			names = append(names, resource.Name)
+		if name, found := resourceOfNode[member]; found && !isListed[name] {
+			names, isListed[name] = append(names, name), true
 		}
 	}
 	return names

@@ -35,6 +35,9 @@ const (
 	scopeSpansField           = 2
 	spansField                = 2
 	spanTraceIDField          = 1
+	spanIDField               = 2
+	spanParentIDField         = 4
+	spanNameField             = 5
 	attributeKeyField         = 1
 	// The fields before a span's attributes are its ids, name, kind and times.
 	spanAttributesField = 9

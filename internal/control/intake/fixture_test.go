@@ -29,7 +29,7 @@ type testNode struct {
 	otlpAddress, apiAddress string
 }
 
-func startServer(t *testing.T, serve func(context.Context, net.Listener) error) (address string) {
+func startServer(t testing.TB, serve func(context.Context, net.Listener) error) (address string) {
 	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	var server sync.WaitGroup
@@ -38,7 +38,7 @@ func startServer(t *testing.T, serve func(context.Context, net.Listener) error) 
 	return listener.Addr().String()
 }
 
-func startNode(t *testing.T, name string) *testNode {
+func startNode(t testing.TB, name string) *testNode {
 	node, mux := &testNode{Receiver: NewReceiver(NewWindow(name, time.Hour))}, http.NewServeMux()
 	rpc.ReadTraffic.Register(mux, node.window.StreamTraffic)
 	node.otlpAddress = startServer(t, node.Serve)
@@ -68,7 +68,7 @@ func (n *testNode) exportTrees(t *testing.T, trees ...string) {
 	}
 }
 
-func gatherSample(t *testing.T, maxByteCount int, addresses ...string) *Sample {
+func gatherSample(t testing.TB, maxByteCount int, addresses ...string) *Sample {
 	client := rpc.NewClient(identitytest.NewUser(identity.RoleViewer))
 	defer client.Close()
 	return GatherSample(t.Context(), client, addresses, api.ReadTrafficRequest{MaxByteCount: maxByteCount})

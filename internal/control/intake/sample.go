@@ -13,6 +13,7 @@ import (
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"siteshift.example/siteshift/api"
@@ -83,11 +84,29 @@ func GatherSample(ctx context.Context, client *rpc.Client, addresses []string, r
 	return sample
 }
 
-// visitSpans calls visit with each span of the traces that every node has sampled.
-func (s *Sample) visitSpans(visit func(service string, span *tracepb.Span)) {
-	for _, encoded := range s.spans {
-		if span := new(tracepb.Span); proto.Unmarshal(encoded.Data, span) == nil && getTraceLevel(span.GetTraceId()) >= s.SamplingLevel {
-			visit(encoded.Service, span)
+// visitSpans calls visit with each span of the traces that every node has sampled, except those of skippedTraceIDs. It decodes
+// a part of the spans at a time, on several cores.
+func (s *Sample) visitSpans(skippedTraceIDs map[string]bool, visit func(service string, span *tracepb.Span)) {
+	const workerCount = 4
+	for part := range slices.Chunk(s.spans, chunkSpanCount) {
+		spans := make([]*tracepb.Span, len(part))
+		var workers sync.WaitGroup
+		for firstIndex := range workerCount {
+			workers.Go(func() {
+				for index := firstIndex; index < len(part); index += workerCount {
+					if traceID := findField(part[index].Data, spanTraceIDField); getTraceLevel(traceID) >= s.SamplingLevel && !skippedTraceIDs[string(traceID)] {
+						if span := new(tracepb.Span); proto.Unmarshal(part[index].Data, span) == nil {
+							spans[index] = span
+						}
+					}
+				}
+			})
+		}
+		workers.Wait()
+		for index, span := range spans {
+			if span != nil {
+				visit(part[index].Service, span)
+			}
 		}
 	}
 }
@@ -98,14 +117,24 @@ func (s *Sample) visitSpans(visit func(service string, span *tracepb.Span)) {
 func (s *Sample) findIncompleteTraces() map[string]bool {
 	type spanKey struct{ traceID, spanID string }
 	type operation struct{ service, name string }
-	isPresent, parents := map[spanKey]bool{}, map[operation][]spanKey{}
-	s.visitSpans(func(service string, span *tracepb.Span) {
-		traceID := string(span.GetTraceId())
-		isPresent[spanKey{traceID, string(span.GetSpanId())}] = true
-		if key := (operation{service, span.GetName()}); slices.ContainsFunc(span.GetParentSpanId(), func(value byte) bool { return value != 0 }) {
-			parents[key] = append(parents[key], spanKey{traceID, string(span.GetParentSpanId())})
+	isPresent, parents := make(map[spanKey]bool, len(s.spans)), map[operation][]spanKey{}
+	for _, encoded := range s.spans {
+		var fields [spanNameField + 1][]byte
+		err := visitFields(encoded.Data, func(number protowire.Number, _, content []byte) error {
+			if number <= spanNameField {
+				fields[number] = content
+			}
+			return nil
+		})
+		if err != nil || getTraceLevel(fields[spanTraceIDField]) < s.SamplingLevel {
+			continue
 		}
-	})
+		traceID, parentID := string(fields[spanTraceIDField]), fields[spanParentIDField]
+		isPresent[spanKey{traceID, string(fields[spanIDField])}] = true
+		if key := (operation{encoded.Service, string(fields[spanNameField])}); slices.ContainsFunc(parentID, func(value byte) bool { return value != 0 }) {
+			parents[key] = append(parents[key], spanKey{traceID, string(parentID)})
+		}
+	}
 	incomplete := map[string]bool{}
 	for _, keys := range parents {
 		if slices.ContainsFunc(keys, func(key spanKey) bool { return isPresent[key] }) {
@@ -123,14 +152,12 @@ func (s *Sample) findIncompleteTraces() map[string]bool {
 // Request counts are scaled to the traffic before sampling.
 func (s *Sample) BuildGraph(inv *inventory.Inventory) (*callgraph.Graph, error) {
 	builder, incomplete := callgraph.NewBuilder(nil), s.findIncompleteTraces()
-	s.visitSpans(func(service string, span *tracepb.Span) {
-		if !incomplete[string(span.GetTraceId())] {
-			name := &commonpb.KeyValue{Key: serviceNameKey, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: service}}}
-			// Build repeats the first error.
-			_ = builder.AddResourceSpans(&tracepb.ResourceSpans{
-				Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{name}}, ScopeSpans: []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}},
-			})
-		}
+	s.visitSpans(incomplete, func(service string, span *tracepb.Span) {
+		name := &commonpb.KeyValue{Key: serviceNameKey, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: service}}}
+		// Build repeats the first error.
+		_ = builder.AddResourceSpans(&tracepb.ResourceSpans{
+			Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{name}}, ScopeSpans: []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}},
+		})
 	})
 	graph, err := builder.Build(inv)
 	switch {

@@ -3,7 +3,9 @@ package intake
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +109,37 @@ func TestMemoryStaysBoundedOverWeeksAndOldTrafficExpires(t *testing.T) {
 		require.Greater(t, countSpans(), spansPerDay)
 		time.Sleep(window.duration)
 		require.Zero(t, countSpans())
+	})
+}
+
+// BenchmarkDriftSample reads as much as a drift check does from three busy nodes.
+func BenchmarkDriftSample(b *testing.B) {
+	const nodeCount, maxByteCount = 3, 4 << 20
+	var addresses []string
+	var nodes []*testNode
+	for index := range nodeCount {
+		nodes = append(nodes, startNode(b, fmt.Sprint("node-", index)))
+		addresses = append(addresses, nodes[index].apiAddress)
+	}
+	var trees []string
+	for index := range 180 {
+		trees = append(trees, fmt.Sprintf("50x shop%d/buy(price%[1]d(catalog%[1]d-db*2) stock(stock-db))", index))
+	}
+	for index, line := range slices.Collect(bytes.Lines(tracetest.EncodeTraces(trees...))) {
+		_, err := nodes[index%nodeCount].decodeRequest(line, true)
+		require.NoError(b, err)
+	}
+	sample := gatherSample(b, maxByteCount, addresses...)
+	b.Logf("%d spans at level %d", len(sample.spans), sample.SamplingLevel)
+	b.Run("gather", func(b *testing.B) {
+		for b.Loop() {
+			gatherSample(b, maxByteCount, addresses...)
+		}
+	})
+	b.Run("graph", func(b *testing.B) {
+		for b.Loop() {
+			_, err := sample.BuildGraph(&inventory.Inventory{})
+			require.NoError(b, err)
+		}
 	})
 }
