@@ -116,6 +116,3 @@ func (r HandoffResult) GetRendezvousDuration() (total time.Duration) {
 	}
 	return total
 }
-
-// HasPassedPreflight reports whether the handoff has ended in a later phase than its first.
-func (r HandoffResult) HasPassedPreflight() bool { return len(r.Phases) > 1 }

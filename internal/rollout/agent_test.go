@@ -76,10 +76,9 @@ func (c *modelCluster) stepPreparation(h *modelHandoff) bool {
 			c.getHoldQueue(h).ObservePreparation(c.now, h.order.ID.Resource)
 		}
 	case h.failsPreparation:
-		h.phases = []ownership.PhaseDuration{{Phase: "preflight"}, {Phase: "warm"}}
 		c.endHandoff(h, ownership.OutcomeDeclined)
 	case c.callRendezvous(h, false):
-		h.phases = []ownership.PhaseDuration{{Phase: "preflight"}, {Phase: "rendezvous", Duration: c.now.Sub(h.preparedAt)}}
+		h.phases = []ownership.PhaseDuration{{Phase: "rendezvous", Duration: c.now.Sub(h.preparedAt)}}
 		h.hasPassedRendezvous = true
 	}
 	return h.hasPassedRendezvous

@@ -124,9 +124,7 @@ func (c *change) computeTotalBudget(operation *Operation, transfer *Transfer) ti
 func (c *change) computeStallBudget(operation *Operation, transfer *Transfer) time.Duration {
 	remaining, total := c.getRemainingLimit(transfer), c.computeTotalBudget(operation, transfer)
 	switch {
-	case operation.isBatchCutover() && transfer.Holds.Reported < ownership.StallLimit/2:
-		return min(total, remaining/2)
-	case operation.Phase == PhaseCutover:
+	case operation.Phase == PhaseCutover && (!operation.isBatchCutover() || transfer.AbortCount == 0 || transfer.Holds.Reported >= ownership.StallLimit/2):
 		return min(total, remaining/2, ownership.StallLimit/2-transfer.Holds.Reported)
 	case transfer.AbortCount > 0 || transfer.Holds.IsDiverging:
 		// A smaller budget would only hold writes for an abort, after one or on a server that is slow.

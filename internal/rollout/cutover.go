@@ -8,13 +8,12 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
 	// A cutover starts no attempt for a resource that first failed forwardTimeout ago. That covers an election, and a try of each replica.
 	forwardTimeout = 15 * time.Second
-	// Where giving up undoes nothing, it does so once the resource has been declined for declineTimeout, or aborted maxForwardAborts times.
+	// A dry run, and the cutover of a single resource, also give up once it has been declined for declineTimeout, or aborted maxForwardAborts times.
 	declineTimeout   = 3 * time.Second
 	maxForwardAborts = 2
 )
@@ -78,34 +77,18 @@ func (c *change) stepCutover(operation *Operation) {
 }
 
 func (c *change) hasForwardAttemptLeft(operation *Operation, transfer *Transfer) bool {
-	hasTimeLeft := c.measureSince(cmp.Or(transfer.FirstFailedAt, operation.PhaseStartedAt)) < forwardTimeout
 	isDeclined := !transfer.DeclinedSince.IsZero() && c.measureSince(transfer.DeclinedSince) >= declineTimeout
+	hasTimeLeft := c.measureSince(cmp.Or(transfer.FirstFailedAt, operation.PhaseStartedAt)) < forwardTimeout && (!isDeclined || operation.isBatchCutover())
 	if transfer.HasLongTransaction {
-		hasTimeLeft, isDeclined = c.awaitsTransactions(operation) || operation.Command.TerminateSessions, false
+		hasTimeLeft = c.awaitsTransactions(operation) || operation.Command.TerminateSessions
 	}
-	if (isDeclined || transfer.AbortCount >= maxForwardAborts) && (!operation.isBatchCutover() || !operation.hasHeldWrites()) {
-		return false
-	}
-	return hasTimeLeft && c.computeStallBudget(operation, transfer) >= minStallBudget && !c.isLinkDown()
+	return hasTimeLeft && (transfer.AbortCount < maxForwardAborts || operation.isBatchCutover()) &&
+		c.computeStallBudget(operation, transfer) >= minStallBudget && !c.isLinkDown()
 }
 
 // isBatchCutover reports whether the failure of one resource would keep others from moving.
 func (o *Operation) isBatchCutover() bool {
 	return o.Phase == PhaseCutover && len(o.Transfers) > 1 && !o.Command.DryRun
-}
-
-// noteDecline starts the declineTimeout. In a batch, that applies only to what the preflight has found: a slow host, which causes
-// the other declines, may have recovered or been replaced by the next attempt.
-func (c *change) noteDecline(operation *Operation, transfer *Transfer, order Order, result ownership.HandoffResult) {
-	switch {
-	case result.HasLongTransaction:
-	case !operation.isBatchCutover():
-		transfer.DeclinedSince = cmp.Or(transfer.DeclinedSince, order.OrderedAt)
-	case result.HasPassedPreflight() || result.IsOverloaded:
-		transfer.DeclinedSince = time.Time{}
-	default:
-		transfer.DeclinedSince = cmp.Or(transfer.DeclinedSince, c.Now)
-	}
 }
 
 // findForwardFailure returns why transfer has failed for good, or "".

@@ -96,11 +96,17 @@ func TestAFailureAfterTheRendezvousIsRetriedAloneHoweverLongThatHasTaken(t *test
 	}
 }
 
-func TestAFindingOfThePreflightDeclinesABatchBeforeTheForwardTimeout(t *testing.T) {
+func TestAnAbortedResourceOfABatchGetsAllOfTheStallLimitThatItsUndoDoesNotNeed(t *testing.T) {
 	c := startClusterAt(t, 20)
-	c.drawPreparation = func(order Order) (time.Duration, bool) { return 0, order.ID.Resource == "orders" }
-	c.editResult = func(_ Order, result *ownership.HandoffResult) { result.Phases = keepLast(result.Phases, 1) }
-	startedAt := c.now
-	c.requireOutcome(api.CommandDeclined, buildCutover())
-	require.Less(t, c.now.Sub(startedAt), forwardTimeout/2)
+	c.forcedOutcomes["north/orders"] = ownership.OutcomeDeclined
+	var budgets []time.Duration
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		if order.ID.Resource == "orders" {
+			result.Outcome, result.HoldDuration = ownership.OutcomeAborted, 1500*time.Millisecond
+			budgets = append(budgets, order.Handoff.StallBudget)
+		}
+	}
+	c.requireOutcome(api.CommandAborted, buildCutover())
+	require.Equal(t, []time.Duration{2500 * time.Millisecond, 2250 * time.Millisecond}, budgets)
+	c.requireShop(api.BatchShifting, 20, north)
 }

@@ -255,7 +255,7 @@ type Transfer struct {
 	Holds        HoldAccount `json:"holds,omitzero"`
 	// FirstFailedAt is the end of the first attempt that has not waited for a long transaction, plus the later ones' waits for the batch.
 	FirstFailedAt time.Time `json:"first_failed_at,omitzero"`
-	// DeclinedSince is the start of the declineTimeout. An election clears it.
+	// DeclinedSince is when the first declined attempt since the last election was ordered.
 	DeclinedSince time.Time `json:"declined_since,omitzero"`
 	// FailingSince is when the attempts began to fail in FailingEpoch of the origin.
 	FailingSince time.Time    `json:"failing_since,omitzero"`

@@ -172,8 +172,8 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 		}
 	}
 	if call.Error == "" {
-		if call.Result.Outcome == ownership.OutcomeDeclined {
-			c.noteDecline(operation, transfer, order, call.Result)
+		if call.Result.Outcome == ownership.OutcomeDeclined && !transfer.HasLongTransaction && transfer.DeclinedSince.IsZero() {
+			transfer.DeclinedSince = order.OrderedAt
 		}
 		transfer.Holds.addResult(order, call.Result, c.Now)
 		c.applyHandoffResult(operation, transfer, c.Inventory.GetOtherSite(agent.Site), call.Result)

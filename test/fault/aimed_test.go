@@ -28,7 +28,7 @@ const (
 	maxAimCount = 3
 )
 
-var handoffPhases = []string{"preflight", "catch_up", "arm", "hold", "seal", "confirm", "release", "verdict", "promote"}
+var handoffPhases = []string{"preflight", "catch_up", "rendezvous", "arm", "hold", "seal", "confirm", "release", "verdict", "promote"}
 
 var shortAimedScenarios = []string{
 	"advance/seal/kill_host@source",
