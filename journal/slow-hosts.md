@@ -22,8 +22,8 @@ Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed version
 | Count from the last renewal, whatever the primary receives | Built first. Two starved standbys answered late, and then deposed the primaries of the one fast host: see the first design below. |
 | 10 s for any primary that still receives its grants | Built second. A model tester delayed only the primary's inbound path by 0.6 s, and writes stopped for 10.6 s against 1.7 s. |
 
-The cost is 1.5 s more for a dead host. A host that loses 60% of its packets also renews often enough to stay, while its connections stall: a model tester saw no failover in 14 s, against one after 3.9 s before.
-A suspected primary can still win the election again, if no standby's log is longer.
+The cost is 1.5 s more for a dead host. A host that lost 60% of its packets also renewed often enough to stay ([H167](bugs/H167-lossy-primary-stays.md)),
+and a suspected primary could win the election again ([T50](bugs/T50-suspected-primary-wins-again.md)).
 
 ## The agent's share of the processor
 

@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 type promotionFault int
@@ -35,6 +36,8 @@ type diskState struct {
 	// refusesLogTransfer stands for an agent that does not serve its log during an election.
 	refusesLogTransfer bool
 	discarded          domain.Position
+	// cannotReplay stands for a server that fails at a statement of its intact log.
+	cannotReplay bool
 }
 
 func (d diskState) hasDefect() bool { return d.isDamaged || d.isForeign || d.isIncomplete }
@@ -44,6 +47,8 @@ func (m *machine) inspectDisk() {
 	switch {
 	case m.isForeign:
 		m.state.SystemID = 2
+	case m.cannotReplay:
+		m.state.Position, m.state.Empty, m.state.DataState = domain.Position{}, true, ownership.DataState{DiscardedPosition: getPosition(m.log), HasIntactLog: true}
 	case m.state.Empty || m.isDamaged || m.discarded != domain.Position{}:
 		m.state.Position, m.state.Empty, m.state.DataState = domain.Position{}, true, ownership.DataState{DiscardedPosition: m.discarded}
 	}
@@ -136,6 +141,23 @@ func TestTheOnlyCompleteReplicaWinsIfItHasTheLogOfAnIncompleteOne(t *testing.T) 
 			require.Contains(t, complete.node.GetBlocker(), "needs the data of")
 		} else {
 			require.Equal(t, complete, s.findWritable())
+		}
+	}
+}
+
+func TestAStandbyThatCannotReplayItsLogVotesForOneThatHasThatLog(t *testing.T) {
+	for _, isLagging := range []bool{false, true} {
+		s := newSimulation(1)
+		primary, failing, healthy := s.machines[0], s.machines[1], s.machines[2]
+		failing.cannotReplay, healthy.isIsolated, failing.isIsolated = true, isLagging, !isLagging
+		s.runFor(time.Second)
+		primary.node, healthy.isIsolated, failing.isIsolated = nil, false, false
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.violation)
+		if isLagging {
+			knownbug.Expect(t, "H133", s.stores["north"].isElecting(), "the healthy standby does not fetch the longer log")
+		} else {
+			require.Equal(t, healthy.name, s.stores["north"].record.Primary)
 		}
 	}
 }

@@ -15,6 +15,9 @@ const disconnectionTimeout = 5 * time.Second
 // copyResumeTimeout is how long a site without data waits for the agent that was receiving the copy.
 const copyResumeTimeout = 5 * time.Minute
 
+// suspectedWinnerDelay is how long an election that only the suspected primary could win waits for the last promise. That needs the end of a grant.
+const suspectedWinnerDelay = LeaseDuration + maxGrantDelay
+
 // hasPrimaryFailed reports whether the owner needs an election.
 func (n *Node) hasPrimaryFailed() bool {
 	if n.record.Primary == n.config.Agent {
@@ -35,10 +38,29 @@ func (n *Node) chooseElectionResult() *Transition {
 	return &Transition{Kind: Appoint, Agent: winner.Agent, Incarnation: winner.Incarnation, Position: winner.Promise.Position}
 }
 
-// findElectionWinner returns the most advanced replica of a set that intersects every majority that
-// may have saved a write: a majority that has caught up since its last restart, or all replicas.
+// findElectionWinner passes over a suspected primary if the others suffice, as if its promise had not arrived. Its log is usually
+// the longest, but only by unsaved writes.
 func (n *Node) findElectionWinner() (winner Status, blocker string) {
 	promises := n.listPromises(n.record.Epoch)
+	isSuspected := func(status Status) bool {
+		return status.Incarnation != 0 && slices.ContainsFunc(promises, func(other Status) bool { return other.Promise.SuspectedIncarnation == status.Incarnation })
+	}
+	if winner, blocker = n.findWinnerAmong(promises); blocker != "" || winner.Agent != n.record.LastPrimary || !isSuspected(winner) {
+		return winner, blocker
+	}
+	if len(promises) < n.getReplicaCount() && n.now-n.lease.primarySeenAt < suspectedWinnerDelay {
+		return winner, fmt.Sprintf("the election of epoch %d waits for another winner than the suspected %s", n.record.Epoch, winner.Agent)
+	}
+	others := filterStatuses(promises, func(status Status) bool { return status.Agent != winner.Agent })
+	if next, blocker := n.findWinnerAmong(others); blocker == "" && !next.Leaving && !next.DiskFull && next.Promise.FailedPromotionCount == 0 {
+		return next, ""
+	}
+	return winner, ""
+}
+
+// findWinnerAmong returns the most advanced replica of a set that intersects every majority that
+// may have saved a write: a majority that has caught up since its last restart, or all replicas.
+func (n *Node) findWinnerAmong(promises []Status) (winner Status, blocker string) {
 	if n.opensEmpty(promises) {
 		return slices.MinFunc(promises, func(a, b Status) int { return cmp.Compare(a.Agent, b.Agent) }), ""
 	}

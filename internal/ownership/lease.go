@@ -24,6 +24,9 @@ type leaseState struct {
 	// steppedAt is the time of the last Step, and delayedAt that of the last one that came late.
 	steppedAt, delayedAt time.Duration
 	suspicion            suspicionState
+	loss                 lossState
+	// suspectedIncarnation is the value for Promise.SuspectedIncarnation.
+	suspectedIncarnation Incarnation
 	// Until restartDeadline, a primary that has announced its leave is not suspected.
 	restartDeadline time.Duration
 	// appointmentCount counts the peers that were appointed in a row without becoming writable.
@@ -55,6 +58,7 @@ func (n *Node) updateLease(status Status) {
 	if n.record.Role != RoleFollower && status.Incarnation != n.record.Incarnation {
 		return
 	}
+	n.countLostStatuses(status)
 	lease.grant = Grant{Epoch: n.record.Epoch, Incarnation: status.Incarnation, SentAt: status.SentAt}
 	lease.grantee, lease.grantExpiry, lease.grantUnsent = status.Agent, n.now+LeaseDuration, true
 	n.updateRestartDeadline(status)
@@ -83,5 +87,6 @@ func (n *Node) buildPromise() Promise {
 	return Promise{
 		Given: true, Epoch: epoch, Position: n.replica.Position, CaughtUp: n.replica.CaughtUp, Empty: n.replica.Empty, RemoteLog: n.remoteLog,
 		DataState: n.replica.DataState, FailedPromotionCount: n.promotions.failureCount, UnopenedStart: n.promotions.unopenedStarts[domain.Epoch(n.replica.Position.Timeline).GetTimeline()],
+		SuspectedIncarnation: n.lease.suspectedIncarnation,
 	}
 }

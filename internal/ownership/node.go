@@ -197,6 +197,7 @@ func (n *Node) mergeRecord(record Record) {
 
 func (n *Node) adoptRecord(record Record) {
 	if !record.hasSamePrimary(n.record) {
+		n.endSuspicion(record)
 		n.lease.expiry, n.lease.primarySeenAt, n.upstreamCheckedAt = 0, n.now, n.now
 		n.lease.restartDeadline, n.lease.primaryLeasedAt = 0, n.now
 		n.updateElectionBackoff(record)
@@ -275,6 +276,7 @@ func (n *Node) GetStatus() Status {
 	if n.record.Primary == n.config.Agent {
 		status.MajorityPosition, status.IsWaiting = n.replica.MajorityPosition, n.replica.IsWaiting && n.record.WaitsForBothSites
 		status.ExpectsWait, status.GrantReceivedAt = n.replica.ExpectsWait, n.lease.grantReceivedAt
+		status.PreviousSentAt = n.gossip.local.sentAt
 	}
 	if n.config.HasOrderedLog() && n.record.Primary == n.config.Agent {
 		status.SitePosition = n.findSitePosition()

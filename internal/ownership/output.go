@@ -194,6 +194,8 @@ type DataState struct {
 	// DiscardedPosition is set while the replica is empty because it is being rewound or copied. Every
 	// saved write that it has acknowledged lies at or before that position.
 	DiscardedPosition domain.Position `json:"discarded_position,omitzero"`
+	// HasIntactLog is set if the replica counts as empty only because its server cannot replay its log, which ends at DiscardedPosition.
+	HasIntactLog bool `json:"-"`
 	// Incomplete is set if the log is intact, but a part of the other files is missing.
 	Incomplete bool `json:"incomplete,omitempty"`
 	// TailChecksum is that of the domain.LogTail at the position. It is 0 if that is unknown, as in release cc449ca.

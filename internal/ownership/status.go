@@ -18,6 +18,8 @@ type Status struct {
 	Grant    Grant           `json:"grant,omitzero"`
 	// GrantReceivedAt is sent by a primary. It is the arrival of its last grant, even a late one, on the clock of SentAt.
 	GrantReceivedAt time.Duration `json:"grant_received_at,omitempty"`
+	// PreviousSentAt is sent by a primary. It is the SentAt of its last status to the local peers, or 0 in release 8fd8432b.
+	PreviousSentAt time.Duration `json:"previous_sent_at,omitempty"`
 	// HostLoad and HostCapacity are the fields of the sender's Host.
 	HostLoad     Load    `json:"host_load,omitempty"`
 	HostCapacity float64 `json:"host_capacity,omitempty"`
@@ -102,6 +104,8 @@ type Promise struct {
 	FailedPromotionCount int `json:"failed_promotion_count,omitempty"`
 	// UnopenedStart, if set, is where the log ended before those appointments. Nothing after it was saved.
 	UnopenedStart domain.Position `json:"unopened_start,omitzero"`
+	// SuspectedIncarnation is that of the last primary, if the sender suspected it when the election began.
+	SuspectedIncarnation Incarnation `json:"suspected_incarnation,omitempty"`
 }
 
 // HandoffRequest is what a primary asks of the other site during a handoff.

@@ -18,6 +18,15 @@ type suspicionState struct {
 	observedAt time.Duration
 }
 
+// lossState describes the statuses of the primary that have not arrived.
+type lossState struct {
+	// duration is the sum of the intervals between two renewals that had such a status, less the others.
+	duration time.Duration
+	// isRecent is set if there was one since the renewal that the primary has sent at renewedAt.
+	isRecent  bool
+	renewedAt time.Duration
+}
+
 // updateElectionBackoff gives a primary twice as long as its predecessor, from the third appointment in a
 // row. Each election restarts a server, so elections would otherwise keep an overloaded host too slow to
 // renew a lease.
@@ -33,6 +42,41 @@ func (n *Node) updateElectionBackoff(record Record) {
 		}
 	}
 }
+
+// endSuspicion is called before record, which has another primary or none, replaces the current one.
+func (n *Node) endSuspicion(record Record) {
+	lease := &n.lease
+	if n.record.Primary != "" || !record.IsElecting() {
+		lease.suspectedIncarnation = 0
+		if record.IsElecting() && n.suspectsPrimary() {
+			lease.suspectedIncarnation = n.record.Incarnation
+		}
+	}
+	lease.loss = lossState{}
+}
+
+// countLostStatuses handles a status of the record's primary, before its grant. A renewal that follows a lost status does not restart
+// the timeout, so the occasional one does not hide a path that loses most packets. A slow primary sends later, but loses nothing.
+func (n *Node) countLostStatuses(status Status) {
+	loss, previous := &n.lease.loss, n.lease.grant
+	// A slow receiver can overflow its own socket.
+	if status.PreviousSentAt == 0 || previous.Incarnation != status.Incarnation || previous.Epoch != n.record.Epoch || n.isDelayed() {
+		*loss = lossState{renewedAt: status.SentAt}
+		return
+	}
+	if loss.isRecent = loss.isRecent || status.PreviousSentAt > previous.SentAt; !status.Renewed {
+		return
+	}
+	// A single outage that has ended must not complete the timeout.
+	interval := min(status.SentAt-loss.renewedAt, LeaseDuration)
+	if !loss.isRecent {
+		interval = -interval
+	}
+	*loss = lossState{duration: min(max(loss.duration+interval, 0), SuspicionTimeout), renewedAt: status.SentAt}
+}
+
+// isDelayed reports whether a recent step of this node has come late.
+func (n *Node) isDelayed() bool { return n.now-n.lease.delayedAt < SuspicionTimeout }
 
 // observePrimaryHealth handles a status of the record's primary.
 func (n *Node) observePrimaryHealth(status Status) {
@@ -55,8 +99,7 @@ func (n *Node) observePrimaryHealth(status Status) {
 
 // toleratesLateGrants reports whether this node is slow itself, and so may be the reason that the primary has no lease.
 func (n *Node) toleratesLateGrants() bool {
-	lease := &n.lease
-	return n.now-lease.primaryLeasedAt < lateGrantTimeout && n.now-lease.delayedAt < SuspicionTimeout
+	return n.now-n.lease.primaryLeasedAt < lateGrantTimeout && n.isDelayed()
 }
 
 // discountOwnDelay keeps the time in which this node has not run, and so has given no grant, from counting against the primary.
@@ -108,7 +151,7 @@ func (n *Node) getSuspicionTimeout() time.Duration {
 	if n.now < n.lease.suspicion.heldExpiry {
 		timeout -= n.lease.suspicion.heldDuration
 	}
-	return max(timeout, LeaseDuration)
+	return min(max(timeout, LeaseDuration), SuspicionTimeout-n.lease.loss.duration)
 }
 
 // suspectsPrimary reports whether the primary has given no sign of health for getSuspicionTimeout.

@@ -8,4 +8,4 @@
   [slow-hosts.md](../slow-hosts.md) has the options that lost.
 - **Test:** `TestALapsedLeaseStartsNoElection`, the other tests of `suspicion_test.go`, and `TestARaisedPriorityAppliesToEachThreadAndToNoChild`.
 - **Cost:** A dead host or a killed agent fails over 1.5 s later.
-- **Left:** An agent without `LimitNICE`, as in a lab, can still starve beside 40 or more computing processes for each core. A primary that loses most packets is no longer replaced (H167).
+- **Left:** An agent without `LimitNICE`, as in a lab, can still starve beside 40 or more computing processes for each core. It caused [H167](H167-lossy-primary-stays.md) and [T50](T50-suspected-primary-wins-again.md).
