@@ -41,6 +41,13 @@ Annotations and properties are the payload of markers, which the first release s
 - `WEEK()` takes `default_week_format` when it is parsed, which for a procedure is before its own `SET`. Such a statement is compared.
 - A table whose counter has never been used shows NULL.
 
+## Repairs under the statement's lock
+
+A schema change keeps its table locked until the capture acknowledges it. So the capture can queue `LOCK TABLES` first, and have the table before any client, even a direct one (`repair.go`).
+It then [adds a key](bugs/L103-mysql-standby-updates-wrong-row.md), [rewrites numbered rows](bugs/L101-mysql-gaps-of-the-unlogged-state.md), [closes the table](bugs/L100-session-precision-in-generated-columns.md), or [drops it](bugs/H169-mysql-table-that-innodb-refuses.md). No reply waits, and no other table.
+
+My first version found no lock: `metadata_locks` shows an upgraded lock with its first type, which is `SHARED_UPGRADABLE` for `ALTER TABLE` and `SHARED` for `CREATE TABLE`.
+
 ## Temporary tables
 
 The invisible key, `sql_require_primary_key` and the disabled engines also applied to temporary tables (W75, D98), and the server has no setting for permanent ones only.

@@ -10,4 +10,21 @@
 
 **Test.** `a variable of generated columns cannot stay changed`.
 
-**Cost.** That part of D92 stays open. A procedure or a request of several statements that changes one, writes rows and sets it back is not detected.
+**Cost.** That part of D92 stays open.
+
+## What was left
+
+On a stock server, the precision stays with the open table. It changed other sessions' rows after a mere `SELECT` with a `SET_VAR` hint, and after the `ALTER TABLE` that the gate allowed.
+`default_week_format` has no such effect: a definition stores `WEEK()` with its second argument.
+
+| Path | Fix (`precision.go`) |
+|---|---|
+| A request, a hint or a procedure that sets the variable and can open a table; `SET GLOBAL` | Refused before it runs, but only while some table has a division in a generated column, an index or a `CHECK` |
+| A schema change | The table is closed on the primary [before any client uses it](../mysql-unlogged-state.md#repairs-under-the-statements-lock), and on each standby |
+| Dynamic SQL | The tracker reports it. The request gets an error, and those tables are closed and compared. |
+
+The test is `TestNoSessionOpensATableWithADivisionUnderItsOwnPrecision`. While one such table exists, a report that uses only others is refused too, since views and triggers hide what a statement opens.
+The first such request after a schema change reads the dictionary, which delays its event loop.
+
+**Open:** a direct client of an adopted server, an event, and dynamic SQL that ends with an error (`TestKnownBugADirectClientWritesADivisionUnderItsOwnPrecision`). Stock replication differs in the same way.
+No table shows the precision of an open table, and the time of the variable's last `SET` is that of the gate's last login.

@@ -13,3 +13,20 @@
 | T52 | A procedure of 1.4 MB exceeded the time limit of a regular expression, and failed each seal. | `LOCATE`. |
 
 - **Tests:** `TestTheGateJudgesEachStatementOfARequestAndNoHarmlessOneBlocksAMove`, `TestTheCaptureDoesNotWaitForAnAccountStatementThatWaitsForIt`.
+
+## L101: a numbering that bypasses the gate
+
+Since [L103](L103-mysql-standby-updates-wrong-row.md), only a table with partitions or another `AUTO_INCREMENT` column stays without a key.
+After two overlapping inserts, a direct or dynamic `ADD id serial` gave `1a,2b` on the primary and `1b,2a` after an immediate failover.
+The capture now [takes the table's lock next](../mysql-unlogged-state.md#repairs-under-the-statements-lock), and deletes and inserts all rows in one logged transaction. A failover before that leaves numbers that nobody has read.
+The test is `TestRowsWithoutAKeyKeepTheirNumbersAtAnImmediateFailover`. If the new column is no unique key by itself, a standby that differs fails at the deletion, and is copied.
+
+| Option that lost | Why |
+|---|---|
+| Sort the rows by all columns first | The primary has already numbered them when the capture sees the statement. |
+| Hold the replies until the comparison ends | The barrier is shared, so every session would wait for a scan or a copy. |
+
+**Open:** a table with an insert or delete trigger, which no session can disable; one of over 64 MiB, whose transaction would hold all commits; and a session under `LOCK TABLES`.
+Those are only compared (`TestKnownBugAFailoverBeforeTheComparisonRenumbersRowsWithATrigger`).
+
+The rest of [H169](H169-mysql-table-that-innodb-refuses.md) and [H170](H170-mysql-table-without-a-key.md) has its own entries.

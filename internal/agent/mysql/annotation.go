@@ -64,10 +64,21 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 	}
 	c.schemaChangedAt.Store(time.Now().UnixNano())
 	for tokens := range statement.Split(query.Text, query.Mode) {
-		if err := c.readEnvironment(pool, query, tokens, &note); err != nil {
+		mayHaveOtherEngine, err := c.readEnvironment(pool, query, tokens, &note)
+		if err != nil {
 			slog.Warn("cannot read the variables of a schema change; the replicas will be compared", "server", c.server.Address, "error", err)
 			note.Properties[comparisonPrefix] = newComparisonID()
 		}
+		if mayHaveOtherEngine {
+			c.conversionRequestedAt.Store(time.Now().UnixNano())
+		}
+		if mayHaveOtherEngine && err == nil {
+			if replacement := c.undoCreation(pool, query, tokens); replacement != "" {
+				event = event.ReplaceText(query, replacement)
+				break
+			}
+		}
+		c.repairKey(pool, query, tokens)
 		if table, isReset := statement.FindCounterReset(tokens, query.Schema); isReset {
 			note.Properties[counterPrefix+table.String()] = ""
 		}
@@ -76,6 +87,12 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 		}
 		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound {
 			event = c.annotateNumbering(pool, event, query, numbering, &note)
+			c.repairNumbering(pool, query, numbering)
+		}
+		// The server keeps the table open, with the session's precision.
+		precision, isRead := note.Variables[statement.PrecisionName]
+		if table, isBuilt := statement.GetBuiltTable(tokens, query.Schema); isBuilt && isRead && precision != c.server.Defaults[statement.PrecisionName] {
+			c.queueRepair(pool, query, table, reopenTable)
 		}
 		break // The others are the body of a stored program.
 	}
@@ -83,14 +100,14 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 	return event, errors.Join(err, c.ctx.Err(), c.log.Append(txlog.KindMarker, false, payload))
 }
 
-func (c *capture) readEnvironment(pool *sql.DB, query binlog.Query, tokens sqltext.Statement, note *annotation) (err error) {
+func (c *capture) readEnvironment(pool *sql.DB, query binlog.Query, tokens sqltext.Statement, note *annotation) (mayHaveOtherEngine bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
 	defer cancel()
 	if note.Plugins, err = readPlugins(ctx, pool); err != nil {
-		return err
+		return false, err
 	}
 	if err := selectGlobals(ctx, pool, replayedGlobalNames, note.Variables); err != nil || !statement.MayBuildTable(tokens) {
-		return err
+		return false, err
 	}
 	const engineName = "default_storage_engine"
 	condition := fmt.Sprintf("PROCESSLIST_ID = %d", query.ConnectionID)
@@ -102,15 +119,13 @@ func (c *capture) readEnvironment(pool *sql.DB, query binlog.Query, tokens sqlte
 		}
 		return values, err
 	})
-	if _, hasOtherEngine := statement.FindOtherEngine(tokens); hasOtherEngine || values[engineName] != "InnoDB" {
-		c.conversionRequestedAt.Store(time.Now().UnixNano())
-	}
 	for _, name := range replayedSessionNames {
 		if value, isRead := values[name]; isRead {
 			note.Variables[name] = value
 		}
 	}
-	return err
+	_, hasOtherEngine := statement.FindOtherEngine(tokens)
+	return hasOtherEngine || values[engineName] != "InnoDB", err
 }
 
 // observeEvent requests a comparison after a data change that was logged as a statement.
@@ -121,7 +136,7 @@ func (c *capture) observeEvent(event binlog.Event) {
 }
 
 // annotateNumbering returns event with the counter from which the primary has numbered the rows. The gate has supplied that already,
-// unless the statement has bypassed it. The comparison covers what is left: the order of a table without a key, and a column that had some values.
+// unless the statement has bypassed it. repairNumbering and the comparison cover the order of a table without a key, and a column that had some values.
 func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binlog.Query, numbering statement.Numbering, note *annotation) binlog.Event {
 	usesCounter := len(numbering.CounterColumns) > 0
 	if numbering.OldColumn == "" || usesCounter || numbering.AddsKey {

@@ -21,20 +21,23 @@ const (
 	maxApplierFailureCount = 3
 )
 
+// errApplierFails leaves the log intact, so the replica can still vote for another one that has that log.
+var errApplierFails = fmt.Errorf("%w: its server keeps failing", errDiverged)
+
 // applierFailure counts the failures at one LSN.
 type applierFailure struct {
 	lsn         domain.LSN
 	count, code int
 }
 
-// getApplierDefect returns an error that wraps errDiverged while the applier keeps failing at the next transaction.
+// getApplierDefect returns an error that wraps errApplierFails while the applier keeps failing at the next transaction.
 func (r *replayer) getApplierDefect() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.failure.count < maxApplierFailureCount || r.failure.lsn != r.appliedLSN {
 		return nil
 	}
-	return fmt.Errorf("%w: its server keeps failing with error %d after %s; see its log", errDiverged, r.failure.code, r.failure.lsn)
+	return fmt.Errorf("%w with error %d after %s; see its log", errApplierFails, r.failure.code, r.failure.lsn)
 }
 
 // checkThreads starts the server's replication again if it has stopped, and then returns the reason.

@@ -77,11 +77,14 @@ type capture struct {
 	isOpen atomic.Bool
 	// exposed is the last position that was acknowledged before it was saved.
 	exposed atomic.Pointer[binlogPosition]
+	// repairCount is the number of calls of queueRepair whose repair has not ended.
+	repairCount atomic.Int32
 	// hasStatementFormat is set once a data change was logged as a statement.
 	hasStatementFormat atomic.Bool
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
+	divisions                                                  divisionCache
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc

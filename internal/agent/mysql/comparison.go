@@ -74,6 +74,9 @@ func (e *Engine) RunComparisons(ctx context.Context, findStandbys func(context.C
 		return nil
 	}
 	previous, changes := c.log.GetProperties(), txlog.Properties{}
+	if c.repairCount.Load() > 0 { // It has begun before its comparison was requested.
+		return nil
+	}
 	tables, err := c.listComparedTables(ctx, selectPrefix(previous, comparisonPrefix))
 	if err != nil {
 		return err
@@ -141,6 +144,16 @@ func (s *server) endUnloggedSessions(ctx context.Context) error {
 	return err
 }
 
+// convertTable ignores the options that InnoDB lacks, such as ROW_FORMAT = FIXED, as the standbys do.
+func (s *server) convertTable(ctx context.Context, table string) error {
+	scratch, err := s.openScratchSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer scratch.discard()
+	return scratch.runStatements(ctx, "SET innodb_strict_mode = 0", "ALTER TABLE "+table+" ENGINE = InnoDB")
+}
+
 // ConvertTables makes each table InnoDB that has bypassed the gate with another engine. It is InnoDB on the standbys already.
 func (e *Engine) ConvertTables(ctx context.Context) error {
 	c := e.capture.Load()
@@ -150,7 +163,7 @@ func (e *Engine) ConvertTables(ctx context.Context) error {
 	tables, err := readPairs(ctx, c.server.admin, "SELECT "+qualifyColumns("TABLE_SCHEMA", "TABLE_NAME")+", ENGINE"+userTablesSource+"ENGINE <> 'InnoDB'")
 	for table, name := range tables {
 		slog.Warn("converting a table to InnoDB", "resource", e.Resource.Name, "table", table, "engine", name)
-		err = errors.Join(err, c.server.runStatements(ctx, "ALTER TABLE "+table+" ENGINE = InnoDB"))
+		err = errors.Join(err, c.server.convertTable(ctx, table))
 	}
 	if err != nil {
 		c.conversionRequestedAt.Store(time.Now().UnixNano())

@@ -15,7 +15,7 @@
 //     other transaction is errant: the replica then promises as an empty one, and is copied or left to the operator.
 //  5. Each run of a server has a new UUID, so a GTID never names two transactions.
 //  6. A transaction enters the log only once the primary's redo log has it, whatever a client has set (guard.go).
-//  7. A standby that cannot repeat a statement promises as an empty one, and is copied (applier.go).
+//  7. A standby that cannot repeat a statement cannot win, and is copied (applier.go). Its promise bounds the saved writes.
 //
 // The gate ends a session that sets a variable with which the replicas would differ, such as sql_log_bin=0. A client can hide that
 // from it, as in a stored procedure.

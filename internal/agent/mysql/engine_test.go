@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 const listItems = "SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM shop.items"
@@ -224,7 +225,9 @@ func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 	first, second := startPair(t)
 	early, late := first.connect("shop"), first.connect(toolchain.MySQLSuperuser)
-	first.runStatements(first.connectDirectly(), "CREATE TABLE unordered (name text)")
+	// The column old keeps the table from getting a key, and the trigger leaves its numbering to the comparison.
+	first.runStatements(first.connectDirectly(), `CREATE TABLE unordered (name text, old int INVISIBLE AUTO_INCREMENT, KEY (old));
+		CREATE TRIGGER audit AFTER DELETE ON unordered FOR EACH ROW DELETE FROM items`)
 	first.runStatements(early, "CREATE TABLE names (name text)")
 	first.runStatements(early, "BEGIN; INSERT INTO names VALUES ('a'); INSERT INTO unordered VALUES ('a')")
 	first.runStatements(late, "INSERT INTO names VALUES ('b'); INSERT INTO unordered VALUES ('b')")
@@ -235,7 +238,7 @@ func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 
 	require.ErrorContains(t, first.server.Load().checkTables(first.getContext()), "shop.unordered; add a primary key")
 	require.NoError(t, first.CheckFindings(first.getContext()))
-	const addition = "ALTER TABLE unordered ADD id int AUTO_INCREMENT PRIMARY KEY"
+	const addition = "ALTER TABLE unordered DROP old, ADD id int AUTO_INCREMENT PRIMARY KEY"
 	_, err := early.ExecContext(first.getContext(), addition)
 	require.ErrorContains(t, err, "copy them into a new table")
 	first.runStatements(first.connectDirectly(), addition)
@@ -283,6 +286,8 @@ func TestAStandbyThatCannotRepeatAStatementPromisesAsAnEmptyOneAndIsCopied(t *te
 	require.ErrorContains(t, second.checkDonor(second.getContext(), second.server.Load(), 0), "keeps failing", "its own downstreams wait for its repair")
 	_, defect := second.freeze()
 	require.ErrorContains(t, defect, "keeps failing with error 3819")
+	data, _ := second.GetDataState()
+	require.Equal(t, ownership.DataState{DiscardedPosition: second.log.Load().GetState().GetEnd(), HasIntactLog: true}, data)
 	second.isRebuildBlocked.Store(false)
 	second.follow(first)
 	second.awaitReplay(first)

@@ -31,8 +31,8 @@ func (r *replayer) adaptEvent(event binlog.Event, note annotation) binlog.Event 
 		return event.ReplaceText(query, copyRequestStatement)
 	}
 	for tokens := range statement.Split(query.Text, query.Mode) {
-		if engine, isFound := statement.FindOtherEngine(tokens); isFound {
-			return event.ReplaceText(query, statement.ApplyEdits(query.Text, statement.Edit{Offset: engine.Offset, Size: len(engine.Text), Text: " InnoDB "}))
+		if edits := statement.ConvertToInnoDB(tokens); len(edits) > 0 {
+			return event.ReplaceText(query, statement.ApplyEdits(query.Text, edits...))
 		}
 		break // The others are the body of a stored program.
 	}
@@ -89,6 +89,12 @@ func (r *replayer) prepareEnvironment(ctx context.Context, writer *eventWriter, 
 func (r *replayer) restoreEnvironment(ctx context.Context, writer *eventWriter, previous map[string]string, end domain.LSN) error {
 	if err := r.drainApplier(ctx, writer, end); err != nil {
 		return err
+	}
+	if _, isChanged := previous[statement.PrecisionName]; isChanged {
+		// The statement has left its table open with that precision. After the timeout of a lock, each table is closed by its last user.
+		if err := r.server.runStatements(ctx, "FLUSH NO_WRITE_TO_BINLOG TABLES"); err != nil && !isServerError(err) {
+			return err
+		}
 	}
 	return r.restartApplier(ctx, environmentChange{values: maps.Clone(previous)})
 }

@@ -48,12 +48,17 @@ func (e *Engine) Freeze(ctx context.Context) (domain.Position, error) {
 	if !e.IsEmpty() {
 		state, err = e.measureLog(ctx)
 	}
+	var data ownership.DataState
+	if errors.Is(err, errApplierFails) {
+		data.DiscardedPosition, data.HasIntactLog = state.GetEnd(), true
+	}
 	if isDefect(err) {
 		state, defect, err = txlog.State{}, err, nil
 	}
+	data.SystemID = state.SystemID
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.dataState, e.defect = ownership.DataState{SystemID: state.SystemID}, defect
+	e.dataState, e.defect = data, defect
 	if state.LSN != 0 {
 		e.dataState.TailChecksum = toTailChecksum(state.Checksum)
 	}
@@ -84,7 +89,10 @@ func (e *Engine) measureLog(ctx context.Context) (state txlog.State, err error) 
 	}
 	state = replay.log.GetState()
 	_, err = replay.log.AwaitFlushed(ctx, state.LSN)
-	return state, errors.Join(err, replay.getDamage(), replay.getApplierDefect(), checkExecuted(executed, state))
+	if err = errors.Join(err, replay.getDamage(), checkExecuted(executed, state)); err != nil {
+		return state, err
+	}
+	return state, replay.getApplierDefect()
 }
 
 // adoptStoppedData first gives the data a GTID of its own. After RESET BINARY LOGS AND GTIDS, a server then lacks the start of every

@@ -34,6 +34,11 @@ const (
 	objectPrefix = "object/"
 	// procedurePrefix and a procedure map to the variable that it must not change (rewrite.go).
 	procedurePrefix = "procedure/"
+	// dynamicPrefix and a procedure exist if it can run dynamic SQL.
+	dynamicPrefix = "dynamic/"
+	// precisionPrefix and a procedure exist if it can change the precision of a division (precision.go).
+	precisionPrefix                     = "precision/"
+	precisionOnly, precisionOpensTables = "sets", "opens"
 	// comparisonPrefix and a table, or no table for all, map to the id of a pending comparison (comparison.go).
 	comparisonPrefix = "comparison/"
 	// assignmentKey maps to the primary's UUID, and the last time at which any of its sessions has set sql_log_bin.
@@ -124,7 +129,7 @@ func (c *capture) updateProperties(ctx context.Context, isComplete bool) (domain
 	if hasNewSchema {
 		err = errors.Join(err, c.readProcedures(ctx, previous, changes))
 	}
-	if err = errors.Join(err, c.readSavepointCount(ctx)); err != nil {
+	if err = errors.Join(err, c.readSavepointCount(ctx), c.repairDivisions(ctx, changes)); err != nil {
 		delete(changes, completeKey)
 	} else if r.readAt = startedAt; isDue {
 		r.completedAt = startedAt

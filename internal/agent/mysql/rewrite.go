@@ -6,7 +6,6 @@ import (
 	"database/sql"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
-	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
@@ -29,18 +27,22 @@ const (
 )
 
 // rewriteRequest is session.Driver.RewriteRequest.
-func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode) (rewritten []byte, observeReply func()) {
+func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode) (rewritten []byte, observer session.ReplyObserver) {
 	c := e.capture.Load()
 	if c == nil || isSingleDataStatement(request) {
-		return nil, nil
+		return nil, observer
 	}
 	text, isInBody, isFirst := string(request), false, true
+	// executedText ends before the body of a stored program.
+	executedText := text
+	var calls []statement.Name
+	hasSchemaChange, isNamed := false, func(word string) bool { return sqltext.ContainsFold(request, word) }
 	var edits []statement.Edit
 	for tokens := range statement.Split(text, mode) {
 		refusal := c.findLoggingRefusal(tokens, schema, mode)
 		if refusal == "" && statement.SetsOnlyLogging(tokens) && !strings.Contains(strings.TrimRight(text, "; \n"), ";") {
 			// The session has that value already, and the server's record of the assignment would cause a comparison.
-			return []byte("DO 0"), nil
+			return []byte("DO 0"), session.ReplyObserver{}
 		}
 		if tokens.HasPrefix("USE") {
 			schema = tokens.Get(1).GetName()
@@ -51,8 +53,14 @@ func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode
 		if statement.RollsBackToSavepoint(tokens) {
 			c.watchSavepoints()
 		}
-		if !isInBody && statement.ChangesUnloggedState(tokens) {
-			observeReply = func() { c.properties.requestCount.Add(1) }
+		hasSchemaChange = hasSchemaChange || statement.MayBuildTable(tokens)
+		if !isInBody && (statement.ChangesUnloggedState(tokens) || statement.GetObjectKind(tokens) == "PROCEDURE" && slices.ContainsFunc(procedureWords, isNamed)) {
+			observer.ObservePacket = func() { c.properties.requestCount.Add(1) }
+		}
+		if !isInBody && statement.DefinesProgram(tokens) {
+			executedText = text[:tokens[0].Offset]
+		} else if !isInBody {
+			calls = append(calls, statement.ListCalls(tokens, schema)...)
 		}
 		if isInBody = isInBody || statement.DefinesProgram(tokens); !isInBody && refusal == "" {
 			var added []statement.Edit
@@ -60,20 +68,66 @@ func (e *Engine) rewriteRequest(request []byte, schema string, mode sqltext.Mode
 			edits = append(edits, added...)
 		}
 		if isFirst = false; refusal != "" {
-			return fmt.Appendf(nil, "SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = %d, MESSAGE_TEXT = 'siteshift: %s'", mysqlwire.CodeNotSupported, refusal), nil
+			return encodeRefusal(refusal), session.ReplyObserver{}
 		}
+	}
+	var effects statement.Effects
+	if hasSchemaChange || len(calls) > 0 || isNamed(statement.PrecisionName) || isNamed("execute") {
+		effects = c.addCalledEffects(statement.FindEffects(executedText, mode), calls)
+	}
+	if refusal := c.findPrecisionRefusal(effects); refusal != "" {
+		return encodeRefusal(refusal), session.ReplyObserver{}
+	}
+	if isInBody { // The request may also call what it defines.
+		effects = c.addCalledEffects(statement.FindEffects(text, mode), calls)
+	}
+	if effects.RunsDynamicSQL || effects.SetsPrecision {
+		observer.CheckAssignment = func(name string) string { return c.checkAssignment(name, effects.RunsDynamicSQL) }
 	}
 	if len(edits) > 0 {
 		rewritten = []byte(statement.ApplyEdits(text, edits...))
 	}
-	return rewritten, observeReply
+	return rewritten, observer
+}
+
+func encodeRefusal(refusal string) []byte {
+	return fmt.Appendf(nil, "SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = %d, MESSAGE_TEXT = 'siteshift: %s'", mysqlwire.CodeNotSupported, strings.ReplaceAll(refusal, "'", "''"))
+}
+
+// addCalledEffects returns effects with those of the procedures calls.
+func (c *capture) addCalledEffects(effects statement.Effects, calls []statement.Name) statement.Effects {
+	for _, procedure := range calls {
+		properties, name := c.log.GetProperties(), procedure.String()
+		effects.RunsDynamicSQL = effects.RunsDynamicSQL || properties[dynamicPrefix+name] != ""
+		effects.SetsPrecision = effects.SetsPrecision || properties[precisionPrefix+name] != ""
+		effects.OpensTables = effects.OpensTables || properties[precisionPrefix+name] != precisionOnly
+	}
+	return effects
+}
+
+// checkAssignment takes a variable that a request has set, even if it has set it back. What dynamic SQL has written under
+// that value is not confirmed.
+func (c *capture) checkAssignment(name string, isDynamic bool) (refusal string) {
+	switch {
+	case name == statement.PrecisionName && c.mayHaveDivision():
+		c.divisions.needsRepair.Store(true)
+		c.properties.requestCount.Add(1)
+		refusal = precisionRefusal
+	default:
+		refusal = session.GetRefusal(name)
+	}
+	if !isDynamic || refusal == "" {
+		return ""
+	}
+	return "dynamic SQL has set " + name + ", so the request's writes are not confirmed: " + refusal
 }
 
 // isSingleDataStatement spares most requests a copy and a scan.
 func isSingleDataStatement(request []byte) bool {
 	const headSize = len("REPLACE ")
 	head := request[:min(len(request), headSize)]
-	return statement.IsDataKeyword(statement.GetFirstToken(string(head), sqltext.Mode{})) && bytes.IndexByte(request[:len(request)-1], ';') < 0
+	return statement.IsDataKeyword(statement.GetFirstToken(string(head), sqltext.Mode{})) && bytes.IndexByte(request[:len(request)-1], ';') < 0 &&
+		(!bytes.Contains(request, []byte("/*+")) || !sqltext.ContainsFold(request, statement.PrecisionName))
 }
 
 func (c *capture) findLoggingRefusal(tokens sqltext.Statement, schema string, mode sqltext.Mode) string {
@@ -151,40 +205,4 @@ func (s *server) describeTable(table statement.Name, numbering statement.Numberi
 	counters, err := readCounters(ctx, s.admin, []string{table.String()})
 	found.counter = counters[table.String()]
 	return found, err
-}
-
-// readProcedures finds those that change sql_log_bin or binlog_format, and their callers. Those of the schema sys write no user's table.
-func (c *capture) readProcedures(ctx context.Context, previous, changes txlog.Properties) error {
-	const filter = ` FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA <> 'sys' AND ROUTINE_TYPE = 'PROCEDURE'
-		AND LOCATE('sql_log_bin', LOWER(ROUTINE_DEFINITION)) + LOCATE('binlog_format', LOWER(ROUTINE_DEFINITION))
-		+ LOCATE('call', LOWER(ROUTINE_DEFINITION)) + LOCATE('rollback', LOWER(ROUTINE_DEFINITION)) > 0`
-	selection := "SELECT " + qualifyColumns("ROUTINE_SCHEMA", "LOWER(ROUTINE_NAME)")
-	bodies, err := readPairs(ctx, c.server.admin, selection+", CONCAT(SQL_MODE, ' ', ROUTINE_DEFINITION)"+filter)
-	if err != nil {
-		return err
-	}
-	variables, callers := map[string]string{}, map[string][]string{}
-	c.properties.hasSavepointBodies = false
-	for procedure, text := range bodies {
-		sqlMode, body, _ := strings.Cut(text, " ")
-		mode := sqltext.ParseMode(sqlMode)
-		for tokens := range statement.Split(body, mode) {
-			if name := statement.FindLoggingChange(tokens, mode); name != "" {
-				variables[procedure] = name
-			}
-			for _, called := range statement.ListCalls(tokens, statement.ParseName(procedure).Schema) {
-				callers[called.String()] = append(callers[called.String()], procedure)
-			}
-			c.properties.hasSavepointBodies = c.properties.hasSavepointBodies || statement.RollsBackToSavepoint(tokens)
-		}
-	}
-	for pending := slices.Sorted(maps.Keys(variables)); len(pending) > 0; pending = pending[1:] {
-		for _, caller := range callers[pending[0]] {
-			if variables[caller] == "" {
-				variables[caller], pending = variables[pending[0]], append(pending, caller)
-			}
-		}
-	}
-	replacePrefix(changes, previous, procedurePrefix, variables)
-	return nil
 }

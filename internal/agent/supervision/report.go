@@ -40,7 +40,7 @@ func (r *Report) ObserveMeasurement(capabilities domain.Capabilities, goal owner
 	// The log may hold what the replay has not reached, or not reported, when the upstream fails.
 	hasReceivedTarget := capabilities.HasOrderedLog() && r.CatchUpTarget != domain.Position{} && r.Position.Compare(r.CatchUpTarget) >= 0
 	isPrimary := goal.Mode == ownership.ModeLead || goal.Mode == ownership.ModeAttach
-	r.CaughtUp = (!r.Empty || r.DataState.HasIntactLog) && !measurement.IsUnproven && (r.CaughtUp || hasReceivedTarget || isPrimary)
+	r.CaughtUp = (!r.Empty || r.HasIntactLog) && !measurement.IsUnproven && (r.CaughtUp || hasReceivedTarget || isPrimary)
 }
 
 // ObserveStreamStart takes a stream from an upstream that was at position.

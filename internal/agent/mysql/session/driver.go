@@ -5,8 +5,8 @@
 // and Capture name that state: cursors and every kind of lock block a handoff, and temporary tables and statements of PREPARE close the
 // session. The server does not show how often a session has taken a named lock.
 //
-// The gate reads SQL only for what no server reports or can be given: see savepoints.go, diagnostics.go and translateKill. CONNECTION_ID()
-// gets a new value, and only the id of the greeting stays valid for KILL. The session's status counters, profiles and optimizer traces start again.
+// The gate reads SQL only for what no server reports or can be given: see savepoints.go, diagnostics.go and kill.go. CONNECTION_ID()
+// gets a new value, but KILL accepts the earlier ones. The session's status counters, profiles and optimizer traces start again.
 package session
 
 import (
@@ -66,19 +66,27 @@ type Server struct {
 	acceptedPasswords sync.Map
 }
 
+// ReplyObserver follows the reply to a request, or those to a statement's executions. Each function may be nil.
+type ReplyObserver struct {
+	ObservePacket func()
+	// CheckAssignment is given each tracked variable that the request has set. Unless it returns "", the session ends with that error.
+	CheckAssignment func(name string) (refusal string)
+}
+
 // Driver is the gate's driver.Driver for one MySQL.
 type Driver struct {
 	// GetServer fails while no server runs.
 	GetServer func() (*Server, error)
 	// RewriteRequest, if set, is given the text of each COM_QUERY and COM_STMT_PREPARE of under 16 MiB, with the default schema and the
-	// SQL mode. The server gets rewritten instead, unless that is nil. observeReply, unless nil, is called for each packet of the
-	// reply, or of the replies to the statement's executions.
-	RewriteRequest func(text []byte, schema string, mode sqltext.Mode) (rewritten []byte, observeReply func())
+	// SQL mode. The server gets rewritten instead, unless that is nil.
+	RewriteRequest func(text []byte, schema string, mode sqltext.Mode) (rewritten []byte, observer ReplyObserver)
 
 	// passwords has the last one that the server has accepted for each user. It serves caching_sha2_password's fast path.
 	passwords sync.Map
 	// connectionIDs maps the id that a client has been told to that of its server connection.
 	connectionIDs sync.Map
+	// movedSessions has a *movedSession as a key for each session that has read its CONNECTION_ID() at an earlier server.
+	movedSessions sync.Map
 }
 
 // getKey returns the key with which a client without TLS encrypts its password.

@@ -223,6 +223,7 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 	}
 	s.driver.connectionIDs.Store(clientID, greeting.ConnectionID)
 	context.AfterFunc(s.ctx, func() { s.driver.connectionIDs.CompareAndDelete(clientID, greeting.ConnectionID) })
+	s.registerEarlierIDs()
 	ok, err := mysqlwire.DecodeOK(reply, false)
 	if s.state.Startup.Login.Capabilities&mysqlwire.ClientSessionTrack == 0 {
 		reply = ok.RemoveChanges(reply)

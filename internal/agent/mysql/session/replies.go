@@ -57,8 +57,8 @@ type expectedReply struct {
 	// isHidden is set for a request of the gate. The client is then sent only replacement, if that payload is set.
 	isHidden    bool
 	replacement []byte
-	// observeReply is a result of Driver.RewriteRequest.
-	observeReply func()
+	// observer is a result of Driver.RewriteRequest.
+	observer ReplyObserver
 
 	// predictSavepoint and predictDiagnostics set these.
 	savepoint                                       savepointState
@@ -97,8 +97,8 @@ func (s *Session) ScanReplies(input []byte) (revealsData bool, err error) {
 		}
 		// A driver that checks its connection must not wait for other sessions' commits.
 		revealsData = revealsData || r.command != mysqlwire.CommandPing
-		if r.observeReply != nil && r.phase != phaseNone {
-			r.observeReply()
+		if r.observer.ObservePacket != nil && r.phase != phaseNone {
+			r.observer.ObservePacket()
 		}
 		start, isHidden := len(r.output), r.isHidden
 		if err = s.scanPacket(packet); err != nil || isHidden {
@@ -272,6 +272,9 @@ func (s *Session) observeOK(ok mysqlwire.OK) {
 		case trackVariable:
 			name, value := string(entry.ReadText()), string(entry.ReadText())
 			s.refusal = cmp.Or(s.refusal, s.findRefusal(name, value))
+			if check := s.replies.observer.CheckAssignment; check != nil && s.replies.phase != phaseNone {
+				s.refusal = cmp.Or(s.refusal, check(name))
+			}
 			s.observeVariable(name, value)
 			hasCharset, hasCollation = hasCharset || name == "character_set_connection", hasCollation || name == "collation_connection"
 		case trackSchema:

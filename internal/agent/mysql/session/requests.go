@@ -2,13 +2,9 @@ package session
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
-	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 )
 
@@ -140,7 +136,7 @@ func (s *Session) beginCommand(packet []byte) ([]byte, error) {
 	case mysqlwire.CommandPrepare:
 		s.beginReply(command, phasePrepared)
 		prepared := &statement{Context: s.state.Context, settings: s.settings}
-		packet, prepared.observeReply = s.rewriteRequest(packet)
+		packet, prepared.observer = s.rewriteRequest(packet)
 		s.replies.statement, prepared.Text = prepared, string(packet[mysqlwire.HeaderSize+1:])
 		s.hasUnrecordedStatement = s.hasUnrecordedStatement || s.requests.isContinued
 		s.observeConnectionID(payload[1:])
@@ -174,24 +170,20 @@ func (s *Session) beginQuery(packet []byte) (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	packet, s.replies.observeReply = s.rewriteRequest(s.translateKill(packet))
+	packet, s.replies.observer = s.rewriteRequest(s.translateKill(packet))
 	return packet, nil
 }
 
 // rewriteRequest applies Driver.RewriteRequest.
-func (s *Session) rewriteRequest(packet []byte) (_ []byte, observeReply func()) {
+func (s *Session) rewriteRequest(packet []byte) (_ []byte, observer ReplyObserver) {
 	if s.driver.RewriteRequest == nil || s.requests.isContinued {
-		return packet, nil
+		return packet, observer
 	}
-	rewritten, observeReply := s.driver.RewriteRequest(packet[mysqlwire.HeaderSize+1:], s.state.Context.Schema, s.getMode())
+	rewritten, observer := s.driver.RewriteRequest(packet[mysqlwire.HeaderSize+1:], s.state.Context.Schema, s.getMode())
 	if rewritten != nil {
 		packet = mysqlwire.AppendCommand(nil, packet[mysqlwire.HeaderSize], string(rewritten))
 	}
-	return packet, observeReply
-}
-
-func (s *Session) observeConnectionID(text []byte) {
-	s.state.HasReadConnectionID = s.state.HasReadConnectionID || len(text) <= maxRetainedSize && sqltext.ContainsFold(text, "connection_id(")
+	return packet, observer
 }
 
 func (s *Session) observeOption(option string) {
@@ -201,22 +193,4 @@ func (s *Session) observeOption(option string) {
 	case "\x01\x00":
 		*capabilities &^= mysqlwire.ClientMultiStatements
 	}
-}
-
-// translateKill replaces each id of a greeting that follows KILL, and pads it to the same length. The server checks the privilege.
-func (s *Session) translateKill(packet []byte) []byte {
-	const textOffset = mysqlwire.HeaderSize + 1
-	if len(packet) > maxRetainedSize || !sqltext.ContainsFold(packet[textOffset:], "kill") {
-		return packet
-	}
-	translated := slices.Clone(packet)
-	for statement := range sqltext.Split(string(packet[textOffset:]), s.getMode(), 4) {
-		for _, token := range statement {
-			clientID, _ := strconv.ParseUint(strings.Trim(token.Text, `'"`), 10, 32)
-			if id, isKnown := s.driver.connectionIDs.Load(uint32(clientID)); isKnown && statement.HasPrefix("KILL") {
-				copy(translated[textOffset+token.Offset:], fmt.Sprintf("%-*d", len(token.Text), id))
-			}
-		}
-	}
-	return translated
 }

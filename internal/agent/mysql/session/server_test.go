@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 	"siteshift.example/siteshift/test/knownbug"
@@ -38,6 +40,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("the account for the client's address decides", s.testSpecificAccount)
 	t.Run("a variable of generated columns cannot stay changed", s.testTableVariables)
 	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)
+	t.Run("KILL accepts a CONNECTION_ID() of an earlier server", s.testKillByEarlierID)
 	t.Run("replies equal those of a direct connection", s.testDifferential)
 }
 
@@ -176,6 +179,29 @@ func (s *testServer) testConnectionID(t *testing.T) {
 	require.Contains(t, c.session.Describe().Interruption, "CONNECTION_ID()")
 	require.NoError(t, c.move())
 	knownbug.Expect(t, "W63", c.query("SELECT CONNECTION_ID()") != previous, "CONNECTION_ID() has changed")
+}
+
+func (s *testServer) testKillByEarlierID(t *testing.T) {
+	victim, bystander, killer := s.connect(t), s.connect(t), s.connect(t)
+	earlierID := victim.query("SELECT CONNECTION_ID()")
+	// The next server has given another of the victim's earlier ids to the bystander.
+	takenID := bystander.session.connectionID
+	victim.session.state.ConnectionIDs = append(victim.session.state.ConnectionIDs, takenID)
+	require.NoError(t, victim.move())
+	require.Contains(t, killer.query(fmt.Sprint("KILL ", takenID)), "two sessions have had the id")
+	require.Equal(t, "1", bystander.query("SELECT 1"))
+
+	// The old connection stands for one of another server.
+	require.NoError(t, clock.WaitUntil(t.Context(), time.Millisecond, func() error {
+		if result := killer.query("KILL " + earlierID); !strings.Contains(result, "two sessions") {
+			require.Empty(t, result)
+			return nil
+		}
+		return errors.New("the old connection has not ended")
+	}))
+	require.Contains(t, victim.query("SELECT 1"), "closed with an error")
+	require.Empty(t, killer.query(fmt.Sprint("KILL ", takenID, " + 0")))
+	require.Contains(t, bystander.query("SELECT 1"), "closed with an error")
 }
 
 func (s *testServer) testPreviousState(t *testing.T) {

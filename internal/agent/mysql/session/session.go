@@ -17,6 +17,8 @@ type Session struct {
 	deferred []byte
 	// loginAccounts is the result of listAccounts, from the authentication to the login that follows it.
 	loginAccounts []account
+	// moved is the session's entry in Driver.movedSessions.
+	moved *movedSession
 	connection
 	requests requestScanner
 	replies  replyScanner

@@ -62,6 +62,8 @@ type state struct {
 	HasSeeds bool
 	// HasReadConnectionID is set once a request has named CONNECTION_ID.
 	HasReadConnectionID bool
+	// ConnectionIDs has the last ids that such a session has had.
+	ConnectionIDs []uint32
 
 	// IsDisturbed is set from a capture to the client's next request. FoundRows, RowCount and Seeds then have the values from before it.
 	IsDisturbed         bool
@@ -95,8 +97,8 @@ type statement struct {
 
 	// settings is connection.settings at the preparation.
 	settings map[string]string
-	// observeReply is a result of Driver.RewriteRequest.
-	observeReply func()
+	// observer is a result of Driver.RewriteRequest.
+	observer ReplyObserver
 	// serverID is 0 while the server lacks the statement. failure is then the payload of the error for its current execution.
 	serverID uint32
 	failure  []byte

@@ -173,7 +173,7 @@ func (s *Session) restoreStatements(server io.ReadWriter, variables map[string]s
 		switchContext(prepared.Context.Schema, mergeContext(prepared.Context, prepared.settings))
 		p.addStatement(prepared)
 		if rewrite := s.driver.RewriteRequest; rewrite != nil {
-			_, prepared.observeReply = rewrite([]byte(prepared.Text), prepared.Context.Schema, sqltext.ParseMode(prepared.Context.SQLMode))
+			_, prepared.observer = rewrite([]byte(prepared.Text), prepared.Context.Schema, sqltext.ParseMode(prepared.Context.SQLMode))
 		}
 	}
 	switchContext(sessionSchema, selectVariables(append([]string{"collation_database"}, contextNames...)))
@@ -281,7 +281,7 @@ func (s *Session) beginStatementCommand(packet []byte) ([]byte, error) {
 		}
 	}
 	s.beginReply(command, phaseResult)
-	s.replies.statement, s.replies.observeReply, found.hasCursor = found, found.observeReply, false
+	s.replies.statement, s.replies.observer, found.hasCursor = found, found.observer, false
 	if command == mysqlwire.CommandExecute && s.status&mysqlwire.StatusAutocommit == 0 {
 		s.predictSavepoint([]byte(found.Text))
 	}

@@ -85,6 +85,23 @@ func TestOnlyTheEngineOfAPermanentTableIsFound(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAlterationThatCanRemoveTheKeyIsFound(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"ALTER TABLE t DROP PRIMARY KEY": true, "DROP INDEX `PRIMARY` ON t": true, "ALTER TABLE t DROP COLUMN ID": true,
+		"ALTER TABLE t DROP name": false, "ALTER TABLE t MODIFY id bigint": false, "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (name)": false,
+	} {
+		require.Equal(t, expected, MayRemoveKey(splitAll(text)[0], []string{"id"}), text)
+	}
+}
+
+func TestEachPrefixOfADefinitionIsConverted(t *testing.T) {
+	const text = "CREATE TABLE t (a int KEY, , CONSTRAINT c FOREIGN KEY (a, b) REFERENCES u (a, b), FOREIGN KEY (a) REFERENCES u (a))"
+	for size := range len(text) + 1 {
+		cut := text[:size] + ") ENGINE = MyISAM"
+		require.NotPanics(t, func() { BuildTrial(cut, splitAll(cut)[0], "shop") }, cut)
+	}
+}
+
 func TestTheKindOfAnObjectFollowsItsDefinerAndOptions(t *testing.T) {
 	for text, expected := range map[string]string{
 		"CREATE DEFINER = user@server PROCEDURE p() DROP TABLE t": "PROCEDURE",

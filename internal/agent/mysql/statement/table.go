@@ -52,22 +52,50 @@ func GetAlteredTable(tokens sqltext.Statement, defaultSchema string) (table Name
 // AddInvisibleKey returns the edit that gives a new permanent table without a primary key the one of sql_generate_invisible_primary_key.
 // It leaves a table that could not have that key, or whose columns the statement does not list.
 func AddInvisibleKey(tokens sqltext.Statement) (edit Edit, isNeeded bool) {
-	nameIndex := 2
-	if tokens.HasPrefix("CREATE", "TABLE", "IF", "NOT", "EXISTS") {
-		nameIndex = 5
-	}
-	_, start := readName(tokens, nameIndex, "")
+	_, start := findCreatedTable(tokens, "")
 	if !tokens.HasPrefix("CREATE", "TABLE") || len(tokens) == maxTokenCount || !tokens.Get(start).Is("(") ||
 		tokens.Get(start+1).Is("(", "LIKE", "SELECT", "WITH", "TABLE", "VALUES") {
 		return edit, false
 	}
 	for index, token := range tokens {
-		isKeyAttribute := token.Is("KEY") && !tokens.Get(index-1).Is("(", ",", "UNIQUE", "FOREIGN", "FULLTEXT", "SPATIAL")
-		if isKeyAttribute || token.Is("AUTO_INCREMENT", "SERIAL", "PARTITION") || strings.EqualFold(token.GetName(), "my_row_id") {
+		if isPrimaryKey(tokens, index) || token.Is("AUTO_INCREMENT", "SERIAL", "PARTITION") || strings.EqualFold(token.GetName(), "my_row_id") {
 			return edit, false
 		}
 	}
 	return Edit{Offset: tokens[start].Offset + 1, Text: "my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE PRIMARY KEY, "}, true
+}
+
+// isPrimaryKey reports whether the token at index is the KEY of a primary key's definition. A column's attribute may lack PRIMARY.
+func isPrimaryKey(tokens sqltext.Statement, index int) bool {
+	return tokens[index].Is("KEY") && !tokens.Get(index-1).Is("(", ",", "UNIQUE", "FOREIGN", "FULLTEXT", "SPATIAL", "BY", "LINEAR")
+}
+
+// CreatesTableWithoutKey reports whether the statement is a CREATE TABLE whose definition has no primary key.
+func CreatesTableWithoutKey(tokens sqltext.Statement) bool {
+	_, start := findCreatedTable(tokens, "")
+	for index := range tokens {
+		if isPrimaryKey(tokens, index) {
+			return false
+		}
+	}
+	return tokens.HasPrefix("CREATE", "TABLE") && tokens.Get(start).Is("(")
+}
+
+// MayRemoveKey reports whether the statement can leave a table without a key. keyColumns are those of its primary key, if it has one.
+// Otherwise a unique key serves, while its columns are NOT NULL.
+func MayRemoveKey(tokens sqltext.Statement, keyColumns []string) bool {
+	hasToken := func(candidates ...string) bool {
+		return slices.ContainsFunc(tokens, func(token sqltext.Token) bool { return sqltext.Token{Text: token.GetName()}.Is(candidates...) })
+	}
+	for index, token := range tokens {
+		if token.Is("PRIMARY") && tokens.Get(index+1).Is("KEY") && !tokens.Get(index-1).Is("DROP") {
+			return false
+		}
+	}
+	if len(keyColumns) == 0 {
+		return hasToken("DROP", "MODIFY", "CHANGE")
+	}
+	return hasToken("DROP") && (hasToken("PRIMARY") || hasToken(keyColumns...))
 }
 
 // FindCounterReset returns the table whose AUTO_INCREMENT counter the statement may lower.
