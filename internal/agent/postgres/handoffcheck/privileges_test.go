@@ -31,7 +31,7 @@ func TestNeitherThePreflightNorTheWarmUpRunsAUsersFunction(t *testing.T) {
 	require.NoError(t, loader.LoadBlocks(t.Context(), []api.HotRelation{relation}))
 	warmUpCallCount := countCalls()
 	var usage preflight.Usage
-	require.NoError(t, c.readUsage(t.Context(), &usage))
+	require.NoError(t, c.readUsage(t.Context(), &usage, nil))
 	require.Equal(t, []string{"postgres.public.scratch"}, usage.UnloggedRelations)
 	require.Equal(t, []int{0, 0}, []int{warmUpCallCount, countCalls() - warmUpCallCount})
 }

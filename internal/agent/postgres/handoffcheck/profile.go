@@ -55,14 +55,19 @@ func (c *Checker) ReadProfile(ctx context.Context, withUsage bool) (profile pref
 	if err != nil || !withUsage {
 		return profile, err
 	}
-	profile.Usage, err = c.DescribeUsage(ctx)
+	profile.Usage, err = c.describeUsage(ctx, nil)
 	return profile, err
 }
 
-// DescribeUsage returns the part of a profile that a client can change. It starts no program.
-func (c *Checker) DescribeUsage(ctx context.Context) (*preflight.Usage, error) {
+// DescribeHeldUsage returns what preflight.CheckUsage needs. Writes are held meanwhile, so it reads no database's own catalogs.
+func (c *Checker) DescribeHeldUsage(ctx context.Context) (*preflight.Usage, error) {
+	return c.describeUsage(ctx, []uint32{})
+}
+
+// describeUsage returns the part of a profile that a client can change. databaseOIDs is that of readCatalogs.
+func (c *Checker) describeUsage(ctx context.Context, databaseOIDs []uint32) (*preflight.Usage, error) {
 	usage := &preflight.Usage{}
-	err := c.readUsage(ctx, usage)
+	err := c.readUsage(ctx, usage, databaseOIDs)
 	for index, slot := range usage.Slots {
 		usage.Slots[index].IsNew = slot.IsLogical && !c.Slots.IsReplicated(slot.Name)
 		incarnation, readErr := c.Slots.ReadIncarnation(slot.Name)
@@ -145,8 +150,8 @@ func (c *Checker) readConfiguration(ctx context.Context) (configuration prefligh
 	return configuration, err
 }
 
-func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage) (err error) {
-	if err := c.readCatalogs(ctx, usage, nil); err != nil {
+func (c *Checker) readUsage(ctx context.Context, usage *preflight.Usage, databaseOIDs []uint32) (err error) {
+	if err := c.readCatalogs(ctx, usage, databaseOIDs); err != nil {
 		return err
 	}
 	usage.UnloggedRelations, err = c.newUnloggedInspector(false).listUsedRelations(ctx, StageOpen)

@@ -1,10 +1,13 @@
 package handoffcheck
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/postgres/serverconfig"
@@ -15,9 +18,24 @@ func TestUsageDoesNotDependOnTheServersSyntaxSettings(t *testing.T) {
 	c, execute := startRecheckedServer(t, "standard_conforming_strings=off", "quote_all_identifiers=on", "shared_preload_libraries=pg_stat_statements")
 	execute("CREATE EXTENSION hstore SCHEMA public; CREATE UNLOGGED TABLE public.scratch AS SELECT 1")
 	var usage preflight.Usage
-	require.NoError(t, c.readUsage(t.Context(), &usage))
+	require.NoError(t, c.readUsage(t.Context(), &usage, nil))
 	require.Subset(t, usage.Files, []string{"pg_stat_statements.so", "hstore.so"})
 	require.Equal(t, []string{"postgres.public.scratch"}, usage.UnloggedRelations)
+}
+
+func TestTheCheckWithWritesHeldReadsNoDatabasesCatalogs(t *testing.T) {
+	c, execute := startRecheckedServer(t)
+	execute("CREATE DATABASE other", "CREATE UNLOGGED TABLE public.scratch AS SELECT 1")
+	require.NoError(t, c.WithConnection(t.Context(), c.Port, "other", func(other *pgx.Conn) error {
+		_, err := other.Exec(t.Context(), "BEGIN; LOCK pg_extension")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		usage, err := c.DescribeHeldUsage(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []string{"postgres.public.scratch"}, usage.UnloggedRelations)
+		return nil
+	}))
 }
 
 func TestEveryDifferenceInTheAccessRulesIsAFinding(t *testing.T) {

@@ -232,7 +232,7 @@ func (m *Maintainer) CheckSuccessors(ctx context.Context, agents []string) error
 func (m *Maintainer) checkSuccessors(ctx context.Context, agents []string, selectLost func(names []string) ([]string, error)) (err error) {
 	var source preflight.Profile
 	if len(agents) == 0 { // Writes are held.
-		source.Usage, err = m.Server.Checker.DescribeUsage(ctx)
+		source.Usage, err = m.Server.Checker.DescribeHeldUsage(ctx)
 	} else {
 		source, err = m.Server.Checker.ReadProfile(ctx, true)
 	}
