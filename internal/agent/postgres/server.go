@@ -140,7 +140,10 @@ func New(config engine.Config) (*Engine, error) {
 		},
 	}
 	e.Slots = e.createSlotServer()
-	e.Unlogged = &unlogged.Server{DataDirectory: e.DataDirectory, ConnectDatabase: e.ConnectDatabase, ListWaivers: e.ListWaivers, WriteMarker: e.barrier.WriteMarker}
+	e.Unlogged = &unlogged.Server{
+		DataDirectory: e.DataDirectory, ConnectDatabase: e.ConnectDatabase, ListWaivers: e.ListWaivers, WriteMarker: e.barrier.WriteMarker,
+		IsNearConnectionLimit: e.Connector.IsNearLimit,
+	}
 	e.Unlogged.ScheduleDiscard()
 	e.Archive = &archive.Tracker{
 		Resource: e.Resource.Name, StatePath: filepath.Join(e.Agent.StateDirectory, e.Resource.Name+".archived"), WALDirectory: e.WALDirectory,

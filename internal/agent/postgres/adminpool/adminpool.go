@@ -63,6 +63,9 @@ func (c *Connector) ObserveClientDial() { c.slots.update(1) }
 // Poll notices the clients that bypass ObserveClientDial, and those that have left.
 func (c *Connector) Poll() { c.slots.update(0) }
 
+// IsNearLimit reports whether the agent's connections take WAL senders, of which there are few.
+func (c *Connector) IsNearLimit() bool { return c.slots.isNearLimit() }
+
 // ConnectHome is Connect for a caller that needs no particular database.
 func (c *Connector) ConnectHome(ctx context.Context) (*pgx.Conn, error) {
 	return c.Connect(ctx, c.home.getName())

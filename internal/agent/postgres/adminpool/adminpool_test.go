@@ -2,6 +2,7 @@ package adminpool_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,8 +20,9 @@ const maxConnectionCount, clientLimit = 30, 27
 
 type fixture struct {
 	*testing.T
-	server    *testserver.Postgres
-	connector *adminpool.Connector
+	server          *testserver.Postgres
+	connector       *adminpool.Connector
+	disconnectCount *atomic.Int32
 }
 
 func startFixture(t *testing.T, settings ...string) fixture {
@@ -32,14 +34,15 @@ func startFixture(t *testing.T, settings ...string) fixture {
 		children, _ := engine.ListChildren(pgdata.ReadPIDFile(server.GetDataDirectory()).PID)
 		return children
 	}
-	connector, err := adminpool.New(config, listProcesses, func() {})
+	var disconnectCount atomic.Int32
+	connector, err := adminpool.New(config, listProcesses, func() { disconnectCount.Add(1) })
 	require.NoError(t, err)
 	t.Cleanup(connector.Pool.Close)
 	for _, statement := range []string{"CREATE USER shop", "CREATE DATABASE limited CONNECTION LIMIT 2"} {
 		_, err = connector.Pool.Exec(t.Context(), statement)
 		require.NoError(t, err)
 	}
-	return fixture{t, server, connector}
+	return fixture{t, server, connector, &disconnectCount}
 }
 
 // connectClient retries, since a closed connection keeps its slot until its process has exited.
@@ -71,6 +74,23 @@ func TestClientsGetEveryConnectionOfTheirLimit(t *testing.T) {
 		f.readBackendType()
 		f.connectClient("shop", "postgres")
 	}
+	require.Equal(t, "walsender", f.readBackendType())
+}
+
+func TestARefusedWALSenderClosesNoneOfTheAgentsConnections(t *testing.T) {
+	f := startFixture(t, "max_wal_senders=5")
+	for range clientLimit {
+		f.connector.ObserveClientDial()
+	}
+	require.Equal(t, "walsender", f.readBackendType())
+	for isSender := true; isSender; {
+		admin, err := f.connector.Connect(t.Context(), "postgres")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = admin.Close(context.Background()) })
+		_, isSender = admin.Config().RuntimeParams["replication"]
+	}
+	f.connector.ObserveClientDial()
+	require.EqualValues(t, 1, f.disconnectCount.Load())
 	require.Equal(t, "walsender", f.readBackendType())
 }
 

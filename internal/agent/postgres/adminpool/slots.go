@@ -40,6 +40,12 @@ func (s *slotSelector) selectsSender(isDatabaseLimited bool) bool {
 	return (isDatabaseLimited || time.Since(s.nearLimitAt) < selectionDuration) && time.Since(s.senderRefusedAt) >= selectionDuration
 }
 
+func (s *slotSelector) isNearLimit() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.nearLimitAt) < selectionDuration
+}
+
 func (s *slotSelector) observeRefusal(isSender bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,7 +81,8 @@ func (s *slotSelector) update(dialCount int) {
 		s.nearLimitAt = time.Now()
 	}
 	s.mutex.Unlock()
-	if s.selectsSender(false) == s.usesSenders {
+	// A refused WAL sender closes none of the others, since the clients may have taken every regular slot.
+	if needsSenders := s.selectsSender(false) || s.usesSenders && s.isNearLimit(); needsSenders == s.usesSenders {
 		return
 	}
 	s.usesSenders = !s.usesSenders

@@ -31,6 +31,8 @@ type Server struct {
 	DataDirectory   string
 	ConnectDatabase func(ctx context.Context, database string) (*pgx.Conn, error)
 	ListWaivers     func() []string
+	// IsNearConnectionLimit, which may be nil, limits a transfer to one connection for each database.
+	IsNearConnectionLimit func() bool
 	// WriteMarker commits a transaction, and so flushes all earlier WAL.
 	WriteMarker func(context.Context) (domain.Position, error)
 
@@ -112,6 +114,9 @@ func (s *Server) PlanTransfer(ctx context.Context, databases []string) (*Transfe
 		}
 		t.relations = append(t.relations, relations...)
 		connectionCount := min(1+int(countBlocks(relations)/blocksPerConnection), maxConnectionCount, runtime.NumCPU())
+		if s.IsNearConnectionLimit != nil && s.IsNearConnectionLimit() {
+			connectionCount = 1
+		}
 		t.databases = append(t.databases, &database{name: name, connectionCount: connectionCount})
 	}
 	if canReadPages && checkSize(t.relations) == nil {
