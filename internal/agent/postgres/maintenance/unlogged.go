@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/budget"
 	"siteshift.example/siteshift/internal/agent/peers"
 	"siteshift.example/siteshift/internal/agent/postgres/unlogged"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -14,9 +15,12 @@ import (
 // maxComparisonDuration is about the time that a cutover has between its drain and its seal.
 const maxComparisonDuration = time.Second
 
-// copyUnloggedRelations sends most of their pages before the hold, within the host's budget.
+// copyUnloggedRelations sends most of their pages before the hold. That is within the host's budget unless others wait for it.
 func (h *handoff) copyUnloggedRelations(ctx context.Context) error {
-	return h.recheck.Transfer.SendChanges(ctx, func(ctx context.Context, message *api.UnloggedPages) error {
+	if h.order.IsAwaited() {
+		ctx = budget.WithUrgency(ctx)
+	}
+	return h.recheck.Transfer.CatchUp(ctx, func(ctx context.Context, message *api.UnloggedPages) error {
 		h.reportProgress("copying the unlogged tables")
 		for _, file := range message.Files {
 			if err := h.Server.Budget.WaitForBytes(ctx, len(file.Pages)); err != nil {
@@ -24,15 +28,17 @@ func (h *handoff) copyUnloggedRelations(ctx context.Context) error {
 			}
 		}
 		return h.sendPages(ctx, message)
-	}, false)
+	})
 }
 
 func (h *handoff) sendUnloggedChanges(ctx context.Context, isFinal bool) error {
 	if h.order.DryRun {
 		return nil
+	} else if isFinal {
+		return h.recheck.Transfer.SendChanges(ctx, h.sendPages, true)
 	}
-	err := h.recheck.Transfer.SendChanges(ctx, h.sendPages, isFinal)
-	if duration := h.recheck.Transfer.GetComparisonDuration(); err == nil && !isFinal && !h.order.IsReturn && duration > maxComparisonDuration {
+	err := h.recheck.Transfer.CatchUp(ctx, h.sendPages)
+	if duration := h.recheck.Transfer.GetComparisonDuration(); err == nil && !h.order.IsReturn && duration > maxComparisonDuration {
 		return fmt.Errorf("comparing the unlogged relations would hold writes for %s, expected at most %s; alter the largest with SET LOGGED",
 			duration.Round(time.Millisecond), maxComparisonDuration)
 	}

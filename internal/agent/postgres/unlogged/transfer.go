@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,6 +39,8 @@ type Transfer struct {
 	nextBlockCount int
 	// comparisonDuration is that of the last SendChanges.
 	comparisonDuration time.Duration
+	// changedBlockCount is that of the last SendChanges.
+	changedBlockCount int
 }
 
 type database struct {
@@ -67,6 +70,22 @@ func (t *Transfer) RemoveCovered(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(covered, name) })
 }
 
+// CatchUp repeats SendChanges, with writes flowing, for as long as each call finds clearly fewer changes than the one before.
+// The final call then has only those of a short call to send.
+func (t *Transfer) CatchUp(ctx context.Context, send Sender) error {
+	const maxChangeRatio = 0.75
+	for previousCount := math.MaxInt; ; {
+		err := t.SendChanges(ctx, send, false)
+		t.mutex.Lock()
+		count := t.changedBlockCount
+		t.mutex.Unlock()
+		if err != nil || count <= blocksPerMessage || float64(count) > maxChangeRatio*float64(previousCount) {
+			return err
+		}
+		previousCount = count
+	}
+}
+
 // SendChanges sends the pages that the target lacks. The final call follows the drain, and keeps the relations locked until Close.
 func (t *Transfer) SendChanges(ctx context.Context, send Sender, isFinal bool) error {
 	t.mutex.Lock()
@@ -77,7 +96,7 @@ func (t *Transfer) SendChanges(ctx context.Context, send Sender, isFinal bool) e
 	if isFinal {
 		t.relations = nil
 	}
-	t.comparisonDuration = 0
+	t.comparisonDuration, t.changedBlockCount = 0, 0
 	for _, database := range t.databases {
 		for len(database.connections) < database.connectionCount {
 			connection, err := t.server.beginTransaction(ctx, database.name)
@@ -141,6 +160,7 @@ func (t *Transfer) sendFileLocked(ctx context.Context, send Sender, connections 
 	startedAt := time.Now()
 	changed, err := listChangedBlocks(ctx, connections, file, t.sentHashes[file.Path])
 	t.comparisonDuration += time.Since(startedAt)
+	t.changedBlockCount += len(changed)
 	if err != nil {
 		return err
 	}

@@ -135,6 +135,31 @@ func TestAPromotionInstallsTheRelationsAsTheyWereAtTheSeal(t *testing.T) {
 	require.Empty(t, source.planTransfer().ListNames())
 }
 
+func TestACatchUpLeavesTheHoldOnlyTheChangesOfAShortPass(t *testing.T) {
+	t.Parallel()
+	source := newTestServer(t, testserver.StartPostgres(t, "autovacuum=off"))
+	source.executeSQL("CREATE UNLOGGED TABLE pages WITH (fillfactor = 10) AS SELECT id, 0 AS version, repeat('x', 900) FROM generate_series(1, 2000) AS id")
+	transfer := source.planTransfer()
+	// The clients change half as many pages as are sent, among those that the target has.
+	send := func(_ context.Context, message *api.UnloggedPages) error {
+		for _, file := range message.Files {
+			_, err := source.admin.Exec(t.Context(), "UPDATE pages SET version = version + 1 WHERE id - 1 = ANY ($1::int8[])", file.Blocks[:len(file.Blocks)/2])
+			require.NoError(t, err)
+		}
+		return nil
+	}
+	require.NoError(t, transfer.CatchUp(t.Context(), send))
+	var finalBlockCount int
+	require.NoError(t, transfer.SendChanges(t.Context(), func(_ context.Context, message *api.UnloggedPages) error {
+		for _, file := range message.Files {
+			finalBlockCount += len(file.Blocks)
+		}
+		return nil
+	}, true))
+	require.Positive(t, finalBlockCount)
+	require.LessOrEqual(t, finalBlockCount, blocksPerMessage)
+}
+
 func TestARestartedAgentInstallsOnlyIntactFilesAtTheSealedPosition(t *testing.T) {
 	sealed := domain.Position{Timeline: 1, LSN: 2}
 	keepFile := func(string) error { return nil }
