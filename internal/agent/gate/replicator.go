@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -156,11 +157,11 @@ func (r *SessionReplicator) HasUnsentState() bool {
 // CloseUnsentSessions closes the sessions without a copy, whose state would delay all others, and reports whether it has.
 // It does nothing if the next primary has confirmed no session, since that says nothing about their state.
 func (r *SessionReplicator) CloseUnsentSessions() bool {
-	if r.sentSize.Load() == 0 {
-		return false
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !slices.ContainsFunc(slices.Collect(maps.Values(r.copies)), func(copied *sessionCopy) bool { return !copied.sentAt.IsZero() }) {
+		return false
+	}
 	for _, s := range r.gate.listSessions() {
 		if copied := r.copies[s.ctx]; copied != nil && copied.sentAt.IsZero() {
 			s.mutex.Lock()

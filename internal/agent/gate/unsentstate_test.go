@@ -61,6 +61,9 @@ func TestARollbackClosesOnlyTheSessionsWhoseStateHasNotArrived(t *testing.T) {
 	})
 	require.False(t, replicator.CloseUnsentSessions(), "before any session has arrived")
 	require.Eventually(t, func() bool { return replicator.Update(t.Context()) == nil && replicator.GetSentSize() > 0 }, testTimeout, time.Millisecond)
+	// The small session has arrived before this order.
+	_, cancel := replicator.LimitPreparation(t.Context(), testTimeout, true, func() {})
+	defer cancel()
 	require.True(t, replicator.CloseUnsentSessions())
 	require.NoError(t, f.execute(small, "SELECT 1"))
 	require.Error(t, f.execute(large, "SELECT 1"))
