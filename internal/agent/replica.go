@@ -263,6 +263,9 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 		sendSignal(r.agent.scheduler.changed)
 	}
 	r.supervisor.observeCatchUp(ctx, tasks, output)
+	if output.Tunnel.Takeovers.IsOtherSiteDeposed() && !r.previous.Tunnel.Takeovers.IsOtherSiteDeposed() {
+		r.gate.DiscardPreparedServers()
+	}
 	if r.endAttachedForwarding(output) {
 		if output.Gate != r.previous.Gate {
 			r.applyGateGoal(ctx, tasks, output.Gate)

@@ -165,6 +165,25 @@ func TestPreparedConnectionsYieldToNewLogins(t *testing.T) {
 	f.connectTo(url)
 }
 
+func TestNoSlotIsKeptForTheSessionsOfALostPrimary(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	f.connectDirectly("CREATE USER limited PASSWORD 'pw' CONNECTION LIMIT 2")
+	url := f.getURL("limited", "pw")
+	lostClient := f.connectTo(url)
+	f.prepareHandoff(1)
+	require.NoError(t, lostClient.Close(t.Context()))
+	f.gates[(f.epoch+1)%2].DiscardPreparedServers()
+	f.handOff()
+	f.getPrimary().ExtendClaimPeriod(time.Hour)
+	admin := f.connectDirectly()
+	require.Eventually(t, func() bool {
+		return f.queryText(admin, "SELECT count(*)::text FROM pg_stat_activity WHERE usename = 'limited'") == "0"
+	}, testTimeout, time.Millisecond)
+	f.connectTo(url)
+	f.connectTo(url)
+}
+
 func TestLongTransactionsEndBeforeShortOnesAreHeld(t *testing.T) {
 	t.Parallel()
 	f := startPostgresFixture(t, testserver.StartPostgres(t))

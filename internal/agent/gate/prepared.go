@@ -80,6 +80,16 @@ func (g *Gate) PrepareServer(request *api.SessionRequest) error {
 	return g.prepareServer(api.ReservedSession{State: request.State}, driver.StagePrepared)
 }
 
+// DiscardPreparedServers frees the slots that are kept for the sessions of a lost primary. Reserved connections stay.
+func (g *Gate) DiscardPreparedServers() {
+	g.prepared.expectSessions(nil)
+	for _, entry := range g.prepared.listEntries() {
+		if !entry.isReserved.Load() {
+			go closePlaceholder(g.prepared.takePlaceholder(entry))
+		}
+	}
+}
+
 // ListPreparedIDs identifies the sessions whose prepared connections the server has not closed.
 func (g *Gate) ListPreparedIDs() (ids [][]byte) {
 	for _, entry := range g.prepared.listEntries() {
