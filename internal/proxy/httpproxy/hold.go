@@ -120,9 +120,12 @@ func (t *holdTable) startHold(ctx context.Context, moving string, steering *rout
 	return drained
 }
 
-// admitPinnedCall counts c as open and returns true, or waits for a hold to end and returns false, after
-// which c must be steered again.
+// admitPinnedCall counts c as open, unless it skips holds, and returns true. Otherwise it waits for a hold to end and
+// returns false, after which c must be steered again.
 func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, arrivedAt time.Time) bool {
+	if c.decision.SkipsHold {
+		return true
+	}
 	resource := c.decision.Resource
 	p.holds.startWatches(steering.ListHoldGroup(resource), func(watched string) { p.watchResource(p.lifetime, watched) })
 	retryAt, released := p.holds.startCall(resource, c.baggage.resource, arrivedAt)

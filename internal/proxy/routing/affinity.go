@@ -22,6 +22,7 @@ type affinityRule struct {
 	// batch is the service's batch, or the resource's if the service runs at both sites.
 	batch         string
 	resourceBatch string
+	skipsHold     bool
 }
 
 func newOperationPattern(operation string) (pattern operationPattern) {

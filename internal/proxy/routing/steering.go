@@ -11,6 +11,10 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 )
 
+// minHeldLinkTime is the mean time on the link below which an operation is not held during a handoff. A held call waits
+// for the slowest open one and then for its turn, which takes about as long. See journal/hold-to-promotion.md.
+const minHeldLinkTime = 60 * time.Millisecond
+
 // Call is one HTTP request to a service.
 type Call struct {
 	Service string
@@ -40,6 +44,8 @@ type Decision struct {
 	IsPinned bool
 	// IsAwayFromOwner is set if Site is not the owner of the rule's resource, so the store calls cross the link.
 	IsAwayFromOwner bool
+	// SkipsHold is set if the plan predicts that the call would lose less across the link than in the hold of a handoff.
+	SkipsHold bool
 	// IsMirrored is set if the target site should get a copy of the call.
 	IsMirrored bool
 	// IsTrial is set if a trial sends the call to the target site.
@@ -104,9 +110,15 @@ func NewSteering(inv *inventory.Inventory, site domain.Site, table *Table, snaps
 		}
 		s.services[service.Name] = policy
 	}
+	skipsHold := map[domain.OperationKey]bool{}
+	for _, cost := range plan.TrialCosts {
+		skipsHold[domain.OperationKey{Service: cost.Service, Operation: cost.Operation}] = cost.AddedMean < minHeldLinkTime
+	}
 	for _, rule := range inv.ListAffinityRules(plan, cmp.Or(snapshot.Affinity, &api.AffinityCorrections{}).Entries) {
 		policy := s.services[rule.Service]
-		policy.rules = append(policy.rules, affinityRule{newOperationPattern(rule.Operation), rule.GetKey(), rule.Resource, rule.Batch, batchOf[rule.Resource]})
+		policy.rules = append(policy.rules, affinityRule{
+			newOperationPattern(rule.Operation), rule.GetKey(), rule.Resource, rule.Batch, batchOf[rule.Resource], skipsHold[rule.GetKey()],
+		})
 		s.services[rule.Service] = policy
 	}
 	s.applyPinningPolicy(snapshot.Pinning, nil)
@@ -261,7 +273,7 @@ func (s *Steering) SteerCall(call Call) Decision {
 func (s *Steering) applyRule(policy servicePolicy, rule affinityRule, call Call, decision *Decision) {
 	owner := s.GetOwner(rule.resource)
 	awaitsCutover := owner == s.sourceSite && s.isShifting(rule.batch)
-	decision.Rule = rule.key
+	decision.Rule, decision.SkipsHold = rule.key, rule.skipsHold
 	if awaitsCutover && call.TrialRank.isWithin(s.trialLimits[rule.key]) {
 		decision.Site, decision.IsTrial, decision.IsAwayFromOwner = s.targetSite, true, true
 		return

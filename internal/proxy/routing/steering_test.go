@@ -3,6 +3,7 @@ package routing_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -147,5 +148,24 @@ func TestHoldGroupsFollowThePlan(t *testing.T) {
 		test.plan.Batches = batches
 		steering := routing.NewSteering(inv, "north", routing.NewTable(inv, "north"), api.Snapshot{Plan: &test.plan})
 		require.Equal(t, test.expected, steering.ListHoldGroup("payments-db"), name)
+	}
+}
+
+func TestOnlyAnOperationThatIsKnownToBeFastAcrossTheLinkSkipsHolds(t *testing.T) {
+	inv := newInventory()
+	inv.Services = []inventory.Service{{Name: "orders"}}
+	plan := &domain.Plan{
+		Batches: []domain.Batch{{Name: "checkout", Members: []string{"orders", "orders-db"}}},
+		TrialCosts: []domain.TrialCost{
+			{Service: "orders", Operation: "POST /fast", AddedMean: 20 * time.Millisecond, AddedP99: 300 * time.Millisecond},
+			{Service: "orders", Operation: "POST /slow", AddedMean: 270 * time.Millisecond},
+		},
+	}
+	for path, expected := range map[string]bool{"/fast": true, "/slow": false, "/unknown": false} {
+		plan.Affinity = []domain.AffinityRule{{Service: "orders", Operation: "POST " + path, Store: "orders-db"}}
+		steering := routing.NewSteering(inv, "north", routing.NewTable(inv, "north"), api.Snapshot{Plan: plan})
+		decision := steering.SteerCall(routing.Call{Service: "orders", Method: "POST", Path: path})
+		require.Equal(t, "orders-db", decision.Resource)
+		require.Equal(t, expected, decision.SkipsHold, path)
 	}
 }
