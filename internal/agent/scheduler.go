@@ -64,6 +64,8 @@ func (s *linkScheduler) exchangeReports(ctx context.Context) {
 				s.mutex.Lock()
 				s.grant, s.grantedAt = *grant, requestTime
 				s.mutex.Unlock()
+				// Only the site store's leader grants, and any other member adds a round trip to each transition.
+				store.preferred.Store(int32(leaderIndex))
 				break
 			}
 			leaderIndex = (leaderIndex + 1) % len(store.addresses)
