@@ -26,18 +26,22 @@ var (
 
 // inboundStream is one connection from the server's WAL receiver to the upstream.
 type inboundStream struct {
-	streams  *Streams
-	log      pgdata.Log
-	upstream net.Conn
+	streams *Streams
+	log     pgdata.Log
 	// timeline is the one that the receiver has asked for last, and nextStart the start of its successor.
 	timeline  atomic.Uint64
 	nextStart atomic.Pointer[domain.Position]
 	// started is closed once the last call of Streams.OnStart has returned.
 	started atomic.Pointer[chan struct{}]
-	// lastQuery and the ancestors of timeline belong to inspectQuery, and gaps to inspectReply.
+	// isFetchingNextHistory is set from the receiver's query for the history of nextStart to the end of its reply.
+	isFetchingNextHistory  atomic.Bool
+	earlyStart             atomic.Pointer[earlyStart]
+	toReceiver, toUpstream messageInjector
+	// lastQuery and the ancestors of timeline belong to inspectQuery, and gaps and the upstream's systemID to inspectReply.
 	lastQuery string
 	ancestors pgdata.History
 	gaps      gapDetector
+	systemID  []byte
 }
 
 // Receive relays one connection of the server's WAL receiver to upstream.
@@ -46,7 +50,7 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 	if err != nil {
 		return errors.Join(err, receiver.Close())
 	}
-	stream := &inboundStream{streams: s, log: log, upstream: upstream}
+	stream := &inboundStream{streams: s, log: log}
 	defer stream.awaitOnStart()
 	// verifyReceived reads files, which the event loop must not wait for.
 	inspectSteadily := func(messageType byte, body []byte) error {
@@ -55,8 +59,8 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 		}
 		return errNotSteady
 	}
-	toServer := direction{forwardMessages(true, stream.inspectQuery), inspectSteadily, new(sync.Mutex)}
-	toClient := direction{forwardMessages(false, stream.inspectReply), stream.gaps.admitContiguousMessage, new(sync.Mutex)}
+	toServer := direction{stream.toUpstream.wrapForward(forwardMessages(true, stream.inspectQuery)), inspectSteadily, new(sync.Mutex)}
+	toClient := direction{stream.toReceiver.wrapForward(forwardMessages(false, stream.inspectReply)), stream.gaps.admitContiguousMessage, new(sync.Mutex)}
 	return relayStream(ctx, loop, receiver, upstream, toServer, toClient)
 }
 
@@ -88,8 +92,11 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 		}
 		s.streams.SwapFlushedPosition(flushed)
 	}
-	if messageType != 'Q' || !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
+	if messageType != 'Q' {
 		return nil
+	}
+	if !bytes.HasPrefix(prefix, []byte("START_REPLICATION")) {
+		return s.answerQuery(string(prefix))
 	}
 	// A new connection checks again whether the replica has diverged.
 	if string(prefix) == s.lastQuery {
@@ -102,8 +109,8 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 		return err
 	}
 	s.callOnStart()
-	if next := s.nextStart.Load(); next != nil && *next == start {
-		return nil
+	if next := s.nextStart.Load(); next != nil && *next == start || s.earlyStart.Load() != nil {
+		return s.matchEarlyStart(start)
 	}
 	requested := pgdata.Segment{Timeline: start.Timeline, Start: start.LSN}
 	if needsRestart, err := s.log.SkipAbandonedRecord(requested); needsRestart || err != nil {
@@ -134,7 +141,10 @@ func (s *inboundStream) awaitOnStart() {
 	}
 }
 
-func (s *inboundStream) inspectReply(_ context.Context, messageType byte, prefix []byte, bodySize int) error {
+func (s *inboundStream) inspectReply(ctx context.Context, messageType byte, prefix []byte, bodySize int) error {
+	if err := s.advanceEarlyStart(ctx, messageType, prefix); err != nil {
+		return err
+	}
 	// All WAL follows a CopyBothResponse, which the event loop never forwards.
 	s.awaitOnStart()
 	timeline := domain.Timeline(s.timeline.Load())

@@ -29,11 +29,12 @@ func (s *inboundStream) resumeReplication(ctx context.Context, requested pgdata.
 	if start == requested.Start {
 		return false, nil
 	}
-	message, err := (&pgproto3.Query{String: fmt.Sprintf(startReplicationFormat, start, requested.Timeline)}).Encode(nil)
-	if err == nil {
-		_, err = s.upstream.Write(message)
-	}
-	return true, err
+	return true, s.sendStart(domain.Position{Timeline: requested.Timeline, LSN: start})
+}
+
+// sendStart needs a receiver that awaits a reply, so that no other message is being written.
+func (s *inboundStream) sendStart(start domain.Position) error {
+	return s.toUpstream.writeMessages(&pgproto3.Query{String: fmt.Sprintf(startReplicationFormat, start.LSN, start.Timeline)})
 }
 
 // parseNextTimeline reads the row with which a WAL sender ends a timeline, and returns the start of the next one.

@@ -49,6 +49,7 @@ type outboundStream struct {
 	timeline, sentLSN atomic.Uint64
 	// finalLSN, unless 0, ends the stream once it is acknowledged.
 	finalLSN atomic.Uint64
+	toServer messageInjector
 
 	mutex  sync.Mutex
 	writer *bufio.Writer
@@ -96,7 +97,7 @@ func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net
 	if !downstream.IsVoter() && !downstream.IsRemote {
 		stream.observeReadReplica = s.ObserveReadReplica
 	}
-	toServer := direction{forwardMessages(true, stream.inspectFeedback), inspectCopyData(ctx, stream.inspectFeedback), new(sync.Mutex)}
+	toServer := direction{stream.toServer.wrapForward(forwardMessages(true, stream.inspectFeedback)), inspectCopyData(ctx, stream.inspectFeedback), new(sync.Mutex)}
 	toClient := direction{stream.forwardReplies, stream.admitSteadyReplyLocked, &stream.mutex}
 	// The tools that copy a replica require a contiguous stream.
 	if downstream.IsCopy {
@@ -167,6 +168,9 @@ func (s *outboundStream) forwardReplies(ctx context.Context, destination io.Writ
 	server := pgproto3.NewFrontend(reader, nil)
 	for {
 		message, err := server.Receive()
+		if _, isCopyDone := message.(*pgproto3.CopyDone); isCopyDone {
+			err = s.confirmCopyDone()
+		}
 		if err == nil {
 			err = s.forwardReply(ctx, message, server.ReadBufferLen()+reader.Buffered() == 0)
 		}
