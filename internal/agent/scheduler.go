@@ -42,10 +42,12 @@ type linkScheduler struct {
 	mutex     sync.Mutex
 	grant     api.LinkGrant
 	grantedAt time.Time
+	// granted is closed and replaced with each grant.
+	granted chan struct{}
 }
 
 func newLinkScheduler(a *agent) *linkScheduler {
-	return &linkScheduler{agent: a, pacer: pacing.NewPacer(a.inventory.Get().Link), changed: make(chan struct{}, 1)}
+	return &linkScheduler{agent: a, pacer: pacing.NewPacer(a.inventory.Get().Link), changed: make(chan struct{}, 1), granted: make(chan struct{})}
 }
 
 // exchangeReports runs until ctx ends.
@@ -63,6 +65,8 @@ func (s *linkScheduler) exchangeReports(ctx context.Context) {
 			if err == nil {
 				s.mutex.Lock()
 				s.grant, s.grantedAt = *grant, requestTime
+				close(s.granted)
+				s.granted = make(chan struct{})
 				s.mutex.Unlock()
 				// Only the site store's leader grants, and any other member adds a round trip to each transition.
 				store.preferred.Store(int32(leaderIndex))
@@ -86,7 +90,7 @@ func chooseReportInterval(report api.LinkReport) time.Duration {
 	interval := idleReportInterval
 	for _, demand := range report.Handoffs {
 		if !demand.IsAdmitted {
-			return admissionPollInterval
+			return copyReportInterval
 		}
 	}
 	for _, demand := range report.Copies {
@@ -187,15 +191,20 @@ func (s *linkScheduler) applyGrant(report api.LinkReport) (isSeeding bool) {
 // WAL of resource. It stores what it waits for in blocker.
 func (s *linkScheduler) waitForHandoffAdmission(ctx context.Context, resource string, blocker *atomic.Pointer[string]) {
 	defer blocker.Store(nil)
-	for startTime := time.Now(); time.Since(startTime) < maxAdmissionWait && clock.Sleep(ctx, time.Millisecond) == nil; {
+	for startTime := time.Now(); time.Since(startTime) < maxAdmissionWait && ctx.Err() == nil; {
 		s.mutex.Lock()
 		reason, isAnswered := s.grant.HandoffBlockers[resource]
-		grantedAt := s.grantedAt
+		timeout, granted := maxUngrantedWait-min(time.Since(s.grantedAt), time.Since(startTime)), s.granted
 		s.mutex.Unlock()
-		if isAnswered && reason == "" || time.Since(grantedAt) > maxUngrantedWait && time.Since(startTime) > maxUngrantedWait {
+		if isAnswered && reason == "" || timeout <= 0 {
 			return
 		}
 		blocker.Store(&reason)
+		select {
+		case <-granted:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
 	}
 }
 
