@@ -142,7 +142,7 @@ func (s *supervisor) getMaintenanceState() maintenance.State {
 	defer s.mutex.Unlock()
 	return maintenance.State{
 		Goal: s.goal, ReachedGoalID: s.report.ReachedGoalID, Tunnel: s.tunnelPolicy, Position: s.report.Position, SavedPosition: savedPosition,
-		IsTracking: s.trackPosition, IsStreaming: s.report.IsStreaming, IsHandingOff: s.outbound.handoffState.Load() != handoffNone,
+		IsTracking: s.trackPosition || s.expectsRelease, IsStreaming: s.report.IsStreaming, IsHandingOff: s.outbound.handoffState.Load() != handoffNone,
 	}
 }
 

@@ -54,13 +54,14 @@ type supervisor struct {
 	// goalChanged wakes the run loop, trackingChanged the position poller, and peerTailsChanged freezeReplica.
 	goalChanged, trackingChanged, peerTailsChanged chan struct{}
 
-	mutex         sync.Mutex
-	goal          ownership.Goal
-	cancelGoal    context.CancelFunc
-	tunnelPolicy  ownership.TunnelPolicy
-	trackPosition bool
-	peerTails     ownership.PeerTails
-	report        supervision.Report
+	mutex          sync.Mutex
+	goal           ownership.Goal
+	cancelGoal     context.CancelFunc
+	tunnelPolicy   ownership.TunnelPolicy
+	trackPosition  bool
+	expectsRelease bool
+	peerTails      ownership.PeerTails
+	report         supervision.Report
 }
 
 type serverTraits struct {
@@ -136,7 +137,7 @@ func (s *supervisor) applyOutput(output ownership.Output) {
 	if isNewlyFinalized {
 		s.downstreams.CloseRemote()
 	}
-	s.goal, s.tunnelPolicy, s.trackPosition = output.Goal, output.Tunnel, output.TrackPosition
+	s.goal, s.tunnelPolicy, s.trackPosition, s.expectsRelease = output.Goal, output.Tunnel, output.TrackPosition, output.ExpectsRelease
 }
 
 // updateReport changes the report, unless the incarnation of goal has ended.

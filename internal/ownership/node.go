@@ -232,15 +232,16 @@ func (n *Node) Step(now time.Duration) Output {
 	n.trackFormerPrimary()
 	n.trackArrival()
 	output := Output{
-		Adoption:      n.adoption,
-		Gate:          n.chooseGateGoal(),
-		Goal:          n.goal,
-		Tunnel:        n.chooseTunnelPolicy(),
-		TrackPosition: n.needsCurrentPosition() || n.isPrimaryLeaving(),
-		PeerTails:     n.choosePeerTails(),
-		Result:        n.result,
-		CanExit:       n.canExit(),
-		CanResume:     n.canResume(),
+		Adoption:       n.adoption,
+		Gate:           n.chooseGateGoal(),
+		Goal:           n.goal,
+		Tunnel:         n.chooseTunnelPolicy(),
+		TrackPosition:  n.needsCurrentPosition() || n.isPrimaryLeaving(),
+		ExpectsRelease: n.expectsRelease(),
+		PeerTails:      n.choosePeerTails(),
+		Result:         n.result,
+		CanExit:        n.canExit(),
+		CanResume:      n.canResume(),
 	}
 	n.result = nil
 	if n.isOwnerPrimary() {

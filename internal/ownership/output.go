@@ -18,6 +18,8 @@ type Output struct {
 	Tunnel   TunnelPolicy
 	// TrackPosition asks for ReplicaState.Position to be refreshed as often as possible.
 	TrackPosition bool
+	// ExpectsRelease is set while the other site may hold writes for a handoff to this one.
+	ExpectsRelease bool
 	// PeerTails asks a frozen replica for DataState.Comparison.
 	PeerTails PeerTails
 	Messages  []Message

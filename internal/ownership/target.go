@@ -28,7 +28,7 @@ func (n *Node) canConfirm(position domain.Position) bool {
 	return n.hasReplayed(position) && n.replica.MajorityLSN >= position.LSN && n.canSaveAfter(position)
 }
 
-// needsCurrentPosition reports whether the other site waits for this replica, or may at any moment.
+// needsCurrentPosition reports whether the other site waits for this replica.
 func (n *Node) needsCurrentPosition() bool {
 	request := n.findOwnerRequest()
 	if request.TargetChange.Successor == n.config.Agent {
@@ -36,7 +36,12 @@ func (n *Node) needsCurrentPosition() bool {
 	}
 	position := request.Position
 	isAwaited := !n.hasReplayed(position) || n.record.Primary == n.config.Agent && n.replica.MajorityLSN < position.LSN
-	return position != domain.Position{} && (n.record.Reservation != EpochReservation{} || isAwaited)
+	return position != domain.Position{} && isAwaited
+}
+
+// expectsRelease reports whether this site has armed an epoch for a handoff that is still running.
+func (n *Node) expectsRelease() bool {
+	return n.record.Reservation != EpochReservation{} && n.findOwnerRequest().Position != domain.Position{}
 }
 
 // chooseTargetTransition arms, accepts or refuses at the follower. Any node may refuse, so that a
