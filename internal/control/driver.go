@@ -21,7 +21,7 @@ const (
 	// stepInterval is the resolution of the state machine's timeouts.
 	stepInterval = 50 * time.Millisecond
 	// probeTimeout limits the search for a path to an agent.
-	probeTimeout = time.Second
+	probeTimeout = rollout.ProbeTimeout
 	// handoffTimeout exceeds the time within which rpc.Handoff returns.
 	handoffTimeout = ownership.MaxPreparationDuration + 150*time.Second
 )

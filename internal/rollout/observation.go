@@ -115,6 +115,9 @@ type OrderID struct {
 	Attempt    int               `json:"attempt"`
 }
 
+// ProbeTimeout limits the caller's search for a path to the agent of an Order, after which its CallResult has IsUndelivered.
+const ProbeTimeout = time.Second
+
 // Order is a call of rpc.Handoff that the caller must make.
 type Order struct {
 	ID        OrderID                `json:"id"`

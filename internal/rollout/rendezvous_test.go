@@ -3,6 +3,7 @@ package rollout
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,4 +110,28 @@ func TestAnAbortedResourceOfABatchGetsAllOfTheStallLimitThatItsUndoDoesNotNeed(t
 	c.requireOutcome(api.CommandAborted, buildCutover())
 	require.Equal(t, []time.Duration{2500 * time.Millisecond, 2250 * time.Millisecond}, budgets)
 	c.requireShop(api.BatchShifting, 20, north)
+}
+
+func TestAnOrderThatIsStillProbingADeadPrimaryIsNotChargedAsAHold(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.drawPreparation = func(Order) (time.Duration, bool) { return time.Second, false }
+	commandID := c.submitCommand(north, buildCutover())
+	takeOrder := func(attempt int) (taken *modelHandoff) {
+		c.runUntil("orders has been ordered", func() bool {
+			index := slices.IndexFunc(c.handoffs, func(h *modelHandoff) bool { return h.order.ID.Resource == "orders" && h.order.ID.Attempt == attempt })
+			if index >= 0 {
+				taken = c.handoffs[index]
+				c.handoffs = slices.Delete(c.handoffs, index, index+1)
+			}
+			return index >= 0
+		})
+		return taken
+	}
+	c.endHandoff(takeOrder(1), "")
+	probing := takeOrder(2)
+	c.startElection(north, "orders")
+	c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(north, "orders"), Agent: "north-1"})
+	c.runFor(ProbeTimeout - 2*tickInterval)
+	c.sites[north].calls[probing.order.ID] = &CallResult{Error: "connection refused", IsUndelivered: true}
+	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
 }

@@ -19,6 +19,8 @@ const (
 	resultTimeout = ownership.BacklogTimeout + time.Second
 	// resultGracePeriod is the wait for the records once the agent has reported a move.
 	resultGracePeriod = 2 * time.Second
+	// undeliveredResultTimeout is the age by which an order to a dead agent has ended. Giving up on it earlier would charge it a hold.
+	undeliveredResultTimeout = ProbeTimeout * 3 / 2
 	// These limits bound the size of the audit log.
 	maxLoggedDeclines = 3
 	maxLoggedPhases   = 20
@@ -151,6 +153,9 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	case agent.Site != c.Site && c.isLinkDown():
 		call = &CallResult{Error: c.describeUnreachableSite()}
 	case origin.Role == ownership.RoleOwner && origin.Primary != "" && origin.Primary != order.Agent && origin.Generation >= operation.Generation:
+		if c.Now.Sub(order.OrderedAt) < undeliveredResultTimeout {
+			return
+		}
 		call = &CallResult{Error: "the primary is now " + origin.Primary}
 	case !transfer.ArrivedAt.IsZero() && c.Now.Sub(transfer.ArrivedAt) >= c.getResultTimeout(transfer):
 		call = &CallResult{Error: "the agent has not answered"}
