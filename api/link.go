@@ -82,6 +82,8 @@ type CopyDemand struct {
 type HandoffDemand struct {
 	Resource   string `json:"resource"`
 	IsAdmitted bool   `json:"admitted,omitempty"`
+	// IsInBatch is set if the handoff waits for the rest of its batch, whose holds are spaced by their rendezvous.
+	IsInBatch bool `json:"in_batch,omitempty"`
 	// IsLagging is set while its stream is paced, and so delays no other handoff.
 	IsLagging bool `json:"lagging,omitempty"`
 	// IsLaggingReturn is set while the stream of a rollback or an undo has to catch up.

@@ -37,6 +37,7 @@ type outbound struct {
 	handoffState     atomic.Int32
 	admissionBlocker atomic.Pointer[string]
 	isCatchingUp     atomic.Bool
+	isInBatch        atomic.Bool
 	catchUp          catchUpState
 	// preparationStep describes the long step that the handoff is in, if any.
 	preparationStep atomic.Pointer[string]
@@ -68,9 +69,10 @@ func (o *outbound) observeStatus(status ownership.Status) (isChanged bool) {
 }
 
 // observePhase reports whether this replica's own handoff has begun or ended. A dry run pauses no copy.
-func (o *outbound) observePhase(phase string, isDryRun bool) (isChanged bool) {
+func (o *outbound) observePhase(phase string, order ownership.HandoffOrder) (isChanged bool) {
+	o.isInBatch.Store(order.Rendezvous.Agent != "")
 	o.isCatchingUp.Store(phase == ownership.CatchUpPhase)
-	if phase == "" || isDryRun {
+	if phase == "" || order.DryRun {
 		return o.handoffState.Swap(handoffNone) != handoffNone
 	}
 	return o.handoffState.CompareAndSwap(handoffNone, handoffWaiting)

@@ -259,7 +259,7 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	if output.Phase != r.previous.Phase && output.Phase != "" {
 		r.logger.Info("handoff phase", "phase", output.Phase)
 	}
-	if r.supervisor.outbound.observePhase(output.Phase, output.Task.Order.DryRun) {
+	if r.supervisor.outbound.observePhase(output.Phase, output.Task.Order) {
 		sendSignal(r.agent.scheduler.changed)
 	}
 	r.supervisor.observeCatchUp(ctx, tasks, output)

@@ -122,7 +122,7 @@ func (s *linkScheduler) buildReport() api.LinkReport {
 		report.IsHandoffActive = report.IsHandoffActive || o.isHandoffActive()
 		if state := o.handoffState.Load(); state != handoffNone {
 			report.Handoffs = append(report.Handoffs, api.HandoffDemand{
-				Resource: name, IsAdmitted: state == handoffAdmitted, WALRate: walRate,
+				Resource: name, IsAdmitted: state == handoffAdmitted, IsInBatch: o.isInBatch.Load(), WALRate: walRate,
 				IsLagging: o.catchUp.isLagging.Load(), IsLaggingReturn: o.catchUp.needsLink.Load(),
 			})
 		}

@@ -176,6 +176,7 @@ func (a *Allocator) scheduleCopies(demand siteDemand, ranks map[string]int) map[
 }
 
 // admitHandoffs returns the blocker of each handoff that has to wait. One is always admitted, besides those that lag.
+// The WAL rate blocks no member of a batch, since the admitted members would keep their share until it is ready.
 func (a *Allocator) admitHandoffs(demand siteDemand) map[string]string {
 	slices.SortFunc(demand.handoffs, func(x, y api.HandoffDemand) int {
 		return cmp.Or(compareTrueFirst(x.IsAdmitted, y.IsAdmitted), cmp.Compare(y.WALRate, x.WALRate), cmp.Compare(x.Resource, y.Resource))
@@ -192,7 +193,7 @@ func (a *Allocator) admitHandoffs(demand siteDemand) map[string]string {
 		case demand.seedingAgent != "":
 			blockers[next.Resource] = fmt.Sprintf("agent %s has not paused its copies yet", demand.seedingAgent)
 			continue
-		case isAnyAdmitted && admittedRate+next.WALRate > maxRate:
+		case isAnyAdmitted && !next.IsInBatch && admittedRate+next.WALRate > maxRate:
 			blockers[next.Resource] = fmt.Sprintf("its WAL would raise the rate of concurrent handoffs to %s, above the limit of %s",
 				(admittedRate + next.WALRate).Round(), maxRate)
 			continue

@@ -69,6 +69,19 @@ func TestASilentAgentKeepsItsFallbackLimitOutOfTheBudget(t *testing.T) {
 	require.Equal(t, 300*mbit, grant.Copies["second"].Limit)
 }
 
+func TestTheMembersOfABatchWaitForCopiesButNotForEachOther(t *testing.T) {
+	site := newTestSite(t)
+	copying := api.LinkReport{Agent: "a", IsSeeding: true, Copies: []api.CopyDemand{{Resource: "fourth", IsStarted: true}}}
+	site.sendReport(copying)
+	handoffs := api.LinkReport{Agent: "b", IsHandoffActive: true, Handoffs: []api.HandoffDemand{
+		{Resource: "first", WALRate: 200 * mbit, IsInBatch: true, IsAdmitted: true}, {Resource: "second", WALRate: 100 * mbit, IsInBatch: true},
+	}}
+	require.NotEmpty(t, site.sendReport(handoffs).HandoffBlockers["second"])
+	copying.IsSeeding = false
+	site.sendReport(copying)
+	require.Empty(t, site.sendReport(handoffs).HandoffBlockers["second"])
+}
+
 func TestHandoffWaitsForCopiesToPauseAndForRoomOnTheLink(t *testing.T) {
 	site := newTestSite(t)
 	copying := api.LinkReport{Agent: "a", IsSeeding: true, Copies: []api.CopyDemand{{Resource: "fourth", IsStarted: true}}}
