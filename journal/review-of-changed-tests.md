@@ -87,3 +87,21 @@ period beyond 4.8 s, so it was wrong. That of "a large held request" was taken b
 A further model read 989c1018 without running it. `waitForRecovery` now also accepts a batch whose advance has ended for lack of acknowledgements, if no command runs and the link is up.
 That is the state which the manual describes, and no check of a promise depends on it. The webhook's change also restarts `siteshift_webhook_failing_seconds` at each accepted request.
 It also read a0c37a67: `enableClientTLS` moved unchanged, and the MySQL lab's self-signed default is now covered by a package test instead.
+
+## After 8fd8432b
+
+| Test | Finding | Result |
+|---|---|---|
+| `TestAKilledPrimaryIsReplacedWithinTwoSecondsWhileTheLinkIsCut` | `TestAFailedPrimaryIsReplacedInTimeWhileTheLinkIsCut` allows a dead host 3 s instead of 2 s, and adds three faults with 1 or 2 s. | **Weaker for a dead host, by decision.** The suspicion timeout may cost up to 4 s, and the manual says so. |
+| `TestAPrimaryThatSendsButDoesNotReceiveIsReplacedWithinTwoAndAHalfSeconds` | The same 50 seeds, with 3.5 s | Weaker by the same decision, and within its 4 s |
+| `TestEachChangeOfPrimaryDoublesTheCooldownUnlessTheCallersWaitLong` | Its successor has the same cooldowns. A long wait now only shortens the second and later ones, to a quarter, and the test has exact bounds for that. | As strict, for a changed rule |
+| `TestKnownBugAProcedureHidesAnUnloggedWriteFromTheGate` | `TestAWriteWithoutTheBinaryLogIsRefusedBeforeItRuns` requires that the same call fails and that the replicas are equal. The rest of L76 has its own expected failure. | Stricter |
+| `TestOnlyAPlainSelectOfFoundRowsGetsTheCapturedValue` | The rewriting is gone, since the server gets its `FOUND_ROWS()` back. A test on a real server reads that value inside a longer query, and the differential test compares it with a direct session. | As strict |
+| The write probe of `bench/scale`, at 2b1eaec8 | With simulated probes, a hold or a refusal of 5.05 s failed the run, and so did two of 2.6 s. Holds of 4.5 s and three times 0.27 s passed at the interval of 200 ms, and failed at 20 ms. A database that did not move had no limit, as before. | **It was weaker for sums.** 29ebda51 adds up the reported holds and checks every database throughout. Short gaps that no handoff reports still do not add up. |
+| `rendezvous/holdqueue_test.go`, and the model of `rollout` | A new interface with the same assertions. The model runs the real queue. | As strict |
+| `TestAFindingOfThePreflightDeclinesABatchBeforeTheForwardTimeout` | It went with its rule, which no release had. Such a batch is still declined without a hold, after 15 s. | Accepted |
+| `TestBurstsRunInTurnOnlyOnASaturatedHost`, `TestTheCallingThreadCountsAsRunnable` | Their code is gone. The successor has an exact duration. | Accepted |
+| `TestABusyLoopLeavesTheSharedThreadUntilItIsIdle` | It adds its load to the counter, since a sleep no longer counts. Other tests cover the measurement. | As strict, in parts |
+| The expected failure W70 | Its former case is a regression test, and it now shows what is left. | As strict |
+| The expected failures H167 and T50 | Regression tests. T50 asserts the negated symptom. H167 expected no election within 10 s; now three quarters of 20 seeds need one by then, and all within 20 s. | Accepted. A lossy primary can still stall its clients for over 5 s. |
+| `TestANewKeyNumbersTheRowsAlikeOnEachReplica`, and the gate's verdict on the same statement | Their table needs an `AUTO_INCREMENT` column to stay without a key. | No assertion changed |
