@@ -28,7 +28,7 @@ func (s *Session) RefuseRequest(input []byte, cause driver.RefusalCause) driver.
 	switch {
 	case class == sqlscan.ClassBegin, !namesStatement && !s.IsIdle():
 		return driver.Refusal{Kind: driver.RefusalDeferred}
-	case !s.isDataRoundTrip(input):
+	case !s.isDataRoundTrip(input), cause == driver.CauseOverload && isPipelineOrPreparation(input):
 		return driver.Refusal{}
 	case s.IsIdle():
 		failure.Severity, failure.SeverityUnlocalized = "ERROR", "ERROR"
@@ -56,6 +56,22 @@ func (s *Session) isDataRoundTrip(input []byte) (hasStatement bool) {
 		if isAnsweredByReady(request.Kind) {
 			return hasStatement && len(input) == 0
 		}
+	}
+	return false
+}
+
+// isPipelineOrPreparation reports whether the round trip in input has several Executes, or the Parse of a named statement. No server
+// fails a valid Parse with 40001, so a driver may go on using that name.
+func isPipelineOrPreparation(input []byte) bool {
+	for requests, executeCount := new(pgwire.Framer), 0; len(input) > 0; {
+		size, request, err := requests.ScanFragment(input)
+		if request.Kind == pgwire.RequestExecute {
+			executeCount++
+		}
+		if err != nil || executeCount > 1 || request.Kind == pgwire.RequestParse && !bytes.HasPrefix(request.Body, []byte{0}) {
+			return true
+		}
+		input = input[size:]
 	}
 	return false
 }
