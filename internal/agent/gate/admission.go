@@ -9,6 +9,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/demand"
 	"siteshift.example/siteshift/internal/agent/gate/admission"
 	"siteshift.example/siteshift/internal/agent/gate/driver"
+	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/resp"
 	"siteshift.example/siteshift/internal/transport/eventloop"
 )
@@ -30,7 +31,7 @@ type pendingRequest struct {
 	requestErr error
 	// heldSince is when the next request began to wait, or zero.
 	heldSince time.Time
-	// queueWait is the part of that wait which it has spent in admission queues, and not for want of a primary.
+	// queueWait is the part of that wait which it has spent in admission queues, and which does not count toward Config.HoldTimeout.
 	queueWait time.Duration
 	// wasHeld is set once the next request has waited for more than a connection or a reply.
 	wasHeld bool
@@ -132,7 +133,7 @@ func (s *session) awaitRelease(reason waitReason) {
 		s.beginHeldWait()
 		queuedAt := time.Now()
 		s.awaitWakeup(nil)
-		s.queueWait += time.Since(queuedAt)
+		s.queueWait = min(s.queueWait+time.Since(queuedAt), computeDeadlineExtension(time.Since(s.heldSince), s.gate.queue.timeout, s.gate.config.HoldTimeout))
 	default:
 		s.beginHeldWait()
 		s.awaitWakeup(nil)
@@ -145,7 +146,13 @@ func (s *session) beginHeldWait() {
 	}
 }
 
-// getHoldDeadline returns when the next request will have waited for a primary for Config.HoldTimeout.
+// computeDeadlineExtension returns how much later than holdTimeout after its arrival a request may be failed that leaves the queue after wait.
+// A request that the queue has kept for long keeps the time of one cutover's hold, which would otherwise close its session at once.
+func computeDeadlineExtension(wait, queueTimeout, holdTimeout time.Duration) time.Duration {
+	return max(0, min(wait, queueTimeout-holdTimeout), wait+ownership.StallLimit/2-holdTimeout)
+}
+
+// getHoldDeadline returns when the next request fails for want of a primary.
 func (s *session) getHoldDeadline() time.Time {
 	return cmp.Or(s.heldSince, time.Now()).Add(s.queueWait + s.gate.config.HoldTimeout)
 }
