@@ -45,6 +45,10 @@ func recordStall(result *ownership.HandoffResult, measurement api.StallResponse,
 	result.Stall, result.IsDiverging = max(earlierStall, measurement.Stall), measurement.IsDiverging
 	var warning string
 	switch stall := result.Stall.Round(time.Millisecond); {
+	case result.HoldDuration > ownership.StallLimit:
+		// A gate refuses each request before that, so no single wait shows it.
+		result.Stall = max(result.Stall, result.HoldDuration)
+		warning = fmt.Sprintf("writes were held or refused for %s, expected at most %s", result.HoldDuration.Round(time.Millisecond), ownership.StallLimit)
 	case measurement.IsGrowing && !measurement.IsDiverging:
 		warning = fmt.Sprintf("a request waited %s, and the backlog was still growing when the measurement ended; check the load of the primary's host", stall)
 	case stall > ownership.StallLimit:
@@ -60,6 +64,9 @@ func (r *replica) measureStall(ctx context.Context, order ownership.HandoffOrder
 	ownStall := r.gate.GetWaits().Longest
 	switch result.Outcome {
 	case ownership.OutcomeMoved:
+		if result.IsTargetClosed {
+			break
+		}
 		if target, err := r.readTargetStall(ctx, order, result.Route.Agent, load); err == nil {
 			target.Stall = max(ownStall, target.Stall)
 			return *target

@@ -30,6 +30,13 @@ func TestAStallAboveTheLimitOrStillGrowingAddsAWarning(t *testing.T) {
 	}
 }
 
+func TestAHoldAboveTheLimitIsTheStallAlthoughEachRequestWasRefusedEarlier(t *testing.T) {
+	result := ownership.HandoffResult{HoldDuration: 6 * time.Second}
+	recordStall(&result, api.StallResponse{Stall: 4800 * time.Millisecond}, 0)
+	require.Equal(t, result.HoldDuration, result.Stall)
+	require.Equal(t, "writes were held or refused for 6s, expected at most 5s", result.Warning)
+}
+
 func TestTheStallIsReadByTheCurrentMembersOfAResource(t *testing.T) {
 	r := &replica{gate: &gate.Gate{}, config: inventory.Resource{Replicas: []inventory.Replica{{Agent: "former"}}}}
 	r.membership.setResource(inventory.Resource{Replicas: []inventory.Replica{{Agent: "replacement"}}})

@@ -231,6 +231,7 @@ func (n *Node) runPromote(h *handoff) {
 		return status.Writable && status.Record.Epoch >= h.arm.Epoch
 	})
 	if isWritable && n.record.Role == RoleFollower || n.now-h.phaseAt >= StallLimit {
+		h.result.IsTargetClosed = !isWritable
 		n.finishHandoff(OutcomeMoved, "")
 	}
 }

@@ -30,3 +30,17 @@ func TestOnlyAReturnAcceptsALagThatDoesNotFall(t *testing.T) {
 		require.Less(t, s.results[0].HoldDuration, ownership.StallLimit/2)
 	}
 }
+
+func TestAMoveSaysWhetherItsTargetHasOpened(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		s := startHandoff(t, 1, isReleased)
+		for _, m := range s.machines {
+			if isStalled && m.site == "ridge" {
+				m.promotionFault = stallsInReplay
+			}
+		}
+		result := s.waitForResult(t)
+		require.Equal(t, ownership.OutcomeMoved, result.Outcome)
+		require.Equal(t, isStalled, result.IsTargetClosed)
+	}
+}

@@ -81,6 +81,8 @@ type HandoffResult struct {
 	IsOverloaded bool `json:"overloaded,omitempty"`
 	// IsDiverging, which the agent adds to a move, says that the new primary is too slow for the clients.
 	IsDiverging bool `json:"diverging,omitempty"`
+	// IsTargetClosed says that the other site, which has accepted the move, has not reported a writable primary within StallLimit.
+	IsTargetClosed bool `json:"target_closed,omitempty"`
 	// Route is the owner at the end, as far as the reporting agent knows it.
 	Route domain.Route `json:"route"`
 	// Position is the end of the log that was handed over.

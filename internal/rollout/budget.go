@@ -28,6 +28,8 @@ type HoldAccount struct {
 	// HasBacklog is set once the new primary has been seen with a backlog, and IsDiverging once its agent has reported it as too slow.
 	HasBacklog  bool `json:"has_backlog,omitempty"`
 	IsDiverging bool `json:"is_diverging,omitempty"`
+	// IsTargetClosed is set from a move that has ended without a writable primary, until the destination has one.
+	IsTargetClosed bool `json:"is_target_closed,omitempty"`
 }
 
 func (a *HoldAccount) addLostOrder(order Order) {
@@ -53,7 +55,7 @@ func (a *HoldAccount) addResult(order Order, result ownership.HandoffResult, now
 		Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(order.Agent, now), Outage: a.Outage,
 		// The longest wait may include the deferral.
 		Deferred:    a.Deferred + max(0, result.DeferralDuration-max(0, hold-result.HoldDuration)),
-		IsDiverging: a.IsDiverging || result.IsDiverging,
+		IsDiverging: a.IsDiverging || result.IsDiverging, IsTargetClosed: result.IsTargetClosed,
 	}
 }
 

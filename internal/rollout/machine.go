@@ -177,6 +177,7 @@ func (c *change) enterPhase(operation *Operation, phase Phase) {
 }
 
 func (c *change) finishOperation(operation *Operation, outcome api.CommandOutcome, reason string) {
+	outcome, reason = failForClosedTargets(operation, outcome, reason)
 	c.enterPhase(operation, PhaseFinished)
 	operation.Result.Outcome, operation.Result.Reason = outcome, reason
 	c.retainBaseline(operation)

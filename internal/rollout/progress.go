@@ -157,6 +157,8 @@ func (c *change) findBlocker(operation *Operation) string {
 	for index, transfer := range operation.Transfers {
 		if transfer.ArrivedAt.IsZero() {
 			blockers = append(blockers, c.describeTransferBlocker(operation, &operation.Transfers[index]))
+		} else if transfer.Holds.IsTargetClosed {
+			blockers = append(blockers, describeClosedTarget(transfer))
 		}
 	}
 	switch {

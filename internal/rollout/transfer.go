@@ -61,7 +61,7 @@ func (c *change) raiseGeneration(operation *Operation) {
 }
 
 // observeTransfers applies the agents' results and the records. The operation's transfers are
-// complete when all have arrived and no result is outstanding.
+// complete when all have arrived and no result or opening is outstanding.
 func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isComplete bool) {
 	isComplete = true
 	for index := range operation.Transfers {
@@ -89,8 +89,9 @@ func (c *change) observeTransfers(operation *Operation) (arrivedCount int, isCom
 		}
 		if !transfer.ArrivedAt.IsZero() {
 			arrivedCount++
+			c.observeTargetOpening(operation, transfer)
 		}
-		isComplete = isComplete && !transfer.ArrivedAt.IsZero() && !transfer.isPending()
+		isComplete = isComplete && !transfer.ArrivedAt.IsZero() && !c.awaitsOpening(*transfer) && !transfer.isPending()
 	}
 	if arrivedCount == len(operation.Transfers) && operation.Result.OwnershipDuration == 0 && arrivedCount > 0 && !operation.Command.DryRun {
 		operation.Result.OwnershipDuration = c.measureWallTime(operation.PhaseWallTime)
