@@ -153,7 +153,8 @@ func (c *cluster) runScenario(t *testing.T, s scenario, finish func(*experiment)
 	}()
 	ctx, stopSampling := context.WithCancel(t.Context())
 	var sampler errgroup.Group
-	if !s.needsWholeHost {
+	// Only the short set shares its cores with other packages' tests.
+	if !s.needsWholeHost && !*isLong {
 		sampler.Go(func() error { return e.recordOverloads(ctx) })
 	}
 	defer func() {

@@ -33,8 +33,8 @@
 //     change of site. No single proxy has a gap over 5 s.
 //   - P4 for a session: Its held and refused times add up to at most 5 s likewise. That counts each series of refused writes,
 //     each operation that takes over 1 s or meets a hold in the agents' logs, and the time of other operations within the
-//     database's gaps. Time in which the test's cores are over 90% busy is left out of the sum, but never excuses a single wait
-//     over 5 s.
+//     database's gaps. Only the fault tests' short set, which shares its host with other tests, leaves out of the sum the time in
+//     which its cores are over 90% busy. That never excuses a single wait over 5 s.
 //   - P4 at peak: No write of the added load ends over 5 s after its intended start, until 10 s after the command. Retries and
 //     the session's backlog count, and busy cores excuse nothing.
 //   - P5: Within 30 s of a rollback, the source site answers each proxy's weighted and pinned requests, and goes on doing so.
