@@ -96,7 +96,7 @@ func (m *Meter) summarizeWaitsLocked(now time.Time) Waits {
 		}
 		if wait, isShort := m.getOpenWaitLocked(s, now); isShort {
 			waits.Longest, waits.Recent = max(waits.Longest, wait), max(waits.Recent, now.Sub(s.arrivedAt))
-			waits.IsSettled = waits.IsSettled && wait < ShortDuration
+			waits.IsSettled = waits.IsSettled && wait < current.getSlowWait()
 		} else if kind := m.kinds[s.key+s.roundTripIndex]; wait > 0 && (kind == nil || kind.runCount == 0) {
 			waits.IsSettled = false
 		}
@@ -110,12 +110,17 @@ func (m *Meter) summarizeWaitsLocked(now time.Time) Waits {
 	return waits
 }
 
+// getSlowWait returns the wait from which a request shows that the backlog lasts. On a slow host, many ordinary ones take ShortDuration.
+func (m *measurement) getSlowWait() time.Duration {
+	return min(max(ShortDuration, m.longestAnswered/2), minBacklogDelay)
+}
+
 func (m *measurement) observeReply(wait, serviceWait time.Duration, isShortKind bool, now time.Time) {
 	m.repliedAt = now
 	if wait > m.longestAnswered || m.grownAt.IsZero() {
 		m.longestAnswered, m.grownAt = wait, now
 	}
-	if wait >= ShortDuration {
+	if wait >= m.getSlowWait() {
 		m.lastSlowAt = now
 	}
 	if !isShortKind {

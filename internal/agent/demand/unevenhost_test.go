@@ -154,3 +154,22 @@ func TestTheQueuesOfSomeSessionsCountBesideOthersThatAreServedQuickly(t *testing
 	assert.True(t, h.isDeclined)
 	assert.True(t, h.isUndone)
 }
+
+func TestAMeasurementSettlesOnAHostWhoseOrdinaryRequestsAreSlow(t *testing.T) {
+	var meter Meter
+	now := epoch
+	session := meter.AddSession("", Pace{}, true, now)
+	meter.StartMeasurement(now)
+	meter.AddShortKinds(ShortKinds{Keys: []uint64{0}})
+	isSettledAfter := func(milliseconds ...int) bool {
+		for _, count := range milliseconds {
+			meter.ObserveRequest(session, Request{ArrivedAt: now, SentAt: now, StartsTransaction: true, HasKey: true})
+			now = now.Add(time.Duration(count) * time.Millisecond)
+			meter.ObserveReply(session, now)
+		}
+		return meter.GetWaits(now).IsSettled
+	}
+	assert.False(t, isSettledAfter(300, 200, 160))
+	assert.True(t, isSettledAfter(70, 70))
+	assert.False(t, isSettledAfter(2000, 300, 300))
+}
