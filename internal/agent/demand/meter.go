@@ -169,7 +169,7 @@ func (m *Meter) ObserveRequest(s *Session, request Request) {
 	if isShort := s.observeArrival(request.ArrivedAt, request.PathDelay, m.describePopulationLocked()); isSample {
 		updateShare(&m.shortPauseShare, isShort)
 	}
-	if isSample && s.isBusy() {
+	if isSample && s.pace.hasInterval() && s.isBusy() {
 		m.pauses.observePause(max(0, request.ArrivedAt.Sub(s.repliedAt)-request.PathDelay), s.pace.Pause, request.SentAt)
 	}
 	s.sentAt = request.SentAt
@@ -240,7 +240,10 @@ func (m *Meter) finishRequestLocked(s *Session, now time.Time) {
 }
 
 func (m *Meter) describePopulationLocked() population {
-	return population{sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare, cohorts: &m.cohorts, rate: &m.rate}
+	return population{
+		sessionCount: len(m.sessions), isBacklogged: m.shortPauseShare >= minBackloggedShare, cohorts: &m.cohorts, rate: &m.rate,
+		isSaturated: m.pauses.arePausesShort && len(m.sessions) >= minCongestedCount,
+	}
 }
 
 func (s *Session) getWaitBeforeServer() time.Duration {

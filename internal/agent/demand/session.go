@@ -42,6 +42,12 @@ type Pace struct {
 
 func (p Pace) isPaced() bool { return p.Pause >= max(minPause, p.Interval/maxBusyRatio) }
 
+// isMostlyIdle needs enough pauses that a few late wake-ups of a closed loop do not decide it.
+func (p Pace) isMostlyIdle() bool {
+	const minIdlePeriodCount = 16
+	return p.PeriodCount >= minIdlePeriodCount && 2*p.Pause >= p.Interval
+}
+
 // hasInterval is false while one or two pauses have decided Interval.
 func (p Pace) hasInterval() bool { return p.PeriodCount > 2 }
 
@@ -100,8 +106,10 @@ type population struct {
 	sessionCount int
 	// isBacklogged is set if most of their pauses are short.
 	isBacklogged bool
-	cohorts      *cohortTable
-	rate         *rateMeter
+	// isSaturated is set if they are many, and their mean pause is short.
+	isSaturated bool
+	cohorts     *cohortTable
+	rate        *rateMeter
 }
 
 // getDrift keeps it improbable that the random think times of any session reach minEvidence.
@@ -145,7 +153,9 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	case !isShort:
 		period.evidence -= longPausePenalty
 	}
-	if !isShort && (!e.hasQueue() || pause >= previousWait/8 || e.hasUsualPauses()) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
+	// A demand above the capacity is not observable, so the estimated wait then says nothing about the pause that would show an empty queue.
+	isDrained := pause >= previousWait/8 && (!all.isSaturated || !e.pace.isMostlyIdle())
+	if !isShort && (!e.hasQueue() || isDrained || e.hasUsualPauses()) || arrivedAt.Sub(period.startedAt) >= maxBusyPeriod {
 		e.completePeriod(pause, all)
 		return isShort
 	}

@@ -31,6 +31,8 @@ type scenario struct {
 	pathDelay, jitter, measuredFrom, holdDuration time.Duration
 	// schedulingPeriod, unless zero, is the time between two turns in which the gate reads requests and replies, from measuredFrom on.
 	schedulingPeriod time.Duration
+	// descheduledDuration is the time at the start of each second in which the gate reads nothing.
+	descheduledDuration time.Duration
 	// lifetime, unless zero, is the time after which a client reconnects.
 	lifetime, duration, warmUp time.Duration
 	seed                       uint64
@@ -150,6 +152,7 @@ func (s *simulation) scheduleRequest(c *simulatedClient) {
 
 // findNextTurn returns when the gate reads what arrives at arrivedAt.
 func (s *simulation) findNextTurn(arrivedAt time.Duration) time.Duration {
+	arrivedAt = max(arrivedAt, arrivedAt.Truncate(time.Second)+s.descheduledDuration)
 	if s.schedulingPeriod == 0 || s.now < s.measuredFrom {
 		return arrivedAt
 	}
