@@ -203,9 +203,11 @@ func (r *results) writeUsage(output io.Writer, title string, w window) {
 		rate := measureRate(getRouteIndex(kindWrite, index))
 		writeRate, hottestRate = writeRate+rate, max(hottestRate, rate)
 	}
+	requests, _ := r.sumRoutes(w)
 	fmt.Fprintf(output,
-		"\n%s (%s): %.0f requests/s answered, %.0f writes/s, %.0f on the busiest database; %.0f of %.0f cores busy, %.0f%% on %s, up to %.0f%% steal\n",
-		title, w.End.Sub(w.Start).Round(time.Second), requestRate, writeRate, hottestRate,
+		"\n%s (%s): %d of %d requests failed; %.0f requests/s answered, %.0f writes/s, %.0f on the busiest database; "+
+			"%.0f of %.0f cores busy, %.0f%% on %s, up to %.0f%% steal\n",
+		title, w.End.Sub(w.Start).Round(time.Second), requests.ErrorCount, requests.Count, requestRate, writeRate, hottestRate,
 		used.busyCores, used.totalCores, 100*used.busiestShare, used.busiestHost, 100*used.maxStealShare)
 	fmt.Fprintln(output, "ROLE\tCORES\tPER 10,000 REQUESTS/S\tMOST CORES OF A PROCESS\tMOST MEMORY")
 	for _, name := range []fleet.Role{fleet.RoleProxy, fleet.RoleAgent, fleet.RoleControl, roleServices} {
