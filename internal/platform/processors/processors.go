@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,9 +20,10 @@ import (
 const (
 	// maxUtilization is the highest share of the workers' time that is in use before they are doubled.
 	maxUtilization = 0.85
-	// More than maxQueueLength runnable goroutines for each worker, in two consecutive samples, show a backlog
-	// also where other processes limit the CPU time.
-	maxQueueLength = 2
+	// More than maxQueueLength runnable goroutines for each worker show a backlog also where other processes limit the CPU time.
+	maxQueueLength = 8
+	// The workers are doubled from the minOverloadCount-th consecutive sample with either sign on. Fewer follow each pause of the host.
+	minOverloadCount = 3
 	// The load is sampled every idleSampleInterval below idleCores.
 	sampleInterval     = 100 * time.Millisecond
 	idleSampleInterval = time.Second
@@ -35,12 +37,14 @@ var (
 	mutex         sync.Mutex
 	reservedCount int
 	current       = policy{maxWorkerCount: runtime.GOMAXPROCS(0), workerCount: runtime.GOMAXPROCS(0)}
+	// reservedTime sums the calls of ChargeReservedTime.
+	reservedTime atomic.Int64
 )
 
 // policy decides the number of processors for ordinary goroutines.
 type policy struct {
 	maxWorkerCount, workerCount int
-	hadQueue                    bool
+	overloadCount               int
 	heldUntil                   time.Time
 }
 
@@ -55,13 +59,13 @@ func (p *policy) observeLoad(now time.Time, usedCores float64, runnableCount int
 	// In an idle process, the runnable goroutines are the periodic tasks that share the sample's tick.
 	hasQueue := usedCores >= idleCores && runnableCount > maxQueueLength*p.workerCount
 	neededCount := max(1, int(math.Ceil(usedCores/maxUtilization)))
-	switch {
-	case neededCount > p.workerCount || hasQueue && p.hadQueue:
+	if neededCount <= p.workerCount && !hasQueue {
+		if p.overloadCount = 0; now.After(p.heldUntil) {
+			p.workerCount = max(neededCount, p.workerCount-1)
+		}
+	} else if p.overloadCount++; p.overloadCount >= minOverloadCount {
 		p.raiseCount(2*p.workerCount, now.Add(overloadHoldTime))
-	case now.After(p.heldUntil):
-		p.workerCount = max(neededCount, p.workerCount-1)
 	}
-	p.hadQueue = hasQueue
 }
 
 // applyChange sets GOMAXPROCS after change, which stops the world only if the value differs.
@@ -77,6 +81,9 @@ func ReserveProcessor() (release func()) {
 	applyChange(func() { reservedCount++ })
 	return func() { applyChange(func() { reservedCount-- }) }
 }
+
+// ChargeReservedTime reports CPU time on a reserved processor, which AdaptToLoad then does not count against the others.
+func ChargeReservedTime(duration time.Duration) { reservedTime.Add(int64(duration)) }
 
 // HasOneWorker reports whether all ordinary goroutines share one processor.
 func HasOneWorker() bool {
@@ -96,12 +103,12 @@ func AdaptToLoad(ctx context.Context) {
 		return
 	}
 	for interval := sampleInterval; ; {
-		startTime, startCPUTime, delay := time.Now(), readCPUTime(), max(sampleInterval/2, clock.UntilTick(interval))
+		startTime, startCPUTime, delay := time.Now(), readWorkerTime(), max(sampleInterval/2, clock.UntilTick(interval))
 		if clock.Sleep(ctx, delay) != nil {
 			return
 		}
 		elapsed := time.Since(startTime)
-		usedCores := float64(readCPUTime()-startCPUTime) / float64(elapsed)
+		usedCores := float64(readWorkerTime()-startCPUTime) / float64(elapsed)
 		applyChange(func() { current.observeLoad(time.Now(), usedCores, countRunnableGoroutines()) })
 		interval = sampleInterval
 		if usedCores < idleCores {
@@ -115,6 +122,8 @@ func countRunnableGoroutines() int {
 	metrics.Read(samples)
 	return int(samples[0].Value.Uint64())
 }
+
+func readWorkerTime() time.Duration { return readCPUTime() - time.Duration(reservedTime.Load()) }
 
 func readCPUTime() time.Duration {
 	var used unix.Timespec

@@ -18,9 +18,9 @@ func TestTheWorkerCountFollowsTheLoad(t *testing.T) {
 	}
 	require.Equal(t, 1, runSamples(30, 0.1, 0))
 	require.Equal(t, 1, runSamples(5, 0.01, 100), "periodic tasks")
-	require.Equal(t, 16, runSamples(4, 100, 0), "saturation")
+	require.Equal(t, 16, runSamples(6, 100, 0), "saturation")
 	require.Equal(t, 6, runSamples(30, 5, 0))
-	require.Equal(t, 6, runSamples(1, 5, 100), "one burst")
+	require.Equal(t, 6, runSamples(2, 6, 100), "the backlog after a pause")
 	require.Equal(t, 16, runSamples(2, 0.5, 100), "a backlog on a contended host")
 
 	p.raiseCount(p.maxWorkerCount, now.Add(burstHoldTime))
@@ -30,4 +30,15 @@ func TestTheWorkerCountFollowsTheLoad(t *testing.T) {
 
 	p = policy{maxWorkerCount: 1, workerCount: 1}
 	require.Equal(t, 1, runSamples(30, 1, 0))
+}
+
+func TestAProcessIsBusyFromIdleCoresOn(t *testing.T) {
+	var meter ActivityMeter
+	now := time.Now()
+	require.False(t, meter.IsProcessBusy(now), "the first sample")
+	for usedTime, expected := range map[time.Duration]bool{10 * time.Millisecond: false, 100 * time.Millisecond: true} {
+		now = now.Add(time.Second)
+		meter.observeSample(now, meter.cpuTime+usedTime)
+		require.Equal(t, expected, meter.IsProcessBusy(now), usedTime)
+	}
 }

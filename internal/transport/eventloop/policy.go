@@ -59,6 +59,7 @@ func (p *poller) measureLoad(round roundMeter) time.Duration {
 	if p.threadTime = processors.ReadThreadTime(); p.threadTime > previousTime {
 		duration = min(duration, p.threadTime-previousTime)
 	}
+	processors.ChargeReservedTime(duration)
 	return computeLoad(duration, round.loop.messageCount.Load()-round.initialCount)
 }
 

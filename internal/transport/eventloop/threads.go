@@ -23,7 +23,8 @@ const (
 	sharedWindow         = 50 * time.Millisecond
 	maxSharedUtilization = 0.7
 	maxExcessTime        = 100 * time.Millisecond
-	// parkTimeout is the time without events after which the shared thread returns to the scheduler.
+	// parkTimeout is the time without events after which the shared thread of an idle process returns to the scheduler. That of a busy
+	// process stays: its free processor would make the scheduler wake a further thread for other goroutines, and restart its monitor.
 	parkTimeout = 5 * time.Millisecond
 	// maxUnpolledTime spares an idle process the call of wakeRuntimePoller.
 	maxUnpolledTime = time.Millisecond
@@ -74,10 +75,15 @@ func (t sharedThread) runLoops() {
 	// unparkedAt is zero once another thread has taken over Go's poller.
 	var unparkedAt time.Time
 	var overload overloadMeter
+	var activity processors.ActivityMeter
 	for {
-		startTime := time.Now()
+		startTime, timeout := time.Now(), parkTimeout
+		isBusy := activity.IsProcessBusy(startTime)
+		if isBusy && unparkedAt.IsZero() {
+			timeout = sharedWindow
+		}
 		for time.Since(startTime) < sharedWindow {
-			if t.runSharedRound(parkTimeout) {
+			if t.runSharedRound(timeout) && !isBusy {
 				t.parkUntilEvent()
 				unparkedAt = time.Now()
 			} else if !unparkedAt.IsZero() && time.Since(unparkedAt) >= maxUnpolledTime {
