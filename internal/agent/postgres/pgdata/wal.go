@@ -49,6 +49,8 @@ type Reader struct {
 	// SetSources sets these two.
 	memory       *SharedMemory
 	isMemoryOnly bool
+	// received, if set, is the only source.
+	received *ReceivedWAL
 
 	file        *os.File
 	fileSegment domain.LSN
@@ -161,7 +163,7 @@ func (r *Reader) loadPage(lsn domain.LSN) bool {
 		return lsn != 0
 	}
 	r.pageLSN = 0
-	if !r.memory.readPage(lsn, &r.page) && (r.isMemoryOnly || !r.readFilePage(lsn)) {
+	if !r.received.readPage(lsn, &r.page) && !r.memory.readPage(lsn, &r.page) && (r.isMemoryOnly || !r.readFilePage(lsn)) {
 		return false
 	}
 	if binary.NativeEndian.Uint16(r.page[:]) != r.log.pageMagic || domain.LSN(binary.NativeEndian.Uint64(r.page[8:])) != lsn {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -26,8 +25,9 @@ var (
 
 // inboundStream is one connection from the server's WAL receiver to the upstream.
 type inboundStream struct {
-	streams *Streams
-	log     pgdata.Log
+	streams     *Streams
+	log         pgdata.Log
+	memoryCheck memoryCheck
 	// timeline is the one that the receiver has asked for last, and nextStart the start of its successor.
 	timeline  atomic.Uint64
 	nextStart atomic.Pointer[domain.Position]
@@ -50,33 +50,11 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 	if err != nil {
 		return errors.Join(err, receiver.Close())
 	}
-	stream := &inboundStream{streams: s, log: log}
+	stream := &inboundStream{streams: s, log: log, memoryCheck: memoryCheck{received: log.NewReceivedWAL()}}
 	defer stream.awaitOnStart()
-	// verifyReceived reads files, which the event loop must not wait for.
-	inspectSteadily := func(messageType byte, body []byte) error {
-		if isWriteReport(messageType, body) {
-			return errOmitMessage
-		}
-		return errNotSteady
-	}
-	toServer := direction{stream.toUpstream.wrapForward(forwardMessages(true, stream.inspectQuery)), inspectSteadily, new(sync.Mutex)}
-	toClient := direction{stream.toReceiver.wrapForward(forwardMessages(false, stream.inspectReply)), stream.gaps.admitContiguousMessage, new(sync.Mutex)}
+	toServer := direction{stream.toUpstream.wrapForward(forwardMessages(true, stream.inspectQuery)), stream.admitSteadyFeedback, new(sync.Mutex)}
+	toClient := direction{stream.toReceiver.wrapForward(forwardMessages(false, stream.inspectReply)), stream.admitSteadyReply, new(sync.Mutex)}
 	return relayStream(ctx, loop, receiver, upstream, toServer, toClient)
-}
-
-// verifyReceived precedes an acknowledgement. The upstream sends WAL from its disk unchecked, the receiver acknowledges it before
-// the replay reads it, and a commit after a damaged record is not saved on this replica.
-func (s *inboundStream) verifyReceived(flushed domain.Position) error {
-	start := domain.LSN(max(s.streams.ReplayLSN.Load(), s.streams.VerifiedLSN.Load()))
-	if start == 0 || start >= flushed.LSN {
-		return nil
-	}
-	end, err := s.log.CheckReceived(s.ancestors, start, flushed)
-	s.streams.VerifiedLSN.Store(uint64(end))
-	if err != nil && !pgdata.IsTransient(err) {
-		return fmt.Errorf("%w: %w", ErrMissingWAL, err)
-	}
-	return err
 }
 
 func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, prefix []byte, _ int) (err error) {
@@ -85,12 +63,7 @@ func (s *inboundStream) inspectQuery(ctx context.Context, messageType byte, pref
 	}
 	s.streams.MessageCount.Add(1)
 	if isFeedback(messageType, prefix) {
-		s.streams.ReplayLSN.Store(uint64(getReplayLSN(prefix)))
-		flushed := domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)}
-		if err := s.verifyReceived(flushed); err != nil {
-			return err
-		}
-		s.streams.SwapFlushedPosition(flushed)
+		return s.inspectFeedback(prefix)
 	}
 	if messageType != 'Q' {
 		return nil
@@ -142,6 +115,7 @@ func (s *inboundStream) awaitOnStart() {
 }
 
 func (s *inboundStream) inspectReply(ctx context.Context, messageType byte, prefix []byte, bodySize int) error {
+	s.memoryCheck.clearWAL()
 	if err := s.advanceEarlyStart(ctx, messageType, prefix); err != nil {
 		return err
 	}
