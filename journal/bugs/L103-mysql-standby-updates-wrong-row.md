@@ -1,7 +1,7 @@
 # L103: a MySQL standby updated the wrong row of a table without a key
 
 - **Found by:** The model that measured a fix of [H170](H170-mysql-table-without-a-key.md), before any release. 8fd8432b gave every table a key; the fix of [W75](W75-keys-imposed-on-temporary-tables.md) ended that.
-- **Symptom:** After one `UPDATE` of the 100,000 rows of a `CREATE TABLE ... SELECT`, six rows differed on the standby, with no error and no fault.
+- **Symptom:** After one `UPDATE` of the 100,000 rows of a `CREATE TABLE ... SELECT`, six rows differed on the standby, with no error and no fault. With 11,999 rows on the real programs, two were wrong after a handoff; with the fix, none.
 - **Cause:** MySQL's bug 101828. A replica finds such a row by its CRC-32, and after a mismatch compares the event's row with itself. Two rows and `mysqlbinlog` show it on a stock 8.4.2. Deletions are right.
 - **Fix:** If a schema change leaves a table without a key, the capture [takes its lock next](../mysql-unlogged-state.md#repairs-under-the-statements-lock), and adds an invisible `my_row_id` (`keys.go`).
   That key is only unique, so a later `ADD PRIMARY KEY` works. It does not matter how the statement has reached the server.

@@ -99,7 +99,11 @@ func (d *Driver) NewSession(ctx context.Context, endpoints driver.Endpoints, enc
 
 func (d *Driver) createSession(ctx context.Context, endpoints driver.Endpoints, encodedState []byte) (*Session, error) {
 	s := &Session{driver: d, ctx: ctx, client: endpoints.Client}
-	return s, s.state.decode(encodedState)
+	if err := s.state.decode(encodedState); err != nil {
+		return s, err
+	}
+	s.registerEarlierIDs()
+	return s, nil
 }
 
 // GetTraits implements driver.Driver.

@@ -33,7 +33,7 @@ func (s *Session) observeConnectionID(text []byte) {
 	}
 }
 
-// registerEarlierIDs follows a login.
+// registerEarlierIDs follows the arrival of a session, and its login, which an idle one delays. Until then its id is 0, which no thread has.
 func (s *Session) registerEarlierIDs() {
 	if s.moved != nil {
 		s.driver.movedSessions.Delete(s.moved)

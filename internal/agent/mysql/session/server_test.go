@@ -187,7 +187,13 @@ func (s *testServer) testKillByEarlierID(t *testing.T) {
 	// The next server has given another of the victim's earlier ids to the bystander.
 	takenID := bystander.session.connectionID
 	victim.session.state.ConnectionIDs = append(victim.session.state.ConnectionIDs, takenID)
-	require.NoError(t, victim.move())
+	state, err := victim.capture()
+	require.NoError(t, err)
+	// The gate delays the login of an idle session.
+	victim.session, err = s.driver.createSession(t.Context(), driver.Endpoints{Client: victim.session.client}, state)
+	require.NoError(t, err)
+	require.Contains(t, killer.query(fmt.Sprint("KILL ", takenID)), "two sessions have had the id")
+	require.NoError(t, victim.session.Restore(victim.dial))
 	require.Contains(t, killer.query(fmt.Sprint("KILL ", takenID)), "two sessions have had the id")
 	require.Equal(t, "1", bystander.query("SELECT 1"))
 
