@@ -13,6 +13,7 @@ Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed version
 |---|---|
 | reports that its server has stopped | no time, or 1 s if it cannot reach the site store |
 | renews no lease | 2.5 s, or 2 s during a handoff, less the holds of the handoffs that followed each other within a minute, and at least 1 s |
+| renews no lease, but its grants still reach it | 2.5 s, also in and after a handoff |
 | gets its grants too late, from a standby whose own steps are late | 10 s |
 
 | Option | Result |
@@ -21,6 +22,7 @@ Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed version
 | One timeout, also in a cutover | Rejected on paper: a hold of 2.25 s, the timeout and an election exceed 5 s. |
 | Count from the last renewal, whatever the primary receives | Built first. Two starved standbys answered late, and then deposed the primaries of the one fast host: see the first design below. |
 | 10 s for any primary that still receives its grants | Built second. A model tester delayed only the primary's inbound path by 0.6 s, and writes stopped for 10.6 s against 1.7 s. |
+| The shorter timeouts for every primary | At full size, 7 of 12 elections came after only 1.0 s, on hosts with 60 to 70% of steal time. Each of those primaries had been heard within 0.6 s. The holds were real, up to 3.6 s. Now a target with a slow inbound path can exceed a cutover's 5 s by up to 1.5 s, after a long hold. |
 
 The cost is 1.5 s more for a dead host. A host that lost 60% of its packets also renewed often enough to stay ([H167](bugs/H167-lossy-primary-stays.md)),
 and a suspected primary could win the election again ([T50](bugs/T50-suspected-primary-wins-again.md)).

@@ -21,6 +21,8 @@ type leaseState struct {
 
 	// primarySeenAt is the last sign of the primary's health, and primaryLeasedAt the last that it has a lease.
 	primarySeenAt, primaryLeasedAt time.Duration
+	// primaryReachedAt is the last time at which a grant is known to have reached it, even too late.
+	primaryReachedAt time.Duration
 	// steppedAt is the time of the last Step, and delayedAt that of the last one that came late.
 	steppedAt, delayedAt time.Duration
 	suspicion            suspicionState

@@ -89,11 +89,15 @@ func (n *Node) observePrimaryHealth(status Status) {
 	}
 	n.measureHold(status)
 	isServing := status.Ready || n.record.Role != RoleFollower
+	isReached := isServing && status.GrantReceivedAt != 0
+	if isReached {
+		lease.primaryReachedAt = n.now - (status.SentAt - status.GrantReceivedAt)
+	}
 	switch {
 	case status.Renewed && isServing || n.now < lease.backoffExpiry:
 		lease.primarySeenAt = n.now
-	case isServing && status.GrantReceivedAt != 0 && (status.Leased || n.toleratesLateGrants()):
-		lease.primarySeenAt = max(lease.primarySeenAt, n.now-(status.SentAt-status.GrantReceivedAt))
+	case isReached && (status.Leased || n.toleratesLateGrants()):
+		lease.primarySeenAt = max(lease.primarySeenAt, lease.primaryReachedAt)
 	}
 }
 
@@ -151,7 +155,9 @@ func (n *Node) getSuspicionTimeout() time.Duration {
 	if n.now < n.lease.suspicion.heldExpiry {
 		timeout -= n.lease.suspicion.heldDuration
 	}
-	return min(max(timeout, LeaseDuration), SuspicionTimeout-n.lease.loss.duration)
+	// The shorter timeouts are for a primary that is gone. One that is only slow may take longer to replace than to recover.
+	timeout = max(timeout, LeaseDuration) + max(n.lease.primaryReachedAt-n.lease.primarySeenAt, 0)
+	return min(timeout, SuspicionTimeout-n.lease.loss.duration)
 }
 
 // suspectsPrimary reports whether the primary has given no sign of health for getSuspicionTimeout.

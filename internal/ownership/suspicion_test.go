@@ -129,3 +129,21 @@ func TestALongHoldShortensTheSuspicionTimeout(t *testing.T) {
 		require.Less(t, holdDuration+s.longestStall, ownership.StallLimit-ownership.MinStallBudget, "no time is left for an undo at %s", site)
 	}
 }
+
+func TestALongHoldDoesNotShortenTheTimeoutOfAPrimaryThatIsOnlySlow(t *testing.T) {
+	s := newSimulation(1)
+	source := s.findWritable()
+	source.hasLongTransaction = true
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{IsUrgent: true, StallBudget: ownership.StallLimit}))
+	require.True(t, s.runUntil(orderTimeout, func() bool { return isHolding(source) }))
+	s.runFor(1800 * time.Millisecond)
+	source.node.ObserveDrained(source.output.Gate.DrainID)
+	s.requireOwner(t, "ridge")
+	primary, store := s.findWritable(), s.stores["ridge"]
+	for _, duration := range []time.Duration{2 * time.Second, ownership.SuspicionTimeout + ownership.LeaseDuration} {
+		slowHostFaults["late grants"](primary, true)
+		require.Equal(t, duration > ownership.SuspicionTimeout, s.runUntil(duration, store.isElecting), duration)
+		slowHostFaults["late grants"](primary, false)
+		s.runFor(ownership.LeaseDuration)
+	}
+}
