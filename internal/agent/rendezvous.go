@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	// These exceed the time within which a queue answers. A cutover waits for a slow agent as long as its standbys do.
-	forwardRendezvousCallTimeout = ownership.SuspicionTimeout
-	returnRendezvousCallTimeout  = time.Second
-	preparationReportInterval    = 2 * time.Second
+	// rendezvousCallTimeout exceeds the time within which a queue answers.
+	rendezvousCallTimeout = time.Second
+	rendezvousRetryDelay  = 100 * time.Millisecond
+	// rendezvousFailureTimeout is how long a cutover waits for a rendezvous's agent that does not answer. That agent has the primary of
+	// a resource of the batch, so its failover may end the cutover.
+	rendezvousFailureTimeout  = ownership.StallLimit
+	preparationReportInterval = 2 * time.Second
 )
 
 // rendezvousClient is one handoff's part in the rendezvous of its batch. Safety does not depend on it, so the handoff goes
@@ -52,7 +55,7 @@ func (s *supervisor) joinRendezvous(lifetime context.Context, order ownership.Ha
 func (c *rendezvousClient) reportPreparation(ctx context.Context) {
 	report := &api.PreparationReport{Generation: c.order.Generation, Resource: c.resource}
 	for ctx.Err() == nil && !c.hasPassed.Load() {
-		callContext, cancel := context.WithTimeout(ctx, forwardRendezvousCallTimeout)
+		callContext, cancel := context.WithTimeout(ctx, rendezvousCallTimeout)
 		_, _ = callPeer(callContext, c.agent, c.order.Rendezvous.Agent, rpc.ReportPreparation, report) // Release 8fd8432b lacks the procedure.
 		cancel()
 		_ = clock.Sleep(ctx, preparationReportInterval)
@@ -61,12 +64,17 @@ func (c *rendezvousClient) reportPreparation(ctx context.Context) {
 
 // awaitPermission returns once the handoff may hold writes.
 func (c *rendezvousClient) awaitPermission(ctx context.Context) {
-	for request := c.buildRequest(); ctx.Err() == nil && !c.hasPassed.Load(); {
-		response, err := c.sendRequest(ctx, request)
-		if err != nil && ctx.Err() == nil {
+	for request, answeredAt := c.buildRequest(), time.Now(); ctx.Err() == nil && !c.hasPassed.Load(); {
+		switch response, err := c.sendRequest(ctx, request); {
+		case err == nil:
+			answeredAt = time.Now()
+			c.hasPassed.Store(!response.IsQueued)
+		case ctx.Err() != nil, c.order.AwaitsBatch() && time.Since(answeredAt) < rendezvousFailureTimeout:
+			_ = clock.Sleep(ctx, rendezvousRetryDelay)
+		default:
 			c.logger.Info("the handoff goes on without the rest of its batch", "error", err)
+			c.hasPassed.Store(true)
 		}
-		c.hasPassed.Store(ctx.Err() == nil && (err != nil || !response.IsQueued))
 	}
 }
 
@@ -88,11 +96,7 @@ func (c *rendezvousClient) buildRequest() *api.RendezvousRequest {
 }
 
 func (c *rendezvousClient) sendRequest(ctx context.Context, request *api.RendezvousRequest) (*api.RendezvousResponse, error) {
-	timeout := forwardRendezvousCallTimeout
-	if c.order.IsReturn {
-		timeout = returnRendezvousCallTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rendezvousCallTimeout)
 	defer cancel()
 	return callPeer(ctx, c.agent, c.order.Rendezvous.Agent, rpc.AwaitRendezvous, request)
 }
