@@ -95,6 +95,8 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 			err = h.awaitHeadroom(ctx)
 		}
 	case ownership.TaskAdmit:
+		ctx, cancel := h.limitOptionalTask(ctx)
+		defer cancel()
 		h.admitHandoff(ctx)
 	case ownership.TaskCheckpoint:
 		err = h.engine.Preflight(ctx)
@@ -120,6 +122,14 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 		return h.engine.WriteMarker(ctx)
 	}
 	return position, err
+}
+
+// limitOptionalTask ends ctx with the optional preparation of a return.
+func (h *handoffRun) limitOptionalTask(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !h.order.IsReturn {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, h.rendezvous.startedAt.Add(ownership.ReturnPreparationTimeout))
 }
 
 // runReportedHandoff runs order, and names in its result the sessions that do not simply follow.
