@@ -1,0 +1,74 @@
+# A batch that holds no write until it is ready
+
+## Problem
+
+At full size, 4 of 6 cutovers of 130 resources were undone by one to three of them, after the others had moved (H128). A cutover that succeeded took 14 s.
+The logs of one such cutover at 73a6c4c9 give these times, in seconds from its start. A drift check of over 1 s came before that.
+
+| Event | 50% | 90% | Last |
+|---|---|---|---|
+| The order has arrived | 0.31 | 0.36 | 0.68 |
+| Ready | 0.68 | 1.52 | 8.54 |
+| Admitted to hold | 8.61 | 9.60 | 10.60 |
+| Promoted | 9.33 | 10.22 | 12.13 |
+| The leader has the result | 9.72 | 10.78 | 13.19 |
+
+So the slowest preparation cost 7 s, the queue of holds 2 s, the drift check over 1 s, and the control plane's commits and mirroring 0.3 s.
+
+## The barrier
+
+The rendezvous was a hint: a declined handoff counted as prepared, and after 12 s the rest went on. The target's lag and the predicted stall were checked only after it.
+Now it opens when all handoffs wait **at the same time**, each after a `catch_up` of its own. That check costs the last one about 60 ms.
+
+| Option | Outcome |
+|---|---|
+| The leader collects "ready", and sends a second order | Not built. It survives any agent, but adds a commit and a call to every hold, and a handoff would wait without a caller. |
+| A long timeout at the agent | Not built. An agent that restarts after the first holds would never see the whole count, and the batch would stay split for that long. |
+| A waiting handoff declines at a timeout, and is ordered again | Not built. 130 preparations and log events would repeat for one slow member. |
+| Each handoff reports its preparation every 2 s, and the timeout of 20 s counts from the last report | Chosen. A preparation may take minutes. The leader gives up on a resource without a handoff 5 s before that timeout. |
+
+The barrier also replaces the rule that ordered lagging resources first. A rollback does not wait for all: its barrier, its wait for the link and its warming end 750 ms after its start.
+
+If the agent of the rendezvous does not answer for 5 s, the handoffs go on without it, and the undo is the only protection. With 1 s, they moved during that agent's failover, which then undid them.
+An agent of 8fd8432b still counts a declined handoff.
+
+## Retries
+
+A decline was final 3 s after its *order*, so a slow one was never repeated. In a batch, the limit is now 15 s from the first failure, without the time in the rendezvous.
+A first version kept the 3 s for declines of the preflight. It was dropped, since a lapsed lease and a slow target decline there too.
+
+One abort with three drains left less than the smallest budget. The next attempt now gets all that the undo does not need. Half of the rest was tried first, but allows a shorter drain than the one that has just failed.
+
+A killed source agent ended 3 of 4 cutovers in the fault tests. The second order was still probing the dead agent when the new primary appeared, and was charged as a lost hold.
+With the leader waiting for that probe, 6 of 6 moved. The cost is that such a resource has a hold after its failover.
+
+SIMULATION
+
+## The queue of holds
+
+Each waiting call polled the queue every 4 ms, and each poll went through all others. Calls now sleep until their admission.
+
+A host ran one hold at a time, and a hold on separate hosts mostly waits. Further holds now start 100 ms apart, up to the host's idle cores. A saturated host keeps one.
+[placement.md](placement.md) has what a higher fixed limit costs. These are single runs at a tenth of the size, on different hosts, and the second has other changes too:
+
+| 12 or 13 databases | Last `rendezvous` of the run, s | From the orders to the end, s |
+|---|---|---|
+| 73a6c4c9 | 2.2 | 4.3 for 13 |
+| 0947806d | 0.5 | 1.3 and 1.6 |
+
+**The overlap's own gain and its cost in stall were not isolated.** Four cores have no idle one beside ten databases.
+
+## The drift check
+
+It decoded every span twice, on one core. The first pass now reads only the ids, and the second uses four cores. `BenchmarkDriftSample/graph`, with 36,000 spans, alternately:
+317, 376 and 332 ms before, and 187, 175 and 198 ms after.
+
+A cached graph would remove the rest, but a check could then miss a dependency that has just appeared. It holds no write, so it stays.
+
+## What stands in the way
+
+- The slowest preparation still sets the time of a cutover, by design.
+- With 160 resources and no databases (`bench/control -batches 2 -proxies 20 -phase cutovers`, all nodes on four cores), a rollback takes 1.4 s. The leader's profile has no peak:
+  a fifth is TLS handshakes, and a tenth the state machine. One transaction for all fences could save a part of the first 0.3 s, and was not built.
+- A failover of over 2.5 s ends a resource's attempts. One behind a silent agent is charged 2.5 s, but took 3.5 s at a load average of 130. With a retry and an undo, writes then stopped for 5.15 s.
+- T40 and T41 are unchanged: a return waits for a lag that does not fall, and a blocking finding or a Redis clock offset declines it.
