@@ -42,7 +42,12 @@ One abort with three drains left less than the smallest budget. The next attempt
 A killed source agent ended 3 of 4 cutovers in the fault tests. The second order was still probing the dead agent when the new primary appeared, and was charged as a lost hold.
 With the leader waiting for that probe, 6 of 6 moved. The cost is that such a resource has a hold after its failover.
 
-SIMULATION
+The rollout simulation runs the real queue. With 133 resources, a log-normal preparation (median 0.4 s, 90% 2.5 s) and 2% of the attempts declined after 10 s, 40 seeds gave:
+
+| | Moved | Declined without a hold | Undone after holds | Median command, s |
+|---|---|---|---|---|
+| Before | 7 | 26 | 7 | 11 |
+| After | 40 | 0 | 0 | 21 |
 
 ## The queue of holds
 
@@ -70,5 +75,5 @@ A cached graph would remove the rest, but a check could then miss a dependency t
 - The slowest preparation still sets the time of a cutover, by design.
 - With 160 resources and no databases (`bench/control -batches 2 -proxies 20 -phase cutovers`, all nodes on four cores), a rollback takes 1.4 s. The leader's profile has no peak:
   a fifth is TLS handshakes, and a tenth the state machine. One transaction for all fences could save a part of the first 0.3 s, and was not built.
-- A failover of over 2.5 s ends a resource's attempts. One behind a silent agent is charged 2.5 s, but took 3.5 s at a load average of 130. With a retry and an undo, writes then stopped for 5.15 s.
+- A failover of over 2.5 s ends a resource's attempts. One behind a silent agent is charged 2.5 s, but took 3.5 s at a load average of 130. With a retry and an undo, writes then stopped for 5.15 s (T58).
 - T40 and T41 are unchanged: a return waits for a lag that does not fall, and a blocking finding or a Redis clock offset declines it.

@@ -12,6 +12,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // startLargeCluster returns a cluster whose first batch has 133 resources, at weight 20.
@@ -134,4 +135,24 @@ func TestAnOrderThatIsStillProbingADeadPrimaryIsNotChargedAsAHold(t *testing.T) 
 	c.runFor(ProbeTimeout - 2*tickInterval)
 	c.sites[north].calls[probing.order.ID] = &CallResult{Error: "connection refused", IsUndelivered: true}
 	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
+}
+
+func TestKnownBugTheFailoverOfASilentAgentIsChargedTooLittle(t *testing.T) {
+	const outage = 3400 * time.Millisecond
+	c := startClusterAt(t, 20)
+	var retryBudget time.Duration
+	c.drawPreparation = func(order Order) (time.Duration, bool) {
+		if order.ID.Attempt > 1 {
+			retryBudget = order.Handoff.StallBudget
+		}
+		return time.Second, false
+	}
+	commandID := c.submitCommand(north, buildCutover())
+	c.runUntilHandoffStep(stepArm)
+	c.handoffs = slices.DeleteFunc(c.handoffs, func(h *modelHandoff) bool { return h.order.ID.Resource == "orders" })
+	c.runFor(outage)
+	c.startElection(north, "orders")
+	c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(north, "orders"), Agent: "north-1"})
+	c.waitForResult(commandID)
+	knownbug.Expect(t, "T58", outage+retryBudget+minStallBudget > ownership.StallLimit, "the outage, the next attempt and an undo may exceed the stall limit")
 }

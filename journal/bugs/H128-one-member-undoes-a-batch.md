@@ -1,0 +1,13 @@
+# H128: one resource undid the cutover of its whole batch
+
+**Found by** the run at full size.
+
+**How it showed.** 142 databases moved, a few failed, and all were brought back. No batch moved at 60,000 requests/s.
+
+**Cause.** The rendezvous counted a declined handoff as prepared, and gave up after 12 s. The lag and the prediction were checked after it. A decline that took over 3 s was never repeated.
+
+**Fix.** No handoff holds writes until all are ready at the same time, and a failure is repeated alone. [batch-barrier.md](../batch-barrier.md) has the design.
+
+**Test.** `TestABatchHoldsNoWriteUntilEveryResourceIsReady` on a lab, and `TestALargeBatchOnUnevenHostsMovesAndHoldsEachResourceOnce` in the simulation.
+
+**Cost.** One more `catch_up` for each handoff. A batch with a blocking finding is declined after 15 s instead of 3 s. Copies stay paused while a batch waits.
