@@ -47,8 +47,8 @@ type outboundStream struct {
 	isStreaming   atomic.Bool
 	// timeline and sentLSN are the position that the downstream has been given.
 	timeline, sentLSN atomic.Uint64
-	// finalLSN, unless 0, ends the stream once it is acknowledged.
-	finalLSN atomic.Uint64
+	// skip belongs to forwardReplies.
+	skip     paddingSkip
 	toServer messageInjector
 
 	mutex  sync.Mutex
@@ -154,9 +154,6 @@ func (s *outboundStream) inspectFeedback(_ context.Context, messageType byte, pr
 		if s.observeReadReplica != nil {
 			s.observeReadReplica(s.downstream.Agent, domain.Position{Timeline: domain.Timeline(s.timeline.Load()), LSN: getFlushLSN(prefix)})
 		}
-		if finalLSN := domain.LSN(s.finalLSN.Load()); finalLSN != 0 && getFlushLSN(prefix) >= finalLSN {
-			return errLongPadding
-		}
 	}
 	return nil
 }
@@ -168,11 +165,17 @@ func (s *outboundStream) forwardReplies(ctx context.Context, destination io.Writ
 	server := pgproto3.NewFrontend(reader, nil)
 	for {
 		message, err := server.Receive()
+		if s.skip.consumeReply(message) {
+			continue
+		}
 		if _, isCopyDone := message.(*pgproto3.CopyDone); isCopyDone {
 			err = s.confirmCopyDone()
 		}
 		if err == nil {
 			err = s.forwardReply(ctx, message, server.ReadBufferLen()+reader.Buffered() == 0)
+		}
+		if err == nil {
+			err = s.skipPadding(message)
 		}
 		if refusal, isRefusal := message.(*pgproto3.ErrorResponse); isRefusal && refusal.Code == tooManyConnections {
 			return ErrNoFreeSender

@@ -2,16 +2,17 @@ package replication
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 )
 
-// maxDiscardedPaddingSize is the padding that a WAL sender reads in about the time of a new connection.
-const maxDiscardedPaddingSize = 16 << 20
-
-var errLongPadding = errors.New("a new stream skips the padding of the segment")
+// maxDiscardedPaddingSize is about the padding that a WAL sender has sent by the time that it could be restarted.
+const maxDiscardedPaddingSize = 512 << 10
 
 // segmentTail is the end of a segment that a switch record has closed. The streams omit the padding
 // after that record, except for its last bytes: a WAL receiver writes each message at the LSN that the
@@ -112,10 +113,6 @@ func (s *outboundStream) sendTailLocked(ctx context.Context) error {
 	if !s.hasUnsentTailLocked() || s.sentLSN.Load() < uint64(start) {
 		return nil
 	}
-	// Only a sealed primary has records, and it accepts no new stream.
-	if s.tail.records == nil && s.tail.end-s.tail.paddingStart > maxDiscardedPaddingSize {
-		s.finalLSN.Store(uint64(s.tail.end))
-	}
 	if err := s.writeWALLocked(ctx, start, s.tail.records); err != nil {
 		return err
 	}
@@ -123,6 +120,48 @@ func (s *outboundStream) sendTailLocked(ctx context.Context) error {
 		return err
 	}
 	return s.writer.Flush()
+}
+
+// paddingSkip restarts a WAL sender at the end of a tail, on the same connection and unseen by the downstream. Reading
+// the padding would take it about 30 ms of CPU time for each 16 MiB, and it notices a promotion only afterwards.
+type paddingSkip struct {
+	// end is that of the last tail that has been skipped.
+	end          domain.LSN
+	isRestarting bool
+}
+
+// skipPadding follows each message that has been forwarded.
+func (s *outboundStream) skipPadding(message pgproto3.BackendMessage) error {
+	data, isData := message.(*pgproto3.CopyData)
+	if !isData || !isWALData(data.Data) || s.skip.isRestarting {
+		return nil
+	}
+	s.mutex.Lock()
+	tail := s.tail
+	s.mutex.Unlock()
+	readLSN, flushedLSN := getWALStart(data.Data)+domain.LSN(len(data.Data)-walHeaderSize), domain.LSN(binary.BigEndian.Uint64(data.Data[9:]))
+	isOmitted := s.timeline.Load() == uint64(tail.timeline) && s.sentLSN.Load() == uint64(tail.end) && readLSN+maxDiscardedPaddingSize < tail.end
+	// Only a sealed primary has records, and it is about to be suspended.
+	if !isOmitted || tail.records != nil || flushedLSN < tail.end || s.skip.end == tail.end {
+		return nil
+	}
+	s.skip = paddingSkip{end: tail.end, isRestarting: true}
+	// A start at the very end would begin no stream once the server has a new timeline.
+	query := fmt.Sprintf(startReplicationFormat, tail.end-pgdata.RecordAlignment, tail.timeline)
+	return s.toServer.writeMessages(&pgproto3.CopyDone{}, &pgproto3.Query{String: query})
+}
+
+// consumeReply reports whether message belongs to the restart, and must not reach the downstream.
+func (p *paddingSkip) consumeReply(message pgproto3.BackendMessage) bool {
+	wasRestarting := p.isRestarting
+	switch message.(type) {
+	case *pgproto3.CopyBothResponse:
+		p.isRestarting = false
+		return wasRestarting
+	case *pgproto3.CopyDone, *pgproto3.RowDescription, *pgproto3.DataRow, *pgproto3.CommandComplete, *pgproto3.ReadyForQuery:
+		return wasRestarting
+	}
+	return false
 }
 
 // gapDetector finds the padding that the upstream has omitted from one stream.

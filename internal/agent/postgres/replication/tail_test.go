@@ -16,6 +16,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/protocol/pgwire"
 )
 
 // streamLog sends log in random pieces, announces tail at a random moment, and returns the output.
@@ -79,21 +80,30 @@ func TestAStreamOmitsOnlyThePaddingOfItsOwnTimelineAndTheNextHopFindsTheGap(t *t
 	require.Greater(t, gapCount, 500)
 }
 
-func TestACascadedStreamEndsOnceALongPaddingIsAcknowledged(t *testing.T) {
-	for segmentSize, expected := range map[domain.LSN]error{16 << 20: nil, 256 << 20: errLongPadding} {
-		registry := &engine.Downstreams{}
-		registry.Admit(true, false)
-		stream := &outboundStream{registry: registry, downstream: registry.Register(false, false, func() {}), writer: bufio.NewWriter(io.Discard)}
-		require.NoError(t, stream.inspectFeedback(t.Context(), 'Q', []byte("START_REPLICATION 0/8 TIMELINE 2"), 0))
-		require.NoError(t, stream.forwardReply(t.Context(), &pgproto3.CopyBothResponse{}, true))
-		stream.tail = segmentTail{timeline: 2, paddingStart: 8, end: segmentSize}
-		require.NoError(t, stream.sendTailLocked(t.Context()))
-		acknowledge := func(lsn domain.LSN) error {
-			return stream.inspectFeedback(t.Context(), 'd', append([]byte{'r'}, bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(lsn)), 3)...), 0)
-		}
-		require.NoError(t, acknowledge(8))
-		require.Equal(t, expected, acknowledge(segmentSize))
-		require.Equal(t, segmentSize, registry.GetMajorityLSN())
+func TestAWALSenderIsRestartedAfterThePaddingUnseenByItsStandby(t *testing.T) {
+	for _, segmentSize := range []int{16 << 20, 256 << 20} {
+		f := startStreamFixture(t)
+		f.requireForwarded(f.server, f.standby, encodeWAL(0, make([]byte, 8)))
+		f.streams.announceTail(segmentTail{timeline: 1, paddingStart: 8, end: domain.LSN(segmentSize)})
+		lastBytes := encodeWAL(segmentSize-8, make([]byte, 8))
+		f.requireInput(f.standby, lastBytes)
+		f.requireForwarded(f.standby, f.server, encodeFeedback(uint64(segmentSize), uint64(segmentSize)))
+		require.EqualValues(t, segmentSize, f.streams.Downstreams.GetMajorityLSN())
+
+		padding := encodeWAL(8, make([]byte, 8))
+		binary.BigEndian.PutUint64(padding[messageHeaderSize+9:], uint64(segmentSize))
+		_, err := f.server.Write(slices.Concat(padding, padding))
+		require.NoError(t, err)
+		restart := &pgproto3.Query{String: "START_REPLICATION " + domain.LSN(segmentSize-8).String() + " TIMELINE 1"}
+		f.requireInput(f.server, pgwire.EncodeMessages(&pgproto3.CopyDone{}, restart))
+		replies := pgwire.EncodeMessages(&pgproto3.CopyDone{}, &pgproto3.CommandComplete{}, &pgproto3.ReadyForQuery{TxStatus: 'I'}, &pgproto3.CopyBothResponse{})
+		_, err = f.server.Write(slices.Concat(replies, lastBytes))
+		require.NoError(t, err)
+
+		f.requireForwarded(f.server, f.standby, encodeWAL(segmentSize, make([]byte, 8)))
+		f.requireForwarded(f.standby, f.server, encodeFeedback(uint64(segmentSize+8), uint64(segmentSize+8)))
+		require.EqualValues(t, segmentSize+8, f.streams.Downstreams.GetMajorityLSN())
+		f.requireForwarded(f.server, f.standby, pgwire.EncodeMessages(&pgproto3.CopyDone{}))
 	}
 }
 
