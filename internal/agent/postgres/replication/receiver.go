@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
@@ -52,8 +51,8 @@ func (s *Streams) Receive(ctx context.Context, loop *eventloop.Loop, receiver, u
 	}
 	stream := &inboundStream{streams: s, log: log, memoryCheck: memoryCheck{received: log.NewReceivedWAL()}}
 	defer stream.awaitOnStart()
-	toServer := direction{stream.toUpstream.wrapForward(forwardMessages(true, stream.inspectQuery)), stream.admitSteadyFeedback, new(sync.Mutex)}
-	toClient := direction{stream.toReceiver.wrapForward(forwardMessages(false, stream.inspectReply)), stream.admitSteadyReply, new(sync.Mutex)}
+	toServer := stream.toUpstream.newDirection(forwardMessages(true, stream.inspectQuery), stream.admitSteadyFeedback)
+	toClient := stream.toReceiver.newDirection(forwardMessages(false, stream.inspectReply), stream.admitSteadyReply)
 	return relayStream(ctx, loop, receiver, upstream, toServer, toClient)
 }
 

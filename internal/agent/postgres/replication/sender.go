@@ -97,7 +97,7 @@ func (s *Streams) Send(ctx context.Context, loop *eventloop.Loop, connection net
 	if !downstream.IsVoter() && !downstream.IsRemote {
 		stream.observeReadReplica = s.ObserveReadReplica
 	}
-	toServer := direction{stream.toServer.wrapForward(forwardMessages(true, stream.inspectFeedback)), inspectCopyData(ctx, stream.inspectFeedback), new(sync.Mutex)}
+	toServer := stream.toServer.newDirection(forwardMessages(true, stream.inspectFeedback), inspectCopyData(ctx, stream.inspectFeedback))
 	toClient := direction{stream.forwardReplies, stream.admitSteadyReplyLocked, &stream.mutex}
 	// The tools that copy a replica require a contiguous stream.
 	if downstream.IsCopy {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"sync/atomic"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -26,19 +26,31 @@ const (
 	historyQueryFormat  = "TIMELINE_HISTORY %d\x00"
 )
 
-// messageInjector adds messages to a direction, whose own writes consist of whole messages.
-type messageInjector struct{ destination atomic.Pointer[io.Writer] }
+// messageInjector adds messages to a direction from any goroutine. The direction's own writes consist of whole messages.
+type messageInjector struct {
+	// mutex is the direction's writeMutex. A destination is not safe for concurrent use.
+	mutex       sync.Mutex
+	destination io.Writer
+}
 
-// wrapForward returns forward, which must have started before the first call of writeMessages.
-func (i *messageInjector) wrapForward(forward engine.CopyFunc) engine.CopyFunc {
-	return func(ctx context.Context, destination io.Writer, source io.Reader) error {
-		i.destination.Store(&destination)
-		return forward(ctx, destination, source)
-	}
+// newDirection returns a direction whose forward must have started before the first call of writeMessages.
+func (i *messageInjector) newDirection(forward engine.CopyFunc, inspectSteadily func(byte, []byte) error) direction {
+	return direction{func(ctx context.Context, destination io.Writer, source io.Reader) error {
+		i.mutex.Lock()
+		i.destination = destination
+		i.mutex.Unlock()
+		return forward(ctx, i, source)
+	}, inspectSteadily, &i.mutex}
+}
+
+func (i *messageInjector) Write(data []byte) (int, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.destination.Write(data)
 }
 
 func (i *messageInjector) writeMessages(messages ...pgproto3.Message) error {
-	_, err := (*i.destination.Load()).Write(pgwire.EncodeMessages(messages...))
+	_, err := i.Write(pgwire.EncodeMessages(messages...))
 	return err
 }
 

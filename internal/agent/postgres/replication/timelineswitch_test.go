@@ -1,16 +1,21 @@
 package replication
 
 import (
+	"bytes"
+	"context"
+	"io"
 	"os"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/protocol/pgwire"
 	"siteshift.example/siteshift/internal/transport/eventloop"
+	"siteshift.example/siteshift/internal/transport/link"
 )
 
 func TestTheServersCopyDoneIsAnsweredWithoutTheStandby(t *testing.T) {
@@ -18,6 +23,32 @@ func TestTheServersCopyDoneIsAnsweredWithoutTheStandby(t *testing.T) {
 	copyDone := pgwire.EncodeMessages(&pgproto3.CopyDone{})
 	f.requireForwarded(f.server, f.standby, copyDone)
 	f.requireInput(f.server, copyDone)
+}
+
+func TestInjectedMessagesShareARawSocketWithTheForwardedOnes(t *testing.T) {
+	const messageCount = 2000
+	var injector messageInjector
+	socket, peer := openSocketPair(t)
+	message := pgwire.EncodeMessages(&pgproto3.CopyDone{})
+	forward := func(_ context.Context, destination io.Writer, _ io.Reader) (err error) {
+		var injecting sync.WaitGroup
+		defer injecting.Wait()
+		injecting.Go(func() {
+			for range messageCount {
+				assert.NoError(t, injector.writeMessages(&pgproto3.CopyDone{}))
+			}
+		})
+		for index := 0; index < messageCount && err == nil; index++ {
+			_, err = destination.Write(message)
+		}
+		return err
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- injector.newDirection(forward, nil).forward(t.Context(), link.NewRawSocket(socket), nil)
+	}()
+	streamFixture{T: t}.requireInput(peer, bytes.Repeat(message, 2*messageCount))
+	require.NoError(t, <-result)
 }
 
 func encodeQuery(query string) []byte { return pgwire.EncodeMessages(&pgproto3.Query{String: query}) }
