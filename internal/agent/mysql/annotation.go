@@ -72,6 +72,9 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 		if mayHaveOtherEngine {
 			c.conversionRequestedAt.Store(time.Now().UnixNano())
 		}
+		if c.isSkippedCreation(pool, query, tokens) {
+			break
+		}
 		if mayHaveOtherEngine && err == nil {
 			if replacement := c.undoCreation(pool, query, tokens); replacement != "" {
 				event = event.ReplaceText(query, replacement)

@@ -17,7 +17,7 @@ func TestAStandbyUpdatesTheRightRowOfATableThatWasLeftWithoutAKey(t *testing.T) 
 	const columns = "id bigint, name varchar(32)"
 	client := first.connectDirectly()
 	for index, format := range []string{
-		"CREATE TABLE %s (" + columns + ")",
+		"CREATE TABLE IF NOT EXISTS %s (" + columns + ")",
 		"CREATE TABLE %s (" + columns + ") PARTITION BY KEY (id) PARTITIONS 2",
 		"CREATE TEMPORARY TABLE draft (" + columns + "); CREATE TABLE %s SELECT * FROM draft",
 		"CREATE TABLE %s LIKE draft",
@@ -29,7 +29,12 @@ func TestAStandbyUpdatesTheRightRowOfATableThatWasLeftWithoutAKey(t *testing.T) 
 		first.runStatements(client, fmt.Sprintf(format, table)+fmt.Sprintf("; INSERT INTO %[1]s VALUES %[2]s; UPDATE %[1]s SET name = 'new' WHERE id = 53988", table, collidingRows))
 		require.Equal(t, "53988 2", first.requireEqualValue(second, "SELECT CONCAT(id, ' ', my_row_id) FROM shop."+table+" WHERE name = 'new'"), format)
 	}
-	first.runStatements(first.connect("shop"), "CREATE TABLE copied SELECT * FROM keyless0; ALTER TABLE copied ADD PRIMARY KEY (id)")
+	reader := first.connect("shop")
+	first.runStatements(reader, "BEGIN; SELECT * FROM keyless0")
+	first.runComparisons(second)
+	first.runStatements(client, "CREATE TABLE IF NOT EXISTS keyless0 ("+columns+")")
+	require.Zero(t, first.capture.Load().repairCount.Load(), "a table that exists is not locked")
+	first.runStatements(reader, "COMMIT; CREATE TABLE copied SELECT * FROM keyless0; ALTER TABLE copied ADD PRIMARY KEY (id)")
 	first.runComparisons(second)
 	require.Zero(t, second.getCopyCount())
 }

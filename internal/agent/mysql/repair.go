@@ -56,6 +56,21 @@ func hasTableLock(ctx context.Context, pool *sql.DB, connectionID uint32, table 
 	return isFound, err
 }
 
+// isSkippedCreation reports whether the statement is a CREATE TABLE IF NOT EXISTS for an InnoDB table that exists, which the server
+// logs too. Other sessions may be using that table. A new one is not visible before its acknowledgement.
+func (c *capture) isSkippedCreation(pool *sql.DB, query binlog.Query, tokens sqltext.Statement) bool {
+	if !tokens.HasPrefix("CREATE", "TABLE", "IF") {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
+	defer cancel()
+	table, _ := statement.GetBuiltTable(tokens, query.Schema)
+	var exists bool
+	err := pool.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND ENGINE = 'InnoDB')",
+		table.Schema, table.Object).Scan(&exists)
+	return err != nil || exists
+}
+
 // queueRepair reports whether repair will have table next. It does nothing unless the session of query still locks that.
 func (c *capture) queueRepair(pool *sql.DB, query binlog.Query, table statement.Name, repair tableRepair) (isQueued bool) {
 	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
@@ -166,7 +181,7 @@ func (c *capture) repairNumbering(pool *sql.DB, query binlog.Query, numbering st
 // it: the session is closed before its reply, and the table dropped. The result is the statement to log instead, or "".
 func (c *capture) undoCreation(pool *sql.DB, query binlog.Query, tokens sqltext.Statement) string {
 	table, _ := statement.GetBuiltTable(tokens, query.Schema)
-	refusal := c.tryInnoDB(query, tokens, table)
+	refusal := c.tryInnoDB(query, tokens)
 	if refusal == nil || !c.queueRepair(pool, query, table, dropEmptyTable) {
 		return ""
 	}
@@ -179,7 +194,7 @@ func (c *capture) undoCreation(pool *sql.DB, query binlog.Query, tokens sqltext.
 }
 
 // tryInnoDB returns nil unless InnoDB certainly refuses the table that the statement creates.
-func (c *capture) tryInnoDB(query binlog.Query, tokens sqltext.Statement, table statement.Name) (refusal error) {
+func (c *capture) tryInnoDB(query binlog.Query, tokens sqltext.Statement) (refusal error) {
 	trial := statement.BuildTrial(query.Text, tokens, query.Schema)
 	if trial == "" {
 		return nil
@@ -191,13 +206,6 @@ func (c *capture) tryInnoDB(query binlog.Query, tokens sqltext.Statement, table 
 		return nil
 	}
 	defer scratch.discard()
-	// The server also logs CREATE TABLE IF NOT EXISTS for a table that exists.
-	var isInnoDB bool
-	err = scratch.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND ENGINE = 'InnoDB')",
-		table.Schema, table.Object).Scan(&isInnoDB)
-	if err != nil || isInnoDB {
-		return nil
-	}
 	var modes []string
 	if query.Mode.ANSIQuotes {
 		modes = append(modes, "ANSI_QUOTES")
