@@ -173,6 +173,8 @@ func TestNoSlotIsKeptForTheSessionsOfALostPrimary(t *testing.T) {
 	lostClient := f.connectTo(url)
 	f.prepareHandoff(1)
 	require.NoError(t, lostClient.Close(t.Context()))
+	// The drain would reserve a slot for a session that has not left yet.
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
 	f.gates[(f.epoch+1)%2].DiscardPreparedServers()
 	f.handOff()
 	f.getPrimary().ExtendClaimPeriod(time.Hour)
