@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [TLS between services](service-tls.md)
 - [TCP services and TLS pass-through](tcp-services.md)
 - [The CPU cost of a fleet](fleet-cost.md)
+- [Wake-ups in a fleet under load](fleet-wake-ups.md)
 - [An agent with dozens of replicas](agent-idle-cost.md)
 - [Baseline](baseline.md)
 

@@ -14,5 +14,5 @@ Both standbys may need that copy, so each keeps its data until the primary has c
 **Test.** "damaged backlog" and "damaged stream" in `TestEverySavedRowAndEveryReplicaComesBackAfterAFaultOfOneLog`; `TestADamagedSectorIsFoundUnlessTheReplayHasPassedIt`;
 `TestRecordsThatArriveAfterTheEndWasFoundAreNoGap`.
 
-**Cost.** A standby reads all WAL once more, from the page cache, and each acknowledgement leaves the event loop for that. If no standby has the damaged record
+**Cost.** A standby reads all WAL once more, [usually in its agent's memory](../fleet-wake-ups.md). If no standby has the damaged record
 intact, commits wait until one is copied.
