@@ -104,6 +104,7 @@ func TestLuaCodeCannotKeepAWriteFromTheReplicas(t *testing.T) {
 		"loadstring('redis.set_repl(0)')()", "loadstring('red' .. 'is.set_' .. 'repl(0)')()", "loadstring([[loadstring('redis.set_repl(0)')()]])()",
 		"local parts = {'.set_repl(0)', 'redis'} load(function() return table.remove(parts) end)()",
 		"pcall(function() getfenv()['red' .. 'is']['set_' .. 'repl'](0) end)", // Valkey has no getfenv.
+		"_G._G.redis.set_repl(0)", "pcall(function() getmetatable(redis).__index.set_repl(0) end)", "pcall(function() getmetatable(_G).__index.redis.set_repl(0) end)",
 	} {
 		body := statement + " return redis.call('INCR', 'count')"
 		library := "#!lua name=shop\nredis.register_function('count', function() " + body + " end)"
@@ -114,7 +115,7 @@ func TestLuaCodeCannotKeepAWriteFromTheReplicas(t *testing.T) {
 	}
 	p.stopFollowing()
 	restartServer(t, p.primary)
-	require.Equal(t, "33", p.primary.client.Get(t.Context(), "count").Val())
+	require.Equal(t, "42", p.primary.client.Get(t.Context(), "count").Val())
 }
 
 func TestCompiledLuaCodeGetsTheRepliesOfADirectConnection(t *testing.T) {

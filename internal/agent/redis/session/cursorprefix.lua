@@ -21,6 +21,12 @@ local redis, server, _G, loadstring, load, getfenv = (function(tag_offset, curso
     redis.set_repl(redis.REPL_ALL)
   end
   local globals = {redis = api, server = api}
+  globals._G = globals
+  local function inherit_fields()
+    if getmetatable(api) ~= nil then return end
+    setmetatable(api, {__index = redis, __metatable = false})
+    setmetatable(globals, {__index = _G, __metatable = false})
+  end
   local function list_locals() return api, api, globals, globals.loadstring, globals.load, globals.getfenv end
   function globals.loadstring(code, name)
     local chunk, message = loadstring(code, name)
@@ -43,8 +49,7 @@ local redis, server, _G, loadstring, load, getfenv = (function(tag_offset, curso
     return environment == _G and globals or environment
   end
   if not is_library then
-    setmetatable(api, {__index = redis})
-    setmetatable(globals, {__index = _G})
+    inherit_fields()
     return list_locals()
   end
   local names = {'log', 'LOG_DEBUG', 'LOG_VERBOSE', 'LOG_NOTICE', 'LOG_WARNING', 'REDIS_VERSION', 'REDIS_VERSION_NUM'}
@@ -52,8 +57,7 @@ local redis, server, _G, loadstring, load, getfenv = (function(tag_offset, curso
   function api.register_function(definition, positional_callback)
     local callback = positional_callback or definition.callback
     local function run_callback(keys, arguments)
-      setmetatable(api, {__index = redis})
-      setmetatable(globals, {__index = _G})
+      inherit_fields()
       return callback(keys, arguments)
     end
     if positional_callback then return redis.register_function(definition, run_callback) end
