@@ -84,14 +84,15 @@ func checkRevocation(chain []*x509.Certificate, lists []*x509.RevocationList, no
 			return entry.SerialNumber.Cmp(certificate.SerialNumber) == 0
 		}
 		for _, list := range lists {
-			if !slices.Equal(list.RawIssuer, certificate.RawIssuer) {
+			// A CA that replaces another often has its name, and begins with the same serial numbers.
+			if !slices.Equal(list.RawIssuer, certificate.RawIssuer) || list.CheckSignatureFrom(issuer) != nil {
 				continue
 			}
 			if slices.ContainsFunc(list.RevokedCertificateEntries, isListed) {
 				return fmt.Errorf("certificate %s %w", certificate.SerialNumber, errRevoked)
 			}
 			isCurrent := !now.Before(list.ThisUpdate) && (list.NextUpdate.IsZero() || now.Before(list.NextUpdate))
-			hasCurrentList = hasCurrentList || isCurrent && list.CheckSignatureFrom(issuer) == nil
+			hasCurrentList = hasCurrentList || isCurrent
 		}
 		if !hasCurrentList {
 			return fmt.Errorf("crl_file has no current revocation list signed by %q", certificate.Issuer)

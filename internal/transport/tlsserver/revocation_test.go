@@ -48,8 +48,9 @@ func issueCertificate(t *testing.T, issuer *tls.Certificate, commonNames ...stri
 	return &tls.Certificate{Certificate: append([][]byte{encoded}, issuer.Certificate...), PrivateKey: private, Leaf: leaf}
 }
 
-func encodeEmptyList(t *testing.T, issuer *tls.Certificate, remaining time.Duration) []byte {
+func encodeList(t *testing.T, issuer *tls.Certificate, remaining time.Duration, entries ...x509.RevocationListEntry) []byte {
 	template := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: time.Now().Add(-2 * time.Hour), NextUpdate: time.Now().Add(remaining)}
+	template.RevokedCertificateEntries = entries
 	encoded, err := x509.CreateRevocationList(rand.Reader, template, issuer.Leaf, issuer.PrivateKey.(ed25519.PrivateKey))
 	require.NoError(t, err)
 	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded})
@@ -91,12 +92,20 @@ func acceptCertificate(t *testing.T, root, client *tls.Certificate, lists []byte
 func TestCertificatesThatPostgresRefusesAreNotAdmitted(t *testing.T) {
 	root := issueCertificate(t, nil, "root")
 	intermediate := issueCertificate(t, root, "intermediate")
-	regular, indirect, current := issueCertificate(t, root, "app"), issueCertificate(t, intermediate, "app"), encodeEmptyList(t, root, time.Hour)
+	regular, indirect, current := issueCertificate(t, root, "app"), issueCertificate(t, intermediate, "app"), encodeList(t, root, time.Hour)
 	const refusal = "no current revocation list"
 	assert.Equal(t, "app", acceptCertificate(t, root, regular, current))
-	assert.Equal(t, "app", acceptCertificate(t, root, indirect, slices.Concat(current, encodeEmptyList(t, intermediate, time.Hour))))
+	assert.Equal(t, "app", acceptCertificate(t, root, indirect, slices.Concat(current, encodeList(t, intermediate, time.Hour))))
 	assert.Equal(t, "contractor", acceptCertificate(t, root, issueCertificate(t, root, "contractor", "app"), current))
 	assert.Contains(t, acceptCertificate(t, root, indirect, current), refusal)
-	assert.Contains(t, acceptCertificate(t, root, regular, encodeEmptyList(t, root, -time.Hour)), refusal)
-	assert.Contains(t, acceptCertificate(t, root, regular, encodeEmptyList(t, issueCertificate(t, nil, "root"), time.Hour)), refusal)
+	assert.Contains(t, acceptCertificate(t, root, regular, encodeList(t, root, -time.Hour)), refusal)
+	assert.Contains(t, acceptCertificate(t, root, regular, encodeList(t, issueCertificate(t, nil, "root"), time.Hour)), refusal)
+}
+
+func TestAListRevokesNoCertificateOfAnotherAuthorityWithTheSameName(t *testing.T) {
+	root, successor := issueCertificate(t, nil, "root"), issueCertificate(t, nil, "root")
+	client := issueCertificate(t, root, "app")
+	entry := x509.RevocationListEntry{SerialNumber: client.Leaf.SerialNumber, RevocationTime: time.Now()}
+	assert.Equal(t, "app", acceptCertificate(t, root, client, slices.Concat(encodeList(t, root, time.Hour), encodeList(t, successor, time.Hour, entry))))
+	assert.Contains(t, acceptCertificate(t, root, client, encodeList(t, root, time.Hour, entry)), "is revoked")
 }
