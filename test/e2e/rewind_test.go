@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
@@ -19,6 +20,19 @@ import (
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/labtest"
 )
+
+// deposeWithUnsavedRow leaves the agent of oldPrimary paused.
+func deposeWithUnsavedRow(t *testing.T, l *labtest.Lab, oldPrimary lab.Process) {
+	// All replication passes through the agent, so this row stays on the old primary.
+	runLabCommand(t, l, "pause", oldPrimary.Agent)
+	executeSQL(t, labtest.ConnectPostgres(t, oldPrimary.SocketURL), "SET synchronous_commit = local; INSERT INTO entries VALUES (99)")
+	labtest.WaitUntil(t, func() error {
+		if primary, found := l.MustGetStatus(t).FindPrimary(database); !found || primary.Name == oldPrimary.Name {
+			return fmt.Errorf("%s is not replaced", oldPrimary.Name)
+		}
+		return nil
+	})
+}
 
 func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 	t.Parallel()
@@ -37,15 +51,7 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 
 	executeSQL(t, direct, fmt.Sprintf("COPY entries TO '%s/dump.csv'", oldPrimary.DataDirectory))
 
-	// All replication passes through the agent, so this row stays on the old primary.
-	runLabCommand(t, l, "pause", oldPrimary.Agent)
-	executeSQL(t, labtest.ConnectPostgres(t, oldPrimary.SocketURL), "SET synchronous_commit = local; INSERT INTO entries VALUES (99)")
-	labtest.WaitUntil(t, func() error {
-		if primary, found := l.MustGetStatus(t).FindPrimary(database); !found || primary.Name == oldPrimary.Name {
-			return fmt.Errorf("%s is not replaced", oldPrimary.Name)
-		}
-		return nil
-	})
+	deposeWithUnsavedRow(t, l, oldPrimary)
 	runLabCommand(t, l, "resume", oldPrimary.Agent)
 	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), insertSQL, 3)
 	l.RequireHealthy(t)
@@ -61,6 +67,43 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, before.ModTime(), after.ModTime())
 	require.FileExists(t, filepath.Join(oldPrimary.DataDirectory, "dump.csv"))
+}
+
+func TestARewindThatAHandoffInterruptsNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	oldPrimary := l.WaitForPrimary(t, database)
+	// pg_rewind fetches this file after those of the tables, and a primary then stops answering.
+	executeSQL(t, labtest.ConnectPostgres(t, oldPrimary.DirectURL+"&dbname=postgres"), `
+		ALTER FUNCTION pg_read_binary_file(text, bigint, bigint, boolean) RENAME TO read_original_file;
+		CREATE FUNCTION pg_catalog.pg_read_binary_file(text, bigint, bigint, boolean) RETURNS bytea LANGUAGE sql AS $$
+			SELECT pg_sleep(3600) WHERE $1 = 'pg_xact/0000' AND NOT pg_is_in_recovery();
+			SELECT read_original_file($1, $2, $3, $4) $$`)
+	executeSQL(t, labtest.ConnectPostgres(t, l.GetURL(database, lab.North)), insertSQL, 1)
+	earlierLog, err := os.ReadFile(oldPrimary.Log)
+	require.NoError(t, err)
+	deposeWithUnsavedRow(t, l, oldPrimary)
+	runLabCommand(t, l, "resume", oldPrimary.Agent)
+	labtest.WaitUntil(t, func() error {
+		primary, found := l.MustGetStatus(t).FindPrimary(database)
+		if !found {
+			return errors.New("there is no primary")
+		}
+		connection, err := pgx.Connect(t.Context(), primary.DirectURL)
+		if err != nil {
+			return err
+		}
+		defer connection.Close(t.Context())
+		return connection.QueryRow(t.Context(), "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'").Scan()
+	})
+
+	handOverDatabase(t, l, lab.Ridge).RequireExitCode(t, exitDone)
+	l.RequireHealthy(t)
+	log, err := os.ReadFile(oldPrimary.Log)
+	require.NoError(t, err)
+	require.NotContains(t, string(log[len(earlierLog):]), "starting a copy")
+	require.Contains(t, string(log[len(earlierLog):]), "resuming the rewind")
+	requireOnlySavedWrites(t, l, oldPrimary)
 }
 
 // divergeReplicaAtHandoff moves the database to ridge, and returns a stopped replica of north whose log has gone on as a primary's.

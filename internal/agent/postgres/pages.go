@@ -58,10 +58,10 @@ func (s copiedServer) CheckPages(ctx context.Context, control pgdata.ControlFile
 }
 
 // runRewindTool runs pg_rewind, which installs its source's control file. That would declare checksums for pages that have none.
-func (e *Engine) runRewindTool(ctx context.Context, connectionString string) error {
+func (e *Engine) runRewindTool(ctx context.Context) error {
 	before, err := pgdata.ReadControlFile(e.DataDirectory)
 	if err == nil {
-		err = e.Process.RunTool(ctx, e.GetToolPath("pg_rewind"), "--source-server", connectionString, "--target-pgdata", e.DataDirectory, "--no-ensure-shutdown")
+		err = e.Process.RunTool(ctx, e.GetToolPath("pg_rewind"), e.buildRewindArguments()...)
 	}
 	if err != nil || before.HasChecksums() {
 		return err

@@ -105,9 +105,8 @@ func (e *Engine) finishRebuild() error {
 	return os.RemoveAll(e.GetBackupPath())
 }
 
-// withCopyTunnel calls use with a connection string whose connections reach the upstream.
-// copyReplies forwards what the upstream sends.
-func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, copyReplies engine.CopyFunc, use func(connectionString string) error) error {
+// withCopyTunnel calls use while serve handles the connections to instance.CopyTunnelPort.
+func (e *Engine) withCopyTunnel(ctx context.Context, serve func(context.Context, net.Conn), use func(context.Context) error) error {
 	listener, err := e.listenOnSocket(instance.CopyTunnelPort)
 	if err != nil {
 		return err
@@ -116,12 +115,14 @@ func (e *Engine) withCopyTunnel(ctx context.Context, upstream engine.Upstream, c
 	var server sync.WaitGroup
 	defer server.Wait()
 	defer cancel()
-	server.Go(func() {
-		link.ServeConnections(ctx, listener, func(ctx context.Context, client net.Conn) {
-			if connection, _, err := upstream.Dial(ctx, true); err == nil {
-				_ = engine.Relay(ctx, client, connection, engine.CopyBytes, copyReplies)
-			}
-		})
-	})
-	return use(e.BuildConnectionString(instance.CopyTunnelPort, instance.AdminDatabase))
+	server.Go(func() { link.ServeConnections(ctx, listener, serve) })
+	return use(ctx)
+}
+
+func relayToUpstream(upstream engine.Upstream, copyRequests, copyReplies engine.CopyFunc) func(context.Context, net.Conn) {
+	return func(ctx context.Context, client net.Conn) {
+		if connection, _, err := upstream.Dial(ctx, true); err == nil {
+			_ = engine.Relay(ctx, client, connection, copyRequests, copyReplies)
+		}
+	}
 }

@@ -114,6 +114,8 @@ type Engine struct {
 	defect    error
 	// copyReason is set until the copy that it explains is complete.
 	copyReason string
+	// pendingRewind is set between two attempts of a rewind.
+	pendingRewind *pendingRewind
 }
 
 // New returns the engine of one replica. It does not start the server.

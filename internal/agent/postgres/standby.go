@@ -54,6 +54,9 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	}
 	defer connection.Close()
 	e.upstreamSystemID, e.source, e.isRebuildAllowed = description.SystemID, describeUpstream(upstream, description), false
+	if needsCopy && e.pendingRewind != nil {
+		return e.resumeRewind(ctx, upstream, description)
+	}
 	if needsCopy {
 		return e.copyFromUpstream(ctx, upstream, "the replica is empty")
 	}
