@@ -13,6 +13,22 @@ type PageRange struct {
 type PageRequest struct {
 	Resource string      `json:"resource"`
 	Ranges   []PageRange `json:"ranges"`
+	// Transactions asks for PageDigests.Commits instead.
+	Transactions *TransactionRange `json:"transactions,omitempty"`
+}
+
+// TransactionRange is a range of 32-bit transaction ids.
+type TransactionRange struct {
+	FirstID uint32 `json:"first_id"`
+	Count   uint32 `json:"count"`
+}
+
+// CommitCount describes the first TransactionCount transactions of a TransactionRange as one replica's pg_xact has them.
+type CommitCount struct {
+	Timeline         domain.Timeline `json:"timeline"`
+	TransactionCount uint32          `json:"transaction_count"`
+	CommitCount      uint32          `json:"commit_count"`
+	IsRemoved        bool            `json:"is_removed,omitempty"`
 }
 
 // PageDigests describes the pages of a PageRequest as one replica's files have them.
@@ -22,4 +38,6 @@ type PageDigests struct {
 	RedoLSN  domain.LSN      `json:"redo_lsn"`
 	// Digests has one entry of fixed size for each page, in the order of the request.
 	Digests []byte `json:"digests"`
+	// Commits is nil in the reply of 8fd8432b.
+	Commits *CommitCount `json:"commits,omitempty"`
 }

@@ -96,6 +96,10 @@ func (s Service) readPageDigests(ctx context.Context, request *api.PageRequest) 
 	if err := m.Server.CheckCompleteness(); err != nil {
 		return nil, err
 	}
+	if request.Transactions != nil {
+		commits, err := m.Server.Pages.CountCommits(ctx, *request.Transactions)
+		return &api.PageDigests{Commits: commits}, err
+	}
 	return m.Server.Pages.ReadDigests(ctx, request.Ranges)
 }
 
@@ -156,13 +160,25 @@ func (r pageReplica) ListPeers() (names []string) {
 }
 
 func (r pageReplica) ReadPeerDigests(ctx context.Context, peer string, ranges []api.PageRange) (*api.PageDigests, error) {
+	return r.callPeer(ctx, peer, &api.PageRequest{Resource: r.Resource, Ranges: ranges})
+}
+
+func (r pageReplica) ReadPeerCommitCount(ctx context.Context, peer string, transactions api.TransactionRange) (*api.CommitCount, error) {
+	reply, err := r.callPeer(ctx, peer, &api.PageRequest{Resource: r.Resource, Transactions: &transactions})
+	if err != nil || reply.Commits == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the release of agent %s does not count commits", peer))
+	}
+	return reply.Commits, nil
+}
+
+func (r pageReplica) callPeer(ctx context.Context, peer string, request *api.PageRequest) (*api.PageDigests, error) {
 	if retryAt, isFound := r.digestRetryTimes.Load(peer); isFound && time.Now().Before(retryAt.(time.Time)) {
 		return nil, fmt.Errorf("agent %s has not answered the last request", peer)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageDigestTimeout)
 	defer cancel()
 	startedAt := time.Now()
-	reply, err := peers.Call(ctx, r.Peers, peer, rpc.ReadPageDigests, &api.PageRequest{Resource: r.Resource, Ranges: ranges})
+	reply, err := peers.Call(ctx, r.Peers, peer, rpc.ReadPageDigests, request)
 	if err != nil {
 		r.digestRetryTimes.Store(peer, time.Now().Add(time.Since(startedAt)*(peerRetryDelay/pageDigestTimeout)))
 	}

@@ -39,6 +39,7 @@ type Replica interface {
 	RunCheckpoint(ctx context.Context) error
 	ListPeers() []string
 	ReadPeerDigests(ctx context.Context, peer string, ranges []api.PageRange) (*api.PageDigests, error)
+	ReadPeerCommitCount(ctx context.Context, peer string, transactions api.TransactionRange) (*api.CommitCount, error)
 }
 
 // Checker is safe for concurrent use.

@@ -106,6 +106,10 @@ func (r *testReplica) ReadPeerDigests(ctx context.Context, peer string, ranges [
 	return r.site[peer[0]-'0'].newChecker().ReadDigests(ctx, ranges)
 }
 
+func (r *testReplica) ReadPeerCommitCount(ctx context.Context, peer string, transactions api.TransactionRange) (*api.CommitCount, error) {
+	return r.site[peer[0]-'0'].newChecker().CountCommits(ctx, transactions)
+}
+
 func runInBothModes(t *testing.T, run func(t *testing.T, site []*testReplica)) {
 	for _, hasChecksums := range []bool{false, true} {
 		t.Run("data_checksums="+strconv.FormatBool(hasChecksums), func(t *testing.T) {

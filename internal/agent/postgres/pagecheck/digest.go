@@ -83,8 +83,7 @@ func (c *Checker) ReadDigests(ctx context.Context, ranges []api.PageRange) (*api
 	if err := errors.Join(positionErr, err, validateRanges(ranges)); err != nil {
 		return nil, err
 	}
-	// O_DIRECT needs an aligned buffer.
-	buffer, err := unix.Mmap(-1, 0, maxRangePageCount*pgdata.PageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	buffer, err := mapAlignedBuffer(maxRangePageCount * pgdata.PageSize)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +111,11 @@ func (c *Checker) ReadDigests(ctx context.Context, ranges []api.PageRange) (*api
 	}
 	encoded, err := binary.Append(nil, binary.BigEndian, digests)
 	return &api.PageDigests{Replayed: replayed, RedoLSN: control.RedoLSN, Digests: encoded}, err
+}
+
+// mapAlignedBuffer returns a buffer for O_DIRECT, which the caller must unmap.
+func mapAlignedBuffer(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 }
 
 // readUncached reads what the disk has, and evicts nothing from the page cache, if the file system allows that.

@@ -13,4 +13,6 @@
 //
 // A page that is invalid on every replica is left alone, since no copy would repair it. Without data checksums, the content of
 // other indexes than B-trees is not checked.
+//
+// A pass begins with pg_xact. A segment of that is damaged if it has fewer commits than both peers', which have the same number.
 package pagecheck

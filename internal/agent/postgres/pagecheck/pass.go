@@ -19,7 +19,7 @@ const (
 	extraPageCount = 4
 )
 
-// RunPass checks every logged relation once, or resumes the pass that was interrupted. It calls awaitTurn before it reads byteCount bytes.
+// RunPass checks pg_xact and every logged relation once, or resumes the pass that was interrupted. It calls awaitTurn before it reads byteCount bytes.
 func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) error) error {
 	paths, err := pgdata.ListRelationFiles(c.DataDirectory)
 	if err != nil {
@@ -28,6 +28,11 @@ func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) err
 	// A lost cursor only repeats work.
 	cursorPath := pgdata.GetNotePath(c.DataDirectory, "checked")
 	cursor, _ := files.ReadIfPresent(cursorPath)
+	if cursor == "" {
+		if err := c.checkCommitLog(ctx, awaitTurn); err != nil {
+			return err
+		}
+	}
 	firstIndex, _ := slices.BinarySearch(paths, cursor)
 	var batch []api.PageRange
 	var pageCount int64

@@ -53,19 +53,25 @@ type controlFields struct {
 	Timeline          uint32
 	_                 uint32
 	HasFullPageWrites bool
-	_                 [79]byte
-	MinRecoveryLSN    domain.LSN
-	_                 [28]byte
-	WALLevel          int32
-	_                 [4]byte
-	Limits            Limits
-	_                 [16]byte
-	BlockSize         uint32
-	FileBlockCount    uint32
-	WALPageSize       uint32
-	SegmentSize       uint32
-	_                 [20]byte
-	ChecksumVersion   uint32
+	_                 [27]byte
+	// OldestTransactionID is the first whose status the last checkpoint needs.
+	OldestTransactionID uint32
+	_                   [32]byte
+	// OldestActiveTransactionID is 0 in a shutdown checkpoint.
+	OldestActiveTransactionID uint32
+	_                         [12]byte
+	MinRecoveryLSN            domain.LSN
+	_                         [28]byte
+	WALLevel                  int32
+	_                         [4]byte
+	Limits                    Limits
+	_                         [16]byte
+	BlockSize                 uint32
+	FileBlockCount            uint32
+	WALPageSize               uint32
+	SegmentSize               uint32
+	_                         [20]byte
+	ChecksumVersion           uint32
 }
 
 // ControlFile is a pg_control with a valid checksum.
