@@ -8,6 +8,9 @@
 - **Test:** `TestLuaCodeCannotKeepAWriteFromTheReplicas`, `TestCompiledLuaCodeGetsTheRepliesOfADirectConnection`, on Redis and Valkey.
 - **Cost:** Such code is compiled twice. A `setfenv` on it no longer replaces `redis`.
 
+**A second model's test,** in a lab, found three more ways to the original function: `_G._G.redis`, `getmetatable(redis).__index` and `getmetatable(_G).__index`. Each write was confirmed, and no standby had it.
+The prefix's tables now hide their metatables, and its `_G` contains itself; the first test has those cases. Scripts that use `load` as a name, `string.dump` or a shebang got the results of a direct connection.
+
 ## Open, with D93: code that a direct client has loaded
 
 Redis 7 returns no script's text, so the gate can neither prefix such a script (L102) nor load it at the next primary (D93). A library gets its prefix at the adoption and at each promotion.

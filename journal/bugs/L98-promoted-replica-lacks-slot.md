@@ -19,7 +19,10 @@ its WAL, from any other replica, if its own log contains that copy's confirmed p
 The copy comes from a state file, so the consumer may receive more changes again. The procedure `ReadSlotOffers` is new: a replica of 8fd8432b offers nothing.
 
 **The wait for an offer.** It first ended after 2 s, also on a slow host or while an agent restarted. But no commit is possible without a standby of the own site, so waiting for one costs no write.
-The promotion now repeats its request until one of them has answered, for up to a minute, and the 2 s apply only to the further replicas. `TestAPromotionWaitsForTheSlotsOfOneReplicaOfItsSite` shows that with simulated peers; no lab has arranged it.
+The promotion now repeats its request until one of them has answered, for up to a minute, and the 2 s apply only to the further replicas. `TestAPromotionWaitsForTheSlotsOfOneReplicaOfItsSite` shows that with simulated peers.
+
+A second model tried to make that wait delay a promotion in a lab, and could not: an election has just heard a peer of the site, and any answer of it counts, also an error. With all three servers killed during a link cut, the next write took 5.1 s.
+Two failovers from a paused agent, each just after a rewind, took 3.3 and 3.5 s, and one winner took the slot from its peer. A handoff beside a paused agent of the target moved. The slot survived each.
 
 **Left.** The slot is still lost if the first replica that answers lacks it too, and no other offers it within 2 s (`TestASlotThatOnlyTheSlowestReplicaHas`), or if its WAL takes over 15 s to fetch.
 Waiting longer would stop a site that could serve. Keeping the other copies, and moving the primary to one of them later, would avoid both, and was not tried.

@@ -11,3 +11,5 @@
 
 **The HTTP listeners are no bug.** They pass each request on with its own credentials, and the ingress is the public entrance. A default that required a certificate would refuse every existing client.
 `client_ca_file` restricts them, and must be set wherever the proxy presents a client certificate to instances.
+
+**A second model's test,** with `redis-cli` at a lab's proxy, found nothing. It tried no password, a wrong one, and one with a space, also with RESP3 and a user name; and `HELLO`, `HELLO 3 SETNAME AUTH`, a bare `AUTH` and `SUBSCRIBE` without it.
