@@ -36,6 +36,5 @@
 // A primary's load is 1, plus 1 for each MiB/s of its log over the last minutes. A host gives a follower's primary to another
 // replica's host if that one stays clearly less loaded. A hold group has up to 6 holds on a host. Old primaries restart, and new
 // ones begin their background work, after their host's last hold or after 15 s. Separate "resource handoff" commands are not
-// scheduled. While a host has more than two runnable threads for each core, the databases of a batch run their checks and their
-// warming in turn.
+// scheduled. The handoffs of a host together run two captures of idle sessions, or two logins, for each core at a time.
 package agent

@@ -25,23 +25,28 @@ type handoffRun struct {
 	runEngineTask engine.TaskRunner
 	backlog       *backlogForecast
 	rendezvous    *rendezvousClient
-	// lifetime ends with the handoff, or with its abort.
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	cancelTask context.CancelFunc
+	// orderLifetime ends with the handoff, or with its abort. lifetime also ends with a change of the target.
+	orderLifetime, lifetime               context.Context
+	cancel, cancelPreparation, cancelTask context.CancelFunc
 }
 
 func (r *replica) startHandoffRun(ctx context.Context, order ownership.HandoffOrder) *handoffRun {
-	run := &handoffRun{supervisor: r.supervisor, gate: r.gate, order: order, cancelTask: func() {}}
+	run := handoffRun{supervisor: r.supervisor, gate: r.gate, order: order, cancelTask: func() {}}
 	if order.IsReturn {
 		ctx = budget.WithUrgency(ctx)
 	}
-	run.lifetime, run.cancel = context.WithCancel(ctx)
+	run.orderLifetime, run.cancel = context.WithCancel(ctx)
+	run.rendezvous = r.supervisor.joinRendezvous(run.orderLifetime, order)
+	go r.replaceSlowTarget(run.orderLifetime)
+	return r.startPreparation(run)
+}
+
+// startPreparation returns a copy of run for the current target. The tasks for a former one may still be using the original.
+func (r *replica) startPreparation(run handoffRun) *handoffRun {
+	run.lifetime, run.cancelPreparation = context.WithCancel(run.orderLifetime)
 	run.backlog = r.supervisor.startBacklogForecast(run.lifetime, r.gate)
-	run.rendezvous = r.supervisor.joinRendezvous(run.lifetime, order)
-	run.runEngineTask = r.supervisor.maintenance.StartHandoff(run.lifetime, order, r.reportPreparationProgress)
-	go r.replaceSlowTarget(run.lifetime)
-	return run
+	run.runEngineTask = r.supervisor.maintenance.StartHandoff(run.lifetime, run.order, r.reportPreparationProgress)
+	return &run
 }
 
 func (r *replica) reportPreparationProgress(step string) {
@@ -58,13 +63,11 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 	if task.ID == 0 {
 		return
 	}
-	// A second check follows a change of the target. The handoff keeps its position in its batch.
-	if r.handoff != nil && task.Kind == ownership.TaskCheck {
-		r.handoff.cancel()
-		r.handoff = nil
-	}
 	if r.handoff == nil {
 		r.handoff = r.startHandoffRun(ctx, task.Order)
+	} else if task.Kind == ownership.TaskCheck { // The target has changed.
+		r.handoff.cancelPreparation()
+		r.handoff = r.startPreparation(*r.handoff)
 	}
 	run := r.handoff
 	run.cancelTask()

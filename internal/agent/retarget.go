@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -86,7 +87,10 @@ func (r *replica) runTrial(ctx context.Context, agent string) error {
 	var calls errgroup.Group
 	if _, isPostgres := r.binding.(postgresBinding); isPostgres {
 		calls.Go(func() error {
-			_, err := callPeer(ctx, r.agent, agent, rpc.ReadProfile, &api.ProfileRequest{Resource: r.resource})
+			profile, err := callPeer(ctx, r.agent, agent, rpc.ReadProfile, &api.ProfileRequest{Resource: r.resource})
+			if err == nil && profile.Configuration == nil {
+				return errors.New("its server has not reported its configuration")
+			}
 			return err
 		})
 	}

@@ -90,7 +90,6 @@ type handoff struct {
 	drained                       bool
 	terminate                     bool
 	retryAt                       time.Duration
-	hasChangedTarget              bool
 }
 
 func (h *handoff) isSealed() bool {

@@ -44,6 +44,9 @@ type placementState struct {
 	// disconnectedAt holds the last time that a follower's primary had failed for long to connect to the owner.
 	disconnectedAt map[string]time.Duration
 	targetChange   targetChangeState
+	// A handoff of targetChangeEpoch has last changed its target at targetChangedAt.
+	targetChangeEpoch domain.Epoch
+	targetChangedAt   time.Duration
 
 	// position was sampled at sampledAt, and previousPosition one interval earlier.
 	position, previousPosition domain.Position

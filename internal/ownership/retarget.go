@@ -10,8 +10,9 @@ import (
 const (
 	// targetTimeout is the duration of a phase after which the source compares its target with that site's other replicas.
 	targetTimeout = 500 * time.Millisecond
-	// slowTargetPenalty is how long the balancer does not undo a TargetChange.
-	slowTargetPenalty = time.Minute
+	// targetChangeInterval is how long neither the balancer nor a further order replaces the successor of a TargetChange. It
+	// exceeds the longest preparation of sessions, which the next order continues.
+	targetChangeInterval = 2 * time.Minute
 )
 
 // TargetChange asks the follower to make Successor its primary in place of SlowTarget. The choice does not affect safety.
@@ -29,14 +30,18 @@ type targetChangeState struct {
 }
 
 // FindOverdueTarget returns the follower's primary if others wait for the running handoff, and that may be waiting for its target.
-// An order changes its target at most once, and not after it has delayed a client.
+// The target stays once the handoff has delayed a client.
 func (n *Node) FindOverdueTarget() string {
 	h := n.handoff
-	if h == nil || !n.config.IsHandoffExpensive || !h.order.IsAwaited() || h.order.DryRun || h.hasChangedTarget || h.attemptCount > 1 || h.result.DeferralDuration > 0 ||
+	if h == nil || !n.config.IsHandoffExpensive || !h.order.IsAwaited() || h.order.DryRun || n.hasChangedTarget() || h.attemptCount > 1 || h.result.DeferralDuration > 0 ||
 		!slices.Contains([]phase{phasePreflight, phaseWarm, phaseCatchUp}, h.phase) || n.now-h.phaseAt < targetTimeout {
 		return ""
 	}
 	return n.remoteRecord.Primary
+}
+
+func (n *Node) hasChangedTarget() bool {
+	return n.placement.targetChangeEpoch == n.record.Epoch && n.now-n.placement.targetChangedAt < targetChangeInterval
 }
 
 // RequestTargetChange has no effect unless change.SlowTarget is still overdue. The handoff goes on with that target until the other site has complied.
@@ -51,7 +56,8 @@ func (n *Node) restartForNewTarget(h *handoff) {
 	if slowTarget := h.request.TargetChange.SlowTarget; slowTarget == "" || slowTarget == n.remoteRecord.Primary || h.isHoldingWrites() {
 		return
 	}
-	h.hasChangedTarget, h.startedAt, h.taskResult.Blocker = true, n.now, ""
+	n.placement.targetChangeEpoch, n.placement.targetChangedAt = n.record.Epoch, n.now
+	h.startedAt, h.taskResult.Blocker = n.now, ""
 	h.attemptCount--
 	n.startAttempt()
 	h.startTask(TaskCheck)
@@ -77,5 +83,5 @@ func (n *Node) chooseTargetChange() *Transition {
 
 func (n *Node) hasBeenSlowTarget(agent string) bool {
 	state := n.placement.targetChange
-	return state.SlowTarget == agent && n.now-state.receivedAt < slowTargetPenalty
+	return state.SlowTarget == agent && n.now-state.receivedAt < targetChangeInterval
 }

@@ -46,14 +46,17 @@ func TestTheTargetStaysIfNothingWaitsForTheHandoffOrTheSuccessorLags(t *testing.
 	}
 }
 
-func TestTheBalancerDoesNotReturnToASlowTargetAtOnce(t *testing.T) {
+func TestNeitherTheBalancerNorTheNextOrderChangesTheTargetAgainAtOnce(t *testing.T) {
 	s := newSimulation(1)
 	source, change := s.requestOtherTarget(t, ownership.HandoffOrder{IsReturn: true}, func(*machine) {})
 	source.taskBlockers = map[ownership.TaskKind]string{ownership.TaskCheck: "a finding"}
 	require.Equal(t, ownership.OutcomeDeclined, s.waitForResult(t).Outcome)
+	source.taskBlockers, source.hangingTask = nil, ownership.TaskWarm
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{IsReturn: true}))
+	require.False(t, s.runUntil(30*time.Second, func() bool { return source.node.FindOverdueTarget() != "" }))
 	s.loadOtherMachines(change.SlowTarget)
 	hasReturned := func() bool { return s.stores["ridge"].record.Primary == change.SlowTarget }
-	require.False(t, s.runUntil(30*time.Second, hasReturned))
+	require.False(t, s.runUntil(time.Minute, hasReturned))
 	require.True(t, s.runUntil(time.Minute, hasReturned))
 }
 
