@@ -57,7 +57,7 @@ func (n *Node) restartForNewTarget(h *handoff) {
 		return
 	}
 	n.placement.targetChangeEpoch, n.placement.targetChangedAt = n.record.Epoch, n.now
-	h.startedAt, h.taskResult.Blocker = n.now, ""
+	h.startedAt, h.hasPassedRendezvous, h.taskResult.Blocker = n.now, false, ""
 	h.attemptCount--
 	n.startAttempt()
 	h.startTask(TaskCheck)

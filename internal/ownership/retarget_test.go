@@ -10,10 +10,14 @@ import (
 	"siteshift.example/siteshift/internal/ownership"
 )
 
+func (s *simulation) chooseTargetChange() ownership.TargetChange {
+	target := s.stores["ridge"].record.Primary
+	return ownership.TargetChange{SlowTarget: target, Successor: slices.DeleteFunc([]string{"ridge-2", "ridge-3"}, func(name string) bool { return name == target })[0]}
+}
+
 // requestOtherTarget waits until the warming of order is overdue, and then asks for another replica of ridge.
 func (s *simulation) requestOtherTarget(t *testing.T, order ownership.HandoffOrder, prepareSuccessor func(*machine)) (source *machine, change ownership.TargetChange) {
-	source, change.SlowTarget = s.findWritable(), s.stores["ridge"].record.Primary
-	change.Successor = slices.DeleteFunc([]string{"ridge-2", "ridge-3"}, func(name string) bool { return name == change.SlowTarget })[0]
+	source, change = s.findWritable(), s.chooseTargetChange()
 	prepareSuccessor(s.findMachine(change.Successor))
 	source.hangingTask = ownership.TaskWarm
 	require.True(t, s.orderHandoff(order))
@@ -31,6 +35,20 @@ func TestAReturnPreparesAgainForTheReplicaThatReplacesItsSlowTarget(t *testing.T
 	require.Equal(t, ownership.OutcomeMoved, result.Outcome, result.Reason)
 	require.Equal(t, change.Successor, result.Route.Agent)
 	require.Equal(t, []ownership.TaskKind{ownership.TaskCheck, ownership.TaskWarm, ownership.TaskCheck, ownership.TaskWarm}, source.startedTasks[:4])
+}
+
+func TestAChangeOfTheTargetAfterTheRendezvousRepeatsEveryPhase(t *testing.T) {
+	s := newSimulation(1)
+	source := s.findWritable()
+	order := ownership.HandoffOrder{Rendezvous: ownership.Rendezvous{Agent: source.name, Count: 2}}
+	require.True(t, s.orderHandoff(order))
+	require.True(t, s.runUntil(time.Second, func() bool { return source.output.Task.Kind == ownership.TaskRendezvous }))
+	source.hangingTask = ownership.TaskSample
+	require.True(t, s.runUntil(2*time.Second, func() bool { return source.node.FindOverdueTarget() != "" }))
+	source.hangingTask, source.startedTasks = "", nil
+	source.node.RequestTargetChange(s.chooseTargetChange())
+	require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome)
+	require.Contains(t, source.startedTasks, ownership.TaskRendezvous)
 }
 
 func TestTheTargetStaysIfNothingWaitsForTheHandoffOrTheSuccessorLags(t *testing.T) {

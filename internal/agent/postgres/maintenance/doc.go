@@ -6,7 +6,8 @@
 // Before it holds writes, a handoff reads each session's state between two transactions, which delays one request by a few
 // milliseconds. It opens, restores and warms a connection on the target, and then follows new sessions, new statements and ended
 // sessions until the hold. The hold sends only what the target lacks, and a retry reuses the connections. Outside a handoff, only
-// sessions that are over 10 s old get one.
+// sessions that are over 10 s old get one, and a handoff skips those that have had no request since. Its captures yield to a busy
+// server's clients only after they have used 250 ms of each core.
 //
 // The preparation ends after 10 s without progress, or after 90 s. If the remaining state would then take over 1 s, no write is
 // held: a cutover is declined, and an undo or a rollback tries again. After the 90 s, a rollback closes those sessions instead.

@@ -63,7 +63,9 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 			}
 		}
 	case ownership.TaskSample:
-		h.stopWarming()
+		if !h.order.AwaitsBatch() {
+			h.stopWarming()
+		}
 		if err := h.sendUnloggedChanges(ctx, false); err != nil {
 			return err
 		}
@@ -79,7 +81,9 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 			return err
 		}
 		return h.recheck.FindBlocker(ctx, handoffcheck.StageSealed)
-	case ownership.TaskAdmit, ownership.TaskRendezvous:
+	case ownership.TaskRendezvous:
+		h.stopWarming()
+	case ownership.TaskAdmit:
 	}
 	return nil
 }
