@@ -11,3 +11,6 @@
 **Test.** `TestABatchHoldsNoWriteUntilEveryResourceIsReady` on a lab, and `TestALargeBatchOnUnevenHostsMovesAndHoldsEachResourceOnce` in the simulation.
 
 **Cost.** One more `catch_up` for each handoff. A batch with a blocking finding is declined after 15 s instead of 3 s. Copies stay paused while a batch waits.
+
+**A slow target.** One slow disk of three also blocked a rollback for as long as it lasted, since a handoff promoted only the follower's primary. The source now [asks for a faster replica](../preparation-tail.md#another-replica),
+and with flushes of 1.5 s that rollback took 1.8 s. `TestARollbackPromotesAnotherReplicaIfItsTargetDoesNotAnswer` and `ownership/retarget_test.go` cover it. The new target starts with cold buffers.
