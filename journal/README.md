@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Slow hosts: suspicion, pacing and placement](slow-hosts.md)
 - [Restarting an agent](agent-restart.md)
 - [Placement and the holds of a batch](placement.md)
+- [The tail of a batch's preparation](preparation-tail.md)
 - [A batch that holds no write until it is ready](batch-barrier.md)
 - [Telling a busy primary from a frozen one](busy-or-frozen.md)
 - [Host health](host-health.md)

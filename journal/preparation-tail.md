@@ -35,7 +35,7 @@ The model already lets any replica appoint the follower's primary at any time.
 Three databases with 42 sessions each, in a lab on four cores of a shared virtual machine, with PostgreSQL 15 on a tmpfs and 9 ms between the sites. The stages were 3 s apart, and the rollback came 5 s after the cutover.
 The builds alternated, and each figure is the slowest member of one run, in seconds. No run lost a write or read a stale row.
 
-| Scenario | 73a6c4c9 with other fixes | Without the waits (9e907398) | And another replica (79204afd) |
+| Scenario | Before (79204afd~2) | Without the waits (9e907398) | And another replica (79204afd) |
 |---|---|---|---|
 | Quiet cutover: `preflight`; `warm` | 0.57, 0.58; 0.11, 0.11 | 0.37, 0.43; 0.10, 0.14 | 0.38, 0.44; 0.10, 0.11 |
 | Its rollback: `warm` | 1.17, 1.44 | 0.33, 0.14 | 0.06, 0.12 |
