@@ -47,6 +47,9 @@ With six databases the lab saturated its cores, and two runs of one scenario dif
 
 On 29 machines, in one run each and with other changes between them, the last `preflight` of a cutover went from 367 to 192 ms, and the last `warm` from 1,377 to 164 ms. In the rollback, the last `warm` went from 520 to **818 ms**.
 
+At full size, at bd30425c, the cutovers' `warm` took 61 ms, 167 ms and **3.2 s** at the median, at 90% and for the last, and `preflight` 93, 186 and 401 ms. In the rollback, `warm` took 292 ms, 1.1 s and **4.4 s**.
+No target was replaced in that run. The goal of 2 s was missed by the busiest database alone, in all three of its commands.
+
 ## What failed
 
 The first semaphore freed a slot after 100 ms, so that waits for a transaction could not occupy it. It then limited nothing on a starved host, and in a lab such a source lost its lease during a rollback. The old build did so too, so the cause is not shown.
@@ -54,6 +57,9 @@ A session in flight now takes no slot, and a slot is freed after 1 s.
 
 ## What stands in the way
 
+- **The busiest database's logins.** Its `warm` took 3.2, 4.4 and 3.2 s, while its target used 2 to 5 of 8 cores. A round sends one in 80 of its sessions at a time, so from 480 sessions on it always takes 80 logins in a row,
+  which fits 40 ms each; the number of sessions was not logged. Twice the target had been idle for the 13 s before. By reading, the background rounds wait while the gate has a backlog and yield to every queued request, and they omit sessions
+  younger than 10 s, which is all that stages 4 s apart add. More logins at a time could gain at most 1.6 times before the target saturates, so the rounds have to advance on a busy server. Neither was tried.
 - A rollback within seconds of a cutover still has to log every session in, since the former primary is killed and its successor is prepared in the background.
 - A starved source has no remedy: its sessions can be read only there.
 - `checkpoint` waits up to 5 s for a standby's rewind after a failover, which was the tail of three commands at full size. A seal would turn that rewind into a full copy.
