@@ -50,6 +50,12 @@ A saturated proxy now gets its second processor 200 ms later. The gain of the th
 
 **An idle standby** was searched for a hung disk at every poll, which was 20% of an idle agent's profile on one machine. It is now searched every 2.5 s. Loaded databases never paid that.
 
+## At full size
+
+One run each at 60,000 requests/s, on different hosts and with other changes between them, took 19.3 cores for 10,000 requests/s at 73a6c4c9 and 15.1 at bd30425c.
+In the second, a profiled agent of the source site used 0.63 cores and one thread for its loops, with 4,700 context switches a second. The loops were 58% of it, and a standby's acknowledgements on goroutines under 1%.
+Answering its peers' probes of a slow host was 5%, mostly reading each server's cgroup limits three times for each probe. An agent of the target site used 0.23 cores.
+
 ## What lost
 
 | Idea | Outcome |
@@ -65,4 +71,4 @@ A saturated proxy now gets its second processor 200 ms later. The gain of the th
 - **Messages.** 6 of the remaining 13.8 cores are their system calls. Only fewer hops or waiting for a batch would lower that, and a checkout would pay such a wait 120 times.
 - **The fixed cost of a replica.** The target site's agents take 1.2 cores for 105 replicas that serve no client, a quarter of it for their WAL. If the source site's pay the same, the rest is 3 of the 13.8. No part has over an eighth of it.
   Statuses follow the lease timing. The checks of settings, access rules and tablespaces, twice a second, are a fifth of it; longer intervals would delay what they protect.
-- **Not built:** batching a cache's stream within its site, and dropping the second standby's acknowledgement. The profile puts each at 1% or less.
+- **Not built:** batching a cache's stream within its site, dropping the second standby's acknowledgement, and caching the cgroup limits. The profiles put each at 2% of the total or less.
