@@ -130,3 +130,12 @@ The second row selects its samples: the busy periods that last are those that ha
 Its clients then send the same bytes as those with a queue (`TestKnownBugManyClosedLoopsAreMisjudgedIfTheirLatenessHalvesAsTheServerSlows`).
 
 Bounding the estimate by the time since the pauses ended changed no figure, and made the backlog of an outage of 4 s seem to grow. A sum over all sessions, busy or not, lets idle readers hide the queue of the writers.
+
+**The cost** is at a starved gate. With 32 to 1,000 Poisson or pooled sessions, a target of 40% of the speed, and a gate that runs every 0 to 150 ms, 29 of 48 real queues are undone, where 39 were. Omitting the cohort's shared delay from
+each pause raised that to 33, and the misjudged hosts with 16 and 64 sessions and a think time of 5 ms from 22 to 38 of 200. It was not kept: a false undo holds every database of a batch again.
+
+**The estimator stays.** Waits and completions alone cannot tell a closed loop from a queue: both send less to a slower server, and a closed loop at the capacity has to move. At 120% with 200 sessions, the gate's own waits were only 14 to 25 ms.
+So the estimate still gives the size of a backlog, and the measurement decides whether there is one. The reported stall includes the estimate either way.
+
+**The end of a measurement.** A command awaited 100 ms without a wait of 50 ms at the new primary. On hosts where ordinary requests take that long, the result followed the handoff by up to 1.2 s, and a batch's command by 0.1 to 0.6 s.
+A wait now counts as slow from half of the longest one, within 50 to 250 ms. That change's own gain was not measured.
