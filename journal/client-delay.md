@@ -138,4 +138,5 @@ each pause raised that to 33, and the misjudged hosts with 16 and 64 sessions an
 So the estimate still gives the size of a backlog, and the measurement decides whether there is one. The reported stall includes the estimate either way.
 
 **The end of a measurement.** A command awaited 100 ms without a wait of 50 ms at the new primary. On hosts where ordinary requests take that long, the result followed the handoff by up to 1.2 s, and a batch's command by 0.1 to 0.6 s.
-A wait now counts as slow from half of the longest one, within 50 to 250 ms. That change's own gain was not measured.
+A wait now counts as slow from half of the longest one, within 50 to 250 ms. That change's own gain was not measured. At full size, a result now follows its handoff by 0.16 to 0.37 s at the median,
+and five commands ended 0.1 to 1.6 s after their last handoff. The two above 0.5 s followed a member whose requests had waited for over 1.2 s.
