@@ -105,3 +105,8 @@ It also read a0c37a67: `enableClientTLS` moved unchanged, and the MySQL lab's se
 | The expected failure W70 | Its former case is a regression test, and it now shows what is left. | As strict |
 | The expected failures H167 and T50 | Regression tests. T50 asserts the negated symptom. H167 expected no election within 10 s; now three quarters of 20 seeds need one by then, and all within 20 s. | Accepted. A lossy primary can still stall its clients for over 5 s. |
 | `TestANewKeyNumbersTheRowsAlikeOnEachReplica`, and the gate's verdict on the same statement | Their table needs an `AUTO_INCREMENT` column to stay without a key. | No assertion changed |
+| `TestACascadedStreamEndsOnceALongPaddingIsAcknowledged` | Its code is gone. `TestAWALSenderIsRestartedAfterThePaddingUnseenByItsStandby` has both segment sizes and the same majority positions. | As strict |
+| The expected failure `TestAPassFindsAZeroedCommitLog` | A regression test now, and another expected failure shows the rest of L81 | As strict |
+| `TestTheWorkerCountFollowsTheLoad` | Saturation takes 6 samples instead of 4, and two overloaded samples must change nothing | Exact for a changed policy |
+| `TestTheBalancerDoesNotReturnToASlowTargetAtOnce`, and the MySQL tests of keys and of `KILL` | Extended | Stricter |
+| The long set of `test/fault` | It excuses no stall on saturated cores. The short set still does. | Stricter |
