@@ -111,8 +111,8 @@ func TestPostgresDrainWaitsForTheTransactionBoundary(t *testing.T) {
 	}
 }
 
+// It is not parallel, for the same reason as TestHeldRequestTimesOutAtTheGate.
 func TestPostgresFencing(t *testing.T) {
-	t.Parallel()
 	server := testserver.StartPostgres(t)
 	start := func(t *testing.T) (f postgresFixture, countRows func() string) {
 		f = startPostgresFixture(t, server)

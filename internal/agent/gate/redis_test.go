@@ -34,6 +34,10 @@ func startRedisFixture(t *testing.T, arguments ...string) redisFixture {
 
 func startConfiguredRedisFixture(t *testing.T, config gate.Config, arguments ...string) redisFixture {
 	t.Parallel()
+	return startSerialRedisFixture(t, config, arguments...)
+}
+
+func startSerialRedisFixture(t *testing.T, config gate.Config, arguments ...string) redisFixture {
 	server := testserver.StartRedis(t, arguments...)
 	config.BackendAddress = server.Address
 	if config.Driver == nil {
@@ -291,8 +295,9 @@ func TestMalformedRedisRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 	}
 }
 
+// It is not parallel: its margin is 200 ms, and the bulk data of other tests would run on the same event loop thread.
 func TestHeldRequestTimesOutAtTheGate(t *testing.T) {
-	f := startRedisFixture(t)
+	f := startSerialRedisFixture(t, gate.Config{})
 	client := f.dial(f.getAddress())
 	f.exchange(client, "PING\r\n", "+PONG\r\n")
 	require.NoError(t, f.drain(testTimeout))
